@@ -1,0 +1,70 @@
+package keyring
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+	"github.com/google/renameio/v2/maybe"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// headFormat is the content of a head file: format version, record count and hash of the last record.
+const headFormat = "%d %d %x\n"
+
+// advanceHead checks that the verified chain of volume contains the head stored in directory, and
+// stores its last record as the new head. Processes may share directory.
+func advanceHead(directory string, volume *wire.Volume) error {
+	path := filepath.Join(directory, fmt.Sprintf("%016x.head", volume.Id))
+	if isCurrent, err := checkHead(path, volume); err != nil || isCurrent {
+		return err
+	}
+
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return fmt.Errorf("store keyring head: %w", err)
+	}
+	lock := flock.New(filepath.Join(directory, "lock"))
+	if err := lock.Lock(); err != nil {
+		return fmt.Errorf("store keyring head: %w", err)
+	}
+	defer lock.Close()
+	if isCurrent, err := checkHead(path, volume); err != nil || isCurrent {
+		return err
+	}
+	count := len(volume.Keyring)
+	head := fmt.Appendf(nil, headFormat, format.Version, count, hashRecord(volume.Keyring[count-1]))
+	if err := maybe.WriteFile(path, head, 0o600); err != nil {
+		return fmt.Errorf("store keyring head: %w", err)
+	}
+	return nil
+}
+
+// checkHead fails unless the chain of volume contains the head at path. It reports whether that head
+// is the last record of the chain.
+func checkHead(path string, volume *wire.Volume) (isCurrent bool, err error) {
+	head, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	if err != nil {
+		return false, fmt.Errorf("read keyring head: %w", err)
+	}
+	var version, count int
+	var hash []byte
+	switch _, err := fmt.Sscanf(string(head), headFormat, &version, &count, &hash); {
+	case err != nil || version != format.Version || count < 1:
+		return false, errcode.New(errcode.Corrupt, "keyring head %s is malformed, expected version %d, a record count and a hash", path, format.Version)
+	case count > len(volume.Keyring):
+		return false, errcode.New(errcode.Corrupt, "volume %q: keyring was rolled back: server returned %d records, %s has %d", volume.Name, len(volume.Keyring), path, count)
+	case !bytes.Equal(hash, hashRecord(volume.Keyring[count-1])):
+		return false, errcode.New(errcode.Corrupt, "volume %q: keyring was forked: record %d differs from the one in %s", volume.Name, count, path)
+	}
+	return count == len(volume.Keyring), nil
+}
