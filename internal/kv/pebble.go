@@ -1,0 +1,92 @@
+package kv
+
+import (
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+)
+
+// A Pebble key is the group (4 bytes, big-endian), a section and, in sectionData, the caller's key.
+const (
+	sectionApplied = iota
+	sectionData
+	sectionEnd
+	prefixSize = 5
+)
+
+func appendKey(destination []byte, group uint32, section byte, key []byte) []byte {
+	return append(append(binary.BigEndian.AppendUint32(destination, group), section), key...)
+}
+
+// getBounds converts the bounds of a Scan to Pebble keys.
+func getBounds(group uint32, lower, upper []byte) (pebbleLower, pebbleUpper []byte) {
+	pebbleLower = appendKey(nil, group, sectionData, lower)
+	if upper == nil {
+		return pebbleLower, appendKey(nil, group, sectionEnd, nil)
+	}
+	return pebbleLower, appendKey(nil, group, sectionData, upper)
+}
+
+// position identifies a Raft entry. It is stored as the format version, the index and the term.
+type position struct{ index, term uint64 }
+
+func (p position) encode() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{format.Version}, p.index), p.term)
+}
+
+func decodePosition(record []byte) (position, error) {
+	if len(record) != 17 || record[0] != format.Version {
+		return position{}, errcode.New(errcode.UnsupportedVersion, "applied index record %x is not of version %d", record, format.Version)
+	}
+	return position{binary.BigEndian.Uint64(record[1:]), binary.BigEndian.Uint64(record[9:])}, nil
+}
+
+func newPebbleOptions(fs vfs.FS, memoryBytes int64, logger *slog.Logger, fail func(error)) *pebble.Options {
+	const memTableCount = 4
+	options := &pebble.Options{
+		FS:                          fs,
+		Logger:                      pebbleLogger{logger},
+		FormatMajorVersion:          pebble.FormatColumnarBlocks,
+		DisableWAL:                  true,
+		CacheSize:                   2 * memoryBytes, // Pebble charges its memtables to the cache.
+		MemTableSize:                uint64(min(max(memoryBytes/memTableCount, 64<<10), 1<<30)),
+		MemTableStopWritesThreshold: memTableCount,
+		L0StopWritesThreshold:       36,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		EventListener: &pebble.EventListener{
+			BackgroundError: fail,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { fail(info.Details) },
+		},
+	}
+	// A flushable ingestion is durable only through the write-ahead log.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// The values are mostly ciphertext and random IDs.
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	options.EnsureDefaults()
+	return options
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble calls it when continuing could damage the database, as after a
+// failed write to its manifest.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic("pebble: " + fmt.Sprintf(format, arguments...))
+}

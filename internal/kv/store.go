@@ -1,0 +1,177 @@
+package kv
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Reader reads one state of a Store. It is valid only during the View or Update that supplied it.
+// The slices that it returns are immutable and may be kept. An I/O error unwinds the caller and is
+// returned by View or Update, so it is never mistaken for an absent key.
+type Reader interface {
+	// Get returns the value of key, or nil if key is absent.
+	Get(key []byte) []byte
+	// Scan visits the keys in [lower, upper) in ascending order until visit returns false. A nil
+	// upper is unbounded. Scan bypasses the cache, and steps over recently deleted keys one by one.
+	Scan(lower, upper []byte, visit func(key, value []byte) bool)
+}
+
+// Writer is a Reader that sees its own writes. It must not be written during a Scan.
+type Writer interface {
+	Reader
+	// Set copies key and takes ownership of value. An empty or nil value reads as non-nil.
+	Set(key, value []byte)
+	// Delete removes key if it is present.
+	Delete(key []byte)
+}
+
+// Store is the state of one Raft group. It is safe for concurrent use.
+type Store struct {
+	db    *DB
+	group uint32
+
+	mutex      sync.RWMutex
+	active     *buffer
+	frozen     *buffer // empty unless a write-back is running
+	applied    position
+	cacheOwner uint64 // replaced by a restore, which invalidates the cached values
+
+	written position // the applied position in Pebble; guarded by DB.writeLock
+}
+
+func loadStore(db *DB, group uint32) *Store {
+	store := &Store{db: db, group: group, active: newBuffer(0), frozen: newBuffer(0), cacheOwner: db.lastID.Add(1)}
+	if db.Err() != nil {
+		return store
+	}
+	record, err := store.readPebble(sectionApplied, nil)
+	if record != nil {
+		store.applied, err = decodePosition(record)
+	}
+	if err != nil {
+		db.fail(fmt.Errorf("load group %d: %w", group, err))
+	}
+	store.written = store.applied
+	return store
+}
+
+// Applied returns the position of the last Update or restore, or zeros for a new Store. It must not
+// be called within a View or Update of the same Store.
+func (s *Store) Applied() (index, term uint64) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.applied.index, s.applied.term
+}
+
+// View calls read with the current state. Updates wait until read returns.
+func (s *Store) View(read func(Reader) error) (err error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if err := s.db.Err(); err != nil {
+		return err
+	}
+	defer s.recoverReadFailure(&err)
+	return read(reader{s})
+}
+
+// Update atomically applies the writes of write and records the applied position. It blocks while
+// the write buffers are full.
+func (s *Store) Update(appliedIndex, appliedTerm uint64, write func(Writer)) (err error) {
+	if err := s.db.waitForBufferSpace(); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.db.Err(); err != nil {
+		return err
+	}
+	defer s.recoverReadFailure(&err)
+	previousSize := s.active.size
+	write(writer{reader{s}})
+	s.applied = position{appliedIndex, appliedTerm}
+	s.db.addDirtyBytes(s.active.size - previousSize)
+	return nil
+}
+
+// readFailure is the panic value that unwinds the callback of a View or Update.
+type readFailure struct{ err error }
+
+func (s *Store) recoverReadFailure(err *error) {
+	switch value := recover().(type) {
+	case nil:
+	case readFailure:
+		s.db.fail(fmt.Errorf("read group %d: %w", s.group, value.err))
+		*err = s.db.Err()
+	default:
+		s.db.fail(fmt.Errorf("panic in group %d: %v", s.group, value)) // A partial Update is never written.
+		panic(value)
+	}
+}
+
+func (s *Store) readPebble(section byte, key []byte) ([]byte, error) {
+	value, closer, err := s.db.pebble.Get(appendKey(make([]byte, 0, prefixSize+len(key)), s.group, section, key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return append([]byte{}, value...), nil
+}
+
+type reader struct{ store *Store }
+
+func (r reader) Get(key []byte) []byte {
+	s := r.store
+	if value, ok := s.active.get(key); ok {
+		return value
+	}
+	if value, ok := s.frozen.get(key); ok {
+		return value
+	}
+	if value, ok := s.db.cache.get(s.cacheOwner, key); ok {
+		return value
+	}
+	// The key is in neither buffer and the lock is held, so no write-back can race with this fill.
+	value, err := s.readPebble(sectionData, key)
+	if err != nil {
+		panic(readFailure{err})
+	}
+	s.db.cache.put(s.cacheOwner, key, value)
+	return value
+}
+
+func (r reader) Scan(lower, upper []byte, visit func(key, value []byte) bool) {
+	if upper != nil && bytes.Compare(lower, upper) >= 0 {
+		return
+	}
+	s := r.store
+	var options pebble.IterOptions
+	options.LowerBound, options.UpperBound = getBounds(s.group, lower, upper)
+	iterator, err := s.db.pebble.NewIter(&options)
+	if err != nil {
+		panic(readFailure{err})
+	}
+	defer iterator.Close()
+	err = mergeCursors(visit, s.active.newCursor(lower, upper), s.frozen.newCursor(lower, upper), newPebbleCursor(iterator))
+	if err != nil {
+		panic(readFailure{err})
+	}
+}
+
+type writer struct{ reader }
+
+func (w writer) Set(key, value []byte) {
+	if value == nil {
+		value = []byte{}
+	}
+	// Clipping the capacity makes an append to the result of Get copy it.
+	w.store.active.put(key, value[:len(value):len(value)])
+}
+
+func (w writer) Delete(key []byte) { w.store.active.put(key, nil) }
