@@ -1,0 +1,201 @@
+// Package config reads and writes client.toml, and loads the keys and certificates that it names.
+//
+// A relative path in the file is relative to the file's directory. An unknown key is an error. Line
+// endings, byte order marks and blank lines do not affect the result.
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/google/renameio/v2/maybe"
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/keyring"
+)
+
+const (
+	// EnvironmentVariable names the file that Load reads by default.
+	EnvironmentVariable = "BLINDFS_CONFIG"
+	// DefaultVolume is the volume of a file that names none.
+	DefaultVolume = "default"
+
+	defaultHeadDirectory = "keyring-heads"
+	maxFileSize          = 1 << 20
+)
+
+// File is the content of client.toml.
+type File struct {
+	Version       int      `toml:"version"`
+	MetaAddresses []string `toml:"meta_addresses" comment:"Metadata servers, as host:port. One that is reachable is enough."`
+	Volume        string   `toml:"volume,omitempty" comment:"The volume of paths that name none."`
+	Timeout       Duration `toml:"timeout,omitempty" comment:"How long a call retries before it fails. A negative value means no limit."`
+	CacheBytes    int64    `toml:"cache_bytes,omitempty" comment:"The size of the in-memory block cache."`
+	Keys          Keys     `toml:"keys" comment:"Paths are relative to this file."`
+	TLS           TLS      `toml:"tls"`
+}
+
+// TLS names the PEM files that authenticate the client and the servers to each other.
+type TLS struct {
+	Authority   string `toml:"authority"`
+	Certificate string `toml:"certificate"`
+	Key         string `toml:"key"`
+}
+
+// Duration is a time.Duration that is written as text, such as "30s".
+type Duration struct{ time.Duration }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+// ResolvePath returns path, or if that is empty the value of BLINDFS_CONFIG, or else
+// blindfs/client.toml in the user's configuration directory.
+func ResolvePath(path string) (string, error) {
+	if path = cmp.Or(path, os.Getenv(EnvironmentVariable)); path != "" {
+		return path, nil
+	}
+	directory, err := os.UserConfigDir()
+	if err != nil {
+		return "", fmt.Errorf("locate configuration: %s is not set and %w", EnvironmentVariable, err)
+	}
+	return filepath.Join(directory, "blindfs", "client.toml"), nil
+}
+
+// Load reads the file at ResolvePath(path). The result has defaults filled in and absolute paths.
+func Load(path string) (*File, error) {
+	path, err := ResolvePath(path)
+	if err != nil {
+		return nil, err
+	}
+	if path, err = filepath.Abs(path); err != nil {
+		return nil, err
+	}
+	text, err := readText(path)
+	if err != nil {
+		return nil, fmt.Errorf("load configuration: %w", err)
+	}
+	file, err := parse(text)
+	if err != nil {
+		return nil, errcode.New(errcode.InvalidArgument, "configuration %s: %v", path, err)
+	}
+	for _, field := range file.listPaths() {
+		if *field != "" && !filepath.IsAbs(*field) {
+			*field = filepath.Join(filepath.Dir(path), *field)
+		}
+	}
+	return file, nil
+}
+
+// Write stores f at path atomically. Paths below the directory of path are stored relative to it, so
+// that the directory can be moved.
+func (f *File) Write(path string) error {
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	stored := *f
+	stored.Version = format.Version
+	if err := stored.validate(); err != nil {
+		return errcode.New(errcode.InvalidArgument, "configuration %s: %v", path, err)
+	}
+	for _, field := range stored.listPaths() {
+		if relative, err := filepath.Rel(directory, *field); err == nil && filepath.IsLocal(relative) {
+			*field = filepath.ToSlash(relative)
+		}
+	}
+	text, err := toml.Marshal(stored)
+	if err != nil {
+		return err
+	}
+	return maybe.WriteFile(path, text, 0o600)
+}
+
+func (f *File) listPaths() []*string {
+	return []*string{&f.Keys.Identity, &f.Keys.RecoveryRecipient, &f.Keys.HeadDirectory, &f.TLS.Authority, &f.TLS.Certificate, &f.TLS.Key}
+}
+
+func parse(text []byte) (*File, error) {
+	file := &File{Version: format.Version}
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(file)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return nil, fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		return nil, fmt.Errorf("line %d: %w", line, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	file.Volume = cmp.Or(file.Volume, DefaultVolume)
+	file.Keys.HeadDirectory = cmp.Or(file.Keys.HeadDirectory, defaultHeadDirectory)
+	return file, file.validate()
+}
+
+func (f *File) validate() error {
+	if f.Version != format.Version {
+		return fmt.Errorf("version is %d, expected %d", f.Version, format.Version)
+	}
+	if len(f.MetaAddresses) == 0 {
+		return errors.New("meta_addresses is missing or empty")
+	}
+	for _, address := range f.MetaAddresses {
+		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+			return fmt.Errorf("meta_addresses has %q, expected host:port", address)
+		}
+	}
+	if f.CacheBytes < 0 {
+		return fmt.Errorf("cache_bytes is %d, expected at least 0", f.CacheBytes)
+	}
+	for _, field := range []struct{ key, value string }{
+		{"keys.identity", f.Keys.Identity},
+		{"keys.root_key", f.Keys.RootKey},
+		{"tls.authority", f.TLS.Authority},
+		{"tls.certificate", f.TLS.Certificate},
+		{"tls.key", f.TLS.Key},
+	} {
+		if field.value == "" {
+			return fmt.Errorf("%s is missing or empty", field.key)
+		}
+	}
+	if _, err := keyring.ParseVerifyingKey(f.Keys.RootKey); err != nil {
+		return fmt.Errorf("keys.root_key: %w", err)
+	}
+	return nil
+}
+
+// readText returns a small text file as UTF-8. A byte order mark selects UTF-8 or UTF-16.
+func readText(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxFileSize+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) > maxFileSize {
+		return nil, errcode.New(errcode.TooLarge, "%s is larger than %d bytes", path, maxFileSize)
+	}
+	return text, nil
+}
