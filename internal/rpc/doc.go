@@ -1,0 +1,25 @@
+// Package rpc carries multiplexed request/response calls over mutually authenticated connections.
+//
+// # Wire format
+//
+// Each side first sends the 8-byte preamble "blindfs" + format.Version, without waiting for the
+// other's. Frames follow, with a big-endian header:
+//
+//	payload size (4) | kind (1) | method ID (2) | call ID (8) | timeout in ms, 0 for none (4)
+//
+// The payload of a request or response is a protobuf message. That of an error is
+//
+//	code (4) | redirect size (2) | redirect | message
+//
+// A ping has no payload. Its pong echoes the call ID, which holds the sender's clock. A pong with call
+// ID 0 is unsolicited: it shows that the server is receiving a long transfer.
+//
+// # Invariants
+//
+//   - Sending never blocks. A frame is queued, or the call fails with Overloaded.
+//   - Sizes, roles and in-flight limits are checked on the header, before the payload is allocated.
+//   - A request is sent at most once; retrying is the caller's job. Overloaded means that it was not
+//     executed, and Unavailable that it may have been.
+//   - A call may take any time, but a server that answers no ping loses its connection.
+//   - An idle connection has one goroutine on each side, and no timer or send buffer.
+package rpc

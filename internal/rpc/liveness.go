@@ -1,0 +1,129 @@
+package rpc
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+)
+
+// Silence is counted in ticks rather than in elapsed time, so that a client that was itself suspended
+// does not blame its servers.
+const (
+	tickInterval = 100 * time.Millisecond
+	// pingTicks is the silence between pings while a call is in flight.
+	pingTicks = 3
+	// unresponsiveTicks is the silence after which callers are advised to prefer other servers.
+	unresponsiveTicks = 6
+	// failureTicks is the silence that ends the connection. It is far above unresponsiveTicks, so that a
+	// brief stall of a server does not make thousands of clients repeat their handshakes.
+	failureTicks = 30
+	// roundTripSampleTicks is the interval between pings on a busy connection.
+	roundTripSampleTicks = 50
+)
+
+// liveness is the part of a clientConn that tells a silent server from a slow call. One timer per
+// connection drives it and also expires calls, so a call needs no timer of its own.
+type liveness struct {
+	startTime time.Time
+	// established is set once the server's preamble has arrived.
+	established atomic.Bool
+	// received is set by each read and cleared by each tick.
+	received     atomic.Bool
+	unresponsive atomic.Bool
+	roundTrip    atomic.Int64
+
+	// The remaining fields are guarded by clientConn.mutex.
+	timer         *time.Timer
+	tickScheduled bool
+	tickCount     int
+	silentTicks   int
+}
+
+func (c *clientConn) markEstablished() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.established.Store(true)
+	c.unresponsive.Store(c.failure.Load() != nil)
+}
+
+func (c *clientConn) scheduleTickLocked() {
+	switch {
+	case c.tickScheduled || c.failure.Load() != nil:
+	case c.timer == nil:
+		c.timer = time.AfterFunc(tickInterval, c.runTick)
+	default:
+		c.timer.Reset(tickInterval)
+	}
+	c.tickScheduled = true
+}
+
+func (c *clientConn) runTick() {
+	c.mutex.Lock()
+	if c.failure.Load() != nil {
+		c.mutex.Unlock()
+		return
+	}
+	c.tickCount++
+	c.silentTicks++
+	if c.received.Swap(false) {
+		c.silentTicks = 0
+		c.unresponsive.Store(false)
+	}
+	silentTicks, isConnected := c.silentTicks, c.conn != nil
+	latencyTicks := int(2 * time.Duration(c.roundTrip.Load()) / tickInterval)
+	if silentTicks >= unresponsiveTicks+latencyTicks {
+		c.unresponsive.Store(true)
+	}
+	needsPing := silentTicks > 0 && silentTicks%pingTicks == 0 || c.tickCount%roundTripSampleTicks == 0
+	expired := c.takeExpiredCallsLocked()
+	c.tickScheduled = false
+	if len(c.calls) > 0 || silentTicks > 0 {
+		c.scheduleTickLocked()
+	}
+	c.mutex.Unlock()
+
+	for _, call := range expired {
+		call.complete(errcode.New(errcode.Unavailable, "%s to %s timed out", call.method.name, c.target.address))
+	}
+	switch {
+	case !isConnected: // connectTimeout applies.
+	case silentTicks >= failureTicks+latencyTicks:
+		c.fail(errcode.New(errcode.Unavailable, "server %s was silent for %v", c.target.address, time.Duration(silentTicks)*tickInterval))
+	case needsPing:
+		c.sendPing()
+	}
+}
+
+func (c *clientConn) takeExpiredCallsLocked() (expired []pendingCall) {
+	now := time.Now()
+	for callID, call := range c.calls {
+		if !call.deadline.IsZero() && !now.Before(call.deadline) {
+			expired = append(expired, call)
+			delete(c.calls, callID)
+		}
+	}
+	return expired
+}
+
+// getTimestamp returns the age of the connection in nanoseconds, plus 1 so that it is never 0.
+func (c *clientConn) getTimestamp() uint64 { return uint64(time.Since(c.startTime)) + 1 }
+
+func (c *clientConn) sendPing() {
+	if c.sender.queuedBytes.Load() < 2*maxClientQueuedBytes {
+		_ = c.sender.send(header{kind: kindPing, callID: c.getTimestamp()}, nil, 0) // No payload can fail to encode.
+	}
+}
+
+// recordPong updates the round-trip estimate. Samples are clamped, so one stall changes it little.
+func (c *clientConn) recordPong(timestamp uint64) {
+	now := c.getTimestamp()
+	if timestamp == 0 || timestamp > now {
+		return
+	}
+	sample := int64(now - timestamp)
+	if estimate := c.roundTrip.Load(); estimate != 0 {
+		sample = min(sample, (3*estimate+min(sample, 2*estimate+int64(time.Millisecond)))/4)
+	}
+	c.roundTrip.Store(min(sample, int64(connectTimeout)))
+}

@@ -1,0 +1,205 @@
+package rpc
+
+import (
+	"context"
+	"runtime/debug"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+)
+
+// progressInterval is how long a server receives without sending before it sends an unsolicited pong.
+// The client's ping may be queued behind a long upload.
+const progressInterval = 200 * time.Millisecond
+
+// serverConn is an authenticated connection of a Server.
+type serverConn struct {
+	server   *Server
+	conn     Conn
+	peer     Peer
+	observer Observer
+	ctx      context.Context
+	sender   sender
+	usage    usage
+
+	// sent is set by each frame sent and cleared by each read.
+	sent atomic.Bool
+	// unansweredTime is the time of the first read after the last frame sent. The reader owns it.
+	unansweredTime time.Time
+}
+
+// serveConn reads requests until the connection ends, and returns the cause.
+func serveConn(server *Server, conn Conn, peer Peer, observer Observer) error {
+	ctx, cancel := context.WithCancel(server.ctx)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	c := &serverConn{server: server, conn: conn, peer: peer, observer: observer, ctx: ctx, unansweredTime: time.Now()}
+	c.sender.initialize(&server.queuedBytes)
+	defer c.sender.close()
+	c.sender.start(conn)
+	return c.readRequests()
+}
+
+// Read reports progress to a client that has been sending for progressInterval without an answer.
+func (c *serverConn) Read(destination []byte) (int, error) {
+	size, err := c.conn.Read(destination)
+	if c.sent.Swap(false) {
+		c.unansweredTime = time.Now()
+	} else if err == nil && time.Since(c.unansweredTime) >= progressInterval {
+		c.sendControlFrame(header{kind: kindPong}, nil)
+	}
+	return size, err
+}
+
+func (c *serverConn) readRequests() error {
+	reader := &frameReader{source: c}
+	if err := reader.readPreamble(); err != nil {
+		return err
+	}
+	for {
+		h, err := reader.readHeader()
+		switch {
+		case err != nil:
+		case h.kind == kindRequest:
+			err = c.readRequest(reader, h)
+		case h.kind == kindPing && h.payloadSize == 0:
+			c.sendControlFrame(header{kind: kindPong, callID: h.callID}, nil)
+		default:
+			err = newUnexpectedFrameError(h)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *serverConn) readRequest(reader *frameReader, h header) error {
+	call, refusal := c.admitRequest(h)
+	if refusal != nil {
+		c.sendError(h.callID, refusal)
+		return reader.discardPayload(h)
+	}
+	payload, err := reader.readPayload(h)
+	if err != nil {
+		call.finish()
+		return err
+	}
+	call.dispatch(payload)
+	return nil
+}
+
+// admitRequest checks a request's header and counts the request as in flight.
+func (c *serverConn) admitRequest(h header) (*serverCall, error) {
+	handler := (*c.server.handlers.Load())[h.methodID]
+	switch {
+	case handler == nil:
+		return nil, errcode.New(errcode.UnsupportedVersion, "server has no method with ID %d", h.methodID)
+	case !slices.Contains(handler.callerRoles, c.peer.Role):
+		return nil, errcode.New(errcode.PermissionDenied, "%q has role %s, but %s requires one of %v", c.peer.Name, c.peer.Role, handler.name, handler.callerRoles)
+	case c.isSendQueueFull():
+		return nil, errcode.New(errcode.Overloaded, "connection has %d bytes of unread responses", c.sender.queuedBytes.Load())
+	case !c.usage.tryAcquire(h.payloadSize, maxConnCalls, maxConnRequestBytes):
+		return nil, errcode.New(errcode.Overloaded, "connection is at its limit of %d requests or %d bytes in flight", maxConnCalls, maxConnRequestBytes)
+	case !c.server.usageByRole[c.peer.Role].tryAcquire(h.payloadSize, maxServerCalls, maxServerRequestBytes):
+		c.usage.release(h.payloadSize)
+		return nil, errcode.New(errcode.Overloaded, "server is at its limit of %d requests or %d bytes in flight", maxServerCalls, maxServerRequestBytes)
+	}
+	return &serverCall{conn: c, handler: handler, header: h}, nil
+}
+
+func (c *serverConn) isSendQueueFull() bool {
+	queuedBytes := c.sender.queuedBytes.Load()
+	return queuedBytes >= maxConnResponseBytes ||
+		queuedBytes >= guaranteedQueuedBytes && c.server.queuedBytes.Load() >= maxServerResponseBytes
+}
+
+func (c *serverConn) send(h header, payload Message) error {
+	c.sent.Store(true)
+	return c.sender.send(h, payload, int(c.usage.calls.Load())+1)
+}
+
+// sendControlFrame sends a pong or an error even if the queue is full. A client that provokes more of
+// them without reading is disconnected.
+func (c *serverConn) sendControlFrame(h header, payload Message) {
+	if c.sender.queuedBytes.Load() >= 2*maxConnResponseBytes || c.send(h, payload) != nil {
+		c.sender.abort()
+	}
+}
+
+func (c *serverConn) sendError(callID uint64, err error) {
+	payload := newErrorPayload(err)
+	c.sendControlFrame(header{payloadSize: payload.SizeVT(), kind: kindError, callID: callID}, payload)
+}
+
+// serverCall is an admitted request.
+type serverCall struct {
+	conn     *serverConn
+	handler  *handler
+	header   header
+	finished atomic.Bool
+}
+
+func (call *serverCall) dispatch(payload []byte) {
+	defer call.recoverPanic()
+	request := call.handler.newRequest()
+	if err := request.UnmarshalVTUnsafe(payload); err != nil {
+		call.reply(nil, errcode.New(errcode.InvalidArgument, "decode %s request: %v", call.handler.name, err))
+		return
+	}
+	if observer := call.conn.observer; observer != nil {
+		observer(call.conn.peer, call.handler.name, request)
+	}
+	call.handler.dispatch(call, request)
+}
+
+func (call *serverCall) newContext() (context.Context, context.CancelFunc) {
+	if call.header.timeoutMillis == 0 {
+		return context.WithCancel(call.conn.ctx)
+	}
+	return context.WithTimeout(call.conn.ctx, time.Duration(call.header.timeoutMillis)*time.Millisecond)
+}
+
+// recoverPanic must be deferred. It turns a panic into an Internal error for this call alone.
+func (call *serverCall) recoverPanic() {
+	if value := recover(); value != nil {
+		call.conn.server.logger.Error("handler panicked", "method", call.handler.name, "caller", call.conn.peer.Name,
+			"panic", value, "stack", string(debug.Stack()))
+		call.reply(nil, errcode.New(errcode.Internal, "%s handler panicked; see the server's log", call.handler.name))
+	}
+}
+
+// finish releases the call's share of the in-flight limits. It reports true only the first time.
+func (call *serverCall) finish() bool {
+	if call.finished.Swap(true) {
+		return false
+	}
+	call.conn.usage.release(call.header.payloadSize)
+	call.conn.server.usageByRole[call.conn.peer.Role].release(call.header.payloadSize)
+	return true
+}
+
+func (call *serverCall) reply(response Message, err error) {
+	if !call.finish() {
+		return
+	}
+	if err == nil {
+		err = call.sendResponse(response)
+	}
+	if err != nil {
+		call.conn.sendError(call.header.callID, err)
+	}
+}
+
+func (call *serverCall) sendResponse(response Message) error {
+	size := response.SizeVT()
+	if size > MaxMessageSize {
+		return errcode.New(errcode.TooLarge, "%s response has %d bytes, limit %d", call.handler.name, size, MaxMessageSize)
+	}
+	// The request was executed, so the error is not Overloaded.
+	if size > maxErrorTextSize && call.conn.isSendQueueFull() {
+		return errcode.New(errcode.Unavailable, "%s response of %d bytes was dropped because the send queue is full", call.handler.name, size)
+	}
+	return call.conn.send(header{payloadSize: size, kind: kindResponse, callID: call.header.callID}, response)
+}

@@ -1,0 +1,9 @@
+//go:build !unix
+
+package rpc
+
+import "syscall"
+
+// writeNonblocking writes nothing on systems whose sockets use completion-based I/O. All data then
+// takes the blocking path, in the background.
+func writeNonblocking(syscall.RawConn, []byte) (written int, err error) { return 0, nil }

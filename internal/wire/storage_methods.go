@@ -1,0 +1,10 @@
+package wire
+
+import "github.com/blindfs/blindfs/internal/rpc"
+
+// Methods of storage servers, with IDs 40 to 49. Storage servers read from each other for repair.
+var (
+	Put          = rpc.NewMethod[PutRequest, Empty](40, "Put", rpc.RoleStorage, rpc.RoleClient)
+	Get          = rpc.NewMethod[GetRequest, GetResponse](41, "Get", rpc.RoleStorage, rpc.RoleClient, rpc.RoleStorage)
+	ReportDamage = rpc.NewMethod[ReportDamageRequest, Empty](42, "ReportDamage", rpc.RoleStorage, rpc.RoleClient, rpc.RoleStorage)
+)
