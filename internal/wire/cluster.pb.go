@@ -90,7 +90,9 @@ type PlacementMap struct {
 	Servers []*StorageServer `protobuf:"bytes,2,rep,name=servers,proto3" json:"servers,omitempty"`
 	// Indexed by group. The length is fixed when the cluster is created. A group has no servers until
 	// enough have registered.
-	Groups        []*PlacementGroup `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups []*PlacementGroup `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	// Random, chosen when the cluster is created. A storage directory belongs to one cluster.
+	ClusterId     uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,15 +148,25 @@ func (x *PlacementMap) GetGroups() []*PlacementGroup {
 	return nil
 }
 
+func (x *PlacementMap) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
 type StorageServer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	FailureDomain string                 `protobuf:"bytes,3,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Empty if another server has since registered this server's address.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	FailureDomain string `protobuf:"bytes,3,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	// The server misses heartbeats. This is a hint for routing only.
 	Down bool `protobuf:"varint,4,opt,name=down,proto3" json:"down,omitempty"`
-	// The server is being emptied, by an operator or because it was down for too long.
-	Draining      bool `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	// An operator asked for the server to be emptied.
+	Draining bool `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The server was down for too long, so its groups move to other servers until it returns.
+	Evicted       bool `protobuf:"varint,6,opt,name=evicted,proto3" json:"evicted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +232,13 @@ func (x *StorageServer) GetDown() bool {
 func (x *StorageServer) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *StorageServer) GetEvicted() bool {
+	if x != nil {
+		return x.Evicted
 	}
 	return false
 }
@@ -580,6 +599,77 @@ func (x *GetVolumeRequest) GetName() string {
 	return ""
 }
 
+// ClusterCommand is a Raft command of the cluster group. Exactly one field is set.
+type ClusterCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Opens a session for the client with this certificate name.
+	OpenSession  *string  `protobuf:"bytes,1,opt,name=open_session,json=openSession,proto3,oneof" json:"open_session,omitempty"`
+	EndSessions  []uint64 `protobuf:"varint,2,rep,packed,name=end_sessions,json=endSessions,proto3" json:"end_sessions,omitempty"`
+	CreateVolume *Volume  `protobuf:"bytes,3,opt,name=create_volume,json=createVolume,proto3" json:"create_volume,omitempty"`
+	// Applies only if its epoch is one more than the current map's.
+	SetPlacement  *PlacementMap `protobuf:"bytes,4,opt,name=set_placement,json=setPlacement,proto3" json:"set_placement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterCommand) Reset() {
+	*x = ClusterCommand{}
+	mi := &file_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterCommand) ProtoMessage() {}
+
+func (x *ClusterCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterCommand.ProtoReflect.Descriptor instead.
+func (*ClusterCommand) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ClusterCommand) GetOpenSession() string {
+	if x != nil && x.OpenSession != nil {
+		return *x.OpenSession
+	}
+	return ""
+}
+
+func (x *ClusterCommand) GetEndSessions() []uint64 {
+	if x != nil {
+		return x.EndSessions
+	}
+	return nil
+}
+
+func (x *ClusterCommand) GetCreateVolume() *Volume {
+	if x != nil {
+		return x.CreateVolume
+	}
+	return nil
+}
+
+func (x *ClusterCommand) GetSetPlacement() *PlacementMap {
+	if x != nil {
+		return x.SetPlacement
+	}
+	return nil
+}
+
 var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
@@ -589,17 +679,20 @@ const file_cluster_proto_rawDesc = "" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12%\n" +
 	"\x0emeta_addresses\x18\x02 \x03(\tR\rmetaAddresses\x123\n" +
-	"\tplacement\x18\x03 \x01(\v2\x15.blindfs.PlacementMapR\tplacement\"\x87\x01\n" +
+	"\tplacement\x18\x03 \x01(\v2\x15.blindfs.PlacementMapR\tplacement\"\xa6\x01\n" +
 	"\fPlacementMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\aservers\x18\x02 \x03(\v2\x16.blindfs.StorageServerR\aservers\x12/\n" +
-	"\x06groups\x18\x03 \x03(\v2\x17.blindfs.PlacementGroupR\x06groups\"\x94\x01\n" +
+	"\x06groups\x18\x03 \x03(\v2\x17.blindfs.PlacementGroupR\x06groups\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x04 \x01(\x06R\tclusterId\"\xae\x01\n" +
 	"\rStorageServer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
 	"\x0efailure_domain\x18\x03 \x01(\tR\rfailureDomain\x12\x12\n" +
 	"\x04down\x18\x04 \x01(\bR\x04down\x12\x1a\n" +
-	"\bdraining\x18\x05 \x01(\bR\bdraining\"k\n" +
+	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x18\n" +
+	"\aevicted\x18\x06 \x01(\bR\aevicted\"k\n" +
 	"\x0ePlacementGroup\x12\x18\n" +
 	"\aservers\x18\x01 \x03(\rR\aservers\x12)\n" +
 	"\x10previous_servers\x18\x02 \x03(\rR\x0fpreviousServers\x12\x14\n" +
@@ -624,7 +717,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\tkey_epoch\x18\x04 \x01(\rR\bkeyEpoch\x12\x18\n" +
 	"\akeyring\x18\x05 \x03(\fR\akeyring\"&\n" +
 	"\x10GetVolumeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04nameB*Z(github.com/blindfs/blindfs/internal/wireb\x06proto3"
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xde\x01\n" +
+	"\x0eClusterCommand\x12&\n" +
+	"\fopen_session\x18\x01 \x01(\tH\x00R\vopenSession\x88\x01\x01\x12!\n" +
+	"\fend_sessions\x18\x02 \x03(\x04R\vendSessions\x124\n" +
+	"\rcreate_volume\x18\x03 \x01(\v2\x0f.blindfs.VolumeR\fcreateVolume\x12:\n" +
+	"\rset_placement\x18\x04 \x01(\v2\x15.blindfs.PlacementMapR\fsetPlacementB\x0f\n" +
+	"\r_open_sessionB*Z(github.com/blindfs/blindfs/internal/wireb\x06proto3"
 
 var (
 	file_cluster_proto_rawDescOnce sync.Once
@@ -638,7 +737,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cluster_proto_goTypes = []any{
 	(*ClusterInfo)(nil),      // 0: blindfs.ClusterInfo
 	(*PlacementMap)(nil),     // 1: blindfs.PlacementMap
@@ -649,16 +748,19 @@ var file_cluster_proto_goTypes = []any{
 	(*LiveSessions)(nil),     // 6: blindfs.LiveSessions
 	(*Volume)(nil),           // 7: blindfs.Volume
 	(*GetVolumeRequest)(nil), // 8: blindfs.GetVolumeRequest
+	(*ClusterCommand)(nil),   // 9: blindfs.ClusterCommand
 }
 var file_cluster_proto_depIdxs = []int32{
 	1, // 0: blindfs.ClusterInfo.placement:type_name -> blindfs.PlacementMap
 	2, // 1: blindfs.PlacementMap.servers:type_name -> blindfs.StorageServer
 	3, // 2: blindfs.PlacementMap.groups:type_name -> blindfs.PlacementGroup
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 3: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
+	1, // 4: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -666,13 +768,14 @@ func file_cluster_proto_init() {
 	if File_cluster_proto != nil {
 		return
 	}
+	file_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,12 @@
+package wire
+
+import "github.com/blindfs/blindfs/internal/rpc"
+
+// Methods for cluster administration. The leader of the cluster group serves the first three.
+var (
+	Heartbeat        = rpc.NewMethod[HeartbeatRequest, HeartbeatResponse](110, "Heartbeat", rpc.RoleMeta, rpc.RoleStorage)
+	GetStatus        = rpc.NewMethod[Empty, ClusterStatus](111, "GetStatus", rpc.RoleMeta, rpc.RoleClient)
+	DrainServer      = rpc.NewMethod[DrainServerRequest, Empty](112, "DrainServer", rpc.RoleMeta, rpc.RoleClient)
+	GetMetaStatus    = rpc.NewMethod[Empty, MetaStatus](113, "GetMetaStatus", rpc.RoleMeta, rpc.RoleMeta)
+	GetStorageStatus = rpc.NewMethod[Empty, StorageStatus](114, "GetStorageStatus", rpc.RoleStorage, rpc.RoleMeta)
+)
