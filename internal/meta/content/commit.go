@@ -1,0 +1,137 @@
+package content
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/meta/session"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// Commit checks a commit as wire.CommitRequest specifies and, if it passes, issues the file's next
+// generation.
+func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error) {
+	if _, err := ValidateCommit(request); err != nil {
+		return nil, err
+	}
+	key, err := b.shard.parseFileKey(request.Volume, request.File)
+	if err != nil {
+		return nil, err
+	}
+	result, duplicate, err := session.Begin(b.tx, request.Operation)
+	if err != nil {
+		return nil, err
+	}
+	if duplicate {
+		return &wire.CommitResponse{Status: wire.CommitResponse_DUPLICATE, SealedResult: result}, nil
+	}
+
+	e := b.editFile(key)
+	if err := e.openForCommit(request); err != nil {
+		return nil, err
+	}
+	if err := e.checkFences(request.Extents); err != nil {
+		return nil, err
+	}
+	if e.hasConflict(request) {
+		return &wire.CommitResponse{Status: wire.CommitResponse_CONFLICT, Current: e.readBlocks(request.ReadSet)}, nil
+	}
+	if err := e.checkCut(request.Edge); err != nil {
+		return nil, err
+	}
+
+	e.applyCommit(request)
+	session.Record(b.tx, request.Operation, request.SealedResult)
+	for _, combined := range request.Combined {
+		session.Record(b.tx, combined.Operation, combined.SealedResult)
+	}
+	return &wire.CommitResponse{Status: wire.CommitResponse_COMMITTED, Current: &wire.LookupResponse{State: e.record.State}}, nil
+}
+
+// openForCommit checks that the file exists or, for a creation, starts it at generation 0.
+func (e *editor) openForCommit(request *wire.CommitRequest) error {
+	if !request.Create {
+		return e.checkExists()
+	}
+	if e.record.State != nil {
+		return errcode.New(errcode.Exists, "file ID %s is in use", e.key.File)
+	}
+	e.record.State = new(wire.FileState)
+	e.record.Creator = request.Operation.Session
+	return nil
+}
+
+func (f *file) hasConflict(request *wire.CommitRequest) bool {
+	state := f.record.State
+	if edge := request.Edge; edge != nil {
+		if len(edge.ExpectedWriteId) > 0 && !bytes.Equal(edge.ExpectedWriteId, state.EdgeWriteId) {
+			return true
+		}
+	} else if count := len(request.Extents); count > 0 {
+		if last := request.Extents[count-1]; last.FirstBlock+uint64(last.BlockCount) >= state.BlockCount {
+			return true
+		}
+	}
+	for _, version := range request.ReadSet {
+		var expected format.WriteID
+		copy(expected[:], version.WriteId)
+		if f.getWriteID(version.BlockIndex) != expected {
+			return true
+		}
+	}
+	return slices.ContainsFunc(request.Combined, func(combined *wire.CombinedOperation) bool {
+		outcome, _ := session.GetOutcome(f.reader, combined.Operation)
+		return outcome != session.Pending
+	})
+}
+
+// readBlocks returns the current state and the map entries of a read set's blocks.
+func (f *file) readBlocks(readSet []*wire.BlockVersion) *wire.LookupResponse {
+	blocks := make([]uint64, len(readSet))
+	for i, version := range readSet {
+		blocks[i] = version.BlockIndex
+	}
+	slices.Sort(blocks)
+	ranges := make([]*wire.BlockRange, 0, len(blocks))
+	for _, block := range slices.Compact(blocks) {
+		ranges = append(ranges, &wire.BlockRange{FirstBlock: block, BlockCount: 1})
+	}
+	return f.readMap(f.record.State, ranges)
+}
+
+// checkCut refuses a commit that shrinks the file without a cut, or whose mask does not fit.
+func (f *file) checkCut(edge *wire.EdgeChange) error {
+	switch blockCount := f.record.State.BlockCount; {
+	case edge == nil:
+	case edge.CutBlockCount == 0 && edge.BlockCount < blockCount:
+		return newInvalidError("block_count %d is below the current %d, but cut_block_count is 0", edge.BlockCount, blockCount)
+	case edge.CutBlockCount > 0 && f.needsMask(edge.CutBlockCount) && len(f.record.Cuts) >= maxCutCount:
+		return errcode.New(errcode.Overloaded, "file %s has %d cuts that are not yet swept", f.key.File, len(f.record.Cuts))
+	}
+	return nil
+}
+
+func (e *editor) applyCommit(request *wire.CommitRequest) {
+	state, edge := e.record.State, request.Edge
+	generation := state.Generation + 1
+	kind := wire.Change_SUPERSEDED
+	if edge.GetCutBlockCount() > 0 {
+		// The old version of the new edge block holds truncated bytes too.
+		kind = wire.Change_CUT
+		e.cutBlocks(edge.CutBlockCount, generation)
+	}
+	for _, committed := range request.Extents {
+		e.insertExtent(committed, generation, kind)
+	}
+	state.Generation, state.CommitTimeNs = generation, e.batch.timeNs
+	if edge != nil {
+		state.BlockCount, state.SealedLength = edge.BlockCount, edge.SealedLength
+		state.EdgeWriteId = request.Extents[len(request.Extents)-1].WriteId
+	}
+	if request.Create {
+		e.batch.tx.Set(makeCreationKey(e.record.Creator, e.key), []byte{})
+	}
+	e.save()
+}

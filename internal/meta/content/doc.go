@@ -1,0 +1,38 @@
+// Package content keeps the contents of a shard's files: their states, block maps and pins, and the
+// change feed that tells storage servers what the maps reference. It is a set of deterministic
+// functions over kv. Reads are methods of Shard, and mutations are methods of Batch.
+//
+// # Maps
+//
+// A file's map is split into pages of pageBlocks blocks. A page is an ascending array of extents,
+// each with the generation that wrote it. A large cut leaves the pages alone: it is a mask in the
+// file's record, which Sweep later applies in bounded steps. An extent that is overwritten or cut
+// while a pin covers it moves to a retained record, until no pin covers it.
+//
+// # Invariants
+//
+//   - A block version is referenced exactly while it is in a page, masked or not, or in a retained
+//     record. ListGroup, ResolveFragments and GetReferencedBlocks all report this set.
+//   - The feed reports a block version as ADDED when it enters the set, and as SUPERSEDED or CUT
+//     when it leaves. It never enters again, because only one operation commits a write ID.
+//   - A mutation that fails or conflicts changes no file and records no outcome.
+//
+// # Keys
+//
+// Integers are big-endian, and "file" is a FileKey. Pages are ordered by placement group first, so
+// that ListGroup is one scan and needs no index.
+//
+//	0x10 file                          wire.FileRecord
+//	0x11 group file block              the page that starts at block
+//	0x11 group file block died offset  a retained extent of that page, removed by generation died
+//	0x12 file died block               the same extent and its wire.Change_Kind, in release order
+//	0x13 file                          the pinned generations, ascending, one for each pin
+//	0x14 session file sequence         a pin's wire.FileState
+//	0x15 session file                  a creation that no directory is known to link
+//	0x16 file                          wire.SweepRecord
+//	0x17 sequence                      a record of the change feed
+//	0x18                               the feed's bounds and the number of referenced blocks
+//	0x19                               the placement map's epoch and each group's
+//	0x1a volume                        the lowest key epoch that is accepted
+//	0x1b source                        a cursor into another Raft group: tombstones or key rotations
+package content

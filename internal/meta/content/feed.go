@@ -1,0 +1,100 @@
+package content
+
+import (
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/kv"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+const (
+	// A ReadChanges response ends with the record that reaches one of these limits.
+	maxReadRecords = 2048
+	maxReadBytes   = 256 << 10
+	// maxTrimRecords bounds one TrimFeed.
+	maxTrimRecords = 1024
+)
+
+// GetFeedSequence returns the sequence of the newest record of the change feed, or 0.
+func GetFeedSequence(reader kv.Reader) uint64 { return loadSummary(reader).newestSequence }
+
+// ReadChanges reads the change feed up to visibleSequence, the newest record whose grace period
+// has passed.
+func (s Shard) ReadChanges(reader kv.Reader, request *wire.ReadChangesRequest, visibleSequence uint64) (*wire.ReadChangesResponse, error) {
+	isSelected := make([]bool, s.PlacementGroupCount)
+	for _, group := range request.Groups {
+		if err := s.validateGroup(group); err != nil {
+			return nil, err
+		}
+		isSelected[group] = true
+	}
+	totals := loadSummary(reader)
+	visibleSequence = min(visibleSequence, totals.newestSequence)
+	response := &wire.ReadChangesResponse{Cursor: request.Cursor, NewestIndex: totals.newestSequence}
+	if request.Cursor < totals.trimmedSequence {
+		// Reconciliation covers every earlier record, and a recent cursor is not trimmed again soon.
+		response.Trimmed, response.Cursor = true, max(totals.trimmedSequence, visibleSequence)
+		return response, nil
+	}
+	if request.Cursor >= visibleSequence {
+		return response, nil
+	}
+	readBytes := 0
+	scanFeed(reader, request.Cursor, min(visibleSequence, request.Cursor+maxReadRecords), func(sequence uint64, record []byte) bool {
+		visitChanges(record, func(c change) {
+			if isSelected[format.GetPlacementGroup(c.file.File, c.first, s.PlacementGroupCount)] {
+				response.Changes = append(response.Changes, &wire.Change{Kind: c.kind, Range: c.makeRange()})
+			}
+		})
+		response.Cursor = sequence
+		readBytes += len(record)
+		return readBytes < maxReadBytes
+	})
+	response.More = response.Cursor < visibleSequence
+	return response, nil
+}
+
+func (s Shard) validateGroup(group uint32) error {
+	if group >= s.PlacementGroupCount {
+		return newInvalidError("placement group is %d, expected less than %d", group, s.PlacementGroupCount)
+	}
+	return nil
+}
+
+// scanFeed visits the records with sequences in (after, through].
+func scanFeed(reader kv.Reader, after, through uint64, visit func(sequence uint64, record []byte) bool) {
+	reader.Scan(makeIntegerKey(prefixFeed, after+1), makeIntegerKey(prefixFeed, through+1), func(key, record []byte) bool {
+		return visit(decodeInteger(key[1:]), record)
+	})
+}
+
+// PlanTrim returns the next step toward a feed of at most maxBytes with no record at or below
+// expiredSequence, or nil if none is needed.
+func PlanTrim(reader kv.Reader, expiredSequence, maxBytes uint64) *wire.TrimFeedCommand {
+	totals := loadSummary(reader)
+	limit := min(totals.newestSequence, totals.trimmedSequence+maxTrimRecords)
+	through := max(totals.trimmedSequence, min(expiredSequence, limit))
+	if through < limit {
+		scanFeed(reader, through, limit, func(sequence uint64, record []byte) bool {
+			isOverLimit := totals.feedBytes-decodeInteger(record) > maxBytes
+			if isOverLimit {
+				through = sequence
+			}
+			return isOverLimit
+		})
+	}
+	if through == totals.trimmedSequence {
+		return nil
+	}
+	return &wire.TrimFeedCommand{ThroughSequence: through}
+}
+
+// TrimFeed deletes the oldest records of the change feed.
+func (b *Batch) TrimFeed(command *wire.TrimFeedCommand) {
+	totals := loadSummary(b.tx)
+	through := min(command.ThroughSequence, totals.newestSequence, totals.trimmedSequence+maxTrimRecords)
+	for totals.trimmedSequence < through {
+		totals.trimmedSequence++
+		b.tx.Delete(makeIntegerKey(prefixFeed, totals.trimmedSequence))
+	}
+	totals.store(b.tx)
+}
