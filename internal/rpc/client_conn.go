@@ -23,7 +23,9 @@ type pendingCall struct {
 	method *descriptor
 	// response is decoded before complete is called with nil.
 	response Message
-	complete func(error)
+	// complete is nil for a one-way request.
+	complete  func(error)
+	startTick int
 	// deadline is zero if there is none, or if the caller enforces it.
 	deadline time.Time
 }
@@ -105,10 +107,14 @@ func (c *clientConn) dial() (Conn, error) {
 	return conn, nil
 }
 
+// ErrRefused is wrapped by a PermissionDenied or UnsupportedVersion error that concerns the connection
+// to one server, rather than the request. Another server may accept the same request.
+var ErrRefused = errors.New("handshake refused")
+
 // classifyError keeps the class of errors that a retry cannot fix. All others become Unavailable.
 func (c *clientConn) classifyError(err error) error {
 	if errors.Is(err, errcode.PermissionDenied) || errors.Is(err, errcode.UnsupportedVersion) {
-		return fmt.Errorf("connection to %s: %w", c.target.address, err)
+		return fmt.Errorf("connection to %s: %w: %w", c.target.address, ErrRefused, err)
 	}
 	return errcode.New(errcode.Unavailable, "connection to %s: %v", c.target.address, err)
 }
@@ -154,9 +160,13 @@ func (c *clientConn) addCall(call pendingCall) (callID uint64, callCount int, er
 		return 0, 0, errcode.New(errcode.Overloaded, "connection to %s has %d calls in flight and %d unsent bytes",
 			c.target.address, len(c.calls), queuedBytes)
 	}
-	c.lastCallID++
-	c.calls[c.lastCallID] = call
 	c.scheduleTickLocked()
+	if call.complete == nil {
+		return oneWayCallID, 0, nil
+	}
+	c.lastCallID++
+	call.startTick = c.tickCount
+	c.calls[c.lastCallID] = call
 	return c.lastCallID, len(c.calls), nil
 }
 

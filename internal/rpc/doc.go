@@ -11,6 +11,8 @@
 //
 //	code (4) | redirect size (2) | redirect | message
 //
+// A request with call ID 0 is one-way: it gets no reply, not even an error.
+//
 // A ping has no payload. Its pong echoes the call ID, which holds the sender's clock. A pong with call
 // ID 0 is unsolicited: it shows that the server is receiving a long transfer.
 //

@@ -21,6 +21,7 @@ const (
 
 	magic            = "blindfs"
 	headerSize       = 19
+	oneWayCallID     = 0
 	errorPrefixSize  = 6
 	maxErrorTextSize = 4096
 )
@@ -145,7 +146,9 @@ type errorPayload errcode.Error
 // newErrorPayload classifies the error of a handler.
 func newErrorPayload(err error) *errorPayload {
 	payload := &errorPayload{Code: errcode.GetCode(err)}
-	if payload.Code == errcode.Internal && (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled)) {
+	isContextError := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled)
+	// To a caller, Closed would mean that its own pool is closed, not that the server is shutting down.
+	if payload.Code == errcode.Closed || payload.Code == errcode.Internal && isContextError {
 		payload.Code = errcode.Unavailable
 	}
 	if detailed, ok := errors.AsType[*errcode.Error](err); ok && len(detailed.Redirect) <= maxErrorTextSize {

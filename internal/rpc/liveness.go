@@ -11,8 +11,8 @@ import (
 // does not blame its servers.
 const (
 	tickInterval = 100 * time.Millisecond
-	// pingTicks is the silence between pings while a call is in flight.
-	pingTicks = 3
+	// pingTicks is the interval between pings while the server is silent or a call is slow.
+	pingTicks = 2
 	// unresponsiveTicks is the silence after which callers are advised to prefer other servers.
 	unresponsiveTicks = 6
 	// failureTicks is the silence that ends the connection. It is far above unresponsiveTicks, so that a
@@ -32,12 +32,23 @@ type liveness struct {
 	received     atomic.Bool
 	unresponsive atomic.Bool
 	roundTrip    atomic.Int64
+	// acknowledgedAge is the connection's age when the last answered ping was sent.
+	acknowledgedAge atomic.Int64
 
 	// The remaining fields are guarded by clientConn.mutex.
 	timer         *time.Timer
 	tickScheduled bool
 	tickCount     int
 	silentTicks   int
+	lastPingTick  int
+}
+
+func (l *liveness) getStatus() ServerStatus {
+	return ServerStatus{
+		Unresponsive:     l.unresponsive.Load(),
+		RoundTrip:        time.Duration(l.roundTrip.Load()),
+		AcknowledgedTime: l.startTime.Add(time.Duration(l.acknowledgedAge.Load())),
+	}
 }
 
 func (c *clientConn) markEstablished() {
@@ -75,8 +86,12 @@ func (c *clientConn) runTick() {
 	if silentTicks >= unresponsiveTicks+latencyTicks {
 		c.unresponsive.Store(true)
 	}
-	needsPing := silentTicks > 0 && silentTicks%pingTicks == 0 || c.tickCount%roundTripSampleTicks == 0
-	expired := c.takeExpiredCallsLocked()
+	expired, oldestCallTicks := c.takeExpiredCallsLocked()
+	sincePing := c.tickCount - c.lastPingTick
+	needsPing := sincePing >= roundTripSampleTicks || sincePing >= pingTicks && max(silentTicks, oldestCallTicks) > pingTicks
+	if needsPing {
+		c.lastPingTick = c.tickCount
+	}
 	c.tickScheduled = false
 	if len(c.calls) > 0 || silentTicks > 0 {
 		c.scheduleTickLocked()
@@ -95,15 +110,17 @@ func (c *clientConn) runTick() {
 	}
 }
 
-func (c *clientConn) takeExpiredCallsLocked() (expired []pendingCall) {
+// takeExpiredCallsLocked also returns the age of the oldest call.
+func (c *clientConn) takeExpiredCallsLocked() (expired []pendingCall, oldestCallTicks int) {
 	now := time.Now()
 	for callID, call := range c.calls {
+		oldestCallTicks = max(oldestCallTicks, c.tickCount-call.startTick)
 		if !call.deadline.IsZero() && !now.Before(call.deadline) {
 			expired = append(expired, call)
 			delete(c.calls, callID)
 		}
 	}
-	return expired
+	return expired, oldestCallTicks
 }
 
 // getTimestamp returns the age of the connection in nanoseconds, plus 1 so that it is never 0.
@@ -121,6 +138,7 @@ func (c *clientConn) recordPong(timestamp uint64) {
 	if timestamp == 0 || timestamp > now {
 		return
 	}
+	c.acknowledgedAge.Store(max(c.acknowledgedAge.Load(), int64(timestamp)))
 	sample := int64(now - timestamp)
 	if estimate := c.roundTrip.Load(); estimate != 0 {
 		sample = min(sample, (3*estimate+min(sample, 2*estimate+int64(time.Millisecond)))/4)

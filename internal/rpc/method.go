@@ -90,6 +90,13 @@ func (m *Method[Request, Response]) Start(pool *Pool, address string, request *R
 	}
 }
 
+// Send sends a one-way request without blocking, in order with those of Start. The server discards the
+// handler's reply, so a nil error means only that the request was queued.
+func (m *Method[Request, Response]) Send(pool *Pool, address string, request *Request) error {
+	_, _, err := pool.startCall(address, pendingCall{method: &m.descriptor}, any(request).(Message), 0)
+	return err
+}
+
 // Handle serves the method with one goroutine per request. ctx ends at the caller's deadline, with the
 // connection, or when handle returns.
 func (m *Method[Request, Response]) Handle(server *Server, handle func(ctx context.Context, caller Peer, request *Request) (*Response, error)) {

@@ -60,13 +60,17 @@ type ServerStatus struct {
 	Unresponsive bool
 	// RoundTrip is the smoothed round-trip time of pings, or 0 before the first.
 	RoundTrip time.Duration
+	// AcknowledgedTime is when the last answered ping was sent. If a call that was started earlier is
+	// still in flight, its request and response are not waiting behind other traffic: the server has
+	// held it for at least the difference, or a frame was lost.
+	AcknowledgedTime time.Time
 }
 
 // GetServerStatus does not block. If the connection has failed, it begins a new one, so a caller that
 // avoids unresponsive servers still learns of their recovery.
 func (p *Pool) GetServerStatus(address string, role Role) ServerStatus {
 	if conn := p.getConn(endpoint{address, role}, false); conn != nil {
-		return ServerStatus{Unresponsive: conn.unresponsive.Load(), RoundTrip: time.Duration(conn.roundTrip.Load())}
+		return conn.getStatus()
 	}
 	return ServerStatus{}
 }
@@ -106,7 +110,7 @@ func (p *Pool) startCall(address string, call pendingCall, request Message, time
 	}
 	h.callID = callID
 	if err := conn.sender.send(h, request, callCount); err != nil {
-		if _, ok := conn.takeCall(callID); ok {
+		if _, ok := conn.takeCall(callID); ok || callID == oneWayCallID {
 			return nil, 0, err
 		}
 	}

@@ -129,6 +129,10 @@ func (c *serverConn) sendControlFrame(h header, payload Message) {
 }
 
 func (c *serverConn) sendError(callID uint64, err error) {
+	if callID == oneWayCallID {
+		c.server.logger.Debug("one-way request failed", "caller", c.peer.Name, "error", err)
+		return
+	}
 	payload := newErrorPayload(err)
 	c.sendControlFrame(header{payloadSize: payload.SizeVT(), kind: kindError, callID: callID}, payload)
 }
@@ -184,7 +188,7 @@ func (call *serverCall) reply(response Message, err error) {
 	if !call.finish() {
 		return
 	}
-	if err == nil {
+	if err == nil && call.header.callID != oneWayCallID {
 		err = call.sendResponse(response)
 	}
 	if err != nil {
