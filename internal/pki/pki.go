@@ -1,0 +1,126 @@
+// Package pki issues and loads the certificates of a cluster.
+//
+// A cluster has one certificate authority. A node's certificate carries its role and name in the
+// subject. Only the certificates of servers have the server key usage and the DNS name that dialers
+// verify, so a client cannot pose as a server. Certificates name no address, so nodes can move. These
+// keys authenticate connections only; they give no access to file contents.
+package pki
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"fmt"
+	"time"
+	"unicode/utf8"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/rpc"
+)
+
+const (
+	serverName    = "server.blindfs.invalid"
+	maxNameLength = 64 // The limit of X.509 on a common name.
+	// maxClockSkew backdates certificates, for nodes whose clocks are behind the issuer's.
+	maxClockSkew      = 24 * time.Hour
+	authorityLifetime = 20 * 365 * 24 * time.Hour
+	nodeLifetime      = 10 * 365 * 24 * time.Hour
+)
+
+// Authority is the certificate authority of a cluster.
+type Authority struct {
+	keyPair
+}
+
+// Credentials is what one node needs to make and accept connections.
+type Credentials struct {
+	// Peer is the identity in the node's certificate.
+	Peer rpc.Peer
+	keyPair
+	authority *x509.Certificate
+}
+
+type keyPair struct {
+	certificate *x509.Certificate
+	key         ed25519.PrivateKey
+}
+
+// NewAuthority creates an authority with a random key.
+func NewAuthority() (*Authority, error) {
+	pair, err := createKeyPair(&x509.Certificate{
+		// The random suffix lets TLS tell a foreign authority from a bad signature.
+		Subject:               pkix.Name{CommonName: "blindfs cluster " + rand.Text()},
+		KeyUsage:              x509.KeyUsageCertSign,
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		MaxPathLenZero:        true,
+	}, authorityLifetime, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &Authority{pair}, nil
+}
+
+// Issue creates a key and a certificate for peer.
+func (a *Authority) Issue(peer rpc.Peer) (*Credentials, error) {
+	if _, err := rpc.ParseRole(peer.Role.String()); err != nil {
+		return nil, err
+	}
+	if peer.Name == "" || len(peer.Name) > maxNameLength || !utf8.ValidString(peer.Name) {
+		return nil, errcode.New(errcode.InvalidArgument, "node name is %q, expected 1 to %d bytes of UTF-8", peer.Name, maxNameLength)
+	}
+	template := &x509.Certificate{
+		Subject:               rpc.GetSubject(peer),
+		KeyUsage:              x509.KeyUsageDigitalSignature,
+		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+		BasicConstraintsValid: true,
+	}
+	if peer.Role != rpc.RoleClient {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+		template.DNSNames = []string{serverName}
+	}
+	pair, err := createKeyPair(template, nodeLifetime, &a.keyPair)
+	if err != nil {
+		return nil, err
+	}
+	return &Credentials{Peer: peer, keyPair: pair, authority: a.certificate}, nil
+}
+
+// createKeyPair self-signs if issuer is nil.
+func createKeyPair(template *x509.Certificate, lifetime time.Duration, issuer *keyPair) (keyPair, error) {
+	publicKey, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return keyPair{}, fmt.Errorf("generate key: %w", err)
+	}
+	if issuer == nil {
+		issuer = &keyPair{template, key}
+	}
+	template.NotBefore, template.NotAfter = time.Now().Add(-maxClockSkew), time.Now().Add(lifetime)
+	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.certificate, publicKey, issuer.key)
+	if err != nil {
+		return keyPair{}, fmt.Errorf("create certificate for %q: %w", template.Subject, err)
+	}
+	certificate, err := x509.ParseCertificate(encoded)
+	return keyPair{certificate, key}, err
+}
+
+// TLSConfig returns the configuration for rpc.NewTLSNetwork. It trusts only the cluster's authority.
+func (c *Credentials) TLSConfig() *tls.Config {
+	roots := c.getRoots()
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{{Certificate: [][]byte{c.certificate.Raw}, PrivateKey: c.key, Leaf: c.certificate}},
+		RootCAs:      roots,
+		ClientCAs:    roots,
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+		ServerName:   serverName,
+	}
+}
+
+func (c *Credentials) getRoots() *x509.CertPool {
+	roots := x509.NewCertPool()
+	roots.AddCert(c.authority)
+	return roots
+}
