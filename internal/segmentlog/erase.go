@@ -1,0 +1,74 @@
+package segmentlog
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+)
+
+// ByteRange is a range of a segment file.
+type ByteRange struct {
+	Offset, Length int64
+}
+
+// GetPayloadRange returns the range of length bytes at offset of the payload of the record at p.
+func (p Position) GetPayloadRange(offset, length int) ByteRange {
+	return ByteRange{Offset: int64(p.Offset) + HeaderSize + int64(offset), Length: int64(length)}
+}
+
+// Erase durably overwrites payload ranges of a sealed segment with zeros. The records then fail
+// their checksums, so their other bytes are readable only by ReadAt and ScanSegment. The caller must
+// not remove the segment during the call.
+func (l *Log) Erase(number uint64, ranges []ByteRange) error {
+	l.mutex.Lock()
+	index, err := l.findSealedSegment(number)
+	if err != nil {
+		l.mutex.Unlock()
+		return err
+	}
+	segment := l.segments[index]
+	l.mutex.Unlock()
+	for _, r := range ranges {
+		if r.Offset < 0 || r.Length < 0 {
+			return errcode.New(errcode.InvalidArgument, "range to erase has offset %d and length %d", r.Offset, r.Length)
+		}
+	}
+
+	file, err := l.options.FS.OpenReadWrite(l.getPath(segment), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	for _, r := range ranges {
+		if err := writeZeros(file, r.Offset, min(r.Offset+r.Length, segment.FileSize)); err != nil {
+			return errors.Join(err, file.Close())
+		}
+	}
+	return errors.Join(file.SyncData(), file.Close())
+}
+
+// eraseTail erases the bytes of file from offset on. vfs.File has no Truncate method, but the
+// operating system's files do.
+func eraseTail(file vfs.File, offset int64) error {
+	if truncater, ok := file.(interface{ Truncate(int64) error }); ok {
+		return truncater.Truncate(offset)
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	return writeZeros(file, offset, info.Size())
+}
+
+// zeros is never modified.
+var zeros [256 << 10]byte
+
+func writeZeros(file vfs.File, start, end int64) error {
+	for ; start < end; start += int64(len(zeros)) {
+		if _, err := file.WriteAt(zeros[:min(end-start, int64(len(zeros)))], start); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package segmentlog
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+)
+
+// recoverSegments lists the segments, seals those that a crash left unsealed, and deletes spares.
+// The caller syncs the directory.
+func (l *Log) recoverSegments() error {
+	fileSystem := l.options.FS
+	names, err := fileSystem.List(l.options.Directory)
+	if err != nil {
+		return err
+	}
+	// In this order a segment's sealed name precedes its active name.
+	slices.Sort(names)
+	l.tail = Position{Segment: 1}
+	for _, name := range names {
+		path := fileSystem.PathJoin(l.options.Directory, name)
+		segment, isSegment := parseSegmentName(name)
+		// A crash during a rename can leave both names on a file system without atomic renames.
+		isDuplicate := isSegment && segment.Number < l.tail.Segment
+		if isDuplicate || strings.HasSuffix(name, spareSuffix) {
+			if err := fileSystem.Remove(path); err != nil {
+				return err
+			}
+			continue
+		}
+		if !isSegment {
+			continue
+		}
+		info, err := fileSystem.Stat(path)
+		if err != nil {
+			return err
+		}
+		segment.FileSize = info.Size()
+		if !segment.sealed {
+			if segment, err = l.recoverSegment(segment); err != nil {
+				return err
+			}
+		}
+		l.addSegment(segment)
+		l.tail.Segment = segment.Number + 1
+	}
+	return nil
+}
+
+// recoverSegment seals a segment at the start of its torn tail.
+func (l *Log) recoverSegment(segment Segment) (Segment, error) {
+	file, err := l.options.FS.OpenReadWrite(l.getPath(segment), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return Segment{}, err
+	}
+	reader := &segmentReader{file: file, segment: segment, size: segment.FileSize, windowSize: scanWindowSize}
+	if segment.Size, err = reader.findTornTail(); err == nil {
+		segment, err = l.sealSegment(segment, file)
+	}
+	return segment, errors.Join(err, file.Close())
+}
+
+// findTornTail returns the offset of the first invalid record that no later header proves to have
+// been synced. An invalid record before that offset is corruption, which reading it reports.
+func (r *segmentReader) findTornTail() (int64, error) {
+	var offset int64
+	err := r.scanHeaders(0, func(_ int64, h header) error {
+		offset = max(offset, int64(h.durableSize))
+		return nil
+	})
+	for err == nil {
+		var payload []byte
+		if payload, err = r.readRecord(offset); errors.Is(err, errcode.Corrupt) {
+			return offset, nil
+		}
+		offset += HeaderSize + int64(len(payload))
+	}
+	return 0, err
+}

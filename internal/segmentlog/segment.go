@@ -1,0 +1,274 @@
+package segmentlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+)
+
+// File names, with the segment's number, salt and size.
+const (
+	activeNameFormat = "%016x-%08x.active"
+	sealedNameFormat = "%016x-%08x-%08x.sealed"
+	spareSuffix      = ".spare"
+)
+
+// Segment describes a segment file.
+type Segment struct {
+	Number uint64
+	// Size is the size of the durable records, headers included.
+	Size int64
+	// FileSize is at least Size.
+	FileSize int64
+	// Recycled is set while the file can hold bytes of a removed segment after its records. Sealing
+	// erases them.
+	Recycled bool
+
+	sealed bool
+	salt   uint32
+}
+
+func (s Segment) getName() string {
+	if s.sealed {
+		return fmt.Sprintf(sealedNameFormat, s.Number, s.salt, s.Size)
+	}
+	return fmt.Sprintf(activeNameFormat, s.Number, s.salt)
+}
+
+// parseSegmentName is the inverse of getName.
+func parseSegmentName(name string) (Segment, bool) {
+	var s Segment
+	_, err := fmt.Sscanf(name, sealedNameFormat, &s.Number, &s.salt, &s.Size)
+	if s.sealed = err == nil; !s.sealed {
+		s = Segment{}
+		_, err = fmt.Sscanf(name, activeNameFormat, &s.Number, &s.salt)
+	}
+	return s, err == nil && s.Size >= 0 && s.getName() == name
+}
+
+func (l *Log) getPath(s Segment) string {
+	return l.options.FS.PathJoin(l.options.Directory, s.getName())
+}
+
+// ListSegments returns the segments in ascending order. The last one is the active segment. The
+// callbacks of the records in the others have returned.
+func (l *Log) ListSegments() []Segment {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clone(l.segments)
+}
+
+func (l *Log) getActiveSegment() Segment {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.segments[len(l.segments)-1]
+}
+
+// findSegment returns the index of a segment in l.segments.
+func (l *Log) findSegment(number uint64) (int, error) {
+	if l.closed {
+		return 0, l.newClosedError()
+	}
+	index, found := slices.BinarySearchFunc(l.segments, number, func(s Segment, number uint64) int { return cmp.Compare(s.Number, number) })
+	if !found {
+		return 0, errcode.New(errcode.NotFound, "segment %d of log %s", number, l.options.Directory)
+	}
+	return index, nil
+}
+
+// findSealedSegment is like findSegment, but refuses the active segment.
+func (l *Log) findSealedSegment(number uint64) (int, error) {
+	index, err := l.findSegment(number)
+	if err == nil && index == len(l.segments)-1 {
+		err = errcode.New(errcode.InvalidArgument, "segment %d of log %s is active", number, l.options.Directory)
+	}
+	return index, err
+}
+
+func (l *Log) addSegment(s Segment) {
+	l.segments = append(l.segments, Segment{})
+	l.updateLastSegment(s)
+}
+
+func (l *Log) updateLastSegment(s Segment) {
+	last := &l.segments[len(l.segments)-1]
+	l.usage.RecordBytes += s.Size - last.Size
+	l.usage.FileBytes += s.FileSize - last.FileSize
+	*last = s
+}
+
+// startSegment creates the active segment, from a spare if there is one, and syncs the directory.
+func (l *Log) startSegment(number uint64) error {
+	segment := Segment{Number: number, salt: rand.Uint32()}
+	if spare, ok := l.takeSpare(); ok {
+		if err := l.options.FS.Rename(l.getPath(spare)+spareSuffix, l.getPath(segment)); err != nil {
+			return err
+		}
+		segment.FileSize, segment.Recycled = spare.FileSize, true
+	}
+	file, err := l.options.FS.OpenReadWrite(l.getPath(segment), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	l.addSegment(segment)
+	l.active = newHandle(segment, file)
+	l.mutex.Unlock()
+	return l.directory.Sync()
+}
+
+// sealActiveSegment seals the active segment, if there is one. The caller syncs the directory.
+func (l *Log) sealActiveSegment() error {
+	if l.active == nil {
+		return nil
+	}
+	segment, err := l.sealSegment(l.getActiveSegment(), l.active.file)
+	if err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	l.updateLastSegment(segment)
+	active := l.active
+	l.active = nil
+	l.mutex.Unlock()
+	return active.release()
+}
+
+// sealSegment erases what follows the records of segment, syncs its file and renames it.
+func (l *Log) sealSegment(segment Segment, file vfs.File) (Segment, error) {
+	if err := eraseTail(file, segment.Size); err != nil {
+		return Segment{}, err
+	}
+	if err := file.Sync(); err != nil {
+		return Segment{}, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return Segment{}, err
+	}
+	sealed := Segment{Number: segment.Number, Size: segment.Size, FileSize: info.Size(), sealed: true, salt: segment.salt}
+	return sealed, l.options.FS.Rename(l.getPath(segment), l.getPath(sealed))
+}
+
+// Remove durably removes sealed segments. A crash during the call keeps any subset of them.
+func (l *Log) Remove(numbers ...uint64) error {
+	var spares []Segment
+	for _, number := range numbers {
+		segment, spareCount, err := l.detachSegment(number)
+		if err != nil {
+			return err
+		}
+		path := l.getPath(segment)
+		if spareCount+len(spares) < l.options.MaxSpareSegments && segment.FileSize >= int64(l.options.SegmentSize/2) {
+			err = l.options.FS.Rename(path, path+spareSuffix)
+			spares = append(spares, segment)
+		} else {
+			err = l.options.FS.Remove(path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	// A spare must not be overwritten while a crash could restore its old name.
+	if err := l.directory.Sync(); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, spare := range spares {
+		l.spares = append(l.spares, spare)
+		l.usage.SpareBytes += spare.FileSize
+	}
+	return nil
+}
+
+// detachSegment hides a sealed segment from readers.
+func (l *Log) detachSegment(number uint64) (segment Segment, spareCount int, err error) {
+	l.mutex.Lock()
+	index, err := l.findSealedSegment(number)
+	if err != nil {
+		l.mutex.Unlock()
+		return Segment{}, 0, err
+	}
+	segment, spareCount = l.segments[index], len(l.spares)
+	l.segments = slices.Delete(l.segments, index, index+1)
+	l.usage.RecordBytes -= segment.Size
+	l.usage.FileBytes -= segment.FileSize
+	cached, _ := l.handles.Peek(number)
+	l.handles.Remove(number)
+	l.mutex.Unlock()
+	return segment, spareCount, cached.release()
+}
+
+// RemoveBefore removes the sealed segments below number, oldest first, so that a crash leaves no gap.
+func (l *Log) RemoveBefore(number uint64) error {
+	segments := l.ListSegments()
+	for _, segment := range segments[:len(segments)-1] {
+		if segment.Number >= number {
+			break
+		}
+		if err := l.Remove(segment.Number); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReleaseSpares deletes the files that are kept for recycling.
+func (l *Log) ReleaseSpares() error {
+	spare, ok := l.takeSpare()
+	if !ok {
+		return nil
+	}
+	for ; ok; spare, ok = l.takeSpare() {
+		if err := l.options.FS.Remove(l.getPath(spare) + spareSuffix); err != nil {
+			return err
+		}
+	}
+	return l.directory.Sync()
+}
+
+func (l *Log) takeSpare() (Segment, bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.spares) == 0 {
+		return Segment{}, false
+	}
+	spare := l.spares[0]
+	l.spares = l.spares[1:]
+	l.usage.SpareBytes -= spare.FileSize
+	return spare, true
+}
+
+// createDirectory durably creates path and its ancestors, and opens it.
+func createDirectory(fileSystem vfs.FS, path string) (vfs.File, error) {
+	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	for child, parent := path, fileSystem.PathDir(path); parent != child; child, parent = parent, fileSystem.PathDir(parent) {
+		directory, err := fileSystem.OpenDir(parent)
+		if errors.Is(err, fs.ErrPermission) {
+			break // This process did not create it.
+		}
+		if err != nil {
+			return nil, err
+		}
+		// An ancestor on a read-only or virtual file system cannot be synced and has no need to be.
+		if err := errors.Join(directory.Sync(), directory.Close()); err != nil && !isSyncUnsupported(err) {
+			return nil, err
+		}
+	}
+	return fileSystem.OpenDir(path)
+}
+
+func isSyncUnsupported(err error) bool {
+	return errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS)
+}
