@@ -5,23 +5,17 @@
 package config
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/google/renameio/v2/maybe"
 	"github.com/pelletier/go-toml/v2"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
-	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/keyring"
 )
@@ -33,7 +27,6 @@ const (
 	DefaultVolume = "default"
 
 	defaultHeadDirectory = "keyring-heads"
-	maxFileSize          = 1 << 20
 )
 
 // File is the content of client.toml.
@@ -88,14 +81,15 @@ func Load(path string) (*File, error) {
 	if path, err = filepath.Abs(path); err != nil {
 		return nil, err
 	}
-	text, err := readText(path)
-	if err != nil {
-		return nil, fmt.Errorf("load configuration: %w", err)
+	file := &File{Version: format.Version}
+	if err := ReadTOML(path, file); err != nil {
+		return nil, err
 	}
-	file, err := parse(text)
-	if err != nil {
-		return nil, errcode.New(errcode.InvalidArgument, "configuration %s: %v", path, err)
+	if err := file.validate(); err != nil {
+		return nil, newInvalidError(path, err)
 	}
+	file.Volume = cmp.Or(file.Volume, DefaultVolume)
+	file.Keys.HeadDirectory = cmp.Or(file.Keys.HeadDirectory, defaultHeadDirectory)
 	for _, field := range file.listPaths() {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(filepath.Dir(path), *field)
@@ -114,7 +108,7 @@ func (f *File) Write(path string) error {
 	stored := *f
 	stored.Version = format.Version
 	if err := stored.validate(); err != nil {
-		return errcode.New(errcode.InvalidArgument, "configuration %s: %v", path, err)
+		return newInvalidError(path, err)
 	}
 	for _, field := range stored.listPaths() {
 		if relative, err := filepath.Rel(directory, *field); err == nil && filepath.IsLocal(relative) {
@@ -130,25 +124,6 @@ func (f *File) Write(path string) error {
 
 func (f *File) listPaths() []*string {
 	return []*string{&f.Keys.Identity, &f.Keys.RecoveryRecipient, &f.Keys.HeadDirectory, &f.TLS.Authority, &f.TLS.Certificate, &f.TLS.Key}
-}
-
-func parse(text []byte) (*File, error) {
-	file := &File{Version: format.Version}
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(file)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return nil, fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := malformed.Position()
-		return nil, fmt.Errorf("line %d: %w", line, err)
-	}
-	if err != nil {
-		return nil, err
-	}
-	file.Volume = cmp.Or(file.Volume, DefaultVolume)
-	file.Keys.HeadDirectory = cmp.Or(file.Keys.HeadDirectory, defaultHeadDirectory)
-	return file, file.validate()
 }
 
 func (f *File) validate() error {
@@ -181,21 +156,4 @@ func (f *File) validate() error {
 		return fmt.Errorf("keys.root_key: %w", err)
 	}
 	return nil
-}
-
-// readText returns a small text file as UTF-8. A byte order mark selects UTF-8 or UTF-16.
-func readText(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxFileSize+1))
-	if err != nil {
-		return nil, err
-	}
-	if len(text) > maxFileSize {
-		return nil, errcode.New(errcode.TooLarge, "%s is larger than %d bytes", path, maxFileSize)
-	}
-	return text, nil
 }

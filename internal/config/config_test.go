@@ -117,7 +117,7 @@ func TestLoadNamesTheCause(t *testing.T) {
 
 func TestWrittenDirectoryCanBeMoved(t *testing.T) {
 	original, moved := filepath.Join(t.TempDir(), "original"), filepath.Join(t.TempDir(), "moved")
-	file, err := parse([]byte(sample))
+	file, err := loadText(t, t.TempDir(), sample)
 	require.NoError(t, err)
 	file.Timeout = Duration{}
 	file.Keys, err = CreateKeys(original)
@@ -144,10 +144,10 @@ func TestCreateKeysKeepsExistingIdentity(t *testing.T) {
 	require.Equal(t, trust.Root, identity.VerifyingKey())
 }
 
-func FuzzParse(f *testing.F) {
+func FuzzLoad(f *testing.F) {
 	f.Add([]byte(sample))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		file, err := parse(text)
+		file, err := loadText(t, t.TempDir(), string(text))
 		if err != nil {
 			return
 		}

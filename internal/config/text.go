@@ -1,0 +1,59 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+)
+
+const maxFileSize = 1 << 20
+
+// ReadTOML decodes the file at path into target. An unknown key is an error.
+func ReadTOML(path string, target any) error {
+	text, err := readText(path)
+	if err != nil {
+		return fmt.Errorf("load configuration: %w", err)
+	}
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		err = fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
+	} else if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		err = fmt.Errorf("line %d: %w", line, err)
+	}
+	if err != nil {
+		return newInvalidError(path, err)
+	}
+	return nil
+}
+
+func newInvalidError(path string, cause error) error {
+	return errcode.New(errcode.InvalidArgument, "configuration %s: %v", path, cause)
+}
+
+// readText returns a small text file as UTF-8. A byte order mark selects UTF-8 or UTF-16.
+func readText(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxFileSize+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) > maxFileSize {
+		return nil, errcode.New(errcode.TooLarge, "%s is larger than %d bytes", path, maxFileSize)
+	}
+	return text, nil
+}
