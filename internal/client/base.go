@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// base is the part of a file that mutations are applied to: its state, and the blocks that they may
+// cover only in part. Those blocks are the commit's read set, even if they are overwritten whole.
+type base struct {
+	state *fileState
+	// indices is ascending.
+	indices []uint64
+	blocks  map[uint64]block
+	// damage holds the error for each block that could not be read, and so has no plaintext.
+	damage map[uint64]error
+}
+
+// getBaseIndices returns the ascending indices of the blocks that mutations need under state.
+// Without a state, it leaves out the edge block that an append needs.
+func getBaseIndices(mutations []mutation, state *fileState) []uint64 {
+	indices := make([]uint64, 0, 2)
+	for index := range mutations {
+		if m := &mutations[index]; m.kind != kindAppend {
+			first, last := m.getBoundaryBlocks()
+			indices = append(indices, first, last)
+		} else if state != nil {
+			indices = append(indices, state.getEdgeIndex())
+		}
+	}
+	slices.Sort(indices)
+	return slices.Compact(indices)
+}
+
+// getCachedBase assembles a base from the cache, or returns nil. It may well be stale.
+func (f *file) getCachedBase(mutations []mutation) *base {
+	state := f.lastState.Load()
+	if state == nil {
+		return nil
+	}
+	result := &base{state: state, indices: getBaseIndices(mutations, state), blocks: map[uint64]block{}}
+	for _, index := range result.indices {
+		if index > state.getEdgeIndex() {
+			continue
+		}
+		found, ok := f.volume.client.blocks.Get(f.getBlockKey(index))
+		if !ok || index == state.getEdgeIndex() && found.writeID != state.edgeWriteID {
+			return nil
+		}
+		result.blocks[index] = found
+	}
+	return result
+}
+
+// lookUpBase returns the current map entries that mutations need.
+func (f *file) lookUpBase(ctx context.Context, mutations []mutation) (*blockMap, error) {
+	var ranges []*wire.BlockRange
+	for _, index := range getBaseIndices(mutations, nil) {
+		ranges = append(ranges, &wire.BlockRange{FirstBlock: index, BlockCount: 1})
+	}
+	return f.lookUp(ctx, ranges, nil)
+}
+
+// fetchBase reads the blocks that mutations need, at the versions in current. A damaged block is no
+// error yet, because a mutation may replace it whole.
+func (f *file) fetchBase(ctx context.Context, mutations []mutation, current *blockMap) (*base, error) {
+	result := &base{state: current.state, indices: getBaseIndices(mutations, current.state)}
+	var extents []extent
+	for _, index := range result.indices {
+		if writeID := current.getWriteID(index); writeID != (format.WriteID{}) {
+			extents = append(extents, extent{first: index, end: index + 1, writeID: writeID})
+		}
+	}
+	var err error
+	if result.blocks, err = f.getBlocks(ctx, extents); !isDamage(err) {
+		return result, err
+	}
+	result.blocks, result.damage = map[uint64]block{}, map[uint64]error{}
+	for _, single := range extents {
+		blocks, err := f.getBlocks(ctx, []extent{single})
+		if isDamage(err) {
+			result.damage[single.first] = err
+		} else if err != nil {
+			return nil, err
+		}
+		result.blocks[single.first] = block{writeID: single.writeID, plaintext: blocks[single.first].plaintext}
+	}
+	return result, nil
+}
+
+// hasVersions reports whether current names the same version of every block of the base.
+func (b *base) hasVersions(current *blockMap) bool {
+	return !slices.ContainsFunc(b.indices, func(index uint64) bool {
+		return b.blocks[index].writeID != current.getWriteID(index)
+	})
+}
+
+func (b *base) getReadSet() []*wire.BlockVersion {
+	readSet := make([]*wire.BlockVersion, len(b.indices))
+	for position, index := range b.indices {
+		readSet[position] = &wire.BlockVersion{BlockIndex: index}
+		if found, ok := b.blocks[index]; ok {
+			readSet[position].WriteId = found.writeID[:]
+		}
+	}
+	return readSet
+}

@@ -1,0 +1,123 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/keyring"
+	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/replica"
+	"github.com/blindfs/blindfs/internal/rpc"
+)
+
+const (
+	defaultTimeout    = 30 * time.Second
+	defaultCacheBytes = 32 << 20
+	// cleanupTimeout bounds requests whose loss only delays the release of resources on servers.
+	cleanupTimeout = 2 * time.Second
+)
+
+// Config configures a Client.
+type Config struct {
+	// MetaAddresses lists at least one metadata server.
+	MetaAddresses []string
+	Network       rpc.Network
+	Identity      *keyring.Identity
+	Trust         keyring.Trust
+	// Timeout bounds how long a call may go without progress. Zero selects 30 s, and a negative
+	// value disables the bound.
+	Timeout time.Duration
+	// CacheBytes bounds the cache of decrypted blocks. Zero selects 32 MiB.
+	CacheBytes int64
+	Logger     *slog.Logger
+}
+
+// Client is one session with a cluster, with its own connections and cache.
+type Client struct {
+	config     Config
+	pool       *rpc.Pool
+	meta       *metaclient.Client
+	storage    *replica.Client
+	shardCount uint32
+	sessions   *sessionKeeper
+	slots      *slotPool
+	blocks     *blockCache
+
+	// lifetime ends when the client is closed. The mutex orders its end with tasks.Go.
+	mutex       sync.Mutex
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	tasks       sync.WaitGroup
+}
+
+// Dial connects to a cluster. The session is opened by the first call that needs one.
+func Dial(ctx context.Context, config Config) (*Client, error) {
+	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
+	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	c := &Client{
+		config: config,
+		pool:   rpc.NewPool(config.Network),
+		slots:  newSlotPool(),
+		blocks: newBlockCache(config.CacheBytes),
+	}
+	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	c.meta = metaclient.New(c.pool, config.MetaAddresses)
+	c.storage = replica.New(c.pool, c.meta)
+	c.sessions = newSessionKeeper(c)
+
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	cluster, err := c.meta.GetCluster(ctx)
+	if err != nil {
+		c.Close()
+		return nil, fmt.Errorf("connect to %v: %w", config.MetaAddresses, err)
+	}
+	c.shardCount = cluster.ShardCount
+	return c, nil
+}
+
+// Meta returns the connection to the metadata service, for administrative calls.
+func (c *Client) Meta() *metaclient.Client { return c.meta }
+
+// Close ends the session, which releases its pins and open files, and closes the connections.
+func (c *Client) Close() error {
+	c.mutex.Lock()
+	c.endLifetime()
+	c.mutex.Unlock()
+	c.tasks.Wait()
+	c.sessions.close()
+	c.pool.Close()
+	return nil
+}
+
+// startTask runs task in the background unless the client is closed. Close cancels it and waits.
+func (c *Client) startTask(task func(ctx context.Context)) (started bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.lifetime.Err() != nil {
+		return false
+	}
+	c.tasks.Go(func() { task(c.lifetime) })
+	return true
+}
+
+func (c *Client) checkOpen() error {
+	if c.lifetime.Err() != nil {
+		return errcode.New(errcode.Closed, "client is closed")
+	}
+	return nil
+}
+
+// withTimeout applies Config.Timeout to one step of a call.
+func (c *Client) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if c.config.Timeout < 0 {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, c.config.Timeout)
+}

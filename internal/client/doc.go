@@ -1,0 +1,21 @@
+// Package client is the keyed side of blindfs: it encrypts, reads and mutates files by ID. The SDK,
+// the CLI and the mount are built on it. All types are safe for concurrent use.
+//
+// # A mutation
+//
+// WriteAt, Append and Truncate share one path, [Volume.mutate]:
+//
+//  1. Load a base: the file's length and the blocks that the mutation covers in part (base.go).
+//  2. Apply the mutation to the base in memory, which gives a draft (draft.go).
+//  3. Seal the draft's blocks under fresh write IDs and put them on a storage quorum (upload.go).
+//  4. Commit the new extents, naming the base's versions as the read set (mutate.go).
+//
+// # Invariants
+//
+//   - A base may be stale or mix generations. Only the commit check validates it, so cached data
+//     reaches an application only after a linearizable lookup has named its write ID.
+//   - Every attempt of a mutation carries the same operation ID, so it applies at most once.
+//   - A mutation that returns an error other than OutcomeUnknown has not applied and never will.
+//   - Plaintext past a file's length is zeros, so extending a file rewrites no old block.
+//   - Requests depend on the block indices that a call touches, never on offsets within blocks.
+package client

@@ -1,0 +1,108 @@
+package client
+
+import (
+	"maps"
+
+	"github.com/blindfs/blindfs/internal/format"
+)
+
+// draft is the result of applying mutations to a base in memory. It does no I/O.
+type draft struct {
+	base   *base
+	length int64
+	// blocks holds the plaintext of each block to write. It can alias a mutation's data, so a block
+	// is replaced and never modified.
+	blocks map[uint64][]byte
+	// cutBlockCount is the lowest block count that a truncate set, or 0.
+	cutBlockCount uint64
+	// hasEdge is set if the commit must write the edge block and reseal the length.
+	hasEdge bool
+}
+
+func newDraft(base *base) *draft {
+	return &draft{base: base, length: base.state.Size, blocks: map[uint64][]byte{}}
+}
+
+// apply adds a mutation and returns the offset at which it took effect. After an error the draft is
+// unchanged.
+func (d *draft) apply(m mutation) (offset int64, err error) {
+	if m.kind == kindAppend {
+		m.offset = d.length
+	}
+	if err := m.validate(); err != nil {
+		return 0, err
+	}
+	if m.kind == kindTruncate {
+		return m.offset, d.truncate(m.offset)
+	}
+	return m.offset, d.write(m.data, m.offset)
+}
+
+func (d *draft) write(data []byte, offset int64) error {
+	first, last := getTouchedBlocks(offset, len(data))
+	end := offset + int64(len(data))
+	firstBlock, err := d.mergeBlock(first, data, offset)
+	if err != nil {
+		return err
+	}
+	lastBlock := firstBlock
+	if last != first {
+		if lastBlock, err = d.mergeBlock(last, data, offset); err != nil {
+			return err
+		}
+	}
+	d.blocks[first], d.blocks[last] = firstBlock, lastBlock
+	for index := first + 1; index < last; index++ {
+		d.blocks[index] = data[getBlockOffset(index)-offset:][:format.BlockSize]
+	}
+	if last >= getBlockIndex(d.length) {
+		d.length, d.hasEdge = max(d.length, end), true
+		if edge := getBlockIndex(d.length); edge > last {
+			d.blocks[edge] = newPlaintext()
+		}
+	}
+	return nil
+}
+
+// mergeBlock returns a copy of a block with the overlapping part of a write applied.
+func (d *draft) mergeBlock(index uint64, data []byte, offset int64) ([]byte, error) {
+	merged, start := newPlaintext(), getBlockOffset(index)
+	// Bytes past the length are zeros, so covering the bytes before it replaces the block whole.
+	if offset > start || offset+int64(len(data)) < min(start+format.BlockSize, d.length) {
+		old, err := d.getBlock(index)
+		if err != nil {
+			return nil, err
+		}
+		copy(merged, old)
+	}
+	copyOverlap(merged, start, data, offset)
+	return merged, nil
+}
+
+func (d *draft) truncate(length int64) error {
+	edge, edgeBlock := getBlockIndex(length), newPlaintext()
+	if keptCount := length - getBlockOffset(edge); keptCount > 0 {
+		old, err := d.getBlock(edge)
+		if err != nil {
+			return err
+		}
+		copy(edgeBlock[:keptCount], old)
+	}
+	maps.DeleteFunc(d.blocks, func(index uint64, _ []byte) bool { return index > edge })
+	d.blocks[edge], d.length, d.hasEdge = edgeBlock, length, true
+	if d.cutBlockCount == 0 || edge < d.cutBlockCount {
+		d.cutBlockCount = edge + 1
+	}
+	return nil
+}
+
+// getBlock returns the current plaintext of a boundary block, or nil for a hole.
+func (d *draft) getBlock(index uint64) ([]byte, error) {
+	if plaintext, ok := d.blocks[index]; ok {
+		return plaintext, nil
+	}
+	if d.cutBlockCount != 0 && index >= d.cutBlockCount {
+		return nil, nil
+	}
+	return d.base.blocks[index].plaintext, d.base.damage[index]
+}

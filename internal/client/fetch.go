@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// transferConcurrency is the number of fragments that one call has in flight.
+const transferConcurrency = 8
+
+// runParallel calls task for each item, with bounded concurrency, and returns the first error.
+func runParallel[Item any](ctx context.Context, items []Item, task func(context.Context, Item) error) error {
+	if len(items) == 1 {
+		return task(ctx, items[0])
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(transferConcurrency)
+	for _, item := range items {
+		group.Go(func() error {
+			if err := groupContext.Err(); err != nil {
+				return errcode.New(errcode.Unavailable, "transfer stopped: %v", err)
+			}
+			return task(groupContext, item)
+		})
+	}
+	return group.Wait()
+}
+
+// isDamage reports whether err says that no replica has a usable copy of a block version.
+func isDamage(err error) bool {
+	return errors.Is(err, errcode.DataMissing) || errors.Is(err, errcode.Corrupt)
+}
+
+// fetchBlocks decrypts each block of the ascending extents into getDestination(index). It sends one
+// request per window.
+func (f *file) fetchBlocks(ctx context.Context, extents []extent, getDestination func(index uint64) []byte) error {
+	var windows [][]extent
+	lastWindow := ^uint64(0)
+	for _, whole := range extents {
+		for first, count := range format.SplitRange(whole.first, whole.end-whole.first, format.FragmentBlocks) {
+			if window := first / format.FragmentBlocks; window != lastWindow {
+				windows, lastWindow = append(windows, nil), window
+			}
+			pieces := &windows[len(windows)-1]
+			*pieces = append(*pieces, extent{first: first, end: first + count, writeID: whole.writeID})
+		}
+	}
+	return runParallel(ctx, windows, func(ctx context.Context, pieces []extent) error {
+		err := f.fetchPieces(ctx, pieces, getDestination)
+		if len(pieces) == 1 || !isDamage(err) {
+			return err
+		}
+		// A put needs only two replicas, so each replica may lack a different piece.
+		return runParallel(ctx, pieces, func(ctx context.Context, piece extent) error {
+			return f.fetchPieces(ctx, []extent{piece}, getDestination)
+		})
+	})
+}
+
+// fetchPieces reads extents of one window from one replica.
+func (f *file) fetchPieces(ctx context.Context, pieces []extent, getDestination func(index uint64) []byte) error {
+	ctx, cancel := f.volume.client.withTimeout(ctx)
+	defer cancel()
+	request := &wire.GetRequest{Ranges: make([]*wire.FragmentRange, len(pieces))}
+	for index, piece := range pieces {
+		request.Ranges[index] = f.newFragmentRange(piece)
+	}
+	err := f.volume.client.storage.Get(ctx, request, func(sealed []byte) error {
+		return f.openBlocks(pieces, sealed, getDestination)
+	})
+	if err != nil {
+		return fmt.Errorf("read blocks [%d, %d) of file %v: %w", pieces[0].first, pieces[len(pieces)-1].end, f.id, err)
+	}
+	return nil
+}
+
+// openBlocks authenticates and decrypts the concatenated blocks of extents.
+func (f *file) openBlocks(extents []extent, sealed []byte, getDestination func(index uint64) []byte) error {
+	keys := f.getKeys()
+	for _, piece := range extents {
+		for index := piece.first; index < piece.end; index++ {
+			if len(sealed) < format.SealedBlockSize {
+				return errcode.New(errcode.Corrupt, "reply ends before block %d", index)
+			}
+			// The keys cover the epoch in the map, so a newer epoch in a block is damage too.
+			if err := keys.OpenBlock(getDestination(index), sealed[:format.SealedBlockSize], index, piece.writeID); err != nil {
+				return errcode.New(errcode.Corrupt, "block %d, write ID %v: %v", index, piece.writeID, err)
+			}
+			sealed = sealed[format.SealedBlockSize:]
+		}
+	}
+	return nil
+}
+
+func (f *file) newFragmentRange(piece extent) *wire.FragmentRange {
+	return &wire.FragmentRange{
+		Volume:     uint64(f.volume.id),
+		File:       f.id[:],
+		WriteId:    piece.writeID[:],
+		FirstBlock: piece.first,
+		BlockCount: uint32(piece.end - piece.first),
+	}
+}

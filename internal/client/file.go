@@ -1,0 +1,129 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/seal"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// ContentInfo describes the contents of a file at one generation.
+type ContentInfo struct {
+	Size       int64
+	Generation uint64
+	BlockCount uint64
+	CommitTime time.Time
+}
+
+// fileState is an authenticated wire.FileState.
+type fileState struct {
+	ContentInfo
+	edgeWriteID format.WriteID
+}
+
+func (s *fileState) getEdgeIndex() uint64 { return s.BlockCount - 1 }
+
+// file is what the client remembers about a file. All of it can be recomputed.
+type file struct {
+	volume *Volume
+	id     format.FileID
+	shard  uint32
+	keys   atomic.Pointer[fileKeys]
+	// lastState is the state that this client saw last, or nil.
+	lastState atomic.Pointer[fileState]
+}
+
+// fileKeys are a file's keys up to an epoch.
+type fileKeys struct {
+	*seal.FileKeys
+	epoch uint32
+}
+
+// getKeys returns the file's keys under the newest keyring that the volume has loaded.
+func (f *file) getKeys() *fileKeys {
+	volumeKeys, keys := f.volume.keys.Load(), f.keys.Load()
+	if keys == nil || keys.epoch != volumeKeys.Epoch() {
+		keys = &fileKeys{FileKeys: volumeKeys.File(f.id), epoch: volumeKeys.Epoch()}
+		f.keys.Store(keys)
+	}
+	return keys
+}
+
+// useKeys calls use, and again with a reloaded keyring for as long as it reports StaleKeyEpoch.
+func (f *file) useKeys(ctx context.Context, use func(*seal.FileKeys) error) error {
+	for {
+		keys := f.getKeys()
+		err := use(keys.FileKeys)
+		if !errors.Is(err, errcode.StaleKeyEpoch) {
+			return err
+		}
+		if err := f.volume.loadKeys(ctx, keys.epoch+1); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *file) getBlockKey(index uint64) blockKey {
+	return blockKey{volume: f.volume.id, file: f.id, index: index}
+}
+
+// openState authenticates a state and remembers it.
+func (f *file) openState(ctx context.Context, sealed *wire.FileState) (*fileState, error) {
+	edgeWriteID, err := format.ParseID[format.WriteID](sealed.GetEdgeWriteId())
+	if err != nil {
+		return nil, errcode.New(errcode.Corrupt, "state of file %v: %v", f.id, err)
+	}
+	state := &fileState{edgeWriteID: edgeWriteID, ContentInfo: ContentInfo{
+		Generation: sealed.Generation,
+		BlockCount: sealed.BlockCount,
+		CommitTime: time.Unix(0, sealed.CommitTimeNs),
+	}}
+	err = f.useKeys(ctx, func(keys *seal.FileKeys) (err error) {
+		state.Size, err = keys.OpenLength(sealed.SealedLength, sealed.BlockCount, edgeWriteID)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	f.lastState.Store(state)
+	return state, nil
+}
+
+// lookUp reads the state and parts of the map at one generation: the pinned one, or else the current.
+func (f *file) lookUp(ctx context.Context, ranges []*wire.BlockRange, pin *wire.PinID) (*blockMap, error) {
+	ctx, cancel := f.volume.client.withTimeout(ctx)
+	defer cancel()
+	request := &wire.LookupRequest{Volume: uint64(f.volume.id), File: f.id[:], Ranges: ranges, Pin: pin}
+	reply, err := metaclient.Call(ctx, f.volume.client.meta, f.shard, wire.Lookup, request)
+	if err != nil {
+		return nil, err
+	}
+	return f.openMap(ctx, reply)
+}
+
+// StatContent returns the current size and generation of a file.
+func (v *Volume) StatContent(ctx context.Context, id format.FileID) (ContentInfo, error) {
+	current, err := v.getFile(id).lookUp(ctx, nil, nil)
+	if err != nil {
+		return ContentInfo{}, err
+	}
+	return current.state.ContentInfo, nil
+}
+
+func (v *Volume) openState(ctx context.Context, id format.FileID, sealed *wire.FileState) (ContentInfo, error) {
+	state, err := v.getFile(id).openState(ctx, sealed)
+	if err != nil {
+		return ContentInfo{}, err
+	}
+	return state.ContentInfo, nil
+}
+
+func (v *Volume) useKeys(ctx context.Context, id format.FileID, use func(*seal.FileKeys) error) error {
+	return v.getFile(id).useKeys(ctx, use)
+}

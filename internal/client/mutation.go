@@ -1,0 +1,41 @@
+package client
+
+import (
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+)
+
+type mutationKind uint8
+
+const (
+	kindWrite mutationKind = iota + 1
+	kindAppend
+	kindTruncate
+)
+
+// mutation is a change to a file's bytes, as the application asked for it.
+type mutation struct {
+	kind mutationKind
+	// offset is where a write starts, or the length that a truncate sets.
+	offset int64
+	// data is not empty for a write or an append.
+	data []byte
+}
+
+func (m *mutation) validate() error {
+	switch {
+	case m.offset < 0:
+		return errcode.New(errcode.InvalidArgument, "offset or length %d is negative", m.offset)
+	case int64(len(m.data)) > format.MaxWriteSize:
+		return errcode.New(errcode.TooLarge, "write of %d bytes exceeds the largest atomic write, %d bytes", len(m.data), int64(format.MaxWriteSize))
+	case m.offset > format.MaxFileSize-int64(len(m.data)):
+		return errcode.New(errcode.TooLarge, "offset %d plus %d bytes exceeds the largest file, %d bytes", m.offset, len(m.data), int64(format.MaxFileSize))
+	}
+	return nil
+}
+
+// getBoundaryBlocks returns the first and last block of a write, or the new edge block of a
+// truncate twice. An append has no position of its own.
+func (m *mutation) getBoundaryBlocks() (first, last uint64) {
+	return getTouchedBlocks(m.offset, max(len(m.data), 1))
+}

@@ -1,0 +1,169 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// slotPool issues slots and sequence numbers. It reuses the most recently released slot, so shards
+// store only as many outcomes as the client had operations in flight.
+type slotPool struct {
+	capacity  *semaphore.Weighted
+	mutex     sync.Mutex
+	released  []uint32
+	slotCount uint32
+	sequence  uint64
+}
+
+func newSlotPool() *slotPool {
+	return &slotPool{capacity: semaphore.NewWeighted(format.MaxSlots)}
+}
+
+func (p *slotPool) acquire(ctx context.Context) (slot uint32, sequence uint64, err error) {
+	if err := p.capacity.Acquire(ctx, 1); err != nil {
+		return 0, 0, errcode.New(errcode.Unavailable, "wait for one of %d operation slots: %v", format.MaxSlots, err)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if last := len(p.released) - 1; last >= 0 {
+		slot, p.released = p.released[last], p.released[:last]
+	} else {
+		slot = p.slotCount
+		p.slotCount++
+	}
+	p.sequence++
+	return slot, p.sequence, nil
+}
+
+func (p *slotPool) release(slot uint32) {
+	p.mutex.Lock()
+	p.released = append(p.released, slot)
+	p.mutex.Unlock()
+	p.capacity.Release(1)
+}
+
+// operation is one at-most-once mutation of a shard. It ends with finish or abandon.
+type operation struct {
+	client *Client
+	shard  uint32
+	id     *wire.OperationID
+	// isSent is set once a request that can apply the operation may have reached a server.
+	isSent bool
+}
+
+// errSessionReplaced means that an operation's session ended before the operation was sent.
+var errSessionReplaced = errcode.New(errcode.SessionExpired, "the session was replaced before the operation was sent")
+
+func (c *Client) beginOperation(ctx context.Context, shard uint32) (*operation, error) {
+	session, err := c.sessions.getID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	slot, sequence, err := c.slots.acquire(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// The nonce comes from the kernel, whose generator is reseeded in a cloned virtual machine.
+	var nonce [8]byte
+	rand.Read(nonce[:])
+	id := &wire.OperationID{Session: session, Slot: slot, Sequence: sequence, Nonce: binary.BigEndian.Uint64(nonce[:])}
+	return &operation{client: c, shard: shard, id: id}, nil
+}
+
+// markSent precedes each request that can apply the operation. A client that was paused past its
+// session's timeout finds out here, while it can still restart the operation under a new ID.
+func (o *operation) markSent(ctx context.Context) error {
+	if o.isSent {
+		return nil
+	}
+	session, err := o.client.sessions.getID(ctx)
+	if err != nil {
+		return err
+	}
+	if session != o.id.Session {
+		return errSessionReplaced
+	}
+	o.isSent = true
+	return nil
+}
+
+// finish ends an operation whose outcome the shard has recorded.
+func (o *operation) finish() { o.client.slots.release(o.id.Slot) }
+
+// abandon ends an operation that failed with cause. An earlier request may still be in the network
+// or in a queue, so the failure is definite only once the shard has recorded an abort. abandon
+// returns cause if it is, OutcomeUnknown if the shard cannot be asked, and the sealed result if the
+// operation turns out to have applied.
+func (o *operation) abandon(ctx context.Context, cause error) (sealedResult []byte, err error) {
+	if o.isSent && !errors.Is(cause, errcode.Unavailable) && !errors.Is(cause, errcode.SessionExpired) {
+		if reply, err := o.abort(ctx); err == nil {
+			o.finish()
+			if reply.Applied {
+				return reply.SealedResult, nil
+			}
+			return nil, cause
+		}
+	}
+	if errors.Is(cause, errcode.SessionExpired) {
+		o.client.sessions.discard(o.id.Session)
+		o.finish()
+	} else {
+		o.abortInBackground()
+	}
+	if o.isSent {
+		return nil, newOutcomeUnknown(cause)
+	}
+	return nil, cause
+}
+
+func (o *operation) abort(ctx context.Context) (*wire.AbortResponse, error) {
+	ctx, cancel := o.client.withTimeout(ctx)
+	defer cancel()
+	return metaclient.Call(ctx, o.client.meta, o.shard, wire.Abort, &wire.AbortRequest{Shard: o.shard, Operation: o.id})
+}
+
+// abortInBackground lets storage servers reclaim the operation's fragments before the session ends.
+func (o *operation) abortInBackground() {
+	started := o.client.startTask(func(ctx context.Context) {
+		defer o.finish()
+		ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
+		defer cancel()
+		_, _ = o.abort(ctx)
+	})
+	if !started {
+		o.finish()
+	}
+}
+
+func newOutcomeUnknown(cause error) error {
+	return errcode.New(errcode.OutcomeUnknown, "the operation may or may not have taken effect: %v", cause)
+}
+
+// runOperation runs a mutation that consists of one request, and whose refusal the shard records as
+// its outcome.
+func (v *Volume) runOperation(ctx context.Context, shard uint32, send func(context.Context, *wire.OperationID) error) error {
+	ctx, cancel := v.client.withTimeout(ctx)
+	defer cancel()
+	op, err := v.client.beginOperation(ctx, shard)
+	if err != nil {
+		return err
+	}
+	op.isSent = true
+	err = send(ctx, op.id)
+	if errors.Is(err, errcode.Unavailable) || errors.Is(err, errcode.SessionExpired) {
+		_, err = op.abandon(ctx, err)
+		return err
+	}
+	op.finish()
+	return err
+}

@@ -1,0 +1,119 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// maxLookupBytes is the most that a read resolves with one lookup. A larger read pins a generation.
+const maxLookupBytes = 32 << 20
+
+// ReadAt reads from one generation of a file, the current one at some instant during the call. It
+// returns fewer than len(buffer) bytes, with a nil error, only at the end of the file.
+func (v *Volume) ReadAt(ctx context.Context, id format.FileID, buffer []byte, offset int64) (int, error) {
+	if len(buffer) <= maxLookupBytes {
+		byteCount, err := v.getFile(id).read(ctx, buffer, offset, nil)
+		if !errors.Is(err, errcode.DataMissing) {
+			return byteCount, err
+		}
+		// The version was probably superseded and collected after the lookup.
+	}
+	snapshot, err := v.Pin(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	defer snapshot.Close()
+	return snapshot.ReadAt(ctx, buffer, offset)
+}
+
+// read fills buffer through one lookup.
+func (f *file) read(ctx context.Context, buffer []byte, offset int64, pin *wire.PinID) (int, error) {
+	if offset < 0 {
+		return 0, errcode.New(errcode.InvalidArgument, "offset %d is negative", offset)
+	}
+	if len(buffer) == 0 || offset >= format.MaxFileSize {
+		return 0, nil
+	}
+	buffer = buffer[:min(int64(len(buffer)), format.MaxFileSize-offset)]
+	first, last := getTouchedBlocks(offset, len(buffer))
+	current, err := f.lookUp(ctx, []*wire.BlockRange{{FirstBlock: first, BlockCount: uint32(last - first + 1)}}, pin)
+	if err != nil {
+		return 0, err
+	}
+	extents := current.extents
+	if edge := current.state.getEdgeIndex(); edge == last+1 {
+		// A reader that knows the length skips an empty edge block, which would reveal that it is empty.
+		extents = append(extents, extent{first: edge, end: edge + 1, writeID: current.state.edgeWriteID})
+	}
+	if err := f.readExtents(ctx, extents, buffer, offset); err != nil {
+		return 0, err
+	}
+	return int(max(0, min(int64(len(buffer)), current.state.Size-offset))), nil
+}
+
+// readExtents fills buffer, which starts at offset in the file, from extents and with zeros elsewhere.
+func (f *file) readExtents(ctx context.Context, extents []extent, buffer []byte, offset int64) error {
+	clear(buffer)
+	first, last := getTouchedBlocks(offset, len(buffer))
+	if last-first < maxCachedBlocks {
+		blocks, err := f.getBlocks(ctx, extents)
+		for index, found := range blocks {
+			copyOverlap(buffer, offset, found.plaintext, getBlockOffset(index))
+		}
+		return err
+	}
+	// Blocks inside the buffer are decrypted in place, and those at its ends are copied.
+	boundary := map[uint64][]byte{first: newPlaintext(), last: newPlaintext(), last + 1: newPlaintext()}
+	err := f.fetchBlocks(ctx, extents, func(index uint64) []byte {
+		if index <= first || index >= last {
+			return boundary[min(max(index, first), last+1)]
+		}
+		return buffer[getBlockOffset(index)-offset:][:format.BlockSize]
+	})
+	for index, plaintext := range boundary {
+		copyOverlap(buffer, offset, plaintext, getBlockOffset(index))
+	}
+	return err
+}
+
+// getBlocks returns the blocks of extents by index, through the cache.
+func (f *file) getBlocks(ctx context.Context, extents []extent) (map[uint64]block, error) {
+	cache := f.volume.client.blocks
+	blocks := make(map[uint64]block, len(extents))
+	var missing []extent
+	for _, whole := range extents {
+		for index := whole.first; index < whole.end; index++ {
+			found, ok := cache.Get(f.getBlockKey(index))
+			if !ok || found.writeID != whole.writeID {
+				found = block{writeID: whole.writeID, plaintext: newPlaintext()}
+				missing = appendBlock(missing, index, whole.writeID)
+			}
+			blocks[index] = found
+		}
+	}
+	if len(missing) == 0 {
+		return blocks, nil
+	}
+	if err := f.fetchBlocks(ctx, missing, func(index uint64) []byte { return blocks[index].plaintext }); err != nil {
+		return nil, err
+	}
+	for _, fetched := range missing {
+		for index := fetched.first; index < fetched.end; index++ {
+			cache.Add(f.getBlockKey(index), blocks[index])
+		}
+	}
+	return blocks, nil
+}
+
+// appendBlock adds a block to ascending extents, and extends the last one if it can.
+func appendBlock(extents []extent, index uint64, writeID format.WriteID) []extent {
+	if last := len(extents) - 1; last >= 0 && extents[last].end == index && extents[last].writeID == writeID {
+		extents[last].end++
+		return extents
+	}
+	return append(extents, extent{first: index, end: index + 1, writeID: writeID})
+}

@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// Snapshot reads one pinned generation of a file, whatever happens to the file meanwhile. Its reads
+// fail with SessionExpired once the client's session has ended.
+type Snapshot struct {
+	file     *file
+	pin      *wire.PinID
+	info     ContentInfo
+	isClosed atomic.Bool
+}
+
+// Pin returns a Snapshot of the current generation. The caller closes it.
+func (v *Volume) Pin(ctx context.Context, id format.FileID) (*Snapshot, error) {
+	ctx, cancel := v.client.withTimeout(ctx)
+	defer cancel()
+	f := v.getFile(id)
+	for {
+		op, err := v.client.beginOperation(ctx, f.shard)
+		if err != nil {
+			return nil, err
+		}
+		snapshot := &Snapshot{file: f, pin: &wire.PinID{Session: op.id.Session, Sequence: op.id.Sequence}}
+		sealed, err := metaclient.Call(ctx, v.client.meta, f.shard, wire.Pin, &wire.PinRequest{Volume: uint64(v.id), File: id[:], Operation: op.id})
+		op.finish()
+		if errors.Is(err, errcode.SessionExpired) {
+			v.client.sessions.discard(op.id.Session)
+			continue
+		}
+		if err == nil {
+			snapshot.info, err = v.openState(ctx, id, sealed)
+		}
+		if err != nil {
+			snapshot.Close()
+			return nil, err
+		}
+		return snapshot, nil
+	}
+}
+
+// Info describes the pinned generation.
+func (s *Snapshot) Info() ContentInfo { return s.info }
+
+// ReadAt is like Volume.ReadAt.
+func (s *Snapshot) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
+	if s.isClosed.Load() {
+		return 0, errcode.New(errcode.Closed, "snapshot of file %v is closed", s.file.id)
+	}
+	total := 0
+	for {
+		chunk := buffer[total:min(len(buffer), total+maxLookupBytes)]
+		byteCount, err := s.file.read(ctx, chunk, offset+int64(total), s.pin)
+		total += byteCount
+		if err != nil || byteCount < len(chunk) || total == len(buffer) {
+			return total, err
+		}
+	}
+}
+
+// Close releases the pin in the background. The end of the session releases it at the latest.
+func (s *Snapshot) Close() error {
+	if s.isClosed.Swap(true) {
+		return nil
+	}
+	f, client := s.file, s.file.volume.client
+	client.startTask(func(ctx context.Context) {
+		request := &wire.UnpinRequest{Volume: uint64(f.volume.id), File: f.id[:], Pin: s.pin}
+		_, _ = metaclient.Call(ctx, client.meta, f.shard, wire.Unpin, request)
+	})
+	return nil
+}
