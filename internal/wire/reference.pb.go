@@ -126,13 +126,13 @@ func (x *Change) GetRange() *FragmentRange {
 	return nil
 }
 
-// ReadChangesRequest reads a shard's change feed, in commit order. Any replica serves it. Changes
-// appear after a grace period, in which readers can still fetch superseded versions, and are
-// trimmed by age and size, whatever the readers' cursors.
+// ReadChangesRequest reads a shard's change feed linearizably, in commit order. The feed is a list of
+// consecutively numbered records, which are trimmed by age and size, whatever the readers' cursors.
+// The caller delays deletions for a grace period, in which readers can still fetch superseded versions.
 type ReadChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The Raft index through which the caller has processed the feed; 0 at the start.
+	// The record number through which the caller has processed the feed; 0 at the start.
 	Cursor uint64 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Only changes to these placement groups are returned.
 	Groups        []uint32 `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
@@ -201,7 +201,7 @@ type ReadChangesResponse struct {
 	// Changes after the request's cursor were trimmed. The caller continues from `cursor` and
 	// reconciles its groups with ListGroup and ResolveFragments.
 	Trimmed bool `protobuf:"varint,4,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
-	// The Raft index of the shard's newest change, including those within the grace period.
+	// The number of the feed's newest record. It is a valid cursor.
 	NewestIndex   uint64 `protobuf:"varint,5,opt,name=newest_index,json=newestIndex,proto3" json:"newest_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -339,8 +339,8 @@ type ListGroupResponse struct {
 	Ranges []*FragmentRange       `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// Empty on the last page.
 	NextPageToken []byte `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// The PlacementGroup.epoch that the shard enforces. A listing covers every fragment put under an
-	// older map that will ever commit.
+	// The PlacementGroup.epoch that the shard enforced at the first page. A listing covers every
+	// fragment put under an older map that will ever commit.
 	GroupEpoch    uint64 `protobuf:"varint,3,opt,name=group_epoch,json=groupEpoch,proto3" json:"group_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

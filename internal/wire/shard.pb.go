@@ -290,30 +290,29 @@ func (x *FencePlacementCommand) GetGroupEpochs() []uint64 {
 	return nil
 }
 
-// FenceKeysCommand makes a shard refuse extents that are sealed under retired key epochs.
-type FenceKeysCommand struct {
-	state   protoimpl.MessageState     `protogen:"open.v1"`
-	Volumes []*FenceKeysCommand_Volume `protobuf:"bytes,1,rep,name=volumes,proto3" json:"volumes,omitempty"`
-	// The position in the cluster group's list of key rotations through which the shard is fenced.
-	Cursor        uint64 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+// FenceKeyEpochCommand makes a shard refuse extents of a volume that are sealed under an older key.
+type FenceKeyEpochCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Volume        uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	KeyEpoch      uint32                 `protobuf:"varint,2,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FenceKeysCommand) Reset() {
-	*x = FenceKeysCommand{}
+func (x *FenceKeyEpochCommand) Reset() {
+	*x = FenceKeyEpochCommand{}
 	mi := &file_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FenceKeysCommand) String() string {
+func (x *FenceKeyEpochCommand) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FenceKeysCommand) ProtoMessage() {}
+func (*FenceKeyEpochCommand) ProtoMessage() {}
 
-func (x *FenceKeysCommand) ProtoReflect() protoreflect.Message {
+func (x *FenceKeyEpochCommand) ProtoReflect() protoreflect.Message {
 	mi := &file_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -325,21 +324,21 @@ func (x *FenceKeysCommand) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FenceKeysCommand.ProtoReflect.Descriptor instead.
-func (*FenceKeysCommand) Descriptor() ([]byte, []int) {
+// Deprecated: Use FenceKeyEpochCommand.ProtoReflect.Descriptor instead.
+func (*FenceKeyEpochCommand) Descriptor() ([]byte, []int) {
 	return file_shard_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *FenceKeysCommand) GetVolumes() []*FenceKeysCommand_Volume {
+func (x *FenceKeyEpochCommand) GetVolume() uint64 {
 	if x != nil {
-		return x.Volumes
+		return x.Volume
 	}
-	return nil
+	return 0
 }
 
-func (x *FenceKeysCommand) GetCursor() uint64 {
+func (x *FenceKeyEpochCommand) GetKeyEpoch() uint32 {
 	if x != nil {
-		return x.Cursor
+		return x.KeyEpoch
 	}
 	return 0
 }
@@ -576,58 +575,6 @@ func (x *TrimFeedCommand) GetThroughSequence() uint64 {
 	return 0
 }
 
-type FenceKeysCommand_Volume struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	KeyEpoch      uint32                 `protobuf:"varint,2,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FenceKeysCommand_Volume) Reset() {
-	*x = FenceKeysCommand_Volume{}
-	mi := &file_shard_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FenceKeysCommand_Volume) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FenceKeysCommand_Volume) ProtoMessage() {}
-
-func (x *FenceKeysCommand_Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FenceKeysCommand_Volume.ProtoReflect.Descriptor instead.
-func (*FenceKeysCommand_Volume) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{4, 0}
-}
-
-func (x *FenceKeysCommand_Volume) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *FenceKeysCommand_Volume) GetKeyEpoch() uint32 {
-	if x != nil {
-		return x.KeyEpoch
-	}
-	return 0
-}
-
 var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
@@ -657,12 +604,9 @@ const file_shard_proto_rawDesc = "" +
 	"\x0erelease_cursor\x18\x03 \x01(\fR\rreleaseCursor\"W\n" +
 	"\x15FencePlacementCommand\x12\x1b\n" +
 	"\tmap_epoch\x18\x01 \x01(\x04R\bmapEpoch\x12!\n" +
-	"\fgroup_epochs\x18\x02 \x03(\x04R\vgroupEpochs\"\x9d\x01\n" +
-	"\x10FenceKeysCommand\x12:\n" +
-	"\avolumes\x18\x01 \x03(\v2 .blindfs.FenceKeysCommand.VolumeR\avolumes\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x1a5\n" +
-	"\x06Volume\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
+	"\fgroup_epochs\x18\x02 \x03(\x04R\vgroupEpochs\"K\n" +
+	"\x14FenceKeyEpochCommand\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1b\n" +
 	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\"l\n" +
 	"\x12DeleteFilesCommand\x12!\n" +
 	"\fsource_shard\x18\x01 \x01(\rR\vsourceShard\x12\x16\n" +
@@ -691,31 +635,29 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_shard_proto_goTypes = []any{
-	(*FileRecord)(nil),              // 0: blindfs.FileRecord
-	(*CutRecord)(nil),               // 1: blindfs.CutRecord
-	(*SweepRecord)(nil),             // 2: blindfs.SweepRecord
-	(*FencePlacementCommand)(nil),   // 3: blindfs.FencePlacementCommand
-	(*FenceKeysCommand)(nil),        // 4: blindfs.FenceKeysCommand
-	(*DeleteFilesCommand)(nil),      // 5: blindfs.DeleteFilesCommand
-	(*CleanSessionCommand)(nil),     // 6: blindfs.CleanSessionCommand
-	(*SweepCommand)(nil),            // 7: blindfs.SweepCommand
-	(*TrimFeedCommand)(nil),         // 8: blindfs.TrimFeedCommand
-	(*FenceKeysCommand_Volume)(nil), // 9: blindfs.FenceKeysCommand.Volume
-	(*FileState)(nil),               // 10: blindfs.FileState
-	(*UnpinRequest)(nil),            // 11: blindfs.UnpinRequest
+	(*FileRecord)(nil),            // 0: blindfs.FileRecord
+	(*CutRecord)(nil),             // 1: blindfs.CutRecord
+	(*SweepRecord)(nil),           // 2: blindfs.SweepRecord
+	(*FencePlacementCommand)(nil), // 3: blindfs.FencePlacementCommand
+	(*FenceKeyEpochCommand)(nil),  // 4: blindfs.FenceKeyEpochCommand
+	(*DeleteFilesCommand)(nil),    // 5: blindfs.DeleteFilesCommand
+	(*CleanSessionCommand)(nil),   // 6: blindfs.CleanSessionCommand
+	(*SweepCommand)(nil),          // 7: blindfs.SweepCommand
+	(*TrimFeedCommand)(nil),       // 8: blindfs.TrimFeedCommand
+	(*FileState)(nil),             // 9: blindfs.FileState
+	(*UnpinRequest)(nil),          // 10: blindfs.UnpinRequest
 }
 var file_shard_proto_depIdxs = []int32{
-	10, // 0: blindfs.FileRecord.state:type_name -> blindfs.FileState
+	9,  // 0: blindfs.FileRecord.state:type_name -> blindfs.FileState
 	1,  // 1: blindfs.FileRecord.cuts:type_name -> blindfs.CutRecord
-	9,  // 2: blindfs.FenceKeysCommand.volumes:type_name -> blindfs.FenceKeysCommand.Volume
-	11, // 3: blindfs.CleanSessionCommand.pins:type_name -> blindfs.UnpinRequest
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	10, // 2: blindfs.CleanSessionCommand.pins:type_name -> blindfs.UnpinRequest
+	3,  // [3:3] is the sub-list for method output_type
+	3,  // [3:3] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -730,7 +672,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,11 +13,11 @@ import (
 // Commit checks a commit as wire.CommitRequest specifies and, if it passes, issues the file's next
 // generation.
 func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error) {
-	if _, err := ValidateCommit(request); err != nil {
+	key, err := ValidateCommit(request)
+	if err != nil {
 		return nil, err
 	}
-	key, err := b.shard.parseFileKey(request.Volume, request.File)
-	if err != nil {
+	if err := b.shard.checkOwner(key); err != nil {
 		return nil, err
 	}
 	result, duplicate, err := session.Begin(b.tx, request.Operation)

@@ -19,18 +19,7 @@ type Tombstone struct {
 // GetTombstoneCursor returns the sequence through which this shard has applied the tombstones of
 // sourceShard.
 func GetTombstoneCursor(reader kv.Reader, sourceShard uint32) uint64 {
-	return loadCursor(reader, sourceShard)
-}
-
-// loadCursor returns how far this shard has consumed a list that another Raft group keeps.
-func loadCursor(reader kv.Reader, sourceGroup uint32) uint64 {
-	return decodeInteger(reader.Get(makeIntegerKey(prefixCursor, uint64(sourceGroup))))
-}
-
-func (b *Batch) advanceCursor(sourceGroup uint32, cursor uint64) {
-	if cursor > loadCursor(b.tx, sourceGroup) {
-		b.tx.Set(makeIntegerKey(prefixCursor, uint64(sourceGroup)), binary.BigEndian.AppendUint64(nil, cursor))
-	}
+	return decodeInteger(reader.Get(makeIntegerKey(prefixTombstoneCursor, uint64(sourceShard))))
 }
 
 // DeleteFiles applies tombstones. It is idempotent.
@@ -42,7 +31,9 @@ func (b *Batch) DeleteFiles(command *wire.DeleteFilesCommand) error {
 	for _, key := range keys {
 		b.deleteFile(key)
 	}
-	b.advanceCursor(command.SourceShard, command.Cursor)
+	if command.Cursor > GetTombstoneCursor(b.tx, command.SourceShard) {
+		b.tx.Set(makeIntegerKey(prefixTombstoneCursor, uint64(command.SourceShard)), binary.BigEndian.AppendUint64(nil, command.Cursor))
+	}
 	return nil
 }
 

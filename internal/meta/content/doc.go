@@ -34,5 +34,5 @@
 //	0x18                               the feed's bounds and the number of referenced blocks
 //	0x19                               the placement map's epoch and each group's
 //	0x1a volume                        the lowest key epoch that is accepted
-//	0x1b source                        a cursor into another Raft group: tombstones or key rotations
+//	0x1b shard                         the last tombstone applied from that shard's namespace
 package content

@@ -17,9 +17,8 @@ const (
 // GetFeedSequence returns the sequence of the newest record of the change feed, or 0.
 func GetFeedSequence(reader kv.Reader) uint64 { return loadSummary(reader).newestSequence }
 
-// ReadChanges reads the change feed up to visibleSequence, the newest record whose grace period
-// has passed.
-func (s Shard) ReadChanges(reader kv.Reader, request *wire.ReadChangesRequest, visibleSequence uint64) (*wire.ReadChangesResponse, error) {
+// ReadChanges reads the change feed from a cursor.
+func (s Shard) ReadChanges(reader kv.Reader, request *wire.ReadChangesRequest) (*wire.ReadChangesResponse, error) {
 	isSelected := make([]bool, s.PlacementGroupCount)
 	for _, group := range request.Groups {
 		if err := s.validateGroup(group); err != nil {
@@ -28,18 +27,17 @@ func (s Shard) ReadChanges(reader kv.Reader, request *wire.ReadChangesRequest, v
 		isSelected[group] = true
 	}
 	totals := loadSummary(reader)
-	visibleSequence = min(visibleSequence, totals.newestSequence)
 	response := &wire.ReadChangesResponse{Cursor: request.Cursor, NewestIndex: totals.newestSequence}
 	if request.Cursor < totals.trimmedSequence {
 		// Reconciliation covers every earlier record, and a recent cursor is not trimmed again soon.
-		response.Trimmed, response.Cursor = true, max(totals.trimmedSequence, visibleSequence)
+		response.Trimmed, response.Cursor = true, totals.newestSequence
 		return response, nil
 	}
-	if request.Cursor >= visibleSequence {
+	if request.Cursor >= totals.newestSequence {
 		return response, nil
 	}
 	readBytes := 0
-	scanFeed(reader, request.Cursor, min(visibleSequence, request.Cursor+maxReadRecords), func(sequence uint64, record []byte) bool {
+	scanFeed(reader, request.Cursor, min(totals.newestSequence, request.Cursor+maxReadRecords), func(sequence uint64, record []byte) bool {
 		visitChanges(record, func(c change) {
 			if isSelected[format.GetPlacementGroup(c.file.File, c.first, s.PlacementGroupCount)] {
 				response.Changes = append(response.Changes, &wire.Change{Kind: c.kind, Range: c.makeRange()})
@@ -49,7 +47,7 @@ func (s Shard) ReadChanges(reader kv.Reader, request *wire.ReadChangesRequest, v
 		readBytes += len(record)
 		return readBytes < maxReadBytes
 	})
-	response.More = response.Cursor < visibleSequence
+	response.More = response.Cursor < totals.newestSequence
 	return response, nil
 }
 

@@ -44,18 +44,12 @@ func (b *Batch) FencePlacement(command *wire.FencePlacementCommand) error {
 	return nil
 }
 
-// GetKeyFenceCursor returns the cursor of the last FenceKeys.
-func GetKeyFenceCursor(reader kv.Reader) uint64 { return loadCursor(reader, format.ClusterGroup) }
-
-// FenceKeys raises the lowest key epoch that the shard accepts for each of some volumes.
-func (b *Batch) FenceKeys(command *wire.FenceKeysCommand) {
-	for _, volume := range command.Volumes {
-		key, epoch := makeIntegerKey(prefixKeyFence, volume.Id), uint64(volume.KeyEpoch)
-		if epoch > decodeInteger(b.tx.Get(key)) {
-			b.tx.Set(key, binary.BigEndian.AppendUint64(nil, epoch))
-		}
+// FenceKeyEpoch raises the lowest key epoch that the shard accepts for a volume.
+func (b *Batch) FenceKeyEpoch(command *wire.FenceKeyEpochCommand) {
+	key, epoch := makeIntegerKey(prefixKeyFence, command.Volume), uint64(command.KeyEpoch)
+	if epoch > decodeInteger(b.tx.Get(key)) {
+		b.tx.Set(key, binary.BigEndian.AppendUint64(nil, epoch))
 	}
-	b.advanceCursor(format.ClusterGroup, command.Cursor)
 }
 
 // checkFences refuses extents that were sealed under a retired key epoch, or put before the

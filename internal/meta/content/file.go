@@ -24,10 +24,14 @@ func (s Shard) parseFileKey(volume uint64, file []byte) (FileKey, error) {
 	if err != nil {
 		return key, err
 	}
+	return key, s.checkOwner(key)
+}
+
+func (s Shard) checkOwner(key FileKey) error {
 	if index := format.GetFileShard(key.File, s.ShardCount); index != s.Index {
-		return key, errcode.New(errcode.InvalidArgument, "file %s belongs to shard %d, not %d", key.File, index, s.Index)
+		return newInvalidError("file %s belongs to shard %d, not %d", key.File, index, s.Index)
 	}
-	return key, nil
+	return nil
 }
 
 // file reads the record and the map of one file.

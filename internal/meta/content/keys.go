@@ -22,7 +22,7 @@ const (
 	prefixSummary
 	prefixPlacementFence
 	prefixKeyFence
-	prefixCursor
+	prefixTombstoneCursor
 )
 
 const (

@@ -23,11 +23,11 @@ func scanBudgeted(reader kv.Reader, lower, upper []byte, budget *int) (records [
 	*budget -= seekCost
 	reader.Scan(lower, upper, func(key, value []byte) bool {
 		if *budget <= 0 && len(records) > 0 {
-			next = bytes.Clone(key)
+			next = key
 			return false
 		}
 		*budget -= recordCost + len(value)/encodedExtentSize
-		records = append(records, keyValue{bytes.Clone(key), bytes.Clone(value)})
+		records = append(records, keyValue{key, value})
 		return true
 	})
 	return records, next
@@ -70,7 +70,7 @@ func (e *editor) loadSweep() *wire.SweepRecord {
 }
 
 func (e *editor) storeSweep(progress *wire.SweepRecord) {
-	e.batch.tx.Set(makeFileKey(prefixSweep, e.key), append([]byte{}, mustEncode(progress)...))
+	e.batch.tx.Set(makeFileKey(prefixSweep, e.key), mustEncode(progress))
 }
 
 func (e *editor) sweep(budget int) {
