@@ -532,10 +532,11 @@ func (x *SweepCommand) GetFileKeys() [][]byte {
 
 // TrimFeedCommand deletes the oldest records of the change feed.
 type TrimFeedCommand struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ThroughSequence uint64                 `protobuf:"varint,1,opt,name=through_sequence,json=throughSequence,proto3" json:"through_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstSequence uint64                 `protobuf:"varint,1,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	RecordCount   uint32                 `protobuf:"varint,2,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TrimFeedCommand) Reset() {
@@ -568,9 +569,16 @@ func (*TrimFeedCommand) Descriptor() ([]byte, []int) {
 	return file_shard_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *TrimFeedCommand) GetThroughSequence() uint64 {
+func (x *TrimFeedCommand) GetFirstSequence() uint64 {
 	if x != nil {
-		return x.ThroughSequence
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *TrimFeedCommand) GetRecordCount() uint32 {
+	if x != nil {
+		return x.RecordCount
 	}
 	return 0
 }
@@ -619,9 +627,10 @@ const file_shard_proto_rawDesc = "" +
 	"\bunlinked\x18\x04 \x03(\fR\bunlinked\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\bR\x04last\"+\n" +
 	"\fSweepCommand\x12\x1b\n" +
-	"\tfile_keys\x18\x01 \x03(\fR\bfileKeys\"<\n" +
-	"\x0fTrimFeedCommand\x12)\n" +
-	"\x10through_sequence\x18\x01 \x01(\x04R\x0fthroughSequenceB*Z(github.com/blindfs/blindfs/internal/wireb\x06proto3"
+	"\tfile_keys\x18\x01 \x03(\fR\bfileKeys\"[\n" +
+	"\x0fTrimFeedCommand\x12%\n" +
+	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12!\n" +
+	"\frecord_count\x18\x02 \x01(\rR\vrecordCountB*Z(github.com/blindfs/blindfs/internal/wireb\x06proto3"
 
 var (
 	file_shard_proto_rawDescOnce sync.Once

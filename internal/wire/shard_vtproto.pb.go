@@ -503,8 +503,13 @@ func (m *TrimFeedCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ThroughSequence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThroughSequence))
+	if m.RecordCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordCount))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.FirstSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstSequence))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -697,8 +702,11 @@ func (m *TrimFeedCommand) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.ThroughSequence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ThroughSequence))
+	if m.FirstSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstSequence))
+	}
+	if m.RecordCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1787,9 +1795,9 @@ func (m *TrimFeedCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ThroughSequence", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstSequence", wireType)
 			}
-			m.ThroughSequence = 0
+			m.FirstSequence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1799,7 +1807,26 @@ func (m *TrimFeedCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ThroughSequence |= uint64(b&0x7F) << shift
+				m.FirstSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordCount", wireType)
+			}
+			m.RecordCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,6 +1,7 @@
 package content
 
 import (
+	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/kv"
 	"github.com/blindfs/blindfs/internal/wire"
@@ -10,9 +11,10 @@ const (
 	// A ReadChanges response ends with the record that reaches one of these limits.
 	maxReadRecords = 2048
 	maxReadBytes   = 256 << 10
-	// maxTrimRecords bounds one TrimFeed.
-	maxTrimRecords = 1024
 )
+
+// MaxTrimRecords bounds one TrimFeed.
+const MaxTrimRecords = 1024
 
 // GetFeedSequence returns the sequence of the newest record of the change feed, or 0.
 func GetFeedSequence(reader kv.Reader) uint64 { return loadSummary(reader).newestSequence }
@@ -69,7 +71,7 @@ func scanFeed(reader kv.Reader, after, through uint64, visit func(sequence uint6
 // expiredSequence, or nil if none is needed.
 func PlanTrim(reader kv.Reader, expiredSequence, maxBytes uint64) *wire.TrimFeedCommand {
 	totals := loadSummary(reader)
-	limit := min(totals.newestSequence, totals.trimmedSequence+maxTrimRecords)
+	limit := min(totals.newestSequence, totals.trimmedSequence+MaxTrimRecords)
 	through := max(totals.trimmedSequence, min(expiredSequence, limit))
 	if through < limit {
 		scanFeed(reader, through, limit, func(sequence uint64, record []byte) bool {
@@ -83,16 +85,20 @@ func PlanTrim(reader kv.Reader, expiredSequence, maxBytes uint64) *wire.TrimFeed
 	if through == totals.trimmedSequence {
 		return nil
 	}
-	return &wire.TrimFeedCommand{ThroughSequence: through}
+	return &wire.TrimFeedCommand{FirstSequence: totals.trimmedSequence + 1, RecordCount: uint32(through - totals.trimmedSequence)}
 }
 
-// TrimFeed deletes the oldest records of the change feed.
-func (b *Batch) TrimFeed(command *wire.TrimFeedCommand) {
+// TrimFeed deletes the oldest records of the change feed. It fails with Conflict if another trim
+// came first.
+func (b *Batch) TrimFeed(command *wire.TrimFeedCommand) error {
 	totals := loadSummary(b.tx)
-	through := min(command.ThroughSequence, totals.newestSequence, totals.trimmedSequence+maxTrimRecords)
-	for totals.trimmedSequence < through {
+	if expected := totals.trimmedSequence + 1; command.FirstSequence != expected {
+		return errcode.New(errcode.Conflict, "trim starts at record %d, expected %d", command.FirstSequence, expected)
+	}
+	for range min(uint64(command.RecordCount), MaxTrimRecords, totals.newestSequence-totals.trimmedSequence) {
 		totals.trimmedSequence++
 		b.tx.Delete(makeIntegerKey(prefixFeed, totals.trimmedSequence))
 	}
 	totals.store(b.tx)
+	return nil
 }

@@ -45,11 +45,13 @@ func (b *Batch) FencePlacement(command *wire.FencePlacementCommand) error {
 }
 
 // FenceKeyEpoch raises the lowest key epoch that the shard accepts for a volume.
-func (b *Batch) FenceKeyEpoch(command *wire.FenceKeyEpochCommand) {
+func (b *Batch) FenceKeyEpoch(command *wire.FenceKeyEpochCommand) error {
 	key, epoch := makeIntegerKey(prefixKeyFence, command.Volume), uint64(command.KeyEpoch)
-	if epoch > decodeInteger(b.tx.Get(key)) {
-		b.tx.Set(key, binary.BigEndian.AppendUint64(nil, epoch))
+	if current := decodeInteger(b.tx.Get(key)); epoch < current {
+		return errcode.New(errcode.StaleKeyEpoch, "volume %#x is fenced at key epoch %d, above %d", command.Volume, current, epoch)
 	}
+	b.tx.Set(key, binary.BigEndian.AppendUint64(nil, epoch))
+	return nil
 }
 
 // checkFences refuses extents that were sealed under a retired key epoch, or put before the

@@ -17,8 +17,6 @@ const (
 	MaxSealedSize = 256
 	// MaxLookupBlocks limits the blocks in all ranges of a lookup.
 	MaxLookupBlocks = 65536
-	// MaxResolveFragments limits the fragments of a ResolveFragments request.
-	MaxResolveFragments = 4096
 )
 
 func newInvalidError(format string, arguments ...any) error {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/kv"
 	"github.com/blindfs/blindfs/internal/wire"
 )
@@ -102,10 +103,14 @@ func markCloned(tx kv.Writer, id uint64) {
 
 // SetLiveSessions replaces the shard's copy with a newer version, and adds to ListExpired the
 // sessions that it ends and that have slots here.
-func SetLiveSessions(tx kv.Writer, sessions *wire.LiveSessions) {
+func SetLiveSessions(tx kv.Writer, sessions *wire.LiveSessions) error {
 	previous := loadLiveSet(tx)
-	if sessions.Version <= previous.version || sessions.HighestId < previous.highestID || !slices.IsSorted(sessions.Ids) {
-		return
+	if sessions.Version <= previous.version {
+		return nil
+	}
+	if sessions.HighestId < previous.highestID || !slices.IsSorted(sessions.Ids) {
+		return errcode.New(errcode.InvalidArgument, "live sessions of version %d are unsorted, or their highest_id %d is below %d",
+			sessions.Version, sessions.HighestId, previous.highestID)
 	}
 	next := liveSet{version: sessions.Version, highestID: sessions.HighestId}
 	for _, id := range sessions.Ids {
@@ -134,6 +139,7 @@ func SetLiveSessions(tx kv.Writer, sessions *wire.LiveSessions) {
 			tx.Set(makeSessionKey(prefixExpired, id), []byte{})
 		}
 	}
+	return nil
 }
 
 // ListExpired returns, in ascending order, up to limit sessions above afterID that await Forget.
