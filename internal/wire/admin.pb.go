@@ -825,6 +825,97 @@ func (x *DrainServerRequest) GetCancel() bool {
 	return false
 }
 
+// ListVolumesRequest reads one page of the volumes, in order of name.
+type ListVolumesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last name of the previous page; empty for the first.
+	After         string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListVolumesRequest) Reset() {
+	*x = ListVolumesRequest{}
+	mi := &file_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListVolumesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListVolumesRequest) ProtoMessage() {}
+
+func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListVolumesRequest.ProtoReflect.Descriptor instead.
+func (*ListVolumesRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListVolumesRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+type ListVolumesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty after the last volume.
+	Volumes       []*Volume `protobuf:"bytes,1,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListVolumesResponse) Reset() {
+	*x = ListVolumesResponse{}
+	mi := &file_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListVolumesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListVolumesResponse) ProtoMessage() {}
+
+func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListVolumesResponse.ProtoReflect.Descriptor instead.
+func (*ListVolumesResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListVolumesResponse) GetVolumes() []*Volume {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
 var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
@@ -905,7 +996,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x05usage\x18\v \x01(\v2\x15.blindfs.StorageUsageR\x05usage\"@\n" +
 	"\x12DrainServerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancelB*Z(github.com/blindfs/blindfs/internal/wireb\x06proto3"
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"*\n" +
+	"\x12ListVolumesRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\"@\n" +
+	"\x13ListVolumesResponse\x12)\n" +
+	"\avolumes\x18\x01 \x03(\v2\x0f.blindfs.VolumeR\avolumesB*Z(github.com/blindfs/blindfs/internal/wireb\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once
@@ -919,33 +1014,37 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_admin_proto_goTypes = []any{
-	(*HeartbeatRequest)(nil),   // 0: blindfs.HeartbeatRequest
-	(*MoveReport)(nil),         // 1: blindfs.MoveReport
-	(*HeartbeatResponse)(nil),  // 2: blindfs.HeartbeatResponse
-	(*StorageUsage)(nil),       // 3: blindfs.StorageUsage
-	(*StorageStatus)(nil),      // 4: blindfs.StorageStatus
-	(*GroupStatus)(nil),        // 5: blindfs.GroupStatus
-	(*MetaStatus)(nil),         // 6: blindfs.MetaStatus
-	(*ClusterStatus)(nil),      // 7: blindfs.ClusterStatus
-	(*NodeStatus)(nil),         // 8: blindfs.NodeStatus
-	(*DrainServerRequest)(nil), // 9: blindfs.DrainServerRequest
-	(*PlacementMap)(nil),       // 10: blindfs.PlacementMap
+	(*HeartbeatRequest)(nil),    // 0: blindfs.HeartbeatRequest
+	(*MoveReport)(nil),          // 1: blindfs.MoveReport
+	(*HeartbeatResponse)(nil),   // 2: blindfs.HeartbeatResponse
+	(*StorageUsage)(nil),        // 3: blindfs.StorageUsage
+	(*StorageStatus)(nil),       // 4: blindfs.StorageStatus
+	(*GroupStatus)(nil),         // 5: blindfs.GroupStatus
+	(*MetaStatus)(nil),          // 6: blindfs.MetaStatus
+	(*ClusterStatus)(nil),       // 7: blindfs.ClusterStatus
+	(*NodeStatus)(nil),          // 8: blindfs.NodeStatus
+	(*DrainServerRequest)(nil),  // 9: blindfs.DrainServerRequest
+	(*ListVolumesRequest)(nil),  // 10: blindfs.ListVolumesRequest
+	(*ListVolumesResponse)(nil), // 11: blindfs.ListVolumesResponse
+	(*PlacementMap)(nil),        // 12: blindfs.PlacementMap
+	(*Volume)(nil),              // 13: blindfs.Volume
 }
 var file_admin_proto_depIdxs = []int32{
 	1,  // 0: blindfs.HeartbeatRequest.moves:type_name -> blindfs.MoveReport
 	3,  // 1: blindfs.HeartbeatRequest.usage:type_name -> blindfs.StorageUsage
-	10, // 2: blindfs.HeartbeatResponse.placement:type_name -> blindfs.PlacementMap
+	12, // 2: blindfs.HeartbeatResponse.placement:type_name -> blindfs.PlacementMap
 	3,  // 3: blindfs.StorageStatus.usage:type_name -> blindfs.StorageUsage
 	5,  // 4: blindfs.StorageStatus.groups:type_name -> blindfs.GroupStatus
 	8,  // 5: blindfs.ClusterStatus.nodes:type_name -> blindfs.NodeStatus
 	3,  // 6: blindfs.NodeStatus.usage:type_name -> blindfs.StorageUsage
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	13, // 7: blindfs.ListVolumesResponse.volumes:type_name -> blindfs.Volume
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -960,7 +1059,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,4 +9,5 @@ var (
 	DrainServer      = rpc.NewMethod[DrainServerRequest, Empty](112, "DrainServer", rpc.RoleMeta, rpc.RoleClient)
 	GetMetaStatus    = rpc.NewMethod[Empty, MetaStatus](113, "GetMetaStatus", rpc.RoleMeta, rpc.RoleMeta)
 	GetStorageStatus = rpc.NewMethod[Empty, StorageStatus](114, "GetStorageStatus", rpc.RoleStorage, rpc.RoleMeta)
+	ListVolumes      = rpc.NewMethod[ListVolumesRequest, ListVolumesResponse](115, "ListVolumes", rpc.RoleMeta, rpc.RoleClient)
 )
