@@ -1,0 +1,20 @@
+// Package consensus replicates state machines over the metadata servers, with one etcd Raft group
+// per state machine. Every server hosts every group, and the groups of a server share one log on
+// disk, one key-value database and one connection to each peer.
+//
+// Concurrency. No goroutine owns a group. Whichever goroutine has an event (a proposal, a read, a
+// message, a tick or a finished sync) locks the group, steps Raft and handles its output. Nothing
+// waits for the disk, the network or the state machine under that lock. Each group has one
+// goroutine that applies committed entries and installs snapshots.
+//
+// Durability. An entry enters the in-memory log at once and is sent while it is being synced. Votes
+// and acknowledgements, the leader's own included, wait for every earlier write of their group. A
+// committed entry may be applied before it is durable locally. The log on disk is truncated only
+// after the database has persisted the removed entries. An I/O error stops the node.
+//
+// Rejoin. A server cannot tell a current disk from an old one, so after every start it neither votes
+// nor acknowledges until it has learned from its peers what it may have forgotten. rejoin.go states
+// the rule, and model/rejoin.pml checks it.
+//
+// Safety depends on no clock: a read is confirmed by a quorum after it arrives.
+package consensus

@@ -1,0 +1,166 @@
+package consensus
+
+import (
+	"context"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+)
+
+const (
+	// rebalanceTicks is how long a group's preferred leader must be a healthy follower before it takes over.
+	rebalanceTicks = 60
+	// stalledWriteTicks is the age of a pending write at which a leader gives way to a faster follower.
+	stalledWriteTicks = 20
+)
+
+// leadership is an immutable view of who leads a group.
+type leadership struct {
+	term     uint64
+	leader   *peer // nil if unknown
+	isLeader bool
+}
+
+type electionState struct {
+	// leaderTerm is not nil from when a leader has applied its term's first entry until the term ends.
+	leaderTerm       context.Context
+	cancelLeaderTerm context.CancelFunc
+	// leaderTermStarted is closed and replaced when leaderTerm is set.
+	leaderTermStarted chan struct{}
+	// earlyCampaignTick, if not zero, is when to start campaigning without an election timeout.
+	earlyCampaignTick uint64
+	// healthyTickCount is the number of consecutive ticks as a caught-up follower with a working disk.
+	healthyTickCount int
+}
+
+// Leadership returns the current term, and whether this server believes that it leads in it.
+func (g *Group) Leadership() (term uint64, isLeader bool) {
+	current := g.leadership.Load()
+	return current.term, current.isLeader
+}
+
+// CheckLeader returns nil if this server believes that it leads the group, and otherwise NotLeader.
+func (g *Group) CheckLeader() error {
+	if g.isLeader() {
+		return nil
+	}
+	return g.newNotLeaderError()
+}
+
+func (g *Group) isLeader() bool { return g.leadership.Load().isLeader }
+
+func (g *Group) newNotLeaderError() error {
+	err := errcode.New(errcode.NotLeader, "metadata server %s does not lead group %d", g.node.self.name, g.index)
+	if current := g.leadership.Load(); current.leader != nil && !current.isLeader {
+		err.Redirect = current.leader.getAddress()
+	}
+	return err
+}
+
+// RunAsLeader returns at once, and calls run once in each term in which this server leads the
+// group, after everything committed in earlier terms has applied. The context ends with the term.
+// Calls of one run function never overlap.
+func (g *Group) RunAsLeader(run func(ctx context.Context)) {
+	if !g.lock() {
+		return
+	}
+	defer g.unlock()
+	g.node.goroutines.Go(func() {
+		for g.lock() {
+			term, nextTermStarted := g.leaderTerm, g.leaderTermStarted
+			g.mutex.Unlock()
+			if term != nil {
+				run(term)
+			}
+			select {
+			case <-nextTermStarted:
+			case <-g.node.ctx.Done():
+				return
+			}
+		}
+	})
+}
+
+// observeLeadership publishes a change of term or leader.
+func (g *Group) observeLeadership() {
+	current := leadership{term: g.term, isLeader: g.softState.RaftState == raft.StateLeader}
+	if id := g.softState.Lead; id != raft.None {
+		current.leader = g.node.members[id-1]
+	}
+	previous := g.leadership.Load()
+	if current == *previous {
+		return
+	}
+	g.leadership.Store(new(current))
+	if previous.isLeader {
+		g.endLeaderTerm()
+		g.rejectProposals(g.commitIndex, g.newNotLeaderError())
+		g.logger.Info("lost leadership", "term", previous.term)
+	}
+	if current.isLeader {
+		g.logger.Info("became leader", "term", g.term)
+	}
+}
+
+func (g *Group) startLeaderTerm(appliedTerm uint64) {
+	if g.leaderTerm == nil && g.isLeader() && appliedTerm == g.term {
+		g.leaderTerm, g.cancelLeaderTerm = context.WithCancel(g.node.ctx)
+		close(g.leaderTermStarted)
+		g.leaderTermStarted = make(chan struct{})
+	}
+}
+
+func (g *Group) endLeaderTerm() {
+	if g.leaderTerm != nil {
+		g.cancelLeaderTerm()
+		g.leaderTerm, g.cancelLeaderTerm = nil, nil
+	}
+}
+
+// getRank returns this server's index in the group's order of preferred leaders. Consecutive groups
+// prefer different servers.
+func (g *Group) getRank() uint64 {
+	count := uint64(len(g.node.members))
+	return (g.node.self.id - 1 + count - uint64(g.index)%count) % count
+}
+
+// scheduleEarlyCampaign shortens the first election of a group that is known to have no leader.
+// The delay lets the other servers finish their surveys, and lets the preferred leader go first.
+func (g *Group) scheduleEarlyCampaign() {
+	g.earlyCampaignTick = g.tickCount + 2 + 3*g.getRank()
+}
+
+func (g *Group) tickElection() {
+	// Once an election is under way, only Raft's randomized timeouts ensure that it ends.
+	if g.vote != raft.None || g.softState.Lead != raft.None {
+		g.earlyCampaignTick = 0
+	}
+	if g.earlyCampaignTick != 0 && g.tickCount >= g.earlyCampaignTick {
+		_ = g.raft.Campaign()
+	}
+
+	isDiskStalled := g.getWriteAge() >= stalledWriteTicks
+	if g.isLeader() && isDiskStalled {
+		g.transferToFastestFollower()
+	}
+	if g.isLeader() || isDiskStalled || !g.isCaughtUp() {
+		g.healthyTickCount = 0
+	} else if g.healthyTickCount++; g.healthyTickCount >= rebalanceTicks && g.getRank() == 0 {
+		g.healthyTickCount = 0
+		g.raft.TransferLeader(g.node.self.id)
+	}
+}
+
+// transferToFastestFollower hands the group to the voter that has synced the most, unless that is the leader.
+func (g *Group) transferToFastestFollower() {
+	var fastestID, highestMatch uint64
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isSelf := id == g.node.self.id
+		if isSelf && progress.Match >= highestMatch || !progress.IsLearner && progress.Match > highestMatch && g.isResponding(id) {
+			fastestID, highestMatch = id, progress.Match
+		}
+	})
+	g.raft.TransferLeader(fastestID)
+}
