@@ -44,6 +44,11 @@ func (b *Batch) FencePlacement(command *wire.FencePlacementCommand) error {
 	return nil
 }
 
+// GetKeyEpochFence returns the lowest key epoch that a shard accepts for a volume.
+func GetKeyEpochFence(reader kv.Reader, volume format.VolumeID) uint64 {
+	return decodeInteger(reader.Get(makeIntegerKey(prefixKeyFence, uint64(volume))))
+}
+
 // FenceKeyEpoch raises the lowest key epoch that the shard accepts for a volume.
 func (b *Batch) FenceKeyEpoch(command *wire.FenceKeyEpochCommand) error {
 	key, epoch := makeIntegerKey(prefixKeyFence, command.Volume), uint64(command.KeyEpoch)
@@ -58,7 +63,7 @@ func (b *Batch) FenceKeyEpoch(command *wire.FenceKeyEpochCommand) error {
 // servers of one of their placement groups changed.
 func (f *file) checkFences(extents []*wire.Extent) error {
 	fence := loadPlacementFence(f.reader)
-	keyEpoch := decodeInteger(f.reader.Get(makeIntegerKey(prefixKeyFence, uint64(f.key.Volume))))
+	keyEpoch := GetKeyEpochFence(f.reader, f.key.Volume)
 	for _, e := range extents {
 		if uint64(e.KeyEpoch) < keyEpoch {
 			return errcode.New(errcode.StaleKeyEpoch, "extent at block %d has key epoch %d, expected at least %d", e.FirstBlock, e.KeyEpoch, keyEpoch)
