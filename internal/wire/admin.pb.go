@@ -462,61 +462,6 @@ func (x *GroupStatus) GetReconciled() bool {
 	return false
 }
 
-// MetaStatus is a metadata server's state.
-type MetaStatus struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Why the server is not caught up; empty if it is.
-	Problem string `protobuf:"bytes,1,opt,name=problem,proto3" json:"problem,omitempty"`
-	// The Raft groups that the server leads.
-	LedGroups     []uint32 `protobuf:"varint,2,rep,packed,name=led_groups,json=ledGroups,proto3" json:"led_groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MetaStatus) Reset() {
-	*x = MetaStatus{}
-	mi := &file_admin_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MetaStatus) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MetaStatus) ProtoMessage() {}
-
-func (x *MetaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MetaStatus.ProtoReflect.Descriptor instead.
-func (*MetaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *MetaStatus) GetProblem() string {
-	if x != nil {
-		return x.Problem
-	}
-	return ""
-}
-
-func (x *MetaStatus) GetLedGroups() []uint32 {
-	if x != nil {
-		return x.LedGroups
-	}
-	return nil
-}
-
 // ClusterStatus is assembled from answers that every node gives during the call.
 type ClusterStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -543,7 +488,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +500,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +513,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClusterStatus) GetHealthy() bool {
@@ -666,7 +611,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +623,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +636,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -783,7 +728,7 @@ type DrainServerRequest struct {
 
 func (x *DrainServerRequest) Reset() {
 	*x = DrainServerRequest{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +740,7 @@ func (x *DrainServerRequest) String() string {
 func (*DrainServerRequest) ProtoMessage() {}
 
 func (x *DrainServerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +753,7 @@ func (x *DrainServerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainServerRequest.ProtoReflect.Descriptor instead.
 func (*DrainServerRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DrainServerRequest) GetName() string {
@@ -836,7 +781,7 @@ type ListVolumesRequest struct {
 
 func (x *ListVolumesRequest) Reset() {
 	*x = ListVolumesRequest{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +793,7 @@ func (x *ListVolumesRequest) String() string {
 func (*ListVolumesRequest) ProtoMessage() {}
 
 func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +806,7 @@ func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesRequest.ProtoReflect.Descriptor instead.
 func (*ListVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListVolumesRequest) GetAfter() string {
@@ -881,7 +826,7 @@ type ListVolumesResponse struct {
 
 func (x *ListVolumesResponse) Reset() {
 	*x = ListVolumesResponse{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +838,7 @@ func (x *ListVolumesResponse) String() string {
 func (*ListVolumesResponse) ProtoMessage() {}
 
 func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +851,7 @@ func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesResponse.ProtoReflect.Descriptor instead.
 func (*ListVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListVolumesResponse) GetVolumes() []*Volume {
@@ -960,12 +905,7 @@ const file_admin_proto_rawDesc = "" +
 	"\rmissing_count\x18\x03 \x01(\x04R\fmissingCount\x12\x1e\n" +
 	"\n" +
 	"reconciled\x18\x04 \x01(\bR\n" +
-	"reconciled\"E\n" +
-	"\n" +
-	"MetaStatus\x12\x18\n" +
-	"\aproblem\x18\x01 \x01(\tR\aproblem\x12\x1d\n" +
-	"\n" +
-	"led_groups\x18\x02 \x03(\rR\tledGroups\"\x8c\x03\n" +
+	"reconciled\"\x8c\x03\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x12<\n" +
 	"\x1aunder_replicated_fragments\x18\x02 \x01(\x04R\x18underReplicatedFragments\x12#\n" +
@@ -1014,7 +954,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_admin_proto_goTypes = []any{
 	(*HeartbeatRequest)(nil),    // 0: blindfs.HeartbeatRequest
 	(*MoveReport)(nil),          // 1: blindfs.MoveReport
@@ -1022,24 +962,23 @@ var file_admin_proto_goTypes = []any{
 	(*StorageUsage)(nil),        // 3: blindfs.StorageUsage
 	(*StorageStatus)(nil),       // 4: blindfs.StorageStatus
 	(*GroupStatus)(nil),         // 5: blindfs.GroupStatus
-	(*MetaStatus)(nil),          // 6: blindfs.MetaStatus
-	(*ClusterStatus)(nil),       // 7: blindfs.ClusterStatus
-	(*NodeStatus)(nil),          // 8: blindfs.NodeStatus
-	(*DrainServerRequest)(nil),  // 9: blindfs.DrainServerRequest
-	(*ListVolumesRequest)(nil),  // 10: blindfs.ListVolumesRequest
-	(*ListVolumesResponse)(nil), // 11: blindfs.ListVolumesResponse
-	(*PlacementMap)(nil),        // 12: blindfs.PlacementMap
-	(*Volume)(nil),              // 13: blindfs.Volume
+	(*ClusterStatus)(nil),       // 6: blindfs.ClusterStatus
+	(*NodeStatus)(nil),          // 7: blindfs.NodeStatus
+	(*DrainServerRequest)(nil),  // 8: blindfs.DrainServerRequest
+	(*ListVolumesRequest)(nil),  // 9: blindfs.ListVolumesRequest
+	(*ListVolumesResponse)(nil), // 10: blindfs.ListVolumesResponse
+	(*PlacementMap)(nil),        // 11: blindfs.PlacementMap
+	(*Volume)(nil),              // 12: blindfs.Volume
 }
 var file_admin_proto_depIdxs = []int32{
 	1,  // 0: blindfs.HeartbeatRequest.moves:type_name -> blindfs.MoveReport
 	3,  // 1: blindfs.HeartbeatRequest.usage:type_name -> blindfs.StorageUsage
-	12, // 2: blindfs.HeartbeatResponse.placement:type_name -> blindfs.PlacementMap
+	11, // 2: blindfs.HeartbeatResponse.placement:type_name -> blindfs.PlacementMap
 	3,  // 3: blindfs.StorageStatus.usage:type_name -> blindfs.StorageUsage
 	5,  // 4: blindfs.StorageStatus.groups:type_name -> blindfs.GroupStatus
-	8,  // 5: blindfs.ClusterStatus.nodes:type_name -> blindfs.NodeStatus
+	7,  // 5: blindfs.ClusterStatus.nodes:type_name -> blindfs.NodeStatus
 	3,  // 6: blindfs.NodeStatus.usage:type_name -> blindfs.StorageUsage
-	13, // 7: blindfs.ListVolumesResponse.volumes:type_name -> blindfs.Volume
+	12, // 7: blindfs.ListVolumesResponse.volumes:type_name -> blindfs.Volume
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -1059,7 +998,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,133 @@
+// Package cluster implements Raft group 0 of the metadata service: client sessions, volumes, the
+// placement map and the cluster's status.
+//
+// The replicated state changes only by commands. Session renewals and storage heartbeats are kept in
+// the leader's memory, so they cost no log entry, and a new leader starts every timeout afresh.
+//
+// Timeouts are measured on the leader's own clock of service time, which advances only while a quorum
+// confirms its leadership, and by at most two ticks at once. A leader that was paused or partitioned
+// therefore does not blame clients or storage servers for the renewals that it could not receive.
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/consensus"
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/kv"
+	"github.com/blindfs/blindfs/internal/placement"
+	"github.com/blindfs/blindfs/internal/rpc"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// Options are the settings that an operator can change. A zero value selects the default.
+type Options struct {
+	// StorageServerCount is the number of storage servers that must register before groups are first
+	// assigned. The default, and the minimum, is 3.
+	StorageServerCount int
+	// SessionTimeout is the time without a renewal after which a session expires. The default is 15 s.
+	SessionTimeout time.Duration
+	// DownTimeout is the time without a heartbeat after which a storage server is marked down. The
+	// default is 3 s.
+	DownTimeout time.Duration
+	// EvictionDelay is the further time after which its groups move to other servers. The default is 60 s.
+	EvictionDelay time.Duration
+	// MaxMoves is the number of groups that copy data at once. The default is 64.
+	MaxMoves int
+	// StatusTimeout is the time that GetStatus waits for a node. The default is 3 s.
+	StatusTimeout time.Duration
+	// TickInterval is the period at which the leader checks timeouts and moves. The default is 250 ms.
+	TickInterval time.Duration
+}
+
+// Config describes the cluster to its metadata servers.
+type Config struct {
+	ShardCount uint32
+	// PlacementGroupCount takes effect when the cluster is created.
+	PlacementGroupCount uint32
+	Pool                *rpc.Pool
+	Logger              *slog.Logger
+	Options
+}
+
+func (config *Config) setDefaults() {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.StorageServerCount = max(config.StorageServerCount, placement.ReplicaCount)
+	config.SessionTimeout = cmp.Or(config.SessionTimeout, 15*time.Second)
+	config.DownTimeout = cmp.Or(config.DownTimeout, 3*time.Second)
+	config.EvictionDelay = cmp.Or(config.EvictionDelay, time.Minute)
+	config.MaxMoves = cmp.Or(config.MaxMoves, 64)
+	config.StatusTimeout = cmp.Or(config.StatusTimeout, 3*time.Second)
+	config.TickInterval = cmp.Or(config.TickInterval, 250*time.Millisecond)
+}
+
+type service struct {
+	config       Config
+	node         *consensus.Node
+	group        *consensus.Group
+	leader       atomic.Pointer[leader]            // nil unless this server leads the group
+	placementMap atomic.Pointer[wire.PlacementMap] // the map decoded last; immutable
+}
+
+// Register adds the handlers of the cluster group to server, and its leader task to node.
+func Register(server *rpc.Server, node *consensus.Node, config Config) {
+	config.setDefaults()
+	s := &service{config: config, node: node, group: node.Group(format.ClusterGroup)}
+	wire.GetCluster.Handle(server, s.getCluster)
+	wire.OpenSession.Handle(server, s.openSession)
+	wire.RenewSession.Handle(server, s.renewSession)
+	wire.CloseSession.Handle(server, s.closeSession)
+	wire.CreateVolume.Handle(server, s.createVolume)
+	wire.GetVolume.Handle(server, s.getVolume)
+	wire.ListVolumes.Handle(server, s.listVolumes)
+	wire.Heartbeat.Handle(server, s.recordHeartbeat)
+	wire.DrainServer.Handle(server, s.drainServer)
+	wire.GetStatus.Handle(server, s.getStatus)
+	s.group.RunAsLeader(s.runLeader)
+}
+
+func (s *service) getCluster(ctx context.Context, _ rpc.Peer, _ *wire.Empty) (*wire.ClusterInfo, error) {
+	placementMap, err := s.readPlacement(ctx)
+	if err != nil {
+		return nil, err
+	}
+	info := &wire.ClusterInfo{ShardCount: s.config.ShardCount, Placement: placementMap}
+	for _, member := range s.node.GetMembers() {
+		info.MetaAddresses = append(info.MetaAddresses, member.Address)
+	}
+	return info, nil
+}
+
+// readPlacement reads the placement map linearizably. The caller must not modify it.
+func (s *service) readPlacement(ctx context.Context) (placementMap *wire.PlacementMap, err error) {
+	err = s.group.Read(ctx, func(reader kv.Reader) error {
+		epoch := GetPlacementEpoch(reader)
+		if epoch == 0 {
+			return errcode.New(errcode.Unavailable, "the first leader has not created the placement map yet")
+		}
+		if placementMap = s.placementMap.Load(); placementMap.GetEpoch() != epoch {
+			placementMap = GetPlacement(reader)
+			s.placementMap.Store(placementMap)
+		}
+		return nil
+	})
+	return placementMap, err
+}
+
+// propose replicates command and returns its result.
+func (s *service) propose(ctx context.Context, command *wire.ClusterCommand) commandResult {
+	encoded, err := command.MarshalVT()
+	if err != nil {
+		return commandResult{err: err}
+	}
+	result, err := s.group.Propose(ctx, encoded)
+	if err != nil {
+		return commandResult{err: err}
+	}
+	return result.(commandResult)
+}

@@ -1,0 +1,111 @@
+package cluster
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/blindfs/blindfs/internal/consensus"
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/kv"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// Key prefixes. Integers are big-endian.
+const (
+	prefixCounter    = 1 // counter -> uint64
+	prefixSession    = 2 // session ID -> the owner's certificate name
+	prefixVolume     = 3 // volume name -> wire.Volume
+	prefixVolumeName = 4 // volume ID -> volume name
+	prefixPlacement  = 5 // -> wire.PlacementMap
+)
+
+// counter names a stored integer that starts at 0.
+type counter byte
+
+const (
+	sessionsVersion counter = iota
+	highestSessionID
+	sessionCount
+	volumeCount
+	placementEpoch
+)
+
+func (c counter) get(reader kv.Reader) uint64 {
+	if value := reader.Get([]byte{prefixCounter, byte(c)}); value != nil {
+		return binary.BigEndian.Uint64(value)
+	}
+	return 0
+}
+
+// add changes the counter by delta and returns its new value.
+func (c counter) add(tx kv.Writer, delta int) uint64 {
+	value := c.get(tx) + uint64(delta)
+	tx.Set([]byte{prefixCounter, byte(c)}, binary.BigEndian.AppendUint64(nil, value))
+	return value
+}
+
+func encodeIDKey(prefix byte, id uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefix}, id)
+}
+
+// StateMachine applies the commands of the cluster group.
+type StateMachine struct{}
+
+// Apply implements consensus.StateMachine. Each result is a commandResult.
+func (StateMachine) Apply(tx kv.Writer, _ consensus.Entry, commands [][]byte, results []any) {
+	for index, command := range commands {
+		results[index] = applyCommand(tx, command)
+	}
+}
+
+type commandResult struct {
+	sessionID uint64
+	err       error
+}
+
+func applyCommand(tx kv.Writer, encoded []byte) (result commandResult) {
+	var command wire.ClusterCommand
+	switch err := command.UnmarshalVTUnsafe(encoded); {
+	case err != nil:
+		result.err = errcode.New(errcode.InvalidArgument, "decode cluster command: %v", err)
+	case command.OpenSession != nil:
+		result.sessionID, result.err = applyOpenSession(tx, *command.OpenSession)
+	case len(command.EndSessions) > 0:
+		applyEndSessions(tx, command.EndSessions)
+	case command.CreateVolume != nil:
+		result.err = applyCreateVolume(tx, command.CreateVolume)
+	case command.SetPlacement != nil:
+		result.err = applySetPlacement(tx, command.SetPlacement)
+	default:
+		result.err = errcode.New(errcode.UnsupportedVersion, "cluster command of %d bytes has no known field", len(encoded))
+	}
+	return result
+}
+
+func applySetPlacement(tx kv.Writer, placementMap *wire.PlacementMap) error {
+	if expected := placementEpoch.get(tx) + 1; placementMap.Epoch != expected {
+		return errcode.New(errcode.Conflict, "set placement map: epoch %d, expected %d", placementMap.Epoch, expected)
+	}
+	value, err := placementMap.MarshalVT()
+	if err != nil {
+		return err
+	}
+	tx.Set([]byte{prefixPlacement}, value)
+	placementEpoch.add(tx, 1)
+	return nil
+}
+
+// GetPlacementEpoch returns the epoch of the placement map without decoding the map.
+func GetPlacementEpoch(reader kv.Reader) uint64 {
+	return placementEpoch.get(reader)
+}
+
+// GetPlacement returns a copy of the placement map. It is empty, at epoch 0, until the first leader
+// has created it.
+func GetPlacement(reader kv.Reader) *wire.PlacementMap {
+	placementMap := &wire.PlacementMap{}
+	if err := placementMap.UnmarshalVTUnsafe(reader.Get([]byte{prefixPlacement})); err != nil {
+		panic(fmt.Sprintf("decode the placement map that this package stored: %v", err))
+	}
+	return placementMap
+}
