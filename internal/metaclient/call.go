@@ -88,9 +88,10 @@ type router struct {
 	// lastSendTime is when any copy was last sent.
 	lastSendTime time.Time
 	// isRetryDue is set if a copy is to be sent whatever is in flight.
-	isRetryDue   bool
-	failureCount int
-	backoff      retry.Backoff
+	isRetryDue       bool
+	failureCount     int
+	followedRedirect bool
+	backoff          retry.Backoff
 	// refusers have refused the connection.
 	refusers  []string
 	lastCause error
@@ -129,15 +130,12 @@ func (r *router) recordFailure(address string, err error) time.Duration {
 			r.preferred = remote.Redirect
 		}
 	}
-	if r.failureCount <= immediateRetryCount || r.isNewLeader(r.preferred) {
+	// Every second redirect waits, because during an election servers can point at each other.
+	r.followedRedirect = !r.followedRedirect && r.preferred != "" && !r.client.getStatus(r.preferred).Unresponsive
+	if r.failureCount <= immediateRetryCount || r.followedRedirect {
 		return 0
 	}
 	return r.backoff.NextDelay()
-}
-
-// isNewLeader reports whether a redirect ends a wait on other servers, and so deserves no backoff.
-func (r *router) isNewLeader(address string) bool {
-	return address != "" && len(r.inFlight) > 0 && r.findAttempt(address) < 0 && !r.client.getStatus(address).Unresponsive
 }
 
 // selectServer returns the server that gets a copy now and records the attempt, or returns "".

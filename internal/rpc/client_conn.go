@@ -78,7 +78,7 @@ func (c *clientConn) connect() {
 		return
 	}
 	c.mutex.Lock()
-	c.conn = conn
+	c.conn, c.silentTicks = conn, 0
 	c.mutex.Unlock()
 	if c.failure.Load() != nil {
 		conn.Close()
