@@ -1,0 +1,220 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/seal"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// permissionBits are the bits of a mode that SetAttributes changes.
+const permissionBits = fs.ModePerm | fs.ModeSetuid | fs.ModeSetgid | fs.ModeSticky
+
+// Info describes an inode.
+type Info struct {
+	ID format.FileID
+	// Parent is the parent of a directory. The root is its own parent.
+	Parent format.FileID
+	// Mode includes the type bits.
+	Mode     fs.FileMode
+	UID, GID uint32
+	// LinkCount is 0 once the inode is unlinked. For a directory it is 2 plus its subdirectories.
+	LinkCount uint32
+	// Size is the length of a regular file or of a symbolic link's target, and 0 otherwise.
+	Size int64
+	// Generation increases with every change to a file's contents or a directory's entries.
+	Generation uint64
+	BlockCount uint64
+	// AccessTime is the creation time unless it was set. Reads do not change it.
+	AccessTime time.Time
+	ModifyTime time.Time
+	ChangeTime time.Time
+	// Target is the target of a symbolic link.
+	Target string
+	// Device is the number of a device file.
+	Device uint64
+}
+
+// AttributeChange lists attributes to set. A nil field is left unchanged.
+type AttributeChange struct {
+	// Mode's type bits are ignored.
+	Mode       *fs.FileMode
+	UID, GID   *uint32
+	AccessTime *time.Time
+	// ModifyTime holds until the contents change.
+	ModifyTime *time.Time
+}
+
+func getInodeType(mode fs.FileMode) wire.Inode_Type {
+	switch {
+	case mode.IsRegular():
+		return wire.Inode_FILE
+	case mode.IsDir():
+		return wire.Inode_DIRECTORY
+	default:
+		return wire.Inode_SPECIAL
+	}
+}
+
+func encodeTime(t time.Time) *wire.InodeAttributes_Time {
+	return &wire.InodeAttributes_Time{UnixSeconds: t.Unix(), Nanoseconds: uint32(t.Nanosecond())}
+}
+
+func decodeTime(t *wire.InodeAttributes_Time) time.Time {
+	return time.Unix(t.UnixSeconds, int64(t.Nanoseconds))
+}
+
+// openedInode is an InodeView whose attributes have been authenticated.
+type openedInode struct {
+	id         format.FileID
+	view       *wire.InodeView
+	attributes *wire.InodeAttributes
+}
+
+// openInode authenticates the attributes of view, and with them its type, as those of inode id.
+func (v *Volume) openInode(ctx context.Context, id format.FileID, view *wire.InodeView) (openedInode, error) {
+	opened := openedInode{id, view, &wire.InodeAttributes{}}
+	if sealed := view.GetInode().GetAttributes(); sealed == nil && id == format.RootID {
+		// The IDs are -1 on Windows.
+		opened.attributes = &wire.InodeAttributes{Mode: uint32(fs.ModeDir | 0o755), Uid: uint32(max(os.Getuid(), 0)), Gid: uint32(max(os.Getgid(), 0))}
+	} else if err := v.openVersioned(ctx, id, seal.PurposeAttributes, sealed, opened.attributes); err != nil {
+		return openedInode{}, err
+	}
+	if expected := getInodeType(fs.FileMode(opened.attributes.Mode)); view.GetInode().GetType() != expected {
+		return openedInode{}, errcode.New(errcode.Corrupt, "inode %s has type %s, but its attributes are of type %s", id, view.GetInode().GetType(), expected)
+	}
+	return opened, nil
+}
+
+// openContents returns what stands for the contents of an inode of any type.
+func (v *Volume) openContents(ctx context.Context, opened openedInode) (ContentInfo, error) {
+	inode := opened.view.Inode
+	switch {
+	case inode.Type != wire.Inode_FILE:
+		return ContentInfo{Size: int64(len(opened.attributes.Target)), Generation: inode.Generation, CommitTime: time.Unix(0, inode.ModifyTimeNs)}, nil
+	case opened.view.State == nil:
+		return ContentInfo{}, errcode.New(errcode.DataMissing, "inode %s has no contents", opened.id)
+	}
+	return v.openState(ctx, opened.id, opened.view.State)
+}
+
+func (v *Volume) openInfo(ctx context.Context, id format.FileID, view *wire.InodeView) (Info, error) {
+	opened, err := v.openInode(ctx, id, view)
+	if err != nil {
+		return Info{}, err
+	}
+	contents, err := v.openContents(ctx, opened)
+	if err != nil {
+		return Info{}, err
+	}
+	return opened.buildInfo(contents), nil
+}
+
+// openChangedInfo is openInfo for the reply to a mutation that has applied. If the reply was delayed
+// until the file was reclaimed, the Info describes no contents.
+func (v *Volume) openChangedInfo(ctx context.Context, id format.FileID, view *wire.InodeView) (Info, error) {
+	if view.GetInode().GetType() != wire.Inode_FILE || view.State != nil {
+		return v.openInfo(ctx, id, view)
+	}
+	opened, err := v.openInode(ctx, id, view)
+	if err != nil {
+		return Info{}, err
+	}
+	return opened.buildInfo(ContentInfo{}), nil
+}
+
+func (o openedInode) buildInfo(contents ContentInfo) Info {
+	inode, attributes := o.view.Inode, o.attributes
+	info := Info{
+		ID:         o.id,
+		Mode:       fs.FileMode(attributes.Mode),
+		UID:        attributes.Uid,
+		GID:        attributes.Gid,
+		LinkCount:  inode.LinkCount,
+		Size:       contents.Size,
+		Generation: contents.Generation,
+		BlockCount: contents.BlockCount,
+		AccessTime: time.Unix(0, inode.CreateTimeNs),
+		ModifyTime: contents.CommitTime,
+		ChangeTime: time.Unix(0, inode.ChangeTimeNs),
+		Target:     string(attributes.Target),
+		Device:     attributes.Device,
+	}
+	if inode.Type == wire.Inode_DIRECTORY && inode.LinkCount > 0 {
+		copy(info.Parent[:], inode.Parent)
+		info.LinkCount = 2 + inode.SubdirectoryCount
+	}
+	if contents.CommitTime.After(info.ChangeTime) {
+		info.ChangeTime = contents.CommitTime
+	}
+	if attributes.AccessTime != nil {
+		info.AccessTime = decodeTime(attributes.AccessTime)
+	}
+	if attributes.ModifyTime != nil && attributes.ModifyGeneration == contents.Generation {
+		info.ModifyTime = decodeTime(attributes.ModifyTime)
+	}
+	return info
+}
+
+// SetAttributes atomically changes attributes of an inode.
+func (v *Volume) SetAttributes(ctx context.Context, id format.FileID, change AttributeChange) (Info, error) {
+	var reply *wire.InodeView
+	err := v.retryOnConflict(ctx, func(ctx context.Context) error {
+		view, err := v.fetchInode(ctx, &wire.GetInodeRequest{File: id[:], OmitState: change.ModifyTime == nil})
+		if err != nil {
+			return err
+		}
+		opened, err := v.openInode(ctx, id, view)
+		if err != nil {
+			return err
+		}
+		change.applyTo(opened)
+		reply, err = v.replaceVersioned(ctx, id, seal.PurposeAttributes, view.Inode.Attributes, opened.attributes)
+		return err
+	})
+	if err != nil {
+		return Info{}, err
+	}
+	return v.openChangedInfo(ctx, id, reply)
+}
+
+func (change AttributeChange) applyTo(opened openedInode) {
+	attributes := opened.attributes
+	if change.Mode != nil {
+		attributes.Mode = uint32(fs.FileMode(attributes.Mode).Type() | *change.Mode&permissionBits)
+	}
+	if change.UID != nil {
+		attributes.Uid = *change.UID
+	}
+	if change.GID != nil {
+		attributes.Gid = *change.GID
+	}
+	if change.AccessTime != nil {
+		attributes.AccessTime = encodeTime(*change.AccessTime)
+	}
+	if change.ModifyTime != nil {
+		// A write that commits after this generation was read is ordered after the change.
+		attributes.ModifyTime, attributes.ModifyGeneration = encodeTime(*change.ModifyTime), opened.view.Inode.Generation
+		if opened.view.State != nil {
+			attributes.ModifyGeneration = opened.view.State.Generation
+		}
+	}
+}
+
+// retryOnConflict repeats a read followed by a compare-and-swap. Each conflict means that another
+// client has made progress.
+func (v *Volume) retryOnConflict(ctx context.Context, attempt func(context.Context) error) error {
+	ctx, cancel := v.client.withTimeout(ctx)
+	defer cancel()
+	for {
+		if err := attempt(ctx); !errors.Is(err, errcode.Conflict) {
+			return err
+		}
+	}
+}

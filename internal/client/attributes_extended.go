@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"strings"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/seal"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// Linux's limits on one extended attribute. All of an inode's together must fit in maxPaddedSize.
+const (
+	maxExtendedNameSize  = 255
+	maxExtendedValueSize = 64 << 10
+)
+
+// ExtendedAttributeFlags are preconditions of SetExtendedAttribute.
+type ExtendedAttributeFlags uint32
+
+const (
+	// ExtendedAttributeCreate fails with Exists if the attribute is set.
+	ExtendedAttributeCreate ExtendedAttributeFlags = 1 << iota
+	// ExtendedAttributeReplace fails with NotFound if the attribute is not set.
+	ExtendedAttributeReplace
+)
+
+// GetExtendedAttributes returns the extended attributes of an inode by name.
+func (v *Volume) GetExtendedAttributes(ctx context.Context, id format.FileID) (map[string][]byte, error) {
+	attributes, _, err := v.fetchExtendedAttributes(ctx, id)
+	return attributes, err
+}
+
+// SetExtendedAttribute atomically sets one extended attribute.
+func (v *Volume) SetExtendedAttribute(ctx context.Context, id format.FileID, name string, value []byte, flags ExtendedAttributeFlags) error {
+	switch {
+	case name == "" || strings.Contains(name, "\x00"):
+		return errcode.New(errcode.InvalidArgument, "extended attribute name is empty or contains a NUL byte")
+	case len(name) > maxExtendedNameSize:
+		return errcode.New(errcode.NameTooLong, "extended attribute name has %d bytes, expected at most %d", len(name), maxExtendedNameSize)
+	case len(value) > maxExtendedValueSize:
+		return errcode.New(errcode.TooLarge, "extended attribute value has %d bytes, expected at most %d", len(value), maxExtendedValueSize)
+	}
+	return v.editExtendedAttributes(ctx, id, func(attributes map[string][]byte) error {
+		err := flags.checkPresence(attributes, name)
+		attributes[name] = value
+		return err
+	})
+}
+
+// RemoveExtendedAttribute removes one extended attribute. It fails with NotFound if it is not set.
+func (v *Volume) RemoveExtendedAttribute(ctx context.Context, id format.FileID, name string) error {
+	return v.editExtendedAttributes(ctx, id, func(attributes map[string][]byte) error {
+		err := ExtendedAttributeReplace.checkPresence(attributes, name)
+		delete(attributes, name)
+		return err
+	})
+}
+
+func (flags ExtendedAttributeFlags) checkPresence(attributes map[string][]byte, name string) error {
+	switch _, present := attributes[name]; {
+	case present && flags&ExtendedAttributeCreate != 0:
+		return errcode.New(errcode.Exists, "extended attribute %q", name)
+	case !present && flags&ExtendedAttributeReplace != 0:
+		return errcode.New(errcode.NotFound, "extended attribute %q", name)
+	}
+	return nil
+}
+
+func (v *Volume) fetchExtendedAttributes(ctx context.Context, id format.FileID) (map[string][]byte, *wire.VersionedValue, error) {
+	view, err := v.fetchInode(ctx, &wire.GetInodeRequest{File: id[:], OmitState: true, IncludeExtendedAttributes: true})
+	if err != nil {
+		return nil, nil, err
+	}
+	var list wire.ExtendedAttributes
+	if view.ExtendedAttributes != nil {
+		if err := v.openVersioned(ctx, id, seal.PurposeExtendedAttributes, view.ExtendedAttributes, &list); err != nil {
+			return nil, nil, err
+		}
+	}
+	attributes := make(map[string][]byte, len(list.Attributes))
+	for _, attribute := range list.Attributes {
+		attributes[string(attribute.Name)] = attribute.Value
+	}
+	return attributes, view.ExtendedAttributes, nil
+}
+
+// editExtendedAttributes stores the changes that edit makes, unless it returns an error.
+func (v *Volume) editExtendedAttributes(ctx context.Context, id format.FileID, edit func(map[string][]byte) error) error {
+	return v.retryOnConflict(ctx, func(ctx context.Context) error {
+		attributes, current, err := v.fetchExtendedAttributes(ctx, id)
+		if err != nil {
+			return err
+		}
+		if err := edit(attributes); err != nil {
+			return err
+		}
+		var list wire.ExtendedAttributes
+		for name, value := range attributes {
+			list.Attributes = append(list.Attributes, &wire.ExtendedAttributes_Attribute{Name: []byte(name), Value: value})
+		}
+		_, err = v.replaceVersioned(ctx, id, seal.PurposeExtendedAttributes, current, &list)
+		return err
+	})
+}

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/seal"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// Attributes are padded before they are sealed: the plaintext is the size of the message (4 bytes,
+// big-endian), the message, and zeros up to a power of two. The seal's context is the version (8
+// bytes, big-endian).
+const (
+	paddingHeaderSize = 4
+	// minPaddedSize holds any attributes with a symbolic link target of up to 150 bytes.
+	minPaddedSize = 256
+	maxPaddedSize = 256 << 10
+)
+
+type attributeMessage interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVTUnsafe([]byte) error
+}
+
+func padAttributes(message attributeMessage) ([]byte, error) {
+	encoded, err := message.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	size := paddingHeaderSize + len(encoded)
+	if size > maxPaddedSize {
+		return nil, errcode.New(errcode.TooLarge, "attributes have %d bytes, expected at most %d", size, maxPaddedSize)
+	}
+	padded := make([]byte, max(minPaddedSize, 1<<bits.Len(uint(size-1))))
+	binary.BigEndian.PutUint32(padded, uint32(len(encoded)))
+	copy(padded[paddingHeaderSize:], encoded)
+	return padded, nil
+}
+
+func parsePaddedAttributes(padded []byte, message attributeMessage) error {
+	if len(padded) >= paddingHeaderSize {
+		size, body := uint64(binary.BigEndian.Uint32(padded)), padded[paddingHeaderSize:]
+		if size <= uint64(len(body)) && message.UnmarshalVTUnsafe(body[:size]) == nil {
+			return nil
+		}
+	}
+	return errcode.New(errcode.Corrupt, "attributes of %d bytes are malformed", len(padded))
+}
+
+func sealVersioned(keys *seal.FileKeys, purpose seal.Purpose, version uint64, padded []byte) *wire.VersionedValue {
+	return &wire.VersionedValue{Version: version, Sealed: keys.SealMessage(purpose, padded, binary.BigEndian.AppendUint64(nil, version))}
+}
+
+func (v *Volume) openVersioned(ctx context.Context, id format.FileID, purpose seal.Purpose, value *wire.VersionedValue, message attributeMessage) error {
+	return v.useKeys(ctx, id, func(keys *seal.FileKeys) error {
+		padded, err := keys.OpenMessage(purpose, value.GetSealed(), binary.BigEndian.AppendUint64(nil, value.GetVersion()))
+		if err != nil {
+			return err
+		}
+		return parsePaddedAttributes(padded, message)
+	})
+}
+
+// replaceVersioned stores message as the successor of current. It fails with Conflict if current has
+// been replaced already.
+func (v *Volume) replaceVersioned(ctx context.Context, id format.FileID, purpose seal.Purpose, current *wire.VersionedValue, message attributeMessage) (*wire.InodeView, error) {
+	padded, err := padAttributes(message)
+	if err != nil {
+		return nil, err
+	}
+	return v.changeNamespace(ctx, func(keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
+		request.Change = &wire.ChangeNamespaceRequest_SetAttributes_{SetAttributes: &wire.ChangeNamespaceRequest_SetAttributes{
+			File:     id[:],
+			Value:    sealVersioned(keys.File(id), purpose, current.GetVersion()+1, padded),
+			Extended: purpose == seal.PurposeExtendedAttributes,
+		}}
+		return nil
+	})
+}

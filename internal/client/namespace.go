@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"strings"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/seal"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// entryName is the plaintext of a wire.EntryKey.
+type entryName struct {
+	parent format.FileID
+	name   string
+}
+
+func validateNames(names ...string) error {
+	for _, name := range names {
+		if len(name) > seal.MaxNameLength {
+			return errcode.New(errcode.NameTooLong, "name has %d bytes, expected at most %d", len(name), seal.MaxNameLength)
+		}
+		if name == "" || name == "." || name == ".." || strings.ContainsAny(name, "/\x00") {
+			return errcode.New(errcode.InvalidArgument, "%q is not a valid name for a directory entry", name)
+		}
+	}
+	return nil
+}
+
+func (e entryName) buildKey(keys *seal.Keys) *wire.EntryKey {
+	return &wire.EntryKey{Parent: e.parent[:], NameHash: keys.File(e.parent).HashName(e.name)}
+}
+
+func (e entryName) buildValue(keys *seal.Keys, child format.FileID) *wire.EntryValue {
+	return &wire.EntryValue{Child: child[:], SealedName: keys.File(e.parent).SealName(e.name, child)}
+}
+
+// openEntry authenticates that parent has given the returned name to the returned child.
+func (v *Volume) openEntry(ctx context.Context, parent format.FileID, view *wire.InodeView) (name string, child format.FileID, err error) {
+	if child, err = format.ParseID[format.FileID](view.File); err != nil {
+		return "", child, errcode.New(errcode.Corrupt, "entry of directory %s: %v", parent, err)
+	}
+	err = v.useKeys(ctx, parent, func(keys *seal.FileKeys) (err error) {
+		name, err = keys.OpenName(view.SealedName, child)
+		return err
+	})
+	// Another member could seal a name such as "..", which a recursive copy would follow.
+	if err == nil && validateNames(name) != nil {
+		err = errcode.New(errcode.Corrupt, "directory %s has an entry with the invalid name %q", parent, name)
+	}
+	return name, child, err
+}
+
+// verifyEntry authenticates that view is the entry that was requested, and returns its child.
+func (v *Volume) verifyEntry(ctx context.Context, requested entryName, view *wire.InodeView) (format.FileID, error) {
+	name, child, err := v.openEntry(ctx, requested.parent, view)
+	if err == nil && name != requested.name {
+		err = errcode.New(errcode.Corrupt, "lookup of %q in directory %s returned the entry %q", requested.name, requested.parent, name)
+	}
+	return child, err
+}
+
+// changeNamespace applies a mutation at most once. build sets the request's change, and is called
+// again for a new operation if the keys turn out to be retired.
+func (v *Volume) changeNamespace(ctx context.Context, build func(*seal.Keys, *wire.ChangeNamespaceRequest) error) (reply *wire.InodeView, err error) {
+	// Only the reload of useKeys is needed, because a change uses the keys of several inodes.
+	err = v.useKeys(ctx, format.RootID, func(*seal.FileKeys) error {
+		return v.runOperation(ctx, v.shard, func(ctx context.Context, operation *wire.OperationID) (err error) {
+			keys := v.keys.Load()
+			request := &wire.ChangeNamespaceRequest{Volume: uint64(v.id), Operation: operation, KeyEpoch: keys.Epoch()}
+			if err = build(keys, request); err == nil {
+				reply, err = metaclient.Call(ctx, v.client.meta, v.shard, wire.ChangeNamespace, request)
+			}
+			return err
+		})
+	})
+	return reply, err
+}

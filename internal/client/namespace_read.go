@@ -1,0 +1,174 @@
+package client
+
+import (
+	"context"
+	"io/fs"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// maxDirectoryHints is the number of entries per volume whose subdirectory is remembered.
+const maxDirectoryHints = 16384
+
+// Entry is a directory entry.
+type Entry struct {
+	Name string
+	Info Info
+}
+
+// Stat describes an inode. It works for an unlinked inode until that is reclaimed, and then fails
+// with FileDeleted.
+func (v *Volume) Stat(ctx context.Context, id format.FileID) (Info, error) {
+	view, err := v.fetchInode(ctx, &wire.GetInodeRequest{File: id[:]})
+	if err != nil {
+		return Info{}, err
+	}
+	return v.openInfo(ctx, id, view)
+}
+
+func (v *Volume) fetchInode(ctx context.Context, request *wire.GetInodeRequest) (*wire.InodeView, error) {
+	ctx, cancel := v.client.withTimeout(ctx)
+	defer cancel()
+	request.Volume = uint64(v.id)
+	return metaclient.Call(ctx, v.client.meta, v.shard, wire.GetInode, request)
+}
+
+// Lookup describes the child of a directory entry.
+func (v *Volume) Lookup(ctx context.Context, parent format.FileID, name string) (Info, error) {
+	infos, err := v.ResolveFrom(ctx, parent, []string{name})
+	if err != nil {
+		return Info{}, err
+	}
+	return infos[0], nil
+}
+
+// Resolve is ResolveFrom for the root directory.
+func (v *Volume) Resolve(ctx context.Context, names []string) ([]Info, error) {
+	return v.ResolveFrom(ctx, format.RootID, names)
+}
+
+// ResolveFrom looks up each name in the child of the previous one, and returns an Info per name. It
+// stops after a symbolic link. With an error, it returns the Infos of the names before the failure.
+//
+// It takes one round trip, and one more per directory that it has not seen under its current name.
+func (v *Volume) ResolveFrom(ctx context.Context, directory format.FileID, names []string) ([]Info, error) {
+	infos := make([]Info, 0, len(names))
+	for len(infos) < len(names) {
+		if err := validateNames(names[len(infos)]); err != nil {
+			return infos, err
+		}
+		steps := v.predictSteps(directory, names[len(infos):])
+		views, err := v.fetchEntries(ctx, steps, false)
+		if err != nil {
+			return infos, err
+		}
+		for i, step := range steps {
+			if step.parent != directory {
+				break // The prediction was wrong.
+			}
+			if i == len(views) {
+				return infos, newNotFoundError(step)
+			}
+			info, err := v.openStep(ctx, step, views[i])
+			if err != nil {
+				return infos, err
+			}
+			infos, directory = append(infos, info), info.ID
+			if len(infos) == len(names) || info.Mode.Type() == fs.ModeSymlink {
+				return infos, nil
+			}
+			if !info.Mode.IsDir() {
+				return infos, errcode.New(errcode.NotDirectory, "%q", step.name)
+			}
+		}
+	}
+	return infos, nil
+}
+
+func newNotFoundError(missing entryName) error {
+	return errcode.New(errcode.NotFound, "no entry %q", missing.name)
+}
+
+// predictSteps returns steps for as many names as have a known or hinted parent.
+func (v *Volume) predictSteps(parent format.FileID, names []string) []entryName {
+	var steps []entryName
+	for hinted := true; hinted && len(steps) < min(len(names), wire.MaxResolveSteps); {
+		step := entryName{parent, names[len(steps)]}
+		if validateNames(step.name) != nil {
+			break
+		}
+		steps = append(steps, step)
+		parent, hinted = v.directoryHints.Get(step)
+	}
+	return steps
+}
+
+func (v *Volume) openStep(ctx context.Context, step entryName, view *wire.InodeView) (Info, error) {
+	child, err := v.verifyEntry(ctx, step, view)
+	if err != nil {
+		return Info{}, err
+	}
+	info, err := v.openInfo(ctx, child, view)
+	v.recordHint(step, info)
+	return info, err
+}
+
+func (v *Volume) recordHint(name entryName, child Info) {
+	if child.Mode.IsDir() {
+		v.directoryHints.Add(name, child.ID)
+	}
+}
+
+func (v *Volume) fetchEntries(ctx context.Context, steps []entryName, omitState bool) ([]*wire.InodeView, error) {
+	ctx, cancel := v.client.withTimeout(ctx)
+	defer cancel()
+	request := &wire.ResolveNamesRequest{Volume: uint64(v.id), OmitState: omitState}
+	for _, step := range steps {
+		request.Steps = append(request.Steps, step.buildKey(v.keys.Load()))
+	}
+	response, err := metaclient.Call(ctx, v.client.meta, v.shard, wire.ResolveNames, request)
+	return response.GetViews(), err
+}
+
+// lookupChild returns the child of an entry, without reading its contents' state.
+func (v *Volume) lookupChild(ctx context.Context, name entryName) (format.FileID, error) {
+	views, err := v.fetchEntries(ctx, []entryName{name}, true)
+	if err != nil {
+		return format.FileID{}, err
+	}
+	if len(views) == 0 {
+		return format.FileID{}, newNotFoundError(name)
+	}
+	return v.verifyEntry(ctx, name, views[0])
+}
+
+// ReadDirectory returns a page of entries, in no meaningful order. cursor is nil for the first page
+// and next for each later one; next is nil after the last. A page can be empty. A listing holds every
+// entry that exists throughout it exactly once.
+func (v *Volume) ReadDirectory(ctx context.Context, id format.FileID, cursor []byte) (entries []Entry, next []byte, err error) {
+	ctx, cancel := v.client.withTimeout(ctx)
+	defer cancel()
+	request := &wire.ListDirectoryRequest{Volume: uint64(v.id), Directory: id[:], PageToken: cursor}
+	page, err := metaclient.Call(ctx, v.client.meta, v.shard, wire.ListDirectory, request)
+	if err != nil {
+		return nil, nil, err
+	}
+	entries = make([]Entry, len(page.Views))
+	for i, view := range page.Views {
+		name, child, err := v.openEntry(ctx, id, view)
+		if err != nil {
+			return nil, nil, err
+		}
+		info, err := v.openInfo(ctx, child, view)
+		if err != nil {
+			return nil, nil, err
+		}
+		entries[i] = Entry{name, info}
+		v.recordHint(entryName{id, name}, info)
+	}
+	// The copy is nil for an empty token, and does not keep the page in memory.
+	return entries, append([]byte(nil), page.NextPageToken...), nil
+}

@@ -1,0 +1,87 @@
+package namespace
+
+import (
+	"encoding/binary"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/kv"
+	"github.com/blindfs/blindfs/internal/meta/session"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// hold keeps an inode from being reclaimed.
+type hold struct {
+	session uint64
+	target  address
+	token   uint64
+}
+
+func encodeHoldPrefix(sessionID uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefixHold}, sessionID)
+}
+
+func (h hold) encodeKey() []byte {
+	return binary.BigEndian.AppendUint64(h.target.appendTo(encodeHoldPrefix(h.session)), h.token)
+}
+
+func decodeHold(key []byte) hold {
+	return hold{binary.BigEndian.Uint64(key[1:]), decodeAddress(key[9:]), binary.BigEndian.Uint64(key[9+addressSize:])}
+}
+
+// setHold adds or releases a hold. It is idempotent.
+func setHold(tx kv.Writer, h hold, held bool) {
+	key := h.encodeKey()
+	inode := treeReader{tx, h.target.volume}.findInode(h.target.file)
+	if inode == nil || held == (tx.Get(key) != nil) {
+		return
+	}
+	if held {
+		tx.Set(key, nil)
+		inode.HoldCount++
+	} else {
+		tx.Delete(key)
+		inode.HoldCount--
+	}
+	storeInode(tx, h.target, inode)
+}
+
+func updateHolds(tx kv.Writer, request *wire.UpdateHoldsRequest) error {
+	if err := validateHolds(request); err != nil {
+		return err
+	}
+	if session.IsExpired(tx, request.Session) {
+		return errcode.New(errcode.SessionExpired, "session %d", request.Session)
+	}
+	for _, update := range request.Holds {
+		target := address{format.VolumeID(request.Volume), format.FileID(update.File)}
+		setHold(tx, hold{request.Session, target, update.Token}, !update.Release)
+	}
+	return nil
+}
+
+// releaseSessionHolds releases a batch of the holds of an expired session.
+func releaseSessionHolds(tx kv.Writer, sessionID uint64) (more bool) {
+	if !session.IsExpired(tx, sessionID) {
+		return false
+	}
+	var holds []hold
+	prefix := encodeHoldPrefix(sessionID)
+	tx.Scan(prefix, getPrefixEnd(prefix), func(key, _ []byte) bool {
+		holds = append(holds, decodeHold(key))
+		return len(holds) < cleanupBatchSize
+	})
+	for _, h := range holds {
+		setHold(tx, h, false)
+	}
+	return len(holds) == cleanupBatchSize
+}
+
+// findNextHolder returns the lowest session above afterSession that has holds, or 0.
+func findNextHolder(r kv.Reader, afterSession uint64) (sessionID uint64) {
+	r.Scan(getPrefixEnd(encodeHoldPrefix(afterSession)), []byte{prefixHold + 1}, func(key, _ []byte) bool {
+		sessionID = decodeHold(key).session
+		return false
+	})
+	return sessionID
+}
