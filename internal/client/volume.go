@@ -27,6 +27,9 @@ type Volume struct {
 	shard uint32
 	keys  atomic.Pointer[seal.Keys]
 	files *lru.Cache[format.FileID, *file]
+	// directoryHints predicts the subdirectory of an entry. Every use is checked by a server.
+	directoryHints *lru.Cache[entryName, format.FileID]
+	handles        handleTable
 }
 
 // CreateVolume creates an empty volume with new keys.
@@ -53,6 +56,8 @@ func (c *Client) OpenVolume(ctx context.Context, name string) (*Volume, error) {
 		id:     id,
 		shard:  format.GetVolumeShard(id, c.shardCount),
 		files:  newCache[format.FileID, *file](maxCachedFiles),
+
+		directoryHints: newCache[entryName, format.FileID](maxDirectoryHints),
 	}
 	v.keys.Store(keys)
 	return v, nil

@@ -40,9 +40,9 @@ func Apply(tx kv.Writer, entry consensus.Entry, encoded []byte) any {
 		return result{err: updateHolds(tx, command.UpdateHolds)}
 	case *wire.NamespaceCommand_ReleaseSession:
 		return result{more: releaseSessionHolds(tx, command.ReleaseSession)}
-	case *wire.NamespaceCommand_ReclaimOrphans:
+	case *wire.NamespaceCommand_ReclaimOrphans_:
 		return reclaimOrphans(tx, command.ReclaimOrphans)
-	case *wire.NamespaceCommand_TrimTombstones:
+	case *wire.NamespaceCommand_TrimTombstones_:
 		return result{more: trimTombstones(tx, command.TrimTombstones)}
 	}
 	return result{err: errcode.New(errcode.UnsupportedVersion, "namespace command is of an unknown type")}
