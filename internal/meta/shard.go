@@ -1,0 +1,140 @@
+package meta
+
+import (
+	"context"
+
+	"github.com/blindfs/blindfs/internal/consensus"
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/kv"
+	"github.com/blindfs/blindfs/internal/meta/content"
+	"github.com/blindfs/blindfs/internal/meta/namespace"
+	"github.com/blindfs/blindfs/internal/meta/session"
+	"github.com/blindfs/blindfs/internal/rpc"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// commandKind is the first byte of a shard's command. The rest is a protobuf message.
+type commandKind byte
+
+// The kinds and their messages. The values are stored in the Raft log, so new ones go at the end.
+const (
+	kindCommit          commandKind = iota + 1 // wire.CommitRequest
+	kindPin                                    // wire.PinRequest
+	kindUnpin                                  // wire.UnpinRequest
+	kindAbort                                  // wire.AbortRequest
+	kindSetLiveSessions                        // wire.LiveSessions
+	kindFencePlacement                         // wire.FencePlacementCommand
+	kindFenceKeyEpoch                          // wire.FenceKeyEpochCommand
+	kindDeleteFiles                            // wire.DeleteFilesCommand
+	kindCleanSession                           // wire.CleanSessionCommand
+	kindSweep                                  // wire.SweepCommand
+	kindTrimFeed                               // wire.TrimFeedCommand
+
+	// Kinds from this one on belong to package namespace.
+	firstNamespaceKind commandKind = 0x40
+)
+
+func encodeCommand(kind commandKind, message rpc.Message) ([]byte, error) {
+	command := make([]byte, 1+message.SizeVT())
+	command[0] = byte(kind)
+	_, err := message.MarshalToSizedBufferVT(command[1:])
+	return command, err
+}
+
+// shardMachine is the state machine of a shard.
+type shardMachine struct{ content.Shard }
+
+// Apply implements consensus.StateMachine. The result of a command of this package is an error, the
+// command's response, or nil if it has none.
+func (m shardMachine) Apply(tx kv.Writer, entry consensus.Entry, commands [][]byte, results []any) {
+	batch := m.NewBatch(tx, entry.Time)
+	for i, command := range commands {
+		switch {
+		case len(command) == 0:
+			results[i] = errcode.New(errcode.InvalidArgument, "shard command is empty")
+		case commandKind(command[0]) >= firstNamespaceKind:
+			results[i] = namespace.Apply(tx, entry, command)
+		default:
+			results[i] = applyCommand(tx, batch, commandKind(command[0]), command[1:])
+		}
+	}
+	batch.Flush()
+}
+
+func applyCommand(tx kv.Writer, batch *content.Batch, kind commandKind, payload []byte) any {
+	switch kind {
+	case kindCommit:
+		return applyRequest(payload, batch.Commit)
+	case kindPin:
+		return applyRequest(payload, batch.Pin)
+	case kindUnpin:
+		return applyMessage(payload, batch.Unpin)
+	case kindAbort:
+		return applyRequest(payload, func(request *wire.AbortRequest) (*wire.AbortResponse, error) {
+			return session.Abort(tx, request.Operation)
+		})
+	case kindSetLiveSessions:
+		return applyMessage(payload, func(sessions *wire.LiveSessions) error { return session.SetLiveSessions(tx, sessions) })
+	case kindFencePlacement:
+		return applyMessage(payload, batch.FencePlacement)
+	case kindFenceKeyEpoch:
+		return applyMessage(payload, batch.FenceKeyEpoch)
+	case kindDeleteFiles:
+		return applyMessage(payload, batch.DeleteFiles)
+	case kindCleanSession:
+		return applyMessage(payload, batch.CleanSession)
+	case kindSweep:
+		return applyMessage(payload, batch.Sweep)
+	case kindTrimFeed:
+		return applyMessage(payload, batch.TrimFeed)
+	default:
+		return errcode.New(errcode.UnsupportedVersion, "shard command kind %d is unknown", kind)
+	}
+}
+
+type messagePointer[Message any] interface {
+	*Message
+	rpc.Message
+}
+
+// applyRequest decodes payload and returns the error or the response of apply.
+func applyRequest[Request any, Pointer messagePointer[Request], Response any](payload []byte, apply func(Pointer) (Response, error)) any {
+	request := Pointer(new(Request))
+	if err := request.UnmarshalVTUnsafe(payload); err != nil {
+		return errcode.New(errcode.InvalidArgument, "decode %T: %v", request, err)
+	}
+	response, err := apply(request)
+	if err != nil {
+		return err
+	}
+	return response
+}
+
+// applyMessage is applyRequest for a command without a response.
+func applyMessage[Message any, Pointer messagePointer[Message]](payload []byte, apply func(Pointer) error) any {
+	return applyRequest(payload, func(message Pointer) (any, error) { return nil, apply(message) })
+}
+
+// shard is this server's replica of a shard.
+type shard struct {
+	content.Shard
+	group *consensus.Group
+}
+
+// propose replicates a command and returns its response, which is nil if it has none.
+func propose[Response any](ctx context.Context, s *shard, kind commandKind, message rpc.Message) (*Response, error) {
+	command, err := encodeCommand(kind, message)
+	if err != nil {
+		return nil, err
+	}
+	return convertResult[Response](s.group.Propose(ctx, command))
+}
+
+// convertResult converts what a proposal to a shardMachine returns.
+func convertResult[Response any](result any, err error) (*Response, error) {
+	if applyErr, failed := result.(error); failed && err == nil {
+		err = applyErr
+	}
+	response, _ := result.(*Response)
+	return response, err
+}
