@@ -173,12 +173,14 @@ func (l testLog) Write(line []byte) (int, error) {
 
 // crash cuts the power of servers at one instant: part of their unsynced data is lost.
 func (c *testCluster) crash(servers ...*testServer) {
-	for _, s := range servers {
-		c.network.Crash(s.name)
-	}
 	nodes, disks := make([]*Node, len(servers)), make([]*vfs.MemFS, len(servers))
 	for index, s := range servers {
-		nodes[index], disks[index] = s.node.Swap(nil), c.copyDisk(s)
+		c.network.Crash(s.name)
+		// A node that kept running could acknowledge a sync that the copy of its disk lacks.
+		if nodes[index] = s.node.Swap(nil); nodes[index] != nil {
+			nodes[index].stopGroups()
+		}
+		disks[index] = c.copyDisk(s)
 	}
 	for index, s := range servers {
 		if nodes[index] != nil {

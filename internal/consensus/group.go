@@ -265,11 +265,12 @@ func (g *Group) isResponding(id uint64) bool {
 	})
 }
 
-// acknowledgeCommitIndex tells a leader how far this replica got by means that the leader's Raft
-// did not observe. Otherwise the leader might send a needless snapshot.
-func (g *Group) acknowledgeCommitIndex(leaderID uint64) {
-	g.sendWhenDurable(&wire.RaftMessage{
-		Group: g.index, Type: int32(raftpb.MsgAppResp), From: g.getRaftID(), To: leaderID, Term: g.term, Index: g.commitIndex,
+// acknowledgeCommitIndex tells the leader how far this replica got by means that the leader's Raft
+// did not observe. It must precede the next heartbeat response, or the leader sends a needless
+// snapshot. It need not wait for the disk, because it covers only entries that are committed already.
+func (g *Group) acknowledgeCommitIndex() {
+	g.send(&wire.RaftMessage{
+		Group: g.index, Type: int32(raftpb.MsgAppResp), From: g.getRaftID(), To: g.lastLeaderID, Term: g.term, Index: g.commitIndex,
 	})
 }
 

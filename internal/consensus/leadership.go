@@ -24,6 +24,8 @@ type leadership struct {
 }
 
 type electionState struct {
+	// lastLeaderID survives restartRaft, which forgets the leader.
+	lastLeaderID uint64
 	// leaderTerm is not nil from when a leader has applied its term's first entry until the term ends.
 	leaderTerm       context.Context
 	cancelLeaderTerm context.CancelFunc
@@ -87,7 +89,7 @@ func (g *Group) RunAsLeader(run func(ctx context.Context)) {
 func (g *Group) observeLeadership() {
 	current := leadership{term: g.term, isLeader: g.softState.RaftState == raft.StateLeader}
 	if id := g.softState.Lead; id != raft.None {
-		current.leader = g.node.members[id-1]
+		current.leader, g.lastLeaderID = g.node.members[id-1], id
 	}
 	previous := g.leadership.Load()
 	if current == *previous {

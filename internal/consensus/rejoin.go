@@ -80,10 +80,9 @@ func (g *Group) isBelowVoteFloor(m *wire.RaftMessage) bool {
 // advanceRejoin acts on the growth of the log. Raft's output must have been drained.
 func (g *Group) advanceRejoin() {
 	if !g.isVoter && g.barrierIndex != 0 && g.commitIndex >= g.barrierIndex {
-		leaderID := g.softState.Lead
 		g.isVoter = true
 		g.restartRaft()
-		g.acknowledgeCommitIndex(leaderID)
+		g.acknowledgeCommitIndex()
 		g.logger.Info("rejoined after a barrier", "index", g.barrierIndex)
 	}
 	if g.isVoter && g.log.getLastPosition().reaches(g.voteFloor) {

@@ -202,5 +202,6 @@ func (g *Group) finishSnapshot(chunk receivedChunk) {
 	g.rejections = append(g.rejections, rejection{g.takeCallbacks(g.log.getPosition(chunk.Index)), g.newNotLeaderError()})
 	g.releaseReads()
 	g.startLeaderTerm(chunk.LogTerm)
-	g.acknowledgeCommitIndex(chunk.from.id)
+	g.lastLeaderID = chunk.from.id
+	g.acknowledgeCommitIndex()
 }
