@@ -64,6 +64,7 @@ func getList(reader kv.Reader) (list []string) {
 type testServer struct {
 	name      string
 	members   []Member
+	layout    string
 	disk      *vfs.MemFS
 	node      atomic.Pointer[Node] // nil while the server is down
 	pool      *rpc.Pool
@@ -147,7 +148,7 @@ func (c *testCluster) start(servers ...*testServer) {
 		})
 		s.pool, s.rpcServer = rpc.NewPool(host), rpc.NewServer(nil)
 		node, err := Start(Config{
-			Name: s.name, Members: s.members, Directory: testDirectory, Pool: s.pool, Server: s.rpcServer,
+			Name: s.name, Members: s.members, Layout: s.layout, Directory: testDirectory, Pool: s.pool, Server: s.rpcServer,
 			FS:              errorfs.Wrap(s.disk, errorfs.InjectorFunc(s.injectDiskFault)),
 			Logger:          slog.New(slog.NewTextHandler(testLog{c.t}, nil)).With("server", s.name),
 			StateMachines:   slices.Repeat([]StateMachine{listMachine{s}}, c.groupCount),

@@ -56,6 +56,9 @@ type Config struct {
 	Logger *slog.Logger
 	// StateMachines has one element per group.
 	StateMachines []StateMachine
+	// Layout describes the settings that the state machines depend on. A server does not rejoin
+	// peers that have another layout or another number of groups.
+	Layout string
 
 	// Database configures the store of the state machines.
 	Database kv.Options

@@ -144,7 +144,7 @@ func (n *Node) handleSurvey(_ context.Context, caller rpc.Peer, request *wire.Su
 	if _, err := n.identifySender(caller, request.Sender); err != nil {
 		return nil, err
 	}
-	response := &wire.SurveyResponse{Name: n.self.name, Incarnation: n.sender.Incarnation, Replacements: n.getReplacements()}
+	response := &wire.SurveyResponse{Name: n.self.name, Layout: n.config.Layout, Incarnation: n.sender.Incarnation, Replacements: n.getReplacements()}
 	for _, g := range n.groups {
 		g.mutex.Lock()
 		last := g.log.getLastPosition()
@@ -251,6 +251,9 @@ func (n *Node) surveyPeer(ctx context.Context, p *peer) (*wire.SurveyResponse, e
 	if response.Name != p.name || len(response.Groups) != len(n.groups) {
 		return nil, errcode.New(errcode.InvalidArgument, "the server at %s is %q with %d groups, expected %q with %d",
 			p.getAddress(), response.Name, len(response.Groups), p.name, len(n.groups))
+	}
+	if response.Layout != n.config.Layout {
+		return nil, errcode.New(errcode.InvalidArgument, "its layout is %q, but this server's is %q", response.Layout, n.config.Layout)
 	}
 	n.adoptReplacements(response.Replacements)
 	return response, nil

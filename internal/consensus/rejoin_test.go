@@ -280,3 +280,14 @@ func TestInvalidConfiguration(t *testing.T) {
 	require.ErrorContains(t, start("a", "meta", members[:1]), "belongs to [a b c]")
 	require.ErrorContains(t, start("a", "empty", members[:1]), "not initialized")
 }
+
+func TestOtherLayoutDoesNotRejoin(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 3}, func(t *testing.T, c *testCluster) {
+		s := c.servers[2]
+		s.layout = "other"
+		c.restartWithDisk(s, vfs.NewCrashableMem())
+		time.Sleep(3 * time.Second)
+		require.Contains(t, s.getStatus().RejoinBlocker, `this server's is "other"`)
+		require.Zero(t, s.getStatus().Groups[0].AppliedIndex)
+	})
+}

@@ -817,6 +817,7 @@ type SurveyResponse struct {
 	Replacements  *Replacements          `protobuf:"bytes,2,opt,name=replacements,proto3" json:"replacements,omitempty"`
 	Groups        []*GroupReport         `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
 	Name          string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Layout        string                 `protobuf:"bytes,5,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,6 +876,13 @@ func (x *SurveyResponse) GetGroups() []*GroupReport {
 func (x *SurveyResponse) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *SurveyResponse) GetLayout() string {
+	if x != nil {
+		return x.Layout
 	}
 	return ""
 }
@@ -1340,12 +1348,13 @@ const file_consensus_proto_rawDesc = "" +
 	" \x03(\fR\x06values\"w\n" +
 	"\rSurveyRequest\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x129\n" +
-	"\freplacements\x18\x02 \x01(\v2\x15.blindfs.ReplacementsR\freplacements\"\xaf\x01\n" +
+	"\freplacements\x18\x02 \x01(\v2\x15.blindfs.ReplacementsR\freplacements\"\xc7\x01\n" +
 	"\x0eSurveyResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x129\n" +
 	"\freplacements\x18\x02 \x01(\v2\x15.blindfs.ReplacementsR\freplacements\x12,\n" +
 	"\x06groups\x18\x03 \x03(\v2\x14.blindfs.GroupReportR\x06groups\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\"\xa9\x01\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12\x16\n" +
+	"\x06layout\x18\x05 \x01(\tR\x06layout\"\xa9\x01\n" +
 	"\vGroupReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +

@@ -1180,7 +1180,7 @@ func (*NamespaceCommand_ReclaimOrphans_) isNamespaceCommand_Command() {}
 func (*NamespaceCommand_TrimTombstones_) isNamespaceCommand_Command() {}
 
 // Create makes an inode. The contents of a FILE have been committed by the same session, and are
-// deleted if the creation fails.
+// deleted if the name is in use or the parent is not a directory.
 type ChangeNamespaceRequest_Create struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	File             []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
