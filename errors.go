@@ -1,0 +1,59 @@
+package blindfs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+)
+
+// Errors to test with errors.Is. They add to fs.ErrNotExist, fs.ErrExist, fs.ErrPermission,
+// fs.ErrInvalid and fs.ErrClosed.
+var (
+	ErrNotDirectory error = errcode.NotDirectory
+	ErrIsDirectory  error = errcode.IsDirectory
+	ErrNotEmpty     error = errcode.NotEmpty
+	ErrNameTooLong  error = errcode.NameTooLong
+	ErrNoSpace      error = errcode.NoSpace
+	// ErrTooLarge means that a write exceeds MaxWriteSize or a file would exceed MaxFileSize.
+	ErrTooLarge error = errcode.TooLarge
+	// ErrUnavailable means that the cluster did not answer in time.
+	ErrUnavailable error = errcode.Unavailable
+	// ErrOutcomeUnknown means that a mutation may or may not have taken effect, or may still do so.
+	// It takes effect wholly or not at all.
+	ErrOutcomeUnknown error = errcode.OutcomeUnknown
+	// ErrCorrupt means that no copy of the data passed authentication.
+	ErrCorrupt error = errcode.Corrupt
+	// ErrDataMissing means that no storage server has the data.
+	ErrDataMissing error = errcode.DataMissing
+	// ErrSessionExpired means that the client was out of contact for so long that it lost a Snapshot.
+	ErrSessionExpired error = errcode.SessionExpired
+	// ErrFileDeleted means that an open file was removed while the client was out of contact.
+	ErrFileDeleted error = errcode.FileDeleted
+)
+
+// wrapPathError turns a non-nil *err other than io.EOF into an *fs.PathError. Callers defer it.
+func wrapPathError(ctx context.Context, operation, path string, err *error) {
+	if *err != nil && *err != io.EOF { //nolint:errorlint // Readers must return io.EOF itself.
+		*err = &fs.PathError{Op: operation, Path: path, Err: addContextError(ctx, *err)}
+	}
+}
+
+// wrapLinkError is wrapPathError for a call with two paths.
+func wrapLinkError(ctx context.Context, operation, oldPath, newPath string, err *error) {
+	if *err != nil {
+		*err = &os.LinkError{Op: operation, Old: oldPath, New: newPath, Err: addContextError(ctx, *err)}
+	}
+}
+
+// addContextError makes err match the error of ctx, if that has ended.
+func addContextError(ctx context.Context, err error) error {
+	if cause := ctx.Err(); cause != nil && !errors.Is(err, cause) {
+		return fmt.Errorf("%w: %w", cause, err)
+	}
+	return err
+}

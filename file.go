@@ -1,0 +1,304 @@
+package blindfs
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+)
+
+// File is an open file or directory. It stays usable when it is renamed or removed.
+//
+// Its methods implement the interfaces of package io, so they take no context. They use the one that
+// the file was opened with, or the one given to [File.WithContext].
+type File struct {
+	ctx context.Context
+	*fileDescription
+}
+
+// fileDescription is the state that the views from WithContext share.
+type fileDescription struct {
+	tree     *client.Volume
+	handle   *client.Handle
+	id       format.FileID
+	mode     fs.FileMode
+	path     string
+	flag     int
+	isClosed atomic.Bool
+
+	// positionLock guards offset and cursor. It is held across requests, so waiting honors the context.
+	positionLock *semaphore.Weighted
+	offset       int64
+	cursor       directoryCursor
+}
+
+// Open opens a file or directory for reading.
+func (v *Volume) Open(ctx context.Context, path string) (*File, error) {
+	return v.OpenFile(ctx, path, os.O_RDONLY, 0)
+}
+
+// Create opens a file for reading and writing. It truncates the file, or creates it with mode 0644.
+func (v *Volume) Create(ctx context.Context, path string) (*File, error) {
+	return v.OpenFile(ctx, path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, defaultFileMode)
+}
+
+// OpenFile is like [os.OpenFile]. O_EXCL and O_APPEND are atomic across clients.
+func (v *Volume) OpenFile(ctx context.Context, path string, flag int, permissions fs.FileMode) (_ *File, err error) {
+	defer wrapPathError(ctx, "open", path, &err)
+	if flag&os.O_TRUNC != 0 && !allowsWriting(flag) {
+		return nil, errcode.New(errcode.InvalidArgument, "flag has O_TRUNC without O_WRONLY or O_RDWR")
+	}
+	info, isCreated, err := v.findOrCreate(ctx, path, flag, permissions)
+	if err != nil {
+		return nil, err
+	}
+	if !info.Mode.IsDir() || allowsWriting(flag) {
+		if err := checkRegular(info.Mode); err != nil {
+			return nil, err
+		}
+	}
+	if flag&os.O_TRUNC != 0 && !isCreated {
+		if err := v.tree.Truncate(ctx, info.ID, 0); err != nil {
+			return nil, err
+		}
+	}
+	return &File{ctx: ctx, fileDescription: &fileDescription{
+		tree:         v.tree,
+		handle:       v.tree.Open(info.ID),
+		id:           info.ID,
+		mode:         info.Mode,
+		path:         path,
+		flag:         flag,
+		positionLock: semaphore.NewWeighted(1),
+	}}, nil
+}
+
+func (v *Volume) findOrCreate(ctx context.Context, path string, flag int, permissions fs.FileMode) (info client.Info, isCreated bool, err error) {
+	if flag&os.O_CREATE == 0 {
+		target, err := v.resolveExisting(ctx, path, followSymlink)
+		return target.info, false, err
+	}
+	isExclusive, policy := flag&os.O_EXCL != 0, followSymlink
+	if isExclusive {
+		policy = keepSymlink
+	}
+	for {
+		target, err := v.resolve(ctx, path, policy)
+		if err != nil || target.exists && !isExclusive {
+			return target.info, false, err
+		}
+		info, err := v.create(ctx, target, newInode(0, permissions))
+		if isExclusive || !errors.Is(err, errcode.Exists) {
+			return info, true, err
+		}
+		// Another client created the file after the lookup.
+	}
+}
+
+func allowsWriting(flag int) bool { return flag&(os.O_WRONLY|os.O_RDWR) != 0 }
+
+// WithContext returns a view of f whose methods use ctx. The two share their offset and close together.
+func (f *File) WithContext(ctx context.Context) *File {
+	return &File{ctx: ctx, fileDescription: f.fileDescription}
+}
+
+// Name returns the path that f was opened with.
+func (f *File) Name() string { return f.path }
+
+// Stat describes the file as it is now.
+func (f *File) Stat() (_ fs.FileInfo, err error) {
+	defer wrapPathError(f.ctx, "stat", f.path, &err)
+	if err := f.checkOpen(); err != nil {
+		return nil, err
+	}
+	info, err := f.tree.Stat(f.ctx, f.id)
+	if err != nil {
+		return nil, err
+	}
+	return newFileInfo(f.path, info), nil
+}
+
+// ReadAt implements [io.ReaderAt]. The bytes of one call come from one generation of the file.
+func (f *File) ReadAt(buffer []byte, offset int64) (_ int, err error) {
+	defer wrapPathError(f.ctx, "read", f.path, &err)
+	if err := f.checkReadable(); err != nil {
+		return 0, err
+	}
+	byteCount, err := f.tree.ReadAt(f.ctx, f.id, buffer, offset)
+	if err == nil && byteCount < len(buffer) {
+		err = io.EOF
+	}
+	return byteCount, err
+}
+
+// Read implements [io.Reader]. After io.EOF, a later call returns what has been appended since.
+func (f *File) Read(buffer []byte) (_ int, err error) {
+	defer wrapPathError(f.ctx, "read", f.path, &err)
+	if err := f.checkReadable(); err != nil {
+		return 0, err
+	}
+	if err := f.lockPosition(); err != nil {
+		return 0, err
+	}
+	defer f.unlockPosition()
+	byteCount, err := f.tree.ReadAt(f.ctx, f.id, buffer, f.offset)
+	f.offset += int64(byteCount)
+	if err == nil && byteCount == 0 && len(buffer) > 0 {
+		err = io.EOF
+	}
+	return byteCount, err
+}
+
+// WriteTo implements [io.WriterTo]. It copies one generation from the offset on, with read-ahead.
+func (f *File) WriteTo(writer io.Writer) (_ int64, err error) {
+	defer wrapPathError(f.ctx, "read", f.path, &err)
+	if err := f.checkReadable(); err != nil {
+		return 0, err
+	}
+	if err := f.lockPosition(); err != nil {
+		return 0, err
+	}
+	defer f.unlockPosition()
+	byteCount, err := pinAndCopy(f.ctx, f.tree, f.id, writer, f.offset)
+	f.offset += byteCount
+	return byteCount, err
+}
+
+// WriteAt implements [io.WriterAt]. It is atomic and fails on a file opened with O_APPEND.
+func (f *File) WriteAt(data []byte, offset int64) (_ int, err error) {
+	defer wrapPathError(f.ctx, "write", f.path, &err)
+	if err := f.checkWritable(); err != nil {
+		return 0, err
+	}
+	if f.flag&os.O_APPEND != 0 {
+		return 0, errcode.New(errcode.InvalidArgument, "WriteAt on a file opened with O_APPEND")
+	}
+	if err := f.tree.WriteAt(f.ctx, f.id, data, offset); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// Write implements [io.Writer]. It writes atomically at the offset, or with O_APPEND at the end.
+func (f *File) Write(data []byte) (_ int, err error) {
+	defer wrapPathError(f.ctx, "write", f.path, &err)
+	if err := f.checkWritable(); err != nil || len(data) == 0 {
+		return 0, err
+	}
+	if err := f.lockPosition(); err != nil {
+		return 0, err
+	}
+	defer f.unlockPosition()
+	offset := f.offset
+	if f.flag&os.O_APPEND != 0 {
+		offset, err = f.tree.Append(f.ctx, f.id, data)
+	} else {
+		err = f.tree.WriteAt(f.ctx, f.id, data, offset)
+	}
+	if err != nil {
+		return 0, err
+	}
+	f.offset = offset + int64(len(data))
+	return len(data), nil
+}
+
+// Append adds data to the end of the file atomically, and returns the offset at which it starts.
+// Concurrent appends never overlap or interleave. It does not need O_APPEND or move the offset of f.
+func (f *File) Append(data []byte) (offset int64, err error) {
+	defer wrapPathError(f.ctx, "append", f.path, &err)
+	if err := f.checkWritable(); err != nil {
+		return 0, err
+	}
+	return f.tree.Append(f.ctx, f.id, data)
+}
+
+// Truncate sets the length of the file. An extension reads as zeros and takes no space.
+func (f *File) Truncate(size int64) (err error) {
+	defer wrapPathError(f.ctx, "truncate", f.path, &err)
+	if err := f.checkWritable(); err != nil {
+		return err
+	}
+	return f.tree.Truncate(f.ctx, f.id, size)
+}
+
+// Seek implements [io.Seeker]. It also restarts the listing of a directory.
+func (f *File) Seek(offset int64, whence int) (_ int64, err error) {
+	defer wrapPathError(f.ctx, "seek", f.path, &err)
+	if err := f.lockPosition(); err != nil {
+		return 0, err
+	}
+	defer f.unlockPosition()
+	var origin int64
+	switch whence {
+	case io.SeekStart:
+	case io.SeekCurrent:
+		origin = f.offset
+	case io.SeekEnd:
+		info, err := f.tree.Stat(f.ctx, f.id)
+		if err != nil {
+			return 0, err
+		}
+		origin = info.Size
+	default:
+		return 0, errcode.New(errcode.InvalidArgument, "whence is %d", whence)
+	}
+	if offset < -origin || offset > math.MaxInt64-origin {
+		return 0, errcode.New(errcode.InvalidArgument, "offset %d from position %d is out of range", offset, origin)
+	}
+	f.offset, f.cursor = origin+offset, directoryCursor{}
+	return f.offset, nil
+}
+
+// Close releases the file. It makes no request, since every write is already durable.
+func (f *File) Close() error {
+	if f.isClosed.Swap(true) {
+		return &fs.PathError{Op: "close", Path: f.path, Err: errcode.Closed}
+	}
+	f.handle.Close()
+	return nil
+}
+
+func (f *File) lockPosition() error {
+	if err := f.checkOpen(); err != nil {
+		return err
+	}
+	return f.positionLock.Acquire(f.ctx, 1)
+}
+
+func (f *File) unlockPosition() { f.positionLock.Release(1) }
+
+func (f *File) checkOpen() error {
+	if f.isClosed.Load() {
+		return errcode.Closed
+	}
+	return f.ctx.Err()
+}
+
+func (f *File) checkReadable() error {
+	if err := f.checkOpen(); err != nil {
+		return err
+	}
+	if f.flag&os.O_WRONLY != 0 {
+		return errcode.New(errcode.PermissionDenied, "file is not open for reading")
+	}
+	return checkRegular(f.mode)
+}
+
+func (f *File) checkWritable() error {
+	if err := f.checkOpen(); err != nil {
+		return err
+	}
+	if !allowsWriting(f.flag) {
+		return errcode.New(errcode.PermissionDenied, "file is not open for writing")
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package blindfs
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"sync"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+)
+
+// Get and Put keep up to transferConcurrency chunks in flight. A chunk is a stripe, so that
+// consecutive chunks go to different servers.
+const (
+	chunkSize           = format.StripeBlocks * format.BlockSize
+	transferConcurrency = 8
+)
+
+// ReadFile returns the contents of one generation of a file.
+func (v *Volume) ReadFile(ctx context.Context, path string) ([]byte, error) {
+	var contents bytes.Buffer
+	if _, err := v.Get(ctx, path, &contents); err != nil {
+		return nil, err
+	}
+	return contents.Bytes(), nil
+}
+
+// Get copies one generation of a file to writer and returns the number of bytes written. It buffers
+// at most 32 MiB.
+func (v *Volume) Get(ctx context.Context, path string, writer io.Writer) (_ int64, err error) {
+	defer wrapPathError(ctx, "get", path, &err)
+	source, err := v.resolveExisting(ctx, path, followSymlink)
+	if err != nil {
+		return 0, err
+	}
+	if err := checkRegular(source.info.Mode); err != nil {
+		return 0, err
+	}
+	handle := v.tree.Open(source.info.ID)
+	defer handle.Close()
+
+	// One read that reaches the end of the file needs no pin.
+	if paddedSize := getPaddedSize(source.info.Size); paddedSize <= chunkSize {
+		buffer := make([]byte, paddedSize)
+		byteCount, err := v.tree.ReadAt(ctx, source.info.ID, buffer, 0)
+		if err != nil {
+			return 0, err
+		}
+		if byteCount < len(buffer) {
+			byteCount, err = writer.Write(buffer[:byteCount])
+			return int64(byteCount), err
+		}
+	}
+	return pinAndCopy(ctx, v.tree, source.info.ID, writer, 0)
+}
+
+// getPaddedSize returns the end of the edge block. Transfers run to that offset, because stopping at
+// size would show servers whether the edge block is empty.
+func getPaddedSize(size int64) int64 {
+	return int64(format.GetBlockCount(size)) * format.BlockSize
+}
+
+// pinAndCopy copies the current generation of a file from offset on.
+func pinAndCopy(ctx context.Context, tree *client.Volume, id format.FileID, writer io.Writer, offset int64) (int64, error) {
+	snapshot, err := tree.Pin(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	defer snapshot.Close()
+	return copyRange(ctx, snapshot, writer, offset, MaxFileSize)
+}
+
+// chunkRead is a read that runs ahead of the writer. data and err are valid once done is closed.
+type chunkRead struct {
+	data []byte
+	err  error
+	done chan struct{}
+}
+
+// copyRange reads chunks in parallel and writes them in order, on the caller's goroutine.
+func copyRange(ctx context.Context, snapshot *client.Snapshot, writer io.Writer, offset, length int64) (writtenBytes int64, err error) {
+	if offset < 0 || length < 0 {
+		return 0, errcode.New(errcode.InvalidArgument, "offset %d or length %d is negative", offset, length)
+	}
+	end := offset + min(length, getPaddedSize(snapshot.Info().Size)-offset)
+
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var queue []*chunkRead
+	var spare []byte
+	for offset < end || len(queue) > 0 {
+		if offset < end && len(queue) < transferConcurrency {
+			start, size := offset, min(end-offset, chunkSize-offset%chunkSize)
+			if int64(cap(spare)) < size {
+				spare = make([]byte, size)
+			}
+			read := &chunkRead{data: spare[:size], done: make(chan struct{})}
+			readers.Go(func() {
+				defer close(read.done)
+				byteCount, err := snapshot.ReadAt(ctx, read.data, start)
+				read.data, read.err = read.data[:byteCount], err
+			})
+			queue, spare, offset = append(queue, read), nil, offset+size
+			continue
+		}
+
+		read := queue[0]
+		<-read.done
+		if read.err != nil {
+			return writtenBytes, read.err
+		}
+		byteCount, err := writer.Write(read.data)
+		writtenBytes += int64(byteCount)
+		if err != nil {
+			return writtenBytes, err
+		}
+		queue, spare = queue[1:], read.data
+	}
+	return writtenBytes, nil
+}

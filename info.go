@@ -1,0 +1,50 @@
+package blindfs
+
+import (
+	"io/fs"
+	"path"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/client"
+)
+
+// Attributes is what the Sys method of an [fs.FileInfo] from this package points to.
+type Attributes struct {
+	// ID identifies the file within its volume. Hard links share it.
+	ID                  [16]byte
+	UID, GID, LinkCount uint32
+	// Generation increases with every change of the contents.
+	Generation uint64
+	// BlockCount is the size that servers see, in blocks of 4 KiB and including holes.
+	BlockCount             uint64
+	AccessTime, ChangeTime time.Time
+}
+
+type fileInfo struct {
+	name string
+	info client.Info
+}
+
+func newFileInfo(filePath string, info client.Info) fs.FileInfo {
+	return &fileInfo{name: path.Base(filePath), info: info}
+}
+
+func (f *fileInfo) Name() string       { return f.name }
+func (f *fileInfo) Size() int64        { return f.info.Size }
+func (f *fileInfo) Mode() fs.FileMode  { return f.info.Mode }
+func (f *fileInfo) ModTime() time.Time { return f.info.ModifyTime }
+func (f *fileInfo) IsDir() bool        { return f.info.Mode.IsDir() }
+func (f *fileInfo) String() string     { return fs.FormatFileInfo(f) }
+
+func (f *fileInfo) Sys() any {
+	return &Attributes{
+		ID:         f.info.ID,
+		UID:        f.info.UID,
+		GID:        f.info.GID,
+		LinkCount:  f.info.LinkCount,
+		Generation: f.info.Generation,
+		BlockCount: f.info.BlockCount,
+		AccessTime: f.info.AccessTime,
+		ChangeTime: f.info.ChangeTime,
+	}
+}

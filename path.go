@@ -1,0 +1,143 @@
+package blindfs
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+)
+
+// maxSymlinkCount is the number of symbolic links that one path may traverse, as on Linux.
+const maxSymlinkCount = 40
+
+// symlinkPolicy says what to do with a symbolic link in the last component of a path.
+type symlinkPolicy bool
+
+const (
+	followSymlink symlinkPolicy = true
+	keepSymlink   symlinkPolicy = false
+)
+
+// location is a resolved path: an entry, which need not exist, of a directory that does.
+type location struct {
+	parent format.FileID
+	// name is empty if the path is the root or ends in "." or "..".
+	name   string
+	exists bool
+	info   client.Info
+	// requiresDirectory is set if the path ends in a slash.
+	requiresDirectory bool
+}
+
+func isDotName(name string) bool { return name == "." || name == ".." }
+
+func splitPath(path string) []string {
+	return strings.FieldsFunc(path, func(character rune) bool { return character == '/' })
+}
+
+// resolveExisting is resolve for a path that must exist.
+func (v *Volume) resolveExisting(ctx context.Context, path string, policy symlinkPolicy) (location, error) {
+	target, err := v.resolve(ctx, path, policy)
+	if err == nil && !target.exists {
+		err = errcode.NotFound
+	}
+	return target, err
+}
+
+// resolve walks path as POSIX does: ".." leaves the directory that a symbolic link led to.
+func (v *Volume) resolve(ctx context.Context, path string, policy symlinkPolicy) (location, error) {
+	if err := ctx.Err(); err != nil {
+		return location{}, err
+	}
+	if path == "" {
+		return location{}, errcode.NotFound
+	}
+	target := location{requiresDirectory: strings.HasSuffix(path, "/")}
+	// stack holds the root, whose attributes are not loaded, and the entries walked from there.
+	stack := []client.Info{{ID: format.RootID, Mode: fs.ModeDir}}
+	for names, symlinkCount := splitPath(path), 0; len(names) > 0; {
+		directory := stack[len(stack)-1]
+		if !directory.Mode.IsDir() {
+			return location{}, errcode.NotDirectory
+		}
+		if isDotName(names[0]) {
+			if names[0] == ".." {
+				stack = stack[:max(1, len(stack)-1)]
+			}
+			names, target.name = names[1:], ""
+			continue
+		}
+
+		batch := names
+		if index := slices.IndexFunc(names, isDotName); index >= 0 {
+			batch = names[:index]
+		}
+		infos, err := v.tree.ResolveFrom(ctx, directory.ID, batch)
+		stack, names = append(stack, infos...), names[len(infos):]
+		last := stack[len(stack)-1]
+		if errors.Is(err, errcode.NotFound) && len(names) == 1 {
+			target.parent, target.name = last.ID, names[0]
+			return target, nil
+		}
+		if err != nil {
+			return location{}, err
+		}
+		target.parent, target.name = stack[len(stack)-2].ID, batch[len(infos)-1]
+
+		if last.Mode.Type() == fs.ModeSymlink && (len(names) > 0 || policy == followSymlink) {
+			if symlinkCount++; symlinkCount > maxSymlinkCount {
+				return location{}, errcode.New(errcode.InvalidArgument, "path traverses more than %d symbolic links", maxSymlinkCount)
+			}
+			stack = stack[:len(stack)-1]
+			if strings.HasPrefix(last.Target, "/") {
+				stack = stack[:1]
+			}
+			names, target.name = append(splitPath(last.Target), names...), ""
+		}
+	}
+
+	target.exists, target.info = true, stack[len(stack)-1]
+	if target.requiresDirectory && !target.info.Mode.IsDir() {
+		return location{}, errcode.NotDirectory
+	}
+	var err error
+	if len(stack) == 1 {
+		target.info, err = v.tree.Stat(ctx, format.RootID)
+	}
+	return target, err
+}
+
+// checkNamed fails for a location whose entry cannot be removed or renamed.
+func (l location) checkNamed() error {
+	if l.name == "" {
+		return errcode.New(errcode.InvalidArgument, `path is the root or ends in "." or ".."`)
+	}
+	return nil
+}
+
+// checkVacant fails unless an inode of the given mode can be linked at l.
+func (l location) checkVacant(mode fs.FileMode) error {
+	if l.exists {
+		return errcode.Exists
+	}
+	if l.requiresDirectory && !mode.IsDir() {
+		return errcode.New(errcode.NotDirectory, "path ends in a slash")
+	}
+	return nil
+}
+
+// checkRegular fails unless mode is that of a regular file.
+func checkRegular(mode fs.FileMode) error {
+	if mode.IsDir() {
+		return errcode.IsDirectory
+	}
+	if !mode.IsRegular() {
+		return errcode.New(errcode.InvalidArgument, "mode is %v, expected a regular file", mode)
+	}
+	return nil
+}

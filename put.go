@@ -1,0 +1,143 @@
+package blindfs
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/sparse"
+)
+
+// extensionSize is how far Put extends a file beyond the data that it has read.
+const extensionSize = 1 << 30
+
+// PutOptions sets attributes of the file that Put creates.
+type PutOptions struct {
+	// Mode holds the permission bits. Zero selects those of the replaced file, or else 0644.
+	Mode fs.FileMode
+	// ModTime is the modification time. Zero selects the time of the last write.
+	ModTime time.Time
+}
+
+// WriteFile is Put for data in memory. As with [os.WriteFile], permissions apply only to a new file.
+func (v *Volume) WriteFile(ctx context.Context, path string, data []byte, permissions fs.FileMode) error {
+	_, err := v.put(ctx, path, bytes.NewReader(data), PutOptions{}, permissions)
+	return err
+}
+
+// Put creates a file from reader, links it at path in one atomic step, and returns its size. If Put
+// fails or the process dies, path is unchanged. Open handles and other hard links keep a replaced
+// file. Put buffers at most 40 MiB. If reader is an [*os.File], its holes are kept.
+func (v *Volume) Put(ctx context.Context, path string, reader io.Reader, options PutOptions) (int64, error) {
+	return v.put(ctx, path, reader, options, defaultFileMode)
+}
+
+func (v *Volume) put(ctx context.Context, path string, reader io.Reader, options PutOptions, newPermissions fs.FileMode) (_ int64, err error) {
+	defer wrapPathError(ctx, "put", path, &err)
+	target, err := v.resolve(ctx, path, followSymlink)
+	if err != nil {
+		return 0, err
+	}
+	inode := newInode(0, newPermissions)
+	if target.exists {
+		inode = client.NewInode{Mode: target.info.Mode &^ (fs.ModeSetuid | fs.ModeSetgid), UID: target.info.UID, GID: target.info.GID}
+		err = checkRegular(inode.Mode)
+	} else {
+		err = target.checkVacant(inode.Mode)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if options.Mode != 0 {
+		inode.Mode = options.Mode & permissionBits
+	}
+
+	source := sparse.NewReader(reader, chunkSize)
+	first, err := source.ReadChunk(nil)
+	if err != nil {
+		return 0, err
+	}
+	size, isInline := int64(len(first.Data)), first.IsLast && first.Offset == 0
+	if isInline {
+		inode.Data = first.Data
+	}
+	if isInline && !target.exists && options.ModTime.IsZero() {
+		if _, err := v.create(ctx, target, inode); !errors.Is(err, errcode.Exists) {
+			return size, err
+		}
+	}
+
+	info, handle, err := v.tree.CreateUnlinked(ctx, inode)
+	if err != nil {
+		return 0, downgradeUnknownOutcome(err)
+	}
+	defer handle.Close()
+	if !isInline {
+		size, err = v.upload(ctx, info.ID, source, first)
+	}
+	if err == nil && !options.ModTime.IsZero() {
+		_, err = v.tree.SetAttributes(ctx, info.ID, client.AttributeChange{ModifyTime: &options.ModTime})
+	}
+	if err != nil {
+		return 0, downgradeUnknownOutcome(err)
+	}
+	_, err = v.tree.Link(ctx, info.ID, target.parent, target.name, true)
+	return size, err
+}
+
+// downgradeUnknownOutcome reports the failure of a step on a file without a name as definite.
+func downgradeUnknownOutcome(err error) error {
+	if errors.Is(err, errcode.OutcomeUnknown) {
+		return errcode.New(errcode.Unavailable, "upload was interrupted and the path is unchanged")
+	}
+	return err
+}
+
+// upload writes chunk and the rest of source to an empty file, and returns the size. It keeps the
+// file longer than the data, so that chunks are interior writes, which commute.
+func (v *Volume) upload(ctx context.Context, id format.FileID, source *sparse.Reader, chunk sparse.Chunk) (size int64, err error) {
+	writers, writersContext := errgroup.WithContext(ctx)
+	writers.SetLimit(transferConcurrency)
+	buffers := make(chan []byte, transferConcurrency+1)
+	var extendedSize int64
+	for err == nil && writersContext.Err() == nil {
+		offset, data := chunk.Offset, chunk.Data
+		size = offset + int64(len(data))
+		if chunk.IsLast {
+			data = append(data, make([]byte, getPaddedSize(size)-size)...)
+		}
+		if end := offset + int64(len(data)); end > extendedSize {
+			extendedSize = end + extensionSize
+			if err = v.tree.Truncate(writersContext, id, extendedSize); err != nil {
+				break
+			}
+		}
+		writers.Go(func() error {
+			defer func() { buffers <- data }()
+			return v.tree.WriteAt(writersContext, id, data, offset)
+		})
+		if chunk.IsLast {
+			break
+		}
+		var buffer []byte
+		select {
+		case buffer = <-buffers:
+		default:
+			buffer = make([]byte, chunkSize+bytes.MinRead)
+		}
+		chunk, err = source.ReadChunk(buffer)
+	}
+	if err := cmp.Or(writers.Wait(), err, ctx.Err()); err != nil {
+		return 0, err
+	}
+	return size, v.tree.Truncate(ctx, id, size)
+}

@@ -1,0 +1,63 @@
+package blindfs
+
+import (
+	"context"
+	"io"
+
+	"github.com/blindfs/blindfs/internal/client"
+)
+
+// Snapshot reads one generation of a file, whatever is written, truncated or removed meanwhile.
+// Servers keep that generation's data until the Snapshot is closed or the client's session ends.
+type Snapshot struct {
+	ctx    context.Context
+	path   string
+	pinned *client.Snapshot
+	handle *client.Handle
+}
+
+// Pin returns a Snapshot of the current generation. It uses the context of f and may outlive f.
+func (f *File) Pin() (_ *Snapshot, err error) {
+	defer wrapPathError(f.ctx, "pin", f.path, &err)
+	if err := f.checkReadable(); err != nil {
+		return nil, err
+	}
+	pinned, err := f.tree.Pin(f.ctx, f.id)
+	if err != nil {
+		return nil, err
+	}
+	return &Snapshot{ctx: f.ctx, path: f.path, pinned: pinned, handle: f.tree.Open(f.id)}, nil
+}
+
+// Size returns the length of the file at the pinned generation.
+func (s *Snapshot) Size() int64 { return s.pinned.Info().Size }
+
+// Generation returns the pinned generation.
+func (s *Snapshot) Generation() uint64 { return s.pinned.Info().Generation }
+
+// ReadAt implements [io.ReaderAt].
+func (s *Snapshot) ReadAt(buffer []byte, offset int64) (_ int, err error) {
+	defer wrapPathError(s.ctx, "read", s.path, &err)
+	byteCount, err := s.pinned.ReadAt(s.ctx, buffer, offset)
+	if err == nil && byteCount < len(buffer) {
+		err = io.EOF
+	}
+	return byteCount, err
+}
+
+// WriteTo implements [io.WriterTo]. It copies the whole generation, with read-ahead.
+func (s *Snapshot) WriteTo(writer io.Writer) (int64, error) {
+	return s.WriteRangeTo(writer, 0, MaxFileSize)
+}
+
+// WriteRangeTo is like WriteTo for at most length bytes from offset on.
+func (s *Snapshot) WriteRangeTo(writer io.Writer, offset, length int64) (_ int64, err error) {
+	defer wrapPathError(s.ctx, "read", s.path, &err)
+	return copyRange(s.ctx, s.pinned, writer, offset, length)
+}
+
+// Close releases the generation.
+func (s *Snapshot) Close() error {
+	s.handle.Close()
+	return s.pinned.Close()
+}

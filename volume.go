@@ -1,0 +1,175 @@
+package blindfs
+
+import (
+	"context"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/errcode"
+)
+
+const (
+	defaultFileMode fs.FileMode = 0o644
+	// permissionBits are the bits of a mode that Chmod changes.
+	permissionBits = fs.ModePerm | fs.ModeSetuid | fs.ModeSetgid | fs.ModeSticky
+)
+
+// Volume is a directory tree with its own keys.
+type Volume struct {
+	tree *client.Volume
+}
+
+// newInode describes an inode that the process owns. On Windows, the owner is 0.
+func newInode(fileType, permissions fs.FileMode) client.NewInode {
+	return client.NewInode{Mode: fileType | permissions&permissionBits, UID: uint32(max(0, os.Getuid())), GID: uint32(max(0, os.Getgid()))}
+}
+
+// create links a new inode at target.
+func (v *Volume) create(ctx context.Context, target location, inode client.NewInode) (client.Info, error) {
+	if err := target.checkVacant(inode.Mode); err != nil {
+		return client.Info{}, err
+	}
+	return v.tree.Create(ctx, target.parent, target.name, inode)
+}
+
+// Stat describes the file at path, following symbolic links. The Sys method returns [*Attributes].
+func (v *Volume) Stat(ctx context.Context, path string) (fs.FileInfo, error) {
+	return v.stat(ctx, "stat", path, followSymlink)
+}
+
+// Lstat is like Stat, but describes a symbolic link itself.
+func (v *Volume) Lstat(ctx context.Context, path string) (fs.FileInfo, error) {
+	return v.stat(ctx, "lstat", path, keepSymlink)
+}
+
+func (v *Volume) stat(ctx context.Context, operation, path string, policy symlinkPolicy) (_ fs.FileInfo, err error) {
+	defer wrapPathError(ctx, operation, path, &err)
+	target, err := v.resolveExisting(ctx, path, policy)
+	if err != nil {
+		return nil, err
+	}
+	return newFileInfo(path, target.info), nil
+}
+
+// Truncate sets the length of the file at path. An extension reads as zeros and takes no space.
+func (v *Volume) Truncate(ctx context.Context, path string, size int64) (err error) {
+	defer wrapPathError(ctx, "truncate", path, &err)
+	target, err := v.resolveExisting(ctx, path, followSymlink)
+	if err != nil {
+		return err
+	}
+	if err := checkRegular(target.info.Mode); err != nil {
+		return err
+	}
+	return v.tree.Truncate(ctx, target.info.ID, size)
+}
+
+// Rename moves oldPath to newPath atomically. It replaces a file or an empty directory at newPath.
+func (v *Volume) Rename(ctx context.Context, oldPath, newPath string) (err error) {
+	defer wrapLinkError(ctx, "rename", oldPath, newPath, &err)
+	source, err := v.resolveExisting(ctx, oldPath, keepSymlink)
+	if err != nil {
+		return err
+	}
+	target, err := v.resolve(ctx, newPath, keepSymlink)
+	if err != nil {
+		return err
+	}
+	if err := source.checkNamed(); err != nil {
+		return err
+	}
+	if target.exists {
+		err = target.checkNamed()
+	} else {
+		err = target.checkVacant(source.info.Mode)
+	}
+	if err != nil {
+		return err
+	}
+	return v.tree.Rename(ctx, source.parent, source.name, target.parent, target.name, 0)
+}
+
+// Link creates newPath as a hard link to oldPath.
+func (v *Volume) Link(ctx context.Context, oldPath, newPath string) (err error) {
+	defer wrapLinkError(ctx, "link", oldPath, newPath, &err)
+	source, err := v.resolveExisting(ctx, oldPath, keepSymlink)
+	if err != nil {
+		return err
+	}
+	target, err := v.resolve(ctx, newPath, keepSymlink)
+	if err != nil {
+		return err
+	}
+	if err := target.checkVacant(source.info.Mode); err != nil {
+		return err
+	}
+	_, err = v.tree.Link(ctx, source.info.ID, target.parent, target.name, false)
+	return err
+}
+
+// Symlink creates path as a symbolic link to linkTarget.
+func (v *Volume) Symlink(ctx context.Context, linkTarget, path string) (err error) {
+	defer wrapLinkError(ctx, "symlink", linkTarget, path, &err)
+	target, err := v.resolve(ctx, path, keepSymlink)
+	if err != nil {
+		return err
+	}
+	inode := newInode(fs.ModeSymlink, fs.ModePerm)
+	inode.Target = linkTarget
+	_, err = v.create(ctx, target, inode)
+	return err
+}
+
+// Readlink returns the target of the symbolic link at path.
+func (v *Volume) Readlink(ctx context.Context, path string) (_ string, err error) {
+	defer wrapPathError(ctx, "readlink", path, &err)
+	link, err := v.resolveExisting(ctx, path, keepSymlink)
+	if err != nil {
+		return "", err
+	}
+	if link.info.Mode.Type() != fs.ModeSymlink {
+		return "", errcode.New(errcode.InvalidArgument, "mode is %v, expected a symbolic link", link.info.Mode)
+	}
+	return link.info.Target, nil
+}
+
+// Chmod sets the permission, setuid, setgid and sticky bits of the file at path.
+func (v *Volume) Chmod(ctx context.Context, path string, mode fs.FileMode) error {
+	return v.setAttributes(ctx, "chmod", path, client.AttributeChange{Mode: new(mode & permissionBits)})
+}
+
+// Chown sets the owner and group of the file at path. A negative value leaves that ID unchanged.
+func (v *Volume) Chown(ctx context.Context, path string, uid, gid int) error {
+	var change client.AttributeChange
+	if uid >= 0 {
+		change.UID = new(uint32(uid))
+	}
+	if gid >= 0 {
+		change.GID = new(uint32(gid))
+	}
+	return v.setAttributes(ctx, "chown", path, change)
+}
+
+// Chtimes sets the times of the file at path. A zero time leaves that time unchanged.
+func (v *Volume) Chtimes(ctx context.Context, path string, accessTime, modifyTime time.Time) error {
+	var change client.AttributeChange
+	if !accessTime.IsZero() {
+		change.AccessTime = &accessTime
+	}
+	if !modifyTime.IsZero() {
+		change.ModifyTime = &modifyTime
+	}
+	return v.setAttributes(ctx, "chtimes", path, change)
+}
+
+func (v *Volume) setAttributes(ctx context.Context, operation, path string, change client.AttributeChange) (err error) {
+	defer wrapPathError(ctx, operation, path, &err)
+	target, err := v.resolveExisting(ctx, path, followSymlink)
+	if err != nil {
+		return err
+	}
+	_, err = v.tree.SetAttributes(ctx, target.info.ID, change)
+	return err
+}
