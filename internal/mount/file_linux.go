@@ -1,0 +1,138 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/errcode"
+)
+
+const (
+	// copyChunkSize is the most that one copy_file_range(2) copies.
+	copyChunkSize       = 16 << 20
+	maxConcurrentCopies = 8
+)
+
+func (f *fileSystem) openFile(hold *client.Handle) fuse.OpenOut {
+	return fuse.OpenOut{Fh: f.handles.add(hold), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
+}
+
+func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) (err error) {
+		// go-fuse names the field open_flags Mode.
+		if in.Mode&fuse.OPEN_KILL_SUIDGID != 0 {
+			err = f.clearSetID(ctx, file)
+		}
+		if err == nil && in.Flags&syscall.O_TRUNC != 0 {
+			err = f.volume.Truncate(ctx, file.id, 0)
+		}
+		if err == nil {
+			*out = f.openFile(f.volume.Open(file.id))
+		}
+		return err
+	})
+}
+
+func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	return f.handleEntry(interrupt, &in.InHeader, &out.EntryOut, func(ctx context.Context, parent *node) (client.Info, error) {
+		for {
+			info, err := f.volume.Create(ctx, parent.id, name, describeInode(parent, in.Caller, in.Mode))
+			if errors.Is(err, errcode.Exists) && in.Flags&syscall.O_EXCL == 0 {
+				if info, err = f.openExisting(ctx, parent, name, in); errors.Is(err, errcode.NotFound) {
+					continue
+				}
+			}
+			if err == nil {
+				out.OpenOut = f.openFile(f.volume.Open(info.ID))
+			}
+			return info, err
+		}
+	})
+}
+
+// openExisting serves O_CREAT for a name that another client created after the kernel's lookup.
+//
+// The kernel checks no permission on the reply to CREATE. Unless access is certain, the result is
+// ESTALE, which makes it look the name up again. It does that only once, so this is the last resort.
+func (f *fileSystem) openExisting(ctx context.Context, parent *node, name string, in *fuse.CreateIn) (client.Info, error) {
+	info, err := f.volume.Lookup(ctx, parent.id, name)
+	if err != nil {
+		return info, err
+	}
+	isPermitted := in.Uid == 0 || in.Uid == info.UID && info.Mode&0o600 == 0o600
+	if !info.Mode.IsRegular() || !isPermitted || info.Mode != removeSetID(info.Mode) {
+		return info, errnoError(syscall.ESTALE)
+	}
+	if in.Flags&syscall.O_TRUNC != 0 {
+		info.Size = 0
+		err = f.volume.Truncate(ctx, info.ID, 0)
+	}
+	return info, err
+}
+
+func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
+	return f.handleEntry(interrupt, &in.InHeader, &out.EntryOut, func(ctx context.Context, parent *node) (client.Info, error) {
+		info, hold, err := f.volume.CreateUnlinked(ctx, describeInode(parent, in.Caller, in.Mode))
+		if err == nil {
+			out.OpenOut = f.openFile(hold)
+		}
+		return info, err
+	})
+}
+
+func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (result fuse.ReadResult, status fuse.Status) {
+	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
+		byteCount, err := f.volume.ReadAt(ctx, file.id, buffer[:in.Size], int64(in.Offset))
+		result = fuse.ReadResultData(buffer[:byteCount])
+		return err
+	})
+	return result, status
+}
+
+func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	return uint32(len(data)), f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
+		if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+			if err := f.clearSetID(ctx, file); err != nil {
+				return err
+			}
+		}
+		// Flags follows fcntl(F_SETFL). The writeback of a mapped page is never an append.
+		if in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0 {
+			_, err := f.volume.Append(ctx, file.id, data)
+			return err
+		}
+		return f.volume.WriteAt(ctx, file.id, data, int64(in.Offset))
+	})
+}
+
+// CopyFileRange copies through this client. The kernel's fallback would commit every 64 KiB.
+func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileRangeIn) (copiedBytes uint32, status fuse.Status) {
+	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, source *node) error {
+		if err := f.copySlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer f.copySlots.Release(1)
+		buffer := make([]byte, min(in.Len, copyChunkSize))
+		byteCount, err := f.volume.ReadAt(ctx, source.id, buffer, int64(in.OffIn))
+		destination := f.nodes.get(in.NodeIdOut)
+		if err == nil && in.Uid != 0 {
+			err = f.clearSetID(ctx, destination)
+		}
+		if err != nil {
+			return err
+		}
+		copiedBytes = uint32(byteCount)
+		return f.volume.WriteAt(ctx, destination.id, buffer[:byteCount], int64(in.OffOut))
+	})
+	return copiedBytes, status
+}
+
+// Flush tells the kernel to send no more FLUSH requests. Unlike with FOPEN_NOFLUSH, close(2) still
+// writes back mapped pages.
+func (f *fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
+
+func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) { f.handles.release(in.Fh) }

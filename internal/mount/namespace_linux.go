@@ -1,0 +1,103 @@
+package mount
+
+import (
+	"context"
+	"io/fs"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/client"
+)
+
+var renameFlags = map[uint32]client.RenameFlags{
+	0:                     0,
+	unix.RENAME_NOREPLACE: client.RenameNoReplace,
+	unix.RENAME_EXCHANGE:  client.RenameExchange,
+}
+
+// handleEntry is handle for a request whose reply is an entry of the directory that it names.
+func (f *fileSystem) handleEntry(interrupt <-chan struct{}, header *fuse.InHeader, out *fuse.EntryOut, handler func(context.Context, *node) (client.Info, error)) fuse.Status {
+	return f.handle(interrupt, header, func(ctx context.Context, parent *node) error {
+		info, err := handler(ctx, parent)
+		if err == nil {
+			f.nodes.add(info, out)
+		}
+		return err
+	})
+}
+
+func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	return f.handleEntry(interrupt, header, out, func(ctx context.Context, parent *node) (client.Info, error) {
+		return f.volume.Lookup(ctx, parent.id, name)
+	})
+}
+
+func (f *fileSystem) Forget(nodeID, lookupCount uint64) { f.nodes.forget(nodeID, lookupCount) }
+
+// describeInode returns a child of parent that caller owns. The kernel has applied the umask.
+func describeInode(parent *node, caller fuse.Caller, unixMode uint32) client.NewInode {
+	inode := client.NewInode{Mode: decodeMode(unixMode), UID: caller.Uid, GID: caller.Gid}
+	if directory := parent.lastSeen.Load(); directory.mode&fs.ModeSetgid != 0 {
+		inode.GID = directory.gid
+		if inode.Mode.IsDir() {
+			inode.Mode |= fs.ModeSetgid
+		}
+	}
+	return inode
+}
+
+func (f *fileSystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return f.handleEntry(interrupt, &in.InHeader, out, func(ctx context.Context, parent *node) (client.Info, error) {
+		return f.volume.Create(ctx, parent.id, name, describeInode(parent, in.Caller, syscall.S_IFDIR|in.Mode))
+	})
+}
+
+func (f *fileSystem) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	return f.handleEntry(interrupt, &in.InHeader, out, func(ctx context.Context, parent *node) (client.Info, error) {
+		inode := describeInode(parent, in.Caller, in.Mode)
+		inode.Device = uint64(in.Rdev)
+		return f.volume.Create(ctx, parent.id, name, inode)
+	})
+}
+
+func (f *fileSystem) Symlink(interrupt <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return f.handleEntry(interrupt, header, out, func(ctx context.Context, parent *node) (client.Info, error) {
+		inode := describeInode(parent, header.Caller, syscall.S_IFLNK|0o777)
+		inode.Target = target
+		return f.volume.Create(ctx, parent.id, name, inode)
+	})
+}
+
+func (f *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
+	return []byte(f.nodes.get(header.NodeId).target), fuse.OK
+}
+
+func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	return f.handleEntry(interrupt, &in.InHeader, out, func(ctx context.Context, parent *node) (client.Info, error) {
+		return f.volume.Link(ctx, f.nodes.get(in.Oldnodeid).id, parent.id, name, false)
+	})
+}
+
+func (f *fileSystem) Unlink(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return f.handle(interrupt, header, func(ctx context.Context, parent *node) error {
+		return f.volume.Unlink(ctx, parent.id, name)
+	})
+}
+
+func (f *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return f.handle(interrupt, header, func(ctx context.Context, parent *node) error {
+		return f.volume.RemoveDirectory(ctx, parent.id, name)
+	})
+}
+
+func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+	flags, isSupported := renameFlags[in.Flags]
+	if !isSupported {
+		return fuse.EINVAL
+	}
+	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, parent *node) error {
+		return f.volume.Rename(ctx, parent.id, oldName, f.nodes.get(in.Newdir).id, newName, flags)
+	})
+}

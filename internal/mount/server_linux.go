@@ -1,0 +1,149 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/metaclient"
+)
+
+const (
+	// maxRequestSize is further limited by the sysctl fs.fuse.max_pages_limit, by default to 1 MiB.
+	maxRequestSize = 16 << 20
+	// maxRequestMemory bounds the requests in progress. Each counts as one of the largest size.
+	maxRequestMemory = 1 << 30
+	// maxBackgroundRequests bounds the kernel's read-ahead and writeback for mmap.
+	maxBackgroundRequests = 64
+)
+
+// fileSystem implements the FUSE requests. Those that it leaves out fail with ENOSYS, after which the
+// kernel stops sending them. For fsync that means success, which is right since writes are durable.
+type fileSystem struct {
+	fuse.RawFileSystem
+	volume *client.Volume
+	meta   *metaclient.Client
+	logger *slog.Logger
+	// lifetime ends when the mount stops serving.
+	lifetime context.Context
+
+	nodes     *nodeTable
+	handles   handleTable
+	copySlots *semaphore.Weighted
+	capacity  capacityCache
+}
+
+// Server is a mounted volume.
+type Server struct {
+	fuse        *fuse.Server
+	mountpoint  string
+	logger      *slog.Logger
+	endLifetime context.CancelFunc
+	stopped     chan struct{}
+}
+
+// Mount mounts volume and starts to answer requests. ctx bounds only this call. Root needs no helper
+// program, and other users need fusermount3. The caller must call Serve.
+func Mount(ctx context.Context, volume *client.Volume, mountpoint string, options Options) (*Server, error) {
+	if err := checkMountpoint(mountpoint); err != nil {
+		return nil, err
+	}
+	root, err := volume.Stat(ctx, format.RootID)
+	if err != nil {
+		return nil, err
+	}
+	f := &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		volume:        volume,
+		meta:          options.Meta,
+		logger:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		nodes:         newNodeTable(root),
+		copySlots:     semaphore.NewWeighted(maxConcurrentCopies),
+	}
+	s := &Server{mountpoint: mountpoint, logger: f.logger, stopped: make(chan struct{})}
+	if s.fuse, err = fuse.NewServer(f, mountpoint, buildMountOptions(options)); err != nil {
+		return nil, fmt.Errorf("mount %s (this needs /dev/fuse, and root or fusermount3): %w", mountpoint, err)
+	}
+	f.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	go func() {
+		defer close(s.stopped)
+		s.fuse.Serve()
+	}()
+	if err := s.fuse.WaitMount(); err != nil {
+		return nil, errors.Join(fmt.Errorf("mount %s: %w", mountpoint, err), s.unmount())
+	}
+	return s, nil
+}
+
+func checkMountpoint(mountpoint string) error {
+	info, err := os.Stat(mountpoint)
+	switch {
+	case errors.Is(err, syscall.ENOTCONN):
+		return fmt.Errorf("%w; remove the mount of the dead process with fusermount3 -u", err)
+	case err == nil && !info.IsDir():
+		return errcode.New(errcode.NotDirectory, "mountpoint %s", mountpoint)
+	}
+	return err
+}
+
+func buildMountOptions(options Options) *fuse.MountOptions {
+	mountOptions := &fuse.MountOptions{
+		Name:                    "blindfs",
+		FsName:                  options.VolumeName,
+		AllowOther:              options.AllowOther,
+		Debug:                   options.Debug,
+		DirectMount:             true,
+		MaxWrite:                maxRequestSize,
+		MaxInflightRequestBytes: maxRequestMemory,
+		MaxBackground:           maxBackgroundRequests,
+		DisableSplice:           true,
+		// The attributes would expire on arrival, so READDIRPLUS could save no request.
+		DisableReadDirPlus: true,
+		// CAP_ASYNC_DIO must stay off: it would send the parts of a large append concurrently.
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_HANDLE_KILLPRIV_V2,
+	}
+	// The kernel's permission checks cost a GETATTR per path component, and root passes them anyway.
+	if options.AllowOther || os.Geteuid() != 0 {
+		mountOptions.Options = []string{"default_permissions"}
+	}
+	return mountOptions
+}
+
+// Serve blocks until the volume is unmounted from outside, or until ctx ends and it has unmounted the
+// volume. If files are still open then, it detaches the mount, and requests on them fail.
+func (s *Server) Serve(ctx context.Context) error {
+	select {
+	case <-s.stopped:
+		s.endLifetime()
+		return nil
+	case <-ctx.Done():
+		return s.unmount()
+	}
+}
+
+func (s *Server) unmount() error {
+	defer s.endLifetime()
+	if s.fuse.Unmount() == nil {
+		<-s.stopped
+		return nil
+	}
+	s.logger.Warn("detaching a mount that is still in use", "mountpoint", s.mountpoint)
+	if syscall.Unmount(s.mountpoint, syscall.MNT_DETACH) == nil {
+		return nil
+	}
+	if output, err := exec.Command("fusermount3", "-u", "-z", "--", s.mountpoint).CombinedOutput(); err != nil {
+		return fmt.Errorf("unmount %s: %w: %s", s.mountpoint, err, output)
+	}
+	return nil
+}

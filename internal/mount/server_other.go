@@ -1,0 +1,23 @@
+//go:build !linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+
+	"github.com/blindfs/blindfs/internal/client"
+)
+
+// Server is a mounted volume.
+type Server struct{}
+
+// Mount fails, because only Linux is supported.
+func Mount(context.Context, *client.Volume, string, Options) (*Server, error) {
+	return nil, fmt.Errorf("mount on %s: %w", runtime.GOOS, errors.ErrUnsupported)
+}
+
+// Serve fails, because only Linux is supported.
+func (*Server) Serve(context.Context) error { return errors.ErrUnsupported }

@@ -1,0 +1,62 @@
+package mount
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/placement"
+	"github.com/blindfs/blindfs/internal/seal"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// capacityLifetime is how long statfs reuses a report, which involves every server of the cluster.
+const capacityLifetime = 10 * time.Second
+
+type capacityCache = atomic.Pointer[capacityReport]
+
+type capacityReport struct {
+	totalBlocks, freeBlocks uint64
+	expiry                  time.Time
+}
+
+// StatFs reports the capacity of the whole cluster, after replication.
+func (f *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	return f.handle(interrupt, header, func(ctx context.Context, _ *node) error {
+		report := f.capacity.Load()
+		if report == nil || time.Now().After(report.expiry) {
+			status, err := metaclient.Call(ctx, f.meta, format.ClusterGroup, wire.GetStatus, &wire.Empty{})
+			if err != nil {
+				return err
+			}
+			report = summarizeCapacity(status)
+			f.capacity.Store(report)
+		}
+		*out = fuse.StatfsOut{
+			Bsize:   format.BlockSize,
+			Frsize:  format.BlockSize,
+			Blocks:  report.totalBlocks,
+			Bfree:   report.freeBlocks,
+			Bavail:  report.freeBlocks,
+			Files:   report.totalBlocks, // Every file has at least one block.
+			Ffree:   report.freeBlocks,
+			NameLen: seal.MaxNameLength,
+		}
+		return nil
+	})
+}
+
+func summarizeCapacity(status *wire.ClusterStatus) *capacityReport {
+	const bytesPerBlock = placement.ReplicaCount * format.SealedBlockSize
+	report := &capacityReport{expiry: time.Now().Add(capacityLifetime)}
+	for _, server := range status.Nodes {
+		total := server.Usage.GetCapacityBytes()
+		report.totalBlocks += total / bytesPerBlock
+		report.freeBlocks += (total - min(total, server.Usage.GetDiskBytes())) / bytesPerBlock
+	}
+	return report
+}
