@@ -93,6 +93,9 @@ func (v *Volume) resolve(ctx context.Context, path string, policy symlinkPolicy)
 			if symlinkCount++; symlinkCount > maxSymlinkCount {
 				return location{}, errcode.New(errcode.InvalidArgument, "path traverses more than %d symbolic links", maxSymlinkCount)
 			}
+			if len(names) == 0 && strings.HasSuffix(last.Target, "/") {
+				target.requiresDirectory = true
+			}
 			stack = stack[:len(stack)-1]
 			if strings.HasPrefix(last.Target, "/") {
 				stack = stack[:1]
