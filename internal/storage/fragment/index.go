@@ -1,0 +1,162 @@
+package fragment
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The first byte of an index key selects its table.
+const (
+	checkpointTable  = 'c'
+	damagedTable     = 'd'
+	erasureTable     = 'e'
+	fragmentTable    = 'f'
+	groupTable       = 'g'
+	stateTable       = 'n'
+	segmentTable     = 's'
+	unconfirmedTable = 'u'
+)
+
+func encodeIndexKey(table byte, key Key) []byte {
+	return appendKey(append(make([]byte, 0, 1+keySize), table), key)
+}
+
+func (s *Store) openIndex() (*pebble.DB, error) {
+	options := &pebble.Options{
+		FS:                 retryingFS{FS: s.options.FS, waitForSpace: s.waitForSpace},
+		Logger:             pebbleLogger{s.options.Logger},
+		FormatMajorVersion: pebble.FormatColumnarBlocks,
+		DisableWAL:         true,
+		CacheSize:          s.options.CacheBytes / 2,
+		MemTableSize:       uint64(min(max(s.options.CacheBytes/128, 256<<10), 64<<20)),
+		// Each checkpoint waits for its flush, which bounds the memtables. A write stall could not
+		// be interrupted when the store fails.
+		MemTableStopWritesThreshold: 1 << 10,
+		L0StopWritesThreshold:       1 << 20,
+		EventListener: &pebble.EventListener{
+			BackgroundError: s.fail,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(info.Details) },
+		},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	return pebble.Open(s.getPath("index"), options)
+}
+
+// useIndex runs use unless the store has stopped, and keeps the index open meanwhile.
+func (s *Store) useIndex(use func() error) error {
+	s.mutex.Lock()
+	err := s.err
+	if err == nil {
+		s.indexUses.Add(1)
+		defer s.indexUses.Done()
+	}
+	s.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return use()
+}
+
+// readIndex calls decode with the value of key in Pebble, if it has one.
+func (s *Store) readIndex(key []byte, decode func(value []byte) error) error {
+	return s.useIndex(func() error {
+		value, closer, err := s.index.Get(key)
+		if errors.Is(err, pebble.ErrNotFound) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		return errors.Join(decode(value), closer.Close())
+	})
+}
+
+// scanIndex visits the Pebble keys that start with prefix and are greater than after, until visit
+// returns false. The arguments of visit are valid only during the call.
+func (s *Store) scanIndex(prefix, after []byte, visit func(key, value []byte) (bool, error)) error {
+	return s.useIndex(func() error {
+		lower := prefix
+		if slices.Compare(after, prefix) > 0 {
+			lower = append(slices.Clip(after), 0)
+		}
+		iterator, err := s.index.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: getPrefixEnd(prefix)})
+		if err != nil {
+			return err
+		}
+		for valid := iterator.First(); valid; valid = iterator.Next() {
+			if more, err := visit(iterator.Key(), iterator.Value()); err != nil || !more {
+				return errors.Join(err, iterator.Close())
+			}
+		}
+		return iterator.Close()
+	})
+}
+
+// getPrefixEnd returns the least key above all keys with prefix, which starts with a table.
+func getPrefixEnd(prefix []byte) []byte {
+	end := slices.Clone(prefix)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return end
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("fragment index", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("fragment index", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble calls it when continuing could damage the index.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic("fragment index: " + fmt.Sprintf(format, arguments...))
+}
+
+// retryingFS makes Pebble wait for space on a full disk. Pebble itself repeats a failed flush without
+// a delay, and treats a failed manifest write as fatal. A sync is never retried.
+type retryingFS struct {
+	vfs.FS
+	// waitForSpace reports whether to repeat the operation that returned err.
+	waitForSpace func(err error) bool
+}
+
+func (f retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	for {
+		file, err := f.FS.Create(name, category)
+		if err == nil {
+			return retryingFile{File: file, waitForSpace: f.waitForSpace}, nil
+		}
+		if !f.waitForSpace(err) {
+			return nil, err
+		}
+	}
+}
+
+func (f retryingFS) Unwrap() vfs.FS { return f.FS }
+
+type retryingFile struct {
+	vfs.File
+	waitForSpace func(err error) bool
+}
+
+func (f retryingFile) Write(data []byte) (total int, err error) {
+	for {
+		count, err := f.File.Write(data[total:])
+		if total += count; err == nil || !f.waitForSpace(err) {
+			return total, err
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package fragment
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+)
+
+// GetInfo returns the state of a fragment.
+func (s *Store) GetInfo(key Key) (Info, error) {
+	e, err := s.getEntry(key)
+	return e.getInfo(key), err
+}
+
+// ListGroups returns the groups that have fragments, in ascending order.
+func (s *Store) ListGroups() ([]uint32, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Sorted(maps.Keys(s.counters.groups)), s.err
+}
+
+// ListGroup returns the fragments of group in key order, starting after the key after unless it is
+// nil. A page with fewer than limit fragments is the last. The other listings are paged alike.
+func (s *Store) ListGroup(group uint32, after *Key, limit int) (infos []Info, err error) {
+	if err := s.publishChanges(isAlwaysNeeded); err != nil || limit <= 0 {
+		return nil, err
+	}
+	err = s.scanEntries(binary.BigEndian.AppendUint32([]byte{fragmentTable}, group), after, func(key Key, e *entry) bool {
+		infos = append(infos, e.getInfo(key))
+		return len(infos) < limit
+	})
+	return infos, err
+}
+
+// ListUnconfirmed returns the fragments with unconfirmed blocks that were put before putBefore.
+func (s *Store) ListUnconfirmed(after *Key, putBefore time.Time, limit int) ([]Info, error) {
+	isNeeded := func(g *generation) bool {
+		for _, putTime := range g.unconfirmed {
+			if time.Unix(0, putTime).Before(putBefore) {
+				return true
+			}
+		}
+		return false
+	}
+	return s.listTable(unconfirmedTable, after, limit, isNeeded, func(info Info) bool {
+		return !info.Unconfirmed.IsEmpty() && info.PutTime.Before(putBefore)
+	})
+}
+
+// ListDamaged returns the fragments with damaged blocks.
+func (s *Store) ListDamaged(after *Key, limit int) ([]Info, error) {
+	return s.listTable(damagedTable, after, limit,
+		func(g *generation) bool { return g.hasNewDamage },
+		func(info Info) bool { return !info.Damaged.IsEmpty() })
+}
+
+// listTable returns the matching fragments whose keys are in table. isNeeded reports whether the
+// newest generation has a match.
+func (s *Store) listTable(table byte, after *Key, limit int, isNeeded func(*generation) bool, isMatch func(Info) bool) (infos []Info, err error) {
+	if err := s.publishChanges(isNeeded); err != nil || limit <= 0 {
+		return nil, err
+	}
+	err = s.scanIndex([]byte{table}, encodeCursor(table, after), func(key, _ []byte) (bool, error) {
+		info, err := s.GetInfo(decodeKey(key[1:]))
+		if isMatch(info) {
+			infos = append(infos, info)
+		}
+		return len(infos) < limit, err
+	})
+	return infos, err
+}
+
+// scanEntries visits the committed entries whose index keys start with prefix.
+func (s *Store) scanEntries(prefix []byte, after *Key, visit func(Key, *entry) bool) error {
+	return s.scanIndex(prefix, encodeCursor(fragmentTable, after), func(key, value []byte) (bool, error) {
+		e, err := decodeEntry(value)
+		return err == nil && visit(decodeKey(key[1:]), &e), err
+	})
+}
+
+type keyedEntry struct {
+	key   Key
+	entry entry
+}
+
+// visitEntries visits all committed entries after a key. It reads them in pages, so that a slow visit
+// does not keep obsolete index files on the disk.
+func (s *Store) visitEntries(after *Key, visit func(Key, *entry) error) error {
+	const pageSize = 1024
+	for {
+		var page []keyedEntry
+		err := s.scanEntries([]byte{fragmentTable}, after, func(key Key, e *entry) bool {
+			page = append(page, keyedEntry{key, *e})
+			return len(page) < pageSize
+		})
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		for _, item := range page {
+			if err := visit(item.key, &item.entry); err != nil {
+				return err
+			}
+		}
+		after = &page[len(page)-1].key
+	}
+}
+
+func encodeCursor(table byte, after *Key) []byte {
+	if after == nil {
+		return nil
+	}
+	return encodeIndexKey(table, *after)
+}

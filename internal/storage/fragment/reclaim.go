@@ -1,0 +1,238 @@
+package fragment
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/segmentlog"
+)
+
+const (
+	// reclaimInterval is the time between rounds, and the time limit of the compaction in one round.
+	reclaimInterval = 10 * time.Second
+	// garbageDivisor sets the garbage that is tolerated at rest, as a fraction of the live data.
+	garbageDivisor = 4
+	// minGainDivisor sets the least garbage, as a fraction of a segment, that justifies copying it.
+	minGainDivisor = 32
+	// A segment is small if it has less than SegmentSize / smallSegmentDivisor bytes. Small segments
+	// are merged when there are more than maxSmallSegments.
+	smallSegmentDivisor = 16
+	maxSmallSegments    = 16
+	// interruptedCompactionTime is a segmentUsage.garbageTime that has always expired.
+	interruptedCompactionTime = -1 << 62
+	// typicalIndexEntrySize is the size of a fragment in a compacted index.
+	typicalIndexEntrySize = 64
+)
+
+// reclaimer is the state that reclaimLock guards.
+type reclaimer struct {
+	putBytes            int64 // space.putBytes at the previous round
+	compactedIndexBytes int64 // the index size after its last manual compaction, until the next change
+}
+
+// candidate is a segment with its usage.
+type candidate struct {
+	segmentlog.Segment
+	usedBytes int64
+	isExpired bool
+}
+
+// getFreeableBytes returns the disk space that compacting the segment would free.
+func (c candidate) getFreeableBytes() int64 { return c.FileSize - c.usedBytes }
+
+// reclaimPolicy selects the segments of one round.
+type reclaimPolicy struct {
+	toleratedBytes int64 // of garbage
+	isExhaustive   bool  // compact any segment with garbage
+}
+
+// Compact frees all the space that can be freed now, and completes the pending erasures.
+func (s *Store) Compact(ctx context.Context) error {
+	for {
+		if isComplete, err := s.runReclaimRound(ctx, true); err != nil || isComplete {
+			return err
+		}
+	}
+}
+
+func (s *Store) runReclaimer(ctx context.Context) error {
+	for timeout := reclaimInterval; ; {
+		if err := s.reclaimNeeded.wait(ctx, timeout); err != nil {
+			return err
+		}
+		start := time.Now()
+		isComplete, err := s.runReclaimRound(ctx, false)
+		timeout = reclaimInterval - time.Since(start)
+		switch {
+		case isNoSpace(err):
+			s.noteDiskFull()
+		case err != nil:
+			return err
+		case !isComplete:
+			timeout = 0
+		}
+	}
+}
+
+// runReclaimRound compacts segments, writes a checkpoint, removes the segments without live blocks and
+// erases queued ranges. It reports whether it has compacted all that it selected.
+func (s *Store) runReclaimRound(ctx context.Context, isExhaustive bool) (isComplete bool, err error) {
+	s.reclaimLock.acquire()
+	defer s.reclaimLock.release()
+	space := s.getSpace()
+	recentBytes := space.putBytes - s.reclaimer.putBytes
+	s.reclaimer.putBytes = space.putBytes
+	policy := reclaimPolicy{isExhaustive: isExhaustive}
+	if !isExhaustive && !space.isLow() {
+		// Recent blocks are the likeliest to be superseded, so waiting a round avoids copying them.
+		s.mutex.Lock()
+		policy.toleratedBytes = s.counters.usedBytes/garbageDivisor + recentBytes
+		s.mutex.Unlock()
+	}
+
+	// Spares that a whole round has not used are surplus, and they hold deleted blocks.
+	if err := s.log.ReleaseSpares(); err != nil {
+		return false, err
+	}
+	// Removal and erasure go on when the disk is too full to copy anything.
+	isComplete, compactionErr := s.compactSegments(ctx, policy, space.getAvailableBytes()/2)
+	if compactionErr != nil && !isNoSpace(compactionErr) {
+		return false, compactionErr
+	}
+	if err := s.removeGarbage(ctx); err != nil {
+		return false, err
+	}
+	if isIdle := recentBytes < int64(s.options.SegmentSize); isIdle || isExhaustive || space.isLow() {
+		if err := s.log.ReleaseSpares(); err != nil {
+			return false, err
+		}
+		if err := s.compactIndex(ctx); err != nil {
+			return false, err
+		}
+	}
+	return isComplete, cmp.Or(compactionErr, s.refreshSpace())
+}
+
+// compactSegments empties the segments that policy selects, until it has copied maxMovedBytes or run
+// for reclaimInterval.
+func (s *Store) compactSegments(ctx context.Context, policy reclaimPolicy, maxMovedBytes int64) (isComplete bool, err error) {
+	if s.needsRotation(policy) {
+		if err := s.log.Rotate(); err != nil {
+			return false, err
+		}
+	}
+	c, deadline := s.newCompactor(), time.Now().Add(reclaimInterval)
+	for _, victim := range s.selectVictims(policy) {
+		if c.movedBytes > max(maxMovedBytes, 0) || time.Now().After(deadline) {
+			return false, nil
+		}
+		if err := c.emptySegment(ctx, victim.Number); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// removeGarbage removes the sealed segments without live blocks and erases the queued ranges.
+func (s *Store) removeGarbage(ctx context.Context) error {
+	sealed, active := s.listCandidates()
+	var unused []uint64
+	for _, c := range sealed {
+		if c.usedBytes == 0 {
+			unused = append(unused, c.Number)
+		}
+	}
+	if err := s.Checkpoint(); err != nil {
+		return err
+	}
+	if len(unused) > 0 {
+		if err := s.log.Remove(unused...); err != nil {
+			return err
+		}
+	}
+	return s.eraseQueuedRanges(ctx, active.Number)
+}
+
+// listCandidates returns the segments with their usage, and starts the garbage age of those that have
+// new garbage.
+func (s *Store) listCandidates() (sealed []candidate, active candidate) {
+	segments, now := s.log.ListSegments(), time.Now().Unix()
+	candidates := make([]candidate, len(segments))
+	for index, segment := range segments {
+		s.mutex.Lock()
+		usage := s.counters.segments[segment.Number]
+		hasGarbage := usage.usedBytes < segment.Size
+		if usage.usedBytes > 0 && hasGarbage && usage.garbageTime == 0 {
+			usage.garbageTime = now
+			s.counters.setSegment(segment.Number, usage)
+		}
+		s.mutex.Unlock()
+		isExpired := hasGarbage && (usage.usedBytes == 0 || now-usage.garbageTime >= int64(s.options.MaxGarbageAge/time.Second))
+		candidates[index] = candidate{Segment: segment, usedBytes: usage.usedBytes, isExpired: isExpired}
+	}
+	return candidates[:len(candidates)-1], candidates[len(candidates)-1]
+}
+
+// needsRotation reports whether the active segment holds bytes that can be erased or freed only
+// after it is sealed.
+func (s *Store) needsRotation(policy reclaimPolicy) bool {
+	_, active := s.listCandidates()
+	garbageBytes := active.Size - active.usedBytes
+	if active.Recycled || active.isExpired {
+		return true
+	}
+	s.mutex.Lock()
+	hasErasures := s.lastErasureSegment >= active.Number
+	s.mutex.Unlock()
+	return hasErasures || policy.isWorthCopying(garbageBytes, active.Size) && s.GetStats().GarbageBytes > policy.toleratedBytes
+}
+
+func (p reclaimPolicy) isWorthCopying(freeableBytes, size int64) bool {
+	return freeableBytes > 0 && (p.isExhaustive || freeableBytes >= size/minGainDivisor)
+}
+
+// selectVictims returns the segments to compact: those with expired garbage, then the emptiest ones
+// until the remaining garbage is tolerable.
+func (s *Store) selectVictims(policy reclaimPolicy) (victims []candidate) {
+	sealed, _ := s.listCandidates()
+	isSmall := func(c candidate) bool { return c.Size < int64(s.options.SegmentSize/smallSegmentDivisor) }
+	excessBytes, smallCount := -policy.toleratedBytes, 0
+	var others []candidate
+	for _, c := range sealed {
+		if c.isExpired || c.usedBytes == 0 {
+			victims = append(victims, c)
+			continue
+		}
+		others = append(others, c)
+		excessBytes += c.getFreeableBytes()
+		if isSmall(c) {
+			smallCount++
+		}
+	}
+	slices.SortFunc(others, func(a, b candidate) int { return cmp.Compare(a.usedBytes*b.FileSize, b.usedBytes*a.FileSize) })
+	for _, c := range others {
+		if excessBytes > 0 && policy.isWorthCopying(c.getFreeableBytes(), c.FileSize) || smallCount > maxSmallSegments && isSmall(c) {
+			victims = append(victims, c)
+			excessBytes -= c.getFreeableBytes()
+		}
+	}
+	return victims
+}
+
+// compactIndex rewrites an index that is large in relation to the data and consists mostly of deleted
+// entries. Pebble would otherwise keep them until new writes trigger a compaction.
+func (s *Store) compactIndex(ctx context.Context) error {
+	return s.useIndex(func() error {
+		stats, tableBytes := s.GetStats(), s.index.Metrics().Total().TablesSize
+		if tableBytes < max(stats.LiveBytes/16, 2*stats.FragmentCount*typicalIndexEntrySize, 64<<10) || tableBytes == s.reclaimer.compactedIndexBytes {
+			return nil
+		}
+		if err := s.index.Compact(ctx, []byte{0}, []byte{0xff}, false); err != nil {
+			return err
+		}
+		s.reclaimer.compactedIndexBytes = s.index.Metrics().Total().TablesSize
+		return nil
+	})
+}

@@ -1,0 +1,222 @@
+package fragment
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"math"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+)
+
+const (
+	spaceRefreshInterval = time.Second
+	// targetSegmentCount bounds the per-segment memory and restart work on a large disk.
+	targetSegmentCount = 100_000
+	minBallastBytes    = 256 << 10
+	ballastName        = "ballast"
+)
+
+// space decides which writes fit. A put leaves reserveBytes free, and a put that uses the reserve
+// leaves half of that; the remainder is for compaction and the index.
+//
+// Another program can fill the file system regardless. For that case the store preallocates a small
+// ballast file and deletes it when the disk is full.
+type space struct {
+	capacityBytes int64
+	reserveBytes  int64
+	indexBytes    int64
+	ballastBytes  int64
+	// putBytes counts the log space that puts have taken since Open. chargedBytes adds compaction's.
+	putBytes, chargedBytes int64
+	// measuredBytes were available when chargedBytes was measuredAt.
+	measuredBytes, measuredAt int64
+	// emergencyLimit is the value of putBytes up to which reserve puts may use the ballast's space.
+	emergencyLimit int64
+	// isDiskFull is set from a write's ENOSPC until the next measurement.
+	isDiskFull bool
+}
+
+func (p *space) getAvailableBytes() int64 { return p.measuredBytes - (p.chargedBytes - p.measuredAt) }
+
+func (p *space) isLow() bool { return p.isDiskFull || p.getAvailableBytes() < 2*p.reserveBytes }
+
+func (p *space) canAllocate(size int64, useReserve bool) bool {
+	if useReserve {
+		return p.getAvailableBytes()-size >= p.reserveBytes/2 || p.putBytes+size <= p.emergencyLimit
+	}
+	return !p.isDiskFull && p.getAvailableBytes()-size >= p.reserveBytes
+}
+
+func (s *Store) getSpace() *space {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return new(s.space)
+}
+
+// chargeSpace accounts for a log record. The caller holds the mutex.
+func (s *Store) chargeSpace(size int64) {
+	// Other writers can share the file system, so a measurement ages with the bytes written too.
+	if s.space.chargedBytes += size; s.space.chargedBytes-s.space.measuredAt > s.space.reserveBytes/8 {
+		s.refreshNeeded.notify()
+	}
+}
+
+// newNoSpaceError is called with the mutex held.
+func (s *Store) newNoSpaceError() error {
+	return errcode.New(errcode.NoSpace, "storage has %d bytes available and keeps a reserve of %d",
+		max(s.space.getAvailableBytes(), 0), s.space.reserveBytes)
+}
+
+func isNoSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// handleLogError returns the error for a put whose record has failed with err.
+func (s *Store) handleLogError(err error) error {
+	switch {
+	case isNoSpace(err):
+		s.noteDiskFull()
+		return errcode.New(errcode.NoSpace, "%v", err)
+	case errors.Is(err, errcode.Closed):
+		return err
+	}
+	s.fail(err)
+	return s.err
+}
+
+func (s *Store) noteDiskFull() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.space.isDiskFull = true
+}
+
+// waitForSpace reports whether an index write that has returned err should be repeated, after a delay.
+func (s *Store) waitForSpace(err error) bool {
+	if !isNoSpace(err) {
+		return false
+	}
+	s.noteDiskFull()
+	return s.releaseBallast() == nil && sleep(s.ctx, spaceRefreshInterval) == nil
+}
+
+// chooseSizes derives the segment size and the reserve from the capacity.
+func (s *Store) chooseSizes() error {
+	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
+	if err != nil && !errors.Is(err, vfs.ErrUnsupported) {
+		return err
+	}
+	s.space.capacityBytes = cmp.Or(s.options.CapacityBytes, int64(usage.TotalBytes))
+	capacity := cmp.Or(s.space.capacityBytes, 1<<40)
+	if s.options.SegmentSize == 0 {
+		size := min(max(capacity/targetSegmentCount, 16<<20), 256<<20)
+		s.options.SegmentSize = int(max(min(size, capacity/128), 64<<10))
+	}
+	s.space.reserveBytes = min(capacity/8, 16*int64(max(s.options.SegmentSize, windowBytes)))
+	return nil
+}
+
+// refreshSpace measures the available space. Spare segments count as available.
+func (s *Store) refreshSpace() error {
+	return s.useIndex(func() error {
+		before, logUsage := s.getSpace(), s.log.GetUsage()
+		indexBytes := int64(s.index.Metrics().DiskSpaceUsage())
+		available := int64(math.MaxInt64 / 2)
+		if s.options.CapacityBytes > 0 {
+			available = s.options.CapacityBytes - logUsage.FileBytes - indexBytes - before.ballastBytes
+		}
+		if diskUsage, err := s.options.FS.GetDiskUsage(s.options.Directory); err == nil {
+			available = min(available, int64(diskUsage.AvailBytes)+logUsage.SpareBytes)
+		} else if !errors.Is(err, vfs.ErrUnsupported) {
+			return err
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.space.indexBytes = indexBytes
+		s.space.measuredBytes, s.space.measuredAt = available-logUsage.PendingBytes, before.chargedBytes
+		return nil
+	})
+}
+
+func (s *Store) runSpaceMonitor(ctx context.Context) error {
+	for nextCheck := time.Now(); ; {
+		if err := s.refreshSpace(); err != nil {
+			return err
+		}
+		if !time.Now().Before(nextCheck) {
+			nextCheck = time.Now().Add(spaceRefreshInterval)
+			if err := s.manageSpace(); isNoSpace(err) {
+				s.noteDiskFull()
+			} else if err != nil {
+				return err
+			}
+		}
+		if err := s.refreshNeeded.wait(ctx, time.Until(nextCheck)); err != nil {
+			return err
+		}
+	}
+}
+
+// manageSpace keeps the ballast while there is space, and frees space when there is little.
+func (s *Store) manageSpace() error {
+	space, logErr := s.getSpace(), s.log.Err()
+	if logErr != nil && !isNoSpace(logErr) {
+		return logErr
+	}
+	if !space.isLow() && logErr == nil {
+		return s.growBallast(min(space.reserveBytes/4, max(minBallastBytes, s.GetStats().LiveBytes/64)))
+	}
+	defer s.reclaimNeeded.notify()
+	if err := s.log.ReleaseSpares(); err != nil {
+		return err
+	}
+	if space.isDiskFull || logErr != nil || space.getAvailableBytes() < space.reserveBytes/4 {
+		if err := s.releaseBallast(); err != nil {
+			return err
+		}
+	}
+	if logErr != nil {
+		if err := s.log.Resume(); err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	s.space.isDiskFull = false
+	s.mutex.Unlock()
+	return s.refreshSpace()
+}
+
+func (s *Store) growBallast(size int64) error {
+	if s.getSpace().ballastBytes > size/2 {
+		return nil
+	}
+	file, err := s.options.FS.OpenReadWrite(s.getPath(ballastName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(file.Preallocate(0, size), file.Close())
+	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.space.ballastBytes, s.space.emergencyLimit = size, 0
+	return nil
+}
+
+func (s *Store) releaseBallast() error {
+	if err := s.options.FS.Remove(s.getPath(ballastName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.space.ballastBytes > 0 {
+		s.space.ballastBytes, s.space.emergencyLimit = 0, s.space.putBytes+s.space.ballastBytes/2
+	}
+	return nil
+}
