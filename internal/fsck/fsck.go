@@ -32,7 +32,7 @@ type Options struct {
 	OnProgress func(checkedGroupCount, groupCount int)
 	// Concurrency is the number of ranges that are read at once. The default is 32.
 	Concurrency int
-	// CallTimeout limits each call to a server. The default is 10 s.
+	// CallTimeout limits each call to a server. The default is 5 s.
 	CallTimeout time.Duration
 }
 
@@ -69,6 +69,8 @@ type checker struct {
 	pool *rpc.Pool
 	meta *metaclient.Client
 
+	timedOutAddresses sync.Map
+
 	mutex  sync.Mutex
 	report Report
 }
@@ -78,7 +80,7 @@ type checker struct {
 // is reported to its server for repair.
 func Check(ctx context.Context, pool *rpc.Pool, meta *metaclient.Client, options Options) (*Report, error) {
 	options.Concurrency = cmp.Or(options.Concurrency, 32)
-	options.CallTimeout = cmp.Or(options.CallTimeout, 10*time.Second)
+	options.CallTimeout = cmp.Or(options.CallTimeout, 5*time.Second)
 	c := &checker{Options: options, pool: pool, meta: meta}
 	cluster, err := c.refreshCluster(ctx)
 	if err != nil {

@@ -6,13 +6,17 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/placement"
+	"github.com/blindfs/blindfs/internal/retry"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/wire"
 )
+
+const retryInterval = 100 * time.Millisecond
 
 // errAuthentication marks a copy that its server returned and Options.Authenticate rejected.
 var errAuthentication = errors.New("authentication failed")
@@ -107,8 +111,10 @@ func (c *checker) readReplicas(ctx context.Context, placementMap *wire.Placement
 	}
 	if slices.ContainsFunc(states, func(state blockState) bool { return state.copyCount > 0 }) {
 		for _, address := range rejectedAddresses {
+			reportContext, cancel := context.WithTimeout(ctx, c.CallTimeout)
 			// The next check finds the block again if the report fails.
-			_, _ = callServer(ctx, c, address, wire.ReportDamage, &wire.ReportDamageRequest{Range: blocks})
+			_, _ = wire.ReportDamage.Call(reportContext, c.pool, address, &wire.ReportDamageRequest{Range: blocks})
+			cancel()
 		}
 	}
 	return states
@@ -131,7 +137,7 @@ func (c *checker) readBlocks(ctx context.Context, address string, blocks *wire.F
 }
 
 func (c *checker) readRange(ctx context.Context, address string, blocks *wire.FragmentRange) error {
-	response, err := callServer(ctx, c, address, wire.Get, &wire.GetRequest{Ranges: []*wire.FragmentRange{blocks}})
+	response, err := c.sendGet(ctx, address, &wire.GetRequest{Ranges: []*wire.FragmentRange{blocks}})
 	if err != nil {
 		return err
 	}
@@ -144,13 +150,25 @@ func (c *checker) readRange(ctx context.Context, address string, blocks *wire.Fr
 	return nil
 }
 
-// callServer fails at once for a server that is known not to answer, so that it costs one timeout
-// and not one per range.
-func callServer[Request, Response any](ctx context.Context, c *checker, address string, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
-	if address == "" || c.pool.GetServerStatus(address, rpc.RoleStorage).Unresponsive {
+// sendGet retries transient failures for CallTimeout. A server that has failed for that long is
+// skipped until it answers pings again, so that it costs one timeout and not one per range.
+func (c *checker) sendGet(ctx context.Context, address string, request *wire.GetRequest) (*wire.GetResponse, error) {
+	_, hasTimedOut := c.timedOutAddresses.Load(address)
+	if address == "" || (hasTimedOut && c.pool.GetServerStatus(address, rpc.RoleStorage).Unresponsive) {
 		return nil, errcode.New(errcode.Unavailable, "storage server at %q does not answer", address)
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.CallTimeout)
 	defer cancel()
-	return method.Call(ctx, c.pool, address, request)
+	for {
+		response, err := wire.Get.Call(ctx, c.pool, address, request)
+		if !retry.IsTransient(err) {
+			return response, err
+		}
+		select {
+		case <-time.After(retryInterval):
+		case <-ctx.Done():
+			c.timedOutAddresses.Store(address, nil)
+			return nil, err
+		}
+	}
 }

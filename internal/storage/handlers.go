@@ -1,0 +1,111 @@
+package storage
+
+import (
+	"context"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/rpc"
+	"github.com/blindfs/blindfs/internal/storage/fragment"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+const (
+	maxFragmentSize = format.FragmentBlocks * format.SealedBlockSize
+	// maxDeferredBytes bounds the puts that wait for a newer map.
+	maxDeferredBytes = 64 << 20
+)
+
+// handlePut runs on the connection's reader, and the store replies from its log's goroutine.
+func (s *Server) handlePut(_ rpc.Peer, request *wire.PutRequest, reply func(*wire.Empty, error)) {
+	if err := validatePut(request); err != nil {
+		reply(nil, err)
+		return
+	}
+	if current := s.assignment.Load(); current != nil && request.PlacementEpoch <= current.Epoch {
+		s.storePut(current, request, reply)
+		return
+	}
+	size := int64(len(request.SealedBlocks))
+	if !s.deferredBytes.TryAcquire(size) {
+		reply(nil, errcode.New(errcode.Overloaded, "%d bytes of puts already wait for the placement map", maxDeferredBytes))
+		return
+	}
+	s.tasks.Go(func() {
+		defer s.deferredBytes.Release(size)
+		ctx, cancel := context.WithTimeout(s.ctx, s.config.CallTimeout)
+		defer cancel()
+		err := s.refreshAssignment(ctx)
+		switch current := s.assignment.Load(); {
+		case current != nil && request.PlacementEpoch <= current.Epoch:
+			s.storePut(current, request, reply)
+		case err != nil:
+			reply(nil, err)
+		default:
+			reply(nil, errcode.New(errcode.StalePlacement, "put has placement_epoch %d, but the newest map has %d", request.PlacementEpoch, current.Epoch))
+		}
+	})
+}
+
+func validatePut(request *wire.PutRequest) error {
+	blockCount := int64(request.Range.GetBlockCount())
+	switch operation := request.Operation; {
+	case blockCount == 0 || blockCount > format.FragmentBlocks:
+		return errcode.New(errcode.InvalidArgument, "put has block_count %d, expected 1 to %d", blockCount, format.FragmentBlocks)
+	case int64(len(request.SealedBlocks)) != blockCount*format.SealedBlockSize:
+		return errcode.New(errcode.InvalidArgument, "put of %d blocks has %d bytes, expected %d", blockCount, len(request.SealedBlocks), blockCount*format.SealedBlockSize)
+	case operation.GetSession() == 0 || operation.Slot >= format.MaxSlots:
+		return errcode.New(errcode.InvalidArgument, "put has session %d and slot %d, expected a session and a slot below %d", operation.GetSession(), operation.GetSlot(), format.MaxSlots)
+	}
+	return nil
+}
+
+func (s *Server) storePut(current *assignment, request *wire.PutRequest, reply func(*wire.Empty, error)) {
+	r, err := current.parseRange(request.Range)
+	if err == nil && current.roles[r.Group] != roleServing {
+		err = errcode.New(errcode.StalePlacement, "server %q does not serve group %d at placement epoch %d", s.config.Name, r.Group, current.Epoch)
+	}
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	id := request.Operation
+	operation := fragment.Operation{Session: id.Session, Slot: id.Slot, Sequence: id.Sequence, Nonce: id.Nonce}
+	s.activePuts.Add(1)
+	s.store.Put(r, operation, request.SealedBlocks, request.UseReserve, func(err error) {
+		s.activePuts.Add(-1)
+		reply(&wire.Empty{}, err)
+	})
+}
+
+// handleGet serves whatever the store has, whether or not this server serves the group.
+func (s *Server) handleGet(ctx context.Context, _ rpc.Peer, request *wire.GetRequest) (*wire.GetResponse, error) {
+	var blockCount uint64
+	for _, encoded := range request.Ranges {
+		blockCount += uint64(encoded.BlockCount)
+	}
+	if blockCount == 0 || blockCount > format.FragmentBlocks {
+		return nil, errcode.New(errcode.InvalidArgument, "get names %d blocks, expected 1 to %d", blockCount, format.FragmentBlocks)
+	}
+	current, err := s.getAssignment(ctx)
+	if err != nil {
+		return nil, err
+	}
+	sealedBlocks := make([]byte, blockCount*format.SealedBlockSize)
+	remaining := sealedBlocks
+	for _, encoded := range request.Ranges {
+		r, err := current.parseRange(encoded)
+		if err != nil {
+			return nil, err
+		}
+		if err := s.store.Read(r, remaining[:getRangeSize(r)]); err != nil {
+			return nil, err
+		}
+		remaining = remaining[getRangeSize(r):]
+	}
+	return &wire.GetResponse{SealedBlocks: sealedBlocks}, nil
+}
+
+func getRangeSize(r fragment.Range) int {
+	return int(r.BlockCount) * format.SealedBlockSize
+}

@@ -1,0 +1,102 @@
+package storage
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+func TestMalformedRequestsAreRefused(t *testing.T) {
+	runCluster(t, 3, nil, func(c *testCluster) {
+		file := c.createFile(0)
+		for name, modify := range map[string]func(*wire.PutRequest){
+			"no range":       func(put *wire.PutRequest) { put.Range = nil },
+			"no operation":   func(put *wire.PutRequest) { put.Operation = nil },
+			"large slot":     func(put *wire.PutRequest) { put.Operation.Slot = format.MaxSlots },
+			"short data":     func(put *wire.PutRequest) { put.SealedBlocks = put.SealedBlocks[1:] },
+			"short file ID":  func(put *wire.PutRequest) { put.Range.File = put.Range.File[1:] },
+			"zero write ID":  func(put *wire.PutRequest) { clear(put.Range.WriteId) },
+			"zero volume":    func(put *wire.PutRequest) { put.Range.Volume = 0 },
+			"two windows":    func(put *wire.PutRequest) { put.Range.FirstBlock = format.FragmentBlocks - 1 },
+			"past the limit": func(put *wire.PutRequest) { put.Range.FirstBlock = 1 << 63 },
+		} {
+			put := c.newPut(file, 0, 2)
+			modify(put)
+			require.ErrorIs(c, c.sendPut(put, "s0"), errcode.InvalidArgument, name)
+		}
+		for _, ranges := range [][]*wire.FragmentRange{nil, {{BlockCount: 1}}, {{BlockCount: 1 << 31}, {BlockCount: 1<<31 + 1}}} {
+			_, err := wire.Get.Call(c.newContext(), c.pool, "s0:1", &wire.GetRequest{Ranges: ranges})
+			require.ErrorIs(c, err, errcode.InvalidArgument)
+		}
+		_, err := wire.ReportDamage.Call(c.newContext(), c.pool, "s0:1", &wire.ReportDamageRequest{})
+		require.ErrorIs(c, err, errcode.InvalidArgument)
+		_, err = wire.Get.Call(c.newContext(), c.pool, "s0:1", &wire.GetRequest{Ranges: []*wire.FragmentRange{c.newPut(file, 0, 1).Range}})
+		require.ErrorIs(c, err, errcode.DataMissing)
+		c.requireBlockCount(1)
+	})
+}
+
+func (c *testCluster) findOtherServer(names []string) string {
+	others := slices.DeleteFunc(slices.Sorted(maps.Keys(c.servers)), func(name string) bool { return slices.Contains(names, name) })
+	return others[0]
+}
+
+func TestPutIsCheckedAgainstNewestMap(t *testing.T) {
+	runCluster(t, 4, nil, func(c *testCluster) {
+		put := c.newPut(c.createFile(0), 0, 1)
+		servers := c.listServers(put.Range)
+		source, target := servers[0], c.findOtherServer(servers)
+		require.ErrorIs(c, c.sendPut(put, target), errcode.StalePlacement)
+		put.PlacementEpoch += 100
+		require.ErrorIs(c, c.sendPut(put, source), errcode.StalePlacement)
+
+		c.drainServer(source, false)
+		for slices.Contains(c.listServers(put.Range), source) {
+			time.Sleep(time.Millisecond)
+		}
+		put.PlacementEpoch = c.getPlacement().Epoch
+		require.NoError(c, c.sendPut(put, target))
+		require.ErrorIs(c, c.sendPut(put, source), errcode.StalePlacement)
+	})
+}
+
+func TestDirectoryOfAnotherServerIsRefused(t *testing.T) {
+	runCluster(t, 3, nil, func(c *testCluster) {
+		c.createFile(0)
+		disk := c.copyDisk("s0")
+		_, err := Start(c.getServerConfig("s9", disk))
+		require.ErrorContains(c, err, `belongs to server "s0"`)
+
+		require.NoError(c, disk.Remove("/storage/"+identityFileName))
+		_, err = Start(c.getServerConfig("s9", disk))
+		require.ErrorContains(c, err, "no cluster ID")
+	})
+}
+
+func TestNewClusterDeletesNothingOfOldOne(t *testing.T) {
+	configure := func(c *testCluster) {
+		// Orphan resolution reaches the new cluster long before a periodic heartbeat does.
+		c.storageConfig.HeartbeatInterval, c.metaConfig.Cluster.DownTimeout = time.Minute, time.Hour
+	}
+	runCluster(t, 3, configure, func(c *testCluster) {
+		file := c.createFile(0)
+		put := c.newPut(file, 0, 1)
+		require.NoError(c, c.servers["s0"].storeCopy(c.parseRange("s0", put.Range), put.SealedBlocks))
+		require.NoError(c, c.metaServer.Close())
+		c.createMeta()
+		require.ErrorContains(c, <-c.servers["s0"].Failed(), "belongs to cluster")
+
+		c.startServer("s0", c.crashServer("s0"))
+		require.ErrorContains(c, <-c.servers["s0"].Failed(), "belongs to cluster")
+		require.ErrorIs(c, c.sendPut(put, "s0"), errcode.Unavailable)
+		require.EqualValues(c, 2*format.SealedBlockSize, c.servers["s0"].store.GetStats().LiveBytes)
+		require.Empty(c, c.getPlacement().Servers)
+	})
+}
