@@ -1,0 +1,114 @@
+package simcluster
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/meta"
+	"github.com/blindfs/blindfs/internal/meta/cluster"
+	"github.com/blindfs/blindfs/internal/rpc"
+	"github.com/blindfs/blindfs/internal/storage"
+)
+
+// Node is a metadata or storage server.
+type Node struct {
+	// Name is also the node's host in Cluster.Net.
+	Name string
+	// Disk can be replaced while the node is down, with an empty one or a result of CopyDisk.
+	Disk *vfs.MemFS
+
+	cluster *Cluster
+	role    rpc.Role
+	server  server
+}
+
+type server interface {
+	Close() error
+	Failed() <-chan error
+}
+
+// GetAddress returns the address that the node listens on.
+func (n *Node) GetAddress() string { return n.Name + ":1" }
+
+// IsRunning reports whether the node was started and has not crashed since.
+func (n *Node) IsRunning() bool { return n.server != nil }
+
+// Failed delivers the error with which a running node stopped itself.
+func (n *Node) Failed() <-chan error { return n.server.Failed() }
+
+// Start starts the node on its disk, unless it is running.
+func (n *Node) Start() {
+	if n.IsRunning() {
+		return
+	}
+	var started server
+	var err error
+	if n.role == rpc.RoleMeta {
+		started, err = meta.Start(n.newMetaConfig())
+	} else {
+		started, err = storage.Start(n.newStorageConfig())
+	}
+	require.NoError(n.cluster.t, err, "start %s", n.Name)
+	n.server = started
+}
+
+// Crash stops the node at once, unless it is down. Its disk keeps a random part of the unsynced writes.
+func (n *Node) Crash() {
+	if !n.IsRunning() {
+		return
+	}
+	n.cluster.Net.Crash(n.Name)
+	survivor := n.CopyDisk()
+	_ = n.server.Close() // It only frees memory, because the old disk is discarded.
+	n.Disk, n.server = survivor, nil
+}
+
+// CopyDisk returns the disk as a crash at this instant could leave it.
+func (n *Node) CopyDisk() *vfs.MemFS {
+	random := n.cluster.random
+	return n.Disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
+}
+
+func (n *Node) newNetwork() rpc.Network {
+	return n.cluster.Net.NewHost(n.Name, rpc.Peer{Role: n.role, Name: n.Name})
+}
+
+func (n *Node) newMetaConfig() meta.Config {
+	options := n.cluster.options
+	config := meta.Config{
+		Name:                n.Name,
+		Members:             n.cluster.members,
+		ShardCount:          2,
+		PlacementGroupCount: 8,
+		FS:                  n.Disk,
+		Directory:           dataDirectory,
+		Network:             n.newNetwork(),
+		Logger:              options.Logger.With("host", n.Name),
+		MemoryBytes:         4 << 20,
+		LogSegmentBytes:     256 << 10,
+		Cluster:             cluster.Options{StorageServerCount: options.StorageCount},
+	}
+	if options.ConfigureMeta != nil {
+		options.ConfigureMeta(&config)
+	}
+	return config
+}
+
+func (n *Node) newStorageConfig() storage.Config {
+	options := n.cluster.options
+	config := storage.Config{
+		Name:          n.Name,
+		ListenAddress: n.GetAddress(),
+		MetaAddresses: n.cluster.getMetaAddresses(),
+		FS:            n.Disk,
+		Directory:     dataDirectory,
+		Network:       n.newNetwork(),
+		Logger:        options.Logger.With("host", n.Name),
+		CacheBytes:    4 << 20,
+		SegmentSize:   2 << 20,
+	}
+	if options.ConfigureStorage != nil {
+		options.ConfigureStorage(&config)
+	}
+	return config
+}
