@@ -1,0 +1,45 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+)
+
+func newAppendCommand(app *application) *cobra.Command {
+	var printOffset bool
+	command := &cobra.Command{
+		Use:   "append PATH",
+		Short: "Append standard input atomically, creating the file if needed",
+		Long: `Append appends standard input as one atomic operation, creating the file if needed. The input is
+held in memory and is at most 2 GiB.`,
+		Example: "  echo 'build finished' | blindfs append /logs/build.log",
+		Args:    cobra.ExactArgs(1),
+		RunE: app.withLocations(func(command *cobra.Command, target location) error {
+			data, err := io.ReadAll(io.LimitReader(openInput(command), format.MaxWriteSize+1))
+			if err != nil {
+				return err
+			}
+			if int64(len(data)) > format.MaxWriteSize {
+				return errcode.New(errcode.TooLarge, "standard input exceeds the %d bytes of an atomic append", int64(format.MaxWriteSize))
+			}
+			file, err := target.volume.OpenFile(command.Context(), target.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			offset, err := file.Append(data)
+			if err == nil && printOffset {
+				_, err = fmt.Fprintln(command.OutOrStdout(), offset)
+			}
+			return err
+		}),
+	}
+	command.Flags().BoolVar(&printOffset, "print-offset", false, "print the offset of the appended bytes")
+	return command
+}

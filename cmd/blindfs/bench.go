@@ -1,0 +1,135 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"runtime/pprof"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/blindfs/blindfs/internal/bench"
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/config"
+	"github.com/blindfs/blindfs/internal/errcode"
+)
+
+func newBenchCommand(app *application) *cobra.Command {
+	var (
+		options     bench.Config
+		dataSize    = sizeFlag(2 << 30)
+		asJSON      bool
+		profilePath string
+	)
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure a workload and verify every answer",
+		Long: `Bench runs a workload in a new directory of the configured volume, verifies every read, reads all
+data back through a fresh client and deletes it. Each client has its own session, connections and
+cache, and one operation in flight. The exit code is 7 if any answer was wrong.`,
+		Example: `  blindfs bench --workload mixed --clients 64 --duration 20s
+  blindfs bench --workload mixed --clients 512 --rate 40000 --json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			options.DataSize, options.Log = int64(dataSize), command.ErrOrStderr()
+			if !command.Flags().Changed("seed") {
+				options.Seed = uint64(rand.Uint32())
+			}
+			if err := options.Validate(); err != nil {
+				return err
+			}
+			file, err := app.loadConfig()
+			if err != nil {
+				return err
+			}
+			if options.Connect, err = newBenchConnector(file); err != nil {
+				return err
+			}
+			if profilePath != "" {
+				profile, err := os.Create(profilePath)
+				if err != nil {
+					return err
+				}
+				defer profile.Close()
+				options.OnMeasure = func() func() {
+					cobra.CheckErr(pprof.StartCPUProfile(profile)) // It fails only if another profile is running.
+					return pprof.StopCPUProfile
+				}
+			}
+			configureGarbageCollector(benchMemoryLimit)
+			result, err := bench.Run(command.Context(), options)
+			if result == nil {
+				return err
+			}
+			if asJSON {
+				return errors.Join(err, printJSON(command.OutOrStdout(), result), checkAnswers(result))
+			}
+			return errors.Join(err, printBenchResult(command.OutOrStdout(), result), checkAnswers(result))
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Workload, "workload", "mixed", "one of "+strings.Join(bench.ListWorkloads(), ", "))
+	flags.IntVar(&options.ClientCount, "clients", 64, "number of clients")
+	flags.DurationVar(&options.Duration, "duration", 20*time.Second, "length of the measurement")
+	flags.DurationVar(&options.Warmup, "warmup", 2*time.Second, "length of the load before the measurement")
+	flags.Float64Var(&options.Rate, "rate", 0, "offered operations per second, mutations for mixed (default: a closed loop)")
+	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the operations and data (default: random)")
+	flags.Var(&dataSize, "data-size", "total size of the large files")
+	flags.BoolVar(&options.Timeline, "timeline", false, "also report each second")
+	flags.StringVar(&profilePath, "cpu-profile", "", "write a CPU profile of the measurement to this `file`")
+	flags.BoolVar(&asJSON, "json", false, "print JSON")
+	return command
+}
+
+// newBenchConnector returns a bench.Config.Connect for the configured volume.
+func newBenchConnector(file *config.File) (func(context.Context, int64) (bench.Volume, func(), error), error) {
+	shared, err := file.ClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	return func(ctx context.Context, cacheBytes int64) (bench.Volume, func(), error) {
+		own := shared
+		own.CacheBytes = cacheBytes
+		connection, err := client.Dial(ctx, own)
+		if err != nil {
+			return nil, nil, err
+		}
+		volume, err := connection.OpenVolume(ctx, file.Volume)
+		if err != nil {
+			connection.Close()
+			return nil, nil, err
+		}
+		return volume, func() { connection.Close() }, nil
+	}, nil
+}
+
+func checkAnswers(result *bench.Result) error {
+	if result.WrongAnswers > 0 {
+		return errcode.New(errcode.Corrupt, "%d wrong answers with seed %d", result.WrongAnswers, result.Seed)
+	}
+	return nil
+}
+
+func printBenchResult(output io.Writer, result *bench.Result) error {
+	table := newTable(output)
+	fmt.Fprintln(table, "\tOPS/S\tBYTES/S\tP50 MS\tP99 MS\tP99.9 MS\tMAX MS\tERRORS\tWRONG\tBACKLOG")
+	printRow := func(name string, f bench.Figures) {
+		fmt.Fprintf(table, "%s\t%.0f\t%s\t%.2f\t%.2f\t%.2f\t%.2f\t%d\t%d\t%d\n",
+			name, f.OpsPerSecond, formatBytes(f.BytesPerSecond), f.P50, f.P99, f.P999, f.Max, f.Errors, f.WrongAnswers, f.Backlog)
+	}
+	printRow(result.Workload, result.Figures)
+	for _, name := range slices.Sorted(maps.Keys(result.ByType)) {
+		printRow("  "+name, result.ByType[name])
+	}
+	for index, figures := range result.Timeline {
+		printRow(fmt.Sprintf("second %d", index+1), figures)
+	}
+	return table.Flush()
+}

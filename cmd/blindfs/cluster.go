@@ -1,0 +1,155 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/blindfs/blindfs/internal/deployment"
+	"github.com/blindfs/blindfs/internal/rpc"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+func newClusterCommand(app *application) *cobra.Command {
+	return newParentCommand("cluster", "Set up a cluster on several machines, and change its servers",
+		newClusterInitCommand(), newAddStorageCommand(), newReplaceMetaCommand(app), newForceRejoinCommand(app))
+}
+
+func addLayoutFlags(command *cobra.Command, layout *deployment.Layout) {
+	flags := command.Flags()
+	flags.Uint32Var(&layout.ShardCount, "shards", 0, "number of metadata shards; never changes (default 4)")
+	flags.Uint32Var(&layout.PlacementGroupCount, "placement-groups", 0, "number of placement groups; never changes (default 256)")
+	flags.Var((*sizeFlag)(&layout.CapacityBytes), "capacity", "limit of each storage server's disk use (default: the disk)")
+	flags.DurationVar(&layout.SessionTimeout, "session-timeout", 0, "time after which a silent client's session ends (default 15s)")
+	flags.DurationVar(&layout.EvictionDelay, "eviction-delay", 0, "time after which the data of a storage server that is down is copied elsewhere (default 1m)")
+}
+
+func newClusterInitCommand() *cobra.Command {
+	var (
+		directory                       string
+		metaAddresses, storageAddresses []string
+		plan                            deployment.Plan
+	)
+	command := &cobra.Command{
+		Use:   "init --dir D --meta HOST:PORT,... --storage HOST:PORT,...",
+		Short: "Generate the certificates, keys and configuration files of a new cluster",
+		Long: `Init generates a certificate authority, the administrator's keys and client.toml, and a directory
+D/nodes/NAME for each server, to be copied to its machine. It contacts no server.`,
+		Example: "  blindfs cluster init --dir cluster --meta a:7000,b:7000,c:7000 --storage a:7100,b:7100,c:7100",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			for _, address := range metaAddresses {
+				plan.Meta = append(plan.Meta, deployment.NodePlan{Address: address})
+			}
+			for _, address := range storageAddresses {
+				plan.Storage = append(plan.Storage, deployment.NodePlan{Address: address})
+			}
+			plan.UseHostsAsFailureDomains()
+			servers, err := deployment.Create(directory, plan)
+			if err != nil {
+				return err
+			}
+			table := newTable(command.OutOrStdout())
+			fmt.Fprintln(table, "ADDRESS\tDIRECTORY")
+			for _, server := range servers {
+				fmt.Fprintf(table, "%s\t%s\n", server.Address, deployment.GetNodeDirectory(directory, server.Name))
+			}
+			fmt.Fprintf(table, `
+Copy each directory to its machine. In it, run:
+  blindfs meta init --config server.toml      (once, on each metadata server)
+  blindfs meta --config server.toml
+  blindfs storage --config server.toml
+Then create the first volume, and move %s offline:
+  blindfs --config %s volume create default
+`, filepath.Join(directory, "admin", "recovery-identity.txt"), deployment.GetClientConfigPath(directory))
+			return table.Flush()
+		},
+	}
+	command.Flags().StringVar(&directory, "dir", "", "output `directory`")
+	command.Flags().StringSliceVar(&metaAddresses, "meta", nil, "`addresses` of an odd number of metadata servers")
+	command.Flags().StringSliceVar(&storageAddresses, "storage", nil, "`addresses` of at least 3 storage servers")
+	addLayoutFlags(command, &plan.Layout)
+	requireFlags(command, "dir", "meta", "storage")
+	return command
+}
+
+func newAddStorageCommand() *cobra.Command {
+	var directory string
+	var node deployment.NodePlan
+	command := &cobra.Command{
+		Use:     "add-storage --dir D HOST:PORT",
+		Short:   "Generate the directory of another storage server, which joins when it starts",
+		Example: "  blindfs cluster add-storage --dir cluster d:7100",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			node.Address = arguments[0]
+			server, err := deployment.AddStorage(directory, node)
+			if err == nil {
+				_, err = fmt.Fprintln(command.OutOrStdout(), deployment.GetNodeDirectory(directory, server.Name))
+			}
+			return err
+		},
+	}
+	command.Flags().StringVar(&directory, "dir", "", "the `directory` that cluster init wrote")
+	command.Flags().StringVar(&node.FailureDomain, "failure-domain", "", "`name` of the rack or machine (default: the host)")
+	requireFlags(command, "dir")
+	return command
+}
+
+func newReplaceMetaCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "replace-meta NODE_ID HOST:PORT",
+		Short: "Move a lost metadata server to a new address",
+		Long: `Replace-meta gives a stopped or lost metadata server a new address. Start the new server there with
+the old one's directory, an empty data directory and --address; it catches up before it votes. The
+old server must never run again. A replacement at the same address needs no command.`,
+		Example: `  blindfs cluster replace-meta meta-2 e:7000
+  blindfs meta --config server.toml --address e:7000   # on host e`,
+		Args: cobra.ExactArgs(2),
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
+			if err := deployment.ValidateAddress(arguments[1]); err != nil {
+				return err
+			}
+			_, err := callCluster(command.Context(), c, wire.ReplaceMember, &wire.MetaMember{Name: arguments[0], Address: arguments[1]})
+			return err
+		}),
+	}
+}
+
+func newForceRejoinCommand(app *application) *cobra.Command {
+	var request wire.ForceRejoinRequest
+	command := &cobra.Command{
+		Use:   "force-rejoin --lost NODE_ID,... HOST:PORT...",
+		Short: "Make metadata servers stop waiting for others whose data is lost for good",
+		Long: `After all metadata servers have restarted, each waits for all the others before it votes. Force-rejoin
+makes the servers at the given addresses go on without the lost ones. Changes that only the lost
+servers had stored are lost.`,
+		Example: "  blindfs cluster force-rejoin --lost meta-3 a:7000 b:7000",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, addresses []string) error {
+			file, err := app.loadConfig()
+			if err != nil {
+				return err
+			}
+			clientConfig, err := file.ClientConfig()
+			if err != nil {
+				return err
+			}
+			pool := rpc.NewPool(clientConfig.Network)
+			defer pool.Close()
+			ctx, cancel := context.WithTimeout(command.Context(), defaultTimeout)
+			defer cancel()
+			for _, address := range addresses {
+				if _, err := wire.ForceRejoin.Call(ctx, pool, address, &request); err != nil {
+					return fmt.Errorf("server %s: %w", address, err)
+				}
+			}
+			return nil
+		},
+	}
+	command.Flags().StringSliceVar(&request.LostMembers, "lost", nil, "`names` of the lost metadata servers")
+	requireFlags(command, "lost")
+	return command
+}

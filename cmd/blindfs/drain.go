@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+func newDrainCommand(app *application) *cobra.Command {
+	var request wire.DrainServerRequest
+	var returnsAtOnce bool
+	command := &cobra.Command{
+		Use:   "drain NODE_ID",
+		Short: "Move all data off a storage server",
+		Long: `Drain moves all data off a storage server while the cluster serves clients, and waits until the
+server can be switched off. Interrupting the command does not stop the move.`,
+		Example: "  blindfs drain storage-4\n  blindfs drain --cancel storage-4",
+		Args:    cobra.ExactArgs(1),
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
+			request.Name = arguments[0]
+			if _, err := callCluster(command.Context(), c, wire.DrainServer, &request); err != nil {
+				return err
+			}
+			if request.Cancel || returnsAtOnce {
+				return nil
+			}
+			if err := c.waitUntilDrained(command.Context(), request.Name); err != nil {
+				return err
+			}
+			_, err := fmt.Fprintf(command.OutOrStdout(), "%s holds no placement group and can be switched off.\n", escapeText(request.Name))
+			return err
+		}),
+	}
+	command.Flags().BoolVar(&request.Cancel, "cancel", false, "return the server to service")
+	command.Flags().BoolVar(&returnsAtOnce, "no-wait", false, "return before the data has moved")
+	return command
+}
+
+func (c *connection) waitUntilDrained(ctx context.Context, name string) error {
+	for ; ; time.Sleep(500 * time.Millisecond) {
+		report, err := c.getStatus(ctx)
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(report.Nodes, func(node nodeReport) bool { return node.ID == name && node.storageReport != nil })
+		if index < 0 || report.Nodes[index].GroupCount == 0 {
+			return nil
+		}
+		if !report.Nodes[index].Draining {
+			return errcode.New(errcode.Conflict, "the drain of %s was cancelled", name)
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/blindfs/blindfs/internal/transfer"
+)
+
+func newGetCommand(app *application) *cobra.Command {
+	var options transfer.Options
+	command := &cobra.Command{
+		Use:   "get [-r] PATH LOCAL",
+		Short: "Copy files out of a volume",
+		Long: "Get copies PATH to LOCAL, or to standard output if it is -. Each file is read from one generation,\n" +
+			"and replaces the local file only once it is complete.\n\n" + transferHelp,
+		Example: `  blindfs get /report.pdf report.pdf
+  blindfs get -r /photos photos
+  blindfs get backups:/src.tar - | tar -x`,
+		Args: cobra.ExactArgs(2),
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
+			ctx, localPath := command.Context(), arguments[1]
+			source, err := c.openLocation(ctx, arguments[0])
+			if err != nil {
+				return err
+			}
+			if localPath == "-" {
+				_, err := source.volume.Get(ctx, source.path, command.OutOrStdout())
+				return err
+			}
+			if info, err := os.Stat(localPath); err == nil && info.IsDir() {
+				isDirectory, err := source.isDirectory(ctx)
+				if err != nil {
+					return err
+				}
+				if !isDirectory || os.IsPathSeparator(localPath[len(localPath)-1]) {
+					localPath = filepath.Join(localPath, getEntryName(source.path))
+				}
+			}
+			defer showProgress(command.ErrOrStderr(), &options)()
+			return transfer.Get(ctx, source.volume, source.path, localPath, options)
+		}),
+	}
+	addTransferFlags(command, &options)
+	return command
+}

@@ -1,0 +1,94 @@
+// Command blindfs is the client, the servers and the operator's tools of a blindfs cluster.
+// docs/commands.md is its reference.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+)
+
+// Exit codes. They are part of the command-line contract.
+const (
+	exitFailure          = 1
+	exitUsage            = 2
+	exitNotFound         = 3
+	exitPermissionDenied = 4
+	exitUnavailable      = 5
+	exitOutcomeUnknown   = 6
+	exitDamaged          = 7
+	exitNoSpace          = 8
+	exitInterrupted      = 130
+)
+
+func main() { os.Exit(runMain()) }
+
+func runMain() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // A second signal kills the process.
+
+	root := newRootCommand()
+	hasStarted := false
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		err := command.ValidateRequiredFlags()
+		hasStarted = err == nil
+		return err
+	}
+	command, err := root.ExecuteContextC(ctx)
+	switch {
+	case err == nil:
+		return 0
+	case ctx.Err() != nil:
+		fmt.Fprintf(os.Stderr, "%s: interrupted\n", command.CommandPath())
+		return exitInterrupted
+	case !hasStarted:
+		fmt.Fprintf(os.Stderr, "%s: %s\nRun '%[1]s --help' for usage.\n", command.CommandPath(), strings.TrimSpace(err.Error()))
+		return exitUsage
+	}
+	for _, cause := range splitErrors(err) {
+		fmt.Fprintf(os.Stderr, "%s: %s\n", command.CommandPath(), escapeText(cause.Error()))
+	}
+	return getExitCode(err)
+}
+
+// splitErrors undoes errors.Join.
+func splitErrors(err error) (causes []error) {
+	joined, ok := err.(interface{ Unwrap() []error })
+	if !ok {
+		return []error{err}
+	}
+	for _, cause := range joined.Unwrap() {
+		causes = append(causes, splitErrors(cause)...)
+	}
+	return causes
+}
+
+func getExitCode(err error) int {
+	switch {
+	case errors.Is(err, errcode.Corrupt), errors.Is(err, errcode.DataMissing):
+		return exitDamaged
+	case errors.Is(err, errcode.OutcomeUnknown):
+		return exitOutcomeUnknown
+	case errors.Is(err, errcode.Unavailable), errors.Is(err, errcode.Overloaded):
+		return exitUnavailable
+	case errors.Is(err, fs.ErrPermission):
+		return exitPermissionDenied
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errcode.FileDeleted):
+		return exitNotFound
+	case errors.Is(err, errcode.NoSpace), errors.Is(err, syscall.ENOSPC):
+		return exitNoSpace
+	case errors.Is(err, errcode.InvalidArgument), errors.Is(err, errcode.TooLarge):
+		return exitUsage
+	}
+	return exitFailure
+}

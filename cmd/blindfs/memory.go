@@ -1,0 +1,24 @@
+package main
+
+import (
+	"os"
+	"runtime/debug"
+)
+
+// Soft limits of the Go heap. Pebble's caches are part of it, because the build has no cgo.
+const (
+	metaMemoryLimit    = 6 << 30
+	storageMemoryLimit = 1536 << 20
+	benchMemoryLimit   = 8 << 30
+)
+
+// configureGarbageCollector trades memory for CPU time up to memoryLimit. The environment variables
+// GOGC and GOMEMLIMIT take precedence.
+func configureGarbageCollector(memoryLimit int64) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(400)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memoryLimit)
+	}
+}

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/mount"
+)
+
+func newMountCommand(app *application) *cobra.Command {
+	var options mount.Options
+	command := &cobra.Command{
+		Use:   "mount MOUNTPOINT",
+		Short: "Mount a volume with FUSE (Linux)",
+		Long: `Mount a volume and stay in the foreground. SIGINT or SIGTERM unmounts it.
+
+Every write is durable when it returns and visible on all mounts at once. While the cluster is
+unreachable, calls block. With --timeout or a configured timeout, they fail with EIO after that time.`,
+		Example: "  blindfs mount /mnt/blindfs &\n  blindfs mount --volume matter-17 --allow-other /mnt/matter-17",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			return runMount(command.Context(), app, arguments[0], options)
+		},
+	}
+	command.Flags().StringVar(&options.VolumeName, "volume", "", "`name` of the volume (default: as configured)")
+	command.Flags().BoolVar(&options.AllowOther, "allow-other", false, "let other users access the mount, subject to file modes")
+	command.Flags().BoolVar(&options.Debug, "debug", false, "log every FUSE request, with file names and the start of the data")
+	return command
+}
+
+func runMount(ctx context.Context, app *application, mountpoint string, options mount.Options) error {
+	file, err := app.loadConfig()
+	if err != nil {
+		return err
+	}
+	config, err := file.ClientConfig()
+	if err != nil {
+		return err
+	}
+	config.Logger = options.Logger
+	startupContext := ctx
+	if config.Timeout == 0 {
+		// Programs do not expect a file system to time out, but a mount that cannot start must fail.
+		config.Timeout = -1
+		var cancel context.CancelFunc
+		startupContext, cancel = context.WithTimeout(ctx, defaultTimeout)
+		defer cancel()
+	}
+	session, err := client.Dial(startupContext, config)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+
+	options.VolumeName, options.Meta = cmp.Or(options.VolumeName, file.Volume), session.Meta()
+	volume, err := session.OpenVolume(startupContext, options.VolumeName)
+	if err != nil {
+		return err
+	}
+	server, err := mount.Mount(startupContext, volume, mountpoint, options)
+	if err != nil {
+		return err
+	}
+	options.Logger.Info("mounted", "volume", options.VolumeName, "mountpoint", mountpoint)
+	return server.Serve(ctx)
+}

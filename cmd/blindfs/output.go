@@ -1,0 +1,72 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"unicode/utf8"
+
+	"golang.org/x/term"
+)
+
+func isTerminal(stream io.Writer) bool {
+	file, ok := stream.(*os.File)
+	return ok && term.IsTerminal(int(file.Fd()))
+}
+
+// escapeText replaces control characters and invalid UTF-8 by Go escape sequences, so that text
+// from a file name cannot drive a terminal.
+func escapeText(text string) string {
+	var escaped strings.Builder
+	for len(text) > 0 {
+		character, size := utf8.DecodeRuneInString(text)
+		if strconv.IsGraphic(character) && (character != utf8.RuneError || size > 1) {
+			escaped.WriteString(text[:size])
+		} else {
+			escaped.WriteString(strings.Trim(strconv.Quote(text[:size]), `"`))
+		}
+		text = text[size:]
+	}
+	return escaped.String()
+}
+
+// newNameFormatter returns a function that quotes unprintable names if output is a terminal, and
+// otherwise returns them unchanged.
+func newNameFormatter(output io.Writer) func(string) string {
+	if !isTerminal(output) {
+		return func(name string) string { return name }
+	}
+	return func(name string) string {
+		if escapeText(name) != name {
+			return strconv.QuoteToGraphic(name)
+		}
+		return name
+	}
+}
+
+func printJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
+
+// newTable returns a writer that aligns tab-separated columns when it is flushed.
+func newTable(output io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+}
+
+// formatBytes returns a size in binary units, such as "1.5 MiB".
+func formatBytes[Number int64 | uint64 | float64](byteCount Number) string {
+	value, exponent := float64(byteCount), 0
+	for ; value >= 1024; exponent++ {
+		value /= 1024
+	}
+	if exponent == 0 {
+		return fmt.Sprintf("%.0f B", value)
+	}
+	return fmt.Sprintf("%.1f %ciB", value, "KMGTPE"[exponent-1])
+}

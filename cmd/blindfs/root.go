@@ -1,0 +1,76 @@
+package main
+
+import (
+	"fmt"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/blindfs/blindfs/internal/format"
+)
+
+func newRootCommand() *cobra.Command {
+	app := &application{}
+	root := &cobra.Command{
+		Use:   "blindfs",
+		Short: "A distributed file system whose servers never see plaintext, keys or true file lengths",
+		Long: `blindfs is a distributed file system whose servers never see plaintext, keys or true file lengths.
+
+PATH is /dir/file in the configured volume, or VOLUME:/dir/file.
+
+Exit codes: 0 success, 1 other failure, 2 invalid argument, 3 not found, 4 permission denied,
+5 cluster unavailable, 6 outcome of a mutation unknown, 7 damaged data, 8 no space, 130 interrupted.`,
+		Example: `  blindfs demo
+  blindfs dev up --dir cluster && export BLINDFS_CONFIG=cluster/client.toml
+  blindfs put report.pdf /report.pdf`,
+		Version:       getVersion(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.PersistentFlags().StringVar(&app.configPath, "config", "",
+		"configuration `file` (default: $BLINDFS_CONFIG, else blindfs/client.toml in the user's configuration directory)")
+	root.PersistentFlags().DurationVar(&app.timeout, "timeout", 0,
+		"how long a call to the cluster retries before it fails (default: as configured, else 30s)")
+	addGroup := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, command := range commands {
+			command.GroupID = title
+		}
+		root.AddCommand(commands...)
+	}
+	addGroup("Local cluster", newDemoCommand(), newDevCommand())
+	addGroup("Files",
+		newPutCommand(app), newGetCommand(app), newCatCommand(app), newWriteCommand(app), newAppendCommand(app),
+		newTruncateCommand(app), newStatCommand(app), newLsCommand(app), newMkdirCommand(app), newMvCommand(app),
+		newRmCommand(app), newMountCommand(app))
+	addGroup("Administration",
+		newStatusCommand(app), newFsckCommand(app), newBenchCommand(app), newVolumeCommand(app), newDrainCommand(app),
+		newClusterCommand(app))
+	addGroup("Servers", newMetaCommand(app), newStorageCommand(app))
+	return root
+}
+
+// newParentCommand returns a command that only groups subcommands, and rejects an unknown one.
+func newParentCommand(name, description string, subcommands ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{
+		Use: name, Short: description, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(subcommands...)
+	return command
+}
+
+func getVersion() string {
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		return "unknown"
+	}
+	return fmt.Sprintf("%s (format %d, %s)", info.Main.Version, format.Version, info.GoVersion)
+}
+
+// requireFlags marks flags that command has defined as required.
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}

@@ -1,0 +1,100 @@
+//go:build unix
+
+package main
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/config"
+	"github.com/blindfs/blindfs/internal/devcluster"
+	"github.com/blindfs/blindfs/internal/devcluster/devclustertest"
+)
+
+func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"blindfs": main}) }
+
+// TestScripts runs testdata/*.txtar against one cluster, each script in its own volume.
+func TestScripts(t *testing.T) {
+	executable, err := exec.LookPath("blindfs")
+	require.NoError(t, err)
+	cluster := devclustertest.Start(t, devcluster.Options{Executable: executable})
+	administrator := devclustertest.Dial(t, cluster)
+	testscript.Run(t, testscript.Params{
+		Dir: "testdata",
+		Setup: func(env *testscript.Env) error {
+			file, err := config.Load(cluster.ConfigPath())
+			if err != nil {
+				return err
+			}
+			file.Volume = strings.TrimPrefix(filepath.Base(env.WorkDir), "script-")
+			env.Setenv(config.EnvironmentVariable, filepath.Join(env.WorkDir, "client.toml"))
+			env.Setenv("GORACE", "atexit_sleep_ms=0")
+			env.Defer(func() { killCluster(filepath.Join(env.WorkDir, "cluster")) })
+			return errors.Join(file.Write(env.Getenv(config.EnvironmentVariable)), administrator.CreateVolume(t.Context(), file.Volume))
+		},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){
+			"expect-exit":        expectExitCode,
+			"create-random-file": createRandomFile,
+			"kill-node":          killNode,
+			"wait-until-healthy": waitUntilHealthy,
+		},
+	})
+}
+
+// killCluster ends the nodes that a script has left in directory, if any.
+func killCluster(directory string) {
+	if cluster, err := devcluster.Open(devcluster.Options{Directory: directory}); err == nil {
+		_ = cluster.KillAll()
+	}
+}
+
+// expectExitCode implements "expect-exit CODE PROGRAM ARGUMENT...".
+func expectExitCode(script *testscript.TestScript, _ bool, arguments []string) {
+	err := script.Exec(arguments[1], arguments[2:]...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || strconv.Itoa(exit.ExitCode()) != arguments[0] {
+		script.Fatalf("result is %v, expected exit code %s", err, arguments[0])
+	}
+}
+
+// createRandomFile implements "create-random-file PATH SIZE".
+func createRandomFile(script *testscript.TestScript, _ bool, arguments []string) {
+	var size sizeFlag
+	script.Check(size.Set(arguments[1]))
+	data, err := io.ReadAll(io.LimitReader(rand.Reader, int64(size)))
+	script.Check(err)
+	script.Check(os.WriteFile(script.MkAbs(arguments[0]), data, 0o644))
+}
+
+// killNode implements "kill-node ID". It uses the PID in cluster/cluster.json, and does not wait.
+func killNode(script *testscript.TestScript, _ bool, arguments []string) {
+	cluster, err := devcluster.Open(devcluster.Options{Directory: script.MkAbs("cluster")})
+	script.Check(err)
+	node, err := cluster.GetNode(arguments[0])
+	script.Check(err)
+	script.Check(syscall.Kill(node.PID, syscall.SIGKILL))
+}
+
+func waitUntilHealthy(script *testscript.TestScript, _ bool, _ []string) {
+	for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+		script.Check(script.Exec("blindfs", "status", "--json"))
+		var report struct{ Healthy bool }
+		script.Check(json.Unmarshal([]byte(script.ReadFile("stdout")), &report))
+		if report.Healthy {
+			return
+		}
+	}
+	script.Fatalf("the cluster did not become healthy")
+}

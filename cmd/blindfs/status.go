@@ -1,0 +1,129 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// statusReport is the JSON form of wire.ClusterStatus.
+type statusReport struct {
+	Healthy                  bool         `json:"healthy"`
+	UnderReplicatedFragments uint64       `json:"under_replicated_fragments"`
+	GarbageBytes             uint64       `json:"garbage_bytes"`
+	StoredBytes              uint64       `json:"stored_bytes"`
+	MovingGroups             uint32       `json:"moving_groups"`
+	Sessions                 uint64       `json:"sessions"`
+	Volumes                  uint64       `json:"volumes"`
+	Problems                 []string     `json:"problems"`
+	Nodes                    []nodeReport `json:"nodes"`
+}
+
+type nodeReport struct {
+	ID        string   `json:"id"`
+	Role      string   `json:"role"`
+	Address   string   `json:"address"`
+	Up        bool     `json:"up"`
+	CaughtUp  bool     `json:"caught_up"`
+	Problem   string   `json:"problem,omitempty"`
+	LedGroups []uint32 `json:"led_groups,omitempty"`
+	*storageReport
+}
+
+type storageReport struct {
+	FailureDomain string `json:"failure_domain"`
+	Draining      bool   `json:"draining"`
+	GroupCount    uint32 `json:"group_count"`
+	StoredBytes   uint64 `json:"stored_bytes"`
+	GarbageBytes  uint64 `json:"garbage_bytes"`
+	DiskBytes     uint64 `json:"disk_bytes"`
+	CapacityBytes uint64 `json:"capacity_bytes"`
+}
+
+func newStatusCommand(app *application) *cobra.Command {
+	var asJSON bool
+	command := &cobra.Command{
+		Use:   "status [--json]",
+		Short: "Print the state of the cluster and of each node",
+		Long: `Status prints the state of the cluster and of each node. The cluster is healthy only when every node
+is up and caught up. The exit code is 0 whenever the cluster answers, healthy or not.`,
+		Args: cobra.NoArgs,
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {
+			report, err := c.getStatus(command.Context())
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				return printJSON(command.OutOrStdout(), report)
+			}
+			return printStatus(command.OutOrStdout(), report)
+		}),
+	}
+	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return command
+}
+
+func (c *connection) getStatus(ctx context.Context) (*statusReport, error) {
+	status, err := callCluster(ctx, c, wire.GetStatus, &wire.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	report := &statusReport{
+		Healthy: status.Healthy, UnderReplicatedFragments: status.UnderReplicatedFragments,
+		GarbageBytes: status.GarbageBytes, StoredBytes: status.StoredBytes, MovingGroups: status.MovingGroups,
+		Sessions: status.SessionCount, Volumes: status.VolumeCount, Problems: append([]string{}, status.Problems...),
+	}
+	for _, node := range status.Nodes {
+		entry := nodeReport{
+			ID: node.Name, Role: node.Role, Address: node.Address, Up: node.Up, CaughtUp: node.CaughtUp,
+			Problem: node.Problem, LedGroups: node.LedGroups,
+		}
+		if usage := node.Usage; node.Role == "storage" {
+			entry.storageReport = &storageReport{
+				FailureDomain: node.FailureDomain, Draining: node.Draining, GroupCount: node.GroupCount,
+				StoredBytes: usage.GetStoredBytes(), GarbageBytes: usage.GetGarbageBytes(),
+				DiskBytes: usage.GetDiskBytes(), CapacityBytes: usage.GetCapacityBytes(),
+			}
+		}
+		report.Nodes = append(report.Nodes, entry)
+	}
+	return report, nil
+}
+
+func printStatus(output io.Writer, report *statusReport) error {
+	table := newTable(output)
+	if report.Healthy {
+		fmt.Fprintln(table, "The cluster is healthy.")
+	} else {
+		fmt.Fprintln(table, "The cluster is not healthy:")
+	}
+	for _, problem := range report.Problems {
+		fmt.Fprintf(table, "  %s\n", escapeText(problem))
+	}
+	fmt.Fprintf(table, "%s stored, %s of garbage, %d under-replicated fragments, %d volumes, %d sessions\n\n",
+		formatBytes(report.StoredBytes), formatBytes(report.GarbageBytes), report.UnderReplicatedFragments, report.Volumes, report.Sessions)
+	fmt.Fprintln(table, "NODE\tADDRESS\tSTATE\tDETAILS")
+	for _, node := range report.Nodes {
+		state, details := "up", "leads no Raft group"
+		if !node.Up {
+			state = "down"
+		} else if !node.CaughtUp {
+			state = "catching up"
+		}
+		if node.storageReport != nil {
+			details = fmt.Sprintf("%d placement groups, %s stored, %s on disk", node.GroupCount, formatBytes(node.StoredBytes), formatBytes(node.DiskBytes))
+			if node.Draining {
+				state += ", draining"
+			}
+		} else if len(node.LedGroups) > 0 {
+			details = "leads Raft groups " + strings.Trim(fmt.Sprint(node.LedGroups), "[]")
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", escapeText(node.ID), escapeText(node.Address), state, details)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,36 @@
+package main
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+
+	"github.com/spf13/cobra"
+)
+
+func newTruncateCommand(app *application) *cobra.Command {
+	var size sizeFlag
+	var create bool
+	command := &cobra.Command{
+		Use:     "truncate --size N PATH...",
+		Short:   "Shrink a file, or extend it with zeros",
+		Example: "  blindfs truncate --size 0 /logs/build.log",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: app.withLocations(func(command *cobra.Command, target location) error {
+			err := target.volume.Truncate(command.Context(), target.path, int64(size))
+			if !create || !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			file, err := target.volume.OpenFile(command.Context(), target.path, os.O_WRONLY|os.O_CREATE, 0o644)
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			return file.Truncate(int64(size))
+		}),
+	}
+	command.Flags().VarP(&size, "size", "s", "new size in bytes")
+	command.Flags().BoolVar(&create, "create", false, "create a file that does not exist")
+	requireFlags(command, "size")
+	return command
+}

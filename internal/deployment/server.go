@@ -1,0 +1,203 @@
+package deployment
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/blindfs/blindfs/internal/config"
+	"github.com/blindfs/blindfs/internal/consensus"
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/meta"
+	"github.com/blindfs/blindfs/internal/meta/cluster"
+	"github.com/blindfs/blindfs/internal/pki"
+	"github.com/blindfs/blindfs/internal/rpc"
+	"github.com/blindfs/blindfs/internal/storage"
+)
+
+// The values of Server.Role, which are also the names of the commands that run the servers.
+const (
+	RoleMeta    = "meta"
+	RoleStorage = "storage"
+)
+
+// Server is the content of server.toml. A zero value selects the default of an optional key.
+type Server struct {
+	Version        int        `toml:"version"`
+	Role           string     `toml:"role"`
+	Name           string     `toml:"name" comment:"The name in the server's certificate."`
+	Address        string     `toml:"address" comment:"The host:port that other nodes dial."`
+	ListenAddress  string     `toml:"listen_address,omitempty"`
+	ProfileAddress string     `toml:"pprof_address,omitempty" comment:"Serves Go profiles, on loopback only."`
+	DataDirectory  string     `toml:"data_directory" comment:"Paths are relative to this file."`
+	FailureDomain  string     `toml:"failure_domain,omitempty" comment:"The copies of a block go to different failure domains."`
+	CapacityBytes  int64      `toml:"capacity_bytes,omitempty"`
+	CacheBytes     int64      `toml:"cache_bytes,omitempty"`
+	TLS            config.TLS `toml:"tls"`
+	Cluster        *Cluster   `toml:"cluster,omitempty" comment:"The same on every metadata server."`
+	MetaServers    []Member   `toml:"meta_servers"`
+}
+
+// Member is a metadata server.
+type Member struct {
+	Name    string `toml:"name"`
+	Address string `toml:"address"`
+}
+
+// Cluster holds the settings that only metadata servers have.
+type Cluster struct {
+	ShardCount          uint32          `toml:"shard_count" comment:"Never changes."`
+	PlacementGroupCount uint32          `toml:"placement_group_count" comment:"Never changes."`
+	StorageServerCount  int             `toml:"storage_server_count" comment:"A new cluster accepts writes once this many storage servers have registered."`
+	SessionTimeout      config.Duration `toml:"session_timeout,omitempty"`
+	EvictionDelay       config.Duration `toml:"eviction_delay,omitempty" comment:"How long a storage server may be down before its data is copied elsewhere."`
+}
+
+// LoadServer reads a server.toml. The result has absolute paths.
+func LoadServer(path string) (*Server, error) {
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	server := &Server{Version: format.Version}
+	if err := config.ReadTOML(path, server); err != nil {
+		return nil, err
+	}
+	if err := server.validate(); err != nil {
+		return nil, errcode.New(errcode.InvalidArgument, "configuration %s: %v", path, err)
+	}
+	for _, field := range []*string{&server.DataDirectory, &server.TLS.Authority, &server.TLS.Certificate, &server.TLS.Key} {
+		if !filepath.IsAbs(*field) {
+			*field = filepath.Join(directory, *field)
+		}
+	}
+	return server, nil
+}
+
+func (s *Server) write(path string) error {
+	text, err := toml.Marshal(s)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o644)
+}
+
+func (s *Server) validate() error {
+	switch {
+	case s.Version != format.Version:
+		return fmt.Errorf("version is %d, expected %d", s.Version, format.Version)
+	case s.Role != RoleMeta && s.Role != RoleStorage:
+		return fmt.Errorf("role is %q, expected %q or %q", s.Role, RoleMeta, RoleStorage)
+	case s.Name == "" || s.DataDirectory == "" || len(s.MetaServers) == 0:
+		return errors.New("name, data_directory and meta_servers are required")
+	case s.TLS.Authority == "" || s.TLS.Certificate == "" || s.TLS.Key == "":
+		return errors.New("tls.authority, tls.certificate and tls.key are required")
+	case s.CapacityBytes < 0 || s.CacheBytes < 0:
+		return fmt.Errorf("capacity_bytes is %d and cache_bytes is %d, expected at least 0", s.CapacityBytes, s.CacheBytes)
+	case (s.Role == RoleMeta) != (s.Cluster != nil):
+		return fmt.Errorf("role is %q, but the cluster table belongs to every metadata server and to no other", s.Role)
+	case s.Cluster != nil && (s.Cluster.SessionTimeout.Duration < 0 || s.Cluster.EvictionDelay.Duration < 0):
+		return fmt.Errorf("session_timeout is %v and eviction_delay is %v, expected at least 0", s.Cluster.SessionTimeout, s.Cluster.EvictionDelay)
+	}
+	for _, member := range s.MetaServers {
+		if err := ValidateAddress(member.Address); err != nil {
+			return err
+		}
+	}
+	return errors.Join(ValidateAddress(s.Address), ValidateProfileAddress(s.ProfileAddress))
+}
+
+// ValidateAddress accepts host:port.
+func ValidateAddress(address string) error {
+	host, port, _ := net.SplitHostPort(address)
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || host == "" {
+		return errcode.New(errcode.InvalidArgument, "address is %q, expected host:port", address)
+	}
+	return nil
+}
+
+// ValidateProfileAddress accepts a loopback address or none, because profiles are served without authentication.
+func ValidateProfileAddress(address string) error {
+	if parsed, err := netip.ParseAddrPort(address); address != "" && (err != nil || !parsed.Addr().IsLoopback()) {
+		return errcode.New(errcode.InvalidArgument, "pprof address is %q, expected a loopback address such as 127.0.0.1:6060", address)
+	}
+	return nil
+}
+
+// Process is a running server.
+type Process interface {
+	// Failed delivers the error that made the server stop working.
+	Failed() <-chan error
+	Close() error
+}
+
+// Start runs the server in this process.
+func (s *Server) Start(logger *slog.Logger) (Process, error) {
+	network, err := s.loadNetwork()
+	if err != nil {
+		return nil, err
+	}
+	if s.Role == RoleMeta {
+		return meta.Start(s.getMetaConfig(network, logger))
+	}
+	storageConfig := storage.Config{
+		Name: s.Name, FailureDomain: s.FailureDomain, ListenAddress: cmp.Or(s.ListenAddress, s.Address), AdvertiseAddress: s.Address,
+		Directory: s.DataDirectory, Network: network, Logger: logger, CapacityBytes: s.CapacityBytes, CacheBytes: s.CacheBytes,
+	}
+	for _, member := range s.MetaServers {
+		storageConfig.MetaAddresses = append(storageConfig.MetaAddresses, member.Address)
+	}
+	return storage.Start(storageConfig)
+}
+
+// InitializeMeta prepares the data directory of a metadata server of a new cluster.
+func (s *Server) InitializeMeta() error {
+	network, err := s.loadNetwork()
+	if err != nil {
+		return err
+	}
+	return meta.Initialize(s.getMetaConfig(network, nil))
+}
+
+func (s *Server) getPeer() rpc.Peer {
+	if s.Role == RoleMeta {
+		return rpc.Peer{Role: rpc.RoleMeta, Name: s.Name}
+	}
+	return rpc.Peer{Role: rpc.RoleStorage, Name: s.Name}
+}
+
+func (s *Server) loadNetwork() (rpc.Network, error) {
+	credentials, err := pki.LoadCredentials(s.TLS.Authority, s.TLS.Certificate, s.TLS.Key)
+	if err != nil {
+		return nil, err
+	}
+	if credentials.Peer != s.getPeer() {
+		return nil, errcode.New(errcode.InvalidArgument, "certificate %s belongs to %v, expected %v", s.TLS.Certificate, credentials.Peer, s.getPeer())
+	}
+	return rpc.NewTLSNetwork(credentials.TLSConfig()), nil
+}
+
+func (s *Server) getMetaConfig(network rpc.Network, logger *slog.Logger) meta.Config {
+	metaConfig := meta.Config{
+		Name: s.Name, ListenAddress: cmp.Or(s.ListenAddress, s.Address), Directory: s.DataDirectory, Network: network, Logger: logger,
+		ShardCount: s.Cluster.ShardCount, PlacementGroupCount: s.Cluster.PlacementGroupCount, MemoryBytes: s.CacheBytes,
+		Cluster: cluster.Options{
+			StorageServerCount: s.Cluster.StorageServerCount,
+			SessionTimeout:     s.Cluster.SessionTimeout.Duration,
+			EvictionDelay:      s.Cluster.EvictionDelay.Duration,
+		},
+	}
+	for _, member := range s.MetaServers {
+		metaConfig.Members = append(metaConfig.Members, consensus.Member(member))
+	}
+	return metaConfig
+}
