@@ -22,8 +22,8 @@ const testVolume = 7
 
 var testMachine = shardMachine{content.Shard{Index: 1, ShardCount: 1, PlacementGroupCount: 3}}
 
-func openTestDatabase(t testing.TB) *kv.DB {
-	db, err := kv.Open(vfs.NewMem(), "db", kv.Options{MemoryBytes: 64 << 20})
+func openTestDatabase(t testing.TB, memoryBytes int64) *kv.DB {
+	db, err := kv.Open(vfs.NewMem(), "db", kv.Options{MemoryBytes: memoryBytes})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
 	return db
@@ -91,7 +91,7 @@ func FuzzApply(f *testing.F) {
 	}
 
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		db := openTestDatabase(t)
+		db := openTestDatabase(t, 1<<20)
 		var states [2][][]byte
 		for replica := range states {
 			store := db.Store(uint32(replica))
@@ -117,7 +117,7 @@ func FuzzApply(f *testing.F) {
 // go to 64 files in which every block becomes an extent, from 9,000 live sessions.
 func BenchmarkApplyCommit(b *testing.B) {
 	const fileCount, blockCount, sessionCount, entrySize = 64, 1024, 9000, 32
-	store := openTestDatabase(b).Store(1)
+	store := openTestDatabase(b, 512<<20).Store(1)
 	var entry consensus.Entry
 	results := make([]any, entrySize)
 	applyEntry := func(commands ...[]byte) {

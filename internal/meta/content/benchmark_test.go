@@ -91,3 +91,17 @@ func BenchmarkTruncate(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkLargestCommit overwrites format.MaxWriteSize bytes. Its time is a stall of the shard.
+func BenchmarkLargestCommit(b *testing.B) {
+	f := newDiskFixture(b)
+	for b.Loop() {
+		b.StopTimer()
+		request := f.newEdgeWrite(f.createFile(MaxCommitBlocks), 0, MaxCommitBlocks)
+		if err := f.db.Persist(); err != nil {
+			b.Fatal(err)
+		}
+		b.StartTimer()
+		f.commit(request)
+	}
+}

@@ -61,9 +61,9 @@ func TestTrapTruncateThenExtendInOneCommit(t *testing.T) {
 
 			expected := expandExtents(request.Extents)
 			expected[0] = format.WriteID(f.readVersion(key, 0).WriteId)
-			require.Equal(t, expected, f.readMap(key, nil, 0, blockCount+10))
+			require.Equal(t, expected, f.readMap(key, 0, blockCount+10))
 			f.finishSweeps()
-			require.Equal(t, expected, f.readMap(key, nil, 0, blockCount+10))
+			require.Equal(t, expected, f.readMap(key, 0, blockCount+10))
 		})
 	}
 }
@@ -184,7 +184,7 @@ func TestLargestSparseFile(t *testing.T) {
 	key := f.createFile(1)
 	f.commit(f.newTruncate(key, format.MaxBlockCount))
 	f.commit(f.newWrite(key, 1<<40, 1<<40+100))
-	require.Len(t, f.readMap(key, nil, format.MaxBlockCount-100, format.MaxBlockCount), 1)
+	require.Len(t, f.readMap(key, format.MaxBlockCount-100, format.MaxBlockCount), 1)
 	f.requireFailure(f.newTruncate(key, format.MaxBlockCount+1), errcode.TooLarge)
 
 	f.deleteFile(key)

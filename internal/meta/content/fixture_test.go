@@ -179,13 +179,13 @@ func expandExtents(extents []*wire.Extent) map[uint64]format.WriteID {
 }
 
 // readMap returns the write IDs of the blocks in [first, end) that are not holes.
-func (f *fixture) readMap(key FileKey, pin *wire.PinID, first, end uint64) map[uint64]format.WriteID {
-	return expandExtents(mustQuery(f, f.Lookup, newLookup(key, pin, first, end)).Extents)
+func (f *fixture) readMap(key FileKey, first, end uint64) map[uint64]format.WriteID {
+	return expandExtents(mustQuery(f, f.Lookup, newLookup(key, nil, first, end)).Extents)
 }
 
 func (f *fixture) readVersion(key FileKey, block uint64) *wire.BlockVersion {
 	version := &wire.BlockVersion{BlockIndex: block}
-	if writeID, found := f.readMap(key, nil, block, block+1)[block]; found {
+	if writeID, found := f.readMap(key, block, block+1)[block]; found {
 		version.WriteId = writeID[:]
 	}
 	return version

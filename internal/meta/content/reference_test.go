@@ -152,7 +152,7 @@ func TestListingSpansChangesBetweenPages(t *testing.T) {
 	const blockCount = 3 * maxListExtents
 	key := f.createFile(blockCount + 1)
 	f.fragmentFile(key, blockCount)
-	expected := f.readMap(key, nil, 0, blockCount+1)
+	expected := f.readMap(key, 0, blockCount+1)
 	f.pin(key, testSession)
 
 	actual := map[uint64]format.WriteID{}
