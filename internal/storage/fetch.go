@@ -59,18 +59,25 @@ func (history *peerHistory) listPeers(current *assignment, group uint32) []uint3
 	return slices.Concat(preferred, others)
 }
 
-// fetchAll fetches sets concurrently and returns an error, or nil, for each.
+// fetchAll fetches sets concurrently and returns an error, or nil, for each. It gives up on the
+// rest once the disk is full.
 func (s *Server) fetchAll(ctx context.Context, sets []blockSet) []error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	errs := make([]error, len(sets))
 	var fetches sync.WaitGroup
 	for index, set := range sets {
-		if errs[index] = s.fetchSlots.Acquire(ctx, 1); errs[index] != nil {
+		if s.fetchSlots.Acquire(ctx, 1) != nil {
+			errs[index] = context.Cause(ctx)
 			continue
 		}
 		fetches.Go(func() {
 			defer s.fetchSlots.Release(1)
 			for r := range set.key.Ranges(set.blocks) {
 				errs[index] = selectFetchError(errs[index], s.fetchRange(ctx, r))
+			}
+			if errors.Is(errs[index], errcode.NoSpace) {
+				cancel(errs[index])
 			}
 		})
 	}
@@ -107,6 +114,8 @@ func (s *Server) fetchRange(ctx context.Context, r fragment.Range) error {
 			return s.storeCopy(r, sealedBlocks)
 		case errors.Is(err, errcode.DataMissing) || errors.Is(err, errcode.Corrupt):
 			answerCount++
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
 		default:
 			s.peers.recordFailure(peer)
 			failure = err

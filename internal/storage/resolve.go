@@ -136,8 +136,13 @@ func (s *Server) resolveOrphans(ctx context.Context) error {
 	listPage := func(after *fragment.Key) ([]fragment.Info, error) {
 		return s.store.ListUnconfirmed(after, putBefore, pageSize)
 	}
+	// A crash can bring erased blocks back as unconfirmed ones, until reconciliation removes them.
+	kind := fragment.Erase
+	if s.groups.isReconciled() {
+		kind = fragment.Delete
+	}
 	return visitPages(ctx, listPage, func(infos []fragment.Info) error {
-		garbage, err := s.findGarbage(ctx, infos, fragment.Delete)
+		garbage, err := s.findGarbage(ctx, infos, kind)
 		if err == nil && len(garbage) > 0 {
 			_, err = s.store.Apply(garbage)
 		}
