@@ -1,12 +1,17 @@
 package storage
 
 import (
+	"bytes"
+	"context"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/fsck"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -112,5 +117,53 @@ func TestOutvotedGoodCopyIsKeptWhileReferenced(t *testing.T) {
 		c.writeBlocks(file, 1, 1)
 		time.Sleep(5 * time.Second)
 		require.Empty(c, c.listQuarantine("s0"))
+	})
+}
+
+func TestScrubFindsFlippedBitAndPeerRepairsIt(t *testing.T) {
+	runCluster(t, 3, nil, func(c *testCluster) {
+		blocks := c.writeBlocks(c.createFile(0), 0, 2)
+		time.Sleep(time.Minute)
+		require.NotZero(c, flipBit(c, c.disks["s0"], "/storage", generateBlocks(blocks)[:256]))
+		require.NoError(c, c.servers["s0"].store.Scrub(c.newContext()))
+		require.EqualValues(c, 1, c.getStatus().UnderReplicatedFragments)
+		c.requireBlockCount(3)
+	})
+}
+
+// flipBit damages the first occurrence of pattern in each file under path, and counts those files.
+func flipBit(c *testCluster, disk *vfs.MemFS, path string, pattern []byte) (fileCount int) {
+	if names, err := disk.List(path); err == nil {
+		for _, name := range names {
+			fileCount += flipBit(c, disk, path+"/"+name, pattern)
+		}
+		return fileCount
+	}
+	content, err := disk.UnsafeGetFileDataBuffer(path)
+	require.NoError(c, err)
+	offset := bytes.Index(content, pattern)
+	if offset < 0 {
+		return 0
+	}
+	content[offset] ^= 1
+	return 1
+}
+
+func TestFsckIgnoresBlocksSupersededDuringCheck(t *testing.T) {
+	runCluster(t, 3, nil, func(c *testCluster) {
+		file := c.createFile(0)
+		old := c.writeBlocks(file, 0, 2)
+		overwrite := sync.OnceFunc(func() {
+			c.writeBlocks(file, 0, 1)
+			time.Sleep(10 * time.Second)
+		})
+		report, err := fsck.Check(c.newContext(), c.pool, c.meta, fsck.Options{Concurrency: 1,
+			Authenticate: func(context.Context, *wire.FragmentRange, []byte) error {
+				overwrite()
+				return nil
+			}})
+		require.NoError(c, err)
+		require.Zero(c, c.countCopies(old))
+		require.Equal(c, &fsck.Report{BlockCount: 3}, report)
 	})
 }

@@ -100,3 +100,21 @@ func TestNewClusterDeletesNothingOfOldOne(t *testing.T) {
 		require.Empty(c, c.getPlacement().Servers)
 	})
 }
+
+func FuzzParseRange(f *testing.F) {
+	id := format.RootID[:]
+	seed, err := (&wire.FragmentRange{Volume: 1, File: id, WriteId: id, FirstBlock: 255, BlockCount: 1}).MarshalVT()
+	require.NoError(f, err)
+	f.Add(seed)
+	current := &assignment{PlacementMap: &wire.PlacementMap{Groups: make([]*wire.PlacementGroup, testGroupCount)}}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		var encoded wire.FragmentRange
+		if encoded.UnmarshalVTUnsafe(input) != nil {
+			return
+		}
+		if r, err := current.parseRange(&encoded); err == nil {
+			require.Less(t, r.Group, uint32(testGroupCount))
+			require.Equal(t, r, blockSet{key: r.Key(), blocks: r.Blocks()}.getSpan())
+		}
+	})
+}

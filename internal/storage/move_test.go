@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -144,5 +145,25 @@ func TestMoveWaitsForFence(t *testing.T) {
 		c.startServer(servers[1], nil)
 		require.NoError(c, c.commitPut(put))
 		c.requireBlockCount(2)
+	})
+}
+
+func TestMoveToFullDiskKeepsSource(t *testing.T) {
+	runCluster(t, 3, nil, func(c *testCluster) {
+		file := c.createFile(0)
+		for window := range uint64(4) {
+			c.writeBlocks(file, window*format.FragmentBlocks, format.FragmentBlocks)
+		}
+		c.storageConfig.CapacityBytes = 3 << 20
+		c.startServer("s3", nil)
+		time.Sleep(time.Second)
+		c.drainServer("s0", false)
+		time.Sleep(time.Minute)
+		require.NotZero(c, c.getStatus().MovingGroups)
+		require.Zero(c, c.runFsck().UnderReplicatedBlockCount)
+
+		c.drainServer("s0", true)
+		c.drainServer("s3", false)
+		c.requireBlockCount(4*format.FragmentBlocks + 1)
 	})
 }
