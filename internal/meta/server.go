@@ -111,6 +111,7 @@ func (s *Server) startNode() (err error) {
 		Server:            s.rpcServer,
 		Logger:            config.Logger,
 		StateMachines:     stateMachines,
+		Layout:            formatLayout(config),
 		Database:          kv.Options{MemoryBytes: config.MemoryBytes},
 		LogSegmentBytes:   config.LogSegmentBytes,
 		LogRetentionBytes: config.LogRetentionBytes,
