@@ -312,3 +312,23 @@ func TestSlowSnapshotUnderLoadIsSentOnce(t *testing.T) {
 		require.InDelta(t, 1_000_000/snapshotChunkBytes+1, c.snapshotChunkCount.Load(), 1)
 	})
 }
+
+// The time is simulated. The bound is on the median, because a split vote adds a timeout.
+func TestFailoverTime(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 3}, func(t *testing.T, c *testCluster) {
+		var durations []time.Duration
+		for range 21 {
+			leader := c.waitForLeader(c.servers, 0)
+			time.Sleep(time.Duration(c.random.Int64N(int64(heartbeatTicks * tickInterval))))
+			c.crash(leader)
+			start := time.Now()
+			c.commit("a")
+			durations = append(durations, time.Since(start))
+			c.start(leader)
+			c.waitUntilCaughtUp(c.servers...)
+		}
+		slices.Sort(durations)
+		t.Logf("failover times: %v", durations)
+		require.Less(t, durations[len(durations)/2], 2*electionTicks*tickInterval)
+	})
+}

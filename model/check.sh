@@ -1,0 +1,57 @@
+#!/usr/bin/env bash
+# Model-checks rejoin.pml with spin and gcc: the rule must hold, and must fail without each safeguard.
+#
+#   check.sh         the quick configurations
+#   check.sh full    also the large ones, which take about 15 minutes and 4 GB of memory
+set -euo pipefail
+
+model=$(realpath "$(dirname "$0")/rejoin.pml")
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+cd "$work_directory"
+
+# check_model EXPECTED MACRO... searches every state. EXPECTED is "none" or the violated property.
+check_model() {
+  local expected=$1 actual
+  shift
+  spin "${@/#/-D}" -a "$model"
+  gcc -O1 -w -DSAFETY -DNOREDUCE -DHC4 -o pan pan.c
+  ./pan -n -w24 >output || true
+  actual=$(sed -n 's/.*assertion violated \([a-z_]*\) .*/\1/p' output)
+  if grep -q 'errors: 0' output && ! grep -qE 'not completed|too small' output; then
+    actual=none
+  fi
+  printf '%-20s %10s states  %s\n' "$actual" "$(awk '/states, stored/ { print $1 }' output)" "$*"
+  if [[ $actual != "$expected" ]]; then
+    echo "expected violation: $expected" >&2
+    cat output >&2
+    exit 1
+  fi
+}
+
+one_restart=(MAX_TERM=3 MAX_ENTRY=1 MAX_RESTARTS=1)
+five_servers=(SERVERS=5 "${one_restart[@]}" RESTARTABLE=2 CANDIDATES=4)
+two_rollbacks=(SERVERS=5 MAX_TERM=3 MAX_ENTRY=1 RESTARTABLE=3 SURVEYORS=2 CANDIDATES=4)
+two_candidates=(SERVERS=5 MAX_TERM=2 MAX_ENTRY=1 RESTARTABLE=6 SURVEYORS=0 CANDIDATES=10)
+
+check_model none "${one_restart[@]}"
+check_model none MAX_TERM=2 MAX_ENTRY=2 MAX_RESTARTS=1
+check_model none "${five_servers[@]}"
+check_model none "${two_candidates[@]}"
+
+check_model leader_completeness WITHOUT_FULL_SURVEY "${five_servers[@]}"
+check_model match_is_true WITHOUT_REJOIN MAX_TERM=1 MAX_ENTRY=1
+check_model match_is_true WITHOUT_TERM_INCREMENT MAX_TERM=1 MAX_ENTRY=1
+check_model match_is_true WITHOUT_NEW_BARRIER MAX_TERM=1 MAX_ENTRY=2
+check_model election_possible WITHOUT_VOTING_BELOW_FLOOR MAX_TERM=1 MAX_ENTRY=1
+check_model leader_completeness WITHOUT_FLOOR "${one_restart[@]}"
+check_model one_leader_per_term WITHOUT_INCARNATION "${two_candidates[@]}"
+
+if [[ ${1:-} == full ]]; then
+  check_model leader_completeness WITHOUT_SECOND_ROUND "${two_rollbacks[@]}"
+  check_model one_leader_per_term MAX_STALE=2 MAX_TERM=3 MAX_ENTRY=1
+  check_model none MAX_TERM=1 MAX_ENTRY=2 MAX_RESTARTS=3
+  check_model none "${two_rollbacks[@]}"
+  check_model none MAX_TERM=3 MAX_ENTRY=2 MAX_RESTARTS=2
+  check_model none SERVERS=5 MAX_TERM=2 MAX_ENTRY=1 RESTARTABLE=3 CANDIDATES=4
+fi
