@@ -349,7 +349,9 @@ func TestServerRefusesRequestsPastItsInFlightLimit(t *testing.T) {
 				request := newMessage(c.size)
 				for range c.expectedCount {
 					require.NoError(t, testMethod.Send(f.pool, f.address, request))
-					synctest.Wait()
+					if c.size > 0 {
+						synctest.Wait() // Keeps the client's send queue below its own limit.
+					}
 				}
 				require.ErrorIs(t, f.call(t.Context(), testMethod, 1), errcode.Overloaded)
 				require.Len(t, replies, c.expectedCount)

@@ -21,6 +21,10 @@ const (
 	// coalesceCallCount is the number of calls in flight from which more frames are expected to follow
 	// at once, so that a goroutine handoff saves more system calls than it costs.
 	coalesceCallCount = 8
+	// The same holds after burstWriteCount writes that each began within burstInterval of the end of
+	// the last. This covers a server that answers each pipelined request before it reads the next.
+	burstWriteCount = 12
+	burstInterval   = 20 * time.Microsecond
 )
 
 // nonblockingWriter is a Conn that can be written without waiting for the peer.
@@ -34,6 +38,9 @@ type nonblockingWriter interface {
 
 // sender is the send queue of a connection. At most one goroutine is the writer at a time: the one
 // that queued a frame, if that cannot block, or else a temporary one. Its owner bounds the queue.
+//
+// A write error closes only the sender. The reader then fails too and has the better explanation, such
+// as a TLS alert, which closing the connection would discard.
 type sender struct {
 	// queuedBytes is the capacity of the buffers that are queued or being written.
 	queuedBytes atomic.Int64
@@ -43,6 +50,10 @@ type sender struct {
 	// conn and nonblocking are set once, by start.
 	conn        Conn
 	nonblocking nonblockingWriter
+
+	// writeEndTime and burstLength belong to the writer.
+	writeEndTime time.Time
+	burstLength  int
 
 	mutex   sync.Mutex
 	queue   []*buffer
@@ -58,11 +69,9 @@ func (s *sender) initialize(totalQueuedBytes *atomic.Int64) {
 
 // start writes the preamble and then, in the background, the queue. The preamble fits into any empty
 // socket buffer, and leaves before the peer's is checked, so both sides can report a version mismatch.
-// A write error closes conn, which its reader then reports.
 func (s *sender) start(conn Conn) {
 	s.conn = conn
 	s.nonblocking, _ = conn.(nonblockingWriter)
-	// If this write fails, the reader has the better explanation, such as a TLS alert.
 	if _, err := conn.Write(append([]byte(magic), format.Version)); err != nil {
 		s.close()
 	}
@@ -85,12 +94,21 @@ func (s *sender) send(h header, payload Message, callCount int) error {
 	isWriter, err := s.enqueue(h, payload, own)
 	switch {
 	case !isWriter:
-	case own == nil && callCount < coalesceCallCount && s.nonblocking != nil:
+	case own == nil && s.nonblocking != nil && !s.predictBurst(callCount):
 		s.writeInline()
 	default:
 		go s.drainQueue()
 	}
 	return err
+}
+
+// predictBurst reports whether more frames are likely to follow at once. Only the writer calls it.
+func (s *sender) predictBurst(callCount int) bool {
+	s.burstLength++
+	if time.Since(s.writeEndTime) > burstInterval {
+		s.burstLength = 0
+	}
+	return callCount >= coalesceCallCount || s.burstLength >= burstWriteCount
 }
 
 // enqueue queues own, or encodes the frame into a shared buffer if own is nil. It reports whether the
@@ -153,15 +171,16 @@ func (s *sender) writeInline() {
 		return
 	}
 	complete, err := s.nonblocking.tryWrite(b.data)
+	s.writeEndTime = time.Now()
 	s.releaseBuffer(b)
 	if err != nil {
-		s.abort()
+		s.close()
 		return
 	}
 	if !complete {
 		go func() {
 			if s.runWithTimeout(s.nonblocking.flush) != nil {
-				s.abort()
+				s.close()
 			}
 			s.drainQueue()
 		}()
@@ -181,10 +200,11 @@ func (s *sender) drainQueue() {
 	for b := s.popBuffer(); b != nil; b = s.popBuffer() {
 		for piece := range slices.Chunk(b.data, maxWriteSize) {
 			if s.writeBlocking(piece) != nil {
-				s.abort()
+				s.close()
 				break
 			}
 		}
+		s.writeEndTime = time.Now()
 		s.releaseBuffer(b)
 	}
 }
@@ -211,6 +231,7 @@ func (s *sender) runWithTimeout(write func() error) error {
 	return err
 }
 
+// abort also closes the connection.
 func (s *sender) abort() {
 	s.close()
 	s.conn.Close()
