@@ -1,0 +1,151 @@
+package blindfs_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs"
+)
+
+const chunkSize = 4 << 20
+
+func generateData(size int) string {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(size)}).Read(data)
+	return string(data)
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
+
+func TestPutAndGetAroundChunkBoundaries(t *testing.T) {
+	ctx, volume := createVolume(t)
+	for _, size := range []int{0, 1, 4096, chunkSize - 1, chunkSize, chunkSize + 1, 10*chunkSize + 5000} {
+		data := generateData(size)
+		actualSize, err := volume.Put(ctx, "/file", strings.NewReader(data), blindfs.PutOptions{})
+		require.NoError(t, err)
+		require.EqualValues(t, size, actualSize)
+		requireContents(t, volume, "/file", data)
+	}
+}
+
+func TestPutAttributes(t *testing.T) {
+	ctx, volume := createVolume(t)
+	modifyTime := time.Unix(1000, 1)
+	for _, size := range []int{1, chunkSize + 1} {
+		_, err := volume.Put(ctx, "/file", strings.NewReader(generateData(size)), blindfs.PutOptions{Mode: 0o600, ModTime: modifyTime})
+		require.NoError(t, err)
+		info, err := volume.Stat(ctx, "/file")
+		require.NoError(t, err)
+		require.True(t, modifyTime.Equal(info.ModTime()))
+	}
+	require.NoError(t, volume.WriteFile(ctx, "/file", nil, 0o666))
+	info, err := volume.Stat(ctx, "/file")
+	require.NoError(t, err)
+	require.Equal(t, fs.FileMode(0o600), info.Mode())
+	require.ErrorIs(t, volume.WriteFile(ctx, "/", nil, 0o644), blindfs.ErrIsDirectory)
+}
+
+func TestInterruptedPutLeavesTheOldFile(t *testing.T) {
+	ctx, volume := createVolume(t)
+	require.NoError(t, volume.WriteFile(ctx, "/file", []byte("old"), 0o644))
+	for _, size := range []int{10, chunkSize + 10} {
+		putContext, cancel := context.WithCancel(ctx)
+		for expected, tail := range map[error]io.Reader{
+			io.ErrUnexpectedEOF: iotest.ErrReader(io.ErrUnexpectedEOF),
+			context.Canceled:    readerFunc(func([]byte) (int, error) { cancel(); return 0, io.EOF }),
+		} {
+			callContext := map[error]context.Context{io.ErrUnexpectedEOF: ctx, context.Canceled: putContext}[expected]
+			_, err := volume.Put(callContext, "/file", io.MultiReader(strings.NewReader(generateData(size)), tail), blindfs.PutOptions{})
+			require.ErrorIs(t, err, expected)
+			require.NotErrorIs(t, err, blindfs.ErrOutcomeUnknown)
+			requireContents(t, volume, "/file", "old")
+		}
+		cancel()
+	}
+	entries, err := volume.ReadDir(ctx, "/")
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+}
+
+// A terabyte passes through only if its holes are skipped.
+func TestPutKeepsHoles(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the local file system may not support holes")
+	}
+	ctx, volume := createVolume(t)
+	const size = 1<<40 + 3
+	local, err := os.Create(filepath.Join(t.TempDir(), "sparse"))
+	require.NoError(t, err)
+	defer local.Close()
+	require.NoError(t, local.Truncate(size))
+	offsets := []int64{1 << 20, 1<<32 - 2}
+	for _, offset := range offsets {
+		require.NoError(t, getError(local.WriteAt([]byte("data"), offset)))
+	}
+	actualSize, err := volume.Put(ctx, "/sparse", local, blindfs.PutOptions{})
+	require.NoError(t, err)
+	require.EqualValues(t, size, actualSize)
+
+	file, err := volume.Open(ctx, "/sparse")
+	require.NoError(t, err)
+	defer file.Close()
+	for _, offset := range append(offsets, 10000, size) {
+		expected, err := io.ReadAll(io.NewSectionReader(local, offset-10000, 20000))
+		require.NoError(t, err)
+		actual, err := io.ReadAll(io.NewSectionReader(file, offset-10000, 20000))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, actual), "offset %d", offset)
+	}
+}
+
+func TestGetReadsOneGeneration(t *testing.T) {
+	ctx, volume := createVolume(t)
+	data := generateData(10 * chunkSize)
+	require.NoError(t, volume.WriteFile(ctx, "/file", []byte(data), 0o644))
+	var actual bytes.Buffer
+	_, err := volume.Get(ctx, "/file", writerFunc(func(chunk []byte) (int, error) {
+		require.NoError(t, volume.Truncate(ctx, "/file", 0))
+		return actual.Write(chunk)
+	}))
+	require.NoError(t, err)
+	require.True(t, data == actual.String())
+}
+
+func TestSnapshotRanges(t *testing.T) {
+	ctx, volume := createVolume(t)
+	data := generateData(chunkSize + 100)
+	require.NoError(t, volume.WriteFile(ctx, "/file", []byte(data), 0o644))
+	file, err := volume.Open(ctx, "/file")
+	require.NoError(t, err)
+	snapshot, err := file.Pin()
+	require.NoError(t, err)
+	defer snapshot.Close()
+	require.NoError(t, file.Close())
+	require.NoError(t, volume.Remove(ctx, "/file"))
+
+	for _, bounds := range [][2]int{{5, 0}, {5, 10}, {chunkSize - 3, 10}, {chunkSize + 90, 1 << 30}, {1 << 30, 10}} {
+		var actual strings.Builder
+		require.NoError(t, getError(snapshot.WriteRangeTo(&actual, int64(bounds[0]), int64(bounds[1]))))
+		require.Equal(t, data[min(len(data), bounds[0]):min(len(data), bounds[0]+bounds[1])], actual.String())
+	}
+	require.ErrorIs(t, getError(snapshot.WriteRangeTo(io.Discard, -1, 1)), fs.ErrInvalid)
+	require.ErrorIs(t, getError(snapshot.WriteTo(writerFunc(func([]byte) (int, error) { return 0, io.ErrClosedPipe }))), io.ErrClosedPipe)
+}
