@@ -1,9 +1,13 @@
 package client
 
 import (
+	"slices"
+	"time"
+
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/wire"
 )
 
 // maxCachedBlocks is the most blocks that one call adds to the cache. Larger calls are sequential
@@ -32,4 +36,25 @@ func newBlockCache(capacityBytes int64) *blockCache {
 func newCache[Key comparable, Value any](entryCount int) *lru.Cache[Key, Value] {
 	cache, _ := lru.New[Key, Value](max(entryCount, 1)) // It fails only for a size below 1.
 	return cache
+}
+
+// cacheCommit remembers what a commit wrote, so that the next mutation needs no lookup or fetch.
+func (f *file) cacheCommit(result *draft, extents []*wire.Extent, committed *wire.FileState) {
+	state := *result.base.state
+	if result.hasEdge {
+		state.Size, state.BlockCount = result.length, format.GetBlockCount(result.length)
+		state.edgeWriteID = format.WriteID(extents[len(extents)-1].WriteId)
+	}
+	state.Generation, state.CommitTime = committed.GetGeneration(), time.Unix(0, committed.GetCommitTimeNs())
+	f.lastState.Store(&state)
+
+	for _, written := range extents {
+		end := written.FirstBlock + uint64(written.BlockCount)
+		for index := end - min(uint64(written.BlockCount), maxCachedBlocks); index < end; index++ {
+			if plaintext, ok := result.blocks[index]; ok {
+				plaintext = slices.Clone(plaintext) // It may alias the caller's data.
+				f.volume.client.blocks.Add(f.getBlockKey(index), block{writeID: format.WriteID(written.WriteId), plaintext: plaintext})
+			}
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/errcode"
@@ -47,6 +48,8 @@ type Client struct {
 	sessions   *sessionKeeper
 	slots      *slotPool
 	blocks     *blockCache
+	// commitDuration is the time that the last commit request took.
+	commitDuration atomic.Int64
 
 	// lifetime ends when the client is closed. The mutex orders its end with tasks.Go.
 	mutex       sync.Mutex
@@ -112,6 +115,12 @@ func (c *Client) checkOpen() error {
 		return errcode.New(errcode.Closed, "client is closed")
 	}
 	return nil
+}
+
+// getRoundTrip estimates how slow this client is as a combiner. The last commit counts because the
+// smoothed estimate lags behind a link that has just become slow.
+func (c *Client) getRoundTrip() time.Duration {
+	return max(c.meta.GetRoundTrip(), time.Duration(c.commitDuration.Load()))
 }
 
 // withTimeout applies Config.Timeout to one step of a call.

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/replica"
+	"github.com/blindfs/blindfs/internal/retry"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -38,6 +41,22 @@ func isDamage(err error) bool {
 	return errors.Is(err, errcode.DataMissing) || errors.Is(err, errcode.Corrupt)
 }
 
+// retryUnreachable repeats use, up to the timeout, while the only copy of a referenced block version
+// may be on a replica that cannot be reached.
+func (c *Client) retryUnreachable(ctx context.Context, use func() error) error {
+	err := use()
+	if !errors.Is(err, replica.ErrReplicaUnreachable) {
+		return err
+	}
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	backoff := retry.Backoff{Initial: 50 * time.Millisecond, Max: time.Second}
+	for errors.Is(err, replica.ErrReplicaUnreachable) && backoff.Wait(ctx) {
+		err = use()
+	}
+	return err
+}
+
 // fetchBlocks decrypts each block of the ascending extents into getDestination(index). It sends one
 // request per window.
 func (f *file) fetchBlocks(ctx context.Context, extents []extent, getDestination func(index uint64) []byte) error {
@@ -53,18 +72,11 @@ func (f *file) fetchBlocks(ctx context.Context, extents []extent, getDestination
 		}
 	}
 	return runParallel(ctx, windows, func(ctx context.Context, pieces []extent) error {
-		err := f.fetchPieces(ctx, pieces, getDestination)
-		if len(pieces) == 1 || !isDamage(err) {
-			return err
-		}
-		// A put needs only two replicas, so each replica may lack a different piece.
-		return runParallel(ctx, pieces, func(ctx context.Context, piece extent) error {
-			return f.fetchPieces(ctx, []extent{piece}, getDestination)
-		})
+		return f.fetchPieces(ctx, pieces, getDestination)
 	})
 }
 
-// fetchPieces reads extents of one window from one replica.
+// fetchPieces reads extents of one window.
 func (f *file) fetchPieces(ctx context.Context, pieces []extent, getDestination func(index uint64) []byte) error {
 	ctx, cancel := f.volume.client.withTimeout(ctx)
 	defer cancel()

@@ -37,6 +37,8 @@ type file struct {
 	keys   atomic.Pointer[fileKeys]
 	// lastState is the state that this client saw last, or nil.
 	lastState atomic.Pointer[fileState]
+	// isShared is set while other writers seem active, so cached blocks are probably stale.
+	isShared atomic.Bool
 }
 
 // fileKeys are a file's keys up to an epoch.
@@ -91,7 +93,9 @@ func (f *file) openState(ctx context.Context, sealed *wire.FileState) (*fileStat
 	if err != nil {
 		return nil, err
 	}
-	f.lastState.Store(state)
+	if previous := f.lastState.Swap(state); previous != nil {
+		f.isShared.Store(previous.Generation != state.Generation)
+	}
 	return state, nil
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/wire"
 )
 
 type mutationKind uint8
@@ -20,6 +21,8 @@ type mutation struct {
 	offset int64
 	// data is not empty for a write or an append.
 	data []byte
+	// operation is set for another client's mutation.
+	operation *wire.OperationID
 }
 
 func (m *mutation) validate() error {

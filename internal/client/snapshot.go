@@ -59,7 +59,11 @@ func (s *Snapshot) ReadAt(ctx context.Context, buffer []byte, offset int64) (int
 	total := 0
 	for {
 		chunk := buffer[total:min(len(buffer), total+maxLookupBytes)]
-		byteCount, err := s.file.read(ctx, chunk, offset+int64(total), s.pin)
+		var byteCount int
+		err := s.file.volume.client.retryUnreachable(ctx, func() (err error) {
+			byteCount, err = s.file.read(ctx, chunk, offset+int64(total), s.pin)
+			return err
+		})
 		total += byteCount
 		if err != nil || byteCount < len(chunk) || total == len(buffer) {
 			return total, err

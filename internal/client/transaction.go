@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,55 +13,48 @@ import (
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
-const (
-	initialBackoff = time.Millisecond
-	maxBackoff     = 256 * time.Millisecond
-)
-
 // transaction is the state of one mutation across its attempts.
 type transaction struct {
 	file       *file
 	operation  *operation
 	own        mutation
 	isCreation bool
-	// interior is the uploaded part of a write that does not depend on the base, or nil.
+	// interior is the uploaded part of a large write that does not depend on the base, or nil.
 	interior *wire.Extent
+	// lease is set while this client is the file's combiner.
+	lease *lease
 }
 
-// run attempts the mutation until it applies, and returns its sealed result.
+// run applies the mutation and returns its sealed result. It commits directly unless it meets, or
+// expects, another writer.
 func (t *transaction) run(ctx context.Context) ([]byte, error) {
-	mutations := []mutation{t.own}
-	start := t.file.getCachedBase(mutations)
+	mutations, isShared := []mutation{t.own}, t.file.isShared.Load()
+	var start *base
 	if t.isCreation {
 		start = &base{state: &fileState{ContentInfo: ContentInfo{BlockCount: 1}}}
+	} else if !isShared {
+		start = t.file.getCachedBase(mutations)
 	}
-	var current *blockMap
-	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
+	// A submission returns the file's state as a lookup does, and nobody can overtake it.
+	if start == nil && (t.own.kind == kindAppend || t.own.kind == kindTruncate && isShared) {
+		return t.runQueued(ctx)
+	}
+	if start == nil {
 		var err error
-		isFresh := start == nil
-		if isFresh {
-			if start, err = t.loadBase(ctx, mutations, current); err != nil {
-				return nil, err
-			}
-		}
-		reply, err := t.attempt(ctx, start)
-		if err != nil {
-			return nil, err
-		}
-		if reply.Status != wire.CommitResponse_CONFLICT {
-			return reply.SealedResult, nil
-		}
-		start, current = nil, nil
-		if isFresh {
-			select {
-			case <-time.After(rand.N(backoff)):
-			case <-ctx.Done():
-				return nil, errcode.New(errcode.Unavailable, "retry after a conflict: %v", ctx.Err())
-			}
-		} else if current, err = t.file.openMap(ctx, reply.Current); err != nil {
+		if start, err = t.loadBase(ctx, mutations, nil); err != nil {
 			return nil, err
 		}
 	}
+	reply, err := t.attempt(ctx, start, mutations)
+	if err != nil || isApplied(reply) {
+		return reply.GetSealedResult(), err
+	}
+	t.file.isShared.Store(true)
+	return t.runQueued(ctx)
+}
+
+func isApplied(reply *wire.CommitResponse) bool {
+	return reply.Status == wire.CommitResponse_COMMITTED || reply.Status == wire.CommitResponse_DUPLICATE
 }
 
 // loadBase fetches the base of mutations at the versions in current, or in a new lookup if current is
@@ -88,22 +80,23 @@ func (t *transaction) loadBase(ctx context.Context, mutations []mutation, curren
 	}
 }
 
-// attempt applies the mutation to start, uploads the result and commits it. It repeats the upload if
-// the placement map or the key epoch has changed meanwhile.
-func (t *transaction) attempt(ctx context.Context, start *base) (*wire.CommitResponse, error) {
+// attempt applies mutations, the client's own first, to start, uploads the result and commits it. It
+// repeats the upload if the placement map or the key epoch has changed meanwhile.
+func (t *transaction) attempt(ctx context.Context, start *base, mutations []mutation) (*wire.CommitResponse, error) {
 	for {
 		keys := t.file.getKeys()
 		result := newDraft(start)
-		offset, err := result.apply(t.own)
+		request, err := t.applyMutations(keys, result, mutations)
 		if err != nil {
 			return nil, err
 		}
-		extents, err := t.uploadDraft(ctx, keys, result)
-		if err != nil {
+		isPureTruncate := t.own.kind == kindTruncate && len(request.Combined) == 0
+		if request.Extents, err = t.uploadDraft(ctx, keys, result, isPureTruncate && !t.isCreation); err != nil {
 			return nil, err
 		}
-		request := t.newCommit(keys, result, extents)
-		request.SealedResult = sealResult(keys, t.operation.id, t.own.kind, offset)
+		if result.hasEdge {
+			request.Edge = t.newEdgeChange(keys, result, request.Extents, isPureTruncate)
+		}
 
 		reply, err := t.sendCommit(ctx, request)
 		switch {
@@ -112,7 +105,7 @@ func (t *transaction) attempt(ctx context.Context, start *base) (*wire.CommitRes
 		case errors.Is(err, errcode.StaleKeyEpoch):
 			err = t.file.volume.loadKeys(ctx, keys.epoch+1)
 		case err == nil && reply.Status == wire.CommitResponse_COMMITTED:
-			t.cacheCommit(result, request, reply.GetCurrent().GetState())
+			t.file.cacheCommit(result, request.Extents, reply.GetCurrent().GetState())
 			reply.SealedResult = request.SealedResult
 			return reply, nil
 		default:
@@ -124,16 +117,42 @@ func (t *transaction) attempt(ctx context.Context, start *base) (*wire.CommitRes
 	}
 }
 
-// uploadDraft makes a draft's blocks durable. The blocks strictly inside a write are uploaded once,
-// however often its boundary blocks conflict.
-func (t *transaction) uploadDraft(ctx context.Context, keys *fileKeys, result *draft) ([]*wire.Extent, error) {
+// applyMutations fills the draft, and returns a commit with each mutation's result. Another client's
+// mutation that fails is left out; that client then runs it and sees the error.
+func (t *transaction) applyMutations(keys *fileKeys, result *draft, mutations []mutation) (*wire.CommitRequest, error) {
+	offset, err := result.apply(t.own)
+	if err != nil {
+		return nil, err
+	}
+	request := &wire.CommitRequest{
+		Volume:       uint64(t.file.volume.id),
+		File:         t.file.id[:],
+		Operation:    t.operation.id,
+		Create:       t.isCreation,
+		ReadSet:      result.base.getReadSet(),
+		SealedResult: sealResult(keys, t.operation.id, t.own.kind, offset),
+	}
+	if t.lease != nil {
+		request.Lease = t.lease.id
+	}
+	for _, m := range mutations[1:] {
+		if offset, err := result.apply(m); err == nil {
+			request.Combined = append(request.Combined, &wire.CombinedOperation{Operation: m.operation, SealedResult: sealResult(keys, m.operation, m.kind, offset)})
+		}
+	}
+	return request, nil
+}
+
+// uploadDraft makes a draft's blocks durable. The blocks strictly inside a write that is too large to
+// be combined are uploaded once, however often its boundary blocks conflict.
+func (t *transaction) uploadDraft(ctx context.Context, keys *fileKeys, result *draft, useReserve bool) ([]*wire.Extent, error) {
 	first, last := t.own.getBoundaryBlocks()
 	if t.interior != nil {
 		for index := first + 1; index < last; index++ {
 			delete(result.blocks, index)
 		}
 	}
-	transfer := upload{file: t.file, keys: keys, operation: t.operation.id, blocks: result.blocks, useReserve: t.own.kind == kindTruncate && !t.isCreation}
+	transfer := upload{file: t.file, keys: keys, operation: t.operation.id, blocks: result.blocks, useReserve: useReserve, lease: t.lease}
 	extents, err := transfer.run(ctx)
 	switch {
 	case err != nil:
@@ -141,38 +160,27 @@ func (t *transaction) uploadDraft(ctx context.Context, keys *fileKeys, result *d
 	case t.interior != nil:
 		extents = append(extents, t.interior)
 		slices.SortFunc(extents, func(a, b *wire.Extent) int { return cmp.Compare(a.FirstBlock, b.FirstBlock) })
-	case t.own.kind == kindWrite && last-first > 1:
+	case t.own.kind == kindWrite && !t.own.isQueueable():
 		whole := extents[0]
 		t.interior = &wire.Extent{FirstBlock: first + 1, BlockCount: uint32(last - first - 1), WriteId: whole.WriteId, KeyEpoch: whole.KeyEpoch, PlacementEpoch: whole.PlacementEpoch}
 	}
 	return extents, nil
 }
 
-func (t *transaction) newCommit(keys *fileKeys, result *draft, extents []*wire.Extent) *wire.CommitRequest {
-	request := &wire.CommitRequest{
-		Volume:    uint64(t.file.volume.id),
-		File:      t.file.id[:],
-		Operation: t.operation.id,
-		Create:    t.isCreation,
-		ReadSet:   result.base.getReadSet(),
-		Extents:   extents,
-	}
-	if !result.hasEdge {
-		return request
-	}
-	request.Edge = &wire.EdgeChange{
+func (t *transaction) newEdgeChange(keys *fileKeys, result *draft, extents []*wire.Extent, isPureTruncate bool) *wire.EdgeChange {
+	edge := &wire.EdgeChange{
 		BlockCount:   format.GetBlockCount(result.length),
 		SealedLength: keys.SealLength(result.length, format.WriteID(extents[len(extents)-1].WriteId)),
 	}
 	if t.isCreation {
-		return request
+		return edge
 	}
-	request.Edge.CutBlockCount = result.cutBlockCount
+	edge.CutBlockCount = result.cutBlockCount
 	// A truncate does not depend on the old length, so appends need not make it conflict.
-	if t.own.kind != kindTruncate {
-		request.Edge.ExpectedWriteId = result.base.state.edgeWriteID[:]
+	if !isPureTruncate {
+		edge.ExpectedWriteId = result.base.state.edgeWriteID[:]
 	}
-	return request
+	return edge
 }
 
 func (t *transaction) sendCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
@@ -182,6 +190,7 @@ func (t *transaction) sendCommit(ctx context.Context, request *wire.CommitReques
 	if err := t.operation.markSent(ctx); err != nil {
 		return nil, err
 	}
+	defer func(start time.Time) { client.commitDuration.Store(int64(time.Since(start))) }(time.Now())
 	return metaclient.Call(ctx, client.meta, t.file.shard, wire.Commit, request)
 }
 
@@ -191,30 +200,4 @@ func (t *transaction) refreshPlacement(ctx context.Context) error {
 	defer cancel()
 	_, err := client.meta.RefreshCluster(ctx)
 	return err
-}
-
-// cacheCommit remembers what a commit wrote, so that the next mutation needs no lookup or fetch.
-func (t *transaction) cacheCommit(result *draft, request *wire.CommitRequest, committed *wire.FileState) {
-	state := *result.base.state
-	if result.hasEdge {
-		state.Size, state.BlockCount = result.length, request.Edge.BlockCount
-		state.edgeWriteID = format.WriteID(request.Extents[len(request.Extents)-1].WriteId)
-	}
-	state.Generation, state.CommitTime = committed.GetGeneration(), time.Unix(0, committed.GetCommitTimeNs())
-	t.file.lastState.Store(&state)
-
-	first, last := t.own.getBoundaryBlocks()
-	for _, written := range request.Extents {
-		end := written.FirstBlock + uint64(written.BlockCount)
-		for index := max(written.FirstBlock, end-min(end, maxCachedBlocks)); index < end; index++ {
-			plaintext, ok := result.blocks[index]
-			if !ok {
-				continue
-			}
-			if t.own.kind == kindAppend || index > first && index < last {
-				plaintext = slices.Clone(plaintext) // It may alias the caller's data.
-			}
-			t.file.volume.client.blocks.Add(t.file.getBlockKey(index), block{writeID: format.WriteID(written.WriteId), plaintext: plaintext})
-		}
-	}
 }

@@ -19,6 +19,8 @@ type upload struct {
 	blocks    map[uint64][]byte
 	// useReserve lets the puts succeed on full disks.
 	useReserve bool
+	// lease, if not nil, is told of each stored fragment.
+	lease *lease
 }
 
 // run puts each run of consecutive blocks under a fresh write ID, and returns the ascending extents
@@ -45,6 +47,7 @@ func (u *upload) run(ctx context.Context) ([]*wire.Extent, error) {
 		if err != nil {
 			return fmt.Errorf("store blocks [%d, %d) of file %v: %w", next.blocks.first, next.blocks.end, u.file.id, err)
 		}
+		u.lease.noteProgress()
 		mutex.Lock()
 		defer mutex.Unlock()
 		if next.parent.PlacementEpoch == 0 || epoch < next.parent.PlacementEpoch {

@@ -58,7 +58,11 @@ func (v *Volume) mutate(ctx context.Context, t *transaction) (int64, error) {
 			return 0, err
 		}
 		t.operation, t.interior = op, nil
-		sealedResult, err := t.run(ctx)
+		var sealedResult []byte
+		err = v.client.retryUnreachable(ctx, func() (err error) {
+			sealedResult, err = t.run(ctx)
+			return err
+		})
 		if err == nil {
 			op.finish()
 		} else if sealedResult, err = op.abandon(ctx, err); errors.Is(err, errSessionReplaced) {

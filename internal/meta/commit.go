@@ -1,6 +1,10 @@
 package meta
 
 import (
+	"context"
+	"errors"
+
+	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/meta/content"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/wire"
@@ -19,7 +23,43 @@ func (s *Server) commit(_ rpc.Peer, request *wire.CommitRequest, reply func(*wir
 		reply(nil, err)
 		return
 	}
-	s.getFileShard(key.File).group.ProposeAsync(command, func(result any, err error) {
-		reply(convertResult[wire.CommitResponse](result, err))
+	target := s.getFileShard(key.File)
+	finish, admitted := target.queues.Admit(key, request)
+	if !admitted {
+		reply(&wire.CommitResponse{Status: wire.CommitResponse_REDIRECTED}, nil)
+		return
+	}
+	target.group.ProposeAsync(command, func(result any, err error) {
+		response, err := convertResult[wire.CommitResponse](result, err)
+		finish(response)
+		reply(response, err)
 	})
+}
+
+func (s *Server) submit(ctx context.Context, _ rpc.Peer, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
+	target, err := s.parseFileShard(request.Volume, request.File)
+	if err != nil {
+		return nil, err
+	}
+	if err := target.group.CheckLeader(); err != nil {
+		return nil, err
+	}
+	response, err := target.queues.Submit(ctx, request)
+	if errors.Is(err, errcode.FileDeleted) {
+		// Queues read the local state, which on a new or deposed leader can predate the file.
+		_, err = serveRead(ctx, target, &wire.LookupRequest{Volume: request.Volume, File: request.File}, target.Lookup)
+		return &wire.SubmitResponse{}, err
+	}
+	return response, err
+}
+
+func (s *Server) updateLease(_ context.Context, _ rpc.Peer, request *wire.LeaseRequest) (*wire.Empty, error) {
+	target, err := s.parseFileShard(request.Volume, request.File)
+	if err != nil {
+		return nil, err
+	}
+	if err := target.group.CheckLeader(); err != nil {
+		return nil, err
+	}
+	return &wire.Empty{}, target.queues.UpdateLease(request)
 }

@@ -22,6 +22,8 @@ const (
 
 func (s *Server) registerHandlers() {
 	wire.Commit.HandleInline(s.rpcServer, s.commit)
+	wire.Submit.Handle(s.rpcServer, s.submit)
+	wire.UpdateLease.Handle(s.rpcServer, s.updateLease)
 	wire.Lookup.Handle(s.rpcServer, s.lookup)
 	wire.Pin.Handle(s.rpcServer, s.pin)
 	wire.Unpin.Handle(s.rpcServer, s.unpin)

@@ -21,6 +21,7 @@ import (
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/kv"
 	"github.com/blindfs/blindfs/internal/meta/cluster"
+	"github.com/blindfs/blindfs/internal/meta/combine"
 	"github.com/blindfs/blindfs/internal/meta/content"
 	"github.com/blindfs/blindfs/internal/meta/namespace"
 	"github.com/blindfs/blindfs/internal/rpc"
@@ -124,6 +125,7 @@ func (s *Server) startNode() (err error) {
 	}
 	for _, replica := range s.shards {
 		replica.group = s.node.Group(replica.Index)
+		replica.queues = combine.NewCoordinator(replica.Shard, replica.group)
 	}
 	return nil
 }
@@ -145,7 +147,10 @@ func (s *Server) registerServices() {
 	})
 	s.registerHandlers()
 	for _, replica := range s.shards {
-		replica.group.RunAsLeader(func(ctx context.Context) { s.leadShard(ctx, replica) })
+		replica.group.RunAsLeader(func(ctx context.Context) {
+			defer replica.queues.Reset()
+			s.leadShard(ctx, replica)
+		})
 	}
 	s.node.Group(format.ClusterGroup).RunAsLeader(func(ctx context.Context) {
 		s.runSteps(ctx, format.ClusterGroup, "end cloned sessions", s.endClonedSessions)

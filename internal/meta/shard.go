@@ -6,6 +6,7 @@ import (
 	"github.com/blindfs/blindfs/internal/consensus"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/kv"
+	"github.com/blindfs/blindfs/internal/meta/combine"
 	"github.com/blindfs/blindfs/internal/meta/content"
 	"github.com/blindfs/blindfs/internal/meta/namespace"
 	"github.com/blindfs/blindfs/internal/meta/session"
@@ -118,7 +119,8 @@ func applyMessage[Message any, Pointer messagePointer[Message]](payload []byte, 
 // shard is this server's replica of a shard.
 type shard struct {
 	content.Shard
-	group *consensus.Group
+	group  *consensus.Group
+	queues *combine.Coordinator
 }
 
 // propose replicates a command and returns its response, which is nil if it has none.

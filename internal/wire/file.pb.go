@@ -671,9 +671,7 @@ type CommitRequest struct {
 	// Queued operations that this commit applies. It conflicts if any of them is finished.
 	Combined []*CombinedOperation `protobuf:"bytes,9,rep,name=combined,proto3" json:"combined,omitempty"`
 	// The lease under which the commit was prepared, or 0. It affects admission, never safety.
-	Lease uint64 `protobuf:"fixed64,10,opt,name=lease,proto3" json:"lease,omitempty"`
-	// Asks to keep the lease for the next batch.
-	KeepLease     bool `protobuf:"varint,11,opt,name=keep_lease,json=keepLease,proto3" json:"keep_lease,omitempty"`
+	Lease         uint64 `protobuf:"fixed64,10,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,13 +774,6 @@ func (x *CommitRequest) GetLease() uint64 {
 		return x.Lease
 	}
 	return 0
-}
-
-func (x *CommitRequest) GetKeepLease() bool {
-	if x != nil {
-		return x.KeepLease
-	}
-	return false
 }
 
 type EdgeChange struct {
@@ -913,9 +904,7 @@ type CommitResponse struct {
 	Status       CommitResponse_Status  `protobuf:"varint,1,opt,name=status,proto3,enum=blindfs.CommitResponse_Status" json:"status,omitempty"`
 	SealedResult []byte                 `protobuf:"bytes,2,opt,name=sealed_result,json=sealedResult,proto3" json:"sealed_result,omitempty"`
 	// For COMMITTED, only `state` is set.
-	Current *LookupResponse `protobuf:"bytes,3,opt,name=current,proto3" json:"current,omitempty"`
-	// Set if keep_lease was, and the queue is not empty.
-	NextGrant     *Grant `protobuf:"bytes,4,opt,name=next_grant,json=nextGrant,proto3" json:"next_grant,omitempty"`
+	Current       *LookupResponse `protobuf:"bytes,3,opt,name=current,proto3" json:"current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -971,13 +960,6 @@ func (x *CommitResponse) GetCurrent() *LookupResponse {
 	return nil
 }
 
-func (x *CommitResponse) GetNextGrant() *Grant {
-	if x != nil {
-		return x.NextGrant
-	}
-	return nil
-}
-
 // SubmitRequest adds an operation to the in-memory queue of a contended file on the shard leader.
 // The reply comes when the operation has applied or its client is granted the lease.
 type SubmitRequest struct {
@@ -985,7 +967,7 @@ type SubmitRequest struct {
 	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	File   []byte                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	Queued *QueuedOperation       `protobuf:"bytes,3,opt,name=queued,proto3" json:"queued,omitempty"`
-	// The blocks that a write or truncate touches; absent for an append.
+	// The blocks that a write touches, or the new edge block of a truncate; absent for an append.
 	Range *BlockRange `protobuf:"bytes,4,opt,name=range,proto3" json:"range,omitempty"`
 	// The client's estimate of its round-trip time. The lease prefers low values.
 	RoundTripUs   uint32 `protobuf:"varint,5,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
@@ -1117,7 +1099,9 @@ type SubmitResponse struct {
 	Applied      bool   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	SealedResult []byte `protobuf:"bytes,2,opt,name=sealed_result,json=sealedResult,proto3" json:"sealed_result,omitempty"`
 	// Set if the client is now the combiner. If neither is set, the client submits again.
-	Grant         *Grant `protobuf:"bytes,3,opt,name=grant,proto3" json:"grant,omitempty"`
+	Grant *Grant `protobuf:"bytes,3,opt,name=grant,proto3" json:"grant,omitempty"`
+	// The operation is still queued, behind a large one that is making progress.
+	InProgress    bool `protobuf:"varint,4,opt,name=in_progress,json=inProgress,proto3" json:"in_progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1173,13 +1157,21 @@ func (x *SubmitResponse) GetGrant() *Grant {
 	return nil
 }
 
+func (x *SubmitResponse) GetInProgress() bool {
+	if x != nil {
+		return x.InProgress
+	}
+	return false
+}
+
 // Grant is a short lease on a file, with the operations to apply under it.
 type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lease uint64                 `protobuf:"fixed64,1,opt,name=lease,proto3" json:"lease,omitempty"`
-	// In queue order. Empty if the lease is for the client's own large operation.
-	Batch         []*QueuedOperation `protobuf:"bytes,2,rep,name=batch,proto3" json:"batch,omitempty"`
-	State         *FileState         `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// The operations to apply after the combiner's own, in queue order.
+	Batch []*QueuedOperation `protobuf:"bytes,2,rep,name=batch,proto3" json:"batch,omitempty"`
+	// The state, and the map entries of the first and last block of each operation's range.
+	Current       *LookupResponse `protobuf:"bytes,3,opt,name=current,proto3" json:"current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1228,9 +1220,9 @@ func (x *Grant) GetBatch() []*QueuedOperation {
 	return nil
 }
 
-func (x *Grant) GetState() *FileState {
+func (x *Grant) GetCurrent() *LookupResponse {
 	if x != nil {
-		return x.State
+		return x.Current
 	}
 	return nil
 }
@@ -1241,7 +1233,7 @@ type LeaseRequest struct {
 	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	File   []byte                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	Lease  uint64                 `protobuf:"fixed64,3,opt,name=lease,proto3" json:"lease,omitempty"`
-	// Releases the lease. The combiner failed, so each client of the batch applies its own operation.
+	// Releases the lease without a commit. The batch returns to the queue.
 	Release       bool `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1357,7 +1349,7 @@ const file_file_proto_rawDesc = "" +
 	"\fUnpinRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12 \n" +
-	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\x9f\x03\n" +
+	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\x80\x03\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
@@ -1369,9 +1361,7 @@ const file_file_proto_rawDesc = "" +
 	"\rsealed_result\x18\b \x01(\fR\fsealedResult\x126\n" +
 	"\bcombined\x18\t \x03(\v2\x1a.blindfs.CombinedOperationR\bcombined\x12\x14\n" +
 	"\x05lease\x18\n" +
-	" \x01(\x06R\x05lease\x12\x1d\n" +
-	"\n" +
-	"keep_lease\x18\v \x01(\bR\tkeepLease\"\xa6\x01\n" +
+	" \x01(\x06R\x05lease\"\xa6\x01\n" +
 	"\n" +
 	"EdgeChange\x12*\n" +
 	"\x11expected_write_id\x18\x01 \x01(\fR\x0fexpectedWriteId\x12&\n" +
@@ -1381,13 +1371,11 @@ const file_file_proto_rawDesc = "" +
 	"\rsealed_length\x18\x04 \x01(\fR\fsealedLength\"l\n" +
 	"\x11CombinedOperation\x122\n" +
 	"\toperation\x18\x01 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12#\n" +
-	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"\xad\x02\n" +
+	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"\xfe\x01\n" +
 	"\x0eCommitResponse\x126\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1e.blindfs.CommitResponse.StatusR\x06status\x12#\n" +
 	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\x121\n" +
-	"\acurrent\x18\x03 \x01(\v2\x17.blindfs.LookupResponseR\acurrent\x12-\n" +
-	"\n" +
-	"next_grant\x18\x04 \x01(\v2\x0e.blindfs.GrantR\tnextGrant\"\\\n" +
+	"\acurrent\x18\x03 \x01(\v2\x17.blindfs.LookupResponseR\acurrent\"\\\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\r\n" +
@@ -1403,15 +1391,17 @@ const file_file_proto_rawDesc = "" +
 	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\"p\n" +
 	"\x0fQueuedOperation\x122\n" +
 	"\toperation\x18\x01 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12)\n" +
-	"\x10sealed_operation\x18\x02 \x01(\fR\x0fsealedOperation\"u\n" +
+	"\x10sealed_operation\x18\x02 \x01(\fR\x0fsealedOperation\"\x96\x01\n" +
 	"\x0eSubmitResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12#\n" +
 	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\x12$\n" +
-	"\x05grant\x18\x03 \x01(\v2\x0e.blindfs.GrantR\x05grant\"w\n" +
+	"\x05grant\x18\x03 \x01(\v2\x0e.blindfs.GrantR\x05grant\x12\x1f\n" +
+	"\vin_progress\x18\x04 \x01(\bR\n" +
+	"inProgress\"\x80\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12.\n" +
-	"\x05batch\x18\x02 \x03(\v2\x18.blindfs.QueuedOperationR\x05batch\x12(\n" +
-	"\x05state\x18\x03 \x01(\v2\x12.blindfs.FileStateR\x05state\"j\n" +
+	"\x05batch\x18\x02 \x03(\v2\x18.blindfs.QueuedOperationR\x05batch\x121\n" +
+	"\acurrent\x18\x03 \x01(\v2\x17.blindfs.LookupResponseR\acurrent\"j\n" +
 	"\fLeaseRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x14\n" +
@@ -1469,18 +1459,17 @@ var file_file_proto_depIdxs = []int32{
 	19, // 11: blindfs.CombinedOperation.operation:type_name -> blindfs.OperationID
 	0,  // 12: blindfs.CommitResponse.status:type_name -> blindfs.CommitResponse.Status
 	6,  // 13: blindfs.CommitResponse.current:type_name -> blindfs.LookupResponse
-	17, // 14: blindfs.CommitResponse.next_grant:type_name -> blindfs.Grant
-	15, // 15: blindfs.SubmitRequest.queued:type_name -> blindfs.QueuedOperation
-	3,  // 16: blindfs.SubmitRequest.range:type_name -> blindfs.BlockRange
-	19, // 17: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
-	17, // 18: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
-	15, // 19: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
-	1,  // 20: blindfs.Grant.state:type_name -> blindfs.FileState
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	15, // 14: blindfs.SubmitRequest.queued:type_name -> blindfs.QueuedOperation
+	3,  // 15: blindfs.SubmitRequest.range:type_name -> blindfs.BlockRange
+	19, // 16: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
+	17, // 17: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
+	15, // 18: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
+	6,  // 19: blindfs.Grant.current:type_name -> blindfs.LookupResponse
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_file_proto_init() }

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"encoding/binary"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/seal"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+const (
+	// maxQueuedSize is the most data that a client hands to a combiner. It applies more by itself.
+	maxQueuedSize = 64 << 10
+	// queuedHeaderSize covers the kind (1 byte), the offset (8) and the data size (4).
+	queuedHeaderSize = 13
+)
+
+// encodeMutation returns the plaintext of a queued operation. The padding makes its size depend only
+// on the number of blocks that a write touches, or that an append's data would fill.
+func encodeMutation(m *mutation) []byte {
+	var blockCount uint64
+	switch first, last := m.getBoundaryBlocks(); m.kind {
+	case kindWrite:
+		blockCount = last - first + 1
+	case kindAppend:
+		blockCount = format.GetBlockCount(int64(len(m.data)))
+	}
+	encoded := make([]byte, queuedHeaderSize+blockCount*format.BlockSize)
+	encoded[0] = byte(m.kind)
+	binary.BigEndian.PutUint64(encoded[1:], uint64(m.offset))
+	binary.BigEndian.PutUint32(encoded[9:], uint32(len(m.data)))
+	copy(encoded[queuedHeaderSize:], m.data)
+	return encoded
+}
+
+// decodeMutation parses the result of encodeMutation, which the mutation's data then aliases.
+func decodeMutation(encoded []byte) (mutation, error) {
+	if len(encoded) < queuedHeaderSize {
+		return mutation{}, errcode.New(errcode.Corrupt, "queued operation has %d bytes, expected at least %d", len(encoded), queuedHeaderSize)
+	}
+	m := mutation{kind: mutationKind(encoded[0]), offset: int64(binary.BigEndian.Uint64(encoded[1:]))}
+	size, padded := uint64(binary.BigEndian.Uint32(encoded[9:])), encoded[queuedHeaderSize:]
+	if m.kind < kindWrite || m.kind > kindTruncate || size > uint64(len(padded)) || (size == 0) != (m.kind == kindTruncate) {
+		return mutation{}, errcode.New(errcode.Corrupt, "queued operation has kind %d and an invalid size", m.kind)
+	}
+	m.data = padded[:size]
+	return m, m.validate()
+}
+
+// isQueueable reports whether another client may apply m. It depends on block counts alone.
+func (m *mutation) isQueueable() bool {
+	if m.kind == kindWrite {
+		first, last := m.getBoundaryBlocks()
+		return last-first < maxQueuedSize/format.BlockSize
+	}
+	return len(m.data) < maxQueuedSize
+}
+
+// openBatch returns the operations of a grant. It leaves out those that it cannot authenticate, which
+// their own clients then apply.
+func (f *file) openBatch(ctx context.Context, queued []*wire.QueuedOperation) []mutation {
+	batch := make([]mutation, 0, len(queued))
+	for _, next := range queued {
+		_ = f.useKeys(ctx, func(keys *seal.FileKeys) error {
+			encoded, err := keys.OpenMessage(seal.PurposeOperation, next.SealedOperation, getSealContext(next.Operation))
+			if err != nil {
+				return err
+			}
+			m, err := decodeMutation(encoded)
+			if err == nil {
+				m.operation = next.Operation
+				batch = append(batch, m)
+			}
+			return err
+		})
+	}
+	return batch
+}

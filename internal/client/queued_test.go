@@ -1,0 +1,33 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/format"
+)
+
+func TestQueuedSizeHidesOffsetsWithinBlocks(t *testing.T) {
+	narrow := mutation{kind: kindWrite, offset: format.BlockSize - 1, data: make([]byte, 2)}
+	wide := mutation{kind: kindWrite, data: make([]byte, 2*format.BlockSize)}
+	require.Len(t, encodeMutation(&narrow), len(encodeMutation(&wide)))
+
+	short, long := mutation{kind: kindAppend, data: make([]byte, 1)}, mutation{kind: kindAppend, data: make([]byte, format.BlockSize-1)}
+	require.Len(t, encodeMutation(&short), len(encodeMutation(&long)))
+}
+
+func FuzzDecodeMutation(f *testing.F) {
+	f.Add(encodeMutation(&mutation{kind: kindWrite, offset: 4095, data: []byte("ab")}))
+	f.Add(encodeMutation(&mutation{kind: kindAppend, data: []byte("ab")}))
+	f.Add(encodeMutation(&mutation{kind: kindTruncate, offset: 7}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		decoded, err := decodeMutation(encoded)
+		if err != nil {
+			return
+		}
+		again, err := decodeMutation(encodeMutation(&decoded))
+		require.NoError(t, err)
+		require.Equal(t, decoded, again)
+	})
+}

@@ -1,0 +1,206 @@
+// Package combine orders the mutations of contended files on a shard's leader.
+//
+// A keyless server cannot merge two changes to one block, and clients that race for the block commit
+// one change per round trip and starve the slowest. So they submit sealed operations to a queue. The
+// coordinator grants one of them a short lease and a batch of the others' operations; that client,
+// the combiner, applies them all and commits them as one generation.
+//
+// # Invariants
+//
+//   - Nothing here affects safety. The commit check and the slot table decide what applies, so a lost
+//     queue or lease costs a resubmission and nothing else. All state is in memory.
+//   - While a file has queued operations, direct commits that could conflict with them are
+//     redirected to the queue. Batches are taken in FIFO order, so no client starves.
+//   - A lease that is not renewed ends after LeaseTimeout.
+//   - The queued bytes are bounded.
+package combine
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/kv"
+	"github.com/blindfs/blindfs/internal/meta/content"
+	"github.com/blindfs/blindfs/internal/meta/session"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+const (
+	// LeaseTimeout is how long a crashed combiner delays the other writers of its file.
+	LeaseTimeout = time.Second
+	// progressInterval is how long a Submit call waits before it reports that it is still queued.
+	progressInterval = 8 * time.Second
+	// maxOperationBytes bounds one sealed operation.
+	maxOperationBytes = 128 << 10
+	// maxQueuedBytes bounds the operations of all of a shard's queues.
+	maxQueuedBytes = 128 << 20
+	// entryOverheadBytes is the memory that an operation takes beside its payload.
+	entryOverheadBytes = 512
+)
+
+// Replica reads a shard's applied state.
+type Replica interface {
+	ReadLocal(read func(kv.Reader) error) error
+}
+
+// Coordinator holds the queues of one shard.
+type Coordinator struct {
+	shard   content.Shard
+	replica Replica
+
+	queuedBytes atomic.Int64
+	// mutex guards queues. It is taken after a queue's mutex.
+	mutex  sync.Mutex
+	queues map[content.FileKey]*queue
+}
+
+// NewCoordinator returns a Coordinator without queues.
+func NewCoordinator(shard content.Shard, replica Replica) *Coordinator {
+	return &Coordinator{shard: shard, replica: replica, queues: map[content.FileKey]*queue{}}
+}
+
+// update runs change on the queue of a file, under the queue's mutex. Unless create is set, it does
+// nothing if the file has no queue. A queue exists for as long as it is not idle.
+func (c *Coordinator) update(key content.FileKey, create bool, change func(*queue)) {
+	for {
+		q := c.getQueue(key, create)
+		if q == nil {
+			return
+		}
+		q.mutex.Lock()
+		if q.isRemoved {
+			q.mutex.Unlock()
+			continue
+		}
+		change(q)
+		if q.isRemoved = q.isIdle(); q.isRemoved {
+			c.mutex.Lock()
+			delete(c.queues, key)
+			c.mutex.Unlock()
+		}
+		q.mutex.Unlock()
+		return
+	}
+}
+
+func (c *Coordinator) getQueue(key content.FileKey, create bool) *queue {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	q := c.queues[key]
+	if q == nil && create {
+		q = &queue{coordinator: c, key: key}
+		c.queues[key] = q
+	}
+	return q
+}
+
+// Submit queues an operation and waits until it has applied or its client holds the lease. A resent
+// request keeps its position in the queue.
+func (c *Coordinator) Submit(ctx context.Context, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
+	key, err := validateSubmit(request)
+	if err != nil {
+		return nil, err
+	}
+	var e *entry
+	c.update(key, true, func(q *queue) { e, err = q.add(request) })
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-e.answered:
+		return e.response, e.err
+	default:
+	}
+
+	timer := time.NewTimer(progressInterval)
+	defer timer.Stop()
+	select {
+	case <-e.answered:
+		return e.response, e.err
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	response := &wire.SubmitResponse{}
+	c.update(key, false, func(q *queue) {
+		e.waiterCount--
+		response.InProgress = q.lease != nil && time.Since(q.lease.grantedAt) > progressInterval-LeaseTimeout
+	})
+	return response, nil
+}
+
+func validateSubmit(request *wire.SubmitRequest) (content.FileKey, error) {
+	key, err := content.NewFileKey(request.Volume, request.File)
+	if err != nil {
+		return key, err
+	}
+	if size := len(request.GetQueued().GetSealedOperation()); size > maxOperationBytes {
+		return key, errcode.New(errcode.TooLarge, "sealed_operation has %d bytes, expected at most %d", size, maxOperationBytes)
+	}
+	if r := request.Range; r != nil && (r.BlockCount == 0 || r.FirstBlock > format.MaxBlockCount-uint64(r.BlockCount)) {
+		return key, errcode.New(errcode.InvalidArgument, "range of %d blocks at block %d is empty or past the largest file", r.BlockCount, r.FirstBlock)
+	}
+	return key, session.Validate(request.GetQueued().GetOperation())
+}
+
+// Admit decides whether a valid commit may be proposed. If so, the caller calls the returned function
+// with the response, or nil, once the proposal has ended. That function does not block.
+func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest) (finish func(*wire.CommitResponse), admitted bool) {
+	finish, admitted = func(*wire.CommitResponse) {}, true
+	isDirectEdge := request.Edge != nil && !request.Create
+	c.update(key, isDirectEdge, func(q *queue) {
+		switch held := q.lease; {
+		case held != nil && held.id == request.Lease:
+			held.isCommitting = true
+			finish = func(response *wire.CommitResponse) {
+				// Waking a batch of waiters would delay the shard's apply loop.
+				go c.update(key, false, func(q *queue) { q.endLease(held, response.GetStatus() == wire.CommitResponse_COMMITTED) })
+			}
+		case q.conflictsWith(request):
+			admitted = false
+		case isDirectEdge:
+			q.directCommitCount++
+			finish = func(*wire.CommitResponse) {
+				c.update(key, false, func(q *queue) {
+					q.directCommitCount--
+					q.dispatch()
+				})
+			}
+		}
+	})
+	return finish, admitted
+}
+
+// UpdateLease renews or releases a lease. It does nothing if the lease has ended.
+func (c *Coordinator) UpdateLease(request *wire.LeaseRequest) error {
+	key, err := content.NewFileKey(request.Volume, request.File)
+	if err != nil {
+		return err
+	}
+	c.update(key, false, func(q *queue) {
+		switch held := q.lease; {
+		case held == nil || held.id != request.Lease:
+		case request.Release:
+			q.endLease(held, false)
+		default:
+			held.timer.Reset(LeaseTimeout)
+		}
+	})
+	return nil
+}
+
+// Reset ends every lease and tells every waiting client to submit again. The server calls it when it
+// loses the leadership.
+func (c *Coordinator) Reset() {
+	c.mutex.Lock()
+	keys := slices.Collect(maps.Keys(c.queues))
+	c.mutex.Unlock()
+	for _, key := range keys {
+		c.update(key, false, func(q *queue) { q.flush(nil) })
+	}
+}
