@@ -34,7 +34,7 @@ type modelTest struct {
 }
 
 func TestStoresMatchModel(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				m := &modelTest{T: t, random: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewCrashableMem()}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -171,7 +172,7 @@ func (w writer) Set(key, value []byte) {
 		value = []byte{}
 	}
 	// Clipping the capacity makes an append to the result of Get copy it.
-	w.store.active.put(key, value[:len(value):len(value)])
+	w.store.active.put(key, slices.Clip(value))
 }
 
 func (w writer) Delete(key []byte) { w.store.active.put(key, nil) }

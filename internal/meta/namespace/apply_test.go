@@ -72,11 +72,13 @@ func (s *testShard) encodeChange(slot uint32, change any) []byte {
 	return encodeCommand(&wire.NamespaceCommand{Command: &wire.NamespaceCommand_Change{Change: request}})
 }
 
-func (s *testShard) applyChange(change any) error { return s.applyCommand(s.encodeChange(0, change)).err }
+func (s *testShard) applyChange(change any) error {
+	return s.applyCommand(s.encodeChange(0, change)).err
+}
 
-func encodeHold(sessionID uint64, file []byte, token uint64, release bool) []byte {
+func encodeHold(file []byte, token uint64, release bool) []byte {
 	holds := []*wire.UpdateHoldsRequest_Hold{{File: file, Token: token, Release: release}}
-	request := &wire.UpdateHoldsRequest{Volume: testVolume, Session: sessionID, Holds: holds}
+	request := &wire.UpdateHoldsRequest{Volume: testVolume, Session: 1, Holds: holds}
 	return encodeCommand(&wire.NamespaceCommand{Command: &wire.NamespaceCommand_UpdateHolds{UpdateHolds: request}})
 }
 
@@ -136,7 +138,7 @@ func (s *testShard) generateCommand(random *rand.Rand) []byte {
 		value := &wire.VersionedValue{Version: random.Uint64N(4), Sealed: []byte{3}}
 		return s.encodeChange(0, &wire.ChangeNamespaceRequest_SetAttributes{File: makeID(generateFile()), Value: value, Extended: generateFlag()})
 	case 8:
-		return encodeHold(1, makeID(generateFile()), 0, !generateFlag())
+		return encodeHold(makeID(generateFile()), 0, !generateFlag())
 	case 9:
 		return [][]byte{encodeReclaim(random.Uint64N(200)), encodeTrim(random.Uint64N(20)), encodeSessionRelease(1)}[random.IntN(3)]
 	default:
@@ -258,9 +260,10 @@ func TestExpiredSessionCannotCreateOrHold(t *testing.T) {
 	s.applyCommand(encodeReclaim(100))
 	require.True(t, s.hasInode(2), "the session is live")
 
-	session.SetLiveSessions(s, &wire.LiveSessions{Version: 1, HighestId: 1})
+	require.NoError(t, session.SetLiveSessions(s, &wire.LiveSessions{Version: 1, HighestId: 1}))
 	require.ErrorIs(t, s.applyChange(makeCreate(3, wire.Inode_FILE, makeKey(1, 'a'))), errcode.SessionExpired)
-	require.ErrorIs(t, s.applyCommand(encodeHold(1, makeID(2), 9, false)).err, errcode.SessionExpired)
+	require.ErrorIs(t, s.applyCommand(encodeHold(makeID(2), 9, false)).err, errcode.SessionExpired)
+	require.False(t, s.hasInode(3))
 	require.EqualValues(t, 1, findNextHolder(s, 0))
 	s.applyCommand(encodeSessionRelease(1))
 	s.applyCommand(encodeReclaim(100))
@@ -272,8 +275,8 @@ func TestReleasingLastHoldRestartsGracePeriod(t *testing.T) {
 	s, key := newTestShard(), makeKey(1, 'a')
 	require.NoError(t, s.applyChange(makeCreate(2, wire.Inode_FILE, key)))
 	require.NoError(t, s.applyChange(&wire.ChangeNamespaceRequest_Remove{Key: key}))
-	s.applyCommand(encodeHold(1, makeID(2), 5, false))
-	s.applyCommand(encodeHold(1, makeID(2), 5, true))
+	s.applyCommand(encodeHold(makeID(2), 5, false))
+	s.applyCommand(encodeHold(makeID(2), 5, true))
 	s.applyCommand(encodeReclaim(1))
 	require.True(t, s.hasInode(2))
 	require.Empty(t, ListTombstones(s, 1, 0, 10))
