@@ -42,6 +42,7 @@ func TestTreeMatchesKernel(t *testing.T) {
 						m.runOperation()
 					}
 					crashed.Start()
+					time.Sleep(5 * time.Second) // It rejoins before the next server crashes.
 					m.compareDirectory(m.root, format.RootID)
 				}
 			})
