@@ -64,6 +64,9 @@ type Options struct {
 	MaxPendingBytes int
 	// MaxSpareSegments is the number of removed segment files that are kept for recycling.
 	MaxSpareSegments int
+	// MinSegment is the least number of a new segment. A caller that stores positions sets it, so that
+	// they are not reused if segment files are lost.
+	MinSegment uint64
 }
 
 // Usage is the size of a log.
@@ -119,6 +122,7 @@ func Open(options Options) (*Log, error) {
 	l := &Log{options: options, directory: directory, handles: handles, stopped: make(chan struct{})}
 	l.batchQueued.L, l.batchDone.L = &l.mutex, &l.mutex
 	if err = l.recoverSegments(); err == nil {
+		l.tail.Segment = max(l.tail.Segment, options.MinSegment)
 		err = l.startSegment(l.tail.Segment)
 	}
 	if err != nil {

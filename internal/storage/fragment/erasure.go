@@ -51,6 +51,10 @@ func (s *Store) eraseQueuedRanges(ctx context.Context, activeSegment uint64) err
 		if err != nil || len(ranges) == 0 {
 			return err
 		}
+		// A crash must not make the overwritten blocks live again.
+		if err := s.persistChanges(isNeverNeeded); err != nil {
+			return err
+		}
 		if err := s.log.Erase(segment, ranges); err != nil && !errors.Is(err, errcode.NotFound) {
 			return err
 		}

@@ -129,32 +129,6 @@ func Open(options Options) (*Store, error) {
 	return s, nil
 }
 
-func (s *Store) recoverState() (err error) {
-	// The index comes first because it locks the directory.
-	if s.index, err = s.openIndex(); err != nil {
-		return err
-	}
-	if err := s.chooseSizes(); err != nil {
-		return err
-	}
-	s.log, err = segmentlog.Open(segmentlog.Options{
-		FS:               s.options.FS,
-		Directory:        s.getPath("log"),
-		SegmentSize:      s.options.SegmentSize,
-		MaxSpareSegments: min(maxSpareBytes/s.options.SegmentSize, 64),
-	})
-	if err != nil {
-		return err
-	}
-	if err := s.loadCheckpoint(); err != nil {
-		return err
-	}
-	if err := s.replayLog(); err != nil {
-		return err
-	}
-	return s.refreshSpace()
-}
-
 func (s *Store) getPath(name string) string {
 	return s.options.FS.PathJoin(s.options.Directory, name)
 }
