@@ -57,13 +57,11 @@ func (c *cache) initialize(mutex sync.Locker, sizeBytes int64) {
 	}
 }
 
-// rotate starts a new generation and returns the previous one.
-func (c *cache) rotate() *generation {
-	previous := c.generations[0]
+// rotate starts a new generation and drops the oldest.
+func (c *cache) rotate() {
 	copy(c.generations[1:], c.generations[:])
 	c.generations[0] = &generation{entries: map[Key]cachedEntry{}, values: map[string][]byte{}, unconfirmed: map[Key]int64{}}
 	c.rotated.Broadcast()
-	return previous
 }
 
 func (c *cache) isFull() bool {
