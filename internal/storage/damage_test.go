@@ -48,7 +48,8 @@ func TestDamageIsRepairedFromPartialReplicas(t *testing.T) {
 	runCluster(t, 3, nil, func(c *testCluster) {
 		blocks := c.writeBlocks(c.createFile(0), 0, 4)
 		time.Sleep(time.Second)
-		for name, blockIndices := range map[string][]uint64{"s0": {0, 1, 2}, "s1": {1, 2, 3}, "s2": {0, 3}} {
+		c.net.Partition([]string{"s1"}, []string{"s2"})
+		for name, blockIndices := range map[string][]uint64{"s0": {0, 1, 2, 3}, "s1": {0}, "s2": {3}} {
 			for _, blockIndex := range blockIndices {
 				c.markDamaged(name, blocks, blockIndex)
 			}

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,12 +39,41 @@ func (queue *deletionQueue) pop(maxChanges int) (batch deletionBatch, found bool
 	return batch, true
 }
 
+// countUnqueuedBytes returns the size of the blocks of changes that the queue does not hold already.
+// changes names each fragment once.
+func (queue *deletionQueue) countUnqueuedBytes(changes []fragment.Change) (byteCount int64) {
+	if len(changes) == 0 {
+		return 0
+	}
+	unqueued := map[fragment.Key]fragment.Bitmap{}
+	for _, change := range changes {
+		unqueued[change.Key] = change.Blocks
+	}
+	queue.mutex.Lock()
+	batches := slices.Clone(queue.batches)
+	queue.mutex.Unlock()
+	for _, batch := range batches {
+		for _, change := range batch.changes {
+			if blocks, found := unqueued[change.Key]; found {
+				unqueued[change.Key] = blocks.AndNot(change.Blocks)
+			}
+		}
+	}
+	for _, blocks := range unqueued {
+		byteCount += getBlocksSize(blocks)
+	}
+	return byteCount
+}
+
 // scheduleDeletions queues changes. If that overfills the queue, the caller applies the oldest.
 func (s *Server) scheduleDeletions(changes []fragment.Change) error {
 	if len(changes) == 0 {
 		return nil
 	}
-	batch := deletionBatch{changes: changes, byteCount: sumBytes(changes), dueTime: time.Now().Add(s.config.DeletionDelay)}
+	batch := deletionBatch{changes: changes, dueTime: time.Now().Add(s.config.DeletionDelay)}
+	for _, change := range changes {
+		batch.byteCount += getBlocksSize(change.Blocks)
+	}
 	queue := &s.deletions
 	queue.byteCount.Add(batch.byteCount)
 	queue.mutex.Lock()
@@ -73,9 +103,6 @@ func (s *Server) applyDueDeletions(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func sumBytes(changes []fragment.Change) (byteCount int64) {
-	for _, change := range changes {
-		byteCount += int64(change.Blocks.Count()) * format.SealedBlockSize
-	}
-	return byteCount
+func getBlocksSize(blocks fragment.Bitmap) int64 {
+	return int64(blocks.Count()) * format.SealedBlockSize
 }

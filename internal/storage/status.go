@@ -16,7 +16,8 @@ import (
 const thirdCopyDelay = 100 * time.Millisecond
 
 // getUsage counts as garbage what the store has yet to reclaim, the delayed deletions, and
-// otherGarbageBytes of the store's live blocks.
+// otherGarbageBytes of the store's live blocks. Until it is applied, the deletion of a block that
+// never arrived counts too.
 func (s *Server) getUsage(otherGarbageBytes int64) *wire.StorageUsage {
 	// In this order, a deletion that is applied meanwhile is counted twice and not missed.
 	undeletedBytes := s.deletions.byteCount.Load() + otherGarbageBytes
@@ -90,7 +91,7 @@ func (s *Server) measureBacklog(ctx context.Context) (missingCounts map[uint32]u
 	if err != nil {
 		return nil, 0, fmt.Errorf("cannot resolve unconfirmed fragments: %w", err)
 	}
-	return missingCounts, sumBytes(orphans), nil
+	return missingCounts, s.deletions.countUnqueuedBytes(orphans), nil
 }
 
 // countMissing counts the damaged fragments and the entries of the missing queue by group. The first
