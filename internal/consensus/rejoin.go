@@ -169,7 +169,7 @@ func (n *Node) runRejoin() {
 		current, blocker := n.surveyPeers()
 		if blocker == nil && previous.hasSameIncarnations(current) {
 			blocker = n.finishSurvey(current)
-		} else if blocker == nil {
+		} else if blocker == nil && previous == nil {
 			interval = 0
 		}
 		previous = current

@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,7 +36,9 @@ func TestTrapAcknowledgementFromEarlierIncarnation(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 		require.Greater(t, getLastIndex(n2.getGroup(0)), getLastIndex(n5.getGroup(0)))
 
-		c.partition([]*testServer{n1}, []*testServer{n2})
+		// With a wrong address for n1, n2's surveys end before n1's term does.
+		n2.members = slices.Clone(n1.members)
+		n2.members[slices.Index(c.servers, n1)].Address = "unused:1"
 		c.restartWithDisk(n2, oldDisk)
 		time.Sleep(100 * time.Millisecond)
 		// Heal would deliver X to n3 and n4, so their connections lose it first.
@@ -47,6 +51,9 @@ func TestTrapAcknowledgementFromEarlierIncarnation(t *testing.T) {
 
 		c.requireNoLeader([]*testServer{n2, n3, n4})
 		c.network.Heal()
+		n2.members = n1.members
+		c.crash(n2)
+		c.start(n2)
 		c.requireList(c.servers, "X")
 	})
 }
@@ -289,5 +296,54 @@ func TestOtherLayoutDoesNotRejoin(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		require.Contains(t, s.getStatus().RejoinBlocker, `this server's is "other"`)
 		require.Zero(t, s.getStatus().Groups[0].AppliedIndex)
+	})
+}
+
+// A heartbeat that was delayed across the restart must not commit entries that the old disk lacks.
+func TestHeartbeatFromBeforeSurveyIsIgnored(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 3}, func(t *testing.T, c *testCluster) {
+		leader := c.waitForLeader(c.servers, 0)
+		follower := c.listOthers(leader)[0]
+		oldDisk := c.copyDisk(follower)
+		c.commit("a")
+		before := leader.getStatus().Groups[0]
+		c.crash(c.servers...)
+		follower.disk = oldDisk
+		// The follower starts last, so that it finishes its survey while the others are in the old term.
+		c.start(c.listOthers(follower)...)
+		time.Sleep(time.Second)
+		c.start(follower)
+		c.waitUntil("the survey has ended", func() bool { return follower.getStatus().Groups[0].Voter })
+
+		g := follower.getGroup(0)
+		from := g.node.findMember(leader.name)
+		require.True(t, g.lock())
+		g.receive(from, 1<<62, &wire.RaftMessage{
+			Type: int32(raftpb.MsgHeartbeat), From: from.id, To: g.node.self.id, Term: before.Term, Commit: before.CommitIndex,
+		})
+		g.unlock()
+		require.Less(t, follower.getStatus().Groups[0].CommitIndex, before.CommitIndex)
+		c.requireList(c.servers, "a")
+	})
+}
+
+func TestSurveyNeedsTwoRoundsWithSameIncarnations(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 3}, func(t *testing.T, c *testCluster) {
+		c.crash(c.servers...)
+		var incarnation, increment atomic.Uint64
+		increment.Store(1)
+		server := rpc.NewServer(nil)
+		defer server.Close()
+		wire.Survey.Handle(server, func(context.Context, rpc.Peer, *wire.SurveyRequest) (*wire.SurveyResponse, error) {
+			return &wire.SurveyResponse{Name: "n3", Incarnation: incarnation.Add(increment.Load()), Groups: []*wire.GroupReport{{}}}, nil
+		})
+		listener, err := c.network.NewHost("n3", rpc.Peer{Role: rpc.RoleMeta, Name: "n3"}).Listen("n3:1")
+		require.NoError(t, err)
+		c.goroutines.Go(func() { _ = server.Serve(listener) })
+
+		c.start(c.servers[:2]...)
+		c.requireNoLeader(c.servers)
+		increment.Store(0)
+		c.waitForLeader(c.servers, 0)
 	})
 }
