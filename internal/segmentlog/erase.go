@@ -48,17 +48,24 @@ func (l *Log) Erase(number uint64, ranges []ByteRange) error {
 	return errors.Join(file.SyncData(), file.Close())
 }
 
-// eraseTail erases the bytes of file from offset on. vfs.File has no Truncate method, but the
-// operating system's files do.
-func eraseTail(file vfs.File, offset int64) error {
-	if truncater, ok := file.(interface{ Truncate(int64) error }); ok {
-		return truncater.Truncate(offset)
-	}
+// eraseTail durably erases the bytes of file from offset on, and returns the file's size.
+func eraseTail(file vfs.File, offset int64) (int64, error) {
 	info, err := file.Stat()
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return writeZeros(file, offset, info.Size())
+	// vfs.File has no Truncate method, but the operating system's files do. A negligible tail is
+	// overwritten instead, which spares the file system a journal commit.
+	if truncater, ok := file.(interface{ Truncate(int64) error }); ok && info.Size()-offset > offset/256 {
+		if err := truncater.Truncate(offset); err != nil {
+			return 0, err
+		}
+		return offset, file.Sync()
+	}
+	if err := writeZeros(file, offset, info.Size()); err != nil {
+		return 0, err
+	}
+	return info.Size(), file.SyncData()
 }
 
 // zeros is never modified.

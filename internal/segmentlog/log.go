@@ -67,6 +67,8 @@ type Options struct {
 	// MinSegment is the least number of a new segment. A caller that stores positions sets it, so that
 	// they are not reused if segment files are lost.
 	MinSegment uint64
+	// OnBatchDone, if set, runs on the writer goroutine after the callbacks of each group commit.
+	OnBatchDone func()
 }
 
 // Usage is the size of a log.

@@ -144,17 +144,11 @@ func (l *Log) sealActiveSegment() error {
 
 // sealSegment erases what follows the records of segment, syncs its file and renames it.
 func (l *Log) sealSegment(segment Segment, file vfs.File) (Segment, error) {
-	if err := eraseTail(file, segment.Size); err != nil {
-		return Segment{}, err
-	}
-	if err := file.Sync(); err != nil {
-		return Segment{}, err
-	}
-	info, err := file.Stat()
+	fileSize, err := eraseTail(file, segment.Size)
 	if err != nil {
 		return Segment{}, err
 	}
-	sealed := Segment{Number: segment.Number, Size: segment.Size, FileSize: info.Size(), sealed: true, salt: segment.salt}
+	sealed := Segment{Number: segment.Number, Size: segment.Size, FileSize: fileSize, sealed: true, salt: segment.salt}
 	return sealed, l.options.FS.Rename(l.getPath(segment), l.getPath(sealed))
 }
 

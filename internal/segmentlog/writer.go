@@ -3,6 +3,8 @@ package segmentlog
 import (
 	"fmt"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -10,6 +12,7 @@ const (
 	// maxBatchSize is the size at which a batch accepts no more records.
 	maxBatchSize   = 8 << 20
 	maxFreeBatches = 3
+	writeChunkSize = 1 << 20
 	// maxZeroFillSize is the most by which a small batch extends a file with zeros. A sync that
 	// changes the file size also commits the file system's journal; the batches that overwrite the
 	// zeros avoid that. See journal/log-layout.md.
@@ -122,10 +125,7 @@ func (l *Log) writeBatch(b *batch) error {
 	}
 	padded := append(b.data, make([]byte, paddedEnd-end)...) //nolint:gocritic // b.data keeps its length
 	b.data = padded[:length]
-	if _, err := l.active.file.WriteAt(padded, start); err != nil {
-		return err
-	}
-	if err := l.active.file.SyncData(); err != nil {
+	if err := writeDurably(l.active.file, padded, start); err != nil {
 		return err
 	}
 	segment.Size, segment.FileSize = end, max(segment.FileSize, paddedEnd)
@@ -133,6 +133,21 @@ func (l *Log) writeBatch(b *batch) error {
 	l.updateLastSegment(segment)
 	l.mutex.Unlock()
 	return nil
+}
+
+// writeDurably writes and syncs data. The disk works on one chunk while the next is copied.
+func writeDurably(file vfs.File, data []byte, offset int64) error {
+	for len(data) > 0 {
+		length := min(len(data), int(writeChunkSize-offset%writeChunkSize))
+		if _, err := file.WriteAt(data[:length], offset); err != nil {
+			return err
+		}
+		if data = data[length:]; len(data) > 0 {
+			startWriteback(file, offset, int64(length))
+		}
+		offset += int64(length)
+	}
+	return file.SyncData()
 }
 
 // failBatches stops the log and fails first and every queued batch.
@@ -150,6 +165,9 @@ func (l *Log) failBatches(first *batch, err error) {
 func (l *Log) finishBatch(b *batch, err error) {
 	for _, c := range b.callbacks {
 		c.done(c.position, err)
+	}
+	if l.options.OnBatchDone != nil {
+		l.options.OnBatchDone()
 	}
 	clear(b.callbacks)
 	l.mutex.Lock()

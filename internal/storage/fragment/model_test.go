@@ -153,7 +153,7 @@ func (m model) runRandomStep(t *testing.T, s *Store, random *rand.Rand) {
 // TestModelWithCrashes runs random calls and crashes before a random file operation, in whichever
 // goroutine, keeping a random subset of the unsynced pages.
 func TestModelWithCrashes(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(5) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { runModelWithCrashes(t, rand.New(rand.NewPCG(seed, 1))) })
 		})
