@@ -66,11 +66,7 @@ func (p page) getExtent(index int) extent {
 
 // findOverlap returns the indices [low, high) of the extents that overlap the blocks [first, end).
 func (p page) findOverlap(first, end uint64) (low, high int) {
-	// Each extent has at least one block, which bounds the index from both sides. In a fragmented
-	// page, that saves most of the search's cache misses.
-	offset := int(min(max(first, p.firstBlock)-p.firstBlock, pageBlocks))
-	lowest, highest := max(0, p.getCount()-(pageBlocks-offset)), min(p.getCount(), offset)
-	low = lowest + sort.Search(highest-lowest, func(i int) bool { return int(p.data[(lowest+i)*encodedExtentSize+1]) >= offset })
+	low = sort.Search(p.getCount(), func(i int) bool { return p.firstBlock+uint64(p.data[i*encodedExtentSize+1]) >= first })
 	for high = low; high < p.getCount() && p.firstBlock+uint64(p.data[high*encodedExtentSize]) < end; {
 		high++
 	}
