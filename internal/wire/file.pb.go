@@ -350,7 +350,7 @@ type LookupRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	File   []byte                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
-	// Ascending and disjoint; at most 65,536 blocks in total. It can be empty.
+	// Ascending and disjoint; at most 8,192 ranges and 65,536 blocks in total. It can be empty.
 	Ranges []*BlockRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// If set, the generation is the pinned one. A lost pin gives SessionExpired.
 	Pin           *PinID `protobuf:"bytes,4,opt,name=pin,proto3" json:"pin,omitempty"`

@@ -211,3 +211,22 @@ func TestCutListIsBounded(t *testing.T) {
 	f.finishSweeps()
 	f.commit(request)
 }
+
+func TestInvalidLookup(t *testing.T) {
+	f := newFixture(t)
+	request := newLookup(f.createFile(1), nil, 0, 1)
+	for name, test := range map[string]struct {
+		ranges   []*wire.BlockRange
+		expected errcode.Code
+	}{
+		"empty range":     {[]*wire.BlockRange{{}}, errcode.InvalidArgument},
+		"descending":      {[]*wire.BlockRange{{FirstBlock: 5, BlockCount: 1}, {BlockCount: 1}}, errcode.InvalidArgument},
+		"overflow":        {[]*wire.BlockRange{{FirstBlock: math.MaxUint64, BlockCount: 2}}, errcode.TooLarge},
+		"too many blocks": {[]*wire.BlockRange{{BlockCount: MaxLookupBlocks + 1}}, errcode.TooLarge},
+		"too many ranges": {make([]*wire.BlockRange, MaxLookupRanges+1), errcode.TooLarge},
+	} {
+		request.Ranges = test.ranges
+		_, err := query(f, f.Lookup, request)
+		require.ErrorIs(t, err, test.expected, name)
+	}
+}

@@ -17,6 +17,8 @@ const (
 	MaxSealedSize = 256
 	// MaxLookupBlocks limits the blocks in all ranges of a lookup.
 	MaxLookupBlocks = 65536
+	// MaxLookupRanges limits the ranges of a lookup. Each can cost a disk read while commits wait.
+	MaxLookupRanges = 8192
 )
 
 func newInvalidError(format string, arguments ...any) error {
@@ -48,6 +50,9 @@ func (v *rangeValidator) addRange(firstBlock uint64, blockCount uint32) error {
 }
 
 func validateRanges(ranges []*wire.BlockRange) error {
+	if err := checkLimit("lookup range count", len(ranges), MaxLookupRanges); err != nil {
+		return err
+	}
 	var validator rangeValidator
 	for _, blocks := range ranges {
 		if err := validator.addRange(blocks.FirstBlock, blocks.BlockCount); err != nil {
