@@ -286,6 +286,22 @@ func TestErasedBlocksLeaveDisk(t *testing.T) {
 	})
 }
 
+func TestErasedBlockLeavesTailOfRecycledSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openStore(t, vfs.NewMem(), func(options *Options) { options.MaxGarbageAge = time.Nanosecond })
+		mustPut(t, s, newRange(1, 0, 40))
+		mustApply(t, s, Delete, newRange(1, 0, 39))
+		time.Sleep(reclaimInterval + time.Second)
+		// This put recycles the compacted segment, and ends before the old copy of block 39.
+		mustPut(t, s, newRange(2, 0, 31))
+		segments := s.log.ListSegments()
+		require.True(t, segments[len(segments)-1].Recycled)
+		mustApply(t, s, Erase, newRange(1, 39, 1))
+		time.Sleep(3 * reclaimInterval)
+		require.False(t, isOnDisk(t, s, newRange(1, 39, 1)))
+	})
+}
+
 func TestErasureQueueAndGarbageAgeSurviveCrash(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := vfs.NewCrashableMem()
