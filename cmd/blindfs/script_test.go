@@ -49,6 +49,7 @@ func TestScripts(t *testing.T) {
 			"expect-exit":        expectExitCode,
 			"create-random-file": createRandomFile,
 			"kill-node":          killNode,
+			"release-address":    releaseAddress,
 			"wait-until-healthy": waitUntilHealthy,
 		},
 	})
@@ -80,11 +81,24 @@ func createRandomFile(script *testscript.TestScript, _ bool, arguments []string)
 
 // killNode implements "kill-node ID". It uses the PID in cluster/cluster.json, and does not wait.
 func killNode(script *testscript.TestScript, _ bool, arguments []string) {
+	_, node := findNode(script, arguments[0])
+	script.Check(syscall.Kill(node.PID, syscall.SIGKILL))
+}
+
+// releaseAddress implements "release-address ID VARIABLE". It kills the node, and sets VARIABLE
+// to the address on which the node served profiles.
+func releaseAddress(script *testscript.TestScript, _ bool, arguments []string) {
+	cluster, node := findNode(script, arguments[0])
+	script.Check(cluster.Kill(node.ID))
+	script.Setenv(arguments[1], node.ProfileAddress)
+}
+
+func findNode(script *testscript.TestScript, id string) (*devcluster.Cluster, devcluster.Node) {
 	cluster, err := devcluster.Open(devcluster.Options{Directory: script.MkAbs("cluster")})
 	script.Check(err)
-	node, err := cluster.GetNode(arguments[0])
+	node, err := cluster.GetNode(id)
 	script.Check(err)
-	script.Check(syscall.Kill(node.PID, syscall.SIGKILL))
+	return cluster, node
 }
 
 func waitUntilHealthy(script *testscript.TestScript, _ bool, _ []string) {

@@ -144,13 +144,6 @@ func TestVerifierDetectsFaults(t *testing.T) {
 			return 0, errcode.DataMissing
 		}}},
 		{"lost write", "small-write", &faultyVolume{period: 200, writeAt: func(*memoryVolume, format.FileID, []byte, int64) error { return nil }}},
-		{"write that reverts its neighbours", "small-write", &faultyVolume{period: 2, writeAt: func(v *memoryVolume, file format.FileID, data []byte, offset int64) error {
-			start := offset / format.BlockSize * format.BlockSize
-			merged := make([]byte, offset-start)
-			_, _ = v.ReadAt(ctx, file, merged, start)
-			time.Sleep(20 * time.Millisecond)
-			return v.WriteAt(ctx, file, append(merged, data...), start)
-		}}},
 		{"lost append", "shared-log", &faultyVolume{period: 5000, append: func(v *memoryVolume, file format.FileID, _ []byte) (int64, error) {
 			return v.Append(ctx, file, nil)
 		}}},
@@ -283,6 +276,43 @@ func TestLogHistoryRejectsReorderedAppends(t *testing.T) {
 	require.ErrorContains(t, newLogHistory(operations, 0).check(content, true), "lies after one that started later")
 }
 
+func TestLargeFileWithConcurrentWriters(t *testing.T) {
+	const prefill, first, second = pattern(1), pattern(2), pattern(3)
+	// The first write covers [0, 200) and the second [100, 300). Each case lists the three 100-byte parts.
+	for _, test := range []struct {
+		name                  string
+		isConcurrent, isValid bool
+		parts                 [3]pattern
+	}{
+		{"first wins a race", true, true, [3]pattern{first, first, second}},
+		{"second wins a race", true, true, [3]pattern{first, second, second}},
+		{"second reverts the rest of the block", true, false, [3]pattern{prefill, second, second}},
+		{"overlap keeps the old data", true, false, [3]pattern{first, prefill, second}},
+		{"stale read", false, false, [3]pattern{first, first, second}},
+	} {
+		file := newLargeFile(prefill, 300)
+		firstWrite := file.beginWrite(0, 200, first)
+		if !test.isConcurrent {
+			file.endWrite(firstWrite, 300, nil)
+		}
+		file.endWrite(file.beginWrite(100, 300, second), 300, nil)
+		if test.isConcurrent {
+			file.endWrite(firstWrite, 300, nil)
+		}
+		content := make([]byte, 300)
+		for index, part := range test.parts {
+			part.fill(content[index*100:][:100], int64(index*100))
+		}
+		_, isWrong := findMismatch(content, 0, file.beginRead(0, 300).versions)
+		require.Equal(t, test.isValid, !isWrong, test.name)
+
+		first.fill(content[100:150], 100)
+		second.fill(content[150:200], 150)
+		_, isWrong = findMismatch(content, 0, file.beginRead(0, 300).versions)
+		require.True(t, isWrong, "%s, with a torn overlap", test.name)
+	}
+}
+
 func TestLargeFileModelDoesNotGrowWithWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		volume, file := newMemoryVolume(1), newLargeFile(1, 2*format.BlockSize)
@@ -300,7 +330,7 @@ func TestLargeFileModelDoesNotGrowWithWrites(t *testing.T) {
 func TestPatternHasRandomAccess(t *testing.T) {
 	whole := pattern(7).fill(make([]byte, 64), 0)
 	require.NotContains(t, whole, byte(0))
-	for start := range len(whole) {
+	for start := range whole {
 		for end := start; end <= len(whole); end++ {
 			require.Equal(t, whole[start:end], pattern(7).fill(make([]byte, end-start), int64(start)))
 		}

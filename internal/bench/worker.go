@@ -22,7 +22,7 @@ type worker struct {
 	random *rand.Rand
 	buffer []byte
 
-	operationCount int
+	operationCount int          // starts at the client's index, so that the clients' reads are staggered
 	files          []*largeFile // those it writes, the most popular first
 	fileRanks      *rand.Zipf
 	allFileRanks   *rand.Zipf
@@ -37,7 +37,8 @@ func newWorker(ctx context.Context, r *run, index int) (*worker, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &worker{run: r, volume: volume, close: closeVolume, random: rand.New(rand.NewPCG(r.Seed, uint64(index)))}, nil
+	random := rand.New(rand.NewPCG(r.Seed, uint64(index)))
+	return &worker{run: r, volume: volume, close: closeVolume, random: random, operationCount: index}, nil
 }
 
 // getBuffer returns size bytes that are valid until the next call.

@@ -197,6 +197,9 @@ func (s *Server) getMetaConfig(network rpc.Network, logger *slog.Logger) meta.Co
 		},
 	}
 	for _, member := range s.MetaServers {
+		if member.Name == s.Name {
+			member.Address = s.Address // It differs on a replacement.
+		}
 		metaConfig.Members = append(metaConfig.Members, consensus.Member(member))
 	}
 	return metaConfig

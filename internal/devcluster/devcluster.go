@@ -152,7 +152,7 @@ func describeServer(server *deployment.Server) Node {
 	return Node{ID: server.Name, Role: server.Role, Address: server.Address, DataDirectory: server.DataDirectory, ProfileAddress: server.ProfileAddress}
 }
 
-// AddStorage creates and starts another storage node.
+// AddStorage starts another storage node, and returns once the placement map lists it.
 func (c *Cluster) AddStorage(ctx context.Context) (node Node, err error) {
 	err = c.update(func() error {
 		addresses, err := findFreeAddresses(2, c.nodes)
@@ -172,6 +172,9 @@ func (c *Cluster) AddStorage(ctx context.Context) (node Node, err error) {
 	}
 	if err := c.Restart(ctx, node.ID); err != nil {
 		return Node{}, err
+	}
+	if err := c.waitUntilRegistered(ctx, node.ID); err != nil {
+		return Node{}, fmt.Errorf("node %s has not registered; see %s: %w", node.ID, c.GetLogPath(node.ID), err)
 	}
 	return c.GetNode(node.ID)
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/blindfs/blindfs/internal/config"
 	"github.com/blindfs/blindfs/internal/deployment"
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/wire"
 )
 
 const (
@@ -130,18 +132,38 @@ func (c *Cluster) startRemaining(started map[string]bool) error {
 	return nil
 }
 
-// probeWrite creates the default volume if needed, and writes a file that has no name.
-func (c *Cluster) probeWrite(ctx context.Context) error {
+func (c *Cluster) dial(ctx context.Context) (*client.Client, error) {
 	file, err := config.Load(c.ConfigPath())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	clientConfig, err := file.ClientConfig()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	clientConfig.Timeout = startTimeout
-	connection, err := client.Dial(ctx, clientConfig)
+	return client.Dial(ctx, clientConfig)
+}
+
+func (c *Cluster) waitUntilRegistered(ctx context.Context, id string) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	connection, err := c.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	for ; ; time.Sleep(pollInterval) {
+		cluster, err := connection.Meta().RefreshCluster(ctx)
+		if err != nil || slices.ContainsFunc(cluster.Placement.GetServers(), func(server *wire.StorageServer) bool { return server.Name == id }) {
+			return err
+		}
+	}
+}
+
+// probeWrite creates the default volume if needed, and writes a file that has no name.
+func (c *Cluster) probeWrite(ctx context.Context) error {
+	connection, err := c.dial(ctx)
 	if err != nil {
 		return err
 	}

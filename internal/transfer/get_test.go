@@ -1,0 +1,44 @@
+package transfer
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func TestSparseWriterKeepsContent(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	run := rapid.Custom(func(t *rapid.T) []byte {
+		length := rapid.SampledFrom([]int{1, 4095, 4096, 4097, 8192}).Draw(t, "length")
+		return bytes.Repeat([]byte{rapid.ByteRange(0, 1).Draw(t, "value")}, length)
+	})
+	writes := rapid.SliceOfN(rapid.SliceOfN(run, 0, 6), 1, 3)
+	for seed := range 200 {
+		file, err := os.Create(path)
+		require.NoError(t, err)
+		writer, expected := &sparseWriter{file: file, progress: &Progress{}}, []byte{}
+		for _, runs := range writes.Example(seed) {
+			data := bytes.Join(runs, nil)
+			byteCount, err := writer.Write(data)
+			require.NoError(t, err)
+			require.Equal(t, len(data), byteCount)
+			expected = append(expected, data...)
+		}
+		require.NoError(t, file.Truncate(int64(len(expected))))
+		require.NoError(t, file.Close())
+		actual, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, actual), "seed %d", seed)
+	}
+}
+
+func TestValidateName(t *testing.T) {
+	for _, name := range []string{"", ".", "..", "../a", "a/b", "/a"} {
+		require.Error(t, validateName(name), name)
+	}
+	require.NoError(t, validateName("..a b"))
+}
