@@ -40,6 +40,7 @@ func (n *Node) openLog() (err error) {
 		Directory:        n.config.FS.PathJoin(n.config.Directory, logDirectoryName),
 		SegmentSize:      n.config.LogSegmentBytes,
 		MaxSpareSegments: segmentsPerCheckpoint + 1,
+		OnBatchDone:      n.flushPeers,
 		// Append must never block, because it is called with a group locked and from the log's own
 		// callbacks. Each group bounds its share instead; see isWriteQueueFull.
 		MaxPendingBytes: math.MaxInt32,
@@ -118,7 +119,7 @@ func (g *Group) finishWrite(at segmentlog.Position, err error) {
 	if !g.lock() {
 		return
 	}
-	defer g.unlock()
+	defer g.unlockWithoutFlush() // the log flushes after the last callback of a sync
 	write := g.pendingWrites[0]
 	g.pendingWrites[0] = pendingWrite{}
 	g.pendingWrites = g.pendingWrites[1:]

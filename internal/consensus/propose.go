@@ -20,7 +20,7 @@ const (
 	maxEntryBytes    = 256 << 10
 	// Commands wait in the queue, and so share an entry, while this many entries are uncommitted.
 	// A full entry waits only for the higher limit. See journal/raft-pipeline.md.
-	maxUncommittedEntries     = 1
+	maxUncommittedEntries     = 2
 	maxUncommittedFullEntries = 16
 )
 
