@@ -238,22 +238,22 @@ func (c *testCluster) waitUntilCaughtUp(servers ...*testServer) {
 }
 
 // findLeader returns the running server that leads group in the highest term, or nil.
-func findLeader(servers []*testServer, group int) (leader *testServer, replica *Group) {
+func findLeader(servers []*testServer, group int) (leader *testServer) {
 	var highestTerm uint64
 	for _, s := range servers {
 		if node := s.node.Load(); node != nil {
 			if term, isLeader := node.Group(uint32(group)).Leadership(); isLeader && term > highestTerm {
-				leader, replica, highestTerm = s, node.Group(uint32(group)), term
+				leader, highestTerm = s, term
 			}
 		}
 	}
-	return leader, replica
+	return leader
 }
 
 func (c *testCluster) waitForLeader(servers []*testServer, group int) (leader *testServer) {
 	c.t.Helper()
 	c.waitUntil("there is a leader", func() bool {
-		leader, _ = findLeader(servers, group)
+		leader = findLeader(servers, group)
 		return leader != nil
 	})
 	return leader
@@ -297,16 +297,16 @@ func (c *testCluster) requireList(servers []*testServer, expected ...string) {
 func (c *testCluster) requireNoLeader(servers []*testServer) {
 	c.t.Helper()
 	for range 100 {
-		if leader, _ := findLeader(servers, 0); leader != nil {
+		if leader := findLeader(servers, 0); leader != nil {
 			c.t.Fatalf("%s is the leader, expected none", leader.name)
 		}
 		time.Sleep(tickInterval)
 	}
 }
 
-func makeCommands(prefix string, count, size int) (commands []string) {
+func makeCommands(count, size int) (commands []string) {
 	for index := range count {
-		commands = append(commands, fmt.Sprintf("%s%0*d", prefix, size, index))
+		commands = append(commands, fmt.Sprintf("%0*d", size, index))
 	}
 	return commands
 }

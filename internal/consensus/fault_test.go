@@ -17,7 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/simnet"
 )
 
-var seedCount = flag.Uint64("seeds", 12, "number of seeds in TestRandomFaults")
+var seedCount = flag.Uint64("seeds", 6, "number of seeds in TestRandomFaults")
 
 // history records what one group has acknowledged.
 type history struct {

@@ -43,7 +43,7 @@ func TestCommitReadAndPowerLoss(t *testing.T) {
 func TestCommandsShareEntriesAndKeepOrder(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 3}, func(t *testing.T, c *testCluster) {
 		leader := c.waitForLeader(c.servers, 0)
-		commands := makeCommands("", 1000, 8)
+		commands := makeCommands(1000, 8)
 		var pending sync.WaitGroup
 		for index, command := range commands {
 			pending.Add(1)
@@ -161,7 +161,7 @@ func TestSlowApplyCausesNoElection(t *testing.T) {
 }
 
 func TestLeaderWithStalledDiskGivesWay(t *testing.T) {
-	runCluster(t, clusterOptions{serverCount: 3}, func(t *testing.T, c *testCluster) {
+	runCluster(t, clusterOptions{serverCount: 3}, func(_ *testing.T, c *testCluster) {
 		leader := c.waitForLeader(c.servers, 0)
 		leader.syncDelay.Store(int64(time.Minute))
 		c.commit("a")
@@ -188,7 +188,7 @@ func TestLeadersSpreadAndReturn(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 3, groupCount: 6}, func(_ *testing.T, c *testCluster) {
 		isBalanced := func() bool {
 			for group := range c.groupCount {
-				if leader, _ := findLeader(c.servers, group); leader != c.servers[group%3] {
+				if leader := findLeader(c.servers, group); leader != c.servers[group%3] {
 					return false
 				}
 			}
@@ -230,7 +230,7 @@ func TestLogIsTruncated(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 3, groupCount: 2, retentionBytes: 32 << 10}, func(t *testing.T, c *testCluster) {
 		// Group 1 is idle afterwards, so its records end up in removed segments.
 		require.NoError(t, proposeWithTimeout(c.waitForLeader(c.servers, 1).getGroup(1), "idle"))
-		commands := makeCommands("", 400, 1000)
+		commands := makeCommands(400, 1000)
 		c.commit(commands...)
 		time.Sleep(time.Second)
 		for _, s := range c.servers {
@@ -281,7 +281,7 @@ func TestLaggingFollowerGetsSnapshot(t *testing.T) {
 		follower := c.servers[2]
 		c.network.Isolate(follower.name)
 		c.network.ResetConnections(follower.name)
-		commands := makeCommands("", 100, 10000)
+		commands := makeCommands(100, 10000)
 		c.commit(commands...)
 		time.Sleep(3 * time.Second)
 		c.network.Heal()
@@ -299,7 +299,7 @@ func TestSlowSnapshotUnderLoadIsSentOnce(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 3, segmentBytes: 256 << 10, retentionBytes: 32 << 10}, func(t *testing.T, c *testCluster) {
 		follower := c.servers[2]
 		c.crash(follower)
-		before, during := makeCommands("", 100, 10000), makeCommands("", 100, 1000)
+		before, during := makeCommands(100, 10000), makeCommands(100, 1000)
 		c.commit(before...)
 		time.Sleep(3 * time.Second)
 		c.network.SetHostFaults(follower.name, simnet.Faults{BytesPerSecond: 1 << 20})

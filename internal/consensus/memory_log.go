@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"sort"
 
 	"go.etcd.io/raft/v3"
@@ -99,7 +100,7 @@ func (l *memoryLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
 	for index := low; index < high && (index == low || uint64(l.measureBytes(low-1, index)) <= maxBytes); index++ {
 		entries = append(entries, l.getSlot(index).entry)
 	}
-	return entries[:len(entries):len(entries)], nil
+	return slices.Clip(entries), nil
 }
 
 // Term implements raft.Storage.
