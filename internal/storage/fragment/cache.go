@@ -115,23 +115,13 @@ func (s *Store) waitForCache() error {
 // loadEntry returns the current entry of key. The caller holds the mutex, which is released while
 // Pebble is read.
 func (s *Store) loadEntry(key Key) (entry, error) {
-	var loaded entry
-	var loadedIn *generation
 	for s.err == nil {
 		if e, ok := s.cache.findEntry(key); ok {
 			return e, nil
 		}
-		// Without a rotation since the read, any change to the entry would be in the cache.
-		if loadedIn == s.cache.generations[0] {
-			if s.cache.isFull() {
-				s.checkpointNeeded.notify()
-			} else {
-				loadedIn.entries[key] = newCachedEntry(loaded)
-			}
-			return loaded, nil
-		}
-		loaded, loadedIn = entry{}, s.cache.generations[0]
+		g := s.cache.generations[0]
 		s.mutex.Unlock()
+		var loaded entry
 		err := s.readIndex(encodeIndexKey(fragmentTable, key), func(value []byte) (err error) {
 			loaded, err = decodeEntry(value)
 			return err
@@ -140,6 +130,16 @@ func (s *Store) loadEntry(key Key) (entry, error) {
 			s.fail(err)
 		}
 		s.mutex.Lock()
+		// Without a rotation, any change to the entry during the read is in g.
+		if _, isChanged := g.entries[key]; isChanged || g != s.cache.generations[0] || s.err != nil {
+			continue
+		}
+		if s.cache.isFull() {
+			s.checkpointNeeded.notify()
+		} else {
+			g.entries[key] = newCachedEntry(loaded)
+		}
+		return loaded, nil
 	}
 	return entry{}, s.err
 }
