@@ -16,27 +16,27 @@ func Example() {
 	ctx := context.Background()
 	client, err := blindfs.Connect(ctx, "") // reads the file that BLINDFS_CONFIG names
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	defer client.Close()
 	volume, err := client.Volume(ctx, "")
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 
 	file, err := volume.Create(ctx, "/greeting.txt")
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	defer file.Close()
 	if _, err := fmt.Fprintln(file, "hello, world"); err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	if _, err := file.WriteAt([]byte("blind"), 7); err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	if _, err := volume.Get(ctx, "/greeting.txt", os.Stdout); err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 
 	_, err = volume.Stat(ctx, "/missing")
@@ -53,13 +53,13 @@ func ExampleFile_Append() {
 
 	file, err := volume.OpenFile(ctx, "/audit.log", os.O_WRONLY|os.O_CREATE, 0o644)
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	defer file.Close()
 	for _, record := range []string{"opened\n", "closed\n"} {
 		offset, err := file.Append([]byte(record))
 		if err != nil {
-			log.Fatal(err)
+			log.Panic(err)
 		}
 		fmt.Println(offset)
 	}
@@ -73,24 +73,24 @@ func ExampleFile_Pin() {
 	volume, disconnect := createExampleVolume(ctx)
 	defer disconnect()
 	if err := volume.WriteFile(ctx, "/ledger", []byte("balance: 100\n"), 0o644); err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 
 	file, err := volume.Open(ctx, "/ledger")
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	defer file.Close()
 	snapshot, err := file.Pin()
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	defer snapshot.Close()
 	if err := volume.Truncate(ctx, "/ledger", 0); err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	if _, err := snapshot.WriteTo(os.Stdout); err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	// Output: balance: 100
 }
@@ -100,10 +100,10 @@ func ExampleVolume_FS() {
 	volume, disconnect := createExampleVolume(ctx)
 	defer disconnect()
 	if err := volume.MkdirAll(ctx, "/filings/2026", 0o755); err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	if _, err := volume.Put(ctx, "/filings/2026/brief.txt", strings.NewReader("..."), blindfs.PutOptions{}); err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 
 	fmt.Println(fs.Glob(volume.FS(ctx), "filings/*/*.txt"))

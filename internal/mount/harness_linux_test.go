@@ -50,8 +50,7 @@ type mountProcess struct {
 }
 
 func startMount(t *testing.T, cluster *devcluster.Cluster, flags ...string) *mountProcess {
-	// Other users cannot traverse t.TempDir.
-	path, err := os.MkdirTemp("", "blindfs-mount-")
+	path, err := os.MkdirTemp("", "blindfs-mount-") //nolint:usetesting // Other users cannot traverse t.TempDir.
 	require.NoError(t, err)
 	m := &mountProcess{path: path, exited: make(chan struct{})}
 	var output bytes.Buffer

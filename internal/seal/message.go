@@ -108,7 +108,8 @@ func (f *FileKeys) open(destination []byte, purpose Purpose, sealed, context []b
 }
 
 func (f *FileKeys) encodeAssociatedData(buffer *associatedDataBuffer, purpose Purpose, epoch uint32, context []byte) []byte {
-	data := append(buffer[:0], format.Version, byte(purpose))
+	data := buffer[:0]
+	data = append(data, format.Version, byte(purpose))
 	data = append(data, f.scope[:]...)
 	data = binary.BigEndian.AppendUint32(data, epoch)
 	return append(data, context...)
