@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// preferredIOSize is st_blksize. Programs size their buffers by it, and each write is a commit.
-	preferredIOSize = 128 << 10
+	// preferredIOSize is st_blksize. Programs size their buffers by it, and each write is a commit
+	// (journal/mount.md).
+	preferredIOSize = 1 << 20
 	// statBlockSize is the unit of st_blocks.
 	statBlockSize = 512
 )

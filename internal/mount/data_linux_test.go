@@ -23,6 +23,7 @@ func TestData(t *testing.T) {
 	f.runCase("OpenTruncates", testOpenTruncates)
 	f.runCase("AlternatingAppends", testAlternatingAppends)
 	f.runCase("ConcurrentAppends", testConcurrentAppends)
+	f.runCase("LargestAtomicAppend", testLargestAtomicAppend)
 	f.runCase("AppendFlagFollowsFcntl", testAppendFlagFollowsFcntl)
 	f.runCase("CopyTruncate", testCopyTruncate)
 	f.runCase("SizeIsNeverStale", testSizeIsNeverStale)
@@ -112,6 +113,28 @@ func testConcurrentAppends(f *fixture) {
 	}
 	require.NoError(f, writers.Wait())
 	f.requireRecords("log", recordCounts)
+}
+
+// testLargestAtomicAppend uses the size that fits 256 pages at any alignment of the buffer.
+func testLargestAtomicAppend(f *fixture) {
+	const recordSize, recordsPerWriter = 1<<20 - 4095, 4
+	var writers errgroup.Group
+	for letter, path := range map[byte]string{'a': f.onA("log"), 'b': f.onB("log")} {
+		file := f.openFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+		record := []byte(repeatByte(letter, 4095+recordSize))[4095:]
+		writers.Go(func() (err error) {
+			for index := 0; index < recordsPerWriter && err == nil; index++ {
+				_, err = file.Write(record)
+			}
+			return err
+		})
+	}
+	require.NoError(f, writers.Wait())
+	log := readFile(f.T, f.onA("log"))
+	require.Equal(f, 2*recordsPerWriter*recordSize, len(log))
+	for ; log != ""; log = log[recordSize:] {
+		require.Equal(f, recordSize, strings.Count(log[:recordSize], log[:1]))
+	}
 }
 
 func testAppendFlagFollowsFcntl(f *fixture) {
