@@ -51,7 +51,19 @@ The other options were only reasoned about:
 - `Get` has no error result, and returning nil for a failed read would let one replica act on a key that is absent only
   there. A read error therefore unwinds the transaction and fails the database.
 
-## Remaining cost
+## Remaining cost: misses
 
-A cache miss within `Update` is read synchronously under the Store's lock. If cold keys come to limit a shard, the next
-step is to prefetch a command's keys when it is proposed, in parallel with its replication.
+A cache miss within `Update` is read synchronously under the Store's lock. A creation checks two keys that are always
+absent, and in a profile of 200,000 creations those reads were 72% of the time spent in `Update`.
+
+Pebble's `Get` ignores the Bloom filters of the last level, so I tried an iterator with `UseL6Filters` instead. Both versions
+ran at the same time, three times, at a load average above 30:
+
+| | `Get` | Iterator with last-level filters |
+| --- | --- | --- |
+| 200,000 creations in one directory, in-process cluster | 23.9, 15.8, 20.5 s | 19.2, 11.6, 15.5 s |
+| Increment of existing keys (2,000,000 keys, 500,000 increments) | 4.78, 5.27, 5.80 us | 5.84, 5.58, 5.78 us |
+
+It is 1.2 to 1.4 times faster for absent keys and up to 1.2 times slower for present ones. I kept `Get`: a small write reads
+present keys, and with a billion files the last level's filters would not fit in the block cache, so each read would load
+one. If cold keys come to limit a shard, the next step is to prefetch a command's keys in parallel with its replication.
