@@ -2,7 +2,7 @@
 # Model-checks rejoin.pml with spin and gcc: the rule must hold, and must fail without each safeguard.
 #
 #   check.sh         the quick configurations
-#   check.sh full    also the large ones, which take about 15 minutes and 4 GB of memory
+#   check.sh full    also the large ones, which take about 12 minutes and several GB of memory
 set -euo pipefail
 
 model=$(realpath "$(dirname "$0")/rejoin.pml")

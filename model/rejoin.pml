@@ -203,7 +203,7 @@ inline finish_survey() {
   if
   :: role[server] == REJOINING ->
      raise_term(survey_term[server]);
-#if defined(WITHOUT_TERM_INCREMENT)
+#ifdef WITHOUT_TERM_INCREMENT
      voted = voted | BIT(server);
 #else
      if
@@ -253,12 +253,10 @@ inline check_invariants() {
        for (j : entry_term[i] + 1 .. MAX_TERM) {
          CHECK(leader_completeness, elected_with[j] == 0 || CONTAINS(elected_with[j] - 1, i))
        }
-#ifndef IGNORE_MATCH
        /* A heartbeat tells a voter to commit what it once acknowledged, so it must still have that. */
        for (j : 0 .. SERVERS - 1) {
          CHECK(match_is_true, role[j] == REJOINING || !HAS(acknowledged[i], j) || term[j] > entry_term[i] || CONTAINS(last[j], i))
        }
-#endif
     :: else
     fi
   }
