@@ -54,6 +54,8 @@ type Config struct {
 	// Server is where Start registers the node's handlers.
 	Server *rpc.Server
 	Logger *slog.Logger
+	// WallClock supplies Entry.Time. The default is time.Now.
+	WallClock func() time.Time
 	// StateMachines has one element per group.
 	StateMachines []StateMachine
 	// Layout describes the settings that the state machines depend on. A server does not rejoin
@@ -74,6 +76,9 @@ type Config struct {
 func (config Config) withDefaults() Config {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Database.Logger = cmp.Or(config.Database.Logger, config.Logger)
+	if config.WallClock == nil {
+		config.WallClock = time.Now
+	}
 	config.LogSegmentBytes = cmp.Or(config.LogSegmentBytes, 16<<20)
 	config.LogRetentionBytes = cmp.Or(config.LogRetentionBytes, 256<<20)
 	return config

@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/wire"
@@ -121,7 +120,7 @@ func (g *Group) proposeNextEntry() bool {
 
 // proposeEntry appends batch to the log of a leader whose output has been drained.
 func (g *Group) proposeEntry(batch *wire.CommandBatch, callbacks []callback) bool {
-	batch.UnixNanoseconds = time.Now().UnixNano()
+	batch.UnixNanoseconds = g.node.config.WallClock().UnixNano()
 	if err := g.raft.Propose(mustMarshal(batch)); err != nil {
 		g.isTransferring = true
 		return false

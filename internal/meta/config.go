@@ -40,6 +40,8 @@ type Config struct {
 	Network   rpc.Network
 	// Logger defaults to discarding.
 	Logger *slog.Logger
+	// WallClock supplies commit times. The default is time.Now.
+	WallClock func() time.Time
 	// MemoryBytes is the budget of the database's caches and buffers. The default is 512 MiB.
 	MemoryBytes int64
 	// LogSegmentBytes and LogRetentionBytes size the Raft log, as in consensus.Config.

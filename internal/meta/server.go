@@ -111,6 +111,7 @@ func (s *Server) startNode() (err error) {
 		Pool:              s.pool,
 		Server:            s.rpcServer,
 		Logger:            config.Logger,
+		WallClock:         config.WallClock,
 		StateMachines:     stateMachines,
 		Layout:            formatLayout(config),
 		Database:          kv.Options{MemoryBytes: config.MemoryBytes},

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -28,7 +29,8 @@ import (
 // VolumeName is the volume that every cluster starts with.
 const VolumeName = "default"
 
-const dataDirectory = "/data"
+// DataDirectory is where every server keeps its files on its disk.
+const DataDirectory = "/data"
 
 // Options configures a Cluster. The zero value gives 3 metadata and 4 storage servers.
 type Options struct {
@@ -38,6 +40,8 @@ type Options struct {
 	ConfigureMeta    func(*meta.Config)
 	ConfigureStorage func(*storage.Config)
 	Logger           *slog.Logger
+	// Observe, if set, sees every request that a server receives. It is called concurrently.
+	Observe func(server *Node, caller rpc.Peer, request rpc.Message)
 }
 
 // Cluster is a running cluster. Its methods fail the test on an error. One goroutine at a time may
@@ -97,12 +101,12 @@ func (c *Cluster) AddStorage() *Node {
 }
 
 // GetNodes returns all servers.
-func (c *Cluster) GetNodes() []*Node { return append(c.Meta[:len(c.Meta):len(c.Meta)], c.Storage...) }
+func (c *Cluster) GetNodes() []*Node { return slices.Concat(c.Meta, c.Storage) }
 
 // NewClientConfig returns the configuration of the administrator's client on a new host.
 func (c *Cluster) NewClientConfig(host string) client.Config {
 	return client.Config{
-		MetaAddresses: c.getMetaAddresses(),
+		MetaAddresses: c.GetMetaAddresses(),
 		Network:       c.Net.NewHost(host, rpc.Peer{Role: rpc.RoleClient, Name: "administrator"}),
 		Identity:      c.identity,
 		Trust:         c.trust,
@@ -132,7 +136,8 @@ func (c *Cluster) OpenVolume(host string) *client.Volume {
 	return volume
 }
 
-func (c *Cluster) getMetaAddresses() (addresses []string) {
+// GetMetaAddresses returns the addresses of the metadata servers.
+func (c *Cluster) GetMetaAddresses() (addresses []string) {
 	for _, member := range c.members {
 		addresses = append(addresses, member.Address)
 	}
@@ -149,7 +154,5 @@ func (c *Cluster) stop() {
 		closing.Go(func() { _ = dialed.Close() })
 	}
 	closing.Wait()
-	for _, node := range c.GetNodes() {
-		node.Crash()
-	}
+	c.CrashAll()
 }

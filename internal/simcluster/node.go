@@ -1,6 +1,10 @@
 package simcluster
 
 import (
+	"slices"
+	"sync/atomic"
+	"time"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -17,9 +21,11 @@ type Node struct {
 	// Disk can be replaced while the node is down, with an empty one or a result of CopyDisk.
 	Disk *vfs.MemFS
 
-	cluster *Cluster
-	role    rpc.Role
-	server  server
+	cluster     *Cluster
+	role        rpc.Role
+	server      server
+	faults      diskFaults
+	clockOffset atomic.Int64
 }
 
 type server interface {
@@ -53,15 +59,35 @@ func (n *Node) Start() {
 }
 
 // Crash stops the node at once, unless it is down. Its disk keeps a random part of the unsynced writes.
-func (n *Node) Crash() {
-	if !n.IsRunning() {
-		return
+func (n *Node) Crash() { crashNodes(n) }
+
+// CrashAll crashes all servers at one instant.
+func (c *Cluster) CrashAll() { crashNodes(c.GetNodes()...) }
+
+func crashNodes(nodes ...*Node) {
+	nodes = slices.DeleteFunc(nodes, func(n *Node) bool { return !n.IsRunning() })
+	for _, n := range nodes {
+		// A node that could still send would acknowledge syncs that the copy lacks.
+		n.cluster.Net.Crash(n.Name)
+		n.Disk = n.CopyDisk()
 	}
-	n.cluster.Net.Crash(n.Name)
-	survivor := n.CopyDisk()
-	_ = n.server.Close() // It only frees memory, because the old disk is discarded.
-	n.Disk, n.server = survivor, nil
+	for _, n := range nodes {
+		_ = n.server.Close() // It only frees memory, because the old disk is discarded.
+		n.server = nil
+	}
 }
+
+// Stop shuts a running node down cleanly.
+func (n *Node) Stop() {
+	require.NoError(n.cluster.t, n.server.Close(), "stop %s", n.Name)
+	n.cluster.Net.Crash(n.Name)
+	n.server = nil
+}
+
+// SetClockOffset makes the node's wall clock differ from the true time by offset.
+func (n *Node) SetClockOffset(offset time.Duration) { n.clockOffset.Store(int64(offset)) }
+
+func (n *Node) readWallClock() time.Time { return time.Now().Add(time.Duration(n.clockOffset.Load())) }
 
 // CopyDisk returns the disk as a crash at this instant could leave it.
 func (n *Node) CopyDisk() *vfs.MemFS {
@@ -70,7 +96,11 @@ func (n *Node) CopyDisk() *vfs.MemFS {
 }
 
 func (n *Node) newNetwork() rpc.Network {
-	return n.cluster.Net.NewHost(n.Name, rpc.Peer{Role: n.role, Name: n.Name})
+	network := n.cluster.Net.NewHost(n.Name, rpc.Peer{Role: n.role, Name: n.Name})
+	if observe := n.cluster.options.Observe; observe != nil {
+		return rpc.ObserveRequests(network, func(caller rpc.Peer, _ string, request rpc.Message) { observe(n, caller, request) })
+	}
+	return network
 }
 
 func (n *Node) newMetaConfig() meta.Config {
@@ -80,8 +110,9 @@ func (n *Node) newMetaConfig() meta.Config {
 		Members:             n.cluster.members,
 		ShardCount:          2,
 		PlacementGroupCount: 8,
-		FS:                  n.Disk,
-		Directory:           dataDirectory,
+		FS:                  faultyFS{n.Disk, &n.faults},
+		WallClock:           n.readWallClock,
+		Directory:           DataDirectory,
 		Network:             n.newNetwork(),
 		Logger:              options.Logger.With("host", n.Name),
 		MemoryBytes:         4 << 20,
@@ -99,9 +130,10 @@ func (n *Node) newStorageConfig() storage.Config {
 	config := storage.Config{
 		Name:          n.Name,
 		ListenAddress: n.GetAddress(),
-		MetaAddresses: n.cluster.getMetaAddresses(),
-		FS:            n.Disk,
-		Directory:     dataDirectory,
+		MetaAddresses: n.cluster.GetMetaAddresses(),
+		FS:            faultyFS{n.Disk, &n.faults},
+		WallClock:     n.readWallClock,
+		Directory:     DataDirectory,
 		Network:       n.newNetwork(),
 		Logger:        options.Logger.With("host", n.Name),
 		CacheBytes:    4 << 20,

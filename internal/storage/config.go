@@ -26,6 +26,8 @@ type Config struct {
 	Directory        string
 	Network          rpc.Network
 	Logger           *slog.Logger
+	// WallClock supplies the times that are stored on disk. The default is time.Now.
+	WallClock func() time.Time
 
 	// CapacityBytes, CacheBytes, SegmentSize, MaxGarbageAge and ScrubInterval are passed to the
 	// fragment store; see fragment.Options.
@@ -82,6 +84,9 @@ func (config *Config) validate() error {
 func (config *Config) setDefaults() {
 	if config.FS == nil {
 		config.FS = vfs.Default
+	}
+	if config.WallClock == nil {
+		config.WallClock = time.Now
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.HeartbeatInterval = cmp.Or(config.HeartbeatInterval, 500*time.Millisecond)

@@ -52,6 +52,7 @@ func openDirectory(config *Config) (store *fragment.Store, clusterID uint64, err
 		Logger:        config.Logger,
 		CapacityBytes: config.CapacityBytes,
 		SegmentSize:   config.SegmentSize,
+		WallClock:     config.WallClock,
 		CacheBytes:    config.CacheBytes,
 		MaxGarbageAge: config.MaxGarbageAge,
 		ScrubInterval: config.ScrubInterval,

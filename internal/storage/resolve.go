@@ -2,7 +2,6 @@ package storage
 
 import (
 	"context"
-	"time"
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
@@ -132,7 +131,7 @@ func (s *Server) findGarbage(ctx context.Context, infos []fragment.Info, kind fr
 // resolveOrphans settles the fragments that the feed has not confirmed: those whose operation failed,
 // and copies that arrived after their commit.
 func (s *Server) resolveOrphans(ctx context.Context) error {
-	putBefore := time.Now().Add(-s.config.OrphanAge)
+	putBefore := s.config.WallClock().Add(-s.config.OrphanAge)
 	listPage := func(after *fragment.Key) ([]fragment.Info, error) {
 		return s.store.ListUnconfirmed(after, putBefore, pageSize)
 	}

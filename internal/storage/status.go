@@ -83,7 +83,7 @@ func (s *Server) measureBacklog(ctx context.Context) (missingCounts map[uint32]u
 	if missingCounts, err = s.countMissing(ctx); err != nil {
 		return nil, 0, fmt.Errorf("cannot count missing fragments: %w", err)
 	}
-	unconfirmed, err := s.store.ListUnconfirmed(nil, time.Now().Add(time.Second), pageSize)
+	unconfirmed, err := s.store.ListUnconfirmed(nil, s.config.WallClock().Add(time.Second), pageSize)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -2,7 +2,6 @@ package fragment
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/segmentlog"
@@ -80,7 +79,7 @@ func (s *Store) applyPut(h recordHeader, position segmentlog.Position) error {
 	}
 	next := previous
 	if next.unconfirmed.IsEmpty() {
-		next.operation, next.putTime = Operation{}, time.Now().UnixNano()
+		next.operation, next.putTime = Operation{}, s.options.WallClock().UnixNano()
 	}
 	next.operation = cmp.Or(h.operation, next.operation)
 	next.unconfirmed = next.unconfirmed.Or(h.blocks.AndNot(previous.getLive()))

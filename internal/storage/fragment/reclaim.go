@@ -158,7 +158,7 @@ func (s *Store) removeGarbage(ctx context.Context) error {
 // listCandidates returns the segments with their usage, and starts the garbage age of those that have
 // new garbage.
 func (s *Store) listCandidates() (sealed []candidate, active candidate) {
-	segments, now := s.log.ListSegments(), time.Now().Unix()
+	segments, now := s.log.ListSegments(), s.options.WallClock().Unix()
 	candidates := make([]candidate, len(segments))
 	for index, segment := range segments {
 		s.mutex.Lock()

@@ -45,6 +45,8 @@ type Options struct {
 	FS        vfs.FS
 	Directory string
 	Logger    *slog.Logger
+	// WallClock supplies the times that are stored on disk. The default is time.Now.
+	WallClock func() time.Time
 	// CapacityBytes limits the store's disk use. The default is the size of the file system.
 	CapacityBytes int64
 	// SegmentSize is the size of a log segment. The default depends on the capacity.
@@ -92,6 +94,9 @@ func Open(options Options) (*Store, error) {
 	if options.CapacityBytes < 0 || options.CacheBytes < 0 || options.MaxGarbageAge < 0 || options.ScrubInterval < 0 {
 		return nil, errcode.New(errcode.InvalidArgument, "CapacityBytes is %d, CacheBytes %d, MaxGarbageAge %v and ScrubInterval %v, expected no negative value",
 			options.CapacityBytes, options.CacheBytes, options.MaxGarbageAge, options.ScrubInterval)
+	}
+	if options.WallClock == nil {
+		options.WallClock = time.Now
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
