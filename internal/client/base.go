@@ -55,13 +55,13 @@ func (f *file) getCachedBase(mutations []mutation) *base {
 	return result
 }
 
-// lookUpBase returns the current map entries that mutations need.
-func (f *file) lookUpBase(ctx context.Context, mutations []mutation) (*blockMap, error) {
+// lookUpBase returns the map entries that mutations need.
+func (f *file) lookUpBase(ctx context.Context, mutations []mutation, allowStale bool) (*blockMap, error) {
 	var ranges []*wire.BlockRange
 	for _, index := range getBaseIndices(mutations, nil) {
 		ranges = append(ranges, &wire.BlockRange{FirstBlock: index, BlockCount: 1})
 	}
-	return f.lookUp(ctx, ranges, nil)
+	return f.lookUp(ctx, &wire.LookupRequest{Ranges: ranges, AllowStale: allowStale})
 }
 
 // fetchBase reads the blocks that mutations need, at the versions in current. A damaged block is no

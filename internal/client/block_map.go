@@ -22,7 +22,7 @@ type blockMap struct {
 	extents []extent
 }
 
-// openMap validates a lookup reply, and loads the keys that its extents need.
+// openMap validates a lookup reply, loads the keys that its extents need, and caches its blocks.
 func (f *file) openMap(ctx context.Context, reply *wire.LookupResponse) (*blockMap, error) {
 	state, err := f.openState(ctx, reply.GetState())
 	if err != nil {
@@ -41,6 +41,7 @@ func (f *file) openMap(ctx context.Context, reply *wire.LookupResponse) (*blockM
 		}
 		result.extents[index], previousEnd = extent{first: first, end: end, writeID: writeID}, end
 	}
+	f.cacheRelayedBlocks(result, reply)
 	return result, nil
 }
 

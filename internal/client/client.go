@@ -48,6 +48,7 @@ type Client struct {
 	sessions   *sessionKeeper
 	slots      *slotPool
 	blocks     *blockCache
+	relay      relayPolicy
 	// commitDuration is the time that the last commit request took.
 	commitDuration atomic.Int64
 

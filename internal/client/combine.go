@@ -53,6 +53,7 @@ func (t *transaction) submit(ctx context.Context) (*wire.SubmitResponse, error) 
 		Volume:      uint64(f.volume.id),
 		File:        f.id[:],
 		Queued:      &wire.QueuedOperation{Operation: t.operation.id},
+		Relay:       f.volume.client.getRelayMode(1),
 		RoundTripUs: uint32(min(f.volume.client.getRoundTrip().Microseconds(), math.MaxUint32)),
 	}
 	if t.own.kind != kindAppend {

@@ -99,11 +99,12 @@ func (f *file) openState(ctx context.Context, sealed *wire.FileState) (*fileStat
 	return state, nil
 }
 
-// lookUp reads the state and parts of the map at one generation: the pinned one, or else the current.
-func (f *file) lookUp(ctx context.Context, ranges []*wire.BlockRange, pin *wire.PinID) (*blockMap, error) {
+// lookUp reads the state and parts of the map at one generation. It fills in the request's file.
+func (f *file) lookUp(ctx context.Context, request *wire.LookupRequest) (*blockMap, error) {
 	ctx, cancel := f.volume.client.withTimeout(ctx)
 	defer cancel()
-	request := &wire.LookupRequest{Volume: uint64(f.volume.id), File: f.id[:], Ranges: ranges, Pin: pin}
+	request.Volume, request.File = uint64(f.volume.id), f.id[:]
+	f.requestBlocks(request)
 	reply, err := metaclient.Call(ctx, f.volume.client.meta, f.shard, wire.Lookup, request)
 	if err != nil {
 		return nil, err
@@ -113,7 +114,7 @@ func (f *file) lookUp(ctx context.Context, ranges []*wire.BlockRange, pin *wire.
 
 // StatContent returns the current size and generation of a file.
 func (v *Volume) StatContent(ctx context.Context, id format.FileID) (ContentInfo, error) {
-	current, err := v.getFile(id).lookUp(ctx, nil, nil)
+	current, err := v.getFile(id).lookUp(ctx, &wire.LookupRequest{})
 	if err != nil {
 		return ContentInfo{}, err
 	}

@@ -40,7 +40,7 @@ func (f *file) read(ctx context.Context, buffer []byte, offset int64, pin *wire.
 	}
 	buffer = buffer[:min(int64(len(buffer)), format.MaxFileSize-offset)]
 	first, last := getTouchedBlocks(offset, len(buffer))
-	current, err := f.lookUp(ctx, []*wire.BlockRange{{FirstBlock: first, BlockCount: uint32(last - first + 1)}}, pin)
+	current, err := f.lookUp(ctx, &wire.LookupRequest{Ranges: []*wire.BlockRange{{FirstBlock: first, BlockCount: uint32(last - first + 1)}}, Pin: pin})
 	if err != nil {
 		return 0, err
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/metaclient"
@@ -59,13 +61,13 @@ func isApplied(reply *wire.CommitResponse) bool {
 
 // loadBase fetches the base of mutations at the versions in current, or in a new lookup if current is
 // nil. A version may be collected at any time after it is superseded, so a block counts as damaged
-// only if a later lookup still names it.
+// only if a later, linearizable lookup still names it.
 func (t *transaction) loadBase(ctx context.Context, mutations []mutation, current *blockMap) (*base, error) {
 	var damaged *base
 	for {
 		var err error
 		if current == nil {
-			if current, err = t.file.lookUpBase(ctx, mutations); err != nil {
+			if current, err = t.file.lookUpBase(ctx, mutations, damaged == nil); err != nil {
 				return nil, err
 			}
 		}
@@ -81,7 +83,7 @@ func (t *transaction) loadBase(ctx context.Context, mutations []mutation, curren
 }
 
 // attempt applies mutations, the client's own first, to start, uploads the result and commits it. It
-// repeats the upload if the placement map or the key epoch has changed meanwhile.
+// repeats the upload if the relay failed, or the placement map or the key epoch has changed meanwhile.
 func (t *transaction) attempt(ctx context.Context, start *base, mutations []mutation) (*wire.CommitResponse, error) {
 	for {
 		keys := t.file.getKeys()
@@ -91,7 +93,8 @@ func (t *transaction) attempt(ctx context.Context, start *base, mutations []muta
 			return nil, err
 		}
 		isPureTruncate := t.own.kind == kindTruncate && len(request.Combined) == 0
-		if request.Extents, err = t.uploadDraft(ctx, keys, result, isPureTruncate && !t.isCreation); err != nil {
+		request.UseReserve = isPureTruncate && !t.isCreation
+		if err := t.uploadDraft(ctx, keys, result, request); err != nil {
 			return nil, err
 		}
 		if result.hasEdge {
@@ -99,7 +102,11 @@ func (t *transaction) attempt(ctx context.Context, start *base, mutations []muta
 		}
 
 		reply, err := t.sendCommit(ctx, request)
+		if reply.GetRelayDeclined() || errors.Is(err, errcode.StalePlacement) {
+			t.file.volume.client.relay.pause()
+		}
 		switch {
+		case reply.GetStatus() == wire.CommitResponse_NOT_RELAYED:
 		case errors.Is(err, errcode.StalePlacement):
 			err = t.refreshPlacement(ctx)
 		case errors.Is(err, errcode.StaleKeyEpoch):
@@ -143,28 +150,35 @@ func (t *transaction) applyMutations(keys *fileKeys, result *draft, mutations []
 	return request, nil
 }
 
-// uploadDraft makes a draft's blocks durable. The blocks strictly inside a write that is too large to
-// be combined are uploaded once, however often its boundary blocks conflict.
-func (t *transaction) uploadDraft(ctx context.Context, keys *fileKeys, result *draft, useReserve bool) ([]*wire.Extent, error) {
+// uploadDraft sets a commit's extents. It makes the draft's blocks durable, or attaches them for the
+// relay to do so. The blocks strictly inside a write that is too large to be combined are uploaded
+// once, however often its boundary blocks conflict.
+func (t *transaction) uploadDraft(ctx context.Context, keys *fileKeys, result *draft, request *wire.CommitRequest) error {
 	first, last := t.own.getBoundaryBlocks()
 	if t.interior != nil {
 		for index := first + 1; index < last; index++ {
 			delete(result.blocks, index)
 		}
+	} else {
+		request.Relay = t.file.volume.client.getRelayMode(uint64(len(result.blocks)))
 	}
-	transfer := upload{file: t.file, keys: keys, operation: t.operation.id, blocks: result.blocks, useReserve: useReserve, lease: t.lease}
-	extents, err := transfer.run(ctx)
-	switch {
+	transfer := upload{file: t.file, keys: keys, blocks: result.blocks, commit: request, lease: t.lease}
+	transfer.assignExtents()
+	if request.Relay != wire.RelayMode_RELAY_NONE {
+		transfer.attachBlocks()
+		return nil
+	}
+	switch err := transfer.putBlocks(ctx); {
 	case err != nil:
-		return nil, err
+		return err
 	case t.interior != nil:
-		extents = append(extents, t.interior)
-		slices.SortFunc(extents, func(a, b *wire.Extent) int { return cmp.Compare(a.FirstBlock, b.FirstBlock) })
+		request.Extents = append(request.Extents, t.interior)
+		slices.SortFunc(request.Extents, func(a, b *wire.Extent) int { return cmp.Compare(a.FirstBlock, b.FirstBlock) })
 	case t.own.kind == kindWrite && !t.own.isQueueable():
-		whole := extents[0]
-		t.interior = &wire.Extent{FirstBlock: first + 1, BlockCount: uint32(last - first - 1), WriteId: whole.WriteId, KeyEpoch: whole.KeyEpoch, PlacementEpoch: whole.PlacementEpoch}
+		t.interior = proto.CloneOf(request.Extents[0])
+		t.interior.FirstBlock, t.interior.BlockCount = first+1, uint32(last-first-1)
 	}
-	return extents, nil
+	return nil
 }
 
 func (t *transaction) newEdgeChange(keys *fileKeys, result *draft, extents []*wire.Extent, isPureTruncate bool) *wire.EdgeChange {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -11,38 +12,52 @@ import (
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
-// upload seals the blocks of a draft and makes them durable.
+// upload seals the blocks of a draft for a commit.
 type upload struct {
-	file      *file
-	keys      *fileKeys
-	operation *wire.OperationID
-	blocks    map[uint64][]byte
-	// useReserve lets the puts succeed on full disks.
-	useReserve bool
+	file   *file
+	keys   *fileKeys
+	blocks map[uint64][]byte
+	commit *wire.CommitRequest
 	// lease, if not nil, is told of each stored fragment.
 	lease *lease
 }
 
-// run puts each run of consecutive blocks under a fresh write ID, and returns the ascending extents
-// once a quorum holds every fragment.
-func (u *upload) run(ctx context.Context) ([]*wire.Extent, error) {
+// assignExtents gives each run of consecutive blocks a fresh write ID.
+func (u *upload) assignExtents() {
+	var runs []extent
+	for _, index := range slices.Sorted(maps.Keys(u.blocks)) {
+		runs = appendBlock(runs, index, format.WriteID{})
+	}
+	for _, run := range runs {
+		writeID := format.NewWriteID()
+		u.commit.Extents = append(u.commit.Extents, &wire.Extent{FirstBlock: run.first, BlockCount: uint32(run.end - run.first), WriteId: writeID[:], KeyEpoch: u.keys.epoch})
+	}
+}
+
+// attachBlocks adds the sealed blocks to the commit itself.
+func (u *upload) attachBlocks() {
+	sealed := make([]byte, 0, len(u.blocks)*format.SealedBlockSize)
+	for _, whole := range u.commit.Extents {
+		sealed = u.appendSealed(sealed, extent{first: whole.FirstBlock, end: whole.FirstBlock + uint64(whole.BlockCount), writeID: format.WriteID(whole.WriteId)})
+	}
+	u.commit.SealedBlocks = sealed
+}
+
+// putBlocks returns once a storage quorum holds every fragment of the commit's extents.
+func (u *upload) putBlocks(ctx context.Context) error {
 	type fragment struct {
 		blocks extent
 		parent *wire.Extent
 	}
-	var extents []*wire.Extent
 	var fragments []fragment
-	for _, run := range getRuns(slices.Sorted(maps.Keys(u.blocks))) {
-		writeID := format.NewWriteID()
-		parent := &wire.Extent{FirstBlock: run.first, BlockCount: uint32(run.end - run.first), WriteId: writeID[:], KeyEpoch: u.keys.epoch}
-		extents = append(extents, parent)
-		for first, count := range format.SplitRange(run.first, run.end-run.first, format.FragmentBlocks) {
-			fragments = append(fragments, fragment{blocks: extent{first: first, end: first + count, writeID: writeID}, parent: parent})
+	for _, whole := range u.commit.Extents {
+		whole.PlacementEpoch = math.MaxUint64
+		for first, count := range format.SplitRange(whole.FirstBlock, uint64(whole.BlockCount), format.FragmentBlocks) {
+			fragments = append(fragments, fragment{blocks: extent{first: first, end: first + count, writeID: format.WriteID(whole.WriteId)}, parent: whole})
 		}
 	}
-
 	var mutex sync.Mutex
-	return extents, runParallel(ctx, fragments, func(ctx context.Context, next fragment) error {
+	return runParallel(ctx, fragments, func(ctx context.Context, next fragment) error {
 		epoch, err := u.putFragment(ctx, next.blocks)
 		if err != nil {
 			return fmt.Errorf("store blocks [%d, %d) of file %v: %w", next.blocks.first, next.blocks.end, u.file.id, err)
@@ -50,35 +65,29 @@ func (u *upload) run(ctx context.Context) ([]*wire.Extent, error) {
 		u.lease.noteProgress()
 		mutex.Lock()
 		defer mutex.Unlock()
-		if next.parent.PlacementEpoch == 0 || epoch < next.parent.PlacementEpoch {
-			next.parent.PlacementEpoch = epoch
-		}
+		next.parent.PlacementEpoch = min(next.parent.PlacementEpoch, epoch)
 		return nil
 	})
 }
 
 func (u *upload) putFragment(ctx context.Context, blocks extent) (placementEpoch uint64, err error) {
-	sealed := make([]byte, (blocks.end-blocks.first)*format.SealedBlockSize)
-	for index := blocks.first; index < blocks.end; index++ {
-		destination := sealed[(index-blocks.first)*format.SealedBlockSize:][:format.SealedBlockSize]
-		u.keys.SealBlock(destination, u.blocks[index], index, blocks.writeID)
-	}
 	client := u.file.volume.client
 	ctx, cancel := client.withTimeout(ctx)
 	defer cancel()
 	return client.storage.Put(ctx, &wire.PutRequest{
 		Range:        u.file.newFragmentRange(blocks),
-		Operation:    u.operation,
-		UseReserve:   u.useReserve,
-		SealedBlocks: sealed,
+		Operation:    u.commit.Operation,
+		UseReserve:   u.commit.UseReserve,
+		SealedBlocks: u.appendSealed(make([]byte, 0, (blocks.end-blocks.first)*format.SealedBlockSize), blocks),
 	})
 }
 
-// getRuns groups ascending block indices into ranges.
-func getRuns(indices []uint64) []extent {
-	var runs []extent
-	for _, index := range indices {
-		runs = appendBlock(runs, index, format.WriteID{})
+// appendSealed seals blocks into the spare capacity of sealed.
+func (u *upload) appendSealed(sealed []byte, blocks extent) []byte {
+	for index := blocks.first; index < blocks.end; index++ {
+		start := len(sealed)
+		sealed = sealed[:start+format.SealedBlockSize]
+		u.keys.SealBlock(sealed[start:], u.blocks[index], index, blocks.writeID)
 	}
-	return runs
+	return sealed
 }

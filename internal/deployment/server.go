@@ -58,6 +58,7 @@ type Cluster struct {
 	ShardCount          uint32          `toml:"shard_count" comment:"Never changes."`
 	PlacementGroupCount uint32          `toml:"placement_group_count" comment:"Never changes."`
 	StorageServerCount  int             `toml:"storage_server_count" comment:"A new cluster accepts writes once this many storage servers have registered."`
+	RelayRate           int             `toml:"relay_rate,omitempty" comment:"Requests per second whose blocks a server moves for nearby clients; -1 turns the relay off."`
 	SessionTimeout      config.Duration `toml:"session_timeout,omitempty"`
 	EvictionDelay       config.Duration `toml:"eviction_delay,omitempty" comment:"How long a storage server may be down before its data is copied elsewhere."`
 }
@@ -189,7 +190,7 @@ func (s *Server) loadNetwork() (rpc.Network, error) {
 func (s *Server) getMetaConfig(network rpc.Network, logger *slog.Logger) meta.Config {
 	metaConfig := meta.Config{
 		Name: s.Name, ListenAddress: cmp.Or(s.ListenAddress, s.Address), Directory: s.DataDirectory, Network: network, Logger: logger,
-		ShardCount: s.Cluster.ShardCount, PlacementGroupCount: s.Cluster.PlacementGroupCount, MemoryBytes: s.CacheBytes,
+		ShardCount: s.Cluster.ShardCount, PlacementGroupCount: s.Cluster.PlacementGroupCount, MemoryBytes: s.CacheBytes, RelayRate: s.Cluster.RelayRate,
 		Cluster: cluster.Options{
 			StorageServerCount: s.Cluster.StorageServerCount,
 			SessionTimeout:     s.Cluster.SessionTimeout.Duration,

@@ -37,6 +37,8 @@ const (
 	MaxBlockCount = MaxFileSize/BlockSize + 1
 	// MaxWriteSize is the largest atomic write or append in bytes.
 	MaxWriteSize = 2 << 30
+	// MaxRelayBlocks is the most blocks that travel with one request to a metadata server.
+	MaxRelayBlocks = 64
 	// MaxSlots is the number of operations that a session can have in flight.
 	MaxSlots = 1024
 	// IDSize is the size of a FileID or WriteID.

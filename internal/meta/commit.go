@@ -6,34 +6,50 @@ import (
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/meta/content"
+	"github.com/blindfs/blindfs/internal/meta/relay"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
 // commit is the hot path. It runs on the connection's reader and replies from the goroutine that
-// applies the entry, so a commit has no goroutine of its own.
+// applies the entry. Only a commit that carries its blocks has a goroutine of its own.
 func (s *Server) commit(_ rpc.Peer, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
 	key, err := content.ValidateCommit(request)
-	if err != nil {
-		reply(nil, err)
-		return
+	if err == nil {
+		err = relay.ValidateBlocks(request)
 	}
-	command, err := encodeCommand(kindCommit, request)
 	if err != nil {
 		reply(nil, err)
 		return
 	}
 	target := s.getFileShard(key.File)
-	finish, admitted := target.queues.Admit(key, request)
+	if err := target.group.CheckLeader(); err != nil {
+		reply(nil, err)
+		return
+	}
+	release, admitted := target.queues.Admit(key, request)
 	if !admitted {
 		reply(&wire.CommitResponse{Status: wire.CommitResponse_REDIRECTED}, nil)
 		return
 	}
-	target.group.ProposeAsync(command, func(result any, err error) {
-		response, err := convertResult[wire.CommitResponse](result, err)
-		finish(response)
+	finish := func(response *wire.CommitResponse, err error) {
+		release(response)
 		reply(response, err)
-	})
+	}
+	if request.Relay == wire.RelayMode_RELAY_NONE {
+		target.proposeCommit(request, finish)
+	} else {
+		s.relayedCommits.Go(func() { s.relayCommit(target, request, finish) })
+	}
+}
+
+func (s *shard) proposeCommit(request *wire.CommitRequest, finish func(*wire.CommitResponse, error)) {
+	command, err := encodeCommand(kindCommit, request)
+	if err != nil {
+		finish(nil, err)
+		return
+	}
+	s.group.ProposeAsync(command, func(result any, err error) { finish(convertResult[wire.CommitResponse](result, err)) })
 }
 
 func (s *Server) submit(ctx context.Context, _ rpc.Peer, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
@@ -49,6 +65,10 @@ func (s *Server) submit(ctx context.Context, _ rpc.Peer, request *wire.SubmitReq
 		// Queues read the local state, which on a new or deposed leader can predate the file.
 		_, err = serveRead(ctx, target, &wire.LookupRequest{Volume: request.Volume, File: request.File}, target.Lookup)
 		return &wire.SubmitResponse{}, err
+	}
+	if grant := response.GetGrant(); grant != nil {
+		current := s.addBlocks(ctx, &wire.LookupRequest{Volume: request.Volume, File: request.File, Relay: request.Relay}, grant.Current, true)
+		return &wire.SubmitResponse{Grant: &wire.Grant{Lease: grant.Lease, Batch: grant.Batch, Current: current}}, nil
 	}
 	return response, err
 }

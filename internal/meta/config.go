@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 	"log/slog"
+	"runtime"
 	"slices"
 	"time"
 
@@ -57,6 +58,10 @@ type Config struct {
 	MaxFeedBytes uint64
 	// UnlinkGracePeriod is namespace.Config.GracePeriod.
 	UnlinkGracePeriod time.Duration
+	// RelayRate is the number of requests per second for which the server moves blocks on behalf of
+	// nearby clients. The default is 2,000 for each CPU. A negative value turns the relay off for
+	// distant clients too, for metadata servers with little bandwidth (journal/relay.md).
+	RelayRate int
 
 	Cluster cluster.Options
 }
@@ -69,6 +74,7 @@ func (config *Config) complete() error {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.PollInterval = cmp.Or(config.PollInterval, 250*time.Millisecond)
 	config.FeedRetention = cmp.Or(config.FeedRetention, 10*time.Minute)
+	config.RelayRate = cmp.Or(config.RelayRate, 2000*runtime.NumCPU())
 	config.MaxFeedBytes = cmp.Or(config.MaxFeedBytes, 512<<20)
 
 	index := slices.IndexFunc(config.Members, func(member consensus.Member) bool { return member.Name == config.Name })

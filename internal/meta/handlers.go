@@ -70,7 +70,25 @@ func (s *Server) lookup(ctx context.Context, _ rpc.Peer, request *wire.LookupReq
 	if err != nil {
 		return nil, err
 	}
-	return serveRead(ctx, target, request, target.Lookup)
+	var current *wire.LookupResponse
+	if request.AllowStale {
+		err = target.group.ReadLocal(func(reader kv.Reader) (err error) {
+			current, err = target.Lookup(reader, request)
+			return err
+		})
+	}
+	// An error is final only if the state is current: a stale one can predate the file.
+	if !request.AllowStale || err != nil {
+		if current, err = serveRead(ctx, target, request, target.Lookup); err != nil {
+			return nil, err
+		}
+	}
+	return s.addBlocks(ctx, request, current, !request.AllowStale && endsBeforeEdge(request.Ranges, current.State)), nil
+}
+
+func endsBeforeEdge(ranges []*wire.BlockRange, state *wire.FileState) bool {
+	last := len(ranges) - 1
+	return last >= 0 && ranges[last].FirstBlock+uint64(ranges[last].BlockCount) == state.BlockCount-1
 }
 
 func (s *Server) pin(ctx context.Context, _ rpc.Peer, request *wire.PinRequest) (*wire.FileState, error) {

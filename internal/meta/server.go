@@ -24,6 +24,7 @@ import (
 	"github.com/blindfs/blindfs/internal/meta/combine"
 	"github.com/blindfs/blindfs/internal/meta/content"
 	"github.com/blindfs/blindfs/internal/meta/namespace"
+	"github.com/blindfs/blindfs/internal/meta/relay"
 	"github.com/blindfs/blindfs/internal/rpc"
 )
 
@@ -35,7 +36,9 @@ type Server struct {
 	rpcServer *rpc.Server
 	node      *consensus.Node
 	// shards holds shard i at index i-1.
-	shards []*shard
+	shards         []*shard
+	relay          *relay.Relay
+	relayedCommits sync.WaitGroup
 
 	failed     chan error
 	cancel     context.CancelFunc
@@ -80,11 +83,17 @@ func Start(config Config) (*Server, error) {
 		s.pool.Close()
 		return nil, errors.Join(err, listener.Close())
 	}
+	addresses := make([]string, len(config.Members))
+	for index, member := range config.Members {
+		addresses[index] = member.Address
+	}
+	s.relay = relay.New(s.pool, addresses, config.RelayRate)
 	s.registerServices()
 
 	var ctx context.Context
 	ctx, s.cancel = context.WithCancel(context.Background())
 	s.goroutines.Go(func() { s.reportFailure(s.rpcServer.Serve(listener)) })
+	s.goroutines.Go(func() { s.followPlacement(ctx) })
 	s.goroutines.Go(func() {
 		select {
 		case err := <-s.node.Failed():
@@ -181,6 +190,7 @@ func (s *Server) Close() error {
 	s.rpcServer.Close()
 	err := s.node.Close()
 	s.pool.Close()
+	s.relayedCommits.Wait()
 	s.goroutines.Wait()
 	return err
 }

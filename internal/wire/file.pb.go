@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// RelayMode asks the metadata server to move up to 64 blocks between the client and storage.
+type RelayMode int32
+
+const (
+	RelayMode_RELAY_NONE RelayMode = 0
+	// Served within the server's budget.
+	RelayMode_RELAY_NEARBY RelayMode = 1
+	// Always served, because a round trip costs this client more than relaying costs the server.
+	RelayMode_RELAY_DISTANT RelayMode = 2
+)
+
+// Enum value maps for RelayMode.
+var (
+	RelayMode_name = map[int32]string{
+		0: "RELAY_NONE",
+		1: "RELAY_NEARBY",
+		2: "RELAY_DISTANT",
+	}
+	RelayMode_value = map[string]int32{
+		"RELAY_NONE":    0,
+		"RELAY_NEARBY":  1,
+		"RELAY_DISTANT": 2,
+	}
+)
+
+func (x RelayMode) Enum() *RelayMode {
+	p := new(RelayMode)
+	*p = x
+	return p
+}
+
+func (x RelayMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RelayMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_file_proto_enumTypes[0].Descriptor()
+}
+
+func (RelayMode) Type() protoreflect.EnumType {
+	return &file_file_proto_enumTypes[0]
+}
+
+func (x RelayMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RelayMode.Descriptor instead.
+func (RelayMode) EnumDescriptor() ([]byte, []int) {
+	return file_file_proto_rawDescGZIP(), []int{0}
+}
+
 type CommitResponse_Status int32
 
 const (
@@ -33,6 +85,8 @@ const (
 	CommitResponse_CONFLICT CommitResponse_Status = 3
 	// Another client holds the file's lease. The request was not checked; submit it to the queue.
 	CommitResponse_REDIRECTED CommitResponse_Status = 4
+	// The relay could not store the blocks. The request was not checked; put them and commit again.
+	CommitResponse_NOT_RELAYED CommitResponse_Status = 5
 )
 
 // Enum value maps for CommitResponse_Status.
@@ -43,6 +97,7 @@ var (
 		2: "DUPLICATE",
 		3: "CONFLICT",
 		4: "REDIRECTED",
+		5: "NOT_RELAYED",
 	}
 	CommitResponse_Status_value = map[string]int32{
 		"STATUS_UNSPECIFIED": 0,
@@ -50,6 +105,7 @@ var (
 		"DUPLICATE":          2,
 		"CONFLICT":           3,
 		"REDIRECTED":         4,
+		"NOT_RELAYED":        5,
 	}
 )
 
@@ -64,11 +120,11 @@ func (x CommitResponse_Status) String() string {
 }
 
 func (CommitResponse_Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_file_proto_enumTypes[0].Descriptor()
+	return file_file_proto_enumTypes[1].Descriptor()
 }
 
 func (CommitResponse_Status) Type() protoreflect.EnumType {
-	return &file_file_proto_enumTypes[0]
+	return &file_file_proto_enumTypes[1]
 }
 
 func (x CommitResponse_Status) Number() protoreflect.EnumNumber {
@@ -77,7 +133,7 @@ func (x CommitResponse_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CommitResponse_Status.Descriptor instead.
 func (CommitResponse_Status) EnumDescriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{12, 0}
+	return file_file_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // FileState describes the contents of a file at one generation.
@@ -353,7 +409,14 @@ type LookupRequest struct {
 	// Ascending and disjoint; at most 8,192 ranges and 65,536 blocks in total. It can be empty.
 	Ranges []*BlockRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// If set, the generation is the pinned one. A lost pin gives SessionExpired.
-	Pin           *PinID `protobuf:"bytes,4,opt,name=pin,proto3" json:"pin,omitempty"`
+	Pin *PinID `protobuf:"bytes,4,opt,name=pin,proto3" json:"pin,omitempty"`
+	// Accepts an older generation. It suits the base of a commit, which the commit check validates.
+	AllowStale bool `protobuf:"varint,5,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	// Asks for the blocks as well. Unless allow_stale is set, they include an edge block that directly
+	// follows the last range.
+	Relay RelayMode `protobuf:"varint,6,opt,name=relay,proto3,enum=blindfs.RelayMode" json:"relay,omitempty"`
+	// Versions that the client has, and the relay leaves out.
+	Cached        []*BlockVersion `protobuf:"bytes,7,rep,name=cached,proto3" json:"cached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,18 +479,95 @@ func (x *LookupRequest) GetPin() *PinID {
 	return nil
 }
 
+func (x *LookupRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
+}
+
+func (x *LookupRequest) GetRelay() RelayMode {
+	if x != nil {
+		return x.Relay
+	}
+	return RelayMode_RELAY_NONE
+}
+
+func (x *LookupRequest) GetCached() []*BlockVersion {
+	if x != nil {
+		return x.Cached
+	}
+	return nil
+}
+
+type SealedBlock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BlockIndex    uint64                 `protobuf:"varint,1,opt,name=block_index,json=blockIndex,proto3" json:"block_index,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealedBlock) Reset() {
+	*x = SealedBlock{}
+	mi := &file_file_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealedBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealedBlock) ProtoMessage() {}
+
+func (x *SealedBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_file_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealedBlock.ProtoReflect.Descriptor instead.
+func (*SealedBlock) Descriptor() ([]byte, []int) {
+	return file_file_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SealedBlock) GetBlockIndex() uint64 {
+	if x != nil {
+		return x.BlockIndex
+	}
+	return 0
+}
+
+func (x *SealedBlock) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type LookupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *FileState             `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// Ascending, and clipped to the requested ranges and to block_count. Gaps are holes.
-	Extents       []*Extent `protobuf:"bytes,2,rep,name=extents,proto3" json:"extents,omitempty"`
+	Extents []*Extent `protobuf:"bytes,2,rep,name=extents,proto3" json:"extents,omitempty"`
+	// The relayed blocks, at the versions above. Any may be absent.
+	Blocks []*SealedBlock `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// The client should use the storage servers directly for a while.
+	RelayDeclined bool `protobuf:"varint,4,opt,name=relay_declined,json=relayDeclined,proto3" json:"relay_declined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_file_proto_msgTypes[5]
+	mi := &file_file_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +579,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[5]
+	mi := &file_file_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +592,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{5}
+	return file_file_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LookupResponse) GetState() *FileState {
@@ -469,6 +609,20 @@ func (x *LookupResponse) GetExtents() []*Extent {
 	return nil
 }
 
+func (x *LookupResponse) GetBlocks() []*SealedBlock {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetRelayDeclined() bool {
+	if x != nil {
+		return x.RelayDeclined
+	}
+	return false
+}
+
 // PinID is the session and sequence of the operation that created a pin.
 type PinID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -480,7 +634,7 @@ type PinID struct {
 
 func (x *PinID) Reset() {
 	*x = PinID{}
-	mi := &file_file_proto_msgTypes[6]
+	mi := &file_file_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +646,7 @@ func (x *PinID) String() string {
 func (*PinID) ProtoMessage() {}
 
 func (x *PinID) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[6]
+	mi := &file_file_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +659,7 @@ func (x *PinID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinID.ProtoReflect.Descriptor instead.
 func (*PinID) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{6}
+	return file_file_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PinID) GetSession() uint64 {
@@ -535,7 +689,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_file_proto_msgTypes[7]
+	mi := &file_file_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +701,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[7]
+	mi := &file_file_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +714,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{7}
+	return file_file_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PinRequest) GetVolume() uint64 {
@@ -596,7 +750,7 @@ type UnpinRequest struct {
 
 func (x *UnpinRequest) Reset() {
 	*x = UnpinRequest{}
-	mi := &file_file_proto_msgTypes[8]
+	mi := &file_file_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +762,7 @@ func (x *UnpinRequest) String() string {
 func (*UnpinRequest) ProtoMessage() {}
 
 func (x *UnpinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[8]
+	mi := &file_file_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +775,7 @@ func (x *UnpinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinRequest.ProtoReflect.Descriptor instead.
 func (*UnpinRequest) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{8}
+	return file_file_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UnpinRequest) GetVolume() uint64 {
@@ -671,14 +825,20 @@ type CommitRequest struct {
 	// Queued operations that this commit applies. It conflicts if any of them is finished.
 	Combined []*CombinedOperation `protobuf:"bytes,9,rep,name=combined,proto3" json:"combined,omitempty"`
 	// The lease under which the commit was prepared, or 0. It affects admission, never safety.
-	Lease         uint64 `protobuf:"fixed64,10,opt,name=lease,proto3" json:"lease,omitempty"`
+	Lease uint64 `protobuf:"fixed64,10,opt,name=lease,proto3" json:"lease,omitempty"`
+	// Unless RELAY_NONE, sealed_blocks holds the blocks of all extents, and the server puts them before
+	// it proposes the commit. They never enter the Raft log.
+	Relay        RelayMode `protobuf:"varint,11,opt,name=relay,proto3,enum=blindfs.RelayMode" json:"relay,omitempty"`
+	SealedBlocks []byte    `protobuf:"bytes,12,opt,name=sealed_blocks,json=sealedBlocks,proto3" json:"sealed_blocks,omitempty"`
+	// As in PutRequest.
+	UseReserve    bool `protobuf:"varint,13,opt,name=use_reserve,json=useReserve,proto3" json:"use_reserve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_file_proto_msgTypes[9]
+	mi := &file_file_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +850,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[9]
+	mi := &file_file_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +863,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{9}
+	return file_file_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitRequest) GetVolume() uint64 {
@@ -776,6 +936,27 @@ func (x *CommitRequest) GetLease() uint64 {
 	return 0
 }
 
+func (x *CommitRequest) GetRelay() RelayMode {
+	if x != nil {
+		return x.Relay
+	}
+	return RelayMode_RELAY_NONE
+}
+
+func (x *CommitRequest) GetSealedBlocks() []byte {
+	if x != nil {
+		return x.SealedBlocks
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetUseReserve() bool {
+	if x != nil {
+		return x.UseReserve
+	}
+	return false
+}
+
 type EdgeChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty only for a creation or a pure truncate, whose cut_block_count equals block_count.
@@ -791,7 +972,7 @@ type EdgeChange struct {
 
 func (x *EdgeChange) Reset() {
 	*x = EdgeChange{}
-	mi := &file_file_proto_msgTypes[10]
+	mi := &file_file_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +984,7 @@ func (x *EdgeChange) String() string {
 func (*EdgeChange) ProtoMessage() {}
 
 func (x *EdgeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[10]
+	mi := &file_file_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +997,7 @@ func (x *EdgeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeChange.ProtoReflect.Descriptor instead.
 func (*EdgeChange) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{10}
+	return file_file_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EdgeChange) GetExpectedWriteId() []byte {
@@ -857,7 +1038,7 @@ type CombinedOperation struct {
 
 func (x *CombinedOperation) Reset() {
 	*x = CombinedOperation{}
-	mi := &file_file_proto_msgTypes[11]
+	mi := &file_file_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +1050,7 @@ func (x *CombinedOperation) String() string {
 func (*CombinedOperation) ProtoMessage() {}
 
 func (x *CombinedOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[11]
+	mi := &file_file_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1063,7 @@ func (x *CombinedOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CombinedOperation.ProtoReflect.Descriptor instead.
 func (*CombinedOperation) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{11}
+	return file_file_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CombinedOperation) GetOperation() *OperationID {
@@ -904,14 +1085,16 @@ type CommitResponse struct {
 	Status       CommitResponse_Status  `protobuf:"varint,1,opt,name=status,proto3,enum=blindfs.CommitResponse_Status" json:"status,omitempty"`
 	SealedResult []byte                 `protobuf:"bytes,2,opt,name=sealed_result,json=sealedResult,proto3" json:"sealed_result,omitempty"`
 	// For COMMITTED, only `state` is set.
-	Current       *LookupResponse `protobuf:"bytes,3,opt,name=current,proto3" json:"current,omitempty"`
+	Current *LookupResponse `protobuf:"bytes,3,opt,name=current,proto3" json:"current,omitempty"`
+	// As in LookupResponse.
+	RelayDeclined bool `protobuf:"varint,4,opt,name=relay_declined,json=relayDeclined,proto3" json:"relay_declined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_file_proto_msgTypes[12]
+	mi := &file_file_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1106,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[12]
+	mi := &file_file_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1119,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{12}
+	return file_file_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitResponse) GetStatus() CommitResponse_Status {
@@ -960,6 +1143,13 @@ func (x *CommitResponse) GetCurrent() *LookupResponse {
 	return nil
 }
 
+func (x *CommitResponse) GetRelayDeclined() bool {
+	if x != nil {
+		return x.RelayDeclined
+	}
+	return false
+}
+
 // SubmitRequest adds an operation to the in-memory queue of a contended file on the shard leader.
 // The reply comes when the operation has applied or its client is granted the lease.
 type SubmitRequest struct {
@@ -970,14 +1160,16 @@ type SubmitRequest struct {
 	// The blocks that a write touches, or the new edge block of a truncate; absent for an append.
 	Range *BlockRange `protobuf:"bytes,4,opt,name=range,proto3" json:"range,omitempty"`
 	// The client's estimate of its round-trip time. The lease prefers low values.
-	RoundTripUs   uint32 `protobuf:"varint,5,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	RoundTripUs uint32 `protobuf:"varint,5,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	// Asks for a grant to carry the edge block and the blocks of its map entries.
+	Relay         RelayMode `protobuf:"varint,6,opt,name=relay,proto3,enum=blindfs.RelayMode" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_file_proto_msgTypes[13]
+	mi := &file_file_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1181,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[13]
+	mi := &file_file_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1194,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{13}
+	return file_file_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SubmitRequest) GetVolume() uint64 {
@@ -1040,6 +1232,13 @@ func (x *SubmitRequest) GetRoundTripUs() uint32 {
 	return 0
 }
 
+func (x *SubmitRequest) GetRelay() RelayMode {
+	if x != nil {
+		return x.Relay
+	}
+	return RelayMode_RELAY_NONE
+}
+
 type QueuedOperation struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation *OperationID           `protobuf:"bytes,1,opt,name=operation,proto3" json:"operation,omitempty"`
@@ -1051,7 +1250,7 @@ type QueuedOperation struct {
 
 func (x *QueuedOperation) Reset() {
 	*x = QueuedOperation{}
-	mi := &file_file_proto_msgTypes[14]
+	mi := &file_file_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1262,7 @@ func (x *QueuedOperation) String() string {
 func (*QueuedOperation) ProtoMessage() {}
 
 func (x *QueuedOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[14]
+	mi := &file_file_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1275,7 @@ func (x *QueuedOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedOperation.ProtoReflect.Descriptor instead.
 func (*QueuedOperation) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{14}
+	return file_file_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *QueuedOperation) GetOperation() *OperationID {
@@ -1108,7 +1307,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_file_proto_msgTypes[15]
+	mi := &file_file_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1319,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[15]
+	mi := &file_file_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1332,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{15}
+	return file_file_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SubmitResponse) GetApplied() bool {
@@ -1178,7 +1377,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_file_proto_msgTypes[16]
+	mi := &file_file_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1389,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[16]
+	mi := &file_file_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1402,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{16}
+	return file_file_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Grant) GetLease() uint64 {
@@ -1241,7 +1440,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_file_proto_msgTypes[17]
+	mi := &file_file_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1452,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[17]
+	mi := &file_file_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1465,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{17}
+	return file_file_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LeaseRequest) GetVolume() uint64 {
@@ -1329,15 +1528,25 @@ const file_file_proto_rawDesc = "" +
 	"\fBlockVersion\x12\x1f\n" +
 	"\vblock_index\x18\x01 \x01(\x04R\n" +
 	"blockIndex\x12\x19\n" +
-	"\bwrite_id\x18\x02 \x01(\fR\awriteId\"\x8a\x01\n" +
+	"\bwrite_id\x18\x02 \x01(\fR\awriteId\"\x84\x02\n" +
 	"\rLookupRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12+\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x13.blindfs.BlockRangeR\x06ranges\x12 \n" +
-	"\x03pin\x18\x04 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"e\n" +
+	"\x03pin\x18\x04 \x01(\v2\x0e.blindfs.PinIDR\x03pin\x12\x1f\n" +
+	"\vallow_stale\x18\x05 \x01(\bR\n" +
+	"allowStale\x12(\n" +
+	"\x05relay\x18\x06 \x01(\x0e2\x12.blindfs.RelayModeR\x05relay\x12-\n" +
+	"\x06cached\x18\a \x03(\v2\x15.blindfs.BlockVersionR\x06cached\"B\n" +
+	"\vSealedBlock\x12\x1f\n" +
+	"\vblock_index\x18\x01 \x01(\x04R\n" +
+	"blockIndex\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xba\x01\n" +
 	"\x0eLookupResponse\x12(\n" +
 	"\x05state\x18\x01 \x01(\v2\x12.blindfs.FileStateR\x05state\x12)\n" +
-	"\aextents\x18\x02 \x03(\v2\x0f.blindfs.ExtentR\aextents\"=\n" +
+	"\aextents\x18\x02 \x03(\v2\x0f.blindfs.ExtentR\aextents\x12,\n" +
+	"\x06blocks\x18\x03 \x03(\v2\x14.blindfs.SealedBlockR\x06blocks\x12%\n" +
+	"\x0erelay_declined\x18\x04 \x01(\bR\rrelayDeclined\"=\n" +
 	"\x05PinID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x06R\bsequence\"l\n" +
@@ -1349,7 +1558,7 @@ const file_file_proto_rawDesc = "" +
 	"\fUnpinRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12 \n" +
-	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\x80\x03\n" +
+	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xf0\x03\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
@@ -1361,7 +1570,11 @@ const file_file_proto_rawDesc = "" +
 	"\rsealed_result\x18\b \x01(\fR\fsealedResult\x126\n" +
 	"\bcombined\x18\t \x03(\v2\x1a.blindfs.CombinedOperationR\bcombined\x12\x14\n" +
 	"\x05lease\x18\n" +
-	" \x01(\x06R\x05lease\"\xa6\x01\n" +
+	" \x01(\x06R\x05lease\x12(\n" +
+	"\x05relay\x18\v \x01(\x0e2\x12.blindfs.RelayModeR\x05relay\x12#\n" +
+	"\rsealed_blocks\x18\f \x01(\fR\fsealedBlocks\x12\x1f\n" +
+	"\vuse_reserve\x18\r \x01(\bR\n" +
+	"useReserve\"\xa6\x01\n" +
 	"\n" +
 	"EdgeChange\x12*\n" +
 	"\x11expected_write_id\x18\x01 \x01(\fR\x0fexpectedWriteId\x12&\n" +
@@ -1371,24 +1584,27 @@ const file_file_proto_rawDesc = "" +
 	"\rsealed_length\x18\x04 \x01(\fR\fsealedLength\"l\n" +
 	"\x11CombinedOperation\x122\n" +
 	"\toperation\x18\x01 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12#\n" +
-	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"\xfe\x01\n" +
+	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"\xb6\x02\n" +
 	"\x0eCommitResponse\x126\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1e.blindfs.CommitResponse.StatusR\x06status\x12#\n" +
 	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\x121\n" +
-	"\acurrent\x18\x03 \x01(\v2\x17.blindfs.LookupResponseR\acurrent\"\\\n" +
+	"\acurrent\x18\x03 \x01(\v2\x17.blindfs.LookupResponseR\acurrent\x12%\n" +
+	"\x0erelay_declined\x18\x04 \x01(\bR\rrelayDeclined\"m\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\r\n" +
 	"\tDUPLICATE\x10\x02\x12\f\n" +
 	"\bCONFLICT\x10\x03\x12\x0e\n" +
 	"\n" +
-	"REDIRECTED\x10\x04\"\xbc\x01\n" +
+	"REDIRECTED\x10\x04\x12\x0f\n" +
+	"\vNOT_RELAYED\x10\x05\"\xe6\x01\n" +
 	"\rSubmitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x120\n" +
 	"\x06queued\x18\x03 \x01(\v2\x18.blindfs.QueuedOperationR\x06queued\x12)\n" +
 	"\x05range\x18\x04 \x01(\v2\x13.blindfs.BlockRangeR\x05range\x12\"\n" +
-	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\"p\n" +
+	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\x12(\n" +
+	"\x05relay\x18\x06 \x01(\x0e2\x12.blindfs.RelayModeR\x05relay\"p\n" +
 	"\x0fQueuedOperation\x122\n" +
 	"\toperation\x18\x01 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12)\n" +
 	"\x10sealed_operation\x18\x02 \x01(\fR\x0fsealedOperation\"\x96\x01\n" +
@@ -1406,7 +1622,12 @@ const file_file_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x14\n" +
 	"\x05lease\x18\x03 \x01(\x06R\x05lease\x12\x18\n" +
-	"\arelease\x18\x04 \x01(\bR\areleaseB*Z(github.com/blindfs/blindfs/internal/wireb\x06proto3"
+	"\arelease\x18\x04 \x01(\bR\arelease*@\n" +
+	"\tRelayMode\x12\x0e\n" +
+	"\n" +
+	"RELAY_NONE\x10\x00\x12\x10\n" +
+	"\fRELAY_NEARBY\x10\x01\x12\x11\n" +
+	"\rRELAY_DISTANT\x10\x02B*Z(github.com/blindfs/blindfs/internal/wireb\x06proto3"
 
 var (
 	file_file_proto_rawDescOnce sync.Once
@@ -1420,56 +1641,63 @@ func file_file_proto_rawDescGZIP() []byte {
 	return file_file_proto_rawDescData
 }
 
-var file_file_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_file_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_file_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_file_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_file_proto_goTypes = []any{
-	(CommitResponse_Status)(0), // 0: blindfs.CommitResponse.Status
-	(*FileState)(nil),          // 1: blindfs.FileState
-	(*Extent)(nil),             // 2: blindfs.Extent
-	(*BlockRange)(nil),         // 3: blindfs.BlockRange
-	(*BlockVersion)(nil),       // 4: blindfs.BlockVersion
-	(*LookupRequest)(nil),      // 5: blindfs.LookupRequest
-	(*LookupResponse)(nil),     // 6: blindfs.LookupResponse
-	(*PinID)(nil),              // 7: blindfs.PinID
-	(*PinRequest)(nil),         // 8: blindfs.PinRequest
-	(*UnpinRequest)(nil),       // 9: blindfs.UnpinRequest
-	(*CommitRequest)(nil),      // 10: blindfs.CommitRequest
-	(*EdgeChange)(nil),         // 11: blindfs.EdgeChange
-	(*CombinedOperation)(nil),  // 12: blindfs.CombinedOperation
-	(*CommitResponse)(nil),     // 13: blindfs.CommitResponse
-	(*SubmitRequest)(nil),      // 14: blindfs.SubmitRequest
-	(*QueuedOperation)(nil),    // 15: blindfs.QueuedOperation
-	(*SubmitResponse)(nil),     // 16: blindfs.SubmitResponse
-	(*Grant)(nil),              // 17: blindfs.Grant
-	(*LeaseRequest)(nil),       // 18: blindfs.LeaseRequest
-	(*OperationID)(nil),        // 19: blindfs.OperationID
+	(RelayMode)(0),             // 0: blindfs.RelayMode
+	(CommitResponse_Status)(0), // 1: blindfs.CommitResponse.Status
+	(*FileState)(nil),          // 2: blindfs.FileState
+	(*Extent)(nil),             // 3: blindfs.Extent
+	(*BlockRange)(nil),         // 4: blindfs.BlockRange
+	(*BlockVersion)(nil),       // 5: blindfs.BlockVersion
+	(*LookupRequest)(nil),      // 6: blindfs.LookupRequest
+	(*SealedBlock)(nil),        // 7: blindfs.SealedBlock
+	(*LookupResponse)(nil),     // 8: blindfs.LookupResponse
+	(*PinID)(nil),              // 9: blindfs.PinID
+	(*PinRequest)(nil),         // 10: blindfs.PinRequest
+	(*UnpinRequest)(nil),       // 11: blindfs.UnpinRequest
+	(*CommitRequest)(nil),      // 12: blindfs.CommitRequest
+	(*EdgeChange)(nil),         // 13: blindfs.EdgeChange
+	(*CombinedOperation)(nil),  // 14: blindfs.CombinedOperation
+	(*CommitResponse)(nil),     // 15: blindfs.CommitResponse
+	(*SubmitRequest)(nil),      // 16: blindfs.SubmitRequest
+	(*QueuedOperation)(nil),    // 17: blindfs.QueuedOperation
+	(*SubmitResponse)(nil),     // 18: blindfs.SubmitResponse
+	(*Grant)(nil),              // 19: blindfs.Grant
+	(*LeaseRequest)(nil),       // 20: blindfs.LeaseRequest
+	(*OperationID)(nil),        // 21: blindfs.OperationID
 }
 var file_file_proto_depIdxs = []int32{
-	3,  // 0: blindfs.LookupRequest.ranges:type_name -> blindfs.BlockRange
-	7,  // 1: blindfs.LookupRequest.pin:type_name -> blindfs.PinID
-	1,  // 2: blindfs.LookupResponse.state:type_name -> blindfs.FileState
-	2,  // 3: blindfs.LookupResponse.extents:type_name -> blindfs.Extent
-	19, // 4: blindfs.PinRequest.operation:type_name -> blindfs.OperationID
-	7,  // 5: blindfs.UnpinRequest.pin:type_name -> blindfs.PinID
-	19, // 6: blindfs.CommitRequest.operation:type_name -> blindfs.OperationID
-	4,  // 7: blindfs.CommitRequest.read_set:type_name -> blindfs.BlockVersion
-	2,  // 8: blindfs.CommitRequest.extents:type_name -> blindfs.Extent
-	11, // 9: blindfs.CommitRequest.edge:type_name -> blindfs.EdgeChange
-	12, // 10: blindfs.CommitRequest.combined:type_name -> blindfs.CombinedOperation
-	19, // 11: blindfs.CombinedOperation.operation:type_name -> blindfs.OperationID
-	0,  // 12: blindfs.CommitResponse.status:type_name -> blindfs.CommitResponse.Status
-	6,  // 13: blindfs.CommitResponse.current:type_name -> blindfs.LookupResponse
-	15, // 14: blindfs.SubmitRequest.queued:type_name -> blindfs.QueuedOperation
-	3,  // 15: blindfs.SubmitRequest.range:type_name -> blindfs.BlockRange
-	19, // 16: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
-	17, // 17: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
-	15, // 18: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
-	6,  // 19: blindfs.Grant.current:type_name -> blindfs.LookupResponse
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	4,  // 0: blindfs.LookupRequest.ranges:type_name -> blindfs.BlockRange
+	9,  // 1: blindfs.LookupRequest.pin:type_name -> blindfs.PinID
+	0,  // 2: blindfs.LookupRequest.relay:type_name -> blindfs.RelayMode
+	5,  // 3: blindfs.LookupRequest.cached:type_name -> blindfs.BlockVersion
+	2,  // 4: blindfs.LookupResponse.state:type_name -> blindfs.FileState
+	3,  // 5: blindfs.LookupResponse.extents:type_name -> blindfs.Extent
+	7,  // 6: blindfs.LookupResponse.blocks:type_name -> blindfs.SealedBlock
+	21, // 7: blindfs.PinRequest.operation:type_name -> blindfs.OperationID
+	9,  // 8: blindfs.UnpinRequest.pin:type_name -> blindfs.PinID
+	21, // 9: blindfs.CommitRequest.operation:type_name -> blindfs.OperationID
+	5,  // 10: blindfs.CommitRequest.read_set:type_name -> blindfs.BlockVersion
+	3,  // 11: blindfs.CommitRequest.extents:type_name -> blindfs.Extent
+	13, // 12: blindfs.CommitRequest.edge:type_name -> blindfs.EdgeChange
+	14, // 13: blindfs.CommitRequest.combined:type_name -> blindfs.CombinedOperation
+	0,  // 14: blindfs.CommitRequest.relay:type_name -> blindfs.RelayMode
+	21, // 15: blindfs.CombinedOperation.operation:type_name -> blindfs.OperationID
+	1,  // 16: blindfs.CommitResponse.status:type_name -> blindfs.CommitResponse.Status
+	8,  // 17: blindfs.CommitResponse.current:type_name -> blindfs.LookupResponse
+	17, // 18: blindfs.SubmitRequest.queued:type_name -> blindfs.QueuedOperation
+	4,  // 19: blindfs.SubmitRequest.range:type_name -> blindfs.BlockRange
+	0,  // 20: blindfs.SubmitRequest.relay:type_name -> blindfs.RelayMode
+	21, // 21: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
+	19, // 22: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
+	17, // 23: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
+	8,  // 24: blindfs.Grant.current:type_name -> blindfs.LookupResponse
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_file_proto_init() }
@@ -1483,8 +1711,8 @@ func file_file_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_file_proto_rawDesc), len(file_file_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   18,
+			NumEnums:      2,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

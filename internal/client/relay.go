@@ -1,0 +1,71 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+const (
+	// distantRoundTrip is the round-trip time from which a saved round trip outweighs the relay's load.
+	distantRoundTrip = 5 * time.Millisecond
+	// relayPause is how long a client goes to the storage servers itself after the relay declined.
+	relayPause = 5 * time.Second
+)
+
+// relayPolicy decides whether small transfers go through the metadata servers' relay.
+type relayPolicy struct {
+	pausedUntil atomic.Pointer[time.Time]
+}
+
+func (p *relayPolicy) pause() { p.pausedUntil.Store(new(time.Now().Add(relayPause))) }
+
+// getRelayMode returns how to ask for a transfer of blockCount blocks.
+func (c *Client) getRelayMode(blockCount uint64) wire.RelayMode {
+	if until := c.relay.pausedUntil.Load(); blockCount > format.MaxRelayBlocks || until != nil && time.Now().Before(*until) {
+		return wire.RelayMode_RELAY_NONE
+	}
+	if c.meta.GetRoundTrip() >= distantRoundTrip {
+		return wire.RelayMode_RELAY_DISTANT
+	}
+	return wire.RelayMode_RELAY_NEARBY
+}
+
+// requestBlocks asks for the blocks of a lookup's ranges to come with its reply, unless they are cached.
+func (f *file) requestBlocks(request *wire.LookupRequest) {
+	var blockCount uint64
+	for _, blocks := range request.Ranges {
+		blockCount += uint64(blocks.BlockCount)
+	}
+	if blockCount == 0 || blockCount > maxCachedBlocks {
+		return
+	}
+	client := f.volume.client
+	if request.Relay = client.getRelayMode(blockCount); request.Relay == wire.RelayMode_RELAY_NONE {
+		return
+	}
+	for _, blocks := range request.Ranges {
+		for index := range uint64(blocks.BlockCount) {
+			if found, ok := client.blocks.Get(f.getBlockKey(blocks.FirstBlock + index)); ok {
+				request.Cached = append(request.Cached, &wire.BlockVersion{BlockIndex: blocks.FirstBlock + index, WriteId: found.writeID[:]})
+			}
+		}
+	}
+}
+
+// cacheRelayedBlocks decrypts the blocks that came with a map into the cache. One that fails
+// authentication is dropped, so it is read from the replicas, which finds and reports the bad copy.
+func (f *file) cacheRelayedBlocks(current *blockMap, reply *wire.LookupResponse) {
+	client, keys := f.volume.client, f.getKeys()
+	if reply.RelayDeclined {
+		client.relay.pause()
+	}
+	for _, sealed := range reply.Blocks {
+		opened := block{writeID: current.getWriteID(sealed.BlockIndex), plaintext: newPlaintext()}
+		if len(sealed.Data) == format.SealedBlockSize && keys.OpenBlock(opened.plaintext, sealed.Data, sealed.BlockIndex, opened.writeID) == nil {
+			client.blocks.Add(f.getBlockKey(sealed.BlockIndex), opened)
+		}
+	}
+}
