@@ -118,6 +118,7 @@ func (s *Server) sendHeartbeat(ctx context.Context) error {
 		ClusterId:     s.heartbeats.clusterID,
 		Moves:         s.groups.listMoveReports(),
 		Usage:         s.getUsage(0),
+		DiskStalled:   s.stalls.isStalled.Load(),
 	}
 	if current := s.assignment.Load(); current != nil {
 		request.PlacementEpoch = current.Epoch

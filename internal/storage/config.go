@@ -43,6 +43,9 @@ type Config struct {
 	PollInterval time.Duration
 	// CallTimeout limits each call to a metadata server or a peer. The default is 5 s.
 	CallTimeout time.Duration
+	// DiskTimeout is the age of an unfinished put at which the server reports its disk as stalled. The
+	// cluster then treats the server as down. The default is 5 s.
+	DiskTimeout time.Duration
 	// DeletionDelay is the time for which readers can still fetch a superseded block. The default is 5 s.
 	DeletionDelay time.Duration
 	// FetchDelay is the time allowed for a client's own third copy to arrive before a committed
@@ -92,6 +95,7 @@ func (config *Config) setDefaults() {
 	config.HeartbeatInterval = cmp.Or(config.HeartbeatInterval, 500*time.Millisecond)
 	config.PollInterval = cmp.Or(config.PollInterval, 500*time.Millisecond)
 	config.CallTimeout = cmp.Or(config.CallTimeout, 5*time.Second)
+	config.DiskTimeout = cmp.Or(config.DiskTimeout, 5*time.Second)
 	config.DeletionDelay = cmp.Or(config.DeletionDelay, 5*time.Second)
 	config.FetchDelay = cmp.Or(config.FetchDelay, time.Second)
 	config.OrphanAge = cmp.Or(config.OrphanAge, 10*time.Second)

@@ -65,6 +65,7 @@ type Server struct {
 	peers     peerHistory
 
 	activePuts    atomic.Int64
+	stalls        stallDetector
 	deferredBytes *semaphore.Weighted
 	fetchSlots    *semaphore.Weighted
 	fetchRate     *rate.Limiter
@@ -103,6 +104,7 @@ func Start(config Config) (*Server, error) {
 	}
 	s.meta = metaclient.New(s.pool, config.MetaAddresses)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.stalls.initialize()
 	s.closeOnce = sync.OnceValue(s.close)
 
 	wire.Put.HandleInline(s.rpcServer, s.handlePut)
@@ -122,6 +124,7 @@ func Start(config Config) (*Server, error) {
 		}
 	})
 	s.startTask("heartbeat", config.HeartbeatInterval, s.refreshAssignment)
+	s.startTask("check the disk", config.HeartbeatInterval, s.checkDiskStall)
 	return s, nil
 }
 

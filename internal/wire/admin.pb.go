@@ -33,8 +33,10 @@ type HeartbeatRequest struct {
 	// The epoch of the server's map; 0 after a start.
 	PlacementEpoch uint64 `protobuf:"varint,5,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
 	// The moving groups that the server has reconciled.
-	Moves         []*MoveReport `protobuf:"bytes,6,rep,name=moves,proto3" json:"moves,omitempty"`
-	Usage         *StorageUsage `protobuf:"bytes,7,opt,name=usage,proto3" json:"usage,omitempty"`
+	Moves []*MoveReport `protobuf:"bytes,6,rep,name=moves,proto3" json:"moves,omitempty"`
+	Usage *StorageUsage `protobuf:"bytes,7,opt,name=usage,proto3" json:"usage,omitempty"`
+	// The disk does not complete puts. The heartbeat fetches the map, but does not keep the server up.
+	DiskStalled   bool `protobuf:"varint,8,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +118,13 @@ func (x *HeartbeatRequest) GetUsage() *StorageUsage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetDiskStalled() bool {
+	if x != nil {
+		return x.DiskStalled
+	}
+	return false
 }
 
 // MoveReport says that a server has reconciled a group with listings that were fenced at group_epoch.
@@ -865,7 +874,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\ablindfs\x1a\rcluster.proto\"\x87\x02\n" +
+	"\vadmin.proto\x12\ablindfs\x1a\rcluster.proto\"\xaa\x02\n" +
 	"\x10HeartbeatRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -874,7 +883,8 @@ const file_admin_proto_rawDesc = "" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12'\n" +
 	"\x0fplacement_epoch\x18\x05 \x01(\x04R\x0eplacementEpoch\x12)\n" +
 	"\x05moves\x18\x06 \x03(\v2\x13.blindfs.MoveReportR\x05moves\x12+\n" +
-	"\x05usage\x18\a \x01(\v2\x15.blindfs.StorageUsageR\x05usage\"]\n" +
+	"\x05usage\x18\a \x01(\v2\x15.blindfs.StorageUsageR\x05usage\x12!\n" +
+	"\fdisk_stalled\x18\b \x01(\bR\vdiskStalled\"]\n" +
 	"\n" +
 	"MoveReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +

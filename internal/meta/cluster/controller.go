@@ -52,6 +52,9 @@ func (s *service) recordHeartbeat(ctx context.Context, peer rpc.Peer, request *w
 	if request.PlacementEpoch != placementMap.Epoch {
 		response.Placement = placementMap
 	}
+	if request.DiskStalled {
+		return response, nil
+	}
 	if len(request.Moves) > len(placementMap.Groups) {
 		return nil, errcode.New(errcode.TooLarge, "heartbeat reports %d moves, limit %d", len(request.Moves), len(placementMap.Groups))
 	}
