@@ -13,6 +13,7 @@ import (
 
 func newMountCommand(app *application) *cobra.Command {
 	var options mount.Options
+	var profileAddress string
 	command := &cobra.Command{
 		Use:   "mount MOUNTPOINT",
 		Short: "Mount a volume with FUSE (Linux)",
@@ -24,12 +25,16 @@ unreachable, calls block. With --timeout or a configured timeout, they fail with
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			if profileAddress != "" {
+				defer serveProfiles(profileAddress, options.Logger)()
+			}
 			return runMount(command.Context(), app, arguments[0], options)
 		},
 	}
 	command.Flags().StringVar(&options.VolumeName, "volume", "", "`name` of the volume (default: as configured)")
 	command.Flags().BoolVar(&options.AllowOther, "allow-other", false, "let other users access the mount, subject to file modes")
 	command.Flags().BoolVar(&options.Debug, "debug", false, "log every FUSE request, with file names and the start of the data")
+	command.Flags().StringVar(&profileAddress, "pprof", "", "serve Go profiles on this loopback `address`")
 	return command
 }
 
