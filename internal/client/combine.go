@@ -53,14 +53,11 @@ func (t *transaction) submit(ctx context.Context) (*wire.SubmitResponse, error) 
 		Volume:      uint64(f.volume.id),
 		File:        f.id[:],
 		Queued:      &wire.QueuedOperation{Operation: t.operation.id},
+		Range:       getCoveringRange(t.getOwnMutations()),
 		Relay:       f.volume.client.getRelayMode(1),
 		RoundTripUs: uint32(min(f.volume.client.getRoundTrip().Microseconds(), math.MaxUint32)),
 	}
-	if t.own.kind != kindAppend {
-		first, last := t.own.getBoundaryBlocks()
-		request.Range = &wire.BlockRange{FirstBlock: first, BlockCount: uint32(last - first + 1)}
-	}
-	if t.own.isQueueable() {
+	if t.own.isQueueable() && len(t.following) == 0 {
 		request.Queued.SealedOperation = f.getKeys().SealMessage(seal.PurposeOperation, encodeMutation(&t.own), getSealContext(t.operation.id))
 	}
 	if err := ctx.Err(); err != nil {
@@ -86,15 +83,18 @@ func (t *transaction) combine(ctx context.Context, grant *wire.Grant) (reply *wi
 	if len(grant.Batch) > 0 {
 		t.file.isShared.Store(true)
 	}
-	mutations := append([]mutation{t.own}, t.file.openBatch(ctx, grant.Batch)...)
+	if len(t.following) > 0 {
+		current = nil // It has only the first and last block of the range.
+	}
+	mutations := append(t.getOwnMutations(), t.file.openBatch(ctx, grant.Batch)...)
 	start, err := t.loadBase(ctx, mutations, current)
 	if err != nil {
 		return nil, err
 	}
 	reply, err = t.attempt(ctx, start, mutations)
-	if errcode.GetCode(err) == errcode.NoSpace && len(mutations) > 1 && t.own.kind == kindTruncate {
+	if errcode.GetCode(err) == errcode.NoSpace && len(grant.Batch) > 0 && t.own.kind == kindTruncate {
 		// A truncate alone may use the space reserve.
-		return t.attempt(ctx, start, mutations[:1])
+		return t.attempt(ctx, start, t.getOwnMutations())
 	}
 	return reply, err
 }

@@ -17,9 +17,11 @@ import (
 
 // transaction is the state of one mutation across its attempts.
 type transaction struct {
-	file       *file
-	operation  *operation
-	own        mutation
+	file      *file
+	operation *operation
+	own       mutation
+	// following holds the other mutations of a batch.
+	following  []mutation
 	isCreation bool
 	// interior is the uploaded part of a large write that does not depend on the base, or nil.
 	interior *wire.Extent
@@ -30,7 +32,7 @@ type transaction struct {
 // run applies the mutation and returns its sealed result. It commits directly unless it meets, or
 // expects, another writer.
 func (t *transaction) run(ctx context.Context) ([]byte, error) {
-	mutations, isShared := []mutation{t.own}, t.file.isShared.Load()
+	mutations, isShared := t.getOwnMutations(), t.file.isShared.Load()
 	var start *base
 	if t.isCreation {
 		start = &base{state: &fileState{ContentInfo: ContentInfo{BlockCount: 1}}}
@@ -54,6 +56,8 @@ func (t *transaction) run(ctx context.Context) ([]byte, error) {
 	t.file.isShared.Store(true)
 	return t.runQueued(ctx)
 }
+
+func (t *transaction) getOwnMutations() []mutation { return append([]mutation{t.own}, t.following...) }
 
 func isApplied(reply *wire.CommitResponse) bool {
 	return reply.Status == wire.CommitResponse_COMMITTED || reply.Status == wire.CommitResponse_DUPLICATE
@@ -92,7 +96,7 @@ func (t *transaction) attempt(ctx context.Context, start *base, mutations []muta
 		if err != nil {
 			return nil, err
 		}
-		isPureTruncate := t.own.kind == kindTruncate && len(request.Combined) == 0
+		isPureTruncate := t.own.kind == kindTruncate && len(t.following)+len(request.Combined) == 0
 		request.UseReserve = isPureTruncate && !t.isCreation
 		if err := t.uploadDraft(ctx, keys, result, request); err != nil {
 			return nil, err
@@ -128,6 +132,9 @@ func (t *transaction) attempt(ctx context.Context, start *base, mutations []muta
 // mutation that fails is left out; that client then runs it and sees the error.
 func (t *transaction) applyMutations(keys *fileKeys, result *draft, mutations []mutation) (*wire.CommitRequest, error) {
 	offset, err := result.apply(t.own)
+	for index := 0; err == nil && index < len(t.following); index++ {
+		_, err = result.apply(t.following[index])
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -142,7 +149,7 @@ func (t *transaction) applyMutations(keys *fileKeys, result *draft, mutations []
 	if t.lease != nil {
 		request.Lease = t.lease.id
 	}
-	for _, m := range mutations[1:] {
+	for _, m := range mutations[1+len(t.following):] {
 		if offset, err := result.apply(m); err == nil {
 			request.Combined = append(request.Combined, &wire.CombinedOperation{Operation: m.operation, SealedResult: sealResult(keys, m.operation, m.kind, offset)})
 		}
@@ -174,7 +181,7 @@ func (t *transaction) uploadDraft(ctx context.Context, keys *fileKeys, result *d
 	case t.interior != nil:
 		request.Extents = append(request.Extents, t.interior)
 		slices.SortFunc(request.Extents, func(a, b *wire.Extent) int { return cmp.Compare(a.FirstBlock, b.FirstBlock) })
-	case t.own.kind == kindWrite && !t.own.isQueueable():
+	case t.own.kind == kindWrite && !t.own.isQueueable() && len(t.following) == 0:
 		t.interior = proto.CloneOf(request.Extents[0])
 		t.interior.FirstBlock, t.interior.BlockCount = first+1, uint32(last-first-1)
 	}
