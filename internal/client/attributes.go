@@ -150,6 +150,9 @@ func (o openedInode) buildInfo(contents ContentInfo) Info {
 		copy(info.Parent[:], inode.Parent)
 		info.LinkCount = 2 + inode.SubdirectoryCount
 	}
+	if inode.Type == wire.Inode_FILE && contents.Generation == 1 {
+		info.ModifyTime = time.Unix(0, inode.CreateTimeNs) // The contents may be those of a spare file.
+	}
 	if contents.CommitTime.After(info.ChangeTime) {
 		info.ChangeTime = contents.CommitTime
 	}
@@ -166,7 +169,7 @@ func (o openedInode) buildInfo(contents ContentInfo) Info {
 func (v *Volume) SetAttributes(ctx context.Context, id format.FileID, change AttributeChange) (Info, error) {
 	var reply *wire.InodeView
 	err := v.retryOnConflict(ctx, func(ctx context.Context) error {
-		view, err := v.fetchInode(ctx, &wire.GetInodeRequest{File: id[:], OmitState: change.ModifyTime == nil})
+		view, err := v.predictInode(ctx, id, change.ModifyTime != nil)
 		if err != nil {
 			return err
 		}
@@ -181,7 +184,18 @@ func (v *Volume) SetAttributes(ctx context.Context, id format.FileID, change Att
 	if err != nil {
 		return Info{}, err
 	}
+	v.recentInodes.Add(id, reply.Inode)
 	return v.openChangedInfo(ctx, id, reply)
+}
+
+// predictInode returns an inode as it is, or as it was last seen. The compare-and-swap does not check
+// the generation, so the inode is current if needsGeneration is set.
+func (v *Volume) predictInode(ctx context.Context, id format.FileID, needsGeneration bool) (*wire.InodeView, error) {
+	if inode, ok := v.recentInodes.Peek(id); ok && !needsGeneration {
+		v.recentInodes.Remove(id)
+		return &wire.InodeView{File: id[:], Inode: inode}, nil
+	}
+	return v.fetchInode(ctx, &wire.GetInodeRequest{File: id[:], OmitState: !needsGeneration})
 }
 
 func (change AttributeChange) applyTo(opened openedInode) {

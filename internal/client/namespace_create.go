@@ -100,25 +100,38 @@ func (v *Volume) createInode(ctx context.Context, c *creation) (Info, error) {
 	}
 }
 
+// prepareContents sets the file ID of an attempt. For a regular file, it has committed contents.
+func (v *Volume) prepareContents(ctx context.Context, c *creation) (ContentInfo, error) {
+	c.id = format.NewFileID()
+	if !c.inode.Mode.IsRegular() {
+		return ContentInfo{}, nil
+	}
+	if len(c.inode.Data) == 0 {
+		if spare, ok := v.takeSpareFile(c.session); ok {
+			c.id = spare.id
+			return spare.contents, nil
+		}
+	}
+	contents, err := v.createContent(ctx, c.id, c.inode.Data)
+	if errors.Is(err, errcode.OutcomeUnknown) {
+		// Whatever became of the contents, no inode refers to them.
+		err = errcode.New(errcode.Unavailable, "the file was not created: %v", err)
+	}
+	return contents, err
+}
+
 func (v *Volume) attemptCreation(ctx context.Context, c *creation) (Info, error) {
 	mode := c.inode.Mode & (fs.ModeType | permissionBits)
 	padded, err := padAttributes(&wire.InodeAttributes{Mode: uint32(mode), Uid: c.inode.UID, Gid: c.inode.GID, Device: c.inode.Device, Target: []byte(c.inode.Target)})
 	if err != nil {
 		return Info{}, err
 	}
-	c.id = format.NewFileID()
 	if c.session, err = v.client.sessions.getID(ctx); err != nil {
 		return Info{}, err
 	}
-	var contents ContentInfo
-	if mode.IsRegular() {
-		contents, err = v.createContent(ctx, c.id, c.inode.Data)
-		if errors.Is(err, errcode.OutcomeUnknown) {
-			// Whatever became of the contents, no inode refers to them.
-			return Info{}, errcode.New(errcode.Unavailable, "the file was not created: %v", err)
-		} else if err != nil {
-			return Info{}, err
-		}
+	contents, err := v.prepareContents(ctx, c)
+	if err != nil {
+		return Info{}, err
 	}
 
 	view, err := v.changeNamespace(ctx, func(keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
@@ -140,6 +153,7 @@ func (v *Volume) attemptCreation(ctx context.Context, c *creation) (Info, error)
 	if err != nil {
 		return Info{}, err
 	}
+	v.recentInodes.Add(c.id, view.Inode)
 	if !mode.IsRegular() {
 		return v.openInfo(ctx, c.id, view)
 	}

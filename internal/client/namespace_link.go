@@ -68,12 +68,12 @@ func (v *Volume) Rename(ctx context.Context, oldParent format.FileID, oldName st
 		return err
 	}
 	source, destination := entryName{oldParent, oldName}, entryName{newParent, newName}
-	// A sealed name binds its child, so the children are looked up first.
+	// A sealed name binds its child, so the children must be known first.
 	return v.retryOnConflict(ctx, func(ctx context.Context) error {
 		var destinationChild format.FileID
-		sourceChild, err := v.lookupChild(ctx, source)
+		sourceChild, err := v.predictChild(ctx, source)
 		if err == nil && flags == RenameExchange {
-			destinationChild, err = v.lookupChild(ctx, destination)
+			destinationChild, err = v.predictChild(ctx, destination)
 		}
 		if err != nil {
 			return err

@@ -10,8 +10,13 @@ import (
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
-// maxDirectoryHints is the number of entries per volume whose subdirectory is remembered.
-const maxDirectoryHints = 16384
+const (
+	// maxDirectoryHints is the number of entries per volume whose subdirectory is remembered.
+	maxDirectoryHints = 16384
+	// maxRecentHints is the number of looked-up entries, and of inodes, that are remembered for a
+	// mutation that follows.
+	maxRecentHints = 1024
+)
 
 // Entry is a directory entry.
 type Entry struct {
@@ -113,6 +118,8 @@ func (v *Volume) openStep(ctx context.Context, step entryName, view *wire.InodeV
 	}
 	info, err := v.openInfo(ctx, child, view)
 	v.recordHint(step, info)
+	v.recentChildren.Add(step, child)
+	v.recentInodes.Add(child, view.Inode)
 	return info, err
 }
 
@@ -133,8 +140,12 @@ func (v *Volume) fetchEntries(ctx context.Context, steps []entryName, omitState 
 	return response.GetViews(), err
 }
 
-// lookupChild returns the child of an entry, without reading its contents' state.
-func (v *Volume) lookupChild(ctx context.Context, name entryName) (format.FileID, error) {
+// predictChild returns the child that an entry has, or had at its last lookup. A lookup serves one call.
+func (v *Volume) predictChild(ctx context.Context, name entryName) (format.FileID, error) {
+	if child, ok := v.recentChildren.Peek(name); ok {
+		v.recentChildren.Remove(name)
+		return child, nil
+	}
 	views, err := v.fetchEntries(ctx, []entryName{name}, true)
 	if err != nil {
 		return format.FileID{}, err

@@ -29,7 +29,11 @@ type Volume struct {
 	files *lru.Cache[format.FileID, *file]
 	// directoryHints predicts the subdirectory of an entry. Every use is checked by a server.
 	directoryHints *lru.Cache[entryName, format.FileID]
+	// recentChildren and recentInodes save Rename and SetAttributes a read. A server checks them too.
+	recentChildren *lru.Cache[entryName, format.FileID]
+	recentInodes   *lru.Cache[format.FileID, *wire.Inode]
 	handles        handleTable
+	spares         spareFiles
 }
 
 // CreateVolume creates an empty volume with new keys.
@@ -58,6 +62,8 @@ func (c *Client) OpenVolume(ctx context.Context, name string) (*Volume, error) {
 		files:  newCache[format.FileID, *file](maxCachedFiles),
 
 		directoryHints: newCache[entryName, format.FileID](maxDirectoryHints),
+		recentChildren: newCache[entryName, format.FileID](maxRecentHints),
+		recentInodes:   newCache[format.FileID, *wire.Inode](maxRecentHints),
 	}
 	v.keys.Store(keys)
 	return v, nil
