@@ -9,6 +9,7 @@ import (
 const (
 	metaMemoryLimit    = 6 << 30
 	storageMemoryLimit = 1536 << 20
+	mountMemoryLimit   = 768 << 20
 	benchMemoryLimit   = 8 << 30
 )
 

@@ -19,12 +19,13 @@ func newMountCommand(app *application) *cobra.Command {
 		Short: "Mount a volume with FUSE (Linux)",
 		Long: `Mount a volume and stay in the foreground. SIGINT or SIGTERM unmounts it.
 
-Every write is durable when it returns and visible on all mounts at once. While the cluster is
+By default, every write is durable when it returns and visible on all mounts at once. While the cluster is
 unreachable, calls block. With --timeout or a configured timeout, they fail with EIO after that time.`,
-		Example: "  blindfs mount /mnt/blindfs &\n  blindfs mount --volume matter-17 --allow-other /mnt/matter-17",
+		Example: "  blindfs mount /mnt/blindfs &\n  blindfs mount --volume matter-17 --allow-other /mnt/matter-17\n  blindfs mount --write-back --cache-timeout 1m ~/work",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			configureGarbageCollector(mountMemoryLimit)
 			if profileAddress != "" {
 				defer serveProfiles(profileAddress, options.Logger)()
 			}
@@ -33,6 +34,8 @@ unreachable, calls block. With --timeout or a configured timeout, they fail with
 	}
 	command.Flags().StringVar(&options.VolumeName, "volume", "", "`name` of the volume (default: as configured)")
 	command.Flags().BoolVar(&options.AllowOther, "allow-other", false, "let other users access the mount, subject to file modes")
+	command.Flags().BoolVar(&options.WriteBack, "write-back", false, "buffer writes in memory until fsync, close or unlock")
+	command.Flags().DurationVar(&options.CacheTimeout, "cache-timeout", 0, "reuse names and attributes for this `duration`, which delays other mounts' changes to them")
 	command.Flags().BoolVar(&options.Debug, "debug", false, "log every FUSE request, with file names and the start of the data")
 	command.Flags().StringVar(&profileAddress, "pprof", "", "serve Go profiles on this loopback `address`")
 	return command

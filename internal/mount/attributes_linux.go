@@ -83,6 +83,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		info, err := f.volume.Stat(ctx, n.id)
 		if err == nil {
 			n.report(info, &out.Attr)
+			out.SetTimeout(f.options.CacheTimeout)
 		}
 		return err
 	})
@@ -95,13 +96,20 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 				return err
 			}
 		}
+		change := decodeChange(in)
 		if size, ok := in.GetSize(); ok {
-			if err := f.volume.Truncate(ctx, n.id, int64(size)); err != nil {
+			if err := f.truncate(ctx, n, in); err != nil {
 				return err
+			}
+			if change == (client.AttributeChange{}) {
+				// These attributes expire on arrival, so the kernel uses only the size.
+				out.Attr = n.lastSeen.Load().encoded
+				out.Size = size
+				return nil
 			}
 		}
 		var info client.Info
-		if change := decodeChange(in); change != (client.AttributeChange{}) {
+		if change != (client.AttributeChange{}) {
 			info, err = f.volume.SetAttributes(ctx, n.id, change)
 		} else {
 			info, err = f.volume.Stat(ctx, n.id)
@@ -111,6 +119,14 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		}
 		return err
 	})
+}
+
+// truncate buffers only ftruncate(2), because no fsync or close follows a truncate(2).
+func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn) error {
+	if handle, ok := in.GetFh(); ok {
+		return f.handles.get(handle).file.Apply(ctx, client.NewTruncate(int64(in.Size)))
+	}
+	return f.volume.Truncate(ctx, n.id, int64(in.Size))
 }
 
 func decodeChange(in *fuse.SetAttrIn) (change client.AttributeChange) {

@@ -4,7 +4,7 @@
 //
 // The kernel caches no entry, attribute or data: timeouts are zero and files are opened for direct
 // I/O. Each request is one linearizable call of package client, so all mounts agree. The exception is
-// mmap, which needs the page cache.
+// mmap, which needs the page cache. Options.WriteBack and Options.CacheTimeout each relax this.
 //
 // The kernel's idea of a file's size may be stale, so a write with O_APPEND ignores its offset and
 // becomes an atomic append.
@@ -18,6 +18,7 @@ package mount
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/metaclient"
 )
@@ -30,6 +31,14 @@ type Options struct {
 	Meta *metaclient.Client
 	// AllowOther lets other users access the mount, subject to file modes.
 	AllowOther bool
+	// WriteBack buffers writes until fsync, close or unlock, which saves a round trip per write. It is
+	// off because a crash loses the buffered writes and other mounts do not see them. It is meant for
+	// distant clients and bulk copies (journal/mount-speed.md).
+	WriteBack bool
+	// CacheTimeout lets the kernel reuse names and attributes, which saves a round trip per path
+	// component. It is 0 because they then show other mounts' changes that much later. It is meant for
+	// trees that one mount works in (journal/mount-speed.md).
+	CacheTimeout time.Duration
 	// Debug logs every request, with file names and some data, to standard error.
 	Debug bool
 	// Logger receives the cause of each EIO.

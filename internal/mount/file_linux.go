@@ -9,6 +9,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
 )
 
 const (
@@ -17,8 +18,9 @@ const (
 	maxConcurrentCopies = 8
 )
 
-func (f *fileSystem) openFile(hold *client.Handle) fuse.OpenOut {
-	return fuse.OpenOut{Fh: f.handles.add(hold), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
+func (f *fileSystem) openFile(id format.FileID, hold *client.Handle, flags uint32) fuse.OpenOut {
+	file := f.volume.OpenFile(id, flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY)
+	return fuse.OpenOut{Fh: f.handles.add(&openHandle{hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
 }
 
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -27,11 +29,14 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		if in.Mode&fuse.OPEN_KILL_SUIDGID != 0 {
 			err = f.clearSetID(ctx, file)
 		}
-		if err == nil && in.Flags&syscall.O_TRUNC != 0 {
-			err = f.volume.Truncate(ctx, file.id, 0)
+		if err != nil {
+			return err
 		}
-		if err == nil {
-			*out = f.openFile(f.volume.Open(file.id))
+		*out = f.openFile(file.id, f.volume.Open(file.id), in.Flags)
+		if in.Flags&syscall.O_TRUNC != 0 {
+			if err = f.handles.get(out.Fh).file.Apply(ctx, client.NewTruncate(0)); err != nil {
+				f.Release(nil, &fuse.ReleaseIn{InHeader: in.InHeader, Fh: out.Fh})
+			}
 		}
 		return err
 	})
@@ -47,7 +52,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 				}
 			}
 			if err == nil {
-				out.OpenOut = f.openFile(f.volume.Open(info.ID))
+				out.OpenOut = f.openFile(info.ID, f.volume.Open(info.ID), in.Flags)
 			}
 			return info, err
 		}
@@ -78,15 +83,15 @@ func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *
 	return f.handleEntry(interrupt, &in.InHeader, &out.EntryOut, func(ctx context.Context, parent *node) (client.Info, error) {
 		info, hold, err := f.volume.CreateUnlinked(ctx, describeInode(parent, in.Caller, in.Mode))
 		if err == nil {
-			out.OpenOut = f.openFile(hold)
+			out.OpenOut = f.openFile(info.ID, hold, in.Flags)
 		}
 		return info, err
 	})
 }
 
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (result fuse.ReadResult, status fuse.Status) {
-	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
-		byteCount, err := f.volume.ReadAt(ctx, file.id, buffer[:in.Size], int64(in.Offset))
+	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, _ *node) error {
+		byteCount, err := f.handles.get(in.Fh).file.ReadAt(ctx, buffer[:in.Size], int64(in.Offset))
 		result = fuse.ReadResultData(buffer[:byteCount])
 		return err
 	})
@@ -100,39 +105,67 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 				return err
 			}
 		}
+		change := client.NewWrite(data, int64(in.Offset))
 		// Flags follows fcntl(F_SETFL). The writeback of a mapped page is never an append.
 		if in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0 {
-			_, err := f.volume.Append(ctx, file.id, data)
+			change = client.NewAppend(data)
+		}
+		opened := f.handles.get(in.Fh).file
+		// O_SYNC includes the bit of O_DSYNC.
+		if err := opened.Apply(ctx, change); err != nil || in.Flags&syscall.O_DSYNC == 0 {
 			return err
 		}
-		return f.volume.WriteAt(ctx, file.id, data, int64(in.Offset))
+		return opened.Sync(ctx)
 	})
 }
 
 // CopyFileRange copies through this client. The kernel's fallback would commit every 64 KiB.
 func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileRangeIn) (copiedBytes uint32, status fuse.Status) {
-	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, source *node) error {
+	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, _ *node) error {
 		if err := f.copySlots.Acquire(ctx, 1); err != nil {
 			return err
 		}
 		defer f.copySlots.Release(1)
 		buffer := make([]byte, min(in.Len, copyChunkSize))
-		byteCount, err := f.volume.ReadAt(ctx, source.id, buffer, int64(in.OffIn))
+		byteCount, err := f.handles.get(in.FhIn).file.ReadAt(ctx, buffer, int64(in.OffIn))
 		destination := f.nodes.get(in.NodeIdOut)
 		if err == nil && in.Uid != 0 {
 			err = f.clearSetID(ctx, destination)
 		}
-		if err != nil {
+		if err != nil || byteCount == 0 {
 			return err
 		}
 		copiedBytes = uint32(byteCount)
-		return f.volume.WriteAt(ctx, destination.id, buffer[:byteCount], int64(in.OffOut))
+		return f.handles.get(in.FhOut).file.Apply(ctx, client.NewWrite(buffer[:byteCount], int64(in.OffOut)))
 	})
 	return copiedBytes, status
 }
 
-// Flush tells the kernel to send no more FLUSH requests. Unlike with FOPEN_NOFLUSH, close(2) still
-// writes back mapped pages.
-func (f *fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
+// Fsync answers ENOSYS if writes are durable anyway. The kernel then lets every fsync succeed by itself.
+func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	if !f.options.WriteBack {
+		return fuse.ENOSYS
+	}
+	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
+		if err := f.handles.get(in.Fh).file.Sync(ctx); err != nil {
+			return err
+		}
+		return f.volume.Sync(ctx, file.id) // The descriptor may be read-only.
+	})
+}
 
-func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) { f.handles.release(in.Fh) }
+func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	if !f.options.WriteBack {
+		return fuse.ENOSYS
+	}
+	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, _ *node) error {
+		return f.handles.get(in.Fh).file.Sync(ctx)
+	})
+}
+
+func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	if err := f.handles.get(in.Fh).file.Close(); err != nil {
+		f.logger.Error("buffered writes were lost", "error", err)
+	}
+	f.handles.release(in.Fh)
+}

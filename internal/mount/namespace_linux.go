@@ -4,6 +4,7 @@ import (
 	"context"
 	"io/fs"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -22,16 +23,28 @@ func (f *fileSystem) handleEntry(interrupt <-chan struct{}, header *fuse.InHeade
 	return f.handle(interrupt, header, func(ctx context.Context, parent *node) error {
 		info, err := handler(ctx, parent)
 		if err == nil {
-			f.nodes.add(info, out)
+			f.addEntry(info, f.options.CacheTimeout, out)
 		}
 		return err
 	})
 }
 
+// addEntry fills out with an entry that the kernel may reuse until timeout.
+func (f *fileSystem) addEntry(info client.Info, timeout time.Duration, out *fuse.EntryOut) {
+	f.nodes.add(info, out)
+	out.SetEntryTimeout(timeout)
+	out.SetAttrTimeout(timeout)
+}
+
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	return f.handleEntry(interrupt, header, out, func(ctx context.Context, parent *node) (client.Info, error) {
+	status := f.handleEntry(interrupt, header, out, func(ctx context.Context, parent *node) (client.Info, error) {
 		return f.volume.Lookup(ctx, parent.id, name)
 	})
+	if status == fuse.ENOENT && f.options.CacheTimeout > 0 {
+		out.SetEntryTimeout(f.options.CacheTimeout) // An entry without a node ID is a cached ENOENT.
+		return fuse.OK
+	}
+	return status
 }
 
 func (f *fileSystem) Forget(nodeID, lookupCount uint64) { f.nodes.forget(nodeID, lookupCount) }

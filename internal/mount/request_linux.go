@@ -60,6 +60,7 @@ func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, ha
 		cancel()
 	})
 	defer watchdog.Stop()
+	defer f.activity.recordRequest(header.Opcode)
 
 	target := f.nodes.get(header.NodeId)
 	err := handler(ctx, target)

@@ -9,14 +9,15 @@ import (
 	"os"
 	"os/exec"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/blindfs/blindfs/internal/buffered"
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
-	"github.com/blindfs/blindfs/internal/metaclient"
 )
 
 const (
@@ -26,14 +27,17 @@ const (
 	maxRequestMemory = 1 << 30
 	// maxBackgroundRequests bounds the kernel's read-ahead and writeback for mmap.
 	maxBackgroundRequests = 64
+	// finalCommitTimeout bounds the commit of buffered writes to files that are open at the unmount.
+	finalCommitTimeout = time.Minute
 )
 
 // fileSystem implements the FUSE requests. Those that it leaves out fail with ENOSYS, after which the
-// kernel stops sending them. For fsync that means success, which is right since writes are durable.
+// kernel stops sending them.
 type fileSystem struct {
 	fuse.RawFileSystem
-	volume *client.Volume
-	meta   *metaclient.Client
+	volume  *buffered.Volume
+	options Options
+
 	logger *slog.Logger
 	// lifetime ends when the mount stops serving.
 	lifetime context.Context
@@ -42,11 +46,13 @@ type fileSystem struct {
 	handles   handleTable
 	copySlots *semaphore.Weighted
 	capacity  capacityCache
+	activity  activityMonitor
 }
 
 // Server is a mounted volume.
 type Server struct {
 	fuse        *fuse.Server
+	volume      *buffered.Volume
 	mountpoint  string
 	logger      *slog.Logger
 	endLifetime context.CancelFunc
@@ -59,23 +65,28 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	if err := checkMountpoint(mountpoint); err != nil {
 		return nil, err
 	}
+	if options.CacheTimeout < 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "cache timeout %v is negative", options.CacheTimeout)
+	}
+	volume.EnableSpareFiles()
 	root, err := volume.Stat(ctx, format.RootID)
 	if err != nil {
 		return nil, err
 	}
 	f := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
-		volume:        volume,
-		meta:          options.Meta,
+		volume:        buffered.New(volume, options.WriteBack),
+		options:       options,
 		logger:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		nodes:         newNodeTable(root),
 		copySlots:     semaphore.NewWeighted(maxConcurrentCopies),
 	}
-	s := &Server{mountpoint: mountpoint, logger: f.logger, stopped: make(chan struct{})}
+	s := &Server{volume: f.volume, mountpoint: mountpoint, logger: f.logger, stopped: make(chan struct{})}
 	if s.fuse, err = fuse.NewServer(f, mountpoint, buildMountOptions(options)); err != nil {
 		return nil, fmt.Errorf("mount %s (this needs /dev/fuse, and root or fusermount3): %w", mountpoint, err)
 	}
 	f.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	go f.activity.releaseMemoryWhenIdle(f.lifetime)
 	go func() {
 		defer close(s.stopped)
 		s.fuse.Serve()
@@ -108,8 +119,8 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 		MaxInflightRequestBytes: maxRequestMemory,
 		MaxBackground:           maxBackgroundRequests,
 		DisableSplice:           true,
-		// The attributes would expire on arrival, so READDIRPLUS could save no request.
-		DisableReadDirPlus: true,
+		// READDIRPLUS saves no request if its attributes expire on arrival.
+		DisableReadDirPlus: options.CacheTimeout == 0,
 		// CAP_ASYNC_DIO must stay off: it would send the parts of a large append concurrently.
 		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_HANDLE_KILLPRIV_V2,
 	}
@@ -122,14 +133,19 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 
 // Serve blocks until the volume is unmounted from outside, or until ctx ends and it has unmounted the
 // volume. If files are still open then, it detaches the mount, and requests on them fail.
-func (s *Server) Serve(ctx context.Context) error {
+func (s *Server) Serve(ctx context.Context) (err error) {
 	select {
 	case <-s.stopped:
 		s.endLifetime()
-		return nil
 	case <-ctx.Done():
-		return s.unmount()
+		err = s.unmount()
 	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalCommitTimeout)
+	defer cancel()
+	if commitErr := s.volume.Close(ctx); commitErr != nil {
+		err = errors.Join(err, fmt.Errorf("commit the buffered writes to open files: %w", commitErr))
+	}
+	return err
 }
 
 func (s *Server) unmount() error {

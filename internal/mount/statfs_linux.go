@@ -29,7 +29,7 @@ func (f *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, ou
 	return f.handle(interrupt, header, func(ctx context.Context, _ *node) error {
 		report := f.capacity.Load()
 		if report == nil || time.Now().After(report.expiry) {
-			status, err := metaclient.Call(ctx, f.meta, format.ClusterGroup, wire.GetStatus, &wire.Empty{})
+			status, err := metaclient.Call(ctx, f.options.Meta, format.ClusterGroup, wire.GetStatus, &wire.Empty{})
 			if err != nil {
 				return err
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/blindfs/blindfs/internal/buffered"
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/format"
 )
@@ -23,17 +24,19 @@ type node struct {
 }
 
 // nodeAttributes are those that the kernel was last given, usually within the current system call.
-// They decide only what a new inode inherits, whether to clear the setuid bit, and the entry "..".
+// They decide only what a new inode inherits, whether to clear the setuid bit, the entry "..", and the
+// reply to a truncate.
 type nodeAttributes struct {
-	mode   fs.FileMode
-	gid    uint32
-	parent format.FileID
+	mode    fs.FileMode
+	gid     uint32
+	parent  format.FileID
+	encoded fuse.Attr
 }
 
 // report fills out from info, which describes n.
 func (n *node) report(info client.Info, out *fuse.Attr) {
-	n.lastSeen.Store(&nodeAttributes{mode: info.Mode, gid: info.GID, parent: info.Parent})
 	*out = encodeAttributes(info)
+	n.lastSeen.Store(&nodeAttributes{mode: info.Mode, gid: info.GID, parent: info.Parent, encoded: *out})
 }
 
 // nodeTable maps the kernel's node IDs to file IDs. The kernel's inode cache bounds its size.
@@ -57,7 +60,7 @@ func (t *nodeTable) get(nodeID uint64) *node {
 	return t.byNodeID[nodeID]
 }
 
-// add fills out with an entry that expires at once, and counts the kernel's reference to its node.
+// add fills out with an entry, and counts the kernel's reference to its node.
 func (t *nodeTable) add(info client.Info, out *fuse.EntryOut) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -87,7 +90,9 @@ func (t *nodeTable) forget(nodeID, lookupCount uint64) {
 
 // openHandle is an open file or directory.
 type openHandle struct {
-	hold    *client.Handle
+	hold *client.Handle
+	// file is nil for a directory.
+	file    *buffered.File
 	listing listing
 }
 
@@ -97,9 +102,9 @@ type handleTable struct {
 	lastID  atomic.Uint64
 }
 
-func (t *handleTable) add(hold *client.Handle) uint64 {
+func (t *handleTable) add(handle *openHandle) uint64 {
 	id := t.lastID.Add(1)
-	t.handles.Store(id, &openHandle{hold: hold})
+	t.handles.Store(id, handle)
 	return id
 }
 

@@ -1,0 +1,57 @@
+package mount
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+)
+
+// idleInterval is the time without requests after which a mount returns its free memory. It outlasts the
+// chunks of read-ahead and the batches of write-back.
+const idleInterval = 10 * time.Second
+
+// The opcodes in linux/fuse.h of frequent requests that change nothing.
+const (
+	opcodeLookup      = 1
+	opcodeGetAttr     = 3
+	opcodeRead        = 15
+	opcodeReadDirPlus = 44
+)
+
+// activityMonitor counts the requests that have been handled.
+type activityMonitor struct {
+	// changeCount counts those that may have changed the volume, and readCount the others.
+	changeCount, readCount atomic.Uint64
+}
+
+func (m *activityMonitor) recordRequest(opcode uint32) {
+	switch opcode {
+	case opcodeLookup, opcodeGetAttr, opcodeRead, opcodeReadDirPlus:
+		m.readCount.Add(1)
+	default:
+		m.changeCount.Add(1)
+	}
+}
+
+// releaseMemoryWhenIdle runs until ctx ends. The Go runtime alone would take minutes to shrink the heap.
+func (m *activityMonitor) releaseMemoryWhenIdle(ctx context.Context) {
+	ticker := time.NewTicker(idleInterval)
+	defer ticker.Stop()
+	var previousCount, releasedCount uint64
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		count := m.changeCount.Load() + m.readCount.Load()
+		if count == previousCount && count != releasedCount {
+			runtime.GC() // A sync.Pool keeps its items through one collection.
+			debug.FreeOSMemory()
+			releasedCount = count
+		}
+		previousCount = count
+	}
+}
