@@ -38,7 +38,7 @@ Exit codes: 0 success, 1 other failure, 2 invalid argument, 3 not found, 4 permi
 		}
 		root.AddCommand(commands...)
 	}
-	addGroup("Local cluster", newDemoCommand(), newDevCommand())
+	addGroup("Local cluster", newDemoCommand(), newDevCommand(), newChaosCommand(app))
 	addGroup("Files",
 		newPutCommand(app), newGetCommand(app), newCatCommand(app), newWriteCommand(app), newAppendCommand(app),
 		newTruncateCommand(app), newStatCommand(app), newLsCommand(app), newMkdirCommand(app), newMvCommand(app),

@@ -73,10 +73,7 @@ func (f *serverFlags) runServer(command *cobra.Command, memoryLimit int64) error
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
 	if f.exitsWithInput {
-		go func() {
-			_, _ = io.Copy(io.Discard, command.InOrStdin())
-			cancel()
-		}()
+		cancelAtEndOfInput(command, cancel)
 	}
 	if server.ProfileAddress != "" {
 		defer serveProfiles(server.ProfileAddress, logger)()
@@ -93,6 +90,13 @@ func (f *serverFlags) runServer(command *cobra.Command, memoryLimit int64) error
 		logger.Info("shutting down")
 	}
 	return errors.Join(err, process.Close())
+}
+
+func cancelAtEndOfInput(command *cobra.Command, cancel context.CancelFunc) {
+	go func() {
+		_, _ = io.Copy(io.Discard, command.InOrStdin())
+		cancel()
+	}()
 }
 
 // serveProfiles serves /debug/pprof until stop is called. A server also runs without it.

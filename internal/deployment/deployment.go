@@ -54,7 +54,9 @@ type NodePlan struct {
 type Layout struct {
 	ShardCount, PlacementGroupCount uint32
 	// CapacityBytes limits the disk use of each storage server.
-	CapacityBytes                 int64
+	CapacityBytes int64
+	// CacheBytes is the cache memory of each server.
+	CacheBytes                    int64
 	SessionTimeout, EvictionDelay time.Duration
 }
 
@@ -145,14 +147,14 @@ func Create(directory string, plan Plan) (servers []*Server, err error) {
 		members = append(members, Member{Name: formatName(RoleMeta, index), Address: node.Address})
 	}
 	layout := plan.Layout
-	metaTemplate := Server{Role: RoleMeta, MetaServers: members, Cluster: &Cluster{
+	metaTemplate := Server{Role: RoleMeta, MetaServers: members, CacheBytes: layout.CacheBytes, Cluster: &Cluster{
 		ShardCount:          cmp.Or(layout.ShardCount, meta.DefaultShardCount),
 		PlacementGroupCount: cmp.Or(layout.PlacementGroupCount, meta.DefaultPlacementGroupCount),
 		StorageServerCount:  len(plan.Storage),
 		SessionTimeout:      config.Duration{Duration: layout.SessionTimeout},
 		EvictionDelay:       config.Duration{Duration: layout.EvictionDelay},
 	}}
-	storageTemplate := Server{Role: RoleStorage, MetaServers: members, CapacityBytes: layout.CapacityBytes}
+	storageTemplate := Server{Role: RoleStorage, MetaServers: members, CapacityBytes: layout.CapacityBytes, CacheBytes: layout.CacheBytes}
 	for index, node := range slices.Concat(plan.Meta, plan.Storage) {
 		template := metaTemplate
 		if index >= len(plan.Meta) {
@@ -184,7 +186,7 @@ func AddStorage(directory string, node NodePlan) (*Server, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		template = Server{Role: RoleStorage, MetaServers: existing.MetaServers, CapacityBytes: existing.CapacityBytes}
+		template = Server{Role: RoleStorage, MetaServers: existing.MetaServers, CapacityBytes: existing.CapacityBytes, CacheBytes: existing.CacheBytes}
 		if host, _, _ := net.SplitHostPort(node.Address); existing.FailureDomain != "" {
 			node.FailureDomain = cmp.Or(node.FailureDomain, host)
 		}

@@ -45,6 +45,8 @@ type Options struct {
 	Layout deployment.Layout
 	// Attached makes the nodes exit when this process does.
 	Attached bool
+	// Environment holds NAME=value pairs that the nodes get in addition to this process's.
+	Environment []string
 }
 
 // Node is an entry of cluster.json. PID is that of the node's most recent process.

@@ -214,7 +214,7 @@ func (c *Cluster) startProcess(node *Node) error {
 	defer log.Close()
 	command := exec.Command(c.options.Executable, node.Role, "--config", c.getNodePath(node.ID, deployment.ServerConfigName))
 	command.Dir, command.Stdout, command.Stderr, command.ExtraFiles = c.options.Directory, log, log, []*os.File{lock}
-	command.SysProcAttr = getProcessAttributes(c.options.Attached)
+	command.Env, command.SysProcAttr = append(os.Environ(), c.options.Environment...), getProcessAttributes(c.options.Attached)
 	if c.options.Attached {
 		command.Args = append(command.Args, "--exit-on-stdin-close")
 		if _, err := command.StdinPipe(); err != nil { // Wait keeps it open.
