@@ -32,6 +32,8 @@ var (
 	ErrDataMissing error = errcode.DataMissing
 	// ErrSessionExpired means that the client was out of contact for so long that it lost a Snapshot.
 	ErrSessionExpired error = errcode.SessionExpired
+	// ErrLockLost means that the client was out of contact for so long that it lost a lock.
+	ErrLockLost error = errcode.LockLost
 	// ErrFileDeleted means that an open file was removed while the client was out of contact.
 	ErrFileDeleted error = errcode.FileDeleted
 )

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -39,6 +40,10 @@ type fileDescription struct {
 	positionLock *semaphore.Weighted
 	offset       int64
 	cursor       directoryCursor
+
+	// lockOwner is set by the first request for a lock. lockMutex orders those requests before Close.
+	lockOwner atomic.Uint64
+	lockMutex sync.RWMutex
 }
 
 // Open opens a file or directory for reading.
@@ -133,7 +138,7 @@ func (f *File) ReadAt(buffer []byte, offset int64) (_ int, err error) {
 	if err := f.checkReadable(); err != nil {
 		return 0, err
 	}
-	byteCount, err := f.tree.ReadAt(f.ctx, f.id, buffer, offset)
+	byteCount, err := f.readAt(buffer, offset)
 	if err == nil && byteCount < len(buffer) {
 		err = io.EOF
 	}
@@ -150,7 +155,7 @@ func (f *File) Read(buffer []byte) (_ int, err error) {
 		return 0, err
 	}
 	defer f.unlockPosition()
-	byteCount, err := f.tree.ReadAt(f.ctx, f.id, buffer, f.offset)
+	byteCount, err := f.readAt(buffer, f.offset)
 	f.offset += int64(byteCount)
 	if err == nil && byteCount == 0 && len(buffer) > 0 {
 		err = io.EOF
@@ -258,13 +263,26 @@ func (f *File) Seek(offset int64, whence int) (_ int64, err error) {
 	return f.offset, nil
 }
 
-// Close releases the file. It makes no request, since every write is already durable.
-func (f *File) Close() error {
+// Close releases the file and its locks. Every write is already durable.
+func (f *File) Close() (err error) {
+	defer wrapPathError(f.ctx, "close", f.path, &err)
 	if f.isClosed.Swap(true) {
-		return &fs.PathError{Op: "close", Path: f.path, Err: errcode.Closed}
+		return errcode.Closed
 	}
-	f.handle.Close()
-	return nil
+	defer f.handle.Close()
+	return f.releaseLocks()
+}
+
+// readAt reads from one generation, and fails if the file's locks were lost meanwhile.
+func (f *File) readAt(buffer []byte, offset int64) (int, error) {
+	byteCount, err := f.tree.ReadAt(f.ctx, f.id, buffer, offset)
+	if err != nil {
+		return byteCount, err
+	}
+	if err := f.tree.CheckLocks(f.ctx, f.id); err != nil {
+		return 0, err
+	}
+	return byteCount, nil
 }
 
 func (f *File) lockPosition() error {

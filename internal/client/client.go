@@ -47,6 +47,7 @@ type Client struct {
 	shardCount uint32
 	sessions   *sessionKeeper
 	slots      *slotPool
+	locks      lockTable
 	blocks     *blockCache
 	relay      relayPolicy
 	// commitDuration is the time that the last commit request took.
@@ -89,7 +90,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 // Meta returns the connection to the metadata service, for administrative calls.
 func (c *Client) Meta() *metaclient.Client { return c.meta }
 
-// Close ends the session, which releases its pins and open files, and closes the connections.
+// Close ends the session, which releases its locks, pins and open files, and closes the connections.
 func (c *Client) Close() error {
 	c.mutex.Lock()
 	c.endLifetime()

@@ -69,6 +69,9 @@ func (c *Client) beginOperation(ctx context.Context, shard uint32) (*operation, 
 	if err != nil {
 		return nil, err
 	}
+	if err := c.locks.checkSession(ctx, session); err != nil {
+		return nil, err
+	}
 	slot, sequence, err := c.slots.acquire(ctx)
 	if err != nil {
 		return nil, err
@@ -133,15 +136,19 @@ func (o *operation) abort(ctx context.Context) (*wire.AbortResponse, error) {
 }
 
 // abortInBackground lets storage servers reclaim the operation's fragments before the session ends.
+// It has no timeout, because locks are released only once the operation cannot apply.
 func (o *operation) abortInBackground() {
+	finishAbort := o.client.locks.trackAbort()
+	finish := func() {
+		finishAbort()
+		o.finish()
+	}
 	started := o.client.startTask(func(ctx context.Context) {
-		defer o.finish()
-		ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
-		defer cancel()
-		_, _ = o.abort(ctx)
+		defer finish()
+		_, _ = metaclient.Call(ctx, o.client.meta, o.shard, wire.Abort, &wire.AbortRequest{Shard: o.shard, Operation: o.id})
 	})
 	if !started {
-		o.finish()
+		finish()
 	}
 }
 

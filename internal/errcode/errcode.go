@@ -39,6 +39,7 @@ const (
 	StalePlacement // the caller's placement map is out of date
 	StaleKeyEpoch  // the data is sealed under a retired key epoch
 	Closed         // the client or file is closed
+	LockLost       // the caller's lock ended with its session
 )
 
 var descriptions = map[Code]string{
@@ -66,6 +67,7 @@ var descriptions = map[Code]string{
 	StalePlacement:     "placement map is stale",
 	StaleKeyEpoch:      "key epoch is stale",
 	Closed:             "already closed",
+	LockLost:           "lock was lost",
 }
 
 var standardErrors = map[Code]error{

@@ -28,6 +28,8 @@ func (s *Server) registerHandlers() {
 	wire.Pin.Handle(s.rpcServer, s.pin)
 	wire.Unpin.Handle(s.rpcServer, s.unpin)
 	wire.Abort.Handle(s.rpcServer, s.abort)
+	wire.UpdateLocks.HandleInline(s.rpcServer, s.updateLocks)
+	wire.ReadLocks.Handle(s.rpcServer, s.readLocks)
 	wire.ReadChanges.Handle(s.rpcServer, s.readChanges)
 	wire.ListGroup.Handle(s.rpcServer, s.listGroup)
 	wire.ResolveFragments.Handle(s.rpcServer, s.resolveFragments)

@@ -1,8 +1,8 @@
 // Package meta is the metadata server. It hosts a replica of the cluster group and of every shard,
 // and serves their requests.
 //
-// A shard's state machine dispatches each command to package session, content or namespace. Any
-// replica answers reads, linearizably. Only the leader accepts mutations, which it validates before
+// A shard's state machine dispatches each command to package session, content, lock or namespace.
+// Any replica answers reads, linearizably. Only the leader accepts mutations, which it validates before
 // they enter the log.
 //
 // Groups never call each other. A shard's leader reads the other groups in this server's own

@@ -8,6 +8,7 @@ import (
 	"github.com/blindfs/blindfs/internal/kv"
 	"github.com/blindfs/blindfs/internal/meta/combine"
 	"github.com/blindfs/blindfs/internal/meta/content"
+	"github.com/blindfs/blindfs/internal/meta/lock"
 	"github.com/blindfs/blindfs/internal/meta/namespace"
 	"github.com/blindfs/blindfs/internal/meta/session"
 	"github.com/blindfs/blindfs/internal/rpc"
@@ -30,6 +31,8 @@ const (
 	kindCleanSession                           // wire.CleanSessionCommand
 	kindSweep                                  // wire.SweepCommand
 	kindTrimFeed                               // wire.TrimFeedCommand
+	kindUpdateLocks                            // wire.UpdateLocksRequest
+	kindDropLocks                              // wire.DropLocksCommand
 
 	// Kinds from this one on belong to package namespace.
 	firstNamespaceKind commandKind = 0x40
@@ -88,6 +91,12 @@ func applyCommand(tx kv.Writer, batch *content.Batch, kind commandKind, payload 
 		return applyMessage(payload, batch.Sweep)
 	case kindTrimFeed:
 		return applyMessage(payload, batch.TrimFeed)
+	case kindUpdateLocks:
+		return applyRequest(payload, func(request *wire.UpdateLocksRequest) (*wire.UpdateLocksResponse, error) {
+			return lock.Update(tx, request)
+		})
+	case kindDropLocks:
+		return applyMessage(payload, func(command *wire.DropLocksCommand) error { return lock.Drop(tx, command) })
 	default:
 		return errcode.New(errcode.UnsupportedVersion, "shard command kind %d is unknown", kind)
 	}
@@ -121,6 +130,8 @@ type shard struct {
 	content.Shard
 	group  *consensus.Group
 	queues *combine.Coordinator
+
+	lockWatchers lock.Watchers
 }
 
 // propose replicates a command and returns its response, which is nil if it has none.

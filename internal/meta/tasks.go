@@ -148,9 +148,12 @@ func (l *shardLeader) cleanSessions(ctx context.Context) (bool, error) {
 	return true, nil
 }
 
-// cleanSession releases the pins of an expired session, settles its creations and deletes its
-// slots. If a creation cannot be decided yet, the session is left for a later pass.
+// cleanSession releases the locks and pins of an expired session, settles its creations and deletes
+// its slots. If a step cannot be taken yet, the session is left for a later pass.
 func (l *shardLeader) cleanSession(ctx context.Context, id uint64) error {
+	if isDone, err := l.dropLocks(ctx, id); !isDone {
+		return err
+	}
 	var creationCursor content.FileKey
 	for {
 		command := &wire.CleanSessionCommand{Session: id}

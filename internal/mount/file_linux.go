@@ -90,10 +90,13 @@ func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *
 }
 
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (result fuse.ReadResult, status fuse.Status) {
-	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, _ *node) error {
+	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
 		byteCount, err := f.handles.get(in.Fh).file.ReadAt(ctx, buffer[:in.Size], int64(in.Offset))
 		result = fuse.ReadResultData(buffer[:byteCount])
-		return err
+		if err != nil {
+			return err
+		}
+		return f.volume.CheckLocks(ctx, file.id)
 	})
 	return result, status
 }
@@ -121,14 +124,18 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 
 // CopyFileRange copies through this client. The kernel's fallback would commit every 64 KiB.
 func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileRangeIn) (copiedBytes uint32, status fuse.Status) {
-	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, _ *node) error {
+	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, source *node) error {
 		if err := f.copySlots.Acquire(ctx, 1); err != nil {
 			return err
 		}
 		defer f.copySlots.Release(1)
 		buffer := make([]byte, min(in.Len, copyChunkSize))
 		byteCount, err := f.handles.get(in.FhIn).file.ReadAt(ctx, buffer, int64(in.OffIn))
+		if err == nil {
+			err = f.volume.CheckLocks(ctx, source.id)
+		}
 		destination := f.nodes.get(in.NodeIdOut)
+		ctx = client.WithLockScope(ctx, newLockScope(destination, in.Pid))
 		if err == nil && in.Uid != 0 {
 			err = f.clearSetID(ctx, destination)
 		}
@@ -154,9 +161,11 @@ func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Sta
 	})
 }
 
+// Flush follows each close(2), after the kernel has written back mapped pages.
 func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	defer f.releaseProcessLocks(in)
 	if !f.options.WriteBack {
-		return fuse.ENOSYS
+		return fuse.OK
 	}
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, _ *node) error {
 		return f.handles.get(in.Fh).file.Sync(ctx)
@@ -167,5 +176,6 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	if err := f.handles.get(in.Fh).file.Close(); err != nil {
 		f.logger.Error("buffered writes were lost", "error", err)
 	}
+	f.releaseHandleLocks(in)
 	f.handles.release(in.Fh)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/errcode"
 )
 
@@ -63,7 +64,7 @@ func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, ha
 	defer f.activity.recordRequest(header.Opcode)
 
 	target := f.nodes.get(header.NodeId)
-	err := handler(ctx, target)
+	err := handler(client.WithLockScope(ctx, newLockScope(target, callerID)), target)
 	if err == nil {
 		return fuse.OK
 	}
@@ -91,9 +92,14 @@ func waitUntilKilled(ctx context.Context, interrupt <-chan struct{}, threadID ui
 // isBeingKilled reports whether SIGKILL is pending, which the kernel also sets for any other signal
 // that terminates the process without a core dump.
 func isBeingKilled(threadID uint32) bool {
+	return readStatusField(threadID, "SigPnd", 16)&(1<<(syscall.SIGKILL-1)) != 0
+}
+
+// readStatusField returns a number from /proc/THREAD/status, or 0 if the thread is not visible.
+func readStatusField(threadID uint32, name string, base int) uint64 {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
-	_, rest, _ := strings.Cut(string(status), "\nSigPnd:\t")
+	_, rest, _ := strings.Cut(string(status), "\n"+name+":\t")
 	digits, _, _ := strings.Cut(rest, "\n")
-	pending, err := strconv.ParseUint(digits, 16, 64)
-	return err == nil && pending&(1<<(syscall.SIGKILL-1)) != 0
+	value, _ := strconv.ParseUint(digits, base, 64)
+	return value
 }

@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -21,8 +23,9 @@ import (
 )
 
 const (
-	// maxRequestSize is further limited by the sysctl fs.fuse.max_pages_limit, by default to 1 MiB.
-	maxRequestSize = 16 << 20
+	// The sysctl fs.fuse.max_pages_limit selects the largest request between these sizes.
+	defaultRequestSize = 1 << 20
+	maxRequestSize     = 16 << 20
 	// maxRequestMemory bounds the requests in progress. Each counts as one of the largest size.
 	maxRequestMemory = 1 << 30
 	// maxBackgroundRequests bounds the kernel's read-ahead and writeback for mmap.
@@ -35,6 +38,7 @@ const (
 // kernel stops sending them.
 type fileSystem struct {
 	fuse.RawFileSystem
+	kernel  *fuse.Server
 	volume  *buffered.Volume
 	options Options
 
@@ -47,6 +51,8 @@ type fileSystem struct {
 	copySlots *semaphore.Weighted
 	capacity  capacityCache
 	activity  activityMonitor
+	// lockWaitSlots leaves half of the requests in progress to those that end a wait for a lock.
+	lockWaitSlots *semaphore.Weighted
 }
 
 // Server is a mounted volume.
@@ -80,11 +86,13 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		logger:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		nodes:         newNodeTable(root),
 		copySlots:     semaphore.NewWeighted(maxConcurrentCopies),
+		lockWaitSlots: semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize() / 2)),
 	}
 	s := &Server{volume: f.volume, mountpoint: mountpoint, logger: f.logger, stopped: make(chan struct{})}
 	if s.fuse, err = fuse.NewServer(f, mountpoint, buildMountOptions(options)); err != nil {
 		return nil, fmt.Errorf("mount %s (this needs /dev/fuse, and root or fusermount3): %w", mountpoint, err)
 	}
+	f.kernel = s.fuse
 	f.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	go f.activity.releaseMemoryWhenIdle(f.lifetime)
 	go func() {
@@ -108,6 +116,13 @@ func checkMountpoint(mountpoint string) error {
 	return err
 }
 
+// getRequestSize returns the size of the largest request. The sysctl exists since Linux 6.13.
+func getRequestSize() int {
+	text, _ := os.ReadFile("/proc/sys/fs/fuse/max_pages_limit")
+	pageCount, _ := strconv.Atoi(strings.TrimSpace(string(text)))
+	return min(max(pageCount*os.Getpagesize(), defaultRequestSize), maxRequestSize)
+}
+
 func buildMountOptions(options Options) *fuse.MountOptions {
 	mountOptions := &fuse.MountOptions{
 		Name:                    "blindfs",
@@ -115,9 +130,10 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 		AllowOther:              options.AllowOther,
 		Debug:                   options.Debug,
 		DirectMount:             true,
-		MaxWrite:                maxRequestSize,
+		MaxWrite:                getRequestSize(),
 		MaxInflightRequestBytes: maxRequestMemory,
 		MaxBackground:           maxBackgroundRequests,
+		EnableLocks:             true,
 		DisableSplice:           true,
 		// READDIRPLUS saves no request if its attributes expire on arrival.
 		DisableReadDirPlus: options.CacheTimeout == 0,

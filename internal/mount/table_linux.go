@@ -21,6 +21,7 @@ type node struct {
 	// lookupCount is guarded by nodeTable.mutex.
 	lookupCount uint64
 	lastSeen    atomic.Pointer[nodeAttributes]
+	lockUses    lockUses
 }
 
 // nodeAttributes are those that the kernel was last given, usually within the current system call.

@@ -25,6 +25,7 @@ const (
 	PurposeAttributes         // mode, owner, times and symbolic link target
 	PurposeExtendedAttributes // extended attribute names and values
 	PurposePreviousKey        // the key of the previous epoch, in a keyring record
+	PurposeLocks              // the locks of a session on a file
 )
 
 var purposeNames = map[Purpose]string{
@@ -36,6 +37,7 @@ var purposeNames = map[Purpose]string{
 	PurposeAttributes:         "attributes",
 	PurposeExtendedAttributes: "extended attributes",
 	PurposePreviousKey:        "previous epoch key",
+	PurposeLocks:              "locks",
 }
 
 func (p Purpose) String() string {

@@ -1,0 +1,233 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/seal"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// LockConflict is a lock that prevents another.
+type LockConflict struct {
+	Lock
+	file *file
+	// record is set for the lock of another session, and changed for one of this client.
+	record  *wire.LockRecord
+	changed <-chan struct{}
+}
+
+// SetLock acquires, converts or releases the bytes of change for its owner. If another owner's lock
+// prevents that, it changes nothing and returns that lock. After OutcomeUnknown, a release is still
+// carried out, and an acquisition may be.
+//
+// Locks end with the client's session. Until their owner has released them, mutations that depend on
+// them (see WithLockScope) and that owner's acquisitions on the file fail with LockLost.
+func (v *Volume) SetLock(ctx context.Context, id format.FileID, change Lock) (*LockConflict, error) {
+	if err := change.validate(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := v.client.withTimeout(ctx)
+	defer cancel()
+	var conflict *LockConflict
+	err := v.runLockStep(ctx, id, func(lifetime context.Context, locked *lockedFile) (err error) {
+		for change.Mode == Unlocked || ctx.Err() == nil {
+			conflict, err = locked.applyChange(lifetime, change)
+			if !errors.Is(err, errcode.Unavailable) && !errors.Is(err, errcode.SessionExpired) || lifetime.Err() != nil {
+				return err
+			}
+		}
+		return errcode.New(errcode.Unavailable, "lock file %v: %v", id, ctx.Err())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return conflict, nil
+}
+
+// TestLock returns a lock that prevents query, or nil.
+func (v *Volume) TestLock(ctx context.Context, id format.FileID, query Lock) (*LockConflict, error) {
+	if err := query.validate(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := v.client.withTimeout(ctx)
+	defer cancel()
+	var conflict *LockConflict
+	err := v.runLockStep(ctx, id, func(_ context.Context, locked *lockedFile) error {
+		session, err := v.client.sessions.getID(ctx)
+		if err != nil {
+			return err
+		}
+		if conflict, err = locked.findLocalConflict(session, query); conflict != nil || err != nil {
+			return err
+		}
+		err = locked.readTable(ctx)
+		conflict = locked.findRemoteConflict(session, query)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return conflict, nil
+}
+
+// Wait blocks until the conflicting lock may have been released, or ctx ends. It changes nothing.
+func (c *LockConflict) Wait(ctx context.Context) error {
+	client := c.file.volume.client
+	waitContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(client.lifetime, cancel)()
+	if c.record == nil {
+		select {
+		case <-c.changed:
+		case <-waitContext.Done():
+		}
+		return ctx.Err()
+	}
+	waitContext, cancelTimeout := client.withTimeout(waitContext)
+	defer cancelTimeout()
+	request := &wire.ReadLocksRequest{Volume: uint64(c.file.volume.id), File: c.file.id[:], WaitSession: c.record.Session, WaitSequence: c.record.Sequence}
+	// The next SetLock reports a failure that persists.
+	_, _ = metaclient.Call(waitContext, client.meta, c.file.shard, wire.ReadLocks, request)
+	return ctx.Err()
+}
+
+// remoteLocks is a copy of a file's table, which may be stale. The zero value is a valid copy.
+type remoteLocks struct {
+	version uint64
+	records []*wire.LockRecord
+	// locks holds the plaintext of each record.
+	locks []lockSet
+}
+
+// applyChange is one attempt of SetLock. It has changed nothing if it fails.
+func (l *lockedFile) applyChange(ctx context.Context, change Lock) (*LockConflict, error) {
+	client := l.file.volume.client
+	isRelease, next := l.held.covers(change), l.held.apply(change)
+	if change.Mode == Unlocked && slices.Equal(next, l.held) {
+		return nil, nil
+	}
+	for isCurrent := false; ; isCurrent = true {
+		session, err := client.sessions.getID(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if change.Mode == Unlocked && session != l.session {
+			client.locks.setHeld(l, l.session, next)
+			return nil, nil
+		}
+		if conflict, err := l.findLocalConflict(session, change); conflict != nil || err != nil {
+			return conflict, err
+		}
+		if conflict := l.findRemoteConflict(session, change); conflict != nil && !isRelease {
+			if isCurrent {
+				return conflict, nil
+			}
+			if err := l.readTable(ctx); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		// An acquisition in shared mode can also downgrade some bytes.
+		if change.Mode != ExclusiveLock && len(l.held) > 0 {
+			client.locks.waitForAborts()
+		}
+		reply, err := l.storeRecord(ctx, session, next, isRelease)
+		if err != nil {
+			return nil, err
+		}
+		if reply.Stored {
+			client.locks.setHeld(l, session, next)
+			return nil, nil
+		}
+		if err := l.openTable(ctx, reply.Table); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// findLocalConflict treats a lost lock as one on the whole file: no other owner could write there.
+func (l *lockedFile) findLocalConflict(session uint64, change Lock) (*LockConflict, error) {
+	isLost := session != l.session
+	if isLost && slices.ContainsFunc(l.held, func(held Lock) bool { return held.Owner == change.Owner }) {
+		return nil, l.newLostError()
+	}
+	for _, held := range l.held {
+		if isLost || !held.hasSameOwner(change) && held.excludes(change) {
+			return &LockConflict{Lock: held, file: l.file, changed: l.changed}, nil
+		}
+	}
+	return nil, nil
+}
+
+func (l *lockedFile) findRemoteConflict(session uint64, change Lock) *LockConflict {
+	for position, record := range l.remote.records {
+		locks := l.remote.locks[position]
+		if index := slices.IndexFunc(locks, change.excludes); index >= 0 && record.Session != session {
+			return &LockConflict{Lock: locks[index], file: l.file, record: record}
+		}
+	}
+	return nil
+}
+
+// storeRecord has no timeout: it returns once the shard has decided, or the session is over.
+func (l *lockedFile) storeRecord(ctx context.Context, session uint64, locks lockSet, isRelease bool) (*wire.UpdateLocksResponse, error) {
+	f, client := l.file, l.file.volume.client
+	plaintext, err := encodeLocks(locks)
+	if err != nil {
+		return nil, err
+	}
+	op, err := client.beginOperation(ctx, f.shard)
+	if err != nil {
+		return nil, err
+	}
+	defer op.finish()
+	if op.id.Session != session {
+		return nil, errSessionReplaced
+	}
+	request := &wire.UpdateLocksRequest{Volume: uint64(f.volume.id), File: f.id[:], Operation: op.id, Release: isRelease, ObservedVersion: l.remote.version}
+	if len(locks) > 0 {
+		request.SealedLocks = f.getKeys().SealMessage(seal.PurposeLocks, plaintext, getLockContext(session, op.id.Sequence))
+	}
+	reply, err := metaclient.Call(ctx, client.meta, f.shard, wire.UpdateLocks, request)
+	if errors.Is(err, errcode.SessionExpired) {
+		client.sessions.discard(session)
+	}
+	return reply, err
+}
+
+func getLockContext(session, sequence uint64) []byte {
+	return getSealContext(&wire.OperationID{Session: session, Sequence: sequence})
+}
+
+func (l *lockedFile) readTable(ctx context.Context) error {
+	f := l.file
+	table, err := metaclient.Call(ctx, f.volume.client.meta, f.shard, wire.ReadLocks, &wire.ReadLocksRequest{Volume: uint64(f.volume.id), File: f.id[:]})
+	if err != nil {
+		return err
+	}
+	return l.openTable(ctx, table)
+}
+
+func (l *lockedFile) openTable(ctx context.Context, table *wire.LockTable) error {
+	opened := remoteLocks{records: table.GetRecords(), locks: make([]lockSet, len(table.GetRecords()))}
+	for position, record := range opened.records {
+		opened.version = max(opened.version, record.Version)
+		err := l.file.useKeys(ctx, func(keys *seal.FileKeys) error {
+			plaintext, err := keys.OpenMessage(seal.PurposeLocks, record.SealedLocks, getLockContext(record.Session, record.Sequence))
+			if err == nil {
+				opened.locks[position], err = decodeLocks(plaintext)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	l.remote = opened
+	return nil
+}

@@ -1,0 +1,209 @@
+package client_test
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/meta"
+	"github.com/blindfs/blindfs/internal/rpc"
+	"github.com/blindfs/blindfs/internal/simcluster"
+	"github.com/blindfs/blindfs/internal/simnet"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+func newByteLock(mode client.LockMode, offset int64) client.Lock {
+	return client.Lock{Mode: mode, First: offset, Last: offset, Owner: 1}
+}
+
+func tryLock(t *testing.T, volume *client.Volume, file format.FileID, change client.Lock) bool {
+	t.Helper()
+	conflict, err := volume.SetLock(t.Context(), file, change)
+	require.NoError(t, err)
+	return conflict == nil
+}
+
+func waitForLock(ctx context.Context, volume *client.Volume, file format.FileID, change client.Lock) error {
+	for {
+		conflict, err := volume.SetLock(ctx, file, change)
+		if conflict == nil {
+			return err
+		}
+		if err := conflict.Wait(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func TestAdjacentLocksAreDistinct(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		a, b := cluster.OpenVolume("a"), cluster.OpenVolume("b")
+		file := createFile(t, a, nil)
+		const offset = 1 << 30
+		require.True(t, tryLock(t, a, file, newByteLock(client.ExclusiveLock, offset)))
+		require.True(t, tryLock(t, b, file, newByteLock(client.ExclusiveLock, offset+1)))
+		require.False(t, tryLock(t, b, file, newByteLock(client.SharedLock, offset)))
+		require.True(t, tryLock(t, b, file, client.Lock{Mode: client.ExclusiveLock, IsFlock: true, Last: client.MaxLockOffset}))
+
+		conflict, err := a.TestLock(t.Context(), file, client.Lock{Mode: client.SharedLock, Last: client.MaxLockOffset, Owner: 1})
+		require.NoError(t, err)
+		require.Equal(t, client.Lock{Mode: client.ExclusiveLock, First: offset + 1, Last: offset + 1}, conflict.Lock)
+
+		// Client b has a copy of the table from before each of these changes.
+		require.True(t, tryLock(t, a, file, newByteLock(client.SharedLock, offset)))
+		require.True(t, tryLock(t, b, file, newByteLock(client.SharedLock, offset)))
+		require.True(t, tryLock(t, a, file, newByteLock(client.ExclusiveLock, 0)))
+		require.False(t, tryLock(t, b, file, newByteLock(client.ExclusiveLock, 0)))
+	})
+}
+
+func TestLockRequestsHideOffsets(t *testing.T) {
+	var mutex sync.Mutex
+	var records [][]byte
+	observe := func(_ rpc.Peer, _ string, message rpc.Message) {
+		if request, ok := message.(*wire.UpdateLocksRequest); ok {
+			mutex.Lock()
+			defer mutex.Unlock()
+			records = append(records, request.SealedLocks)
+		}
+	}
+	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.Network = rpc.ObserveRequests(config.Network, observe) }}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		volume := cluster.OpenVolume("a")
+		file := createFile(t, volume, nil)
+		for _, offset := range []int64{0, 1, 5000, 0x0123456789abcdef, client.MaxLockOffset} {
+			require.True(t, tryLock(t, volume, file, newByteLock(client.ExclusiveLock, offset)))
+		}
+	})
+	require.GreaterOrEqual(t, len(records), 5)
+	for _, record := range records {
+		require.Len(t, record, len(records[0]))
+		require.NotContains(t, string(record), "\x01\x23\x45\x67\x89\xab\xcd\xef")
+	}
+}
+
+func TestReleaseWakesWaiter(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		a := cluster.OpenVolume("a")
+		file := createFile(t, a, nil)
+		waited := client.Lock{Mode: client.ExclusiveLock, Owner: 2}
+		for _, waiter := range []*client.Volume{a, cluster.OpenVolume("b")} {
+			require.True(t, tryLock(t, a, file, newByteLock(client.SharedLock, 0)))
+			result := make(chan error, 1)
+			go func() { result <- waitForLock(t.Context(), waiter, file, waited) }()
+			time.Sleep(40500 * time.Millisecond) // Longer than the client's timeout.
+			require.Empty(t, result)
+			start := time.Now()
+			require.True(t, tryLock(t, a, file, newByteLock(client.Unlocked, 0)))
+			require.NoError(t, <-result)
+			require.Less(t, time.Since(start), 50*time.Millisecond, "virtual time")
+			require.True(t, tryLock(t, waiter, file, client.Lock{Owner: 2}))
+		}
+	})
+}
+
+func TestLostLockFencesItsHolder(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		a, b, ctx := cluster.OpenVolume("a"), cluster.OpenVolume("b"), t.Context()
+		file, journal := createFile(t, a, []byte("old")), createFile(t, a, []byte("old"))
+		exclusive := newByteLock(client.ExclusiveLock, 0)
+		require.True(t, tryLock(t, a, file, exclusive))
+
+		// This write starts under the lock, and reaches the servers after the session has ended.
+		cluster.Net.Isolate("a")
+		stalled := make(chan error, 1)
+		go func() { stalled <- a.WriteAt(ctx, file, []byte("AAA"), 0) }()
+		require.NoError(t, waitForLock(ctx, b, file, exclusive))
+		require.NoError(t, b.WriteAt(ctx, file, []byte("BBB"), 0))
+		cluster.Net.Heal()
+		require.Error(t, <-stalled)
+
+		require.ErrorIs(t, a.WriteAt(ctx, file, []byte("AAA"), 0), errcode.LockLost)
+		require.ErrorIs(t, a.Truncate(ctx, journal, 0), errcode.LockLost)
+		_, err := a.Create(ctx, format.RootID, "new", client.NewInode{Mode: 0o644})
+		require.ErrorIs(t, err, errcode.LockLost)
+		require.ErrorIs(t, a.CheckLocks(ctx, file), errcode.LockLost)
+		_, err = a.SetLock(ctx, file, newByteLock(client.SharedLock, 9))
+		require.ErrorIs(t, err, errcode.LockLost)
+		require.False(t, tryLock(t, a, file, client.Lock{Mode: client.SharedLock, First: 9, Last: 9, Owner: 2}))
+		require.Equal(t, "BBB", string(readFile(t, b, file)))
+
+		unrelated := client.WithLockScope(ctx, func(locked format.FileID, _ client.Lock) bool { return locked == journal })
+		require.NoError(t, a.Truncate(unrelated, journal, 1))
+
+		require.True(t, tryLock(t, a, file, newByteLock(client.Unlocked, 0)))
+		require.False(t, tryLock(t, a, file, exclusive))
+		require.NoError(t, a.Truncate(ctx, journal, 0))
+		require.NoError(t, a.CheckLocks(ctx, file))
+	})
+}
+
+// TestLostLockFencesRestartedWrite covers the write that is still uploading when its session ends.
+// Without a lock, it would start again under the next session.
+func TestLostLockFencesRestartedWrite(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		a, b, ctx := cluster.OpenVolume("a"), cluster.OpenVolume("b"), t.Context()
+		file, exclusive := createFile(t, a, []byte("old")), newByteLock(client.ExclusiveLock, 0)
+		require.True(t, tryLock(t, a, file, exclusive))
+		cluster.Net.Isolate("a")
+		stalled := make(chan error, 1)
+		go func() { stalled <- a.WriteAt(ctx, file, make([]byte, 2<<20), 0) }()
+		require.NoError(t, waitForLock(ctx, b, file, exclusive))
+		cluster.Net.Heal()
+		require.ErrorIs(t, <-stalled, errcode.LockLost)
+		require.Equal(t, "old", string(readFile(t, b, file)))
+	})
+}
+
+func TestLocksExcludeUnderFaults(t *testing.T) {
+	const clientCount, incrementCount = 4, 25
+	simcluster.Run(t, simcluster.Options{Seed: 1}, func(t *testing.T, cluster *simcluster.Cluster) {
+		reader := cluster.OpenVolume("reader")
+		file := createFile(t, reader, make([]byte, 8))
+		var clients errgroup.Group
+		for index := range clientCount {
+			volume := cluster.OpenVolume(fmt.Sprint("client", index))
+			for owner := range uint64(2) {
+				clients.Go(func() (err error) {
+					for count := 0; count < incrementCount && err == nil; count++ {
+						err = incrementUnderLock(t.Context(), volume, file, owner)
+					}
+					return err
+				})
+			}
+		}
+		cluster.Net.SetFaults(simnet.Faults{MaxDelay: 5 * time.Millisecond, LossRate: 0.005, DuplicationRate: 0.05, ReorderRate: 0.05})
+		for _, node := range cluster.Meta {
+			time.Sleep(2 * time.Second)
+			cluster.Net.Isolate(node.Name)
+			time.Sleep(3 * time.Second)
+			cluster.Net.Heal()
+		}
+		require.NoError(t, clients.Wait())
+		require.EqualValues(t, 2*clientCount*incrementCount, binary.BigEndian.Uint64(readFile(t, reader, file)))
+	})
+}
+
+func incrementUnderLock(ctx context.Context, volume *client.Volume, file format.FileID, owner uint64) error {
+	if err := waitForLock(ctx, volume, file, client.Lock{Mode: client.ExclusiveLock, Owner: owner}); err != nil {
+		return err
+	}
+	counter := make([]byte, 8)
+	if _, err := volume.ReadAt(ctx, file, counter, 0); err != nil {
+		return err
+	}
+	if err := volume.WriteAt(ctx, file, binary.BigEndian.AppendUint64(nil, binary.BigEndian.Uint64(counter)+1), 0); err != nil {
+		return err
+	}
+	_, err := volume.SetLock(ctx, file, client.Lock{Owner: owner})
+	return err
+}

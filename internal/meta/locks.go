@@ -1,0 +1,93 @@
+package meta
+
+import (
+	"context"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/kv"
+	"github.com/blindfs/blindfs/internal/meta/content"
+	"github.com/blindfs/blindfs/internal/meta/lock"
+	"github.com/blindfs/blindfs/internal/meta/session"
+	"github.com/blindfs/blindfs/internal/rpc"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// maxLockWait bounds how long a server holds a ReadLocks request. Clients do not send cancellations.
+const maxLockWait = 2 * time.Second
+
+func (s *Server) updateLocks(_ rpc.Peer, request *wire.UpdateLocksRequest, reply func(*wire.UpdateLocksResponse, error)) {
+	key, err := lock.Validate(request)
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	command, err := encodeCommand(kindUpdateLocks, request)
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	target := s.getFileShard(key.File)
+	target.group.ProposeAsync(command, func(result any, err error) {
+		response, err := convertResult[wire.UpdateLocksResponse](result, err)
+		if response.GetStored() {
+			target.lockWatchers.Notify(key.Encode())
+		}
+		reply(response, err)
+	})
+}
+
+func (s *Server) readLocks(ctx context.Context, _ rpc.Peer, request *wire.ReadLocksRequest) (table *wire.LockTable, err error) {
+	key, err := content.NewFileKey(request.Volume, request.File)
+	if err != nil {
+		return nil, err
+	}
+	target, file := s.getFileShard(key.File), key.Encode()
+	readTable := func(reader kv.Reader) (err error) {
+		table, err = lock.GetTable(reader, file)
+		return err
+	}
+	changed, stop := target.lockWatchers.Watch(file)
+	defer stop()
+	err = target.group.Read(ctx, readTable)
+
+	ctx, cancel := context.WithTimeout(ctx, maxLockWait)
+	defer cancel()
+	for err == nil && ctx.Err() == nil {
+		if record := lock.FindRecord(table, request.WaitSession); record == nil || record.Sequence != request.WaitSequence {
+			break
+		}
+		// Only the leader is notified of changes.
+		if err := target.group.CheckLeader(); err != nil {
+			return nil, err
+		}
+		select {
+		case <-changed:
+			err = target.group.ReadLocal(readTable)
+		case <-ctx.Done():
+		}
+	}
+	return table, err
+}
+
+// dropLocks deletes the lock records of an expired session, and reports whether none is left. A lock
+// can guard files of any shard, so its record stays for as long as some shard accepts the session.
+func (l *shardLeader) dropLocks(ctx context.Context, id uint64) (isDone bool, err error) {
+	for {
+		files, err := readLocal(l.group, func(reader kv.Reader) [][]byte { return lock.ListFiles(reader, id, maxStepFiles) })
+		if err != nil || len(files) == 0 {
+			return err == nil, err
+		}
+		for _, other := range l.server.shards {
+			isExpired, err := readLocal(other.group, func(reader kv.Reader) bool { return session.IsExpired(reader, id) })
+			if err != nil || !isExpired {
+				return false, err
+			}
+		}
+		if err := l.proposeStep(ctx, kindDropLocks, &wire.DropLocksCommand{Session: id, FileKeys: files}); err != nil {
+			return false, err
+		}
+		for _, file := range files {
+			l.lockWatchers.Notify(file)
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package blindfs
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/errcode"
+)
+
+// LockMode says what a lock excludes.
+type LockMode = client.LockMode
+
+// A SharedLock excludes exclusive locks, and an ExclusiveLock excludes all others.
+const (
+	SharedLock    = client.SharedLock
+	ExclusiveLock = client.ExclusiveLock
+)
+
+// Lock waits for an advisory lock on length bytes from offset on, or on all of them if length is 0.
+//
+// Locks behave like F_OFD_SETLKW, and conflict with fcntl locks on mounts. They belong to f, replace
+// its earlier locks on the same bytes, and end when it is closed. The context of f ends the wait.
+//
+// A client that is out of contact until its session expires loses its locks. Its mutations of every
+// file, and its reads of the locked ones, then fail with [ErrLockLost] until it unlocks or closes them.
+func (f *File) Lock(mode LockMode, offset, length int64) (err error) {
+	defer wrapPathError(f.ctx, "lock", f.path, &err)
+	for {
+		conflict, err := f.setLock(mode, offset, length)
+		if conflict == nil {
+			return err
+		}
+		if err := conflict.Wait(f.ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// TryLock is like Lock, but returns false instead of waiting.
+func (f *File) TryLock(mode LockMode, offset, length int64) (isAcquired bool, err error) {
+	defer wrapPathError(f.ctx, "lock", f.path, &err)
+	conflict, err := f.setLock(mode, offset, length)
+	return conflict == nil && err == nil, err
+}
+
+// Unlock releases the locks of f on length bytes from offset on, or on all of them if length is 0.
+// It works even if the context of f has ended.
+func (f *File) Unlock(offset, length int64) (err error) {
+	defer wrapPathError(f.ctx, "unlock", f.path, &err)
+	_, err = f.WithContext(context.WithoutCancel(f.ctx)).setLock(client.Unlocked, offset, length)
+	return err
+}
+
+func (f *File) setLock(mode LockMode, offset, length int64) (*client.LockConflict, error) {
+	f.lockMutex.RLock()
+	defer f.lockMutex.RUnlock()
+	if err := f.checkOpen(); err != nil {
+		return nil, err
+	}
+	if offset < 0 || length < 0 || length-1 > client.MaxLockOffset-offset {
+		return nil, errcode.New(errcode.InvalidArgument, "offset %d with length %d is out of range", offset, length)
+	}
+	f.lockOwner.CompareAndSwap(0, rand.Uint64()|1)
+	change := client.Lock{Mode: mode, First: offset, Last: client.MaxLockOffset, Owner: f.lockOwner.Load()}
+	if length > 0 {
+		change.Last = offset + (length - 1)
+	}
+	// A cancellation during the request would leave it unknown whether the lock is held.
+	return f.tree.SetLock(context.WithoutCancel(f.ctx), f.id, change)
+}
+
+// releaseLocks follows the last setLock of a closed file.
+func (f *File) releaseLocks() (err error) {
+	f.lockMutex.Lock()
+	defer f.lockMutex.Unlock()
+	if owner := f.lockOwner.Load(); owner != 0 {
+		_, err = f.tree.SetLock(context.WithoutCancel(f.ctx), f.id, client.Lock{Last: client.MaxLockOffset, Owner: owner})
+	}
+	return err
+}
