@@ -33,18 +33,24 @@ func (s *Store) ListGroup(group uint32, after *Key, limit int) (infos []Info, er
 	return infos, err
 }
 
-// ListUnconfirmed returns the fragments with unconfirmed blocks that were put before putBefore.
+// minClockJump tells a clock jump from a put that arrives during a listing.
+const minClockJump = time.Second
+
+// ListUnconfirmed returns the fragments with unconfirmed blocks that were put before putBefore. A
+// put time in the future predates a backward jump of the clock, so it counts as earlier.
 func (s *Store) ListUnconfirmed(after *Key, putBefore time.Time, limit int) ([]Info, error) {
+	now := s.options.WallClock()
+	isListed := func(putTime time.Time) bool { return putTime.Before(putBefore) || putTime.After(now.Add(minClockJump)) }
 	isNeeded := func(g *generation) bool {
 		for _, putTime := range g.unconfirmed {
-			if time.Unix(0, putTime).Before(putBefore) {
+			if isListed(time.Unix(0, putTime)) {
 				return true
 			}
 		}
 		return false
 	}
 	return s.listTable(unconfirmedTable, after, limit, isNeeded, func(info Info) bool {
-		return !info.Unconfirmed.IsEmpty() && info.PutTime.Before(putBefore)
+		return !info.Unconfirmed.IsEmpty() && isListed(info.PutTime)
 	})
 }
 

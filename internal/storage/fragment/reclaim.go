@@ -164,7 +164,8 @@ func (s *Store) listCandidates() (sealed []candidate, active candidate) {
 		s.mutex.Lock()
 		usage := s.counters.segments[segment.Number]
 		hasGarbage := usage.usedBytes < segment.Size
-		if usage.usedBytes > 0 && hasGarbage && usage.garbageTime == 0 {
+		// An age that started in the future, before the clock jumped back, starts again.
+		if usage.usedBytes > 0 && hasGarbage && (usage.garbageTime == 0 || usage.garbageTime > now) {
 			usage.garbageTime = now
 			s.counters.setSegment(segment.Number, usage)
 		}
