@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/fsck"
+	"github.com/blindfs/blindfs/internal/kv"
+	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/simcluster"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// recoveryTimeout bounds each step of the recovery after the last fault has ended.
+const recoveryTimeout = 30 * time.Second
+
+func (s *simulation) getStatus(ctx context.Context) (*wire.ClusterStatus, error) {
+	return metaclient.Call(ctx, s.meta, format.ClusterGroup, wire.GetStatus, &wire.Empty{})
+}
+
+// getConsensusStatus returns nil if the server does not answer promptly.
+func (s *simulation) getConsensusStatus(node *simcluster.Node) *wire.ConsensusStatus {
+	ctx, cancel := context.WithTimeout(s.t.Context(), 50*time.Millisecond)
+	defer cancel()
+	status, _ := wire.GetConsensusStatus.Call(ctx, s.pool, node.GetAddress(), &wire.Empty{})
+	return status
+}
+
+// requestDrain ignores errors: the drain is refused if too few servers would remain.
+func (s *simulation) requestDrain(name string) {
+	ctx, cancel := context.WithTimeout(s.t.Context(), 3*time.Second)
+	defer cancel()
+	_, _ = metaclient.Call(ctx, s.meta, format.ClusterGroup, wire.DrainServer, &wire.DrainServerRequest{Name: name})
+}
+
+// checkHealth waits for a healthy status while the clients still run.
+func (s *simulation) checkHealth() {
+	waitUntil(s.t, recoveryTimeout, "the cluster is healthy", func(ctx context.Context) error {
+		status, err := s.getStatus(ctx)
+		if err == nil && !status.Healthy {
+			err = fmt.Errorf("%q", status.Problems)
+		}
+		return err
+	})
+	for _, node := range s.cluster.GetNodes() {
+		select {
+		case err := <-node.Failed():
+			s.t.Fatalf("%s has stopped: %v", node.Name, err)
+		default:
+		}
+	}
+}
+
+// checkStoredBlocks requires that a healthy status means three copies of every block.
+func (s *simulation) checkStoredBlocks() {
+	s.checkHealth()
+	report, err := fsck.Check(s.t.Context(), s.pool, s.meta, fsck.Options{})
+	require.NoError(s.t, err)
+	require.NotZero(s.t, report.BlockCount)
+	require.Empty(s.t, report.Unreadable)
+	require.Empty(s.t, report.UnderReplicated)
+}
+
+// checkReplicasEqual stops the metadata servers at equal applied indices and compares their databases.
+func (s *simulation) checkReplicasEqual() {
+	var hosts []string
+	for _, node := range s.cluster.Meta {
+		hosts = append(hosts, node.Name)
+	}
+	waitUntil(s.t, recoveryTimeout, "the applied indices are equal", func(context.Context) error {
+		s.cluster.Net.Partition(hosts, hosts)
+		time.Sleep(2 * s.syncDelay)
+		err := s.compareAppliedIndices()
+		if err != nil {
+			s.cluster.Net.Heal()
+		}
+		return err
+	})
+	var expected map[string]string
+	for _, node := range s.cluster.Meta {
+		node.Stop()
+		if actual := s.readDatabase(node); expected == nil {
+			expected = actual
+		} else {
+			require.Equal(s.t, expected, actual, "I8: the databases of %s and %s differ", hosts[0], node.Name)
+		}
+	}
+	require.NotEmpty(s.t, expected)
+	s.cluster.Net.Heal()
+	for _, node := range s.cluster.Meta {
+		node.Start()
+	}
+}
+
+func (s *simulation) compareAppliedIndices() error {
+	expected := map[int]uint64{}
+	for _, node := range s.cluster.Meta {
+		status := s.getConsensusStatus(node)
+		if status == nil {
+			return errors.New(node.Name + " does not answer")
+		}
+		for group, state := range status.Groups {
+			if index := getOrInsert(expected, group, state.AppliedIndex); index != state.AppliedIndex {
+				return fmt.Errorf("%s has applied %d in group %d, expected %d", node.Name, state.AppliedIndex, group, index)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *simulation) readDatabase(node *simcluster.Node) map[string]string {
+	database, err := kv.Open(node.CopyDisk(), path.Join(simcluster.DataDirectory, "state"), kv.Options{MemoryBytes: 1 << 20})
+	require.NoError(s.t, err)
+	defer database.Close()
+	values := map[string]string{}
+	for group := range uint32(1 + shardCount) {
+		require.NoError(s.t, database.Store(group).View(func(reader kv.Reader) error {
+			reader.Scan(nil, nil, func(key, value []byte) bool {
+				values[fmt.Sprintf("%d/%x", group, key)] = string(value)
+				return true
+			})
+			return nil
+		}))
+	}
+	return values
+}
+
+// checkNoOrphans deletes every file, after which the storage servers must free everything.
+func (s *simulation) checkNoOrphans() {
+	ctx := s.t.Context()
+	entries, _, err := s.volume.ReadDirectory(ctx, format.RootID, nil)
+	require.NoError(s.t, err)
+	for _, entry := range entries {
+		require.NoError(s.t, s.volume.Unlink(ctx, format.RootID, entry.Name))
+	}
+	waitUntil(s.t, recoveryTimeout, "the storage servers are empty", func(ctx context.Context) error {
+		status, err := s.getStatus(ctx)
+		if err == nil && (!status.Healthy || status.StoredBytes+status.GarbageBytes > 0) {
+			err = fmt.Errorf("%d bytes are stored and %d are garbage: %v", status.StoredBytes, status.GarbageBytes, status.Nodes)
+		}
+		return err
+	})
+}
