@@ -34,6 +34,7 @@ type Node struct {
 
 	membership membership
 	rejoin     rejoinState
+	space      spaceState
 	// segmentWritten wakes the checkpoint goroutine.
 	segmentWritten signal
 
@@ -84,6 +85,7 @@ func Start(config Config) (*Node, error) {
 	n.goroutines.Go(n.runTicks)
 	n.goroutines.Go(n.runCheckpoints)
 	n.goroutines.Go(n.runRejoin)
+	n.goroutines.Go(n.runSpaceMonitor)
 	return n, nil
 }
 

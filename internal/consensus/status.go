@@ -31,7 +31,7 @@ func (g *Group) isCaughtUp() bool {
 
 // GetStatus returns this server's view of its groups. It involves no other server.
 func (n *Node) GetStatus() *wire.ConsensusStatus {
-	status := &wire.ConsensusStatus{Name: n.self.name, CaughtUp: true}
+	status := &wire.ConsensusStatus{Name: n.self.name, CaughtUp: true, LowOnSpace: n.space.isLow.Load()}
 	for _, member := range n.GetMembers() {
 		status.Members = append(status.Members, &wire.MetaMember{Name: member.Name, Address: member.Address})
 	}

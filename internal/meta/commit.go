@@ -18,6 +18,9 @@ func (s *Server) commit(_ rpc.Peer, request *wire.CommitRequest, reply func(*wir
 	if err == nil {
 		err = relay.ValidateBlocks(request)
 	}
+	if err == nil && !request.UseReserve {
+		err = s.node.CheckSpace()
+	}
 	if err != nil {
 		reply(nil, err)
 		return

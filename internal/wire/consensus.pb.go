@@ -1125,6 +1125,8 @@ type ConsensusStatus struct {
 	CaughtUp bool `protobuf:"varint,4,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	// Why the server does not vote yet. Empty once it does.
 	RejoinBlocker string `protobuf:"bytes,5,opt,name=rejoin_blocker,json=rejoinBlocker,proto3" json:"rejoin_blocker,omitempty"`
+	// The server has less free disk space than its reserve.
+	LowOnSpace    bool `protobuf:"varint,6,opt,name=low_on_space,json=lowOnSpace,proto3" json:"low_on_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1192,6 +1194,13 @@ func (x *ConsensusStatus) GetRejoinBlocker() string {
 		return x.RejoinBlocker
 	}
 	return ""
+}
+
+func (x *ConsensusStatus) GetLowOnSpace() bool {
+	if x != nil {
+		return x.LowOnSpace
+	}
+	return false
 }
 
 type RaftGroupStatus struct {
@@ -1369,13 +1378,15 @@ const file_consensus_proto_rawDesc = "" +
 	"\x12AddLearnerResponse\x12#\n" +
 	"\rbarrier_index\x18\x01 \x01(\x04R\fbarrierIndex\"7\n" +
 	"\x12ForceRejoinRequest\x12!\n" +
-	"\flost_members\x18\x01 \x03(\tR\vlostMembers\"\xca\x01\n" +
+	"\flost_members\x18\x01 \x03(\tR\vlostMembers\"\xec\x01\n" +
 	"\x0fConsensusStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.blindfs.MetaMemberR\amembers\x120\n" +
 	"\x06groups\x18\x03 \x03(\v2\x18.blindfs.RaftGroupStatusR\x06groups\x12\x1b\n" +
 	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUp\x12%\n" +
-	"\x0erejoin_blocker\x18\x05 \x01(\tR\rrejoinBlocker\"\xb8\x01\n" +
+	"\x0erejoin_blocker\x18\x05 \x01(\tR\rrejoinBlocker\x12 \n" +
+	"\flow_on_space\x18\x06 \x01(\bR\n" +
+	"lowOnSpace\"\xb8\x01\n" +
 	"\x0fRaftGroupStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +

@@ -1025,6 +1025,16 @@ func (m *ConsensusStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LowOnSpace {
+		i--
+		if m.LowOnSpace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.RejoinBlocker) > 0 {
 		i -= len(m.RejoinBlocker)
 		copy(dAtA[i:], m.RejoinBlocker)
@@ -1568,6 +1578,9 @@ func (m *ConsensusStatus) SizeVT() (n int) {
 	l = len(m.RejoinBlocker)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LowOnSpace {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4137,6 +4150,26 @@ func (m *ConsensusStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RejoinBlocker = stringValue
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LowOnSpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LowOnSpace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

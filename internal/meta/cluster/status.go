@@ -81,6 +81,8 @@ func (s *service) queryMetaServer(ctx context.Context, member consensus.Member) 
 	}
 	if !report.CaughtUp {
 		node.Problem = cmp.Or(report.RejoinBlocker, fmt.Sprintf("it lags in Raft groups %v", laggingGroups))
+	} else if report.LowOnSpace {
+		node.Problem = "its disk is nearly full"
 	}
 	return node
 }

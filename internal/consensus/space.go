@@ -1,0 +1,79 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+const (
+	spaceCheckInterval = time.Second
+	// The reserve is 1/reserveDivisor of the file system, and at most maxReserveBytes.
+	reserveDivisor  = 16
+	maxReserveBytes = 1 << 30
+)
+
+// spaceState tracks which servers have less free disk space than their reserve. A server whose disk
+// does fill up stops, as on any I/O error.
+type spaceState struct {
+	isLow atomic.Bool
+	// isQuorumLow is set while no quorum can be formed without a server that is low on space.
+	isQuorumLow atomic.Bool
+}
+
+// CheckSpace returns NoSpace if commands that add data should be refused, so that the remaining space
+// is left to those that remove it. A minority of full disks refuses nothing.
+func (n *Node) CheckSpace() error {
+	if n.space.isQuorumLow.Load() {
+		return errcode.New(errcode.NoSpace, "fewer than %d metadata servers have more free disk space than their reserve", len(n.members)/2+1)
+	}
+	return nil
+}
+
+func (n *Node) runSpaceMonitor() {
+	ticker := time.NewTicker(spaceCheckInterval)
+	defer ticker.Stop()
+	for {
+		usage, err := n.config.FS.GetDiskUsage(n.config.Directory)
+		if errors.Is(err, vfs.ErrUnsupported) {
+			return
+		}
+		if err == nil {
+			n.space.isLow.Store(usage.AvailBytes < min(usage.TotalBytes/reserveDivisor, maxReserveBytes))
+		}
+		lowCount, sufficientCount := n.countServersBySpace()
+		n.space.isQuorumLow.Store(lowCount > 0 && sufficientCount <= len(n.members)/2 && lowCount+sufficientCount > len(n.members)/2)
+		select {
+		case <-ticker.C:
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+// countServersBySpace counts this server and the peers that answer.
+func (n *Node) countServersBySpace() (lowCount, sufficientCount int) {
+	ctx, cancel := context.WithTimeout(n.ctx, spaceCheckInterval)
+	defer cancel()
+	statuses := make([]*wire.ConsensusStatus, len(n.peers))
+	var calls sync.WaitGroup
+	for index, p := range n.peers {
+		calls.Go(func() { statuses[index], _ = wire.GetConsensusStatus.Call(ctx, n.config.Pool, p.getAddress(), &wire.Empty{}) })
+	}
+	calls.Wait()
+	for _, status := range append(statuses, &wire.ConsensusStatus{LowOnSpace: n.space.isLow.Load()}) {
+		if status.GetLowOnSpace() {
+			lowCount++
+		} else if status != nil {
+			sufficientCount++
+		}
+	}
+	return lowCount, sufficientCount
+}
