@@ -6,10 +6,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"net"
-	"net/http"
-	"net/http/pprof"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,6 +18,7 @@ type serverFlags struct {
 	app       *application
 	role      string
 	overrides deployment.Server
+	logFormat string
 
 	isVerbose, exitsWithInput bool
 }
@@ -32,6 +29,8 @@ func (f *serverFlags) addTo(command *cobra.Command) {
 	flags.StringVar(&f.overrides.Address, "address", "", "`host:port` that other nodes dial (default: as configured)")
 	flags.StringVar(&f.overrides.ListenAddress, "listen", "", "`host:port` to listen on (default: as configured, else the address)")
 	flags.StringVar(&f.overrides.ProfileAddress, "pprof", "", "serve Go profiles on this loopback `address`")
+	flags.StringVar(&f.overrides.MetricsAddress, "metrics", "", "serve /metrics to Prometheus on this `host:port` (default: as configured)")
+	flags.StringVar(&f.logFormat, "log-format", "text", "`format` of the log: text or json")
 	flags.Var((*sizeFlag)(&f.overrides.CacheBytes), "cache", "memory for caches (default: as configured)")
 	flags.BoolVar(&f.isVerbose, "verbose", false, "also log debug messages")
 	flags.BoolVar(&f.exitsWithInput, "exit-on-stdin-close", false, "shut down at the end of standard input, to end with a supervisor")
@@ -52,10 +51,25 @@ func (f *serverFlags) loadServer() (*deployment.Server, error) {
 	server.Address = cmp.Or(f.overrides.Address, server.Address)
 	server.ListenAddress = cmp.Or(f.overrides.ListenAddress, server.ListenAddress)
 	server.ProfileAddress = cmp.Or(f.overrides.ProfileAddress, server.ProfileAddress)
+	server.MetricsAddress = cmp.Or(f.overrides.MetricsAddress, server.MetricsAddress)
 	server.FailureDomain = cmp.Or(f.overrides.FailureDomain, server.FailureDomain)
 	server.CacheBytes = cmp.Or(f.overrides.CacheBytes, server.CacheBytes)
 	server.CapacityBytes = cmp.Or(f.overrides.CapacityBytes, server.CapacityBytes)
 	return server, errors.Join(deployment.ValidateAddress(server.Address), deployment.ValidateProfileAddress(server.ProfileAddress))
+}
+
+func (f *serverFlags) newLogger(output io.Writer) (*slog.Logger, error) {
+	options := &slog.HandlerOptions{Level: slog.LevelInfo}
+	if f.isVerbose {
+		options.Level = slog.LevelDebug
+	}
+	switch f.logFormat {
+	case "text":
+		return slog.New(slog.NewTextHandler(output, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(output, options)), nil
+	}
+	return nil, errcode.New(errcode.InvalidArgument, "--log-format is %q, expected text or json", f.logFormat)
 }
 
 // runServer serves until the command is interrupted, which is a success, or the server fails.
@@ -65,25 +79,22 @@ func (f *serverFlags) runServer(command *cobra.Command, memoryLimit int64) error
 		return err
 	}
 	configureGarbageCollector(memoryLimit + server.CacheBytes)
-	level := slog.LevelInfo
-	if f.isVerbose {
-		level = slog.LevelDebug
+	logger, err := f.newLogger(command.ErrOrStderr())
+	if err != nil {
+		return err
 	}
-	logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+	logger = logger.With("node", server.Name)
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
 	if f.exitsWithInput {
 		cancelAtEndOfInput(command, cancel)
 	}
-	if server.ProfileAddress != "" {
-		defer serveProfiles(server.ProfileAddress, logger)()
-	}
 
-	process, err := server.Start(logger)
+	process, err := server.Start(logger, getVersion())
 	if err != nil {
 		return err
 	}
-	logger.Info("started", "name", server.Name, "address", server.Address, "version", getVersion())
+	logger.Info("started", "address", server.Address, "version", getVersion())
 	select {
 	case err = <-process.Failed():
 	case <-ctx.Done():
@@ -97,20 +108,4 @@ func cancelAtEndOfInput(command *cobra.Command, cancel context.CancelFunc) {
 		_, _ = io.Copy(io.Discard, command.InOrStdin())
 		cancel()
 	}()
-}
-
-// serveProfiles serves /debug/pprof until stop is called. A server also runs without it.
-func serveProfiles(address string, logger *slog.Logger) (stop func()) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		logger.Warn("profiles are not served", "error", err)
-		return func() {}
-	}
-	mux := http.NewServeMux()
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-	go server.Serve(listener) //nolint:errcheck // It returns when the server is closed.
-	return func() { server.Close() }
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -17,9 +16,9 @@ import (
 	"github.com/blindfs/blindfs/internal/consensus"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/httpserver"
 	"github.com/blindfs/blindfs/internal/meta"
 	"github.com/blindfs/blindfs/internal/meta/cluster"
-	"github.com/blindfs/blindfs/internal/pki"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/storage"
 )
@@ -38,6 +37,7 @@ type Server struct {
 	Address        string     `toml:"address" comment:"The host:port that other nodes dial."`
 	ListenAddress  string     `toml:"listen_address,omitempty"`
 	ProfileAddress string     `toml:"pprof_address,omitempty" comment:"Serves Go profiles, on loopback only."`
+	MetricsAddress string     `toml:"metrics_address,omitempty" comment:"Serves /metrics to Prometheus, without authentication."`
 	DataDirectory  string     `toml:"data_directory" comment:"Paths are relative to this file."`
 	FailureDomain  string     `toml:"failure_domain,omitempty" comment:"The copies of a block go to different failure domains."`
 	CapacityBytes  int64      `toml:"capacity_bytes,omitempty"`
@@ -128,28 +128,13 @@ func ValidateAddress(address string) error {
 
 // ValidateProfileAddress accepts a loopback address or none, because profiles are served without authentication.
 func ValidateProfileAddress(address string) error {
-	if parsed, err := netip.ParseAddrPort(address); address != "" && (err != nil || !parsed.Addr().IsLoopback()) {
+	if address != "" && !httpserver.IsLoopback(address) {
 		return errcode.New(errcode.InvalidArgument, "pprof address is %q, expected a loopback address such as 127.0.0.1:6060", address)
 	}
 	return nil
 }
 
-// Process is a running server.
-type Process interface {
-	// Failed delivers the error that made the server stop working.
-	Failed() <-chan error
-	Close() error
-}
-
-// Start runs the server in this process.
-func (s *Server) Start(logger *slog.Logger) (Process, error) {
-	network, err := s.loadNetwork()
-	if err != nil {
-		return nil, err
-	}
-	if s.Role == RoleMeta {
-		return meta.Start(s.getMetaConfig(network, logger))
-	}
+func (s *Server) getStorageConfig(network rpc.Network, logger *slog.Logger) storage.Config {
 	storageConfig := storage.Config{
 		Name: s.Name, FailureDomain: s.FailureDomain, ListenAddress: cmp.Or(s.ListenAddress, s.Address), AdvertiseAddress: s.Address,
 		Directory: s.DataDirectory, Network: network, Logger: logger, CapacityBytes: s.CapacityBytes, CacheBytes: s.CacheBytes,
@@ -157,16 +142,16 @@ func (s *Server) Start(logger *slog.Logger) (Process, error) {
 	for _, member := range s.MetaServers {
 		storageConfig.MetaAddresses = append(storageConfig.MetaAddresses, member.Address)
 	}
-	return storage.Start(storageConfig)
+	return storageConfig
 }
 
 // InitializeMeta prepares the data directory of a metadata server of a new cluster.
 func (s *Server) InitializeMeta() error {
-	network, err := s.loadNetwork()
+	credentials, err := newCredentialSource(s)
 	if err != nil {
 		return err
 	}
-	return meta.Initialize(s.getMetaConfig(network, nil))
+	return meta.Initialize(s.getMetaConfig(credentials.newNetwork(), nil))
 }
 
 func (s *Server) getPeer() rpc.Peer {
@@ -174,17 +159,6 @@ func (s *Server) getPeer() rpc.Peer {
 		return rpc.Peer{Role: rpc.RoleMeta, Name: s.Name}
 	}
 	return rpc.Peer{Role: rpc.RoleStorage, Name: s.Name}
-}
-
-func (s *Server) loadNetwork() (rpc.Network, error) {
-	credentials, err := pki.LoadCredentials(s.TLS.Authority, s.TLS.Certificate, s.TLS.Key)
-	if err != nil {
-		return nil, err
-	}
-	if credentials.Peer != s.getPeer() {
-		return nil, errcode.New(errcode.InvalidArgument, "certificate %s belongs to %v, expected %v", s.TLS.Certificate, credentials.Peer, s.getPeer())
-	}
-	return rpc.NewTLSNetwork(credentials.TLSConfig()), nil
 }
 
 func (s *Server) getMetaConfig(network rpc.Network, logger *slog.Logger) meta.Config {

@@ -26,6 +26,7 @@ import (
 	"github.com/blindfs/blindfs/internal/meta/namespace"
 	"github.com/blindfs/blindfs/internal/meta/relay"
 	"github.com/blindfs/blindfs/internal/rpc"
+	"github.com/blindfs/blindfs/internal/wire"
 )
 
 // Server is a running metadata server.
@@ -156,6 +157,7 @@ func (s *Server) registerServices() {
 		GracePeriod: config.UnlinkGracePeriod,
 	})
 	s.registerHandlers()
+	wire.GetMetaStats.Handle(s.rpcServer, s.getRequestStats)
 	for _, replica := range s.shards {
 		replica.group.RunAsLeader(func(ctx context.Context) {
 			defer replica.queues.Reset()

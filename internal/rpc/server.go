@@ -39,6 +39,7 @@ type handler struct {
 	*descriptor
 	newRequest func() Message
 	dispatch   func(call *serverCall, request Message)
+	counters   methodCounters
 }
 
 // NewServer returns a Server without handlers. A nil logger discards.

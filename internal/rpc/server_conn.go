@@ -78,6 +78,7 @@ func (c *serverConn) readRequests() error {
 func (c *serverConn) readRequest(reader *frameReader, h header) error {
 	call, refusal := c.admitRequest(h)
 	if refusal != nil {
+		c.server.recordRefusal(h.methodID, refusal)
 		c.sendError(h.callID, refusal)
 		return reader.discardPayload(h)
 	}
@@ -106,7 +107,7 @@ func (c *serverConn) admitRequest(h header) (*serverCall, error) {
 		c.usage.release(h.payloadSize)
 		return nil, errcode.New(errcode.Overloaded, "server is at its limit of %d requests or %d bytes in flight", maxServerCalls, maxServerRequestBytes)
 	}
-	return &serverCall{conn: c, handler: handler, header: h}, nil
+	return &serverCall{conn: c, handler: handler, header: h, startTime: time.Now()}, nil
 }
 
 func (c *serverConn) isSendQueueFull() bool {
@@ -139,10 +140,11 @@ func (c *serverConn) sendError(callID uint64, err error) {
 
 // serverCall is an admitted request.
 type serverCall struct {
-	conn     *serverConn
-	handler  *handler
-	header   header
-	finished atomic.Bool
+	conn      *serverConn
+	handler   *handler
+	header    header
+	startTime time.Time
+	finished  atomic.Bool
 }
 
 func (call *serverCall) dispatch(payload []byte) {
@@ -191,6 +193,7 @@ func (call *serverCall) reply(response Message, err error) {
 	if err == nil && call.header.callID != oneWayCallID {
 		err = call.sendResponse(response)
 	}
+	call.handler.counters.recordCall(time.Since(call.startTime), call.header.payloadSize, err)
 	if err != nil {
 		call.conn.sendError(call.header.callID, err)
 	}
@@ -205,5 +208,6 @@ func (call *serverCall) sendResponse(response Message) error {
 	if size > maxErrorTextSize && call.conn.isSendQueueFull() {
 		return errcode.New(errcode.Unavailable, "%s response of %d bytes was dropped because the send queue is full", call.handler.name, size)
 	}
+	call.handler.counters.responseBytes.Add(uint64(size))
 	return call.conn.send(header{payloadSize: size, kind: kindResponse, callID: call.header.callID}, response)
 }

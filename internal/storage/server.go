@@ -111,6 +111,7 @@ func Start(config Config) (*Server, error) {
 	wire.Get.Handle(s.rpcServer, s.handleGet)
 	wire.ReportDamage.Handle(s.rpcServer, s.handleReportDamage)
 	wire.GetStorageStatus.Handle(s.rpcServer, s.handleGetStatus)
+	wire.GetStorageStats.Handle(s.rpcServer, s.handleGetStats)
 	s.tasks.Go(func() {
 		if err := s.rpcServer.Serve(listener); err != nil {
 			s.fail(err)
