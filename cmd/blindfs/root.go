@@ -44,7 +44,7 @@ Exit codes: 0 success, 1 other failure, 2 invalid argument, 3 not found, 4 permi
 		newTruncateCommand(app), newStatCommand(app), newLsCommand(app), newMkdirCommand(app), newMvCommand(app),
 		newRmCommand(app), newMountCommand(app))
 	addGroup("Administration",
-		newStatusCommand(app), newFsckCommand(app), newBenchCommand(app), newVolumeCommand(app), newDrainCommand(app),
+		newStatusCommand(app), newStatusPageCommand(app), newFsckCommand(app), newBenchCommand(app), newVolumeCommand(app), newDrainCommand(app),
 		newClusterCommand(app))
 	addGroup("Servers", newMetaCommand(app), newStorageCommand(app))
 	return root

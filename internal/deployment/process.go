@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/pprof"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -58,11 +57,8 @@ func (s *Server) Start(logger *slog.Logger, version string) (*Process, error) {
 	if err := process.serveHTTP(ctx, s.MetricsAddress, metricsMux, logger); err != nil {
 		return nil, errors.Join(fmt.Errorf("serve metrics: %w", err), process.Close())
 	}
-	profileMux := http.NewServeMux()
+	profileMux := httpserver.NewProfileMux()
 	profileMux.Handle("/metrics", metricsMux)
-	profileMux.HandleFunc("/debug/pprof/", pprof.Index)
-	profileMux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	profileMux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	if err := process.serveHTTP(ctx, s.ProfileAddress, profileMux, logger); err != nil {
 		logger.Warn("profiles are not served", "error", err)
 	}

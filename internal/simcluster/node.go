@@ -144,3 +144,6 @@ func (n *Node) newStorageConfig() storage.Config {
 	}
 	return config
 }
+
+// GetServer returns the node's *meta.Server or *storage.Server, or nil while it is down.
+func (n *Node) GetServer() any { return n.server }
