@@ -27,7 +27,9 @@ unreachable, calls block. With --timeout or a configured timeout, they fail with
 			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			configureGarbageCollector(mountMemoryLimit)
 			if profileAddress != "" {
-				defer serveProfiles(profileAddress, options.Logger)()
+				if err := serveProfiles(command.Context(), profileAddress, options.Logger); err != nil {
+					return err
+				}
 			}
 			return runMount(command.Context(), app, arguments[0], options)
 		},
