@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -67,6 +68,9 @@ func (s *Server) handleGetStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty)
 func (s *Server) measureBacklog(ctx context.Context) (missingCounts map[uint32]uint64, orphanBytes int64, err error) {
 	if err := s.getStallError(); err != nil {
 		return nil, 0, err
+	}
+	if s.store.IsDiskFull() {
+		return nil, 0, errors.New("its disk is full")
 	}
 	if err := s.refreshAssignment(ctx); err != nil {
 		return nil, 0, fmt.Errorf("cannot read the placement map: %w", err)

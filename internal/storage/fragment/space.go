@@ -46,6 +46,8 @@ func (p *space) getAvailableBytes() int64 { return p.measuredBytes - (p.chargedB
 
 func (p *space) isLow() bool { return p.isDiskFull || p.getAvailableBytes() < 2*p.reserveBytes }
 
+func (p *space) isExhausted() bool { return p.isDiskFull || p.getAvailableBytes() < p.reserveBytes/4 }
+
 func (p *space) canAllocate(size int64, useReserve bool) bool {
 	if useReserve {
 		return p.getAvailableBytes()-size >= p.reserveBytes/2 || p.putBytes+size <= p.emergencyLimit
@@ -58,6 +60,10 @@ func (s *Store) getSpace() *space {
 	defer s.mutex.Unlock()
 	return new(s.space)
 }
+
+// IsDiskFull reports whether the reserve is nearly used up too. A checkpoint, and so a listing, can
+// then wait for space indefinitely.
+func (s *Store) IsDiskFull() bool { return s.getSpace().isExhausted() }
 
 // chargeSpace accounts for a log record. The caller holds the mutex.
 func (s *Store) chargeSpace(size int64) {
@@ -175,7 +181,7 @@ func (s *Store) manageSpace() error {
 	if err := s.log.ReleaseSpares(); err != nil {
 		return err
 	}
-	if space.isDiskFull || logErr != nil || space.getAvailableBytes() < space.reserveBytes/4 {
+	if space.isExhausted() || logErr != nil {
 		if err := s.releaseBallast(); err != nil {
 			return err
 		}
