@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/simnet"
+	"github.com/blindfs/blindfs/internal/storage/fragment"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -220,4 +222,38 @@ func TestRandomFaultsConverge(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A block is resolved as referenced, superseded, deleted and put again. The old answer must not confirm
+// the new copy, which no later change would delete.
+func TestStaleResolutionDoesNotConfirmLateCopy(t *testing.T) {
+	configure := func(c *testCluster) { c.storageConfig.DeletionDelay = time.Millisecond }
+	runCluster(t, 3, configure, func(c *testCluster) {
+		file, server := c.createFile(0), c.servers["s0"]
+		late, aborted := c.newPut(file, 0, 1), c.newPut(file, 1, 1)
+		c.putOn(late, "s1", "s2")
+		require.NoError(c, c.commitPut(late))
+		require.NoError(c, server.followFeed(c.newContext(), server.followers[getShard(late.Range)-1]))
+		c.putOn(late, "s0")
+		c.putOn(aborted, "s0")
+		mustCall(c, getShard(aborted.Range), wire.Abort, &wire.AbortRequest{Shard: getShard(aborted.Range), Operation: aborted.Operation})
+
+		// The garbage makes findGarbage wait for a heartbeat between the answer and the confirmation.
+		require.NoError(c, server.heartbeats.lock.Acquire(c.newContext(), 1))
+		unconfirmed, err := server.store.ListUnconfirmed(nil, time.Now().Add(time.Second), pageSize)
+		require.NoError(c, err)
+		result := make(chan error, 1)
+		go func() {
+			_, err := server.findGarbage(c.Context(), unconfirmed, fragment.Delete)
+			result <- err
+		}()
+		synctest.Wait()
+		c.writeBlocks(file, 0, 1)
+		time.Sleep(1500 * time.Millisecond)
+		require.Zero(c, c.countCopies(late.Range))
+		c.putOn(late, "s0")
+		server.heartbeats.lock.Release(1)
+		require.NoError(c, <-result)
+		c.requireBlockCount(2)
+	})
 }

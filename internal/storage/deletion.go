@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/storage/fragment"
 )
@@ -18,6 +20,11 @@ type deletionQueue struct {
 	batches     []deletionBatch
 	changeCount int
 	byteCount   atomic.Int64 // includes the batch that is being applied
+	// pushCount counts the batches ever queued, and appliedCount those that have left the queue.
+	pushCount    atomic.Uint64
+	appliedCount uint64
+	// applyLock is held to apply a batch, and guards appliedCount.
+	applyLock *semaphore.Weighted
 }
 
 type deletionBatch struct {
@@ -78,6 +85,7 @@ func (s *Server) scheduleDeletions(changes []fragment.Change) error {
 	queue.byteCount.Add(batch.byteCount)
 	queue.mutex.Lock()
 	queue.batches = append(queue.batches, batch)
+	queue.pushCount.Add(1)
 	queue.changeCount += len(changes)
 	isOverfull := queue.changeCount > s.config.MaxDelayedDeletions
 	queue.mutex.Unlock()
@@ -88,19 +96,45 @@ func (s *Server) scheduleDeletions(changes []fragment.Change) error {
 }
 
 func (s *Server) applyDueDeletions(ctx context.Context) error {
-	for ctx.Err() == nil {
-		batch, found := s.deletions.pop(s.config.MaxDelayedDeletions)
-		if !found {
-			return nil
-		}
-		_, err := s.store.Apply(batch.changes)
-		s.deletions.byteCount.Add(-batch.byteCount)
-		if err != nil {
-			s.groups.markUnreconciled(s.assignment.Load().heldGroups...)
+	for {
+		if found, err := s.applyDueBatch(ctx); !found || err != nil {
 			return err
 		}
 	}
-	return ctx.Err()
+}
+
+func (s *Server) applyDueBatch(ctx context.Context) (found bool, err error) {
+	queue := &s.deletions
+	if err := queue.applyLock.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer queue.applyLock.Release(1)
+	batch, found := queue.pop(s.config.MaxDelayedDeletions)
+	if !found {
+		return false, nil
+	}
+	queue.appliedCount++
+	_, err = s.store.Apply(batch.changes)
+	queue.byteCount.Add(-batch.byteCount)
+	if err != nil {
+		s.groups.markUnreconciled(s.assignment.Load().heldGroups...)
+	}
+	return true, err
+}
+
+// confirmResolved applies confirmations that were resolved after pushCount batches had been queued. It
+// does nothing once a later batch has been applied: that may have deleted one of the blocks, and a late
+// copy of it would stay for good. The blocks are then resolved again.
+func (s *Server) confirmResolved(ctx context.Context, confirmations []fragment.Change, pushCount uint64) (err error) {
+	queue := &s.deletions
+	if err := queue.applyLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer queue.applyLock.Release(1)
+	if queue.appliedCount <= pushCount {
+		_, err = s.store.Apply(confirmations)
+	}
+	return err
 }
 
 func getBlocksSize(blocks fragment.Bitmap) int64 {

@@ -102,6 +102,7 @@ func (s *Server) findGarbage(ctx context.Context, infos []fragment.Info, kind fr
 			unconfirmed = append(unconfirmed, info.Unconfirmed)
 		}
 	}
+	pushCount := s.deletions.pushCount.Load()
 	resolutions, err := s.resolveBlocks(ctx, sets)
 	if err != nil {
 		return nil, err
@@ -123,7 +124,7 @@ func (s *Server) findGarbage(ctx context.Context, infos []fragment.Info, kind fr
 		}
 	}
 	if len(confirmations) > 0 {
-		_, err = s.store.Apply(confirmations)
+		err = s.confirmResolved(ctx, confirmations, pushCount)
 	}
 	return garbage, err
 }

@@ -97,6 +97,7 @@ func Start(config Config) (*Server, error) {
 		assignmentLock: semaphore.NewWeighted(1),
 		heartbeats:     heartbeatState{lock: semaphore.NewWeighted(1), clusterID: clusterID},
 		groups:         groupTable{reconcileInterval: config.ReconcileInterval, retryInterval: config.PollInterval},
+		deletions:      deletionQueue{applyLock: semaphore.NewWeighted(1)},
 		deferredBytes:  semaphore.NewWeighted(maxDeferredBytes),
 		fetchSlots:     semaphore.NewWeighted(maxConcurrentFetches),
 		fetchRate:      rate.NewLimiter(rate.Limit(config.RepairBytesPerSecond), maxFragmentSize),
