@@ -36,6 +36,8 @@ type Config struct {
 	// CacheBytes bounds the cache of decrypted blocks. Zero selects 32 MiB.
 	CacheBytes int64
 	Logger     *slog.Logger
+	// WallClock reveals that the machine was suspended. The default is time.Now.
+	WallClock func() time.Time
 }
 
 // Client is one session with a cluster, with its own connections and cache.
@@ -65,6 +67,9 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
 	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.WallClock == nil {
+		config.WallClock = time.Now
+	}
 	c := &Client{
 		config: config,
 		pool:   rpc.NewPool(config.Network),

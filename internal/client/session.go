@@ -22,14 +22,15 @@ type session struct {
 	id        uint64
 	timeout   time.Duration
 	renewedAt time.Time
+	// renewedAtWall has no monotonic reading.
+	renewedAtWall time.Time
 }
 
 // isFresh reports whether the session is very likely alive. The answer only spares applications
 // OutcomeUnknown errors; safety does not depend on it. The wall clock is consulted as well, because
 // the monotonic clock stops while a laptop is suspended.
-func (s *session) isFresh() bool {
-	now := time.Now()
-	return max(now.Sub(s.renewedAt), now.Round(0).Sub(s.renewedAt)) < s.timeout*2/3
+func (s *session) isFresh(wallTime time.Time) bool {
+	return max(time.Since(s.renewedAt), wallTime.Sub(s.renewedAtWall)) < s.timeout*2/3
 }
 
 // sessionKeeper opens a session on demand, renews it, and replaces it once it has expired.
@@ -51,7 +52,7 @@ func (k *sessionKeeper) getID(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	current := k.current.Load()
-	for current == nil || !current.isFresh() {
+	for current == nil || !current.isFresh(k.client.config.WallClock()) {
 		if err := k.renew(ctx, current); err != nil {
 			return 0, err
 		}
@@ -75,7 +76,7 @@ func (k *sessionKeeper) renew(ctx context.Context, observed *session) error {
 
 	var reply *wire.Session
 	var err error
-	start := time.Now()
+	start, wallStart := time.Now(), k.client.config.WallClock().Round(0)
 	if observed != nil {
 		reply, err = metaclient.Call(ctx, k.client.meta, format.ClusterGroup, wire.RenewSession, &wire.SessionRequest{Id: observed.id})
 	}
@@ -85,7 +86,7 @@ func (k *sessionKeeper) renew(ctx context.Context, observed *session) error {
 	if err != nil {
 		return err
 	}
-	renewed := &session{id: reply.Id, timeout: time.Duration(reply.TimeoutMs) * time.Millisecond, renewedAt: start}
+	renewed := &session{id: reply.Id, timeout: time.Duration(reply.TimeoutMs) * time.Millisecond, renewedAt: start, renewedAtWall: wallStart}
 	// A session that a shard refused during the call stays discarded.
 	if !k.current.CompareAndSwap(observed, renewed) {
 		return nil

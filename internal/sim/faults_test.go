@@ -25,7 +25,6 @@ type injector struct {
 	staleMeta map[*simcluster.Node]bool
 	// staleStorage is the only storage server that loses synced data: a put has two copies.
 	staleStorage *simcluster.Node
-	hasDrained   bool
 }
 
 type repair struct {
@@ -165,11 +164,15 @@ func (i *injector) resetConnections() func() {
 }
 
 func (i *injector) shiftClock() func() {
-	node := i.chooseServer()
+	node, w := i.chooseServer(), choose(i.random, i.workers)
 	offset := choose(i.random, []time.Duration{-1, 1}) * choose(i.random, []time.Duration{5 * time.Second, time.Hour, 365 * 24 * time.Hour})
-	i.logEvent("shift the wall clock of %s by %v", node.Name, offset)
-	node.SetClockOffset(offset)
-	return func() { node.SetClockOffset(0) }
+	i.logEvent("shift the wall clocks of %s and %s by %v", node.Name, w.host, offset)
+	setOffset := func(offset time.Duration) {
+		node.SetClockOffset(offset)
+		w.clockOffset.Store(int64(offset))
+	}
+	setOffset(offset)
+	return func() { setOffset(0) }
 }
 
 func (i *injector) crashServer() func() {
@@ -226,13 +229,16 @@ func (i *injector) replaceMetaDiskBesideLaggingServers() func() {
 	return i.crashAllServers()
 }
 
-// moveGroupsDuringSlowWrite changes the placement while a client's commit is delayed behind its puts.
+// moveGroupsDuringSlowWrite replaces the first three storage servers while a client's commit is delayed behind its puts.
 func (i *injector) moveGroupsDuringSlowWrite() func() {
 	host := choose(i.random, i.workers).host
 	i.logEvent("delay half of the frames of %s by up to 3s", host)
 	i.cluster.Net.SetHostFaults(host, simnet.Faults{ReorderRate: 0.5, ReorderDelay: 3 * time.Second})
-	i.addStorage()
-	i.drainStorage()
+	for range maxStorageCount {
+		i.addStorage()
+	}
+	i.waitForBurst(500 * time.Millisecond)
+	i.startDrain("storage1", "storage2", "storage3")
 	return func() { i.cluster.Net.SetHostFaults(host, simnet.Faults{}) }
 }
 
@@ -297,15 +303,19 @@ func (i *injector) addStorage() func() {
 	return nil
 }
 
-// drainStorage sends its request in the background, since the metadata service may be down.
 func (i *injector) drainStorage() func() {
-	name := choose(i.random, i.cluster.Storage).Name
-	if !i.hasDrained {
-		i.hasDrained = true
-		i.logEvent("drain %s", name)
-		i.background.Go(func() { i.requestDrain(name) })
-	}
+	i.startDrain(choose(i.random, i.cluster.Storage).Name)
 	return nil
+}
+
+// startDrain sends its requests in the background, since the metadata service may be down.
+func (i *injector) startDrain(names ...string) {
+	i.logEvent("drain %v", names)
+	i.background.Go(func() {
+		for _, name := range names {
+			i.requestDrain(name)
+		}
+	})
 }
 
 func (i *injector) crashClient() func() {

@@ -53,10 +53,11 @@ type testFile struct {
 // worker is a client that makes one random call at a time.
 type worker struct {
 	*simulation
-	host   string
-	kill   context.CancelFunc
-	random *rand.Rand
-	volume *client.Volume
+	host        string
+	kill        context.CancelFunc
+	random      *rand.Rand
+	clockOffset atomic.Int64
+	volume      *client.Volume
 }
 
 func (s *simulation) startWorkload() {
@@ -79,6 +80,7 @@ func (s *simulation) startWorker(host string) *worker {
 	config := s.cluster.NewClientConfig(host)
 	config.CacheBytes = choose(w.random, []int64{4, 64}) * format.BlockSize
 	config.Timeout = choose(w.random, []time.Duration{2 * time.Second, 30 * time.Second})
+	config.WallClock = func() time.Time { return time.Now().Add(time.Duration(w.clockOffset.Load())) }
 	s.running.Go(func() {
 		for ctx.Err() == nil {
 			err := w.run(ctx, config)
