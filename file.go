@@ -235,6 +235,16 @@ func (f *File) Truncate(size int64) (err error) {
 	return f.tree.Truncate(f.ctx, f.id, size)
 }
 
+// PunchHole replaces length bytes at offset with zeros, and keeps the size of the file. It frees all
+// blocks in the range but the first and the last. It is atomic up to [MaxWriteSize] bytes.
+func (f *File) PunchHole(offset, length int64) (err error) {
+	defer wrapPathError(f.ctx, "punch", f.path, &err)
+	if err := f.checkWritable(); err != nil {
+		return err
+	}
+	return f.tree.ZeroRange(f.ctx, f.id, offset, length, false)
+}
+
 // Seek implements [io.Seeker]. It also restarts the listing of a directory.
 func (f *File) Seek(offset int64, whence int) (_ int64, err error) {
 	defer wrapPathError(f.ctx, "seek", f.path, &err)

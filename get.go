@@ -3,6 +3,7 @@ package blindfs
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"sync"
 
@@ -18,6 +19,13 @@ const (
 	transferConcurrency = 8
 )
 
+// HoleWriter is a destination that can skip the holes of a sparse file, which are then not read.
+type HoleWriter interface {
+	io.Writer
+	// WriteHole has the effect of writing size zeros.
+	WriteHole(size int64) error
+}
+
 // ReadFile returns the contents of one generation of a file.
 func (v *Volume) ReadFile(ctx context.Context, path string) ([]byte, error) {
 	var contents bytes.Buffer
@@ -28,7 +36,7 @@ func (v *Volume) ReadFile(ctx context.Context, path string) ([]byte, error) {
 }
 
 // Get copies one generation of a file to writer and returns the number of bytes written. It buffers
-// at most 32 MiB.
+// at most 32 MiB. writer can be a [HoleWriter].
 func (v *Volume) Get(ctx context.Context, path string, writer io.Writer) (_ int64, err error) {
 	defer wrapPathError(ctx, "get", path, &err)
 	source, err := v.resolveExisting(ctx, path, followSymlink)
@@ -77,6 +85,8 @@ type chunkRead struct {
 	data []byte
 	err  error
 	done chan struct{}
+	// holeSize is the number of zeros that precede data.
+	holeSize int64
 }
 
 // copyRange reads chunks in parallel and writes them in order, on the caller's goroutine.
@@ -86,6 +96,9 @@ func copyRange(ctx context.Context, snapshot *client.Snapshot, writer io.Writer,
 	}
 	end := offset + min(length, getPaddedSize(snapshot.Info().Size)-offset)
 
+	holeWriter, skipsHoles := writer.(HoleWriter)
+	skipsHoles = skipsHoles && snapshot.Info().StoredBlockCount < snapshot.Info().BlockCount
+
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -94,11 +107,18 @@ func copyRange(ctx context.Context, snapshot *client.Snapshot, writer io.Writer,
 	var spare []byte
 	for offset < end || len(queue) > 0 {
 		if offset < end && len(queue) < transferConcurrency {
+			var holeSize int64
+			if skipsHoles {
+				if holeSize, err = measureHole(ctx, snapshot, offset, end); err != nil {
+					return writtenBytes, err
+				}
+				offset += holeSize
+			}
 			start, size := offset, min(end-offset, chunkSize-offset%chunkSize)
 			if int64(cap(spare)) < size {
 				spare = make([]byte, size)
 			}
-			read := &chunkRead{data: spare[:size], done: make(chan struct{})}
+			read := &chunkRead{data: spare[:size], done: make(chan struct{}), holeSize: holeSize}
 			readers.Go(func() {
 				defer close(read.done)
 				byteCount, err := snapshot.ReadAt(ctx, read.data, start)
@@ -113,6 +133,12 @@ func copyRange(ctx context.Context, snapshot *client.Snapshot, writer io.Writer,
 		if read.err != nil {
 			return writtenBytes, read.err
 		}
+		if read.holeSize > 0 {
+			if err := holeWriter.WriteHole(read.holeSize); err != nil {
+				return writtenBytes, err
+			}
+			writtenBytes += read.holeSize
+		}
 		byteCount, err := writer.Write(read.data)
 		writtenBytes += int64(byteCount)
 		if err != nil {
@@ -121,4 +147,13 @@ func copyRange(ctx context.Context, snapshot *client.Snapshot, writer io.Writer,
 		queue, spare = queue[1:], read.data
 	}
 	return writtenBytes, nil
+}
+
+// measureHole returns the size of the hole at offset, up to end. The edge block never counts.
+func measureHole(ctx context.Context, snapshot *client.Snapshot, offset, end int64) (int64, error) {
+	next, err := snapshot.Seek(ctx, offset, client.SeekData)
+	if errors.Is(err, errcode.NotFound) {
+		next, err = max(offset, getPaddedSize(snapshot.Info().Size)-format.BlockSize), nil
+	}
+	return min(next, end) - offset, err
 }

@@ -144,6 +144,7 @@ func (v *Volume) overlayInfo(ctx context.Context, fetch func() (client.Info, err
 	}
 	if len(pending.batch) > 0 {
 		info.Size = pending.batch.Overlay(nil, 0, info.Size)
+		info.StoredBlockCount = format.GetBlockCount(info.Size)
 		info.ModifyTime, info.ChangeTime = pending.changeTime, pending.changeTime
 	}
 	return info, nil

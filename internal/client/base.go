@@ -27,6 +27,9 @@ func getBaseIndices(mutations []mutation, state *fileState) []uint64 {
 		if m := &mutations[index]; m.kind != kindAppend {
 			first, last := m.getBoundaryBlocks()
 			indices = append(indices, first, last)
+			if m.zeroesEdge(state) {
+				indices = append(indices, state.getEdgeIndex())
+			}
 		} else if state != nil {
 			indices = append(indices, state.getEdgeIndex())
 		}

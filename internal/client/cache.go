@@ -46,6 +46,7 @@ func (f *file) cacheCommit(result *draft, extents []*wire.Extent, committed *wir
 		state.edgeWriteID = format.WriteID(extents[len(extents)-1].WriteId)
 	}
 	state.Generation, state.CommitTime = committed.GetGeneration(), time.Unix(0, committed.GetCommitTimeNs())
+	state.StoredBlockCount = committed.GetStoredBlockCount()
 	f.lastState.Store(&state)
 
 	for _, written := range extents {

@@ -4,6 +4,7 @@ import (
 	"maps"
 
 	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/wire"
 )
 
 // draft is the result of applying mutations to a base in memory. It does no I/O.
@@ -17,6 +18,8 @@ type draft struct {
 	cutBlockCount uint64
 	// hasEdge is set if the commit must write the edge block and reseal the length.
 	hasEdge bool
+	// hole is the blocks that a kindZero removes, or nil.
+	hole *wire.BlockRange
 }
 
 func newDraft(base *base) *draft {
@@ -34,6 +37,9 @@ func (d *draft) apply(m mutation) (offset int64, err error) {
 	}
 	if m.kind == kindTruncate {
 		return m.offset, d.truncate(m.offset)
+	}
+	if m.kind == kindZero {
+		return m.offset, d.zero(m)
 	}
 	return m.offset, d.write(m.data, m.offset)
 }

@@ -18,7 +18,9 @@ type ContentInfo struct {
 	Size       int64
 	Generation uint64
 	BlockCount uint64
-	CommitTime time.Time
+	// StoredBlockCount leaves out holes. For a while it can include blocks that were cut or replaced.
+	StoredBlockCount uint64
+	CommitTime       time.Time
 }
 
 // fileState is an authenticated wire.FileState.
@@ -82,9 +84,10 @@ func (f *file) openState(ctx context.Context, sealed *wire.FileState) (*fileStat
 		return nil, errcode.New(errcode.Corrupt, "state of file %v: %v", f.id, err)
 	}
 	state := &fileState{edgeWriteID: edgeWriteID, ContentInfo: ContentInfo{
-		Generation: sealed.Generation,
-		BlockCount: sealed.BlockCount,
-		CommitTime: time.Unix(0, sealed.CommitTimeNs),
+		Generation:       sealed.Generation,
+		BlockCount:       sealed.BlockCount,
+		StoredBlockCount: sealed.StoredBlockCount,
+		CommitTime:       time.Unix(0, sealed.CommitTimeNs),
 	}}
 	err = f.useKeys(ctx, func(keys *seal.FileKeys) (err error) {
 		state.Size, err = keys.OpenLength(sealed.SealedLength, sealed.BlockCount, edgeWriteID)

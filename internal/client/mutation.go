@@ -12,6 +12,7 @@ const (
 	kindWrite mutationKind = iota + 1
 	kindAppend
 	kindTruncate
+	kindZero // never queued or part of a batch
 )
 
 // mutation is a change to a file's bytes, as the application asked for it.
@@ -21,6 +22,9 @@ type mutation struct {
 	offset int64
 	// data is not empty for a write or an append.
 	data []byte
+	// zeroCount and mayExtend are the arguments of ZeroRange.
+	zeroCount int64
+	mayExtend bool
 	// operation is set for another client's mutation.
 	operation *wire.OperationID
 }
@@ -40,5 +44,5 @@ func (m *mutation) validate() error {
 // getBoundaryBlocks returns the first and last block of a write, or the new edge block of a
 // truncate twice. An append has no position of its own.
 func (m *mutation) getBoundaryBlocks() (first, last uint64) {
-	return getTouchedBlocks(m.offset, max(len(m.data), 1))
+	return getTouchedBlocks(m.offset, max(len(m.data), int(m.zeroCount), 1))
 }

@@ -24,7 +24,7 @@ func (p *relayPolicy) pause() { p.pausedUntil.Store(new(time.Now().Add(relayPaus
 
 // getRelayMode returns how to ask for a transfer of blockCount blocks.
 func (c *Client) getRelayMode(blockCount uint64) wire.RelayMode {
-	if until := c.relay.pausedUntil.Load(); blockCount > format.MaxRelayBlocks || until != nil && time.Now().Before(*until) {
+	if until := c.relay.pausedUntil.Load(); blockCount == 0 || blockCount > format.MaxRelayBlocks || until != nil && time.Now().Before(*until) {
 		return wire.RelayMode_RELAY_NONE
 	}
 	if c.meta.GetRoundTrip() >= distantRoundTrip {

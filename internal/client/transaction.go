@@ -97,7 +97,7 @@ func (t *transaction) attempt(ctx context.Context, start *base, mutations []muta
 			return nil, err
 		}
 		isPureTruncate := t.own.kind == kindTruncate && len(t.following)+len(request.Combined) == 0
-		request.UseReserve = isPureTruncate && !t.isCreation
+		request.UseReserve = isPureTruncate && !t.isCreation || result.hole != nil
 		if err := t.uploadDraft(ctx, keys, result, request); err != nil {
 			return nil, err
 		}
@@ -143,6 +143,7 @@ func (t *transaction) applyMutations(keys *fileKeys, result *draft, mutations []
 		File:         t.file.id[:],
 		Operation:    t.operation.id,
 		Create:       t.isCreation,
+		Hole:         result.hole,
 		ReadSet:      result.base.getReadSet(),
 		SealedResult: sealResult(keys, t.operation.id, t.own.kind, offset),
 	}

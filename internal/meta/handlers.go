@@ -28,6 +28,7 @@ func (s *Server) registerHandlers() {
 	wire.Pin.Handle(s.rpcServer, s.pin)
 	wire.Unpin.Handle(s.rpcServer, s.unpin)
 	wire.Abort.Handle(s.rpcServer, s.abort)
+	wire.SkipHole.Handle(s.rpcServer, s.skipHole)
 	wire.UpdateLocks.HandleInline(s.rpcServer, s.updateLocks)
 	wire.ReadLocks.Handle(s.rpcServer, s.readLocks)
 	wire.ReadChanges.Handle(s.rpcServer, s.readChanges)

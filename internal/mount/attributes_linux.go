@@ -67,7 +67,7 @@ func encodeAttributes(info client.Info) fuse.Attr {
 	attributes := fuse.Attr{
 		Ino:     getInodeNumber(info.ID),
 		Size:    uint64(info.Size),
-		Blocks:  uint64(info.Size+format.BlockSize-1) / format.BlockSize * (format.BlockSize / statBlockSize),
+		Blocks:  min(uint64(info.Size+format.BlockSize-1)/format.BlockSize, info.StoredBlockCount) * (format.BlockSize / statBlockSize),
 		Mode:    encodeMode(info.Mode),
 		Nlink:   info.LinkCount,
 		Owner:   fuse.Owner{Uid: info.UID, Gid: info.GID},

@@ -93,3 +93,10 @@ func (w *sparseWriter) Write(data []byte) (int, error) {
 	w.progress.ByteCount.Add(int64(len(data)))
 	return len(data), nil
 }
+
+// WriteHole implements blindfs.HoleWriter.
+func (w *sparseWriter) WriteHole(size int64) error {
+	w.offset += size
+	w.progress.ByteCount.Add(size)
+	return nil
+}

@@ -146,9 +146,12 @@ type FileState struct {
 	EdgeWriteId  []byte `protobuf:"bytes,3,opt,name=edge_write_id,json=edgeWriteId,proto3" json:"edge_write_id,omitempty"`
 	SealedLength []byte `protobuf:"bytes,4,opt,name=sealed_length,json=sealedLength,proto3" json:"sealed_length,omitempty"`
 	// The leader's clock at the last commit.
-	CommitTimeNs  int64 `protobuf:"varint,5,opt,name=commit_time_ns,json=commitTimeNs,proto3" json:"commit_time_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommitTimeNs int64 `protobuf:"varint,5,opt,name=commit_time_ns,json=commitTimeNs,proto3" json:"commit_time_ns,omitempty"`
+	// The number of block versions that the file keeps on storage. Those that are cut or only pinned
+	// count until they are swept.
+	StoredBlockCount uint64 `protobuf:"varint,15,opt,name=stored_block_count,json=storedBlockCount,proto3" json:"stored_block_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FileState) Reset() {
@@ -212,6 +215,13 @@ func (x *FileState) GetSealedLength() []byte {
 func (x *FileState) GetCommitTimeNs() int64 {
 	if x != nil {
 		return x.CommitTimeNs
+	}
+	return 0
+}
+
+func (x *FileState) GetStoredBlockCount() uint64 {
+	if x != nil {
+		return x.StoredBlockCount
 	}
 	return 0
 }
@@ -803,7 +813,8 @@ func (x *UnpinRequest) GetPin() *PinID {
 //
 //  1. each read_set entry equals the current map;
 //  2. without `edge`, every extent lies below the current edge block;
-//  3. with `edge`, expected_write_id is empty or the current edge block's write ID.
+//  3. with `edge`, expected_write_id is empty or the current edge block's write ID;
+//  4. `hole` lies below the current edge block.
 //
 // It fails with StalePlacement or StaleKeyEpoch if an extent is fenced, FileDeleted if the file does
 // not exist, and SessionExpired if the session is over or cloned.
@@ -831,7 +842,9 @@ type CommitRequest struct {
 	Relay        RelayMode `protobuf:"varint,11,opt,name=relay,proto3,enum=blindfs.RelayMode" json:"relay,omitempty"`
 	SealedBlocks []byte    `protobuf:"bytes,12,opt,name=sealed_blocks,json=sealedBlocks,proto3" json:"sealed_blocks,omitempty"`
 	// As in PutRequest.
-	UseReserve    bool `protobuf:"varint,13,opt,name=use_reserve,json=useReserve,proto3" json:"use_reserve,omitempty"`
+	UseReserve bool `protobuf:"varint,13,opt,name=use_reserve,json=useReserve,proto3" json:"use_reserve,omitempty"`
+	// Blocks that are removed before the extents are applied. It excludes create and a cut.
+	Hole          *BlockRange `protobuf:"bytes,15,opt,name=hole,proto3" json:"hole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,6 +968,13 @@ func (x *CommitRequest) GetUseReserve() bool {
 		return x.UseReserve
 	}
 	return false
+}
+
+func (x *CommitRequest) GetHole() *BlockRange {
+	if x != nil {
+		return x.Hole
+	}
+	return nil
 }
 
 type EdgeChange struct {
@@ -1501,7 +1521,7 @@ var File_file_proto protoreflect.FileDescriptor
 const file_file_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"file.proto\x12\ablindfs\x1a\fcommon.proto\"\xbb\x01\n" +
+	"file.proto\x12\ablindfs\x1a\fcommon.proto\"\xe9\x01\n" +
 	"\tFileState\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1510,7 +1530,8 @@ const file_file_proto_rawDesc = "" +
 	"blockCount\x12\"\n" +
 	"\redge_write_id\x18\x03 \x01(\fR\vedgeWriteId\x12#\n" +
 	"\rsealed_length\x18\x04 \x01(\fR\fsealedLength\x12$\n" +
-	"\x0ecommit_time_ns\x18\x05 \x01(\x03R\fcommitTimeNs\"\xab\x01\n" +
+	"\x0ecommit_time_ns\x18\x05 \x01(\x03R\fcommitTimeNs\x12,\n" +
+	"\x12stored_block_count\x18\x0f \x01(\x04R\x10storedBlockCount\"\xab\x01\n" +
 	"\x06Extent\x12\x1f\n" +
 	"\vfirst_block\x18\x01 \x01(\x04R\n" +
 	"firstBlock\x12\x1f\n" +
@@ -1558,7 +1579,7 @@ const file_file_proto_rawDesc = "" +
 	"\fUnpinRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12 \n" +
-	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xf0\x03\n" +
+	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\x99\x04\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
@@ -1574,7 +1595,8 @@ const file_file_proto_rawDesc = "" +
 	"\x05relay\x18\v \x01(\x0e2\x12.blindfs.RelayModeR\x05relay\x12#\n" +
 	"\rsealed_blocks\x18\f \x01(\fR\fsealedBlocks\x12\x1f\n" +
 	"\vuse_reserve\x18\r \x01(\bR\n" +
-	"useReserve\"\xa6\x01\n" +
+	"useReserve\x12'\n" +
+	"\x04hole\x18\x0f \x01(\v2\x13.blindfs.BlockRangeR\x04hole\"\xa6\x01\n" +
 	"\n" +
 	"EdgeChange\x12*\n" +
 	"\x11expected_write_id\x18\x01 \x01(\fR\x0fexpectedWriteId\x12&\n" +
@@ -1683,21 +1705,22 @@ var file_file_proto_depIdxs = []int32{
 	13, // 12: blindfs.CommitRequest.edge:type_name -> blindfs.EdgeChange
 	14, // 13: blindfs.CommitRequest.combined:type_name -> blindfs.CombinedOperation
 	0,  // 14: blindfs.CommitRequest.relay:type_name -> blindfs.RelayMode
-	21, // 15: blindfs.CombinedOperation.operation:type_name -> blindfs.OperationID
-	1,  // 16: blindfs.CommitResponse.status:type_name -> blindfs.CommitResponse.Status
-	8,  // 17: blindfs.CommitResponse.current:type_name -> blindfs.LookupResponse
-	17, // 18: blindfs.SubmitRequest.queued:type_name -> blindfs.QueuedOperation
-	4,  // 19: blindfs.SubmitRequest.range:type_name -> blindfs.BlockRange
-	0,  // 20: blindfs.SubmitRequest.relay:type_name -> blindfs.RelayMode
-	21, // 21: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
-	19, // 22: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
-	17, // 23: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
-	8,  // 24: blindfs.Grant.current:type_name -> blindfs.LookupResponse
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	4,  // 15: blindfs.CommitRequest.hole:type_name -> blindfs.BlockRange
+	21, // 16: blindfs.CombinedOperation.operation:type_name -> blindfs.OperationID
+	1,  // 17: blindfs.CommitResponse.status:type_name -> blindfs.CommitResponse.Status
+	8,  // 18: blindfs.CommitResponse.current:type_name -> blindfs.LookupResponse
+	17, // 19: blindfs.SubmitRequest.queued:type_name -> blindfs.QueuedOperation
+	4,  // 20: blindfs.SubmitRequest.range:type_name -> blindfs.BlockRange
+	0,  // 21: blindfs.SubmitRequest.relay:type_name -> blindfs.RelayMode
+	21, // 22: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
+	19, // 23: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
+	17, // 24: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
+	8,  // 25: blindfs.Grant.current:type_name -> blindfs.LookupResponse
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_file_proto_init() }

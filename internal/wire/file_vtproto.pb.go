@@ -49,6 +49,11 @@ func (m *FileState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoredBlockCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredBlockCount))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.CommitTimeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTimeNs))
 		i--
@@ -631,6 +636,16 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Hole != nil {
+		size, err := m.Hole.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.UseReserve {
 		i--
@@ -1263,6 +1278,9 @@ func (m *FileState) SizeVT() (n int) {
 	if m.CommitTimeNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTimeNs))
 	}
+	if m.StoredBlockCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoredBlockCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1527,6 +1545,10 @@ func (m *CommitRequest) SizeVT() (n int) {
 	}
 	if m.UseReserve {
 		n += 2
+	}
+	if m.Hole != nil {
+		l = m.Hole.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1861,6 +1883,25 @@ func (m *FileState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredBlockCount", wireType)
+			}
+			m.StoredBlockCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoredBlockCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3457,6 +3498,42 @@ func (m *CommitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UseReserve = bool(v != 0)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hole", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Hole == nil {
+				m.Hole = &BlockRange{}
+			}
+			if err := m.Hole.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

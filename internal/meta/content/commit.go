@@ -74,6 +74,9 @@ func (f *file) hasConflict(request *wire.CommitRequest) bool {
 			return true
 		}
 	}
+	if hole := request.Hole; hole != nil && hole.FirstBlock+uint64(hole.BlockCount) >= state.BlockCount {
+		return true
+	}
 	for _, version := range request.ReadSet {
 		var expected format.WriteID
 		copy(expected[:], version.WriteId)
@@ -121,6 +124,10 @@ func (e *editor) applyCommit(request *wire.CommitRequest) {
 		// The old version of the new edge block holds truncated bytes too.
 		kind = wire.Change_CUT
 		e.cutBlocks(edge.CutBlockCount, generation)
+	}
+	if hole := request.Hole; hole != nil {
+		kind = wire.Change_CUT
+		e.removeBlocks(hole.FirstBlock, hole.FirstBlock+uint64(hole.BlockCount), generation)
 	}
 	for _, committed := range request.Extents {
 		e.insertExtent(committed, generation, kind)

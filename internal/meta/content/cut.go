@@ -1,9 +1,6 @@
 package content
 
-import (
-	"github.com/blindfs/blindfs/internal/format"
-	"github.com/blindfs/blindfs/internal/wire"
-)
+import "github.com/blindfs/blindfs/internal/wire"
 
 const (
 	// maxImmediateCutBlocks is the longest cut that is applied to the pages at once.
@@ -24,9 +21,7 @@ func (e *editor) cutBlocks(firstBlock, generation uint64) {
 	case e.needsMask(firstBlock):
 		e.addMask(&wire.CutRecord{Generation: generation, FirstBlock: firstBlock, EndBlock: endBlock})
 	case firstBlock < endBlock:
-		for first, count := range format.SplitRange(firstBlock, endBlock-firstBlock, pageBlocks) {
-			e.replaceBlocks(first, first+count, extent{}, generation, wire.Change_CUT)
-		}
+		e.removeBlocks(firstBlock, endBlock, generation)
 	}
 }
 

@@ -30,6 +30,16 @@ func (e *editor) save() {
 	e.batch.tx.Set(key, mustEncode(record))
 }
 
+// addChange is Batch.addChange for this file, whose stored blocks it counts.
+func (e *editor) addChange(kind wire.Change_Kind, changed extent) {
+	if state, count := e.record.State, changed.end-changed.first; kind == wire.Change_ADDED {
+		state.StoredBlockCount += count
+	} else {
+		state.StoredBlockCount -= min(count, state.StoredBlockCount) // A deleted file's count is 0.
+	}
+	e.batch.addChange(kind, e.key, changed)
+}
+
 // insertExtent maps the blocks of a committed extent, replacing their previous versions for the
 // reason given by kind. The record's state must still be the one before the commit.
 func (e *editor) insertExtent(committed *wire.Extent, generation uint64, kind wire.Change_Kind) {
@@ -41,7 +51,7 @@ func (e *editor) insertExtent(committed *wire.Extent, generation uint64, kind wi
 		writeID:  format.WriteID(committed.WriteId),
 	}
 	for first, count := range format.SplitRange(whole.first, whole.end-whole.first, format.FragmentBlocks) {
-		e.batch.addChange(wire.Change_ADDED, e.key, whole.clip(first, first+count))
+		e.addChange(wire.Change_ADDED, whole.clip(first, first+count))
 	}
 	for first, count := range format.SplitRange(whole.first, whole.end-whole.first, pageBlocks) {
 		inserted := whole.clip(first, first+count)
@@ -97,7 +107,7 @@ func (e *editor) storePage(key []byte, stored, updated page) {
 // covers it, and otherwise reported to storage.
 func (e *editor) retireExtent(removed extent, died uint64, kind wire.Change_Kind) {
 	if !e.isPinned(removed.born, died) {
-		e.batch.addChange(kind, e.key, removed)
+		e.addChange(kind, removed)
 		return
 	}
 	e.batch.tx.Set(e.makeRetainedKey(removed, died), removed.appendTo(nil))

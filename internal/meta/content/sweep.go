@@ -132,7 +132,7 @@ func (e *editor) releaseExtents(cursor []byte, budget *int) []byte {
 		}
 		e.batch.tx.Delete(record.key)
 		e.batch.tx.Delete(e.makeRetainedKey(retained, died))
-		e.batch.addChange(wire.Change_Kind(record.value[encodedExtentSize]), e.key, retained)
+		e.addChange(wire.Change_Kind(record.value[encodedExtentSize]), retained)
 		e.record.RetainedCount--
 	}
 	return next
