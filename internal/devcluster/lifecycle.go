@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -214,7 +215,8 @@ func (c *Cluster) startProcess(node *Node) error {
 	defer log.Close()
 	command := exec.Command(c.options.Executable, node.Role, "--config", c.getNodePath(node.ID, deployment.ServerConfigName))
 	command.Dir, command.Stdout, command.Stderr, command.ExtraFiles = c.options.Directory, log, log, []*os.File{lock}
-	command.Env, command.SysProcAttr = append(os.Environ(), c.options.Environment...), getProcessAttributes(c.options.Attached)
+	command.Env = slices.Concat([]string{fmt.Sprint("GOMAXPROCS=", c.getThreadCount(node))}, os.Environ(), c.options.Environment)
+	command.SysProcAttr = getProcessAttributes(c.options.Attached)
 	if c.options.Attached {
 		command.Args = append(command.Args, "--exit-on-stdin-close")
 		if _, err := command.StdinPipe(); err != nil { // Wait keeps it open.
@@ -227,6 +229,14 @@ func (c *Cluster) startProcess(node *Node) error {
 	node.PID = command.Process.Pid
 	go command.Wait() //nolint:errcheck // This only reaps the process; its log has the cause of an exit.
 	return nil
+}
+
+// getThreadCount returns a node's share of this machine's CPUs: half go to each role. Nodes that each
+// assume they have every CPU lose a quarter of their throughput to spinning and preemption
+// (journal/single-machine.md).
+func (c *Cluster) getThreadCount(node *Node) int {
+	peerCount := len(filterNodes(c.nodes, node.Role))
+	return max(2, (runtime.GOMAXPROCS(0)/2+peerCount-1)/peerCount)
 }
 
 // signal sends signals to a node's process if it has one.
