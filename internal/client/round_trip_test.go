@@ -1,0 +1,60 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/meta"
+	"github.com/blindfs/blindfs/internal/simcluster"
+	"github.com/blindfs/blindfs/internal/simnet"
+)
+
+// The clock is virtual and only the laptop's link has a delay, so elapsed time counts round trips.
+func TestRoundTripsOfADistantClient(t *testing.T) {
+	const roundTrip = 30 * time.Millisecond
+	type counts struct{ read, write, cachedWrite, truncate, cachedTruncate, append, cachedAppend int }
+	for name, test := range map[string]struct {
+		relayRate int
+		expected  counts
+	}{
+		"relay":    {1, counts{read: 1, write: 2, cachedWrite: 1, truncate: 2, cachedTruncate: 1, append: 2, cachedAppend: 1}},
+		"no relay": {-1, counts{read: 2, write: 4, cachedWrite: 2, truncate: 4, cachedTruncate: 2, append: 4, cachedAppend: 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.RelayRate = test.relayRate }}
+			simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+				ctx, data := t.Context(), newRandomBytes(1, 100)
+				nearby := cluster.OpenVolume("nearby")
+				file := createFile(t, nearby, newRandomBytes(2, 100*format.BlockSize))
+				cluster.Net.SetHostFaults("laptop", simnet.Faults{MinDelay: roundTrip / 2, MaxDelay: roundTrip / 2})
+				laptop := cluster.OpenVolume("laptop")
+				for index := range int64(10) { // Opens the session and the connections.
+					require.NoError(t, laptop.WriteAt(ctx, file, data, index*format.BlockSize))
+				}
+				count := func(call func() error) int {
+					start := time.Now()
+					require.NoError(t, call())
+					return int(time.Since(start).Round(roundTrip) / roundTrip)
+				}
+				write := func() error { return laptop.WriteAt(ctx, file, data, 30*format.BlockSize+7) }
+				truncate := func() error { return laptop.Truncate(ctx, file, 50*format.BlockSize+7) }
+				appendData := func() error { _, err := laptop.Append(ctx, file, data); return err }
+
+				var actual counts
+				actual.read = count(func() error { _, err := laptop.ReadAt(ctx, file, data, 20*format.BlockSize+7); return err })
+				actual.write, actual.cachedWrite = count(write), count(write)
+				actual.truncate, actual.cachedTruncate = count(truncate), count(truncate)
+				actual.cachedAppend = count(appendData)
+				file = createFile(t, nearby, data)
+				_, err := laptop.ReadAt(ctx, createFile(t, nearby, data), data, 0)
+				require.NoError(t, err)
+				actual.append = count(appendData)
+				require.Equal(t, test.expected, actual)
+			})
+		})
+	}
+}
