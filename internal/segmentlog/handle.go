@@ -28,12 +28,12 @@ func (h *handle) release() error {
 	return h.file.Close()
 }
 
-// acquireHandle returns the current description of a segment and a reference to its open file.
-func (l *Log) acquireHandle(number uint64) (Segment, *handle, error) {
+// acquireOpenHandle is like acquireHandle, but returns a nil handle if the file is not open.
+func (l *Log) acquireOpenHandle(number uint64) (Segment, *handle, error) {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	index, err := l.findSegment(number)
 	if err != nil {
-		l.mutex.Unlock()
 		return Segment{}, nil, err
 	}
 	segment, h := l.segments[index], l.active
@@ -43,11 +43,15 @@ func (l *Log) acquireHandle(number uint64) (Segment, *handle, error) {
 	if h != nil {
 		h.referenceCount.Add(1)
 	}
-	l.mutex.Unlock()
-	if h != nil {
-		return segment, h, nil
-	}
+	return segment, h, nil
+}
 
+// acquireHandle returns the current description of a segment and a reference to its open file.
+func (l *Log) acquireHandle(number uint64) (Segment, *handle, error) {
+	segment, h, err := l.acquireOpenHandle(number)
+	if h != nil || err != nil {
+		return segment, h, err
+	}
 	file, err := l.options.FS.Open(l.getPath(segment))
 	if err != nil {
 		return Segment{}, nil, err

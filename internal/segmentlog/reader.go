@@ -79,6 +79,16 @@ func (l *Log) ReadAt(position Position, offset int, destination []byte) error {
 	return errors.Join(err, h.release())
 }
 
+// TryReadAt is like ReadAt, but never waits for the disk. It reports whether it has filled destination.
+func (l *Log) TryReadAt(position Position, offset int, destination []byte) bool {
+	_, h, _ := l.acquireOpenHandle(position.Segment)
+	if h == nil {
+		return false
+	}
+	isComplete := readCached(h.file, destination, position.GetPayloadRange(offset, len(destination)).Offset)
+	return h.release() == nil && isComplete
+}
+
 func (l *Log) useReader(number uint64, windowSize int, use func(*segmentReader) error) error {
 	segment, h, err := l.acquireHandle(number)
 	if err != nil {

@@ -177,6 +177,8 @@ func (s *Server) installAssignment(ctx context.Context, next *assignment) error 
 // getAssignment returns the current assignment, after fetching the first if necessary.
 func (s *Server) getAssignment(ctx context.Context) (*assignment, error) {
 	if s.assignment.Load() == nil {
+		ctx, cancel := context.WithTimeout(ctx, s.config.CallTimeout)
+		defer cancel()
 		if err := s.refreshAssignment(ctx); err != nil {
 			return nil, err
 		}

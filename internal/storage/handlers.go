@@ -2,6 +2,9 @@ package storage
 
 import (
 	"context"
+	"errors"
+	"slices"
+	"sync"
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
@@ -14,6 +17,8 @@ const (
 	maxFragmentSize = format.FragmentBlocks * format.SealedBlockSize
 	// maxDeferredBytes bounds the puts that wait for a newer map.
 	maxDeferredBytes = 64 << 20
+	// maxInlineBlocks bounds the time for which a get delays the later requests of its connection.
+	maxInlineBlocks = 16
 )
 
 // handlePut runs on the connection's reader, and the store replies from its log's goroutine.
@@ -80,32 +85,69 @@ func (s *Server) storePut(current *assignment, request *wire.PutRequest, reply f
 	})
 }
 
-// handleGet serves whatever the store has, whether or not this server serves the group.
-func (s *Server) handleGet(ctx context.Context, _ rpc.Peer, request *wire.GetRequest) (*wire.GetResponse, error) {
+// handleGet serves whatever the store has, whether or not this server serves the group. It runs on the
+// connection's reader, which answers only small gets whose blocks are in memory.
+func (s *Server) handleGet(_ rpc.Peer, request *wire.GetRequest, reply func(*wire.GetResponse, error)) {
 	var blockCount uint64
 	for _, encoded := range request.Ranges {
 		blockCount += uint64(encoded.BlockCount)
 	}
 	if blockCount == 0 || blockCount > format.FragmentBlocks {
-		return nil, errcode.New(errcode.InvalidArgument, "get names %d blocks, expected 1 to %d", blockCount, format.FragmentBlocks)
+		reply(nil, errcode.New(errcode.InvalidArgument, "get names %d blocks, expected 1 to %d", blockCount, format.FragmentBlocks))
+		return
 	}
-	current, err := s.getAssignment(ctx)
-	if err != nil {
-		return nil, err
+	size := int(blockCount) * format.SealedBlockSize
+	if current := s.assignment.Load(); current != nil && blockCount <= maxInlineBlocks {
+		response := getResponseBuffer(size)
+		defer responseBuffers.Put(response)
+		if readRanges(current, request.Ranges, response.SealedBlocks, s.readCached) == nil {
+			reply(response, nil)
+			return
+		}
 	}
-	sealedBlocks := make([]byte, blockCount*format.SealedBlockSize)
-	remaining := sealedBlocks
-	for _, encoded := range request.Ranges {
+	s.tasks.Go(func() {
+		current, err := s.getAssignment(s.ctx)
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		response := getResponseBuffer(size)
+		defer responseBuffers.Put(response)
+		reply(response, readRanges(current, request.Ranges, response.SealedBlocks, s.store.Read))
+	})
+}
+
+var responseBuffers = sync.Pool{New: func() any { return new(wire.GetResponse) }}
+
+// getResponseBuffer returns a response of responseBuffers with size bytes of undefined contents.
+func getResponseBuffer(size int) *wire.GetResponse {
+	response := responseBuffers.Get().(*wire.GetResponse)
+	response.SealedBlocks = slices.Grow(response.SealedBlocks[:0], size)[:size]
+	return response
+}
+
+var errNotCached = errors.New("range is not in memory")
+
+func (s *Server) readCached(r fragment.Range, destination []byte) error {
+	if !s.store.TryRead(r, destination) {
+		return errNotCached
+	}
+	return nil
+}
+
+// readRanges fills destination with the concatenation of ranges.
+func readRanges(current *assignment, ranges []*wire.FragmentRange, destination []byte, read func(fragment.Range, []byte) error) error {
+	for _, encoded := range ranges {
 		r, err := current.parseRange(encoded)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if err := s.store.Read(r, remaining[:getRangeSize(r)]); err != nil {
-			return nil, err
+		if err := read(r, destination[:getRangeSize(r)]); err != nil {
+			return err
 		}
-		remaining = remaining[getRangeSize(r):]
+		destination = destination[getRangeSize(r):]
 	}
-	return &wire.GetResponse{SealedBlocks: sealedBlocks}, nil
+	return nil
 }
 
 func getRangeSize(r fragment.Range) int {

@@ -109,7 +109,7 @@ func Start(config Config) (*Server, error) {
 	s.closeOnce = sync.OnceValue(s.close)
 
 	wire.Put.HandleInline(s.rpcServer, s.handlePut)
-	wire.Get.Handle(s.rpcServer, s.handleGet)
+	wire.Get.HandleInline(s.rpcServer, s.handleGet)
 	wire.ReportDamage.Handle(s.rpcServer, s.handleReportDamage)
 	wire.GetStorageStatus.Handle(s.rpcServer, s.handleGetStatus)
 	wire.GetStorageStats.Handle(s.rpcServer, s.handleGetStats)

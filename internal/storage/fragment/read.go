@@ -1,9 +1,7 @@
 package fragment
 
 import (
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"slices"
@@ -17,7 +15,14 @@ import (
 // windowBytes is the size of a buffer for all sealed blocks of a window.
 const windowBytes = format.FragmentBlocks * format.SealedBlockSize
 
-var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var slotBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// getSlotBuffer returns a buffer of slotBuffers with the length of count slots.
+func getSlotBuffer(count int) *[]byte {
+	buffer := slotBuffers.Get().(*[]byte)
+	*buffer = slices.Grow((*buffer)[:0], count*slotSize)[:count*slotSize]
+	return buffer
+}
 
 // Read fills destination with the sealed blocks of r. It fails with errcode.Corrupt if one of them is
 // damaged, and with errcode.DataMissing if one is not stored.
@@ -50,6 +55,32 @@ func (s *Store) Read(r Range, destination []byte) error {
 	return nil
 }
 
+// TryRead is like Read, but never waits for the disk. It returns false if the index entry or a block
+// is not in memory, and in every case in which Read would fail.
+func (s *Store) TryRead(r Range, destination []byte) bool {
+	if r.validateBuffer(destination) != nil {
+		return false
+	}
+	key, remaining := r.Key(), r.Blocks()
+	s.mutex.Lock()
+	e, isCached := s.cache.findEntry(key)
+	isRunning := s.err == nil
+	s.mutex.Unlock()
+	if !isCached || !isRunning {
+		return false
+	}
+	for _, l := range e.locations {
+		for first, count := range l.live.And(remaining).Runs() {
+			buffer := getSlotBuffer(count)
+			if s.log.TryReadAt(l.position, l.getSlotOffset(first), *buffer) {
+				remaining = remaining.AndNot(decodeSlots(key, first, *buffer, destination[(first-r.getFirstIndex())*format.SealedBlockSize:]))
+			}
+			slotBuffers.Put(buffer)
+		}
+	}
+	return remaining.IsEmpty()
+}
+
 // readLocation copies the live blocks of l to destination, which starts with the block at firstIndex,
 // and returns those that are valid. It marks the others as damaged if l is still their location.
 func (s *Store) readLocation(key Key, l location, destination []byte, firstIndex int) (Bitmap, error) {
@@ -76,26 +107,16 @@ func (s *Store) readLocation(key Key, l location, destination []byte, firstIndex
 }
 
 // readRun reads count blocks from first on with one I/O, and returns those that are valid.
-func (s *Store) readRun(key Key, l location, first, count int, destination []byte) (valid Bitmap, err error) {
-	buffer := readBuffers.Get().(*[]byte)
-	defer readBuffers.Put(buffer)
-	*buffer = slices.Grow((*buffer)[:0], count*slotSize)
-	keyChecksum := crc32.Checksum(appendKey(*buffer, key), castagnoli)
-	slots := (*buffer)[:count*slotSize]
-	if err := s.log.ReadAt(l.position, l.getSlotOffset(first), slots); err != nil {
+func (s *Store) readRun(key Key, l location, first, count int, destination []byte) (Bitmap, error) {
+	buffer := getSlotBuffer(count)
+	defer slotBuffers.Put(buffer)
+	if err := s.log.ReadAt(l.position, l.getSlotOffset(first), *buffer); err != nil {
 		if isDataLoss(err) {
 			return Bitmap{}, nil
 		}
 		return Bitmap{}, err
 	}
-	for offset := range count {
-		slot := slots[offset*slotSize:][:slotSize]
-		if binary.LittleEndian.Uint32(slot) == computeBlockChecksum(keyChecksum, first+offset, slot[checksumSize:]) {
-			copy(getBlock(destination, offset), slot[checksumSize:])
-			valid.Set(first + offset)
-		}
-	}
-	return valid, nil
+	return decodeSlots(key, first, *buffer, destination), nil
 }
 
 // isDataLoss tells a read error that concerns the data from one that does not, such as EMFILE.

@@ -67,6 +67,20 @@ func decodeRecordHeader(data []byte) (recordHeader, bool) {
 	return h, (h.kind == putRecord || h.kind == moveRecord) && !h.blocks.IsEmpty()
 }
 
+// decodeSlots copies the valid blocks of slots, which start with the block at firstIndex, to the same
+// indices of destination, and returns them.
+func decodeSlots(key Key, firstIndex int, slots, destination []byte) (valid Bitmap) {
+	keyChecksum := crc32.Checksum(appendKey(make([]byte, 0, keySize), key), castagnoli)
+	for offset := range len(slots) / slotSize {
+		slot := slots[offset*slotSize:][:slotSize]
+		if binary.LittleEndian.Uint32(slot) == computeBlockChecksum(keyChecksum, firstIndex+offset, slot[checksumSize:]) {
+			copy(getBlock(destination, offset), slot[checksumSize:])
+			valid.Set(firstIndex + offset)
+		}
+	}
+	return valid
+}
+
 // computeBlockChecksum covers the block's identity too, so that another intact block, as found in a
 // recycled segment, fails it.
 func computeBlockChecksum(keyChecksum uint32, index int, block []byte) uint32 {

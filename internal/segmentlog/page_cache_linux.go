@@ -12,3 +12,13 @@ func startWriteback(file vfs.File, offset, length int64) {
 		_ = unix.SyncFileRange(int(descriptor), offset, length, unix.SYNC_FILE_RANGE_WRITE)
 	}
 }
+
+// readCached reports whether it has filled destination from the page cache. It never waits for the disk.
+func readCached(file vfs.File, destination []byte, offset int64) bool {
+	descriptor := file.Fd()
+	if descriptor == vfs.InvalidFd {
+		return false
+	}
+	count, err := unix.Preadv2(int(descriptor), [][]byte{destination}, offset, unix.RWF_NOWAIT)
+	return err == nil && count == len(destination)
+}
