@@ -37,6 +37,7 @@ const (
 	defaultCacheBytes    = 256 << 20
 	defaultMaxGarbageAge = 7 * 24 * time.Hour
 	defaultScrubInterval = 14 * 24 * time.Hour
+	maxCommitInterval    = 2 * time.Millisecond
 	maxSpareBytes        = 1 << 30
 )
 
