@@ -119,6 +119,9 @@ func (s *Store) loadEntry(key Key) (entry, error) {
 		if e, ok := s.cache.findEntry(key); ok {
 			return e, nil
 		}
+		if s.filter.Load().excludesKey(s.hashKey(key)) {
+			return entry{}, nil
+		}
 		g := s.cache.generations[0]
 		s.mutex.Unlock()
 		var loaded entry

@@ -93,6 +93,7 @@ func (s *Store) commitGeneration(isNeeded func(*generation) bool) error {
 	}
 
 	s.isFlushed = false
+	s.addNewKeys(g)
 	batch := s.index.NewBatch()
 	err := g.writeChanges(batch)
 	if err == nil {

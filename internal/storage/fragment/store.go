@@ -22,8 +22,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -52,7 +54,8 @@ type Options struct {
 	CapacityBytes int64
 	// SegmentSize is the size of a log segment. The default depends on the capacity.
 	SegmentSize int
-	// CacheBytes is the memory for the index. The default is 256 MiB.
+	// CacheBytes is the memory for the index. The default is 256 MiB. The key filter of a large index
+	// takes up to a quarter more, and twice that while it is rebuilt.
 	CacheBytes int64
 	// MaxGarbageAge is the time after which deleted blocks are compacted away even if that frees
 	// little space. The default is 7 days.
@@ -75,10 +78,16 @@ type Store struct {
 	failure   chan error
 	stopped   chan struct{} // closed when err is set
 
-	checkpointLock, reclaimLock                    semaphore
-	checkpointNeeded, reclaimNeeded, refreshNeeded signal
-	isFlushed                                      bool // guarded by checkpointLock
-	reclaimer                                      reclaimer
+	hashSeed maphash.Seed
+	// filter is nil until the first rebuild has ended. nextFilter is the one being rebuilt. Both are
+	// changed under checkpointLock.
+	filter     atomic.Pointer[keyFilter]
+	nextFilter *keyFilter
+
+	checkpointLock, reclaimLock                                  semaphore
+	checkpointNeeded, reclaimNeeded, refreshNeeded, filterNeeded signal
+	isFlushed                                                    bool // guarded by checkpointLock
+	reclaimer                                                    reclaimer
 
 	mutex    sync.Mutex
 	err      error
@@ -112,6 +121,8 @@ func Open(options Options) (*Store, error) {
 		checkpointNeeded: make(signal, 1),
 		reclaimNeeded:    make(signal, 1),
 		refreshNeeded:    make(signal, 1),
+		filterNeeded:     make(signal, 1),
+		hashSeed:         maphash.MakeSeed(),
 		isFlushed:        true,
 		counters:         newCounters(),
 	}
@@ -132,6 +143,7 @@ func Open(options Options) (*Store, error) {
 	s.startTask(s.runSpaceMonitor)
 	s.startTask(s.runReclaimer)
 	s.startTask(s.runScrubber)
+	s.startTask(s.runFilterBuilder)
 	return s, nil
 }
 
