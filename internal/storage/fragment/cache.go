@@ -5,7 +5,7 @@ import "sync"
 const (
 	generationCount = 3
 	// cachedEntrySize is the memory of a typical cached entry, with its share of the map.
-	cachedEntrySize = 340
+	cachedEntrySize = 320
 )
 
 // cache holds recent index entries in generations, newest first. Changes go to the newest one, so a
@@ -15,38 +15,6 @@ type cache struct {
 	generations       [generationCount]*generation
 	maxGenerationSize int
 	rotated           sync.Cond
-}
-
-// generation is immutable once it is not the newest.
-type generation struct {
-	entries map[Key]cachedEntry
-	// values holds the changes to the other tables by index key. A nil value is a deletion.
-	values map[string][]byte
-	// unconfirmed holds the put times of the changed entries that have unconfirmed blocks.
-	unconfirmed  map[Key]int64
-	isDirty      bool
-	hasNewDamage bool
-}
-
-type cachedEntry struct {
-	entry   *entry // nil if absent
-	isDirty bool
-	// previousFlags are the flags of a dirty entry before this generation.
-	previousFlags entryFlags
-}
-
-func (c cachedEntry) getEntry() entry {
-	if c.entry == nil {
-		return entry{}
-	}
-	return *c.entry
-}
-
-func newCachedEntry(e entry) cachedEntry {
-	if e.getFlags() == 0 {
-		return cachedEntry{}
-	}
-	return cachedEntry{entry: new(e)}
 }
 
 func (c *cache) initialize(mutex sync.Locker, sizeBytes int64) {
@@ -60,7 +28,7 @@ func (c *cache) initialize(mutex sync.Locker, sizeBytes int64) {
 // rotate starts a new generation and drops the oldest.
 func (c *cache) rotate() {
 	copy(c.generations[1:], c.generations[:])
-	c.generations[0] = &generation{entries: map[Key]cachedEntry{}, values: map[string][]byte{}, unconfirmed: map[Key]int64{}}
+	c.generations[0] = newGeneration()
 	c.rotated.Broadcast()
 }
 
@@ -68,34 +36,13 @@ func (c *cache) isFull() bool {
 	return len(c.generations[0].entries)+len(c.generations[0].values) >= c.maxGenerationSize
 }
 
-func (c *cache) findEntry(key Key) (entry, bool) {
+func (c *cache) findEntry(hash keyHash, key Key) (entry, bool) {
 	for _, g := range c.generations {
-		if cached, ok := g.entries[key]; ok {
-			return cached.getEntry(), true
+		if cached := g.findEntry(hash, key); cached != nil {
+			return cached.entry, true
 		}
 	}
 	return entry{}, false
-}
-
-func (c *cache) setEntry(key Key, previous, next *entry) {
-	g := c.generations[0]
-	cached, flags := newCachedEntry(*next), next.getFlags()
-	cached.isDirty, cached.previousFlags = true, previous.getFlags()
-	if existing := g.entries[key]; existing.isDirty {
-		cached.previousFlags = existing.previousFlags
-	}
-	if flags == 0 && cached.previousFlags == 0 {
-		delete(g.entries, key)
-	} else {
-		g.entries[key] = cached
-	}
-	if flags&hasUnconfirmed != 0 {
-		g.unconfirmed[key] = next.putTime
-	} else if !previous.unconfirmed.IsEmpty() {
-		delete(g.unconfirmed, key)
-	}
-	g.isDirty = true
-	g.hasNewDamage = g.hasNewDamage || flags&^cached.previousFlags&hasDamaged != 0
 }
 
 func (c *cache) setValue(key, value []byte) {
@@ -115,11 +62,12 @@ func (s *Store) waitForCache() error {
 // loadEntry returns the current entry of key. The caller holds the mutex, which is released while
 // Pebble is read.
 func (s *Store) loadEntry(key Key) (entry, error) {
+	hash := s.hashKey(key)
 	for s.err == nil {
-		if e, ok := s.cache.findEntry(key); ok {
+		if e, ok := s.cache.findEntry(hash, key); ok {
 			return e, nil
 		}
-		if s.filter.Load().excludesKey(s.hashKey(key)) {
+		if s.filter.Load().excludesKey(hash) {
 			return entry{}, nil
 		}
 		g := s.cache.generations[0]
@@ -134,13 +82,13 @@ func (s *Store) loadEntry(key Key) (entry, error) {
 		}
 		s.mutex.Lock()
 		// Without a rotation, any change to the entry during the read is in g.
-		if _, isChanged := g.entries[key]; isChanged || g != s.cache.generations[0] || s.err != nil {
+		if g.findEntry(hash, key) != nil || g != s.cache.generations[0] || s.err != nil {
 			continue
 		}
 		if s.cache.isFull() {
 			s.checkpointNeeded.notify()
 		} else {
-			g.entries[key] = newCachedEntry(loaded)
+			g.addEntry(hash, key, &loaded)
 		}
 		return loaded, nil
 	}
@@ -155,7 +103,7 @@ func (s *Store) getEntry(key Key) (entry, error) {
 
 // setEntry replaces the entry that loadEntry has just returned.
 func (s *Store) setEntry(key Key, previous, next *entry) {
-	s.cache.setEntry(key, previous, next)
+	s.cache.generations[0].setEntry(s.hashKey(key), key, previous, next)
 	// Adding first keeps the counters of a segment that holds live blocks throughout.
 	s.counters.addEntry(key.Group, next, 1)
 	s.counters.addEntry(key.Group, previous, -1)

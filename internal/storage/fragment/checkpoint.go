@@ -116,13 +116,9 @@ func (g *generation) writeChanges(batch *pebble.Batch) (err error) {
 		}
 	}
 	var indexKey, value []byte
-	for key, cached := range g.entries {
-		if !cached.isDirty {
-			continue
-		}
-		e := cached.getEntry()
-		flags := e.getFlags()
-		indexKey, value = appendKey(append(indexKey[:0], fragmentTable), key), appendEntry(value[:0], &e)
+	for _, cached := range g.listDirtyEntries() {
+		flags := cached.getFlags()
+		indexKey, value = appendKey(append(indexKey[:0], fragmentTable), cached.key), appendEntry(value[:0], &cached.entry)
 		write(indexKey, value, flags&isPresent != 0, cached.previousFlags&isPresent != 0)
 		indexKey[0] = unconfirmedTable
 		write(indexKey, nil, flags&hasUnconfirmed != 0, cached.previousFlags&hasUnconfirmed != 0)

@@ -66,9 +66,8 @@ func (f *keyFilter) excludesKey(hash keyHash) bool {
 // in the cache until the filters have them.
 func (s *Store) addNewKeys(g *generation) {
 	filter := s.filter.Load()
-	for key, cached := range g.entries {
-		if cached.isDirty && cached.entry != nil && cached.previousFlags&isPresent == 0 {
-			hash := s.hashKey(key)
+	for hash, cached := range g.listDirtyEntries() {
+		if cached.getFlags()&^cached.previousFlags&isPresent != 0 {
 			filter.addKey(hash)
 			s.nextFilter.addKey(hash)
 		}

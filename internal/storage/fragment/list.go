@@ -42,8 +42,8 @@ func (s *Store) ListUnconfirmed(after *Key, putBefore time.Time, limit int) ([]I
 	now := s.options.WallClock()
 	isListed := func(putTime time.Time) bool { return putTime.Before(putBefore) || putTime.After(now.Add(minClockJump)) }
 	isNeeded := func(g *generation) bool {
-		for _, putTime := range g.unconfirmed {
-			if isListed(time.Unix(0, putTime)) {
+		for cached := range g.unconfirmed {
+			if isListed(time.Unix(0, cached.putTime)) {
 				return true
 			}
 		}

@@ -63,7 +63,7 @@ func (s *Store) TryRead(r Range, destination []byte) bool {
 	}
 	key, remaining := r.Key(), r.Blocks()
 	s.mutex.Lock()
-	e, isCached := s.cache.findEntry(key)
+	e, isCached := s.cache.findEntry(s.hashKey(key), key)
 	isRunning := s.err == nil
 	s.mutex.Unlock()
 	if !isCached || !isRunning {
