@@ -68,5 +68,5 @@ func formatBytes[Number int64 | uint64 | float64](byteCount Number) string {
 	if exponent == 0 {
 		return fmt.Sprintf("%.0f B", value)
 	}
-	return fmt.Sprintf("%.1f %ciB", value, "KMGTPE"[exponent-1])
+	return fmt.Sprintf("%.1f %ciB", value, "KMGTPEZ"[exponent-1])
 }

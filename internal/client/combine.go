@@ -57,7 +57,7 @@ func (t *transaction) submit(ctx context.Context) (*wire.SubmitResponse, error) 
 		Relay:       f.volume.client.getRelayMode(1),
 		RoundTripUs: uint32(min(f.volume.client.getRoundTrip().Microseconds(), math.MaxUint32)),
 	}
-	if t.own.isQueueable() && len(t.following) == 0 {
+	if t.own.isQueueable() && len(t.following) == 0 && !t.isSolo {
 		request.Queued.SealedOperation = f.getKeys().SealMessage(seal.PurposeOperation, encodeMutation(&t.own), getSealContext(t.operation.id))
 	}
 	if err := ctx.Err(); err != nil {
@@ -92,9 +92,12 @@ func (t *transaction) combine(ctx context.Context, grant *wire.Grant) (reply *wi
 		return nil, err
 	}
 	reply, err = t.attempt(ctx, start, mutations)
-	if errcode.GetCode(err) == errcode.NoSpace && len(grant.Batch) > 0 && t.own.kind == kindTruncate {
-		// A truncate alone may use the space reserve.
-		return t.attempt(ctx, start, t.getOwnMutations())
+	if errcode.GetCode(err) == errcode.NoSpace && len(grant.Batch) > 0 {
+		// Alone, the mutation may fit the quota, and a truncate may use the space reserve. A refused
+		// commit has ended the lease, so it queues again.
+		t.isSolo = true
+		t.lease.sendUpdate(true)
+		return &wire.CommitResponse{Status: wire.CommitResponse_REDIRECTED}, nil
 	}
 	return reply, err
 }

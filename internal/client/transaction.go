@@ -23,6 +23,8 @@ type transaction struct {
 	// following holds the other mutations of a batch.
 	following  []mutation
 	isCreation bool
+	// isSolo asks for a lease without a batch.
+	isSolo bool
 	// interior is the uploaded part of a large write that does not depend on the base, or nil.
 	interior *wire.Extent
 	// lease is set while this client is the file's combiner.

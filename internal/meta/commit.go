@@ -47,7 +47,7 @@ func (s *Server) commit(_ rpc.Peer, request *wire.CommitRequest, reply func(*wir
 }
 
 func (s *shard) proposeCommit(request *wire.CommitRequest, finish func(*wire.CommitResponse, error)) {
-	command, err := encodeCommand(kindCommit, request)
+	command, err := s.encodeCommit(request)
 	if err != nil {
 		finish(nil, err)
 		return

@@ -135,7 +135,7 @@ func (s *Server) startNode() (err error) {
 		return errors.Join(err, s.node.Close())
 	}
 	for _, replica := range s.shards {
-		replica.group = s.node.Group(replica.Index)
+		replica.node, replica.group = s.node, s.node.Group(replica.Index)
 		replica.queues = combine.NewCoordinator(replica.Shard, replica.group)
 	}
 	return nil
@@ -157,6 +157,7 @@ func (s *Server) registerServices() {
 		GracePeriod: config.UnlinkGracePeriod,
 	})
 	s.registerHandlers()
+	wire.GetQuota.Handle(s.rpcServer, s.getQuota)
 	wire.GetMetaStats.Handle(s.rpcServer, s.getRequestStats)
 	for _, replica := range s.shards {
 		replica.group.RunAsLeader(func(ctx context.Context) {

@@ -34,6 +34,8 @@ const (
 	kindUpdateLocks                            // wire.UpdateLocksRequest
 	kindDropLocks                              // wire.DropLocksCommand
 
+	kindLimitedCommit commandKind = 0x30 // wire.LimitedCommitCommand
+
 	// Kinds from this one on belong to package namespace.
 	firstNamespaceKind commandKind = 0x40
 )
@@ -69,6 +71,8 @@ func applyCommand(tx kv.Writer, batch *content.Batch, kind commandKind, payload 
 	switch kind {
 	case kindCommit:
 		return applyRequest(payload, batch.Commit)
+	case kindLimitedCommit:
+		return applyRequest(payload, batch.CommitWithinLimit)
 	case kindPin:
 		return applyRequest(payload, batch.Pin)
 	case kindUnpin:
@@ -128,6 +132,7 @@ func applyMessage[Message any, Pointer messagePointer[Message]](payload []byte, 
 // shard is this server's replica of a shard.
 type shard struct {
 	content.Shard
+	node   *consensus.Node
 	group  *consensus.Group
 	queues *combine.Coordinator
 

@@ -601,7 +601,8 @@ func (x *GetVolumeRequest) GetName() string {
 
 // ClusterCommand is a Raft command of the cluster group. Exactly one field is set.
 type ClusterCommand struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	SetQuota *Quota                 `protobuf:"bytes,30,opt,name=set_quota,json=setQuota,proto3" json:"set_quota,omitempty"`
 	// Opens a session for the client with this certificate name.
 	OpenSession  *string  `protobuf:"bytes,1,opt,name=open_session,json=openSession,proto3,oneof" json:"open_session,omitempty"`
 	EndSessions  []uint64 `protobuf:"varint,2,rep,packed,name=end_sessions,json=endSessions,proto3" json:"end_sessions,omitempty"`
@@ -642,6 +643,13 @@ func (*ClusterCommand) Descriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
+func (x *ClusterCommand) GetSetQuota() *Quota {
+	if x != nil {
+		return x.SetQuota
+	}
+	return nil
+}
+
 func (x *ClusterCommand) GetOpenSession() string {
 	if x != nil && x.OpenSession != nil {
 		return *x.OpenSession
@@ -674,7 +682,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\ablindfs\"\x8a\x01\n" +
+	"\rcluster.proto\x12\ablindfs\x1a\vquota.proto\"\x8a\x01\n" +
 	"\vClusterInfo\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12%\n" +
@@ -717,8 +725,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\tkey_epoch\x18\x04 \x01(\rR\bkeyEpoch\x12\x18\n" +
 	"\akeyring\x18\x05 \x03(\fR\akeyring\"&\n" +
 	"\x10GetVolumeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xde\x01\n" +
-	"\x0eClusterCommand\x12&\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x8b\x02\n" +
+	"\x0eClusterCommand\x12+\n" +
+	"\tset_quota\x18\x1e \x01(\v2\x0e.blindfs.QuotaR\bsetQuota\x12&\n" +
 	"\fopen_session\x18\x01 \x01(\tH\x00R\vopenSession\x88\x01\x01\x12!\n" +
 	"\fend_sessions\x18\x02 \x03(\x04R\vendSessions\x124\n" +
 	"\rcreate_volume\x18\x03 \x01(\v2\x0f.blindfs.VolumeR\fcreateVolume\x12:\n" +
@@ -749,18 +758,20 @@ var file_cluster_proto_goTypes = []any{
 	(*Volume)(nil),           // 7: blindfs.Volume
 	(*GetVolumeRequest)(nil), // 8: blindfs.GetVolumeRequest
 	(*ClusterCommand)(nil),   // 9: blindfs.ClusterCommand
+	(*Quota)(nil),            // 10: blindfs.Quota
 }
 var file_cluster_proto_depIdxs = []int32{
-	1, // 0: blindfs.ClusterInfo.placement:type_name -> blindfs.PlacementMap
-	2, // 1: blindfs.PlacementMap.servers:type_name -> blindfs.StorageServer
-	3, // 2: blindfs.PlacementMap.groups:type_name -> blindfs.PlacementGroup
-	7, // 3: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
-	1, // 4: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1,  // 0: blindfs.ClusterInfo.placement:type_name -> blindfs.PlacementMap
+	2,  // 1: blindfs.PlacementMap.servers:type_name -> blindfs.StorageServer
+	3,  // 2: blindfs.PlacementMap.groups:type_name -> blindfs.PlacementGroup
+	10, // 3: blindfs.ClusterCommand.set_quota:type_name -> blindfs.Quota
+	7,  // 4: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
+	1,  // 5: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -768,6 +779,7 @@ func file_cluster_proto_init() {
 	if File_cluster_proto != nil {
 		return
 	}
+	file_quota_proto_init()
 	file_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -86,6 +86,7 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.GetVolume.Handle(server, s.getVolume)
 	wire.ListVolumes.Handle(server, s.listVolumes)
 	wire.Heartbeat.Handle(server, s.recordHeartbeat)
+	wire.SetQuota.Handle(server, s.setQuota)
 	wire.DrainServer.Handle(server, s.drainServer)
 	wire.GetStatus.Handle(server, s.getStatus)
 	s.group.RunAsLeader(s.runLeader)

@@ -17,6 +17,7 @@ const (
 	prefixVolume     = 3 // volume name -> wire.Volume
 	prefixVolumeName = 4 // volume ID -> volume name
 	prefixPlacement  = 5 // -> wire.PlacementMap
+	prefixQuota      = 6 // volume ID -> limit in blocks
 )
 
 // counter names a stored integer that starts at 0.
@@ -70,6 +71,8 @@ func applyCommand(tx kv.Writer, encoded []byte) (result commandResult) {
 		result.err = errcode.New(errcode.InvalidArgument, "decode cluster command: %v", err)
 	case command.OpenSession != nil:
 		result.sessionID, result.err = applyOpenSession(tx, *command.OpenSession)
+	case command.SetQuota != nil:
+		result.err = applySetQuota(tx, command.SetQuota)
 	case len(command.EndSessions) > 0:
 		applyEndSessions(tx, command.EndSessions)
 	case command.CreateVolume != nil:

@@ -15,6 +15,8 @@ type Batch struct {
 	feed   feedEncoder
 	// referencedDelta is the change in the number of referenced blocks since the last Flush.
 	referencedDelta int64
+	// limitBlocks is set during CommitWithinLimit.
+	limitBlocks *uint64
 }
 
 // NewBatch starts a batch whose commits have the given time. The caller must Flush it.

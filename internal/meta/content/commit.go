@@ -38,6 +38,9 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	if e.hasConflict(request) {
 		return &wire.CommitResponse{Status: wire.CommitResponse_CONFLICT, Current: e.readBlocks(request.ReadSet)}, nil
 	}
+	if err := e.checkQuota(request.Edge); err != nil {
+		return nil, err
+	}
 	if err := e.checkCut(request.Edge); err != nil {
 		return nil, err
 	}
@@ -134,6 +137,7 @@ func (e *editor) applyCommit(request *wire.CommitRequest) {
 	}
 	state.Generation, state.CommitTimeNs = generation, e.batch.timeNs
 	if edge != nil {
+		e.recordResize(edge.BlockCount)
 		state.BlockCount, state.SealedLength = edge.BlockCount, edge.SealedLength
 		state.EdgeWriteId = request.Extents[len(request.Extents)-1].WriteId
 	}

@@ -45,6 +45,7 @@ func (b *Batch) deleteFile(key FileKey) {
 	}
 	state := e.record.State
 	e.cutBlocks(0, state.Generation+1)
+	e.recordResize(0)
 	e.record.State, e.record.Deleted = &wire.FileState{Generation: state.Generation + 1}, true
 	e.save()
 	b.tx.Delete(makeCreationKey(e.record.Creator, key))

@@ -25,6 +25,8 @@ const (
 	prefixTombstoneCursor
 )
 
+const prefixUsage byte = 0x30
+
 const (
 	fileKeySize     = 8 + format.IDSize
 	groupPrefixSize = 1 + 4
