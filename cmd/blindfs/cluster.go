@@ -14,7 +14,7 @@ import (
 
 func newClusterCommand(app *application) *cobra.Command {
 	return newParentCommand("cluster", "Set up a cluster on several machines, and change its servers",
-		newClusterInitCommand(), newAddStorageCommand(), newReplaceMetaCommand(app), newForceRejoinCommand(app))
+		newClusterInitCommand(), newIssueCommand(), newClusterJoinCommand(), newAddStorageCommand(), newReplaceMetaCommand(app), newForceRejoinCommand(app))
 }
 
 func addLayoutFlags(command *cobra.Command, layout *deployment.Layout) {
@@ -36,7 +36,7 @@ func newClusterInitCommand() *cobra.Command {
 		Use:   "init --dir D --meta HOST:PORT,... --storage HOST:PORT,...",
 		Short: "Generate the certificates, keys and configuration files of a new cluster",
 		Long: `Init generates a certificate authority, the administrator's keys and client.toml, and a directory
-D/nodes/NAME for each server, to be copied to its machine. It contacts no server.`,
+D/nodes/NAME for each server, which 'cluster issue' and 'cluster join' bring to its machine. It contacts no server.`,
 		Example: "  blindfs cluster init --dir cluster --meta a:7000,b:7000,c:7000 --storage a:7100,b:7100,c:7100",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -52,18 +52,20 @@ D/nodes/NAME for each server, to be copied to its machine. It contacts no server
 				return err
 			}
 			table := newTable(command.OutOrStdout())
-			fmt.Fprintln(table, "ADDRESS\tDIRECTORY")
+			fmt.Fprintln(table, "NODE_ID\tADDRESS")
 			for _, server := range servers {
-				fmt.Fprintf(table, "%s\t%s\n", server.Address, deployment.GetNodeDirectory(directory, server.Name))
+				fmt.Fprintf(table, "%s\t%s\n", server.Name, server.Address)
 			}
 			fmt.Fprintf(table, `
-Copy each directory to its machine. In it, run:
-  blindfs meta init --config server.toml      (once, on each metadata server)
-  blindfs meta --config server.toml
-  blindfs storage --config server.toml
+For each server, run:
+  blindfs cluster issue --dir %s NODE_ID | ssh HOST blindfs cluster join --dir NODE_ID
+Then, on its machine:
+  blindfs meta init --config NODE_ID/server.toml      (once, on each metadata server)
+  blindfs meta --config NODE_ID/server.toml
+  blindfs storage --config NODE_ID/server.toml
 Then create the first volume, and move %s offline:
   blindfs --config %s volume create default
-`, filepath.Join(directory, "admin", "recovery-identity.txt"), deployment.GetClientConfigPath(directory))
+`, directory, filepath.Join(directory, "admin", "recovery-identity.txt"), deployment.GetClientConfigPath(directory))
 			return table.Flush()
 		},
 	}

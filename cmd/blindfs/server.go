@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -47,15 +46,7 @@ func (f *serverFlags) loadServer() (*deployment.Server, error) {
 	if server.Role != f.role {
 		return nil, errcode.New(errcode.InvalidArgument, "configuration %s has role %q, expected %q", f.app.configPath, server.Role, f.role)
 	}
-	server.DataDirectory = cmp.Or(f.overrides.DataDirectory, server.DataDirectory)
-	server.Address = cmp.Or(f.overrides.Address, server.Address)
-	server.ListenAddress = cmp.Or(f.overrides.ListenAddress, server.ListenAddress)
-	server.ProfileAddress = cmp.Or(f.overrides.ProfileAddress, server.ProfileAddress)
-	server.MetricsAddress = cmp.Or(f.overrides.MetricsAddress, server.MetricsAddress)
-	server.FailureDomain = cmp.Or(f.overrides.FailureDomain, server.FailureDomain)
-	server.CacheBytes = cmp.Or(f.overrides.CacheBytes, server.CacheBytes)
-	server.CapacityBytes = cmp.Or(f.overrides.CapacityBytes, server.CapacityBytes)
-	return server, errors.Join(deployment.ValidateAddress(server.Address), deployment.ValidateProfileAddress(server.ProfileAddress))
+	return server, server.Override(f.overrides)
 }
 
 func (f *serverFlags) newLogger(output io.Writer) (*slog.Logger, error) {

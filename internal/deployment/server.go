@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"strconv"
 
+	"github.com/google/renameio/v2/maybe"
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/blindfs/blindfs/internal/config"
@@ -89,7 +89,7 @@ func (s *Server) write(path string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, text, 0o644)
+	return maybe.WriteFile(path, text, 0o644)
 }
 
 func (s *Server) validate() error {

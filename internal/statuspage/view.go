@@ -44,7 +44,7 @@ func newView(status *wire.ClusterStatus, failure error, samples []sample) view {
 			continue
 		}
 		v.Storage = append(v.Storage, node)
-		if !node.Draining {
+		if node.Up && !node.Draining {
 			v.DiskBytes, v.CapacityBytes = v.DiskBytes+node.Usage.GetDiskBytes(), v.CapacityBytes+node.Usage.GetCapacityBytes()
 		}
 	}

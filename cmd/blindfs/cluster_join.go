@@ -1,0 +1,74 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/blindfs/blindfs/internal/deployment"
+	"github.com/blindfs/blindfs/internal/errcode"
+)
+
+const joinExample = "  blindfs cluster issue --dir cluster storage-1 | ssh a sudo -u blindfs blindfs cluster join --dir /var/lib/blindfs/storage-1"
+
+func newIssueCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:   "issue --dir D NODE_ID",
+		Short: "Print a server's configuration with a new key and certificate, for cluster join",
+		Long: `Issue prints the input of 'cluster join' for one server. It includes that server's private key, so
+pipe it. The key of the certificate authority never leaves D.`,
+		Example: joinExample,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if isTerminal(command.OutOrStdout()) {
+				return errcode.New(errcode.InvalidArgument, "the output holds a private key; pipe it to 'blindfs cluster join'")
+			}
+			text, err := deployment.IssueBundle(directory, arguments[0])
+			if err == nil {
+				_, err = command.OutOrStdout().Write(text)
+			}
+			return err
+		},
+	}
+	command.Flags().StringVar(&directory, "dir", "", "the `directory` that cluster init wrote")
+	requireFlags(command, "dir")
+	return command
+}
+
+func newClusterJoinCommand() *cobra.Command {
+	var directory string
+	var overrides deployment.Server
+	command := &cobra.Command{
+		Use:   "join --dir D",
+		Short: "Set up a server's directory, or renew its certificate, from the output of cluster issue",
+		Long: `Join reads the output of 'cluster issue' from standard input, and writes the server's server.toml, key
+and certificate to D. If D holds that server already, it replaces only the key and the certificate,
+which a running server starts to use within 5 s.`,
+		Example: joinExample,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if overrides.DataDirectory != "" {
+				if overrides.DataDirectory, err = filepath.Abs(overrides.DataDirectory); err != nil {
+					return err
+				}
+			}
+			server, err := deployment.Join(directory, command.InOrStdin(), overrides)
+			if err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "%s has a new certificate in %s\n", escapeText(server.Name), directory)
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&directory, "dir", "", "the server's `directory`")
+	flags.StringVar(&overrides.DataDirectory, "data-dir", "", "data `directory` (default: D/data)")
+	flags.StringVar(&overrides.Address, "address", "", "`host:port` that other nodes dial (default: as issued)")
+	flags.StringVar(&overrides.ListenAddress, "listen", "", "`host:port` to listen on (default: the address)")
+	flags.StringVar(&overrides.MetricsAddress, "metrics", "", "serve /metrics to Prometheus on this `host:port`")
+	flags.StringVar(&overrides.FailureDomain, "failure-domain", "", "`name` of a storage server's rack (default: as issued)")
+	flags.Var((*sizeFlag)(&overrides.CacheBytes), "cache", "memory for caches")
+	requireFlags(command, "dir")
+	return command
+}
