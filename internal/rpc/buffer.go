@@ -9,7 +9,7 @@ const minBufferSize = 17 << 10
 // bufferPools has a class for every size up to headerSize+MaxMessageSize.
 var bufferPools [10]sync.Pool
 
-// buffer is a pooled send buffer. Connections hold buffers only while they have unsent data.
+// buffer is a pooled buffer. Connections hold buffers only for unsent data and for a borrowed request.
 type buffer struct {
 	data  []byte
 	class int

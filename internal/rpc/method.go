@@ -100,7 +100,7 @@ func (m *Method[Request, Response]) Send(pool *Pool, address string, request *Re
 // Handle serves the method with one goroutine per request. ctx ends at the caller's deadline, with the
 // connection, or when handle returns.
 func (m *Method[Request, Response]) Handle(server *Server, handle func(ctx context.Context, caller Peer, request *Request) (*Response, error)) {
-	m.register(server, func(call *serverCall, request Message) {
+	m.register(server, false, func(call *serverCall, request Message) {
 		server.goroutines.Go(func() {
 			defer call.recoverPanic()
 			ctx, cancel := call.newContext()
@@ -115,17 +115,31 @@ func (m *Method[Request, Response]) Handle(server *Server, handle func(ctx conte
 // must not block for long. reply must be called once, from any goroutine. It does not block, and has
 // encoded the response on return.
 func (m *Method[Request, Response]) HandleInline(server *Server, handle func(caller Peer, request *Request, reply func(*Response, error))) {
-	m.register(server, func(call *serverCall, request Message) {
+	m.registerInline(server, false, handle)
+}
+
+// HandleBorrowed is like HandleInline, but the bytes and strings of request are valid only until handle
+// returns. It saves a handler that copies them anyway an allocation of the request's size.
+func (m *Method[Request, Response]) HandleBorrowed(server *Server, handle func(caller Peer, request *Request, reply func(*Response, error))) {
+	m.registerInline(server, true, handle)
+}
+
+func (m *Method[Request, Response]) registerInline(server *Server, isBorrowing bool, handle func(Peer, *Request, func(*Response, error))) {
+	m.register(server, isBorrowing, func(call *serverCall, request Message) {
 		handle(call.conn.peer, any(request).(*Request), func(response *Response, err error) {
 			call.reply(any(response).(Message), err)
 		})
+		if call.payloadBuffer != nil {
+			call.payloadBuffer.release()
+		}
 	})
 }
 
-func (m *Method[Request, Response]) register(server *Server, dispatch func(*serverCall, Message)) {
+func (m *Method[Request, Response]) register(server *Server, isBorrowing bool, dispatch func(*serverCall, Message)) {
 	server.addHandler(&handler{
-		descriptor: &m.descriptor,
-		newRequest: func() Message { return any(new(Request)).(Message) },
-		dispatch:   dispatch,
+		descriptor:  &m.descriptor,
+		newRequest:  func() Message { return any(new(Request)).(Message) },
+		dispatch:    dispatch,
+		isBorrowing: isBorrowing,
 	})
 }

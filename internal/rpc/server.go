@@ -40,6 +40,8 @@ type handler struct {
 	newRequest func() Message
 	dispatch   func(call *serverCall, request Message)
 	counters   methodCounters
+	// isBorrowing is set if dispatch releases serverCall.payloadBuffer.
+	isBorrowing bool
 }
 
 // NewServer returns a Server without handlers. A nil logger discards.

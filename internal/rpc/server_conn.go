@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"io"
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
@@ -82,7 +83,7 @@ func (c *serverConn) readRequest(reader *frameReader, h header) error {
 		c.sendError(h.callID, refusal)
 		return reader.discardPayload(h)
 	}
-	payload, err := reader.readPayload(h)
+	payload, err := call.readPayload(reader)
 	if err != nil {
 		call.finish()
 		return err
@@ -145,6 +146,19 @@ type serverCall struct {
 	header    header
 	startTime time.Time
 	finished  atomic.Bool
+	// payloadBuffer holds the request if it is borrowed.
+	payloadBuffer *buffer
+}
+
+// readPayload uses a pooled buffer for a borrowing handler, unless an observer could keep the request.
+func (call *serverCall) readPayload(reader *frameReader) ([]byte, error) {
+	if !call.handler.isBorrowing || call.conn.observer != nil {
+		return reader.readPayload(call.header)
+	}
+	call.payloadBuffer = getBuffer(call.header.payloadSize)
+	payload := call.payloadBuffer.data[:call.header.payloadSize]
+	_, err := io.ReadFull(reader.source, payload)
+	return payload, err
 }
 
 func (call *serverCall) dispatch(payload []byte) {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/rpc"
@@ -21,7 +23,7 @@ const (
 	maxInlineBlocks = 16
 )
 
-// handlePut runs on the connection's reader, and the store replies from its log's goroutine.
+// handlePut borrows request on the connection's reader, and the store replies from its log's goroutine.
 func (s *Server) handlePut(_ rpc.Peer, request *wire.PutRequest, reply func(*wire.Empty, error)) {
 	if err := validatePut(request); err != nil {
 		reply(nil, err)
@@ -36,6 +38,7 @@ func (s *Server) handlePut(_ rpc.Peer, request *wire.PutRequest, reply func(*wir
 		reply(nil, errcode.New(errcode.Overloaded, "%d bytes of puts already wait for the placement map", maxDeferredBytes))
 		return
 	}
+	request = proto.CloneOf(request)
 	s.tasks.Go(func() {
 		defer s.deferredBytes.Release(size)
 		ctx, cancel := context.WithTimeout(s.ctx, s.config.CallTimeout)

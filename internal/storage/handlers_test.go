@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -64,6 +66,26 @@ func TestPutIsCheckedAgainstNewestMap(t *testing.T) {
 		put.PlacementEpoch = c.getPlacement().Epoch
 		require.NoError(c, c.sendPut(put, target))
 		require.ErrorIs(c, c.sendPut(put, source), errcode.StalePlacement)
+	})
+}
+
+func TestDeferredPutCopiesBorrowedRequest(t *testing.T) {
+	runCluster(t, 3, nil, func(c *testCluster) {
+		put, server := c.newPut(c.createFile(0), 0, 2), c.servers["s0"]
+		older := *server.assignment.Load()
+		older.PlacementMap = proto.CloneOf(older.PlacementMap)
+		older.Epoch--
+		server.assignment.Store(&older)
+
+		borrowed, result := proto.CloneOf(put), make(chan error, 1)
+		require.NoError(c, server.heartbeats.lock.Acquire(c.newContext(), 1))
+		server.handlePut(rpc.Peer{}, borrowed, func(_ *wire.Empty, err error) { result <- err })
+		clear(borrowed.SealedBlocks)
+		clear(borrowed.Range.WriteId)
+		require.Empty(c, result)
+		server.heartbeats.lock.Release(1)
+		require.NoError(c, <-result)
+		require.Equal(c, 1, c.countCopies(put.Range))
 	})
 }
 

@@ -108,7 +108,7 @@ func Start(config Config) (*Server, error) {
 	s.stalls.initialize()
 	s.closeOnce = sync.OnceValue(s.close)
 
-	wire.Put.HandleInline(s.rpcServer, s.handlePut)
+	wire.Put.HandleBorrowed(s.rpcServer, s.handlePut)
 	wire.Get.HandleInline(s.rpcServer, s.handleGet)
 	wire.ReportDamage.Handle(s.rpcServer, s.handleReportDamage)
 	wire.GetStorageStatus.Handle(s.rpcServer, s.handleGetStatus)
