@@ -13,8 +13,10 @@ import (
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/meta"
+	"github.com/blindfs/blindfs/internal/metaclient"
 	"github.com/blindfs/blindfs/internal/simcluster"
 	"github.com/blindfs/blindfs/internal/storage"
+	"github.com/blindfs/blindfs/internal/wire"
 )
 
 func createFile(t *testing.T, volume *client.Volume, name string, data []byte) format.FileID {
@@ -149,5 +151,28 @@ func TestReadUnderLostPinReportsNoDataLoss(t *testing.T) {
 		time.AfterFunc(time.Second, func() { cluster.Net.Isolate("reader") })
 		time.AfterFunc(30*time.Second, cluster.Net.Heal)
 		require.ErrorIs(t, getError(snapshot.ReadAt(ctx, make([]byte, 3), 0)), errcode.SessionExpired)
+	})
+}
+
+// The blocks are put, their group moves to three other servers, and only then the commit arrives.
+func TestCommitDelayedPastMove(t *testing.T) {
+	options := simcluster.Options{StorageCount: 3, ConfigureMeta: func(config *meta.Config) { config.RelayRate = noRelay }}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, writer, administrator := t.Context(), cluster.OpenVolume("writer"), cluster.Dial("operator", nil).Meta()
+		file := createFile(t, writer, "file", []byte("old"))
+		cluster.Net.PartitionOneWay([]string{"writer"}, []string{"meta1", "meta2", "meta3"})
+		written := make(chan error, 1)
+		go func() { written <- writer.WriteAt(ctx, file, []byte("new"), 0) }()
+
+		for _, drained := range cluster.Storage[:3] {
+			cluster.AddStorage()
+			waitUntil(t, time.Second, "the drain starts", func(ctx context.Context) error {
+				return getError(metaclient.Call(ctx, administrator, format.ClusterGroup, wire.DrainServer, &wire.DrainServerRequest{Name: drained.Name}))
+			})
+		}
+		waitUntilHealthy(t, administrator)
+		cluster.Net.Heal()
+		require.NoError(t, <-written)
+		requireContents(t, cluster.OpenVolume("reader"), file, []byte("new"))
 	})
 }

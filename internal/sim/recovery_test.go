@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -20,8 +21,19 @@ import (
 // recoveryTimeout bounds each step of the recovery after the last fault has ended.
 const recoveryTimeout = 30 * time.Second
 
-func (s *simulation) getStatus(ctx context.Context) (*wire.ClusterStatus, error) {
-	return metaclient.Call(ctx, s.meta, format.ClusterGroup, wire.GetStatus, &wire.Empty{})
+func getStatus(ctx context.Context, meta *metaclient.Client) (*wire.ClusterStatus, error) {
+	return metaclient.Call(ctx, meta, format.ClusterGroup, wire.GetStatus, &wire.Empty{})
+}
+
+func waitUntilHealthy(t *testing.T, meta *metaclient.Client) {
+	t.Helper()
+	waitUntil(t, recoveryTimeout, "the cluster is healthy", func(ctx context.Context) error {
+		status, err := getStatus(ctx, meta)
+		if err == nil && !status.Healthy {
+			err = fmt.Errorf("%q", status.Problems)
+		}
+		return err
+	})
 }
 
 // getConsensusStatus returns nil if the server does not answer promptly.
@@ -41,13 +53,7 @@ func (s *simulation) requestDrain(name string) {
 
 // checkHealth waits for a healthy status while the clients still run.
 func (s *simulation) checkHealth() {
-	waitUntil(s.t, recoveryTimeout, "the cluster is healthy", func(ctx context.Context) error {
-		status, err := s.getStatus(ctx)
-		if err == nil && !status.Healthy {
-			err = fmt.Errorf("%q", status.Problems)
-		}
-		return err
-	})
+	waitUntilHealthy(s.t, s.meta)
 	for _, node := range s.cluster.GetNodes() {
 		select {
 		case err := <-node.Failed():
@@ -140,7 +146,7 @@ func (s *simulation) checkNoOrphans() {
 		require.NoError(s.t, s.volume.Unlink(ctx, format.RootID, entry.Name))
 	}
 	waitUntil(s.t, recoveryTimeout, "the storage servers are empty", func(ctx context.Context) error {
-		status, err := s.getStatus(ctx)
+		status, err := getStatus(ctx, s.meta)
 		if err == nil && (!status.Healthy || status.StoredBytes+status.GarbageBytes > 0) {
 			err = fmt.Errorf("%d bytes are stored and %d are garbage: %v", status.StoredBytes, status.GarbageBytes, status.Nodes)
 		}
