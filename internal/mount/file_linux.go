@@ -92,11 +92,14 @@ func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (result fuse.ReadResult, status fuse.Status) {
 	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
 		byteCount, err := f.handles.get(in.Fh).file.ReadAt(ctx, buffer[:in.Size], int64(in.Offset))
-		result = fuse.ReadResultData(buffer[:byteCount])
-		if err != nil {
-			return err
+		if err == nil {
+			err = f.volume.CheckLocks(ctx, file.id)
 		}
-		return f.volume.CheckLocks(ctx, file.id)
+		// go-fuse replaces the status of any reply that has a result, so an error would read as EOF.
+		if err == nil {
+			result = fuse.ReadResultData(buffer[:byteCount])
+		}
+		return err
 	})
 	return result, status
 }

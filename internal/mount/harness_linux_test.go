@@ -23,8 +23,12 @@ const hangTimeout = 2 * time.Minute
 
 func TestMain(m *testing.M) { os.Exit(devclustertest.Run(m)) }
 
-// startCluster skips the test if FUSE is missing, or fails it in CI.
 func startCluster(t *testing.T) *devcluster.Cluster {
+	return startClusterWithOptions(t, devcluster.Options{})
+}
+
+// startClusterWithOptions skips the test if FUSE is missing, or fails it in CI.
+func startClusterWithOptions(t *testing.T, options devcluster.Options) *devcluster.Cluster {
 	err := unix.Access("/dev/fuse", unix.R_OK|unix.W_OK)
 	if err == nil && os.Geteuid() != 0 {
 		_, err = exec.LookPath("fusermount3")
@@ -36,7 +40,7 @@ func startCluster(t *testing.T) *devcluster.Cluster {
 		}
 		report("FUSE is not available: mount tests need /dev/fuse, and root or fusermount3: %v", err)
 	}
-	return devclustertest.Start(t, devcluster.Options{})
+	return devclustertest.Start(t, options)
 }
 
 // mountProcess is a running `blindfs mount`. A process that faults on a page of its own mount can
@@ -108,7 +112,11 @@ type fixture struct {
 
 // newFixture starts a cluster and mounts it twice, with flags for mount B.
 func newFixture(t *testing.T, flags ...string) *fixture {
-	cluster := startCluster(t)
+	return newFixtureWithOptions(t, devcluster.Options{}, flags...)
+}
+
+func newFixtureWithOptions(t *testing.T, options devcluster.Options, flags ...string) *fixture {
+	cluster := startClusterWithOptions(t, options)
 	return &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: startMount(t, cluster, flags...).path}
 }
 

@@ -15,6 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/deployment"
+	"github.com/blindfs/blindfs/internal/devcluster"
 )
 
 func TestLocks(t *testing.T) {
@@ -198,4 +200,32 @@ func testSDKLocksExcludeMounts(f *fixture) {
 	require.ErrorIs(f, file.Lock(blindfs.SharedLock, 2, 1<<63-1), os.ErrInvalid)
 	require.NoError(f, file.Close())
 	require.NoError(f, setLock(mounted, unix.F_SETLK, unix.F_WRLCK, 0, 0))
+}
+
+func TestLostLock(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithOptions(t, devcluster.Options{StorageCount: 3, Layout: deployment.Layout{SessionTimeout: 6 * time.Second}})
+	paused := startMount(t, cluster)
+	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}
+	a, b := f.openOnBothMounts("database")
+	f.writeFile(f.onA("journal"), "journal")
+	require.NoError(f, setLock(a, unix.F_SETLK, unix.F_WRLCK, 0, 0))
+
+	require.NoError(f, paused.command.Process.Signal(syscall.SIGSTOP))
+	err := setLock(b, unix.F_SETLKW, unix.F_WRLCK, 0, 0)
+	require.NoError(f, errors.Join(err, paused.command.Process.Signal(syscall.SIGCONT)))
+	f.writeString(b, "from B")
+	require.NoError(f, b.Close())
+
+	_, err = a.WriteString("from A")
+	require.ErrorIs(f, err, syscall.EIO)
+	_, err = a.ReadAt(make([]byte, 1), 0)
+	require.ErrorIs(f, err, syscall.EIO)
+	require.ErrorIs(f, os.Remove(f.onA("journal")), syscall.EIO)
+	require.Error(f, exec.Command("rm", f.onA("journal")).Run(), "a child of the holder changed a file")
+
+	require.NoError(f, setLock(a, unix.F_SETLK, unix.F_UNLCK, 0, 0))
+	f.requireContents("database", "from B")
+	require.NoError(f, setLock(a, unix.F_SETLK, unix.F_WRLCK, 0, 0))
+	require.NoError(f, os.Remove(f.onA("journal")))
 }
