@@ -53,7 +53,7 @@ type CheckOptions struct {
 // Check waits until the cluster is healthy, reads back every file of a load, and judges the histories.
 // A broken promise is in the report; an error means that there is no verdict.
 func Check(ctx context.Context, options CheckOptions) (*Report, error) {
-	operations, err := readHistories(options.HistoryPaths)
+	operations, err := ReadHistories(options.HistoryPaths)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +81,8 @@ func Check(ctx context.Context, options CheckOptions) (*Report, error) {
 	return report, context.Cause(ctx)
 }
 
-func readHistories(paths []string) (operations []history.Operation, err error) {
+// ReadHistories returns the operations in the logs at paths. It fails if none is an acknowledged mutation.
+func ReadHistories(paths []string) (operations []history.Operation, err error) {
 	for _, path := range paths {
 		log, err := os.Open(path)
 		if err != nil {

@@ -26,9 +26,8 @@ const (
 	logFileLifetime  = 10 * time.Second
 	// writersPerEdgeFile is the number of clients that write and truncate an edge file while the others
 	// append to it and read it. The role rotates. See package history for why it is limited.
-	writersPerEdgeFile = 6
-	// stripeSize is the distance at which a file's blocks move to another placement group.
-	stripeSize = 4 << 20
+	writersPerEdgeFile = 4
+	stripeSize         = format.StripeBlocks * format.BlockSize
 )
 
 // LoadOptions configures one process's share of a load.

@@ -129,7 +129,7 @@ func (r *runner) waitUntilLoadRuns(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	for index, path := range r.historyPaths {
-		for _, err := readHistories([]string{path}); err != nil; _, err = readHistories([]string{path}) {
+		for _, err := ReadHistories([]string{path}); err != nil; _, err = ReadHistories([]string{path}) {
 			if sleep(ctx, burstInterval) != nil {
 				return r.describeClientError(index, err)
 			}

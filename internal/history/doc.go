@@ -8,7 +8,7 @@
 //
 // The search is Porcupine's, over the model in model.go. Appends, reads and stats report the size that
 // they saw, so hundreds may overlap. Writes and truncates report nothing, and the search is exponential
-// in the number that overlap: keep it below about ten per file. Memory is quadratic in the operations
-// of one file, so move to a new file after some thousands. Random payloads of at least 8 bytes make
-// the check faster and more sensitive.
+// in the number that overlap: keep it to about six per file, and likewise the unknown outcomes. Memory
+// is quadratic in the operations of one file, so move to a new file after some thousands. Random
+// payloads of at least 8 bytes make the check faster and more sensitive.
 package history

@@ -19,22 +19,27 @@ type event struct {
 	index uint
 	// deadline is the latest time at which it can have taken effect.
 	deadline int64
-	// previous is a successful operation of the same client that returned before this call, or nil.
-	previous *event
+	// predecessors must be applied first: the same client's last successful operation, and those of rule 3.
+	predecessors []*event
+	// erasedMarkers are the markers that this mutation would overwrite or truncate.
+	erasedMarkers []*marker
 	// likelyOffset is where a read found the data of an append with an unknown outcome, or -1.
 	likelyOffset int64
 }
 
-// model is the Porcupine model of one file: contents.apply, plus two rules that prune the search. A
+// model is the Porcupine model of one file: contents.apply, plus three rules that prune the search. A
 // rule only ever refuses a step, so none can make a wrong history pass.
 //
 //  1. A read or stat that may come next and matches the contents does come next. It changes nothing,
 //     so any linearization can be reordered to obey this.
 //  2. The size may not change while a pending operation has observed it, unless pending operations
 //     could bring that size back in time.
+//  3. A mutation may not erase a marker that a pending read has returned. If it must precede that read,
+//     it therefore precedes the marker's source too.
 type model struct {
 	events []*event
-	// observers and producers index events by getObservedSize and getResultingSize.
+	// observers and producers index events by getObservedSize and getResultingSize. Observers are in order
+	// of their deadlines.
 	observers, producers map[int64][]*event
 	unknownAppends       []*event
 	unknownCount         int
@@ -64,7 +69,7 @@ func newModel(operations []*Operation, clockSkew time.Duration, maxStates int) *
 	for _, operation := range operations {
 		e := &event{Operation: operation, index: uint(len(m.events)), deadline: operation.ReturnTime + int64(clockSkew), likelyOffset: -1}
 		if last := lastByClient[e.Client]; last != nil && last.ReturnTime < e.CallTime {
-			e.previous = last
+			e.predecessors = []*event{last}
 		}
 		switch {
 		case e.Outcome == Succeeded:
@@ -87,6 +92,10 @@ func newModel(operations []*Operation, clockSkew time.Duration, maxStates int) *
 		}
 		m.events = append(m.events, e)
 	}
+	for _, observers := range m.observers {
+		slices.SortFunc(observers, func(a, b *event) int { return cmp.Compare(a.deadline, b.deadline) })
+	}
+	addMarkers(m.events)
 	return m
 }
 
@@ -131,7 +140,7 @@ func (m *model) applyEvent(current *state, e *event) *state {
 	if current.pendingCount == 0 {
 		return current // The remaining operations have unknown outcomes and never took effect.
 	}
-	if m.remainingStates <= 0 || current.forced != nil && current.forced != e || !current.isApplied(e.previous) {
+	if m.remainingStates <= 0 || current.forced != nil && current.forced != e || !current.isReady(e) {
 		return nil
 	}
 	next := *current
@@ -148,12 +157,8 @@ func (m *model) applyEvent(current *state, e *event) *state {
 		return nil
 	}
 	next.applied = current.applied.Clone().Set(e.index)
-	if oldSize := current.contents.size; next.contents.size != oldSize {
-		for _, observer := range m.observers[oldSize] {
-			if !next.isApplied(observer) && !m.canReachSize(&next, oldSize, observer.deadline) {
-				return nil
-			}
-		}
+	if next.contents.size != current.contents.size && !m.canRestoreSize(&next, current.contents.size) {
+		return nil
 	}
 	next.forced = m.findForcedStep(&next)
 	m.remainingStates--
@@ -163,8 +168,13 @@ func (m *model) applyEvent(current *state, e *event) *state {
 	return &next
 }
 
-// isApplied is true for nil.
-func (s *state) isApplied(e *event) bool { return e == nil || s.applied.Test(e.index) }
+func (s *state) isApplied(e *event) bool { return s.applied.Test(e.index) }
+
+// isReady reports whether the predecessors of e are applied, and e erases no marker that is still needed.
+func (s *state) isReady(e *event) bool {
+	return !slices.ContainsFunc(e.predecessors, func(predecessor *event) bool { return !s.isApplied(predecessor) }) &&
+		!slices.ContainsFunc(e.erasedMarkers, func(m *marker) bool { return s.isApplied(m.source) && !s.applied.IsSuperSet(m.readers) })
+}
 
 // getCandidates returns the pending events that no other pending event precedes in real time.
 func (m *model) getCandidates(s *state) (candidates []*event) {
@@ -177,7 +187,7 @@ func (m *model) getCandidates(s *state) (candidates []*event) {
 
 func (m *model) findForcedStep(s *state) *event {
 	for _, e := range m.getCandidates(s) {
-		if !e.Kind.IsMutation() && s.isApplied(e.previous) {
+		if !e.Kind.IsMutation() && s.isReady(e) {
 			if _, isLegal := s.contents.apply(e.Operation); isLegal {
 				return e
 			}
@@ -186,29 +196,54 @@ func (m *model) findForcedStep(s *state) *event {
 	return nil
 }
 
-// canReachSize reports whether pending operations might give the file the size by deadline. It errs
-// only toward true.
-func (m *model) canReachSize(s *state, size, deadline int64) bool {
-	isAvailable := func(e *event) bool { return !s.isApplied(e) && e.CallTime <= deadline }
-	// appendCounts maps each size from which unknown appends lead to size to the fewest that it takes.
-	appendCounts := map[int64]int{size: 0}
+// canRestoreSize reports whether pending operations might bring size back for each pending observer of
+// it. Each append needs it anew. It errs only toward true.
+func (m *model) canRestoreSize(s *state, size int64) bool {
+	appendCount := 0
+	for _, observer := range m.observers[size] {
+		if s.isApplied(observer) {
+			continue
+		}
+		if observer.Kind == Append && len(observer.Data) > 0 {
+			appendCount++
+		}
+		producerCount := 0
+		for _, producer := range m.producers[size] {
+			if s.isAvailable(producer, observer.deadline) {
+				producerCount++
+			}
+		}
+		if producerCount < max(1, appendCount) && !m.canAppendUpTo(s, size, observer.deadline) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *state) isAvailable(e *event, deadline int64) bool {
+	return !s.isApplied(e) && e.CallTime <= deadline
+}
+
+// canAppendUpTo reports whether appends with an unknown outcome might give the file the size by deadline.
+func (m *model) canAppendUpTo(s *state, size, deadline int64) bool {
+	isAvailable := func(e *event) bool { return s.isAvailable(e, deadline) }
+	// costs maps each size from which those appends lead to size to the least budget that they take.
+	costs := map[int64]int{size: 0}
 	for _, e := range m.unknownAppends {
 		if !isAvailable(e) {
 			continue
 		}
-		for end, count := range maps.Clone(appendCounts) {
+		for end, cost := range maps.Clone(costs) {
 			start := end - int64(len(e.Data))
-			if e.likelyOffset < 0 {
-				count++
+			if e.likelyOffset != start {
+				cost++
 			}
-			if fewest, ok := appendCounts[start]; start >= 0 && count <= s.unknownBudget && (!ok || count < fewest) {
-				appendCounts[start] = count
+			if least, ok := costs[start]; start < 0 || cost > s.unknownBudget || ok && cost >= least {
+				continue
 			}
-		}
-	}
-	for start := range appendCounts {
-		if start == s.contents.size || slices.ContainsFunc(m.producers[start], isAvailable) {
-			return true
+			if costs[start] = cost; start == s.contents.size || slices.ContainsFunc(m.producers[start], isAvailable) {
+				return true
+			}
 		}
 	}
 	return false

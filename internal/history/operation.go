@@ -85,5 +85,5 @@ func (o *Operation) getResultingSize() (size int64, isKnown bool) {
 	if o.Kind == Truncate {
 		return o.Length, true
 	}
-	return o.Offset + int64(len(o.Data)), o.Kind == Write || o.Kind == Append && o.Outcome == Succeeded
+	return o.Offset + int64(len(o.Data)), o.hasKnownOffset()
 }
