@@ -28,6 +28,7 @@ const (
 func TestMain(m *testing.M) { os.Exit(devclustertest.Run(m)) }
 
 func TestRacingClientProcessesAreLinearizableUnderFaults(t *testing.T) {
+	t.Parallel()
 	report, err := chaos.Run(t.Context(), chaos.Options{
 		Executable: devclustertest.GetExecutable(t), Directory: t.TempDir(),
 		MetaCount: 3, StorageCount: 4, ClientCount: clientCount, Seed: 1, Progress: t.Output(),
@@ -110,15 +111,19 @@ func buildWithReplacement(t *testing.T, sourcePath, original, replacement string
 }
 
 func TestCheckerRejectsServersWithBrokenCommitCheck(t *testing.T) {
+	t.Parallel()
 	executable := buildWithReplacement(t, "../meta/content/commit.go", "if e.hasConflict(request) {", "if e.hasConflict(request) && false {")
 	cluster := devclustertest.Start(t, devcluster.Options{Executable: executable})
 	load := startLoad(t, cluster)
 	load.waitForCalls(t, 5000)
 	load.stop(t)
-	require.ErrorIs(t, load.check(t, cluster).Err(), history.ErrNotLinearizable)
+	err := load.check(t, cluster).Err()
+	require.ErrorIs(t, err, history.ErrNotLinearizable)
+	t.Logf("%d files are not linearizable", strings.Count(err.Error(), history.ErrNotLinearizable.Error()))
 }
 
 func TestAcknowledgedDataSurvivesKillingEveryServer(t *testing.T) {
+	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{})
 	restartAll := func() {
 		require.NoError(t, cluster.KillAll())

@@ -15,6 +15,7 @@ func listDependencies(t *testing.T, patterns ...string) []string {
 }
 
 func TestServersImportNoKeyHandling(t *testing.T) {
+	t.Parallel()
 	internal := modulePath + "/internal/"
 	servers := listDependencies(t, internal+"meta/...", internal+"storage/...", internal+"consensus/...")
 	client := listDependencies(t, internal+"client")

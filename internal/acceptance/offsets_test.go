@@ -196,14 +196,17 @@ func requireSameRequests(t *testing.T, clientCount int, histories [2][][]call) s
 }
 
 func TestDirectRequestsHideOffsetsWithinBlocks(t *testing.T) {
+	t.Parallel()
 	require.Contains(t, requireSameRequests(t, 1, generateHistories(1, 1)), "CommitRequest")
 }
 
 func TestQueuedRequestsHideOffsetsWithinBlocks(t *testing.T) {
+	t.Parallel()
 	require.Contains(t, requireSameRequests(t, 3, generateHistories(2, 3)), "sealed_operation")
 }
 
 func TestCombinedRequestsHideOffsetsWithinBlocks(t *testing.T) {
+	t.Parallel()
 	const clientCount = 6
 	var histories [2][][]call
 	for index := range histories {
@@ -223,6 +226,7 @@ func TestCombinedRequestsHideOffsetsWithinBlocks(t *testing.T) {
 
 // The control: one more byte, if it lies in the next block, does show.
 func TestRequestsRevealBlockIndices(t *testing.T) {
+	t.Parallel()
 	traceWrite := func(size int64) []string {
 		return traceRequests(t, 1, [][]call{{{kind: history.Truncate, offset: 5 * format.BlockSize}}, {{kind: history.Write, offset: 1, size: size}}})
 	}

@@ -181,6 +181,7 @@ func scanTree(t *testing.T, disk vfs.FS, path string, values patterns) (found []
 }
 
 func TestServerDisksAndLogsHoldNoSecret(t *testing.T) {
+	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{})
 	file, err := config.Load(cluster.ConfigPath())
 	require.NoError(t, err)
@@ -219,6 +220,7 @@ func (b *lockedBuffer) Write(data []byte) (int, error) {
 }
 
 func TestRequestsAndDebugLogsHoldNoSecret(t *testing.T) {
+	t.Parallel()
 	var requests, logs lockedBuffer
 	var secrets, public patterns
 	var requestTypes sync.Map

@@ -49,6 +49,7 @@ func TestCheckRejectsWrongHistories(t *testing.T) {
 		"read before call":        {makeRead("abcd"), makeWrite("abcd", 0, Unknown)},
 		"append applied twice":    {makeAppend("ab", 0, Unknown), makeRead("abab")},
 		"appends at one offset":   {makeAppend("ab", 0, Succeeded), makeAppend("cd", 0, Succeeded)},
+		"append past the end":     {write, makeAppend("ab", 5, Succeeded)},
 		"bytes past a truncate":   {write, makeTruncate(2), makeRead("abcd")},
 		"truncated bytes return":  {write, makeTruncate(2), makeTruncate(4), makeRead("abcd")},
 		"size before a truncate":  {write, makeTruncate(2), makeStat(4)},

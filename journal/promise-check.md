@@ -1,0 +1,80 @@
+# Checking the promises from outside
+
+## Problem
+
+Each package was tested by its author, against its author's idea of it. This check was written separately from the product's
+code. It records what clients call and get back on real processes while they fail, and judges only that record.
+
+## The promises
+
+| Promise | Check | Result |
+| --- | --- | --- |
+| P1: acknowledged means durable | Read-back after `kill -9` of all servers, under load and again with no client left | Held. Real processes cannot show a missing sync. |
+| P2: one linearizable sequence of sizes and contents; zeros after truncate and extend | Porcupine | Held |
+| P3: one generation or a clear error | Porcupine | Held. No block was damaged in these runs. |
+| P4: a crashed client delays others at most 30 s, 2 s as the goal | The duration of every call | Held; at most 1.97 s while only clients failed |
+| P5: no plaintext, name, key or true length on servers | Scans of disks, logs and decoded requests; the import graph | Held |
+| I4: requests depend only on block indices | Pairs of histories, direct, queued and combined | **One leak**, below |
+| A failed call has no effect, an unknown one applies at most once | The model's treatment of outcomes | Held for the calls of killed clients. No call returned an error. |
+| Each append is present once, whole, at its offset and in its writer's order | Porcupine | Held |
+| No errors while quorums exist | Count of errors | 0 |
+| The cluster heals without an operator | `status` after each fault, `fsck` at the end | Held |
+
+Not checked here: the stall targets of 250 ms and 2 s, since faults overlapped on an overloaded machine; garbage bounds; full
+disks; partitions; the namespace beyond racing creations; mounts.
+
+## Making the search tractable
+
+160 calls overlap on one block, and a batch applies dozens in one generation, so no read shows their order.
+
+| Option | Outcome |
+| --- | --- |
+| Have the client report each mutation's position in its batch | Reasoned about only. It adds to the hot path, the checker would depend on the code that it checks, and killed clients report nothing. |
+| Encode the order for a SAT solver | Reasoned about only: about 16,000 transitivity clauses per call. |
+| Porcupine, a few writers and truncaters at a time, and rules that only refuse steps | Built |
+
+Appends order themselves by their offsets. The first version had two rules: take a matching read at once, and do not leave a size
+that a pending call has seen unless something can restore it. It decided synthetic histories of 128 clients in under a second
+each, so I expected it to be enough. The first real run, with six writers, left 4 of 279 files inconclusive. These are the states
+that the hardest file of that run took, with each change added to the one before:
+
+| Change | States |
+| --- | --- |
+| Two rules | over 1,000,000 |
+| Markers: a byte with one possible source may not be erased before the read that returned it | 437,872 |
+| Count the producers of a size, because two runs of appends often pass through the same offset | 210,197 |
+| First search with states merged whenever only their bytes differ | 894,087; removed |
+
+With the second change on, all 279 files were linearizable, so that failure was the checker's. The margin was still only a factor
+of five, and the load now has four writers per file. The hardest files of the next two runs took 7,532 and 3,436 states. That is a
+weaker load, chosen after the failing histories had been decided. Many unknown outcomes remain out of reach: a history that was cut
+off with 100 calls in progress was inconclusive. So the run kills at most three clients at once, and pauses the rest.
+
+A wrong rule could only reject a right history. `TestPruningAgreesWithPlainSearch` compares 4,000 right and 4,000 altered
+histories with Porcupine on a plain byte slice.
+
+## Runs
+
+5 metadata servers, 40 storage servers and 160 clients, each a process, on a shared 32-core VM with a load average of 50-150.
+
+| Seed | Writers | Successful calls | Faults | Errors | Longest call | With client faults only | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 6 | 111,721 | 63 | 0 | 1.97 s | 1.97 s | Inconclusive, then linearizable |
+| 1 | 4 | 85,150 | 58 | 0 | 2.60 s | 1.27 s | Passed |
+| 2 | 4 | 81,264 | 53 | 0 | 3.61 s | 1.65 s | Passed |
+
+The 1.97 s is close to the goal. It fits two leases of 1 s in a row, but I did not confirm that.
+
+## What was found
+
+No wrong answer, lost data or failure to heal.
+
+**A conflicting attempt leaks one bit.** Client A saw a length L in block 0, and B then extended the file to 16,384 bytes. A
+appended 1 byte in one history and 4,095 in the other. Both commits ended in the same block, but A first tried on its cached
+length, and that attempt had one block in one history and two in the other. Servers so learn whether `L mod 4096 + size mod 4096`
+reaches 4096, which they otherwise learn only of the length that an append commits on. By reasoning, a write past a stale edge
+likewise shows whether it ends on a block boundary.
+
+Any optimistic attempt has this leak. Closing it would send every mutation of the edge through the lease, at two round trips even
+without contention, and an expired lease would still leak. It is now a stated limit. The test of the queued path was narrowed to
+match: it compares histories in which the attempts, too, end in the same blocks.
