@@ -65,7 +65,9 @@ func (n *Node) countServersBySpace() (lowCount, sufficientCount int) {
 	statuses := make([]*wire.ConsensusStatus, len(n.peers))
 	var calls sync.WaitGroup
 	for index, p := range n.peers {
-		calls.Go(func() { statuses[index], _ = wire.GetConsensusStatus.Call(ctx, n.config.Pool, p.getAddress(), &wire.Empty{}) })
+		calls.Go(func() {
+			statuses[index], _ = wire.GetConsensusStatus.Call(ctx, n.config.Pool, p.getAddress(), &wire.Empty{})
+		})
 	}
 	calls.Wait()
 	for _, status := range append(statuses, &wire.ConsensusStatus{LowOnSpace: n.space.isLow.Load()}) {

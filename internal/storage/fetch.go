@@ -16,7 +16,10 @@ import (
 )
 
 const (
-	maxConcurrentFetches = 32
+	// maxFetchBytes bounds the fetches in flight, since a client's put can queue behind all of them. Each
+	// counts as at least minFetchBytes, which bounds their number.
+	maxFetchBytes = 4 * maxFragmentSize
+	minFetchBytes = maxFetchBytes / 32
 	// While more than busyPutCount client puts wait for the disk, each fetch first waits for busyDelay.
 	busyPutCount = 256
 	busyDelay    = 10 * time.Millisecond
@@ -67,12 +70,13 @@ func (s *Server) fetchAll(ctx context.Context, sets []blockSet) []error {
 	errs := make([]error, len(sets))
 	var fetches sync.WaitGroup
 	for index, set := range sets {
-		if s.fetchSlots.Acquire(ctx, 1) != nil {
+		size := max(getBlocksSize(set.blocks), minFetchBytes)
+		if s.fetchBytes.Acquire(ctx, size) != nil {
 			errs[index] = context.Cause(ctx)
 			continue
 		}
 		fetches.Go(func() {
-			defer s.fetchSlots.Release(1)
+			defer s.fetchBytes.Release(size)
 			for r := range set.key.Ranges(set.blocks) {
 				errs[index] = selectFetchError(errs[index], s.fetchRange(ctx, r))
 			}
