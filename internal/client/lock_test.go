@@ -164,6 +164,29 @@ func TestLostLockFencesRestartedWrite(t *testing.T) {
 	})
 }
 
+// TestReleaseFollowsAbandonedWrite covers the last write of a killed process, which is still in the
+// network when the process's lock is released.
+func TestReleaseFollowsAbandonedWrite(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{Seed: 2}, func(t *testing.T, cluster *simcluster.Cluster) {
+		a, b := cluster.OpenVolume("a"), cluster.OpenVolume("b")
+		cluster.Net.SetHostFaults("a", simnet.Faults{MaxDelay: 20 * time.Millisecond, ReorderRate: 0.5})
+		lockFile, exclusive := createFile(t, a, nil), newByteLock(client.ExclusiveLock, 0)
+		for round := range 40 {
+			file := createFile(t, a, []byte("old"))
+			require.NoError(t, waitForLock(t.Context(), a, lockFile, exclusive))
+			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(round+1)*time.Millisecond)
+			_ = a.WriteAt(ctx, file, []byte("new"), 0)
+			cancel()
+			go a.SetLock(t.Context(), lockFile, newByteLock(client.Unlocked, 0)) //nolint:errcheck // Client b waits for its effect.
+			require.NoError(t, waitForLock(t.Context(), b, lockFile, exclusive))
+			observed := readFile(t, b, file)
+			time.Sleep(time.Second)
+			require.Equal(t, string(observed), string(readFile(t, b, file)), "round %d", round)
+			require.True(t, tryLock(t, b, lockFile, newByteLock(client.Unlocked, 0)))
+		}
+	})
+}
+
 func TestLocksExcludeUnderFaults(t *testing.T) {
 	const clientCount, incrementCount = 4, 25
 	simcluster.Run(t, simcluster.Options{Seed: 1}, func(t *testing.T, cluster *simcluster.Cluster) {

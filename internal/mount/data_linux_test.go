@@ -25,6 +25,7 @@ func TestData(t *testing.T) {
 	f.runCase("ConcurrentAppends", testConcurrentAppends)
 	f.runCase("LargestAtomicAppend", testLargestAtomicAppend)
 	f.runCase("AppendFlagFollowsFcntl", testAppendFlagFollowsFcntl)
+	f.runCase("AppendFlagOfOneCall", testAppendFlagOfOneCall)
 	f.runCase("CopyTruncate", testCopyTruncate)
 	f.runCase("SizeIsNeverStale", testSizeIsNeverStale)
 	f.runCase("GapReadsZeros", testGapReadsZeros)
@@ -147,6 +148,27 @@ func testAppendFlagFollowsFcntl(f *fixture) {
 	require.NoError(f, err)
 	f.writeAt(file, "F", 0)
 	f.requireContents("file", "From B,appended")
+}
+
+func testAppendFlagOfOneCall(f *fixture) {
+	if os.Geteuid() != 0 {
+		f.Skip("the mount needs the right to trace its callers")
+	}
+	a, b := f.openOnBothMounts("file")
+	for range 50 {
+		for letter, file := range []*os.File{a, b} {
+			_, err := unix.Pwritev2(int(file.Fd()), [][]byte{{byte('a' + letter)}}, 0, unix.RWF_APPEND)
+			require.NoError(f, err)
+		}
+	}
+	f.requireContents("file", strings.Repeat("ab", 50))
+
+	_, err := unix.Pwritev2(int(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND).Fd()), [][]byte{[]byte("xy")}, 0, unix.RWF_NOAPPEND)
+	if errors.Is(err, unix.EOPNOTSUPP) {
+		f.Skip("RWF_NOAPPEND needs Linux 6.9")
+	}
+	require.NoError(f, err)
+	f.requireContents("file", "xy"+strings.Repeat("ab", 49))
 }
 
 func testCopyTruncate(f *fixture) {

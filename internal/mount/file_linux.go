@@ -112,8 +112,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 			}
 		}
 		change := client.NewWrite(data, int64(in.Offset))
-		// Flags follows fcntl(F_SETFL). The writeback of a mapped page is never an append.
-		if in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0 {
+		if f.isAppend(in) {
 			change = client.NewAppend(data)
 		}
 		opened := f.handles.get(in.Fh).file
