@@ -169,12 +169,12 @@ func TestLostLockFencesRestartedWrite(t *testing.T) {
 func TestReleaseFollowsAbandonedWrite(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{Seed: 2}, func(t *testing.T, cluster *simcluster.Cluster) {
 		a, b := cluster.OpenVolume("a"), cluster.OpenVolume("b")
-		cluster.Net.SetHostFaults("a", simnet.Faults{MaxDelay: 20 * time.Millisecond, ReorderRate: 0.5})
+		cluster.Net.SetHostFaults("a", simnet.Faults{MaxDelay: 2 * time.Millisecond, ReorderRate: 0.3, ReorderDelay: 200 * time.Millisecond})
 		lockFile, exclusive := createFile(t, a, nil), newByteLock(client.ExclusiveLock, 0)
 		for round := range 40 {
 			file := createFile(t, a, []byte("old"))
 			require.NoError(t, waitForLock(t.Context(), a, lockFile, exclusive))
-			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(round+1)*time.Millisecond)
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 			_ = a.WriteAt(ctx, file, []byte("new"), 0)
 			cancel()
 			go a.SetLock(t.Context(), lockFile, newByteLock(client.Unlocked, 0)) //nolint:errcheck // Client b waits for its effect.

@@ -65,6 +65,8 @@ func FuzzApply(f *testing.F) {
 	combined := newCommit(file, newOperation(4), 60, 10)
 	combined.Combined = []*wire.CombinedOperation{{Operation: &wire.OperationID{Session: 2, Sequence: 1}}}
 	combined.ReadSet = []*wire.BlockVersion{{BlockIndex: 5000}}
+	punch := newCommit(file, newOperation(5), 10, 1)
+	punch.Hole = &wire.BlockRange{FirstBlock: 11, BlockCount: 70}
 	before := [][]byte{
 		mustEncodeCommand(f, kindCommit, newCreation(file, newOperation(1), 4000)),
 		mustEncodeCommand(f, kindPin, &wire.PinRequest{Volume: testVolume, File: file[:], Operation: newOperation(2)}),
@@ -79,6 +81,9 @@ func FuzzApply(f *testing.F) {
 		{},
 		{byte(firstNamespaceKind)},
 		mustEncodeCommand(f, kindCommit, combined),
+		mustEncodeCommand(f, kindCommit, punch),
+		mustEncodeCommand(f, kindUpdateLocks, &wire.UpdateLocksRequest{Volume: testVolume, File: file[:], Operation: newOperation(6), SealedLocks: []byte{1}}),
+		mustEncodeCommand(f, kindDropLocks, &wire.DropLocksCommand{Session: 1, FileKeys: fileKeys}),
 		mustEncodeCommand(f, kindAbort, &wire.AbortRequest{Operation: newOperation(4)}),
 		mustEncodeCommand(f, kindSetLiveSessions, &wire.LiveSessions{Version: 1, HighestId: 2, Ids: []uint64{2}}),
 		mustEncodeCommand(f, kindCleanSession, &wire.CleanSessionCommand{Session: 1, Pins: []*wire.UnpinRequest{unpin}, Unlinked: fileKeys, Last: true}),
