@@ -15,7 +15,6 @@ import (
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/fsck"
-	"github.com/blindfs/blindfs/internal/keyring"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/seal"
 	"github.com/blindfs/blindfs/internal/wire"
@@ -61,10 +60,14 @@ func (c *connection) checkCluster(ctx context.Context) (*fsckReport, error) {
 	report := &fsckReport{}
 	var openedVolumes []*wire.Volume
 	keys := map[uint64]*seal.Keys{} // nil for a volume that cannot be opened
-	err := c.visitVolumes(ctx, func(volume *wire.Volume) (err error) {
-		if keys[volume.Id], err = keyring.Open(volume.Name, volume, c.config.Identity, c.config.Trust); err == nil {
-			openedVolumes = append(openedVolumes, volume)
-		} else if !errors.Is(err, errcode.PermissionDenied) {
+	err := c.visitVolumes(ctx, func(volume *wire.Volume) error {
+		keys[volume.Id] = nil
+		switch opened, err := c.OpenKeyring(ctx, volume.Name); {
+		case err == nil:
+			keys[volume.Id], openedVolumes = opened.Keys(), append(openedVolumes, volume)
+		case errors.Is(err, errcode.Unavailable):
+			return err
+		case !errors.Is(err, errcode.PermissionDenied) && !errors.Is(err, errcode.NotFound):
 			report.MetadataProblems = append(report.MetadataProblems, err.Error())
 		}
 		return nil

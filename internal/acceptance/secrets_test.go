@@ -32,7 +32,6 @@ import (
 	"github.com/blindfs/blindfs/internal/devcluster/devclustertest"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/keyring"
-	"github.com/blindfs/blindfs/internal/metaclient"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/seal"
 	"github.com/blindfs/blindfs/internal/simcluster"
@@ -120,7 +119,7 @@ func storeSecrets(t *testing.T, first, second *client.Client, identity *keyring.
 		secrets.addNumber("offset of a read", length-7)
 	}
 
-	record, err := metaclient.Call(ctx, first.Meta(), format.ClusterGroup, wire.GetVolume, &wire.GetVolumeRequest{Name: volumeName})
+	record, err := first.FetchVolume(ctx, volumeName)
 	require.NoError(t, err)
 	addKeys(t, secrets, record, identity, trust, file)
 	return secrets, public
@@ -132,11 +131,9 @@ func addKeys(t *testing.T, secrets patterns, volume *wire.Volume, identity *keyr
 	require.NoError(t, err)
 	identityText := fmt.Append(nil, identities[0])
 	signingSeed := seal.Key(sha256.Sum256(identityText)).Derive("blindfs/v1/signing-key", nil)
-	require.EqualValues(t, trust.Root[:], ed25519.NewKeyFromSeed(signingSeed[:]).Public())
+	require.Equal(t, identity.SigningKey(), ed25519.NewKeyFromSeed(signingSeed[:]))
 
-	var record wire.KeyringRecord
-	require.NoError(t, proto.Unmarshal(volume.Keyring[0][:len(volume.Keyring[0])-ed25519.SignatureSize], &record))
-	reader, err := age.Decrypt(bytes.NewReader(record.Grants[0].WrappedKey), identities...)
+	reader, err := age.Decrypt(bytes.NewReader(volume.Grant), identities...)
 	require.NoError(t, err)
 	var epochKey seal.Key
 	_, err = io.ReadFull(reader, epochKey[:])
@@ -144,8 +141,9 @@ func addKeys(t *testing.T, secrets patterns, volume *wire.Volume, identity *keyr
 	nameKey := epochKey.Derive("blindfs/v1/name-key", nil)
 	fileKey := epochKey.Derive("blindfs/v1/file-key", append(binary.BigEndian.AppendUint64(nil, volume.Id), file[:]...))
 
-	keys, err := keyring.Open(volume.Name, volume, identity, trust)
+	opened, err := keyring.Open(volume.Name, volume, identity, trust)
 	require.NoError(t, err)
+	keys := opened.Keys()
 	require.Equal(t, keys.File(file).HashName("name"), seal.NewKeys(format.VolumeID(volume.Id), nameKey, epochKey).File(file).HashName("name"))
 	sealed := keys.File(file).SealMessage(seal.PurposeResult, []byte("plaintext"), nil)
 	stream, err := chacha20.NewUnauthenticatedCipher(fileKey[:], sealed[4:28])

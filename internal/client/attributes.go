@@ -161,7 +161,7 @@ func (o openedInode) buildInfo(contents ContentInfo) Info {
 	if attributes.AccessTime != nil {
 		info.AccessTime = decodeTime(attributes.AccessTime)
 	}
-	if attributes.ModifyTime != nil && attributes.ModifyGeneration == contents.Generation {
+	if attributes.ModifyTime != nil && contents.Generation-attributes.ModifyGeneration <= contents.resealCount {
 		info.ModifyTime = decodeTime(attributes.ModifyTime)
 	}
 	return info

@@ -21,6 +21,8 @@ type ContentInfo struct {
 	// StoredBlockCount leaves out holes. For a while it can include blocks that were cut or replaced.
 	StoredBlockCount uint64
 	CommitTime       time.Time
+	// resealCount is the number of newest generations that changed no plaintext.
+	resealCount uint64
 }
 
 // fileState is an authenticated wire.FileState.
@@ -88,6 +90,7 @@ func (f *file) openState(ctx context.Context, sealed *wire.FileState) (*fileStat
 		BlockCount:       sealed.BlockCount,
 		StoredBlockCount: sealed.StoredBlockCount,
 		CommitTime:       time.Unix(0, sealed.CommitTimeNs),
+		resealCount:      sealed.ResealCount,
 	}}
 	err = f.useKeys(ctx, func(keys *seal.FileKeys) (err error) {
 		state.Size, err = keys.OpenLength(sealed.SealedLength, sealed.BlockCount, edgeWriteID)

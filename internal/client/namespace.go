@@ -63,11 +63,11 @@ func (v *Volume) verifyEntry(ctx context.Context, requested entryName, view *wir
 }
 
 // changeNamespace applies a mutation at most once. build sets the request's change, and is called
-// again for a new operation if the keys turn out to be retired.
+// again if the keys turn out to be retired.
 func (v *Volume) changeNamespace(ctx context.Context, build func(*seal.Keys, *wire.ChangeNamespaceRequest) error) (reply *wire.InodeView, err error) {
-	// Only the reload of useKeys is needed, because a change uses the keys of several inodes.
-	err = v.useKeys(ctx, format.RootID, func(*seal.FileKeys) error {
-		return v.runOperation(ctx, v.shard, func(ctx context.Context, operation *wire.OperationID) (err error) {
+	err = v.runOperation(ctx, v.shard, func(ctx context.Context, operation *wire.OperationID) error {
+		// Only the reload of useKeys is needed, because a change uses the keys of several inodes.
+		return v.useKeys(ctx, format.RootID, func(*seal.FileKeys) (err error) {
 			keys := v.keys.Load()
 			request := &wire.ChangeNamespaceRequest{Volume: uint64(v.id), Operation: operation, KeyEpoch: keys.Epoch()}
 			if err = build(keys, request); err == nil {

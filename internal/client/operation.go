@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -170,6 +171,15 @@ func (v *Volume) runOperation(ctx context.Context, shard uint32, send func(conte
 	if errors.Is(err, errcode.Unavailable) || errors.Is(err, errcode.SessionExpired) {
 		_, err = op.abandon(ctx, err)
 		return err
+	}
+	if errors.Is(err, errcode.PermissionDenied) {
+		// An earlier copy of the request may have applied before the client was revoked.
+		result, abortErr := op.abandon(ctx, err)
+		var outcome wire.NamespaceOutcome
+		if abortErr == nil && (outcome.UnmarshalVTUnsafe(result) != nil || outcome.ErrorCode == 0) {
+			return newOutcomeUnknown(err)
+		}
+		return cmp.Or(abortErr, err)
 	}
 	op.finish()
 	return err

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -10,13 +12,15 @@ import (
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/keyring"
-	"github.com/blindfs/blindfs/internal/metaclient"
 	"github.com/blindfs/blindfs/internal/seal"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
 // maxCachedFiles is the number of files per volume whose keys and last state are remembered.
 const maxCachedFiles = 16384
+
+// maxKeyEpochs bounds the keyring that a client downloads.
+const maxKeyEpochs = 1 << 20
 
 // Volume is an open volume, with its keys.
 type Volume struct {
@@ -42,13 +46,59 @@ func (c *Client) CreateVolume(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := c.withTimeout(ctx)
-	defer cancel()
-	_, err = metaclient.Call(ctx, c.meta, format.ClusterGroup, wire.CreateVolume, volume)
+	_, err = callCluster(ctx, c, wire.CreateVolume, volume)
 	return err
 }
 
-// OpenVolume fetches and verifies the keyring of a volume.
+// DeleteVolume deletes a volume with its keys. Its blocks are collected in the background.
+func (c *Client) DeleteVolume(ctx context.Context, name string) error {
+	volume, err := callCluster(ctx, c, wire.GetVolume, &wire.GetVolumeRequest{Name: name, AfterEpoch: math.MaxUint32})
+	if err == nil {
+		_, err = callCluster(ctx, c, wire.DeleteVolume, &wire.DeleteVolumeRequest{Volume: volume.Id})
+	}
+	return err
+}
+
+// FetchVolume returns a volume as the servers store it, with its whole keyring and this client's grant.
+// Nothing in it is verified.
+func (c *Client) FetchVolume(ctx context.Context, name string) (*wire.Volume, error) {
+	request := &wire.GetVolumeRequest{Name: name}
+	if c.config.Identity != nil {
+		key := c.config.Identity.VerifyingKey()
+		request.DeviceKey = key[:]
+	}
+	var records [][]byte
+	for {
+		volume, err := callCluster(ctx, c, wire.GetVolume, request)
+		if err != nil {
+			return nil, fmt.Errorf("open volume %q: %w", name, err)
+		}
+		records = append(records, volume.Keyring...)
+		if request.AfterEpoch = uint32(len(records)); len(volume.Keyring) == 0 || request.AfterEpoch >= min(volume.KeyEpoch, maxKeyEpochs) {
+			volume.Keyring = records
+			return volume, nil
+		}
+	}
+}
+
+// OpenKeyring fetches and verifies the keyring of a volume.
+func (c *Client) OpenKeyring(ctx context.Context, name string) (*keyring.Keyring, error) {
+	// The head is read after the reply. If another client has advanced it meanwhile, an honest reply
+	// looks rolled back, and a later one does not.
+	for previousEpoch := uint32(0); ; {
+		volume, err := c.FetchVolume(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		opened, err := keyring.Open(name, volume, c.config.Identity, c.config.Trust)
+		if !errors.Is(err, errcode.Corrupt) || volume.KeyEpoch <= previousEpoch {
+			return opened, err
+		}
+		previousEpoch = volume.KeyEpoch
+	}
+}
+
+// OpenVolume returns a volume with its verified keys.
 func (c *Client) OpenVolume(ctx context.Context, name string) (*Volume, error) {
 	id, keys, err := c.fetchKeys(ctx, name)
 	if err != nil {
@@ -70,14 +120,11 @@ func (c *Client) OpenVolume(ctx context.Context, name string) (*Volume, error) {
 }
 
 func (c *Client) fetchKeys(ctx context.Context, name string) (format.VolumeID, *seal.Keys, error) {
-	ctx, cancel := c.withTimeout(ctx)
-	defer cancel()
-	volume, err := metaclient.Call(ctx, c.meta, format.ClusterGroup, wire.GetVolume, &wire.GetVolumeRequest{Name: name})
+	opened, err := c.OpenKeyring(ctx, name)
 	if err != nil {
-		return 0, nil, fmt.Errorf("open volume %q: %w", name, err)
+		return 0, nil, err
 	}
-	keys, err := keyring.Open(name, volume, c.config.Identity, c.config.Trust)
-	return format.VolumeID(volume.Id), keys, err
+	return format.VolumeID(opened.VolumeID()), opened.Keys(), nil
 }
 
 // loadKeys reloads the keyring unless the volume has the keys of epoch already.

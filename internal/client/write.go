@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 
+	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/seal"
 )
 
 // WriteAt atomically writes data at offset. A gap after the old end of the file reads as zeros.
@@ -59,9 +61,14 @@ func (v *Volume) mutate(ctx context.Context, t *transaction) (int64, error) {
 		}
 		t.operation, t.interior = op, nil
 		var sealedResult []byte
-		err = v.client.retryUnreachable(ctx, func() (err error) {
-			sealedResult, err = t.run(ctx)
-			return err
+		err = v.client.retryUnreachable(ctx, func() error {
+			// Servers refuse a put or submission under a retired key epoch.
+			return t.file.useKeys(ctx, func(*seal.FileKeys) (err error) {
+				if sealedResult, err = t.run(ctx); errors.Is(err, errcode.StaleKeyEpoch) {
+					t.interior = nil
+				}
+				return err
+			})
 		})
 		if err == nil {
 			op.finish()

@@ -2,8 +2,10 @@ package config
 
 import (
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/keyring"
 	"github.com/blindfs/blindfs/internal/pki"
 	"github.com/blindfs/blindfs/internal/rpc"
+	"github.com/blindfs/blindfs/internal/wire"
 )
 
 // ClientConfig loads the keys and certificates that f names. Any number of clients can share the result.
@@ -12,7 +14,7 @@ func (f *File) ClientConfig() (client.Config, error) {
 	if err != nil {
 		return client.Config{}, err
 	}
-	credentials, err := pki.LoadCredentials(f.TLS.Authority, f.TLS.Certificate, f.TLS.Key)
+	credentials, err := f.TLS.load(identity)
 	if err != nil {
 		return client.Config{}, err
 	}
@@ -24,4 +26,19 @@ func (f *File) ClientConfig() (client.Config, error) {
 		Timeout:       f.Timeout.Duration,
 		CacheBytes:    f.CacheBytes,
 	}, nil
+}
+
+func (t TLS) load(identity *keyring.Identity) (*pki.Credentials, error) {
+	if t.Key == "" && identity != nil {
+		return pki.LoadMemberCredentials(t.Authority, t.Certificate, identity.SigningKey())
+	}
+	return pki.LoadCredentials(t.Authority, t.Certificate, t.Key)
+}
+
+// FormatInvitation returns the text of a result of client.Invite, for the cluster that f configures.
+func (f *File) FormatInvitation(secret *wire.InvitationSecret) (text string, err error) {
+	if secret.Authority, err = pki.ReadAuthority(f.TLS.Authority); err != nil {
+		return "", err
+	}
+	return keyring.FormatInvitation(secret)
 }

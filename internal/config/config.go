@@ -40,11 +40,12 @@ type File struct {
 	TLS           TLS      `toml:"tls"`
 }
 
-// TLS names the PEM files that authenticate the client and the servers to each other.
+// TLS names the PEM files that authenticate the client and the servers to each other. A member has no
+// Key, because its certificate is for the signing key of its identity.
 type TLS struct {
 	Authority   string `toml:"authority"`
 	Certificate string `toml:"certificate"`
-	Key         string `toml:"key"`
+	Key         string `toml:"key,omitempty"`
 }
 
 // Duration is a time.Duration that is written as text, such as "30s".
@@ -146,7 +147,6 @@ func (f *File) validate() error {
 		{"keys.root_key", f.Keys.RootKey},
 		{"tls.authority", f.TLS.Authority},
 		{"tls.certificate", f.TLS.Certificate},
-		{"tls.key", f.TLS.Key},
 	} {
 		if field.value == "" {
 			return fmt.Errorf("%s is missing or empty", field.key)

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/keyring"
 )
 
 var sample = `meta_addresses = ["meta1:7000", "meta2:7000"]
@@ -87,7 +88,7 @@ func TestEditorVariantsLoadIdentically(t *testing.T) {
 			require.NoError(t, os.WriteFile(path, []byte(variant), 0o600))
 			identity, trust, err := keys.Load()
 			require.NoError(t, err, name)
-			require.Equal(t, expectedTrust.Root, identity.VerifyingKey(), name)
+			require.Equal(t, expectedIdentity.VerifyingKey(), identity.VerifyingKey(), name)
 			require.Equal(t, expectedTrust.Recovery.String(), trust.Recovery.String(), name)
 		}
 	}
@@ -129,7 +130,9 @@ func TestWrittenDirectoryCanBeMoved(t *testing.T) {
 	require.NoError(t, err)
 	identity, trust, err := loaded.Keys.Load()
 	require.NoError(t, err)
-	require.Equal(t, file.Keys.RootKey, identity.VerifyingKey().String())
+	require.Equal(t, file.Keys.RootKey, trust.Root.String())
+	_, err = keyring.Create("volume", identity, trust)
+	require.NoError(t, err)
 	require.Equal(t, filepath.Join(moved, "keyring-heads"), trust.HeadDirectory)
 }
 
@@ -141,7 +144,8 @@ func TestCreateKeysKeepsExistingIdentity(t *testing.T) {
 	require.ErrorIs(t, err, fs.ErrExist)
 	identity, trust, err := keys.Load()
 	require.NoError(t, err)
-	require.Equal(t, trust.Root, identity.VerifyingKey())
+	_, err = keyring.Create("volume", identity, trust)
+	require.NoError(t, err, "the identity is the one that the root key approved")
 }
 
 func FuzzLoad(f *testing.F) {

@@ -1,11 +1,13 @@
 package config
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
+	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/keyring"
 )
 
@@ -15,9 +17,10 @@ const RecoveryIdentityFile = "recovery-identity.txt"
 
 // Keys names the client's identity and the keys that it trusts.
 type Keys struct {
-	Identity          string `toml:"identity" comment:"An age identity file with one post-quantum key."`
-	RootKey           string `toml:"root_key" comment:"The organization's key, which signs the keyring of every volume."`
+	Identity          string `toml:"identity" comment:"An age identity file with one post-quantum key. It may be encrypted to a passphrase."`
+	RootKey           string `toml:"root_key" comment:"The organization's key, from which all authority over volumes descends."`
 	RecoveryRecipient string `toml:"recovery_recipient,omitempty" comment:"An age recipients file. New volumes are also encrypted to it."`
+	CreatorApproval   string `toml:"creator_approval,omitempty" comment:"The root key's approval of this identity, which allows it to create volumes."`
 	HeadDirectory     string `toml:"head_directory,omitempty" comment:"Stores the newest keyring hash of each volume, to detect rollback."`
 }
 
@@ -35,6 +38,7 @@ func CreateKeys(directory string) (Keys, error) {
 	keys := Keys{
 		Identity:          filepath.Join(directory, "identity.txt"),
 		RootKey:           trust.Root.String(),
+		CreatorApproval:   base64.StdEncoding.EncodeToString(trust.CreatorApproval),
 		RecoveryRecipient: filepath.Join(directory, "recovery-recipient.txt"),
 	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
@@ -60,13 +64,16 @@ func createFile(path string, content []byte) error {
 
 // Load reads the files that k names.
 func (k Keys) Load() (*keyring.Identity, keyring.Trust, error) {
-	identity, err := parseFile("keys.identity", k.Identity, keyring.ParseIdentity)
+	identity, err := LoadIdentity(k.Identity)
 	if err != nil {
-		return nil, keyring.Trust{}, err
+		return nil, keyring.Trust{}, fmt.Errorf("keys.identity: %w", err)
 	}
 	trust := keyring.Trust{HeadDirectory: k.HeadDirectory}
 	if trust.Root, err = keyring.ParseVerifyingKey(k.RootKey); err != nil {
 		return nil, keyring.Trust{}, fmt.Errorf("keys.root_key: %w", err)
+	}
+	if trust.CreatorApproval, err = base64.StdEncoding.DecodeString(k.CreatorApproval); err != nil {
+		return nil, keyring.Trust{}, errcode.New(errcode.InvalidArgument, "keys.creator_approval: %v", err)
 	}
 	if k.RecoveryRecipient != "" {
 		if trust.Recovery, err = parseFile("keys.recovery_recipient", k.RecoveryRecipient, keyring.ParseRecipient); err != nil {

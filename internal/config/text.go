@@ -48,12 +48,16 @@ func readText(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxFileSize+1))
+	return decodeText(path, file)
+}
+
+func decodeText(name string, source io.Reader) ([]byte, error) {
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(source, unicode.BOMOverride(transform.Nop)), maxFileSize+1))
 	if err != nil {
 		return nil, err
 	}
 	if len(text) > maxFileSize {
-		return nil, errcode.New(errcode.TooLarge, "%s is larger than %d bytes", path, maxFileSize)
+		return nil, errcode.New(errcode.TooLarge, "%s is larger than %d bytes", name, maxFileSize)
 	}
 	return text, nil
 }

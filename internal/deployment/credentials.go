@@ -33,6 +33,15 @@ func newCredentialSource(server *Server) (*credentialSource, error) {
 	return source, nil
 }
 
+// issueMemberCertificate reads the server's credentials at each call, so that it uses a renewed certificate.
+func (s *Server) issueMemberCertificate(publicKey []byte) ([][]byte, error) {
+	credentials, err := pki.LoadCredentials(s.TLS.Authority, s.TLS.Certificate, s.TLS.Key)
+	if err != nil {
+		return nil, err
+	}
+	return credentials.IssueMember(publicKey)
+}
+
 func (s *Server) loadTLSConfig() (*tls.Config, error) {
 	credentials, err := pki.LoadCredentials(s.TLS.Authority, s.TLS.Certificate, s.TLS.Key)
 	if err != nil {

@@ -36,7 +36,9 @@ func (s *Server) Start(logger *slog.Logger, version string) (*Process, error) {
 	process := &Process{}
 	var collector prometheus.Collector
 	if s.Role == RoleMeta {
-		server, err := meta.Start(s.getMetaConfig(credentials.newNetwork(), logger))
+		metaConfig := s.getMetaConfig(credentials.newNetwork(), logger)
+		metaConfig.IssueCertificate = s.issueMemberCertificate
+		server, err := meta.Start(metaConfig)
 		if err != nil {
 			return nil, err
 		}

@@ -3,7 +3,6 @@ package keyring
 import (
 	"bytes"
 	"io"
-	"slices"
 
 	"filippo.io/age"
 
@@ -18,7 +17,8 @@ func computeCommitment(key seal.Key) []byte {
 	return commitment[:]
 }
 
-func wrapKey(key seal.Key, recipient *Recipient) (*wire.KeyGrant, error) {
+// wrapKey returns a grant: key, as an age file for recipient.
+func wrapKey(key seal.Key, recipient *Recipient) ([]byte, error) {
 	var wrapped bytes.Buffer
 	writer, err := age.Encrypt(&wrapped, recipient.key)
 	if err != nil {
@@ -27,26 +27,20 @@ func wrapKey(key seal.Key, recipient *Recipient) (*wire.KeyGrant, error) {
 	if _, err := writer.Write(key[:]); err != nil {
 		return nil, err
 	}
-	if err := writer.Close(); err != nil {
-		return nil, err
-	}
-	return &wire.KeyGrant{RecipientHash: recipient.hash[:], WrappedKey: wrapped.Bytes()}, nil
+	err = writer.Close()
+	return wrapped.Bytes(), err
 }
 
-// unwrapKey decrypts the key that record grants to identity.
-func unwrapKey(record *wire.KeyringRecord, identity *Identity) (key seal.Key, err error) {
-	index := slices.IndexFunc(record.Grants, func(grant *wire.KeyGrant) bool {
-		return bytes.Equal(grant.RecipientHash, identity.recipient.hash[:])
-	})
-	if index < 0 {
-		return key, errcode.New(errcode.PermissionDenied, "volume %q: key of epoch %d is not granted to identity %v", record.VolumeName, record.Epoch, identity.VerifyingKey())
+func unwrapKey(grant []byte, epoch uint32, identity *Identity) (key seal.Key, err error) {
+	if len(grant) == 0 {
+		return key, errcode.New(errcode.PermissionDenied, "the key of epoch %d is not granted to device %v", epoch, identity.Fingerprint())
 	}
-	reader, err := age.Decrypt(bytes.NewReader(record.Grants[index].WrappedKey), identity.decryptionKey)
+	reader, err := age.Decrypt(bytes.NewReader(grant), identity.decryptionKey)
 	if err == nil {
 		_, err = io.ReadFull(reader, key[:])
 	}
 	if err != nil {
-		return key, errcode.New(errcode.Corrupt, "volume %q: decrypt key of epoch %d: %v", record.VolumeName, record.Epoch, err)
+		return key, errcode.New(errcode.Corrupt, "decrypt key of epoch %d: %v", epoch, err)
 	}
 	return key, nil
 }
@@ -64,7 +58,7 @@ func sealPreviousKey(record *wire.KeyringRecord, key, previousKey seal.Key) []by
 func openPreviousKey(record *wire.KeyringRecord, key seal.Key) (seal.Key, error) {
 	previousKey, err := deriveRecordKeys(record, key).OpenMessage(seal.PurposePreviousKey, record.SealedPreviousKey, record.PreviousHash)
 	if err != nil || len(previousKey) != seal.KeySize {
-		return seal.Key{}, errcode.New(errcode.Corrupt, "volume %q: keyring record %d does not hold the previous epoch key", record.VolumeName, record.Epoch)
+		return seal.Key{}, errcode.New(errcode.Corrupt, "keyring record %d does not hold the previous epoch key", record.Epoch)
 	}
 	return seal.Key(previousKey), nil
 }

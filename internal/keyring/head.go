@@ -11,6 +11,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2/maybe"
 
+	"github.com/blindfs/blindfs/internal/chain"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/wire"
@@ -19,10 +20,27 @@ import (
 // headFormat is the content of a head file: format version, record count and hash of the last record.
 const headFormat = "%d %d %x\n"
 
+func getHeadPath(directory string, volume uint64) string {
+	return filepath.Join(directory, fmt.Sprintf("%016x.head", volume))
+}
+
+// StoreInvitedHead stores the inviter's head of the volume in directory, unless it has one. A server
+// then cannot show the new member a keyring from before the invitation.
+func StoreInvitedHead(directory string, invitation *wire.InvitationSecret) error {
+	path := getHeadPath(directory, invitation.VolumeId)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return maybe.WriteFile(path, fmt.Appendf(nil, headFormat, format.Version, invitation.HeadEpoch, invitation.HeadHash), 0o600)
+}
+
 // advanceHead checks that the verified chain of volume contains the head stored in directory, and
 // stores its last record as the new head. Processes may share directory.
 func advanceHead(directory string, volume *wire.Volume) error {
-	path := filepath.Join(directory, fmt.Sprintf("%016x.head", volume.Id))
+	path := getHeadPath(directory, volume.Id)
 	if isCurrent, err := checkHead(path, volume); err != nil || isCurrent {
 		return err
 	}
@@ -39,7 +57,7 @@ func advanceHead(directory string, volume *wire.Volume) error {
 		return err
 	}
 	count := len(volume.Keyring)
-	head := fmt.Appendf(nil, headFormat, format.Version, count, hashRecord(volume.Keyring[count-1]))
+	head := fmt.Appendf(nil, headFormat, format.Version, count, chain.Hash(volume.Keyring[count-1]))
 	if err := maybe.WriteFile(path, head, 0o600); err != nil {
 		return fmt.Errorf("store keyring head: %w", err)
 	}
@@ -62,9 +80,9 @@ func checkHead(path string, volume *wire.Volume) (isCurrent bool, err error) {
 	case err != nil || version != format.Version || count < 1:
 		return false, errcode.New(errcode.Corrupt, "keyring head %s is malformed, expected version %d, a record count and a hash", path, format.Version)
 	case count > len(volume.Keyring):
-		return false, errcode.New(errcode.Corrupt, "volume %q: keyring was rolled back: server returned %d records, %s has %d", volume.Name, len(volume.Keyring), path, count)
-	case !bytes.Equal(hash, hashRecord(volume.Keyring[count-1])):
-		return false, errcode.New(errcode.Corrupt, "volume %q: keyring was forked: record %d differs from the one in %s", volume.Name, count, path)
+		return false, errcode.New(errcode.Corrupt, "keyring was rolled back: server returned %d records, %s has %d", len(volume.Keyring), path, count)
+	case !bytes.Equal(hash, chain.Hash(volume.Keyring[count-1])):
+		return false, errcode.New(errcode.Corrupt, "keyring was forked: record %d differs from the one in %s", count, path)
 	}
 	return count == len(volume.Keyring), nil
 }

@@ -5,7 +5,9 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
+	"unicode"
 
 	"filippo.io/age"
 
@@ -13,7 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/seal"
 )
 
-// Identity is a member's secret: a post-quantum hybrid age identity, and an Ed25519 signing key that
+// Identity is the secret of one device: a post-quantum hybrid age identity, and an Ed25519 signing key that
 // is derived from it. It is immutable.
 type Identity struct {
 	decryptionKey *age.HybridIdentity
@@ -59,6 +61,16 @@ func (i *Identity) VerifyingKey() VerifyingKey {
 	return VerifyingKey(i.signingKey.Public().(ed25519.PublicKey))
 }
 
+// SigningKey returns the secret key with which a member device authenticates its connections.
+func (i *Identity) SigningKey() ed25519.PrivateKey { return i.signingKey }
+
+// Fingerprint returns the fingerprint of the identity's public keys.
+func (i *Identity) Fingerprint() Fingerprint {
+	return computeFingerprint(i.getDeviceKey(), i.recipient.hash[:])
+}
+
+func (i *Identity) getDeviceKey() []byte { return i.signingKey.Public().(ed25519.PublicKey) }
+
 // Recipient returns the key that encrypts to the identity.
 func (i *Identity) Recipient() *Recipient { return i.recipient }
 
@@ -78,6 +90,31 @@ func ParseVerifyingKey(text string) (VerifyingKey, error) {
 }
 
 func (k VerifyingKey) String() string { return verifyingKeyPrefix + hex.EncodeToString(k[:]) }
+
+// Fingerprint identifies both public keys of a device. People compare it over a channel that no
+// server controls.
+type Fingerprint [20]byte
+
+func computeFingerprint(deviceKey, recipientHash []byte) (fingerprint Fingerprint) {
+	hash := sha256.Sum256(slices.Concat([]byte("blindfs/v1/fingerprint"), deviceKey, recipientHash))
+	copy(fingerprint[:], hash[:])
+	return fingerprint
+}
+
+// ParseFingerprint parses the result of Fingerprint.String. It ignores case, spaces and separators.
+func ParseFingerprint(text string) (Fingerprint, error) {
+	digits := strings.Join(strings.FieldsFunc(text, func(r rune) bool { return unicode.IsSpace(r) || r == '-' || r == ':' }), "")
+	decoded, err := hex.DecodeString(digits)
+	if err != nil || len(decoded) != len(Fingerprint{}) {
+		return Fingerprint{}, errcode.New(errcode.InvalidArgument, "fingerprint is %q, expected %d hexadecimal digits", text, 2*len(Fingerprint{}))
+	}
+	return Fingerprint(decoded), nil
+}
+
+// String returns groups of hexadecimal digits that are joined by hyphens.
+func (f Fingerprint) String() string {
+	return fmt.Sprintf("%x-%x-%x-%x-%x", f[:4], f[4:8], f[8:12], f[12:16], f[16:])
+}
 
 // Recipient is a post-quantum hybrid age public key. It is immutable.
 type Recipient struct {

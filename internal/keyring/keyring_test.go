@@ -3,16 +3,20 @@ package keyring
 import (
 	"bytes"
 	"crypto/ed25519"
+	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"filippo.io/age"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/blindfs/blindfs/internal/chain"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/seal"
@@ -32,15 +36,84 @@ func newTestOrganization(t testing.TB) organization {
 	return organization{administrator, recovery, trust}
 }
 
-// createVersions returns a new volume as of each of its epochs.
-func (o organization) createVersions(t testing.TB, epochCount int) []*wire.Volume {
-	volume, err := Create(volumeName, o.administrator, o.trust)
+// testVolume plays the servers' part: it holds a volume's record and members.
+type testVolume struct {
+	testing.TB
+	organization
+	record  *wire.Volume
+	members map[VerifyingKey]*wire.Member
+}
+
+func (o organization) createVolume(t testing.TB) *testVolume {
+	record, err := Create(volumeName, o.administrator, o.trust)
 	require.NoError(t, err)
-	versions := []*wire.Volume{volume}
+	members := map[VerifyingKey]*wire.Member{o.administrator.VerifyingKey(): record.Members[0], o.trust.Root: record.Members[1]}
+	record.Members = nil
+	return &testVolume{t, o, record, members}
+}
+
+func (v *testVolume) clone() *testVolume {
+	return &testVolume{v.TB, v.organization, proto.CloneOf(v.record), maps.Clone(v.members)}
+}
+
+// fetch returns the reply to identity's GetVolume.
+func (v *testVolume) fetch(identity *Identity) *wire.Volume {
+	record := proto.CloneOf(v.record)
+	record.Grant = v.members[identity.VerifyingKey()].GetGrant()
+	return record
+}
+
+func (v *testVolume) open(identity *Identity) *Keyring {
+	opened, err := Open(volumeName, v.fetch(identity), identity, Trust{Root: v.trust.Root})
+	require.NoError(v, err)
+	return opened
+}
+
+func (v *testVolume) listMembers() (members []*wire.Member) {
+	for _, key := range slices.SortedFunc(maps.Keys(v.members), func(a, b VerifyingKey) int { return bytes.Compare(a[:], b[:]) }) {
+		members = append(members, v.members[key])
+	}
+	return members
+}
+
+func (v *testVolume) approve(administrator *Identity, name string, role wire.Role) *Identity {
+	identity, err := GenerateIdentity()
+	require.NoError(v, err)
+	member, err := v.open(administrator).Approve(NewDevice(name, role, identity))
+	require.NoError(v, err)
+	if v.members[identity.VerifyingKey()] = member; role == wire.Role_ADMIN {
+		v.record.Delegations = append(v.record.Delegations, member.Approval)
+	}
+	return identity
+}
+
+// rotate starts an epoch without the named member.
+func (v *testVolume) rotate(administrator *Identity, revokedName string) *testVolume {
+	opened, rotation := v.open(administrator), NewRotation()
+	devices, err := opened.VerifyMembers(v.listMembers())
+	require.NoError(v, err)
+	request, remaining, err := opened.Rotate(rotation, devices, func(d Device) wire.Role {
+		if d.MemberName == revokedName {
+			return wire.Role_NONE
+		}
+		return d.Role
+	})
+	require.NoError(v, err)
+	clear(v.members)
+	for _, device := range remaining {
+		grant, err := rotation.Wrap(device)
+		require.NoError(v, err)
+		v.members[device.Key] = &wire.Member{Approval: device.approval, Recipient: device.recipient, Grant: grant}
+	}
+	v.record.Keyring, v.record.KeyEpoch, v.record.Delegations = append(v.record.Keyring, request.Record), v.record.KeyEpoch+1, nil
+	return v
+}
+
+// createVersions returns a new volume as of each of its epochs.
+func (o organization) createVersions(t testing.TB, epochCount int) []*testVolume {
+	versions := []*testVolume{o.createVolume(t)}
 	for len(versions) < epochCount {
-		volume, err = Rotate(volume, o.administrator, o.trust)
-		require.NoError(t, err)
-		versions = append(versions, volume)
+		versions = append(versions, versions[len(versions)-1].clone().rotate(o.administrator, ""))
 	}
 	return versions
 }
@@ -50,15 +123,14 @@ func (o organization) createVersions(t testing.TB, epochCount int) []*wire.Volum
 func editLastRecord(t *testing.T, volume *wire.Volume, signer *Identity, edit func(*wire.KeyringRecord)) *wire.Volume {
 	volume = proto.CloneOf(volume)
 	last := &volume.Keyring[len(volume.Keyring)-1]
-	bodySize := len(*last) - ed25519.SignatureSize
-	record := new(wire.KeyringRecord)
-	require.NoError(t, proto.Unmarshal((*last)[:bodySize], record))
+	record, err := chain.DecodeRecord(*last)
+	require.NoError(t, err)
 	edit(record)
-	var err error
 	if signer != nil {
-		*last, err = signRecord(record, signer)
+		record.Signer = signer.getDeviceKey()
+		*last, err = chain.Sign(chain.KindRecord, record, signer.signingKey)
 	} else {
-		signature := (*last)[bodySize:]
+		signature := (*last)[len(*last)-ed25519.SignatureSize:]
 		*last, err = record.MarshalVT()
 		*last = append(*last, signature...)
 	}
@@ -71,11 +143,9 @@ func TestNewestKeyOpensEveryEpoch(t *testing.T) {
 	versions := o.createVersions(t, 3)
 	file := format.NewFileID()
 	for _, identity := range []*Identity{o.administrator, o.recovery} {
-		newest, err := Open(volumeName, versions[2], identity, Trust{Root: o.trust.Root})
-		require.NoError(t, err)
+		newest := versions[2].open(identity).Keys()
 		for index, volume := range versions {
-			keys, err := Open(volumeName, volume, o.administrator, o.trust)
-			require.NoError(t, err)
+			keys := volume.open(o.administrator).Keys()
 			require.EqualValues(t, index+1, keys.Epoch())
 			name, err := newest.File(file).OpenName(keys.File(file).SealName("name", file), file)
 			require.NoError(t, err)
@@ -88,34 +158,90 @@ func TestNewestKeyOpensEveryEpoch(t *testing.T) {
 // Anyone can encrypt to the administrator's recipient, so a key that decrypts proves nothing.
 func TestTrapServerSuppliedKey(t *testing.T) {
 	o, server := newTestOrganization(t), newTestOrganization(t)
-	volume := o.createVersions(t, 1)[0]
+	volume := o.createVolume(t).fetch(o.administrator)
 	serverKey := seal.NewKey()
-	grant, err := wrapKey(serverKey, o.administrator.Recipient())
+	var err error
+	volume.Grant, err = wrapKey(serverKey, o.administrator.Recipient())
 	require.NoError(t, err)
-	replaceGrant := func(record *wire.KeyringRecord) { record.Grants[0] = grant }
-	replaceKey := func(record *wire.KeyringRecord) {
-		record.Grants[0], record.KeyCommitment = grant, computeCommitment(serverKey)
-	}
+	_, err = Open(volumeName, volume, o.administrator, o.trust)
+	require.ErrorContains(t, err, "does not match its commitment")
 
-	forged := editLastRecord(t, volume, server.administrator, replaceKey)
+	replaceKey := func(record *wire.KeyringRecord) { record.KeyCommitment = computeCommitment(serverKey) }
+	_, err = Open(volumeName, editLastRecord(t, volume, nil, replaceKey), o.administrator, o.trust)
+	require.ErrorContains(t, err, "not signed by an administrator")
+
+	forged := editLastRecord(t, volume, server.administrator, func(record *wire.KeyringRecord) {
+		replaceKey(record)
+		record.Delegations = [][]byte{server.trust.CreatorApproval}
+	})
 	_, err = Open(volumeName, forged, o.administrator, server.trust)
 	require.NoError(t, err, "the forged keyring is valid under the server's own root key")
 	_, err = Open(volumeName, forged, o.administrator, o.trust)
-	require.ErrorContains(t, err, "not signed by the configured root key")
+	require.ErrorContains(t, err, "not signed by an administrator")
 	_, err = Open(volumeName, forged, o.administrator, Trust{})
 	require.ErrorContains(t, err, "no root key is configured")
+}
 
-	_, err = Open(volumeName, editLastRecord(t, volume, nil, replaceKey), o.administrator, o.trust)
-	require.ErrorContains(t, err, "not signed by the configured root key")
-	_, err = Open(volumeName, editLastRecord(t, volume, o.administrator, replaceGrant), o.administrator, o.trust)
-	require.ErrorContains(t, err, "does not match its commitment")
+func TestAuthorityFollowsTheChain(t *testing.T) {
+	o := newTestOrganization(t)
+	v := o.createVolume(t)
+	alice := v.approve(o.administrator, "alice", wire.Role_ADMIN)
+	bob := v.approve(alice, "bob", wire.Role_ADMIN)
+	writer := v.approve(bob, "writer", wire.Role_WRITER)
+	aliceDelegation := v.record.Delegations[0]
+	v.rotate(bob, "alice").rotate(bob, AdministratorName).rotate(o.recovery, "")
+	require.EqualValues(t, 4, v.open(writer).Epoch())
+	require.ErrorIs(t, v.open(writer).CheckAdministrator(), errcode.PermissionDenied)
+
+	for name, signer := range map[string]*Identity{"revoked": alice, "revoked creator": o.administrator, "writer": writer} {
+		_, err := Open(volumeName, editLastRecord(t, v.fetch(writer), signer, func(*wire.KeyringRecord) {}), writer, o.trust)
+		require.ErrorContains(t, err, "not signed by an administrator", name)
+	}
+	for name, delegation := range map[string][]byte{"replayed": aliceDelegation, "creator's": o.trust.CreatorApproval, "writer's": v.members[writer.VerifyingKey()].Approval} {
+		volume := v.fetch(writer)
+		volume.Delegations = [][]byte{delegation}
+		_, err := Open(volumeName, volume, writer, o.trust)
+		require.ErrorIs(t, err, errcode.Corrupt, name)
+	}
+}
+
+func TestVerifyMembersRefusesAlteredList(t *testing.T) {
+	o, server := newTestOrganization(t), newTestOrganization(t)
+	v := o.createVolume(t)
+	revoked, reader := v.approve(o.administrator, "revoked", wire.Role_READER), v.approve(o.administrator, "reader", wire.Role_READER)
+	revokedMember := v.members[revoked.VerifyingKey()]
+	v.rotate(o.administrator, "revoked")
+	forge := func(signer *Identity, volume uint64, epoch uint32) func(*testVolume) {
+		signed, err := signApproval(chain.KindApproval, NewDevice("mallory", wire.Role_READER, server.administrator).newApproval(), volume, epoch, signer)
+		require.NoError(t, err)
+		return func(v *testVolume) { v.members[server.administrator.VerifyingKey()] = &wire.Member{Approval: signed} }
+	}
+	for name, edit := range map[string]func(*testVolume){
+		"revoked member restored": func(v *testVolume) { v.members[revoked.VerifyingKey()] = revokedMember },
+		"member hidden":           func(v *testVolume) { delete(v.members, reader.VerifyingKey()) },
+		"approved by the server":  forge(server.recovery, v.record.Id, 2),
+		"approved by a reader":    forge(reader, v.record.Id, 2),
+		"backdated":               forge(server.recovery, v.record.Id, 1),
+		"of another volume":       forge(o.administrator, v.record.Id+1, 2),
+	} {
+		altered := v.clone()
+		edit(altered)
+		_, err := v.open(o.administrator).VerifyMembers(altered.listMembers())
+		require.ErrorIs(t, err, errcode.Corrupt, name)
+	}
+
+	members := v.listMembers()
+	members[0].Recipient = server.administrator.Recipient().String()
+	devices, err := v.open(o.administrator).VerifyMembers(members)
+	require.NoError(t, err)
+	_, err = NewRotation().Wrap(devices[0])
+	require.ErrorIs(t, err, errcode.Corrupt, "a swapped recipient")
 }
 
 func TestOpenRefusesAlteredVolume(t *testing.T) {
 	o := newTestOrganization(t)
 	versions := o.createVersions(t, 3)
-	fork, err := Rotate(versions[0], o.administrator, o.trust)
-	require.NoError(t, err)
+	fork, newest := versions[0].rotate(o.administrator, "").record, versions[2].fetch(o.administrator)
 	for name, edit := range map[string]func(*wire.Volume){
 		"ID":              func(v *wire.Volume) { v.Id++ },
 		"name":            func(v *wire.Volume) { v.Name = "other" },
@@ -126,27 +252,27 @@ func TestOpenRefusesAlteredVolume(t *testing.T) {
 		"reordered":       func(v *wire.Volume) { slices.Reverse(v.Keyring) },
 		"record replaced": func(v *wire.Volume) { v.Keyring[1] = fork.Keyring[1] },
 	} {
-		volume := proto.CloneOf(versions[2])
+		volume := proto.CloneOf(newest)
 		edit(volume)
 		_, err := Open(volumeName, volume, o.administrator, o.trust)
 		require.ErrorIs(t, err, errcode.Corrupt, name)
 	}
 
-	_, err = Open("other", versions[2], o.administrator, o.trust)
+	_, err := Open("other", newest, o.administrator, o.trust)
 	require.ErrorIs(t, err, errcode.Corrupt, "a valid volume was returned for another name")
-	newer := editLastRecord(t, versions[2], o.administrator, func(record *wire.KeyringRecord) { record.Version++ })
+	newer := editLastRecord(t, newest, o.administrator, func(record *wire.KeyringRecord) { record.Version++ })
 	_, err = Open(volumeName, newer, o.administrator, o.trust)
 	require.ErrorIs(t, err, errcode.UnsupportedVersion)
 }
 
 func TestCredentialsAreRequired(t *testing.T) {
 	o, other := newTestOrganization(t), newTestOrganization(t)
-	volume := o.createVersions(t, 1)[0]
+	volume := o.createVolume(t).fetch(other.administrator)
 	_, err := Open(volumeName, volume, other.administrator, o.trust)
 	require.ErrorIs(t, err, errcode.PermissionDenied)
-	_, err = Rotate(volume, o.recovery, o.trust)
+	_, err = Create(volumeName, other.administrator, o.trust)
 	require.ErrorIs(t, err, errcode.PermissionDenied)
-	_, err = Create(volumeName, o.administrator, Trust{Root: o.trust.Root})
+	_, err = Create(volumeName, o.administrator, Trust{Root: o.trust.Root, CreatorApproval: o.trust.CreatorApproval})
 	require.ErrorContains(t, err, "no recovery recipient")
 	_, err = Open(volumeName, volume, nil, o.trust)
 	require.ErrorContains(t, err, "no identity")
@@ -154,12 +280,15 @@ func TestCredentialsAreRequired(t *testing.T) {
 
 func TestStoredHeadRefusesRollbackAndFork(t *testing.T) {
 	o := newTestOrganization(t)
-	versions := o.createVersions(t, 3)
-	fork, err := Rotate(versions[1], o.administrator, o.trust)
-	require.NoError(t, err)
+	volumes := o.createVersions(t, 3)
+	var versions []*wire.Volume
+	for _, volume := range volumes {
+		versions = append(versions, volume.fetch(o.administrator))
+	}
+	fork := volumes[1].rotate(o.administrator, "").fetch(o.administrator)
 	trust := Trust{Root: o.trust.Root, HeadDirectory: filepath.Join(t.TempDir(), "heads")}
 
-	_, err = Open(volumeName, versions[0], o.administrator, trust)
+	_, err := Open(volumeName, versions[0], o.administrator, trust)
 	require.NoError(t, err)
 	var clients errgroup.Group
 	for range 16 {
@@ -229,7 +358,7 @@ func FuzzParseKeys(f *testing.F) {
 
 func FuzzOpen(f *testing.F) {
 	o := newTestOrganization(f)
-	volume := o.createVersions(f, 1)[0]
+	volume := o.createVolume(f).fetch(o.administrator)
 	f.Add(volume.Keyring[0])
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, record []byte) {
@@ -241,7 +370,7 @@ func FuzzOpen(f *testing.F) {
 }
 
 func FuzzCheckHead(f *testing.F) {
-	volume := newTestOrganization(f).createVersions(f, 2)[1]
+	volume := newTestOrganization(f).createVersions(f, 2)[1].record
 	f.Add([]byte("1 2 abcd\n"))
 	f.Add([]byte("1 -1 abcd\n"))
 	f.Fuzz(func(t *testing.T, head []byte) {
@@ -252,12 +381,48 @@ func FuzzCheckHead(f *testing.F) {
 	})
 }
 
+func FuzzParseInvitation(f *testing.F) {
+	o := newTestOrganization(f)
+	_, secret, err := o.createVolume(f).open(o.administrator).Invite("alice", wire.Role_READER, time.Unix(1<<32, 0))
+	require.NoError(f, err)
+	text, err := FormatInvitation(secret)
+	require.NoError(f, err)
+	f.Add([]byte(text))
+	f.Add([]byte(invitationPrefix + invitationSuffix))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if parsed, err := ParseInvitation(text); err == nil {
+			require.Len(t, parsed.Seed, ed25519.SeedSize)
+		} else {
+			require.NotContains(t, err.Error(), invitationEncoding.EncodeToString(secret.Seed)[:16])
+		}
+	})
+}
+
+func FuzzVerifyMembers(f *testing.F) {
+	o := newTestOrganization(f)
+	v := o.createVolume(f)
+	opened, members := v.open(o.administrator), v.listMembers()
+	f.Add(members[0].Approval)
+	f.Add([]byte{})
+	f.Fuzz(func(t *testing.T, approval []byte) {
+		_, err := opened.VerifyMembers([]*wire.Member{{Approval: approval}, members[1]})
+		require.Equal(t, bytes.Equal(approval, members[0].Approval), err == nil)
+	})
+}
+
 func BenchmarkOpen(b *testing.B) {
 	o := newTestOrganization(b)
-	volume := o.createVersions(b, 1)[0]
-	o.trust.HeadDirectory = b.TempDir()
-	for b.Loop() {
-		_, err := Open(volumeName, volume, o.administrator, o.trust)
-		require.NoError(b, err)
+	v := o.createVolume(b)
+	for _, epochCount := range []uint32{1, 100, 3000} {
+		for v.record.KeyEpoch < epochCount {
+			v.rotate(o.administrator, "")
+		}
+		b.Run(fmt.Sprint("epochs=", epochCount), func(b *testing.B) {
+			volume, trust := v.fetch(o.administrator), Trust{Root: o.trust.Root, HeadDirectory: b.TempDir()}
+			for b.Loop() {
+				_, err := Open(volumeName, volume, o.administrator, trust)
+				require.NoError(b, err)
+			}
+		})
 	}
 }

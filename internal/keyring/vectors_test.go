@@ -20,6 +20,7 @@ func TestVectors(t *testing.T) {
 		VolumeName  string `json:"volume_name"`
 		VolumeID    uint64 `json:"volume_id,string"`
 		FirstRecord []byte `json:"first_record"`
+		Grant       []byte
 		NameHash    []byte `json:"name_hash"`
 		SealedName  []byte `json:"sealed_name"`
 		Vectors     []struct {
@@ -33,14 +34,16 @@ func TestVectors(t *testing.T) {
 	require.NotEmpty(t, suite.Vectors)
 	identity, err := ParseIdentity([]byte(suite.Identity))
 	require.NoError(t, err)
-	require.Equal(t, suite.RootKey, identity.VerifyingKey().String())
+	root, err := ParseVerifyingKey(suite.RootKey)
+	require.NoError(t, err)
 
-	codes := map[string]errcode.Code{"corrupt": errcode.Corrupt, "denied": errcode.PermissionDenied, "unsupported": errcode.UnsupportedVersion}
+	codes := map[string]errcode.Code{"corrupt": errcode.Corrupt, "unsupported": errcode.UnsupportedVersion}
 	for _, vector := range suite.Vectors {
-		volume := &wire.Volume{Id: suite.VolumeID, Name: suite.VolumeName, BlockSize: 4096, KeyEpoch: 2, Keyring: [][]byte{suite.FirstRecord, vector.SecondRecord}}
-		keys, err := Open(suite.VolumeName, volume, identity, Trust{Root: identity.VerifyingKey()})
+		volume := &wire.Volume{Id: suite.VolumeID, Name: suite.VolumeName, BlockSize: 4096, KeyEpoch: 2, Grant: suite.Grant, Keyring: [][]byte{suite.FirstRecord, vector.SecondRecord}}
+		opened, err := Open(suite.VolumeName, volume, identity, Trust{Root: root})
 		require.Equal(t, codes[vector.Error], errcode.GetCode(err), vector.Name)
 		if err == nil {
+			keys := opened.Keys()
 			name, err := keys.File(format.RootID).OpenName(suite.SealedName, format.RootID)
 			require.NoError(t, err)
 			require.Equal(t, "report.txt", name)

@@ -62,6 +62,8 @@ type Config struct {
 	// nearby clients. The default is 2,000 for each CPU. A negative value turns the relay off for
 	// distant clients too, for metadata servers with little bandwidth (journal/relay.md).
 	RelayRate int
+	// IssueCertificate is cluster.Config.IssueCertificate.
+	IssueCertificate func(publicKey []byte) (certificates [][]byte, err error)
 
 	Cluster cluster.Options
 }

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/blindfs/blindfs/internal/access"
 	"github.com/blindfs/blindfs/internal/consensus"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
@@ -36,6 +37,7 @@ type Server struct {
 	pool      *rpc.Pool
 	rpcServer *rpc.Server
 	node      *consensus.Node
+	gate      *access.Gate
 	// shards holds shard i at index i-1.
 	shards         []*shard
 	relay          *relay.Relay
@@ -93,6 +95,7 @@ func Start(config Config) (*Server, error) {
 
 	var ctx context.Context
 	ctx, s.cancel = context.WithCancel(context.Background())
+	s.goroutines.Go(func() { s.gate.Run(ctx) })
 	s.goroutines.Go(func() { s.reportFailure(s.rpcServer.Serve(listener)) })
 	s.goroutines.Go(func() { s.followPlacement(ctx) })
 	s.goroutines.Go(func() {
@@ -144,11 +147,15 @@ func (s *Server) startNode() (err error) {
 // registerServices installs every handler and leader task.
 func (s *Server) registerServices() {
 	config := &s.config
+	s.gate = access.NewGate(s.rpcServer, cluster.NewAccessSource(s.node.Group(format.ClusterGroup)), config.Logger)
+	wire.RefreshMetaAccess.Handle(s.rpcServer, s.gate.HandleRefresh)
 	cluster.Register(s.rpcServer, s.node, cluster.Config{
 		ShardCount:          config.ShardCount,
 		PlacementGroupCount: config.PlacementGroupCount,
 		Pool:                s.pool,
 		Logger:              config.Logger,
+		IssueCertificate:    config.IssueCertificate,
+		IsAccessApplied:     s.isAccessApplied,
 		Options:             config.Cluster,
 	})
 	namespace.Register(s.rpcServer, s.node, namespace.Config{

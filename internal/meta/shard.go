@@ -26,13 +26,14 @@ const (
 	kindAbort                                  // wire.AbortRequest
 	kindSetLiveSessions                        // wire.LiveSessions
 	kindFencePlacement                         // wire.FencePlacementCommand
-	kindFenceKeyEpoch                          // wire.FenceKeyEpochCommand
+	kindFollowAccess                           // wire.FollowAccessCommand
 	kindDeleteFiles                            // wire.DeleteFilesCommand
 	kindCleanSession                           // wire.CleanSessionCommand
 	kindSweep                                  // wire.SweepCommand
 	kindTrimFeed                               // wire.TrimFeedCommand
 	kindUpdateLocks                            // wire.UpdateLocksRequest
 	kindDropLocks                              // wire.DropLocksCommand
+	kindPurgeVolume                            // wire.PurgeVolumeCommand
 
 	kindLimitedCommit commandKind = 0x30 // wire.LimitedCommitCommand
 
@@ -85,8 +86,12 @@ func applyCommand(tx kv.Writer, batch *content.Batch, kind commandKind, payload 
 		return applyMessage(payload, func(sessions *wire.LiveSessions) error { return session.SetLiveSessions(tx, sessions) })
 	case kindFencePlacement:
 		return applyMessage(payload, batch.FencePlacement)
-	case kindFenceKeyEpoch:
-		return applyMessage(payload, batch.FenceKeyEpoch)
+	case kindFollowAccess:
+		return applyMessage(payload, batch.FollowAccess)
+	case kindPurgeVolume:
+		return applyRequest(payload, func(command *wire.PurgeVolumeCommand) (*wire.PurgeVolumeCommand, error) {
+			return applyPurgeVolume(tx, command), nil
+		})
 	case kindDeleteFiles:
 		return applyMessage(payload, batch.DeleteFiles)
 	case kindCleanSession:

@@ -88,7 +88,8 @@ func FuzzApply(f *testing.F) {
 		mustEncodeCommand(f, kindSetLiveSessions, &wire.LiveSessions{Version: 1, HighestId: 2, Ids: []uint64{2}}),
 		mustEncodeCommand(f, kindCleanSession, &wire.CleanSessionCommand{Session: 1, Pins: []*wire.UnpinRequest{unpin}, Unlinked: fileKeys, Last: true}),
 		mustEncodeCommand(f, kindFencePlacement, &wire.FencePlacementCommand{MapEpoch: 1, GroupEpochs: []uint64{0, 1, 0}}),
-		mustEncodeCommand(f, kindFenceKeyEpoch, &wire.FenceKeyEpochCommand{Volume: testVolume, KeyEpoch: 2}),
+		mustEncodeCommand(f, kindFollowAccess, &wire.FollowAccessCommand{Changes: []*wire.AccessChange{{Version: 1, Volume: testVolume, KeyEpoch: 2}}}),
+		mustEncodeCommand(f, kindPurgeVolume, &wire.PurgeVolumeCommand{Version: 2, Volume: testVolume + 1}),
 		mustEncodeCommand(f, kindTrimFeed, &wire.TrimFeedCommand{FirstSequence: 1, RecordCount: 5}),
 	}, slices.Concat(before, after)...)
 	for i, seed := range seeds {

@@ -81,6 +81,8 @@ func (s *Server) leadShard(ctx context.Context, led *shard) {
 	}
 	startTask("copy live sessions", leader.copyLiveSessions)
 	startTask("fence placement", leader.fencePlacement)
+	startTask("follow access log", leader.followAccess)
+	startTask("purge volumes", leader.purgeVolumes)
 	startTask("clean sessions", leader.cleanSessions)
 	startTask("apply tombstones", leader.applyTombstones)
 	startTask("sweep files", leader.sweepFiles)

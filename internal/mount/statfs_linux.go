@@ -29,11 +29,11 @@ func (f *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, ou
 	return f.handle(interrupt, header, func(ctx context.Context, _ *node) error {
 		report := f.capacity.Load()
 		if report == nil || time.Now().After(report.expiry) {
-			status, err := metaclient.Call(ctx, f.options.Meta, format.ClusterGroup, wire.GetStatus, &wire.Empty{})
+			usage, err := metaclient.Call(ctx, f.options.Meta, format.ClusterGroup, wire.GetCapacity, &wire.Empty{})
 			if err != nil {
 				return err
 			}
-			report = summarizeCapacity(status)
+			report = summarizeCapacity(usage)
 			f.capacity.Store(report)
 		}
 		*out = fuse.StatfsOut{
@@ -50,13 +50,11 @@ func (f *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, ou
 	})
 }
 
-func summarizeCapacity(status *wire.ClusterStatus) *capacityReport {
+func summarizeCapacity(usage *wire.StorageUsage) *capacityReport {
 	const bytesPerBlock = placement.ReplicaCount * format.SealedBlockSize
-	report := &capacityReport{expiry: time.Now().Add(capacityLifetime)}
-	for _, server := range status.Nodes {
-		total := server.Usage.GetCapacityBytes()
-		report.totalBlocks += total / bytesPerBlock
-		report.freeBlocks += (total - min(total, server.Usage.GetDiskBytes())) / bytesPerBlock
+	return &capacityReport{
+		totalBlocks: usage.CapacityBytes / bytesPerBlock,
+		freeBlocks:  (usage.CapacityBytes - min(usage.CapacityBytes, usage.DiskBytes)) / bytesPerBlock,
+		expiry:      time.Now().Add(capacityLifetime),
 	}
-	return report
 }

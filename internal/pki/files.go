@@ -10,9 +10,9 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/errcode"
-	"github.com/blindfs/blindfs/internal/rpc"
 )
 
 const (
@@ -32,7 +32,7 @@ func LoadAuthority(certificatePath, keyPath string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !pair.certificate.IsCA {
+	if !pair.certificate.IsCA || pair.certificate.MaxPathLenZero {
 		return nil, errcode.New(errcode.InvalidArgument, "%s is not the certificate of an authority", certificatePath)
 	}
 	return &Authority{pair}, nil
@@ -41,30 +41,42 @@ func LoadAuthority(certificatePath, keyPath string) (*Authority, error) {
 // Save writes the authority's certificate and the node's certificate and key as PEM files. It replaces
 // no file with other contents, so nodes can share authorityPath.
 func (c *Credentials) Save(authorityPath, certificatePath, keyPath string) error {
-	if err := writePEM(authorityPath, certificateBlockType, c.authority.Raw, 0o644); err != nil {
+	if err := writePEM(authorityPath, certificateBlockType, 0o644, c.authority.Raw); err != nil {
 		return err
 	}
 	return c.save(certificatePath, keyPath)
 }
 
+// SaveCertificates is Save without the key.
+func (c *Credentials) SaveCertificates(authorityPath, certificatePath string) error {
+	if err := writePEM(authorityPath, certificateBlockType, 0o644, c.authority.Raw); err != nil {
+		return err
+	}
+	return writePEM(certificatePath, certificateBlockType, 0o644, c.encodeChain()...)
+}
+
 // LoadCredentials reads the files of Credentials.Save, and checks that they belong together and have
 // not expired.
 func LoadCredentials(authorityPath, certificatePath, keyPath string) (*Credentials, error) {
-	authority, err := readPEM(authorityPath, certificateBlockType, x509.ParseCertificate)
-	if err != nil {
-		return nil, err
-	}
 	pair, err := loadKeyPair(certificatePath, keyPath)
 	if err != nil {
 		return nil, err
 	}
-	c := &Credentials{keyPair: pair, authority: authority}
-	options := x509.VerifyOptions{Roots: c.getRoots(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
-	if _, err := pair.certificate.Verify(options); err != nil {
-		return nil, errcode.New(errcode.InvalidArgument, "certificate %s is not valid under authority %s: %v", certificatePath, authorityPath, err)
+	return loadCredentials(authorityPath, certificatePath, pair.key)
+}
+
+func loadCredentials(authorityPath, certificatePath string, key ed25519.PrivateKey) (*Credentials, error) {
+	authority, err := readPEM(authorityPath, certificateBlockType, x509.ParseCertificate)
+	if err != nil {
+		return nil, err
 	}
-	if c.Peer, err = rpc.ParseSubject(pair.certificate.Subject); err != nil {
-		return nil, fmt.Errorf("%s: %w", certificatePath, err)
+	chain, err := readPEM(certificatePath, certificateBlockType, x509.ParseCertificate)
+	if err != nil {
+		return nil, err
+	}
+	c, err := newCredentials(authority[0], chain, key)
+	if err != nil {
+		return nil, fmt.Errorf("certificate %s is not valid under authority %s: %w", certificatePath, authorityPath, err)
 	}
 	return c, nil
 }
@@ -74,10 +86,10 @@ func (p keyPair) save(certificatePath, keyPath string) error {
 	if err != nil {
 		return fmt.Errorf("encode key for %s: %w", keyPath, err)
 	}
-	if err := writePEM(keyPath, keyBlockType, key, 0o600); err != nil {
+	if err := writePEM(keyPath, keyBlockType, 0o600, key); err != nil {
 		return err
 	}
-	return writePEM(certificatePath, certificateBlockType, p.certificate.Raw, 0o644)
+	return writePEM(certificatePath, certificateBlockType, 0o644, p.certificate.Raw)
 }
 
 func loadKeyPair(certificatePath, keyPath string) (keyPair, error) {
@@ -89,18 +101,18 @@ func loadKeyPair(certificatePath, keyPath string) (keyPair, error) {
 	if err != nil {
 		return keyPair{}, err
 	}
-	key, ok := parsedKey.(ed25519.PrivateKey)
-	if !ok || !key.Public().(ed25519.PublicKey).Equal(certificate.PublicKey) {
+	key, ok := parsedKey[0].(ed25519.PrivateKey)
+	if !ok || !key.Public().(ed25519.PublicKey).Equal(certificate[0].PublicKey) {
 		return keyPair{}, errcode.New(errcode.InvalidArgument, "%s is not the Ed25519 key of certificate %s", keyPath, certificatePath)
 	}
-	return keyPair{certificate, key}, nil
+	return keyPair{certificate[0], key}, nil
 }
 
-func writePEM(path, blockType string, contents []byte, mode fs.FileMode) error {
+func writePEM(path, blockType string, mode fs.FileMode, blocks ...[]byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if errors.Is(err, fs.ErrExist) {
-		isEqual, _ := readPEM(path, blockType, func(existing []byte) (bool, error) { return bytes.Equal(existing, contents), nil })
-		if isEqual {
+		existing, _ := readPEM(path, blockType, func(contents []byte) ([]byte, error) { return contents, nil })
+		if slices.EqualFunc(existing, blocks, bytes.Equal) {
 			return nil
 		}
 		return errcode.New(errcode.Exists, "%s has other contents and is not replaced", path)
@@ -108,34 +120,41 @@ func writePEM(path, blockType string, contents []byte, mode fs.FileMode) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(pem.Encode(file, &pem.Block{Type: blockType, Bytes: contents}), file.Sync(), file.Close()); err != nil {
+	for _, contents := range blocks {
+		err = errors.Join(err, pem.Encode(file, &pem.Block{Type: blockType, Bytes: contents}))
+	}
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil
 }
 
-// readPEM parses the first block of the given type.
-func readPEM[T any](path, blockType string, parse func([]byte) (T, error)) (value T, err error) {
+// readPEM parses the blocks of the given type, of which there must be at least one.
+func readPEM[T any](path, blockType string, parse func([]byte) (T, error)) (values []T, err error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return value, err
+		return nil, err
 	}
 	defer file.Close()
 	text, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
 	if err != nil {
-		return value, err
+		return nil, err
 	}
 	if len(text) > maxFileSize {
-		return value, errcode.New(errcode.TooLarge, "%s has more than %d bytes", path, maxFileSize)
+		return nil, errcode.New(errcode.TooLarge, "%s has more than %d bytes", path, maxFileSize)
 	}
 	for block, rest := pem.Decode(bytes.TrimPrefix(text, []byte("\ufeff"))); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type != blockType {
 			continue
 		}
-		if value, err = parse(block.Bytes); err != nil {
-			return value, errcode.New(errcode.InvalidArgument, "%s: %v", path, err)
+		value, err := parse(block.Bytes)
+		if err != nil {
+			return nil, errcode.New(errcode.InvalidArgument, "%s: %v", path, err)
 		}
-		return value, nil
+		values = append(values, value)
 	}
-	return value, errcode.New(errcode.InvalidArgument, "%s has no PEM block of type %s", path, blockType)
+	if len(values) == 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "%s has no PEM block of type %s", path, blockType)
+	}
+	return values, nil
 }

@@ -4,6 +4,10 @@
 // subject. Only the certificates of servers have the server key usage and the DNS name that dialers
 // verify, so a client cannot pose as a server. Certificates name no address, so nodes can move. These
 // keys authenticate connections only; they give no access to file contents.
+//
+// A client that the authority certifies administers the cluster. The certificates of members are issued
+// by the metadata servers, so the authority's key can stay offline. rpc.ParseChain accepts nothing
+// else from them.
 package pki
 
 import (
@@ -40,6 +44,8 @@ type Credentials struct {
 	Peer rpc.Peer
 	keyPair
 	authority *x509.Certificate
+	// issuers lead from the certificate to the authority. Only a member has any.
+	issuers []*x509.Certificate
 }
 
 type keyPair struct {
@@ -55,7 +61,7 @@ func NewAuthority() (*Authority, error) {
 		KeyUsage:              x509.KeyUsageCertSign,
 		IsCA:                  true,
 		BasicConstraintsValid: true,
-		MaxPathLenZero:        true,
+		MaxPathLen:            1,
 	}, authorityLifetime, nil)
 	if err != nil {
 		return nil, err
@@ -71,6 +77,14 @@ func (a *Authority) Issue(peer rpc.Peer) (*Credentials, error) {
 	if peer.Name == "" || len(peer.Name) > maxNameLength || !utf8.ValidString(peer.Name) {
 		return nil, errcode.New(errcode.InvalidArgument, "node name is %q, expected 1 to %d bytes of UTF-8", peer.Name, maxNameLength)
 	}
+	pair, err := createKeyPair(newNodeTemplate(peer), nodeLifetime, &a.keyPair)
+	if err != nil {
+		return nil, err
+	}
+	return &Credentials{Peer: peer, keyPair: pair, authority: a.certificate}, nil
+}
+
+func newNodeTemplate(peer rpc.Peer) *x509.Certificate {
 	template := &x509.Certificate{
 		Subject:               rpc.GetSubject(peer),
 		KeyUsage:              x509.KeyUsageDigitalSignature,
@@ -81,11 +95,11 @@ func (a *Authority) Issue(peer rpc.Peer) (*Credentials, error) {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		template.DNSNames = []string{serverName}
 	}
-	pair, err := createKeyPair(template, nodeLifetime, &a.keyPair)
-	if err != nil {
-		return nil, err
+	if peer.Role == rpc.RoleMeta {
+		template.IsCA, template.MaxPathLenZero = true, true
+		template.KeyUsage |= x509.KeyUsageCertSign
 	}
-	return &Credentials{Peer: peer, keyPair: pair, authority: a.certificate}, nil
+	return template
 }
 
 // createKeyPair self-signs if issuer is nil.
@@ -97,13 +111,46 @@ func createKeyPair(template *x509.Certificate, lifetime time.Duration, issuer *k
 	if issuer == nil {
 		issuer = &keyPair{template, key}
 	}
+	certificate, err := createCertificate(template, lifetime, publicKey, issuer)
+	return keyPair{certificate, key}, err
+}
+
+func createCertificate(template *x509.Certificate, lifetime time.Duration, publicKey ed25519.PublicKey, issuer *keyPair) (*x509.Certificate, error) {
 	template.NotBefore, template.NotAfter = time.Now().Add(-maxClockSkew), time.Now().Add(lifetime)
 	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.certificate, publicKey, issuer.key)
 	if err != nil {
-		return keyPair{}, fmt.Errorf("create certificate for %q: %w", template.Subject, err)
+		return nil, fmt.Errorf("create certificate for %q: %w", template.Subject, err)
 	}
-	certificate, err := x509.ParseCertificate(encoded)
-	return keyPair{certificate, key}, err
+	return x509.ParseCertificate(encoded)
+}
+
+// newCredentials checks that chain, which starts with the leaf, certifies key under authority.
+func newCredentials(authority *x509.Certificate, chain []*x509.Certificate, key ed25519.PrivateKey) (*Credentials, error) {
+	c := &Credentials{keyPair: keyPair{chain[0], key}, authority: authority, issuers: chain[1:]}
+	if !key.Public().(ed25519.PublicKey).Equal(c.certificate.PublicKey) {
+		return nil, errcode.New(errcode.InvalidArgument, "it is not for the configured Ed25519 key")
+	}
+	options := x509.VerifyOptions{Roots: c.getRoots(), Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	for _, issuer := range c.issuers {
+		options.Intermediates.AddCert(issuer)
+	}
+	verified, err := c.certificate.Verify(options)
+	if err != nil {
+		return nil, errcode.New(errcode.InvalidArgument, "%v", err)
+	}
+	if c.Peer, err = rpc.ParseChain(verified[0]); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// encodeChain returns the DER encodings of the certificate and its issuers.
+func (c *Credentials) encodeChain() [][]byte {
+	chain := [][]byte{c.certificate.Raw}
+	for _, issuer := range c.issuers {
+		chain = append(chain, issuer.Raw)
+	}
+	return chain
 }
 
 // TLSConfig returns the configuration for rpc.NewTLSNetwork. It trusts only the cluster's authority.
@@ -111,7 +158,7 @@ func (c *Credentials) TLSConfig() *tls.Config {
 	roots := c.getRoots()
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{{Certificate: [][]byte{c.certificate.Raw}, PrivateKey: c.key, Leaf: c.certificate}},
+		Certificates: []tls.Certificate{{Certificate: c.encodeChain(), PrivateKey: c.key, Leaf: c.certificate}},
 		RootCAs:      roots,
 		ClientCAs:    roots,
 		ClientAuth:   tls.RequireAndVerifyClientCert,

@@ -44,6 +44,9 @@ func ParseRole(name string) (Role, error) {
 type Peer struct {
 	Role Role
 	Name string
+	// IsMember is set for a client whose certificate a metadata server issued. Its Name is its public
+	// key in hexadecimal. A client that the authority itself certified administers the cluster.
+	IsMember bool
 }
 
 // Conn is a byte stream to a peer. Close does not block, and interrupts Read and Write.

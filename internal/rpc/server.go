@@ -30,6 +30,8 @@ type Server struct {
 	connCount   atomic.Int64
 	queuedBytes atomic.Int64
 	usageByRole [RoleClient + 1]usage
+	authorizer  Authorizer
+	conns       sync.Map // of *serverConn keys
 
 	// mutex orders Serve against Close, and serializes the copy-on-write updates of handlers.
 	mutex sync.Mutex

@@ -37,6 +37,8 @@ func serveConn(server *Server, conn Conn, peer Peer, observer Observer) error {
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	c := &serverConn{server: server, conn: conn, peer: peer, observer: observer, ctx: ctx, unansweredTime: time.Now()}
+	server.conns.Store(c, nil)
+	defer server.conns.Delete(c)
 	c.sender.initialize(&server.queuedBytes)
 	defer c.sender.close()
 	c.sender.start(conn)
@@ -171,7 +173,7 @@ func (call *serverCall) dispatch(payload []byte) {
 	if observer := call.conn.observer; observer != nil {
 		observer(call.conn.peer, call.handler.name, request)
 	}
-	call.handler.dispatch(call, request)
+	call.dispatchIfAuthorized(request)
 }
 
 func (call *serverCall) newContext() (context.Context, context.CancelFunc) {

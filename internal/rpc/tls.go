@@ -2,9 +2,11 @@ package rpc
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/hex"
 	"errors"
 	"net"
 	"time"
@@ -24,6 +26,25 @@ func ParseSubject(subject pkix.Name) (Peer, error) {
 	}
 	role, err := ParseRole(subject.OrganizationalUnit[0])
 	return Peer{Role: role, Name: subject.CommonName}, err
+}
+
+// ParseChain returns the identity in a verified chain that ends with the authority. A certificate that
+// the authority did not issue itself can only be a member's, and is known by its key alone.
+func ParseChain(chain []*x509.Certificate) (Peer, error) {
+	peer, err := ParseSubject(chain[0].Subject)
+	if err != nil || len(chain) <= 2 {
+		return peer, err
+	}
+	key, ok := chain[0].PublicKey.(ed25519.PublicKey)
+	if !ok || peer.Role != RoleClient {
+		return Peer{}, errcode.New(errcode.PermissionDenied, "certificate %q was issued by a server, but is not a client's Ed25519 certificate", chain[0].Subject)
+	}
+	return NewMemberPeer(key), nil
+}
+
+// NewMemberPeer returns the identity of the member device with the given public key.
+func NewMemberPeer(key []byte) Peer {
+	return Peer{Role: RoleClient, Name: hex.EncodeToString(key), IsMember: true}
 }
 
 // NewTLSNetwork returns a Network over TCP. Whatever config says, it uses TLS 1.3 and requires a
@@ -92,7 +113,7 @@ func (c *tlsConn) Handshake(ctx context.Context) (Peer, error) {
 		return Peer{}, classifyTLSError(err)
 	}
 	c.socket.buffered = true
-	return ParseSubject(c.ConnectionState().PeerCertificates[0].Subject)
+	return ParseChain(c.ConnectionState().VerifiedChains[0])
 }
 
 // Read classifies errors, because in TLS 1.3 a client learns that its certificate was refused only

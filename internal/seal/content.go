@@ -11,6 +11,14 @@ import (
 // SealedLengthSize is the size of every sealed length.
 const SealedLengthSize = 8 + format.SealOverhead
 
+// GetEpoch returns the key epoch that a sealed value claims, or 0 if it is too short to have one.
+func GetEpoch(sealed []byte) uint32 {
+	if len(sealed) < format.SealOverhead {
+		return 0
+	}
+	return binary.BigEndian.Uint32(sealed)
+}
+
 // SealBlock seals the format.BlockSize bytes of plaintext into the format.SealedBlockSize bytes of
 // destination, which must not overlap plaintext. It does not allocate.
 func (f *FileKeys) SealBlock(destination, plaintext []byte, blockIndex uint64, id format.WriteID) {

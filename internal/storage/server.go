@@ -31,6 +31,8 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/blindfs/blindfs/internal/access"
+	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/metaclient"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/storage/fragment"
@@ -108,6 +110,9 @@ func Start(config Config) (*Server, error) {
 	s.stalls.initialize()
 	s.closeOnce = sync.OnceValue(s.close)
 
+	gate := access.NewGate(s.rpcServer, s.readAccess, config.Logger)
+	s.tasks.Go(func() { gate.Run(s.ctx) })
+	wire.RefreshStorageAccess.Handle(s.rpcServer, gate.HandleRefresh)
 	wire.Put.HandleBorrowed(s.rpcServer, s.handlePut)
 	wire.Get.HandleInline(s.rpcServer, s.handleGet)
 	wire.ReportDamage.Handle(s.rpcServer, s.handleReportDamage)
@@ -198,6 +203,15 @@ func (s *Server) close() error {
 	s.tasks.Wait()
 	s.pool.Close()
 	return s.store.Close()
+}
+
+// readAccess is the access.Source. It answers only once the metadata servers are known to be those of
+// the directory's cluster.
+func (s *Server) readAccess(ctx context.Context, query *wire.ReadAccessRequest) (*wire.ReadAccessResponse, error) {
+	if _, err := s.getAssignment(ctx); err != nil {
+		return nil, err
+	}
+	return callMeta(ctx, s, format.ClusterGroup, wire.ReadAccess, query)
 }
 
 // callMeta calls the leader of a Raft group within CallTimeout.

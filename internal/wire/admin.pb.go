@@ -779,7 +779,7 @@ func (x *DrainServerRequest) GetCancel() bool {
 	return false
 }
 
-// ListVolumesRequest reads one page of the volumes, in order of name.
+// ListVolumesRequest reads one page of the caller's volumes, in order of name.
 type ListVolumesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last name of the previous page; empty for the first.

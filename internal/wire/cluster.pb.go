@@ -27,6 +27,8 @@ type ClusterInfo struct {
 	ShardCount    uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	MetaAddresses []string               `protobuf:"bytes,2,rep,name=meta_addresses,json=metaAddresses,proto3" json:"meta_addresses,omitempty"`
 	Placement     *PlacementMap          `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
+	// The certificate names of the servers at meta_addresses.
+	MetaNames     []string `protobuf:"bytes,10,rep,name=meta_names,json=metaNames,proto3" json:"meta_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -78,6 +80,13 @@ func (x *ClusterInfo) GetMetaAddresses() []string {
 func (x *ClusterInfo) GetPlacement() *PlacementMap {
 	if x != nil {
 		return x.Placement
+	}
+	return nil
+}
+
+func (x *ClusterInfo) GetMetaNames() []string {
+	if x != nil {
+		return x.MetaNames
 	}
 	return nil
 }
@@ -484,8 +493,16 @@ type Volume struct {
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	BlockSize uint32                 `protobuf:"varint,3,opt,name=block_size,json=blockSize,proto3" json:"block_size,omitempty"`
 	KeyEpoch  uint32                 `protobuf:"varint,4,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
-	// The records of the signed hash chain, oldest first. Only clients interpret them.
-	Keyring       [][]byte `protobuf:"bytes,5,rep,name=keyring,proto3" json:"keyring,omitempty"`
+	// The records of the signed hash chain, oldest first. Absent in a listing.
+	Keyring [][]byte `protobuf:"bytes,5,rep,name=keyring,proto3" json:"keyring,omitempty"`
+	// The signed approvals that have added administrators during this epoch, oldest first.
+	Delegations [][]byte `protobuf:"bytes,6,rep,name=delegations,proto3" json:"delegations,omitempty"`
+	// Selects the grants of this epoch.
+	KeyCommitment []byte `protobuf:"bytes,7,opt,name=key_commitment,json=keyCommitment,proto3" json:"key_commitment,omitempty"`
+	// In the reply to GetVolume: the requested device's grant, if it has one.
+	Grant []byte `protobuf:"bytes,8,opt,name=grant,proto3" json:"grant,omitempty"`
+	// In CreateVolume: the first members, with all fields. A restored volume has its old ones.
+	Members       []*Member `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,9 +572,41 @@ func (x *Volume) GetKeyring() [][]byte {
 	return nil
 }
 
+func (x *Volume) GetDelegations() [][]byte {
+	if x != nil {
+		return x.Delegations
+	}
+	return nil
+}
+
+func (x *Volume) GetKeyCommitment() []byte {
+	if x != nil {
+		return x.KeyCommitment
+	}
+	return nil
+}
+
+func (x *Volume) GetGrant() []byte {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+func (x *Volume) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// GetVolumeRequest reads a volume, with as many keyring records as fit in one reply.
 type GetVolumeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	DeviceKey []byte                 `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	// The number of records to skip.
+	AfterEpoch    uint32 `protobuf:"varint,3,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +648,20 @@ func (x *GetVolumeRequest) GetName() string {
 	return ""
 }
 
+func (x *GetVolumeRequest) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+func (x *GetVolumeRequest) GetAfterEpoch() uint32 {
+	if x != nil {
+		return x.AfterEpoch
+	}
+	return 0
+}
+
 // ClusterCommand is a Raft command of the cluster group. Exactly one field is set.
 type ClusterCommand struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -608,7 +671,8 @@ type ClusterCommand struct {
 	EndSessions  []uint64 `protobuf:"varint,2,rep,packed,name=end_sessions,json=endSessions,proto3" json:"end_sessions,omitempty"`
 	CreateVolume *Volume  `protobuf:"bytes,3,opt,name=create_volume,json=createVolume,proto3" json:"create_volume,omitempty"`
 	// Applies only if its epoch is one more than the current map's.
-	SetPlacement  *PlacementMap `protobuf:"bytes,4,opt,name=set_placement,json=setPlacement,proto3" json:"set_placement,omitempty"`
+	SetPlacement  *PlacementMap  `protobuf:"bytes,4,opt,name=set_placement,json=setPlacement,proto3" json:"set_placement,omitempty"`
+	Member        *MemberCommand `protobuf:"bytes,10,opt,name=member,proto3" json:"member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -678,16 +742,26 @@ func (x *ClusterCommand) GetSetPlacement() *PlacementMap {
 	return nil
 }
 
+func (x *ClusterCommand) GetMember() *MemberCommand {
+	if x != nil {
+		return x.Member
+	}
+	return nil
+}
+
 var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\ablindfs\x1a\vquota.proto\"\x8a\x01\n" +
+	"\rcluster.proto\x12\ablindfs\x1a\vquota.proto\x1a\rkeyring.proto\x1a\rmembers.proto\"\xa9\x01\n" +
 	"\vClusterInfo\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12%\n" +
 	"\x0emeta_addresses\x18\x02 \x03(\tR\rmetaAddresses\x123\n" +
-	"\tplacement\x18\x03 \x01(\v2\x15.blindfs.PlacementMapR\tplacement\"\xa6\x01\n" +
+	"\tplacement\x18\x03 \x01(\v2\x15.blindfs.PlacementMapR\tplacement\x12\x1d\n" +
+	"\n" +
+	"meta_names\x18\n" +
+	" \x03(\tR\tmetaNames\"\xa6\x01\n" +
 	"\fPlacementMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\aservers\x18\x02 \x03(\v2\x16.blindfs.StorageServerR\aservers\x12/\n" +
@@ -716,22 +790,32 @@ const file_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"highest_id\x18\x02 \x01(\x04R\thighestId\x12\x10\n" +
-	"\x03ids\x18\x03 \x03(\x04R\x03ids\"\x82\x01\n" +
+	"\x03ids\x18\x03 \x03(\x04R\x03ids\"\x8c\x02\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"block_size\x18\x03 \x01(\rR\tblockSize\x12\x1b\n" +
 	"\tkey_epoch\x18\x04 \x01(\rR\bkeyEpoch\x12\x18\n" +
-	"\akeyring\x18\x05 \x03(\fR\akeyring\"&\n" +
+	"\akeyring\x18\x05 \x03(\fR\akeyring\x12 \n" +
+	"\vdelegations\x18\x06 \x03(\fR\vdelegations\x12%\n" +
+	"\x0ekey_commitment\x18\a \x01(\fR\rkeyCommitment\x12\x14\n" +
+	"\x05grant\x18\b \x01(\fR\x05grant\x12)\n" +
+	"\amembers\x18\t \x03(\v2\x0f.blindfs.MemberR\amembers\"f\n" +
 	"\x10GetVolumeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x8b\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1f\n" +
+	"\vafter_epoch\x18\x03 \x01(\rR\n" +
+	"afterEpoch\"\xbb\x02\n" +
 	"\x0eClusterCommand\x12+\n" +
 	"\tset_quota\x18\x1e \x01(\v2\x0e.blindfs.QuotaR\bsetQuota\x12&\n" +
 	"\fopen_session\x18\x01 \x01(\tH\x00R\vopenSession\x88\x01\x01\x12!\n" +
 	"\fend_sessions\x18\x02 \x03(\x04R\vendSessions\x124\n" +
 	"\rcreate_volume\x18\x03 \x01(\v2\x0f.blindfs.VolumeR\fcreateVolume\x12:\n" +
-	"\rset_placement\x18\x04 \x01(\v2\x15.blindfs.PlacementMapR\fsetPlacementB\x0f\n" +
+	"\rset_placement\x18\x04 \x01(\v2\x15.blindfs.PlacementMapR\fsetPlacement\x12.\n" +
+	"\x06member\x18\n" +
+	" \x01(\v2\x16.blindfs.MemberCommandR\x06memberB\x0f\n" +
 	"\r_open_sessionB*Z(github.com/blindfs/blindfs/internal/wireb\x06proto3"
 
 var (
@@ -758,20 +842,24 @@ var file_cluster_proto_goTypes = []any{
 	(*Volume)(nil),           // 7: blindfs.Volume
 	(*GetVolumeRequest)(nil), // 8: blindfs.GetVolumeRequest
 	(*ClusterCommand)(nil),   // 9: blindfs.ClusterCommand
-	(*Quota)(nil),            // 10: blindfs.Quota
+	(*Member)(nil),           // 10: blindfs.Member
+	(*Quota)(nil),            // 11: blindfs.Quota
+	(*MemberCommand)(nil),    // 12: blindfs.MemberCommand
 }
 var file_cluster_proto_depIdxs = []int32{
 	1,  // 0: blindfs.ClusterInfo.placement:type_name -> blindfs.PlacementMap
 	2,  // 1: blindfs.PlacementMap.servers:type_name -> blindfs.StorageServer
 	3,  // 2: blindfs.PlacementMap.groups:type_name -> blindfs.PlacementGroup
-	10, // 3: blindfs.ClusterCommand.set_quota:type_name -> blindfs.Quota
-	7,  // 4: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
-	1,  // 5: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	10, // 3: blindfs.Volume.members:type_name -> blindfs.Member
+	11, // 4: blindfs.ClusterCommand.set_quota:type_name -> blindfs.Quota
+	7,  // 5: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
+	1,  // 6: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
+	12, // 7: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -780,6 +868,8 @@ func file_cluster_proto_init() {
 		return
 	}
 	file_quota_proto_init()
+	file_keyring_proto_init()
+	file_members_proto_init()
 	file_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -150,8 +150,10 @@ type FileState struct {
 	// The number of block versions that the file keeps on storage. Those that are cut or only pinned
 	// count until they are swept.
 	StoredBlockCount uint64 `protobuf:"varint,15,opt,name=stored_block_count,json=storedBlockCount,proto3" json:"stored_block_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The number of newest generations that only resealed the contents.
+	ResealCount   uint64 `protobuf:"varint,20,opt,name=reseal_count,json=resealCount,proto3" json:"reseal_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileState) Reset() {
@@ -222,6 +224,13 @@ func (x *FileState) GetCommitTimeNs() int64 {
 func (x *FileState) GetStoredBlockCount() uint64 {
 	if x != nil {
 		return x.StoredBlockCount
+	}
+	return 0
+}
+
+func (x *FileState) GetResealCount() uint64 {
+	if x != nil {
+		return x.ResealCount
 	}
 	return 0
 }
@@ -837,6 +846,8 @@ type CommitRequest struct {
 	Combined []*CombinedOperation `protobuf:"bytes,9,rep,name=combined,proto3" json:"combined,omitempty"`
 	// The lease under which the commit was prepared, or 0. It affects admission, never safety.
 	Lease uint64 `protobuf:"fixed64,10,opt,name=lease,proto3" json:"lease,omitempty"`
+	// The plaintext is unchanged, so the commit time is kept.
+	Reseal bool `protobuf:"varint,20,opt,name=reseal,proto3" json:"reseal,omitempty"`
 	// Unless RELAY_NONE, sealed_blocks holds the blocks of all extents, and the server puts them before
 	// it proposes the commit. They never enter the Raft log.
 	Relay        RelayMode `protobuf:"varint,11,opt,name=relay,proto3,enum=blindfs.RelayMode" json:"relay,omitempty"`
@@ -947,6 +958,13 @@ func (x *CommitRequest) GetLease() uint64 {
 		return x.Lease
 	}
 	return 0
+}
+
+func (x *CommitRequest) GetReseal() bool {
+	if x != nil {
+		return x.Reseal
+	}
+	return false
 }
 
 func (x *CommitRequest) GetRelay() RelayMode {
@@ -1521,7 +1539,7 @@ var File_file_proto protoreflect.FileDescriptor
 const file_file_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"file.proto\x12\ablindfs\x1a\fcommon.proto\"\xe9\x01\n" +
+	"file.proto\x12\ablindfs\x1a\fcommon.proto\"\x8c\x02\n" +
 	"\tFileState\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1531,7 +1549,8 @@ const file_file_proto_rawDesc = "" +
 	"\redge_write_id\x18\x03 \x01(\fR\vedgeWriteId\x12#\n" +
 	"\rsealed_length\x18\x04 \x01(\fR\fsealedLength\x12$\n" +
 	"\x0ecommit_time_ns\x18\x05 \x01(\x03R\fcommitTimeNs\x12,\n" +
-	"\x12stored_block_count\x18\x0f \x01(\x04R\x10storedBlockCount\"\xab\x01\n" +
+	"\x12stored_block_count\x18\x0f \x01(\x04R\x10storedBlockCount\x12!\n" +
+	"\freseal_count\x18\x14 \x01(\x04R\vresealCount\"\xab\x01\n" +
 	"\x06Extent\x12\x1f\n" +
 	"\vfirst_block\x18\x01 \x01(\x04R\n" +
 	"firstBlock\x12\x1f\n" +
@@ -1579,7 +1598,7 @@ const file_file_proto_rawDesc = "" +
 	"\fUnpinRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12 \n" +
-	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\x99\x04\n" +
+	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xb1\x04\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
@@ -1591,7 +1610,8 @@ const file_file_proto_rawDesc = "" +
 	"\rsealed_result\x18\b \x01(\fR\fsealedResult\x126\n" +
 	"\bcombined\x18\t \x03(\v2\x1a.blindfs.CombinedOperationR\bcombined\x12\x14\n" +
 	"\x05lease\x18\n" +
-	" \x01(\x06R\x05lease\x12(\n" +
+	" \x01(\x06R\x05lease\x12\x16\n" +
+	"\x06reseal\x18\x14 \x01(\bR\x06reseal\x12(\n" +
 	"\x05relay\x18\v \x01(\x0e2\x12.blindfs.RelayModeR\x05relay\x12#\n" +
 	"\rsealed_blocks\x18\f \x01(\fR\fsealedBlocks\x12\x1f\n" +
 	"\vuse_reserve\x18\r \x01(\bR\n" +

@@ -49,6 +49,13 @@ func (m *FileState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResealCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResealCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.StoredBlockCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredBlockCount))
 		i--
@@ -636,6 +643,18 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Reseal {
+		i--
+		if m.Reseal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Hole != nil {
 		size, err := m.Hole.MarshalToSizedBufferVT(dAtA[:i])
@@ -1281,6 +1300,9 @@ func (m *FileState) SizeVT() (n int) {
 	if m.StoredBlockCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoredBlockCount))
 	}
+	if m.ResealCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResealCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1549,6 +1571,9 @@ func (m *CommitRequest) SizeVT() (n int) {
 	if m.Hole != nil {
 		l = m.Hole.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Reseal {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1902,6 +1927,25 @@ func (m *FileState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StoredBlockCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResealCount", wireType)
+			}
+			m.ResealCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResealCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3534,6 +3578,26 @@ func (m *CommitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reseal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reseal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

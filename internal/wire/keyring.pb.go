@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Role is what a device may do in a volume. Each role includes the lower ones.
+type Role int32
+
+const (
+	Role_NONE   Role = 0
+	Role_READER Role = 1
+	Role_WRITER Role = 2
+	Role_ADMIN  Role = 3
+)
+
+// Enum value maps for Role.
+var (
+	Role_name = map[int32]string{
+		0: "NONE",
+		1: "READER",
+		2: "WRITER",
+		3: "ADMIN",
+	}
+	Role_value = map[string]int32{
+		"NONE":   0,
+		"READER": 1,
+		"WRITER": 2,
+		"ADMIN":  3,
+	}
+)
+
+func (x Role) Enum() *Role {
+	p := new(Role)
+	*p = x
+	return p
+}
+
+func (x Role) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Role) Descriptor() protoreflect.EnumDescriptor {
+	return file_keyring_proto_enumTypes[0].Descriptor()
+}
+
+func (Role) Type() protoreflect.EnumType {
+	return &file_keyring_proto_enumTypes[0]
+}
+
+func (x Role) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Role.Descriptor instead.
+func (Role) EnumDescriptor() ([]byte, []int) {
+	return file_keyring_proto_rawDescGZIP(), []int{0}
+}
+
 // KeyringRecord starts a key epoch of a volume. An element of Volume.keyring is an encoded
 // KeyringRecord followed by its Ed25519 signature.
 type KeyringRecord struct {
@@ -35,10 +88,18 @@ type KeyringRecord struct {
 	// Identifies the epoch key, so that a grant needs no signature of its own.
 	KeyCommitment []byte `protobuf:"bytes,7,opt,name=key_commitment,json=keyCommitment,proto3" json:"key_commitment,omitempty"`
 	// The key of the previous epoch, sealed under the key of this one. Empty in the first record.
-	SealedPreviousKey []byte      `protobuf:"bytes,8,opt,name=sealed_previous_key,json=sealedPreviousKey,proto3" json:"sealed_previous_key,omitempty"`
-	Grants            []*KeyGrant `protobuf:"bytes,9,rep,name=grants,proto3" json:"grants,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	SealedPreviousKey []byte `protobuf:"bytes,8,opt,name=sealed_previous_key,json=sealedPreviousKey,proto3" json:"sealed_previous_key,omitempty"`
+	// The root key, an administrator of the previous epoch, or one that `delegations` adds.
+	Signer []byte `protobuf:"bytes,9,opt,name=signer,proto3" json:"signer,omitempty"`
+	// The signed approvals that added administrators during the previous epoch, oldest first. In the
+	// first record: the creator's approval for the organization.
+	Delegations [][]byte `protobuf:"bytes,10,rep,name=delegations,proto3" json:"delegations,omitempty"`
+	// The device keys that cease to be administrators.
+	RemovedAdministrators [][]byte `protobuf:"bytes,11,rep,name=removed_administrators,json=removedAdministrators,proto3" json:"removed_administrators,omitempty"`
+	// SHA-256 over the SHA-256 of each member device's signed approval, in order of device key.
+	MemberHash    []byte `protobuf:"bytes,12,opt,name=member_hash,json=memberHash,proto3" json:"member_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyringRecord) Reset() {
@@ -127,38 +188,71 @@ func (x *KeyringRecord) GetSealedPreviousKey() []byte {
 	return nil
 }
 
-func (x *KeyringRecord) GetGrants() []*KeyGrant {
+func (x *KeyringRecord) GetSigner() []byte {
 	if x != nil {
-		return x.Grants
+		return x.Signer
 	}
 	return nil
 }
 
-// KeyGrant is an epoch key that is encrypted to one recipient.
-type KeyGrant struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// SHA-256 of the recipient in its "age1pq1" encoding.
-	RecipientHash []byte `protobuf:"bytes,1,opt,name=recipient_hash,json=recipientHash,proto3" json:"recipient_hash,omitempty"`
-	// An age file.
-	WrappedKey    []byte `protobuf:"bytes,2,opt,name=wrapped_key,json=wrappedKey,proto3" json:"wrapped_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+func (x *KeyringRecord) GetDelegations() [][]byte {
+	if x != nil {
+		return x.Delegations
+	}
+	return nil
 }
 
-func (x *KeyGrant) Reset() {
-	*x = KeyGrant{}
+func (x *KeyringRecord) GetRemovedAdministrators() [][]byte {
+	if x != nil {
+		return x.RemovedAdministrators
+	}
+	return nil
+}
+
+func (x *KeyringRecord) GetMemberHash() []byte {
+	if x != nil {
+		return x.MemberHash
+	}
+	return nil
+}
+
+// Approval gives a device a role in a volume. It is stored as its encoding followed by its Ed25519
+// signature. Under another signature context it is the offer in an invitation.
+type Approval struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// 0 in an approval for the organization, which allows the device to create volumes.
+	VolumeId uint64 `protobuf:"fixed64,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	// The key epoch in which it was signed; 0 before the first record.
+	Epoch      uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Signer     []byte `protobuf:"bytes,4,opt,name=signer,proto3" json:"signer,omitempty"`
+	MemberName string `protobuf:"bytes,5,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
+	Role       Role   `protobuf:"varint,6,opt,name=role,proto3,enum=blindfs.Role" json:"role,omitempty"`
+	// The device's Ed25519 public key. In an offer: the invitation's own.
+	DeviceKey  []byte `protobuf:"bytes,7,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	DeviceName string `protobuf:"bytes,8,opt,name=device_name,json=deviceName,proto3" json:"device_name,omitempty"`
+	// SHA-256 of the device's age recipient in its "age1pq1" encoding.
+	RecipientHash []byte `protobuf:"bytes,9,opt,name=recipient_hash,json=recipientHash,proto3" json:"recipient_hash,omitempty"`
+	// Offers only.
+	ExpiryUnixSeconds int64 `protobuf:"varint,10,opt,name=expiry_unix_seconds,json=expiryUnixSeconds,proto3" json:"expiry_unix_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Approval) Reset() {
+	*x = Approval{}
 	mi := &file_keyring_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *KeyGrant) String() string {
+func (x *Approval) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*KeyGrant) ProtoMessage() {}
+func (*Approval) ProtoMessage() {}
 
-func (x *KeyGrant) ProtoReflect() protoreflect.Message {
+func (x *Approval) ProtoReflect() protoreflect.Message {
 	mi := &file_keyring_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -170,30 +264,284 @@ func (x *KeyGrant) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use KeyGrant.ProtoReflect.Descriptor instead.
-func (*KeyGrant) Descriptor() ([]byte, []int) {
+// Deprecated: Use Approval.ProtoReflect.Descriptor instead.
+func (*Approval) Descriptor() ([]byte, []int) {
 	return file_keyring_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *KeyGrant) GetRecipientHash() []byte {
+func (x *Approval) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Approval) GetVolumeId() uint64 {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *Approval) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Approval) GetSigner() []byte {
+	if x != nil {
+		return x.Signer
+	}
+	return nil
+}
+
+func (x *Approval) GetMemberName() string {
+	if x != nil {
+		return x.MemberName
+	}
+	return ""
+}
+
+func (x *Approval) GetRole() Role {
+	if x != nil {
+		return x.Role
+	}
+	return Role_NONE
+}
+
+func (x *Approval) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+func (x *Approval) GetDeviceName() string {
+	if x != nil {
+		return x.DeviceName
+	}
+	return ""
+}
+
+func (x *Approval) GetRecipientHash() []byte {
 	if x != nil {
 		return x.RecipientHash
 	}
 	return nil
 }
 
-func (x *KeyGrant) GetWrappedKey() []byte {
+func (x *Approval) GetExpiryUnixSeconds() int64 {
 	if x != nil {
-		return x.WrappedKey
+		return x.ExpiryUnixSeconds
+	}
+	return 0
+}
+
+// Member is one device of a member of a volume. Each message says which fields it carries.
+type Member struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Approval  []byte                 `protobuf:"bytes,1,opt,name=approval,proto3" json:"approval,omitempty"`
+	Recipient string                 `protobuf:"bytes,2,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	// The epoch key as an age file.
+	Grant         []byte `protobuf:"bytes,3,opt,name=grant,proto3" json:"grant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Member) Reset() {
+	*x = Member{}
+	mi := &file_keyring_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Member) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Member) ProtoMessage() {}
+
+func (x *Member) ProtoReflect() protoreflect.Message {
+	mi := &file_keyring_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Member.ProtoReflect.Descriptor instead.
+func (*Member) Descriptor() ([]byte, []int) {
+	return file_keyring_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Member) GetApproval() []byte {
+	if x != nil {
+		return x.Approval
 	}
 	return nil
+}
+
+func (x *Member) GetRecipient() string {
+	if x != nil {
+		return x.Recipient
+	}
+	return ""
+}
+
+func (x *Member) GetGrant() []byte {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+// InvitationSecret is what an administrator hands to a future member. No server sees it.
+type InvitationSecret struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	MetaAddresses []string               `protobuf:"bytes,2,rep,name=meta_addresses,json=metaAddresses,proto3" json:"meta_addresses,omitempty"`
+	// DER encodings: the cluster's authority, and the chain that certifies the invitation's key.
+	Authority    []byte   `protobuf:"bytes,3,opt,name=authority,proto3" json:"authority,omitempty"`
+	Certificates [][]byte `protobuf:"bytes,4,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	// The seed of the invitation's Ed25519 key.
+	Seed       []byte `protobuf:"bytes,5,opt,name=seed,proto3" json:"seed,omitempty"`
+	RootKey    []byte `protobuf:"bytes,6,opt,name=root_key,json=rootKey,proto3" json:"root_key,omitempty"`
+	VolumeId   uint64 `protobuf:"fixed64,7,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	VolumeName string `protobuf:"bytes,8,opt,name=volume_name,json=volumeName,proto3" json:"volume_name,omitempty"`
+	MemberName string `protobuf:"bytes,9,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
+	// The inviter's newest keyring record. The member refuses a keyring without it.
+	HeadEpoch         uint32 `protobuf:"varint,10,opt,name=head_epoch,json=headEpoch,proto3" json:"head_epoch,omitempty"`
+	HeadHash          []byte `protobuf:"bytes,11,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
+	ExpiryUnixSeconds int64  `protobuf:"varint,12,opt,name=expiry_unix_seconds,json=expiryUnixSeconds,proto3" json:"expiry_unix_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *InvitationSecret) Reset() {
+	*x = InvitationSecret{}
+	mi := &file_keyring_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InvitationSecret) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InvitationSecret) ProtoMessage() {}
+
+func (x *InvitationSecret) ProtoReflect() protoreflect.Message {
+	mi := &file_keyring_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InvitationSecret.ProtoReflect.Descriptor instead.
+func (*InvitationSecret) Descriptor() ([]byte, []int) {
+	return file_keyring_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *InvitationSecret) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *InvitationSecret) GetMetaAddresses() []string {
+	if x != nil {
+		return x.MetaAddresses
+	}
+	return nil
+}
+
+func (x *InvitationSecret) GetAuthority() []byte {
+	if x != nil {
+		return x.Authority
+	}
+	return nil
+}
+
+func (x *InvitationSecret) GetCertificates() [][]byte {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
+func (x *InvitationSecret) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
+}
+
+func (x *InvitationSecret) GetRootKey() []byte {
+	if x != nil {
+		return x.RootKey
+	}
+	return nil
+}
+
+func (x *InvitationSecret) GetVolumeId() uint64 {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *InvitationSecret) GetVolumeName() string {
+	if x != nil {
+		return x.VolumeName
+	}
+	return ""
+}
+
+func (x *InvitationSecret) GetMemberName() string {
+	if x != nil {
+		return x.MemberName
+	}
+	return ""
+}
+
+func (x *InvitationSecret) GetHeadEpoch() uint32 {
+	if x != nil {
+		return x.HeadEpoch
+	}
+	return 0
+}
+
+func (x *InvitationSecret) GetHeadHash() []byte {
+	if x != nil {
+		return x.HeadHash
+	}
+	return nil
+}
+
+func (x *InvitationSecret) GetExpiryUnixSeconds() int64 {
+	if x != nil {
+		return x.ExpiryUnixSeconds
+	}
+	return 0
 }
 
 var File_keyring_proto protoreflect.FileDescriptor
 
 const file_keyring_proto_rawDesc = "" +
 	"\n" +
-	"\rkeyring.proto\x12\ablindfs\"\xc3\x02\n" +
+	"\rkeyring.proto\x12\ablindfs\"\xaa\x03\n" +
 	"\rKeyringRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x1b\n" +
@@ -204,12 +552,56 @@ const file_keyring_proto_rawDesc = "" +
 	"block_size\x18\x05 \x01(\rR\tblockSize\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\rR\x05epoch\x12%\n" +
 	"\x0ekey_commitment\x18\a \x01(\fR\rkeyCommitment\x12.\n" +
-	"\x13sealed_previous_key\x18\b \x01(\fR\x11sealedPreviousKey\x12)\n" +
-	"\x06grants\x18\t \x03(\v2\x11.blindfs.KeyGrantR\x06grants\"R\n" +
-	"\bKeyGrant\x12%\n" +
-	"\x0erecipient_hash\x18\x01 \x01(\fR\rrecipientHash\x12\x1f\n" +
-	"\vwrapped_key\x18\x02 \x01(\fR\n" +
-	"wrappedKeyB*Z(github.com/blindfs/blindfs/internal/wireb\x06proto3"
+	"\x13sealed_previous_key\x18\b \x01(\fR\x11sealedPreviousKey\x12\x16\n" +
+	"\x06signer\x18\t \x01(\fR\x06signer\x12 \n" +
+	"\vdelegations\x18\n" +
+	" \x03(\fR\vdelegations\x125\n" +
+	"\x16removed_administrators\x18\v \x03(\fR\x15removedAdministrators\x12\x1f\n" +
+	"\vmember_hash\x18\f \x01(\fR\n" +
+	"memberHash\"\xca\x02\n" +
+	"\bApproval\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1b\n" +
+	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x16\n" +
+	"\x06signer\x18\x04 \x01(\fR\x06signer\x12\x1f\n" +
+	"\vmember_name\x18\x05 \x01(\tR\n" +
+	"memberName\x12!\n" +
+	"\x04role\x18\x06 \x01(\x0e2\r.blindfs.RoleR\x04role\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\a \x01(\fR\tdeviceKey\x12\x1f\n" +
+	"\vdevice_name\x18\b \x01(\tR\n" +
+	"deviceName\x12%\n" +
+	"\x0erecipient_hash\x18\t \x01(\fR\rrecipientHash\x12.\n" +
+	"\x13expiry_unix_seconds\x18\n" +
+	" \x01(\x03R\x11expiryUnixSeconds\"X\n" +
+	"\x06Member\x12\x1a\n" +
+	"\bapproval\x18\x01 \x01(\fR\bapproval\x12\x1c\n" +
+	"\trecipient\x18\x02 \x01(\tR\trecipient\x12\x14\n" +
+	"\x05grant\x18\x03 \x01(\fR\x05grant\"\x8f\x03\n" +
+	"\x10InvitationSecret\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
+	"\x0emeta_addresses\x18\x02 \x03(\tR\rmetaAddresses\x12\x1c\n" +
+	"\tauthority\x18\x03 \x01(\fR\tauthority\x12\"\n" +
+	"\fcertificates\x18\x04 \x03(\fR\fcertificates\x12\x12\n" +
+	"\x04seed\x18\x05 \x01(\fR\x04seed\x12\x19\n" +
+	"\broot_key\x18\x06 \x01(\fR\arootKey\x12\x1b\n" +
+	"\tvolume_id\x18\a \x01(\x06R\bvolumeId\x12\x1f\n" +
+	"\vvolume_name\x18\b \x01(\tR\n" +
+	"volumeName\x12\x1f\n" +
+	"\vmember_name\x18\t \x01(\tR\n" +
+	"memberName\x12\x1d\n" +
+	"\n" +
+	"head_epoch\x18\n" +
+	" \x01(\rR\theadEpoch\x12\x1b\n" +
+	"\thead_hash\x18\v \x01(\fR\bheadHash\x12.\n" +
+	"\x13expiry_unix_seconds\x18\f \x01(\x03R\x11expiryUnixSeconds*3\n" +
+	"\x04Role\x12\b\n" +
+	"\x04NONE\x10\x00\x12\n" +
+	"\n" +
+	"\x06READER\x10\x01\x12\n" +
+	"\n" +
+	"\x06WRITER\x10\x02\x12\t\n" +
+	"\x05ADMIN\x10\x03B*Z(github.com/blindfs/blindfs/internal/wireb\x06proto3"
 
 var (
 	file_keyring_proto_rawDescOnce sync.Once
@@ -223,13 +615,17 @@ func file_keyring_proto_rawDescGZIP() []byte {
 	return file_keyring_proto_rawDescData
 }
 
-var file_keyring_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_keyring_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_keyring_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_keyring_proto_goTypes = []any{
-	(*KeyringRecord)(nil), // 0: blindfs.KeyringRecord
-	(*KeyGrant)(nil),      // 1: blindfs.KeyGrant
+	(Role)(0),                // 0: blindfs.Role
+	(*KeyringRecord)(nil),    // 1: blindfs.KeyringRecord
+	(*Approval)(nil),         // 2: blindfs.Approval
+	(*Member)(nil),           // 3: blindfs.Member
+	(*InvitationSecret)(nil), // 4: blindfs.InvitationSecret
 }
 var file_keyring_proto_depIdxs = []int32{
-	1, // 0: blindfs.KeyringRecord.grants:type_name -> blindfs.KeyGrant
+	0, // 0: blindfs.Approval.role:type_name -> blindfs.Role
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -247,13 +643,14 @@ func file_keyring_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyring_proto_rawDesc), len(file_keyring_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   2,
+			NumEnums:      1,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_keyring_proto_goTypes,
 		DependencyIndexes: file_keyring_proto_depIdxs,
+		EnumInfos:         file_keyring_proto_enumTypes,
 		MessageInfos:      file_keyring_proto_msgTypes,
 	}.Build()
 	File_keyring_proto = out.File

@@ -770,7 +770,7 @@ type ChangeNamespaceRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Volume    uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	Operation *OperationID           `protobuf:"bytes,2,opt,name=operation,proto3" json:"operation,omitempty"`
-	// The epoch of the sealed values. A retired one gives StaleKeyEpoch.
+	// The epoch of the sealed values. A retired one gives StaleKeyEpoch, and leaves the operation pending.
 	KeyEpoch uint32 `protobuf:"varint,3,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
@@ -779,6 +779,7 @@ type ChangeNamespaceRequest struct {
 	//	*ChangeNamespaceRequest_Remove_
 	//	*ChangeNamespaceRequest_Rename_
 	//	*ChangeNamespaceRequest_SetAttributes_
+	//	*ChangeNamespaceRequest_ResealName_
 	Change        isChangeNamespaceRequest_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -887,6 +888,15 @@ func (x *ChangeNamespaceRequest) GetSetAttributes() *ChangeNamespaceRequest_SetA
 	return nil
 }
 
+func (x *ChangeNamespaceRequest) GetResealName() *ChangeNamespaceRequest_ResealName {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeNamespaceRequest_ResealName_); ok {
+			return x.ResealName
+		}
+	}
+	return nil
+}
+
 type isChangeNamespaceRequest_Change interface {
 	isChangeNamespaceRequest_Change()
 }
@@ -911,6 +921,10 @@ type ChangeNamespaceRequest_SetAttributes_ struct {
 	SetAttributes *ChangeNamespaceRequest_SetAttributes `protobuf:"bytes,8,opt,name=set_attributes,json=setAttributes,proto3,oneof"`
 }
 
+type ChangeNamespaceRequest_ResealName_ struct {
+	ResealName *ChangeNamespaceRequest_ResealName `protobuf:"bytes,9,opt,name=reseal_name,json=resealName,proto3,oneof"`
+}
+
 func (*ChangeNamespaceRequest_Create_) isChangeNamespaceRequest_Change() {}
 
 func (*ChangeNamespaceRequest_Link_) isChangeNamespaceRequest_Change() {}
@@ -920,6 +934,8 @@ func (*ChangeNamespaceRequest_Remove_) isChangeNamespaceRequest_Change() {}
 func (*ChangeNamespaceRequest_Rename_) isChangeNamespaceRequest_Change() {}
 
 func (*ChangeNamespaceRequest_SetAttributes_) isChangeNamespaceRequest_Change() {}
+
+func (*ChangeNamespaceRequest_ResealName_) isChangeNamespaceRequest_Change() {}
 
 // NamespaceOutcome is the result of a ChangeNamespaceRequest in the slot table. Failures are stored
 // too, so that a delayed duplicate cannot apply after the client has seen one.
@@ -1458,6 +1474,59 @@ func (x *ChangeNamespaceRequest_Rename) GetNoReplace() bool {
 	return false
 }
 
+// ResealName replaces the sealed name of an entry. It does nothing unless the child is the same.
+type ChangeNamespaceRequest_ResealName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           *EntryKey              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         *EntryValue            `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeNamespaceRequest_ResealName) Reset() {
+	*x = ChangeNamespaceRequest_ResealName{}
+	mi := &file_namespace_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeNamespaceRequest_ResealName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeNamespaceRequest_ResealName) ProtoMessage() {}
+
+func (x *ChangeNamespaceRequest_ResealName) ProtoReflect() protoreflect.Message {
+	mi := &file_namespace_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeNamespaceRequest_ResealName.ProtoReflect.Descriptor instead.
+func (*ChangeNamespaceRequest_ResealName) Descriptor() ([]byte, []int) {
+	return file_namespace_proto_rawDescGZIP(), []int{10, 4}
+}
+
+func (x *ChangeNamespaceRequest_ResealName) GetKey() *EntryKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ChangeNamespaceRequest_ResealName) GetValue() *EntryValue {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 // SetAttributes fails with Conflict unless value.version is the stored version plus 1.
 type ChangeNamespaceRequest_SetAttributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1471,7 +1540,7 @@ type ChangeNamespaceRequest_SetAttributes struct {
 
 func (x *ChangeNamespaceRequest_SetAttributes) Reset() {
 	*x = ChangeNamespaceRequest_SetAttributes{}
-	mi := &file_namespace_proto_msgTypes[18]
+	mi := &file_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1552,7 @@ func (x *ChangeNamespaceRequest_SetAttributes) String() string {
 func (*ChangeNamespaceRequest_SetAttributes) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[18]
+	mi := &file_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1565,7 @@ func (x *ChangeNamespaceRequest_SetAttributes) ProtoReflect() protoreflect.Messa
 
 // Deprecated: Use ChangeNamespaceRequest_SetAttributes.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_SetAttributes) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{10, 4}
+	return file_namespace_proto_rawDescGZIP(), []int{10, 5}
 }
 
 func (x *ChangeNamespaceRequest_SetAttributes) GetFile() []byte {
@@ -1531,7 +1600,7 @@ type UpdateHoldsRequest_Hold struct {
 
 func (x *UpdateHoldsRequest_Hold) Reset() {
 	*x = UpdateHoldsRequest_Hold{}
-	mi := &file_namespace_proto_msgTypes[19]
+	mi := &file_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1612,7 @@ func (x *UpdateHoldsRequest_Hold) String() string {
 func (*UpdateHoldsRequest_Hold) ProtoMessage() {}
 
 func (x *UpdateHoldsRequest_Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[19]
+	mi := &file_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1660,7 @@ type NamespaceCommand_ReclaimOrphans struct {
 
 func (x *NamespaceCommand_ReclaimOrphans) Reset() {
 	*x = NamespaceCommand_ReclaimOrphans{}
-	mi := &file_namespace_proto_msgTypes[20]
+	mi := &file_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1672,7 @@ func (x *NamespaceCommand_ReclaimOrphans) String() string {
 func (*NamespaceCommand_ReclaimOrphans) ProtoMessage() {}
 
 func (x *NamespaceCommand_ReclaimOrphans) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[20]
+	mi := &file_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1713,7 @@ type NamespaceCommand_TrimTombstones struct {
 
 func (x *NamespaceCommand_TrimTombstones) Reset() {
 	*x = NamespaceCommand_TrimTombstones{}
-	mi := &file_namespace_proto_msgTypes[21]
+	mi := &file_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1725,7 @@ func (x *NamespaceCommand_TrimTombstones) String() string {
 func (*NamespaceCommand_TrimTombstones) ProtoMessage() {}
 
 func (x *NamespaceCommand_TrimTombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[21]
+	mi := &file_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1827,7 @@ const file_namespace_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\fR\tpageToken\"i\n" +
 	"\x15ListDirectoryResponse\x12(\n" +
 	"\x05views\x18\x01 \x03(\v2\x12.blindfs.InodeViewR\x05views\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xf2\t\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x9f\v\n" +
 	"\x16ChangeNamespaceRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x122\n" +
 	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12\x1b\n" +
@@ -1767,7 +1836,9 @@ const file_namespace_proto_rawDesc = "" +
 	"\x04link\x18\x05 \x01(\v2$.blindfs.ChangeNamespaceRequest.LinkH\x00R\x04link\x12@\n" +
 	"\x06remove\x18\x06 \x01(\v2&.blindfs.ChangeNamespaceRequest.RemoveH\x00R\x06remove\x12@\n" +
 	"\x06rename\x18\a \x01(\v2&.blindfs.ChangeNamespaceRequest.RenameH\x00R\x06rename\x12V\n" +
-	"\x0eset_attributes\x18\b \x01(\v2-.blindfs.ChangeNamespaceRequest.SetAttributesH\x00R\rsetAttributes\x1a\xd7\x01\n" +
+	"\x0eset_attributes\x18\b \x01(\v2-.blindfs.ChangeNamespaceRequest.SetAttributesH\x00R\rsetAttributes\x12M\n" +
+	"\vreseal_name\x18\t \x01(\v2*.blindfs.ChangeNamespaceRequest.ResealNameH\x00R\n" +
+	"resealName\x1a\xd7\x01\n" +
 	"\x06Create\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12'\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x13.blindfs.Inode.TypeR\x04type\x12+\n" +
@@ -1790,7 +1861,11 @@ const file_namespace_proto_rawDesc = "" +
 	"\x11destination_value\x18\x03 \x01(\v2\x13.blindfs.EntryValueR\x10destinationValue\x126\n" +
 	"\fsource_value\x18\x04 \x01(\v2\x13.blindfs.EntryValueR\vsourceValue\x12\x1d\n" +
 	"\n" +
-	"no_replace\x18\x05 \x01(\bR\tnoReplace\x1an\n" +
+	"no_replace\x18\x05 \x01(\bR\tnoReplace\x1a\\\n" +
+	"\n" +
+	"ResealName\x12#\n" +
+	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12)\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.blindfs.EntryValueR\x05value\x1an\n" +
 	"\rSetAttributes\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.blindfs.VersionedValueR\x05value\x12\x1a\n" +
@@ -1837,7 +1912,7 @@ func file_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_namespace_proto_goTypes = []any{
 	(Inode_Type)(0),                              // 0: blindfs.Inode.Type
 	(*Inode)(nil),                                // 1: blindfs.Inode
@@ -1858,49 +1933,53 @@ var file_namespace_proto_goTypes = []any{
 	(*ChangeNamespaceRequest_Link)(nil),          // 16: blindfs.ChangeNamespaceRequest.Link
 	(*ChangeNamespaceRequest_Remove)(nil),        // 17: blindfs.ChangeNamespaceRequest.Remove
 	(*ChangeNamespaceRequest_Rename)(nil),        // 18: blindfs.ChangeNamespaceRequest.Rename
-	(*ChangeNamespaceRequest_SetAttributes)(nil), // 19: blindfs.ChangeNamespaceRequest.SetAttributes
-	(*UpdateHoldsRequest_Hold)(nil),              // 20: blindfs.UpdateHoldsRequest.Hold
-	(*NamespaceCommand_ReclaimOrphans)(nil),      // 21: blindfs.NamespaceCommand.ReclaimOrphans
-	(*NamespaceCommand_TrimTombstones)(nil),      // 22: blindfs.NamespaceCommand.TrimTombstones
-	(*FileState)(nil),                            // 23: blindfs.FileState
-	(*OperationID)(nil),                          // 24: blindfs.OperationID
+	(*ChangeNamespaceRequest_ResealName)(nil),    // 19: blindfs.ChangeNamespaceRequest.ResealName
+	(*ChangeNamespaceRequest_SetAttributes)(nil), // 20: blindfs.ChangeNamespaceRequest.SetAttributes
+	(*UpdateHoldsRequest_Hold)(nil),              // 21: blindfs.UpdateHoldsRequest.Hold
+	(*NamespaceCommand_ReclaimOrphans)(nil),      // 22: blindfs.NamespaceCommand.ReclaimOrphans
+	(*NamespaceCommand_TrimTombstones)(nil),      // 23: blindfs.NamespaceCommand.TrimTombstones
+	(*FileState)(nil),                            // 24: blindfs.FileState
+	(*OperationID)(nil),                          // 25: blindfs.OperationID
 }
 var file_namespace_proto_depIdxs = []int32{
 	0,  // 0: blindfs.Inode.type:type_name -> blindfs.Inode.Type
 	2,  // 1: blindfs.Inode.attributes:type_name -> blindfs.VersionedValue
 	1,  // 2: blindfs.InodeView.inode:type_name -> blindfs.Inode
-	23, // 3: blindfs.InodeView.state:type_name -> blindfs.FileState
+	24, // 3: blindfs.InodeView.state:type_name -> blindfs.FileState
 	2,  // 4: blindfs.InodeView.extended_attributes:type_name -> blindfs.VersionedValue
 	3,  // 5: blindfs.ResolveNamesRequest.steps:type_name -> blindfs.EntryKey
 	5,  // 6: blindfs.ResolveNamesResponse.views:type_name -> blindfs.InodeView
 	5,  // 7: blindfs.ListDirectoryResponse.views:type_name -> blindfs.InodeView
-	24, // 8: blindfs.ChangeNamespaceRequest.operation:type_name -> blindfs.OperationID
+	25, // 8: blindfs.ChangeNamespaceRequest.operation:type_name -> blindfs.OperationID
 	15, // 9: blindfs.ChangeNamespaceRequest.create:type_name -> blindfs.ChangeNamespaceRequest.Create
 	16, // 10: blindfs.ChangeNamespaceRequest.link:type_name -> blindfs.ChangeNamespaceRequest.Link
 	17, // 11: blindfs.ChangeNamespaceRequest.remove:type_name -> blindfs.ChangeNamespaceRequest.Remove
 	18, // 12: blindfs.ChangeNamespaceRequest.rename:type_name -> blindfs.ChangeNamespaceRequest.Rename
-	19, // 13: blindfs.ChangeNamespaceRequest.set_attributes:type_name -> blindfs.ChangeNamespaceRequest.SetAttributes
-	5,  // 14: blindfs.NamespaceOutcome.view:type_name -> blindfs.InodeView
-	20, // 15: blindfs.UpdateHoldsRequest.holds:type_name -> blindfs.UpdateHoldsRequest.Hold
-	11, // 16: blindfs.NamespaceCommand.change:type_name -> blindfs.ChangeNamespaceRequest
-	13, // 17: blindfs.NamespaceCommand.update_holds:type_name -> blindfs.UpdateHoldsRequest
-	21, // 18: blindfs.NamespaceCommand.reclaim_orphans:type_name -> blindfs.NamespaceCommand.ReclaimOrphans
-	22, // 19: blindfs.NamespaceCommand.trim_tombstones:type_name -> blindfs.NamespaceCommand.TrimTombstones
-	0,  // 20: blindfs.ChangeNamespaceRequest.Create.type:type_name -> blindfs.Inode.Type
-	3,  // 21: blindfs.ChangeNamespaceRequest.Create.key:type_name -> blindfs.EntryKey
-	3,  // 22: blindfs.ChangeNamespaceRequest.Link.key:type_name -> blindfs.EntryKey
-	4,  // 23: blindfs.ChangeNamespaceRequest.Link.value:type_name -> blindfs.EntryValue
-	3,  // 24: blindfs.ChangeNamespaceRequest.Remove.key:type_name -> blindfs.EntryKey
-	3,  // 25: blindfs.ChangeNamespaceRequest.Rename.source:type_name -> blindfs.EntryKey
-	3,  // 26: blindfs.ChangeNamespaceRequest.Rename.destination:type_name -> blindfs.EntryKey
-	4,  // 27: blindfs.ChangeNamespaceRequest.Rename.destination_value:type_name -> blindfs.EntryValue
-	4,  // 28: blindfs.ChangeNamespaceRequest.Rename.source_value:type_name -> blindfs.EntryValue
-	2,  // 29: blindfs.ChangeNamespaceRequest.SetAttributes.value:type_name -> blindfs.VersionedValue
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	20, // 13: blindfs.ChangeNamespaceRequest.set_attributes:type_name -> blindfs.ChangeNamespaceRequest.SetAttributes
+	19, // 14: blindfs.ChangeNamespaceRequest.reseal_name:type_name -> blindfs.ChangeNamespaceRequest.ResealName
+	5,  // 15: blindfs.NamespaceOutcome.view:type_name -> blindfs.InodeView
+	21, // 16: blindfs.UpdateHoldsRequest.holds:type_name -> blindfs.UpdateHoldsRequest.Hold
+	11, // 17: blindfs.NamespaceCommand.change:type_name -> blindfs.ChangeNamespaceRequest
+	13, // 18: blindfs.NamespaceCommand.update_holds:type_name -> blindfs.UpdateHoldsRequest
+	22, // 19: blindfs.NamespaceCommand.reclaim_orphans:type_name -> blindfs.NamespaceCommand.ReclaimOrphans
+	23, // 20: blindfs.NamespaceCommand.trim_tombstones:type_name -> blindfs.NamespaceCommand.TrimTombstones
+	0,  // 21: blindfs.ChangeNamespaceRequest.Create.type:type_name -> blindfs.Inode.Type
+	3,  // 22: blindfs.ChangeNamespaceRequest.Create.key:type_name -> blindfs.EntryKey
+	3,  // 23: blindfs.ChangeNamespaceRequest.Link.key:type_name -> blindfs.EntryKey
+	4,  // 24: blindfs.ChangeNamespaceRequest.Link.value:type_name -> blindfs.EntryValue
+	3,  // 25: blindfs.ChangeNamespaceRequest.Remove.key:type_name -> blindfs.EntryKey
+	3,  // 26: blindfs.ChangeNamespaceRequest.Rename.source:type_name -> blindfs.EntryKey
+	3,  // 27: blindfs.ChangeNamespaceRequest.Rename.destination:type_name -> blindfs.EntryKey
+	4,  // 28: blindfs.ChangeNamespaceRequest.Rename.destination_value:type_name -> blindfs.EntryValue
+	4,  // 29: blindfs.ChangeNamespaceRequest.Rename.source_value:type_name -> blindfs.EntryValue
+	3,  // 30: blindfs.ChangeNamespaceRequest.ResealName.key:type_name -> blindfs.EntryKey
+	4,  // 31: blindfs.ChangeNamespaceRequest.ResealName.value:type_name -> blindfs.EntryValue
+	2,  // 32: blindfs.ChangeNamespaceRequest.SetAttributes.value:type_name -> blindfs.VersionedValue
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_namespace_proto_init() }
@@ -1916,6 +1995,7 @@ func file_namespace_proto_init() {
 		(*ChangeNamespaceRequest_Remove_)(nil),
 		(*ChangeNamespaceRequest_Rename_)(nil),
 		(*ChangeNamespaceRequest_SetAttributes_)(nil),
+		(*ChangeNamespaceRequest_ResealName_)(nil),
 	}
 	file_namespace_proto_msgTypes[13].OneofWrappers = []any{
 		(*NamespaceCommand_Change)(nil),
@@ -1930,7 +2010,7 @@ func file_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespace_proto_rawDesc), len(file_namespace_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

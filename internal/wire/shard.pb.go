@@ -290,59 +290,6 @@ func (x *FencePlacementCommand) GetGroupEpochs() []uint64 {
 	return nil
 }
 
-// FenceKeyEpochCommand makes a shard refuse extents of a volume that are sealed under an older key.
-type FenceKeyEpochCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Volume        uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
-	KeyEpoch      uint32                 `protobuf:"varint,2,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FenceKeyEpochCommand) Reset() {
-	*x = FenceKeyEpochCommand{}
-	mi := &file_shard_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FenceKeyEpochCommand) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FenceKeyEpochCommand) ProtoMessage() {}
-
-func (x *FenceKeyEpochCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FenceKeyEpochCommand.ProtoReflect.Descriptor instead.
-func (*FenceKeyEpochCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *FenceKeyEpochCommand) GetVolume() uint64 {
-	if x != nil {
-		return x.Volume
-	}
-	return 0
-}
-
-func (x *FenceKeyEpochCommand) GetKeyEpoch() uint32 {
-	if x != nil {
-		return x.KeyEpoch
-	}
-	return 0
-}
-
 // DeleteFilesCommand applies tombstones from the namespace of source_shard.
 type DeleteFilesCommand struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -356,7 +303,7 @@ type DeleteFilesCommand struct {
 
 func (x *DeleteFilesCommand) Reset() {
 	*x = DeleteFilesCommand{}
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +315,7 @@ func (x *DeleteFilesCommand) String() string {
 func (*DeleteFilesCommand) ProtoMessage() {}
 
 func (x *DeleteFilesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +328,7 @@ func (x *DeleteFilesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFilesCommand.ProtoReflect.Descriptor instead.
 func (*DeleteFilesCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{5}
+	return file_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DeleteFilesCommand) GetSourceShard() uint32 {
@@ -422,7 +369,7 @@ type CleanSessionCommand struct {
 
 func (x *CleanSessionCommand) Reset() {
 	*x = CleanSessionCommand{}
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +381,7 @@ func (x *CleanSessionCommand) String() string {
 func (*CleanSessionCommand) ProtoMessage() {}
 
 func (x *CleanSessionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +394,7 @@ func (x *CleanSessionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CleanSessionCommand.ProtoReflect.Descriptor instead.
 func (*CleanSessionCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{6}
+	return file_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CleanSessionCommand) GetSession() uint64 {
@@ -495,7 +442,7 @@ type SweepCommand struct {
 
 func (x *SweepCommand) Reset() {
 	*x = SweepCommand{}
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +454,7 @@ func (x *SweepCommand) String() string {
 func (*SweepCommand) ProtoMessage() {}
 
 func (x *SweepCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +467,7 @@ func (x *SweepCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCommand.ProtoReflect.Descriptor instead.
 func (*SweepCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{7}
+	return file_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SweepCommand) GetFileKeys() [][]byte {
@@ -541,7 +488,7 @@ type TrimFeedCommand struct {
 
 func (x *TrimFeedCommand) Reset() {
 	*x = TrimFeedCommand{}
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +500,7 @@ func (x *TrimFeedCommand) String() string {
 func (*TrimFeedCommand) ProtoMessage() {}
 
 func (x *TrimFeedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +513,7 @@ func (x *TrimFeedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimFeedCommand.ProtoReflect.Descriptor instead.
 func (*TrimFeedCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{8}
+	return file_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TrimFeedCommand) GetFirstSequence() uint64 {
@@ -612,10 +559,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x0erelease_cursor\x18\x03 \x01(\fR\rreleaseCursor\"W\n" +
 	"\x15FencePlacementCommand\x12\x1b\n" +
 	"\tmap_epoch\x18\x01 \x01(\x04R\bmapEpoch\x12!\n" +
-	"\fgroup_epochs\x18\x02 \x03(\x04R\vgroupEpochs\"K\n" +
-	"\x14FenceKeyEpochCommand\x12\x16\n" +
-	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1b\n" +
-	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\"l\n" +
+	"\fgroup_epochs\x18\x02 \x03(\x04R\vgroupEpochs\"l\n" +
 	"\x12DeleteFilesCommand\x12!\n" +
 	"\fsource_shard\x18\x01 \x01(\rR\vsourceShard\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1b\n" +
@@ -644,29 +588,28 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_shard_proto_goTypes = []any{
 	(*FileRecord)(nil),            // 0: blindfs.FileRecord
 	(*CutRecord)(nil),             // 1: blindfs.CutRecord
 	(*SweepRecord)(nil),           // 2: blindfs.SweepRecord
 	(*FencePlacementCommand)(nil), // 3: blindfs.FencePlacementCommand
-	(*FenceKeyEpochCommand)(nil),  // 4: blindfs.FenceKeyEpochCommand
-	(*DeleteFilesCommand)(nil),    // 5: blindfs.DeleteFilesCommand
-	(*CleanSessionCommand)(nil),   // 6: blindfs.CleanSessionCommand
-	(*SweepCommand)(nil),          // 7: blindfs.SweepCommand
-	(*TrimFeedCommand)(nil),       // 8: blindfs.TrimFeedCommand
-	(*FileState)(nil),             // 9: blindfs.FileState
-	(*UnpinRequest)(nil),          // 10: blindfs.UnpinRequest
+	(*DeleteFilesCommand)(nil),    // 4: blindfs.DeleteFilesCommand
+	(*CleanSessionCommand)(nil),   // 5: blindfs.CleanSessionCommand
+	(*SweepCommand)(nil),          // 6: blindfs.SweepCommand
+	(*TrimFeedCommand)(nil),       // 7: blindfs.TrimFeedCommand
+	(*FileState)(nil),             // 8: blindfs.FileState
+	(*UnpinRequest)(nil),          // 9: blindfs.UnpinRequest
 }
 var file_shard_proto_depIdxs = []int32{
-	9,  // 0: blindfs.FileRecord.state:type_name -> blindfs.FileState
-	1,  // 1: blindfs.FileRecord.cuts:type_name -> blindfs.CutRecord
-	10, // 2: blindfs.CleanSessionCommand.pins:type_name -> blindfs.UnpinRequest
-	3,  // [3:3] is the sub-list for method output_type
-	3,  // [3:3] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	8, // 0: blindfs.FileRecord.state:type_name -> blindfs.FileState
+	1, // 1: blindfs.FileRecord.cuts:type_name -> blindfs.CutRecord
+	9, // 2: blindfs.CleanSessionCommand.pins:type_name -> blindfs.UnpinRequest
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -681,7 +624,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

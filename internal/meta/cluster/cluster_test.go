@@ -206,6 +206,10 @@ func TestVolumesAreUniqueValidatedAndListed(t *testing.T) {
 		_, err := call(g, alice, wire.GetVolume, &wire.GetVolumeRequest{Name: "c"})
 		require.ErrorIs(g, err, errcode.NotFound)
 
+		for index := range 1024 {
+			names = append(names, fmt.Sprintf("c%04d", index))
+			require.NoError(g, createVolume(uint64(10+index), names[len(names)-1], 1))
+		}
 		var listed []string
 		for after, pageCount := "", 0; ; pageCount++ {
 			page := mustCall(g, alice, wire.ListVolumes, &wire.ListVolumesRequest{After: after})

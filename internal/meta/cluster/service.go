@@ -1,5 +1,5 @@
-// Package cluster implements Raft group 0 of the metadata service: client sessions, volumes, the
-// placement map and the cluster's status.
+// Package cluster implements Raft group 0 of the metadata service: client sessions, volumes and
+// their members, the access log, the placement map and the cluster's status.
 //
 // The replicated state changes only by commands. Session renewals and storage heartbeats are kept in
 // the leader's memory, so they cost no log entry, and a new leader starts every timeout afresh.
@@ -52,6 +52,11 @@ type Config struct {
 	PlacementGroupCount uint32
 	Pool                *rpc.Pool
 	Logger              *slog.Logger
+	// IssueCertificate certifies a member's Ed25519 key. It is nil on a network without certificates.
+	IssueCertificate func(publicKey []byte) (certificates [][]byte, err error)
+	// IsAccessApplied reports whether every shard enforces the access log through version. It is nil
+	// if there are no shards.
+	IsAccessApplied func(version uint64) bool
 	Options
 }
 
@@ -85,9 +90,21 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.CreateVolume.Handle(server, s.createVolume)
 	wire.GetVolume.Handle(server, s.getVolume)
 	wire.ListVolumes.Handle(server, s.listVolumes)
+	wire.DeleteVolume.Handle(server, s.deleteVolume)
+	wire.CreateInvitation.Handle(server, s.createInvitation)
+	wire.RedeemInvitation.Handle(server, s.redeemInvitation)
+	wire.ListInvitations.Handle(server, s.listInvitations)
+	wire.CancelInvitations.Handle(server, s.cancelInvitations)
+	wire.AddMembers.Handle(server, s.addMembers)
+	wire.ListMembers.Handle(server, s.listMembers)
+	wire.StageGrants.Handle(server, s.stageGrants)
+	wire.StartEpoch.Handle(server, s.startEpoch)
+	wire.RevokeAdministrator.Handle(server, s.revokeAdministrator)
+	wire.ReadAccess.Handle(server, s.readAccess)
 	wire.Heartbeat.Handle(server, s.recordHeartbeat)
 	wire.SetQuota.Handle(server, s.setQuota)
 	wire.DrainServer.Handle(server, s.drainServer)
+	wire.GetCapacity.Handle(server, s.getCapacity)
 	wire.GetStatus.Handle(server, s.getStatus)
 	s.group.RunAsLeader(s.runLeader)
 }
@@ -100,6 +117,7 @@ func (s *service) getCluster(ctx context.Context, _ rpc.Peer, _ *wire.Empty) (*w
 	info := &wire.ClusterInfo{ShardCount: s.config.ShardCount, Placement: placementMap}
 	for _, member := range s.node.GetMembers() {
 		info.MetaAddresses = append(info.MetaAddresses, member.Address)
+		info.MetaNames = append(info.MetaNames, member.Name)
 	}
 	return info, nil
 }

@@ -14,10 +14,19 @@ import (
 const (
 	prefixCounter    = 1 // counter -> uint64
 	prefixSession    = 2 // session ID -> the owner's certificate name
-	prefixVolume     = 3 // volume name -> wire.Volume
-	prefixVolumeName = 4 // volume ID -> volume name
+	prefixVolume     = 3 // volume name -> wire.Volume, without its keyring
+	prefixVolumeName = 4 // volume ID -> volume name, empty once it is deleted
 	prefixPlacement  = 5 // -> wire.PlacementMap
 	prefixQuota      = 6 // volume ID -> limit in blocks
+
+	prefixKeyringRecord    = 16 // volume ID, epoch -> signed wire.KeyringRecord
+	prefixApproval         = 17 // volume ID, device key -> signed wire.Approval
+	prefixRole             = 18 // device key, volume name -> wire.Role
+	prefixGrant            = 19 // volume ID, key commitment, device key -> age file
+	prefixRecipient        = 20 // recipient hash -> age recipient
+	prefixInvitation       = 21 // volume ID, hash of the member name, invitation key -> wire.Invitation
+	prefixInvitationExpiry = 22 // expiry, the invitation's key in this table -> empty
+	prefixAccessChange     = 23 // version -> wire.AccessChange
 )
 
 // counter names a stored integer that starts at 0.
@@ -29,6 +38,8 @@ const (
 	sessionCount
 	volumeCount
 	placementEpoch
+	accessVersion
+	invitationCount
 )
 
 func (c counter) get(reader kv.Reader) uint64 {
@@ -53,9 +64,9 @@ func encodeIDKey(prefix byte, id uint64) []byte {
 type StateMachine struct{}
 
 // Apply implements consensus.StateMachine. Each result is a commandResult.
-func (StateMachine) Apply(tx kv.Writer, _ consensus.Entry, commands [][]byte, results []any) {
+func (StateMachine) Apply(tx kv.Writer, entry consensus.Entry, commands [][]byte, results []any) {
 	for index, command := range commands {
-		results[index] = applyCommand(tx, command)
+		results[index] = applyCommand(tx, entry, command)
 	}
 }
 
@@ -64,7 +75,7 @@ type commandResult struct {
 	err       error
 }
 
-func applyCommand(tx kv.Writer, encoded []byte) (result commandResult) {
+func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result commandResult) {
 	var command wire.ClusterCommand
 	switch err := command.UnmarshalVTUnsafe(encoded); {
 	case err != nil:
@@ -77,6 +88,8 @@ func applyCommand(tx kv.Writer, encoded []byte) (result commandResult) {
 		applyEndSessions(tx, command.EndSessions)
 	case command.CreateVolume != nil:
 		result.err = applyCreateVolume(tx, command.CreateVolume)
+	case command.Member != nil:
+		result.err = applyMemberCommand(tx, entry.Time, command.Member)
 	case command.SetPlacement != nil:
 		result.err = applySetPlacement(tx, command.SetPlacement)
 	default:

@@ -62,6 +62,17 @@ func (s *service) getStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty) (*wi
 	return status, nil
 }
 
+// getCapacity is the part of the status that members may see: the capacity and disk use of all servers.
+func (s *service) getCapacity(ctx context.Context, peer rpc.Peer, request *wire.Empty) (*wire.StorageUsage, error) {
+	status, err := s.getStatus(ctx, peer, request)
+	total := &wire.StorageUsage{}
+	for _, node := range status.GetNodes() {
+		total.CapacityBytes += node.Usage.GetCapacityBytes()
+		total.DiskBytes += min(node.Usage.GetDiskBytes(), node.Usage.GetCapacityBytes())
+	}
+	return total, err
+}
+
 func (s *service) queryMetaServer(ctx context.Context, member consensus.Member) *wire.NodeStatus {
 	node := &wire.NodeStatus{Name: member.Name, Role: "meta", Address: member.Address}
 	report, err := wire.GetConsensusStatus.Call(ctx, s.config.Pool, member.Address, &wire.Empty{})

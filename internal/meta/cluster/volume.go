@@ -1,11 +1,15 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/blindfs/blindfs/internal/access"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/kv"
@@ -18,8 +22,13 @@ const (
 	MaxVolumes = 1_000_000
 	// MaxNameSize is the size in bytes of the longest name of a volume, server or failure domain.
 	MaxNameSize = 255
-	// MaxVolumeSize is the size in bytes of the largest volume record, keyring included.
+	// MaxVolumeSize is the size in bytes of the largest CreateVolume request, keyring record, and
+	// list of one epoch's delegations.
 	MaxVolumeSize = 1 << 20
+	// maxPageSize is the size in bytes at which a page of a listing ends.
+	maxPageSize = 2 << 20
+	// maxPageVolumes is the length at which a page of volumes ends.
+	maxPageVolumes = 1024
 )
 
 // validateName accepts printable UTF-8 of 1 to MaxNameSize bytes.
@@ -54,26 +63,95 @@ func encodeVolumeKey(name string) []byte {
 	return append([]byte{prefixVolume}, name...)
 }
 
-func applyCreateVolume(tx kv.Writer, volume *wire.Volume) error {
-	nameKey := encodeIDKey(prefixVolumeName, volume.Id)
+func encodeRecordKey(volume uint64, epoch uint32) []byte {
+	return binary.BigEndian.AppendUint32(encodeIDKey(prefixKeyringRecord, volume), epoch)
+}
+
+// findVolume returns a volume without its keyring, or nil if it does not exist.
+func findVolume(reader kv.Reader, id uint64) *wire.Volume {
+	name := reader.Get(encodeIDKey(prefixVolumeName, id))
+	if len(name) == 0 {
+		return nil
+	}
+	return decodeStored[wire.Volume](reader.Get(encodeVolumeKey(string(name))))
+}
+
+func loadVolume(reader kv.Reader, id uint64) (*wire.Volume, error) {
+	volume := findVolume(reader, id)
+	if volume == nil {
+		return nil, errcode.New(errcode.NotFound, "volume %016x", id)
+	}
+	return volume, nil
+}
+
+// loadVolumeAt fails with Conflict unless the volume is in the given key epoch.
+func loadVolumeAt(reader kv.Reader, id uint64, epoch uint32) (*wire.Volume, error) {
+	volume, err := loadVolume(reader, id)
+	if err == nil && volume.KeyEpoch != epoch {
+		return nil, newEpochConflict(volume, epoch)
+	}
+	return volume, err
+}
+
+func newEpochConflict(volume *wire.Volume, expected uint32) error {
+	return errcode.New(errcode.Conflict, "volume %q is in key epoch %d, expected %d", volume.Name, volume.KeyEpoch, expected)
+}
+
+func storeVolume(tx kv.Writer, volume *wire.Volume) {
+	tx.Set(encodeVolumeKey(volume.Name), encodeStored(volume))
+}
+
+func applyCreateVolume(tx kv.Writer, request *wire.Volume) error {
+	nameKey := encodeIDKey(prefixVolumeName, request.Id)
 	switch existingName := tx.Get(nameKey); {
-	case existingName != nil && string(existingName) == volume.Name:
+	case existingName != nil && string(existingName) == request.Name:
 		return nil
 	case existingName != nil:
-		return errcode.New(errcode.Exists, "volume ID %016x", volume.Id)
-	case tx.Get(encodeVolumeKey(volume.Name)) != nil:
-		return errcode.New(errcode.Exists, "volume %q", volume.Name)
+		return errcode.New(errcode.Exists, "volume ID %016x", request.Id)
+	case tx.Get(encodeVolumeKey(request.Name)) != nil:
+		return errcode.New(errcode.Exists, "volume %q", request.Name)
 	case volumeCount.get(tx) >= MaxVolumes:
-		return errcode.New(errcode.TooLarge, "create volume %q: the limit of %d volumes is reached", volume.Name, MaxVolumes)
+		return errcode.New(errcode.TooLarge, "create volume %q: the limit of %d volumes is reached", request.Name, MaxVolumes)
 	}
-	value, err := volume.MarshalVT()
+	devices, err := parseMembers(request.Id, request.Members)
 	if err != nil {
 		return err
 	}
-	tx.Set(encodeVolumeKey(volume.Name), value)
+	volume := &wire.Volume{Id: request.Id, Name: request.Name, BlockSize: request.BlockSize, KeyEpoch: uint32(len(request.Keyring)), KeyCommitment: request.KeyCommitment, Delegations: request.Delegations}
+	storeVolume(tx, volume)
 	tx.Set(nameKey, []byte(volume.Name))
+	for index, record := range request.Keyring {
+		setCopy(tx, encodeRecordKey(volume.Id, uint32(index)+1), record)
+	}
+	for _, d := range devices {
+		d.store(tx, volume)
+	}
+	if volume.KeyEpoch > 1 {
+		appendAccessChange(tx, &wire.AccessChange{Volume: volume.Id, KeyEpoch: volume.KeyEpoch})
+	}
 	volumeCount.add(tx, 1)
 	return nil
+}
+
+// applyDeleteVolume keeps the ID reserved, so that a delayed CreateVolume cannot revive the volume.
+// The shards delete its files when they read the access log.
+func applyDeleteVolume(tx kv.Writer, id uint64) {
+	volume := findVolume(tx, id)
+	if volume == nil {
+		return
+	}
+	for _, stored := range listApprovals(tx, id) {
+		tx.Delete(encodeRoleKey(stored.deviceKey, volume.Name))
+	}
+	for _, prefix := range []byte{prefixKeyringRecord, prefixApproval, prefixGrant, prefixQuota} {
+		for _, key := range listKeys(tx, encodeIDKey(prefix, id)) {
+			tx.Delete(key)
+		}
+	}
+	tx.Delete(encodeVolumeKey(volume.Name))
+	tx.Set(encodeIDKey(prefixVolumeName, id), nil)
+	volumeCount.add(tx, -1)
+	appendAccessChange(tx, &wire.AccessChange{Volume: id, Deleted: true})
 }
 
 func (s *service) createVolume(ctx context.Context, _ rpc.Peer, volume *wire.Volume) (*wire.Empty, error) {
@@ -83,35 +161,59 @@ func (s *service) createVolume(ctx context.Context, _ rpc.Peer, volume *wire.Vol
 	return &wire.Empty{}, s.propose(ctx, &wire.ClusterCommand{CreateVolume: volume}).err
 }
 
-func (s *service) getVolume(ctx context.Context, _ rpc.Peer, request *wire.GetVolumeRequest) (*wire.Volume, error) {
-	if err := validateName("volume name", request.Name); err != nil {
+func (s *service) deleteVolume(ctx context.Context, peer rpc.Peer, request *wire.DeleteVolumeRequest) (*wire.Empty, error) {
+	err := s.group.Read(ctx, func(reader kv.Reader) error {
+		if volume := findVolume(reader, request.Volume); volume != nil && peer.IsMember {
+			if role := getRole(reader, decodePrincipal(peer.Name), volume.Name); role != wire.Role_ADMIN {
+				return access.NewRoleError(strconv.FormatUint(request.Volume, 16), role, wire.Role_ADMIN)
+			}
+		}
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
-	volume := &wire.Volume{}
-	return volume, s.group.Read(ctx, func(reader kv.Reader) error {
-		value := reader.Get(encodeVolumeKey(request.Name))
-		if value == nil {
-			return errcode.New(errcode.NotFound, "volume %q", request.Name)
-		}
-		return volume.UnmarshalVTUnsafe(value)
-	})
+	return s.proposeAndEnforce(ctx, peer, &wire.MemberCommand{DeleteVolume: request})
 }
 
-// listVolumes ends a page with the record that reaches MaxVolumeSize.
-func (s *service) listVolumes(ctx context.Context, _ rpc.Peer, request *wire.ListVolumesRequest) (*wire.ListVolumesResponse, error) {
+// getVolume does not tell a device whether a volume exists unless it is a member.
+func (s *service) getVolume(ctx context.Context, peer rpc.Peer, request *wire.GetVolumeRequest) (volume *wire.Volume, err error) {
+	if err := cmp.Or(validateName("volume name", request.Name), validateToken("device_key", request.DeviceKey)); err != nil {
+		return nil, err
+	}
+	err = s.group.Read(ctx, func(reader kv.Reader) error {
+		if peer.IsMember && getRole(reader, decodePrincipal(peer.Name), request.Name) == wire.Role_NONE {
+			return access.NewRoleError(strconv.Quote(request.Name), wire.Role_NONE, wire.Role_READER)
+		}
+		if volume = decodeStored[wire.Volume](reader.Get(encodeVolumeKey(request.Name))); volume == nil {
+			return errcode.New(errcode.NotFound, "volume %q", request.Name)
+		}
+		volume.Grant = reader.Get(encodeGrantKey(volume.Id, volume.KeyCommitment, request.DeviceKey))
+		for epoch, size := request.AfterEpoch, 0; epoch < volume.KeyEpoch && size < maxPageSize; epoch++ {
+			record := reader.Get(encodeRecordKey(volume.Id, epoch+1))
+			volume.Keyring, size = append(volume.Keyring, record), size+len(record)
+		}
+		return nil
+	})
+	return volume, err
+}
+
+func (s *service) listVolumes(ctx context.Context, peer rpc.Peer, request *wire.ListVolumesRequest) (*wire.ListVolumesResponse, error) {
 	if len(request.After) > MaxNameSize {
 		return nil, errcode.New(errcode.InvalidArgument, "after has %d bytes, limit %d", len(request.After), MaxNameSize)
 	}
+	prefix := encodeVolumeKey("")
+	if peer.IsMember {
+		prefix = encodeRoleKey(decodePrincipal(peer.Name), "")
+	}
 	response := &wire.ListVolumesResponse{}
-	return response, s.group.Read(ctx, func(reader kv.Reader) (err error) {
-		pageSize := 0
-		reader.Scan(append(encodeVolumeKey(request.After), 0), []byte{prefixVolume + 1}, func(_, value []byte) bool {
-			volume := &wire.Volume{}
-			err = volume.UnmarshalVTUnsafe(value)
+	return response, s.group.Read(ctx, func(reader kv.Reader) error {
+		scanPrefix(reader, prefix, []byte(request.After+"\x00"), func(name, _ []byte) bool {
+			volume := decodeStored[wire.Volume](reader.Get(encodeVolumeKey(string(name))))
+			volume.Delegations = nil
 			response.Volumes = append(response.Volumes, volume)
-			pageSize += len(value)
-			return err == nil && pageSize < MaxVolumeSize
+			return len(response.Volumes) < maxPageVolumes
 		})
-		return err
+		return nil
 	})
 }

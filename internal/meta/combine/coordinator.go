@@ -151,17 +151,18 @@ func validateSubmit(request *wire.SubmitRequest) (content.FileKey, error) {
 // Admit decides whether a valid commit may be proposed. If so, the caller calls the returned function
 // with the response, or nil, once the proposal has ended. That function does not block.
 func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest) (finish func(*wire.CommitResponse), admitted bool) {
-	finish, admitted = func(*wire.CommitResponse) {}, true
+	// Only a lease entitles a client to finish the operations of other sessions.
+	finish, admitted = func(*wire.CommitResponse) {}, len(request.Combined) == 0
 	isDirectEdge := request.Edge != nil && !request.Create
 	c.update(key, isDirectEdge, func(q *queue) {
 		switch held := q.lease; {
-		case held != nil && held.id == request.Lease:
-			held.isCommitting = true
+		case held != nil && held.id == request.Lease && held.covers(request.Combined):
+			admitted, held.isCommitting = true, true
 			finish = func(response *wire.CommitResponse) {
 				// Waking a batch of waiters would delay the shard's apply loop.
 				go c.update(key, false, func(q *queue) { q.endLease(held, response.GetStatus() == wire.CommitResponse_COMMITTED) })
 			}
-		case q.conflictsWith(request):
+		case !admitted || q.conflictsWith(request):
 			admitted = false
 		case isDirectEdge:
 			q.directCommitCount++

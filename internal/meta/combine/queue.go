@@ -67,6 +67,20 @@ type lease struct {
 	isCommitting bool
 }
 
+// covers reports whether the combined operations are a subsequence of the lease's batch.
+func (l *lease) covers(combined []*wire.CombinedOperation) bool {
+	for _, e := range l.batch {
+		if len(combined) == 0 {
+			break
+		}
+		granted, claimed := e.request.Queued.Operation, combined[0].Operation
+		if granted.Session == claimed.GetSession() && granted.Slot == claimed.GetSlot() && granted.Sequence == claimed.GetSequence() && granted.Nonce == claimed.GetNonce() {
+			combined = combined[1:]
+		}
+	}
+	return len(combined) == 0
+}
+
 // queue holds the submitted operations of one file.
 type queue struct {
 	coordinator *Coordinator

@@ -135,7 +135,11 @@ func (e *editor) applyCommit(request *wire.CommitRequest) {
 	for _, committed := range request.Extents {
 		e.insertExtent(committed, generation, kind)
 	}
-	state.Generation, state.CommitTimeNs = generation, e.batch.timeNs
+	if state.Generation = generation; request.Reseal {
+		state.ResealCount++
+	} else {
+		state.CommitTimeNs, state.ResealCount = e.batch.timeNs, 0
+	}
 	if edge != nil {
 		e.recordResize(edge.BlockCount)
 		state.BlockCount, state.SealedLength = edge.BlockCount, edge.SealedLength

@@ -171,7 +171,7 @@ func TestFences(t *testing.T) {
 	request.Extents[0].PlacementEpoch = 5
 	f.commit(request)
 
-	mustApply(f, (*Batch).FenceKeyEpoch, &wire.FenceKeyEpochCommand{Volume: uint64(key.Volume), KeyEpoch: 2})
+	mustApply(f, (*Batch).FollowAccess, &wire.FollowAccessCommand{Changes: []*wire.AccessChange{{Version: 1, Volume: uint64(key.Volume), KeyEpoch: 2}}})
 	f.requireStatus(request, wire.CommitResponse_DUPLICATE)
 	request = f.newWrite(key, 0, 1)
 	f.requireFailure(request, errcode.StaleKeyEpoch)

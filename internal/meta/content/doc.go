@@ -35,5 +35,6 @@
 //	0x19                               the placement map's epoch and each group's
 //	0x1a volume                        the lowest key epoch that is accepted
 //	0x1b shard                         the last tombstone applied from that shard's namespace
+//	0x1c cursor                        a position in the access log
 //	0x30 volume                        the sum of the files' block counts
 package content

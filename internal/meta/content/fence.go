@@ -49,16 +49,6 @@ func GetKeyEpochFence(reader kv.Reader, volume format.VolumeID) uint64 {
 	return decodeInteger(reader.Get(makeIntegerKey(prefixKeyFence, uint64(volume))))
 }
 
-// FenceKeyEpoch raises the lowest key epoch that the shard accepts for a volume.
-func (b *Batch) FenceKeyEpoch(command *wire.FenceKeyEpochCommand) error {
-	key, epoch := makeIntegerKey(prefixKeyFence, command.Volume), uint64(command.KeyEpoch)
-	if current := decodeInteger(b.tx.Get(key)); epoch < current {
-		return errcode.New(errcode.StaleKeyEpoch, "volume %#x is fenced at key epoch %d, above %d", command.Volume, current, epoch)
-	}
-	b.tx.Set(key, binary.BigEndian.AppendUint64(nil, epoch))
-	return nil
-}
-
 // checkFences refuses extents that were sealed under a retired key epoch, or put before the
 // servers of one of their placement groups changed.
 func (f *file) checkFences(extents []*wire.Extent) error {

@@ -23,6 +23,7 @@ const (
 	prefixPlacementFence
 	prefixKeyFence
 	prefixTombstoneCursor
+	prefixAccessCursor
 )
 
 const prefixUsage byte = 0x30

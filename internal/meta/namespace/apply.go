@@ -57,6 +57,12 @@ func applyChange(tx kv.Writer, entry consensus.Entry, request *wire.ChangeNamesp
 		return result{err: err}
 	}
 
+	// This refusal is not recorded. The client repeats the operation under the new epoch, and the fence
+	// refuses every delayed copy of this request.
+	if fence := content.GetKeyEpochFence(tx, format.VolumeID(request.Volume)); !duplicate && uint64(request.KeyEpoch) < fence {
+		return result{err: errcode.New(errcode.StaleKeyEpoch, "request has key epoch %d, expected at least %d", request.KeyEpoch, fence)}
+	}
+
 	outcome := &wire.NamespaceOutcome{}
 	if !duplicate {
 		outcome.View, err = newTreeWriter(tx, format.VolumeID(request.Volume), entry).executeChange(request)
@@ -76,9 +82,10 @@ func applyChange(tx kv.Writer, entry consensus.Entry, request *wire.ChangeNamesp
 
 // executeChange executes a validated request. Every error is an *errcode.Error.
 func (t treeWriter) executeChange(request *wire.ChangeNamespaceRequest) (*wire.InodeView, error) {
-	switch fence := content.GetKeyEpochFence(t.tx, t.volume); {
-	case uint64(request.KeyEpoch) < fence:
-		return nil, errcode.New(errcode.StaleKeyEpoch, "request has key epoch %d, expected at least %d", request.KeyEpoch, fence)
+	switch {
+	case request.GetResealName() != nil:
+		t.resealName(request.GetResealName())
+		return nil, nil
 	case request.GetCreate() != nil:
 		return t.createInode(request.GetCreate(), request.Operation.Session)
 	case request.GetLink() != nil:

@@ -33,6 +33,9 @@ func decodeHold(key []byte) hold {
 func setHold(tx kv.Writer, h hold, held bool) {
 	key := h.encodeKey()
 	inode := treeReader{tx, h.target.volume}.findInode(h.target.file)
+	if inode == nil && !held {
+		tx.Delete(key) // The hold has outlived its volume.
+	}
 	if inode == nil || held == (tx.Get(key) != nil) {
 		return
 	}

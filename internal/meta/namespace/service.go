@@ -35,6 +35,7 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.GetInode.Handle(server, s.getInode)
 	wire.ResolveNames.Handle(server, s.resolveNames)
 	wire.ListDirectory.Handle(server, s.listDirectory)
+	wire.ListInodes.Handle(server, s.listInodes)
 	wire.ChangeNamespace.Handle(server, s.changeNamespace)
 	wire.UpdateHolds.Handle(server, s.updateHolds)
 	for shard := uint32(1); shard <= config.ShardCount; shard++ {

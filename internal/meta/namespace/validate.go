@@ -52,6 +52,8 @@ func validateChange(request *wire.ChangeNamespaceRequest) error {
 		return validateCreate(request.GetCreate())
 	case request.GetLink() != nil:
 		return cmp.Or(validateEntryKey(request.GetLink().Key), validateEntryValue(request.GetLink().Value))
+	case request.GetResealName() != nil:
+		return cmp.Or(validateEntryKey(request.GetResealName().Key), validateEntryValue(request.GetResealName().Value))
 	case request.GetRemove() != nil:
 		return validateEntryKey(request.GetRemove().Key)
 	case request.GetRename() != nil:

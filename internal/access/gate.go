@@ -1,0 +1,294 @@
+// Package access authorizes the requests of clients, on metadata and storage servers alike. policy.go
+// says what each method requires, and a Gate checks that against a cache of the cluster group's facts.
+//
+// A cache hit takes no lock and allocates nothing. A miss costs one linearizable read.
+//
+// Invariants:
+//   - The cache holds only facts that admit a request, so a new member or volume needs no invalidation.
+//   - Every change that can withdraw such a fact is an entry of the access log. The cache is exact as
+//     of the newest entry that the gate has applied.
+//   - A role or key epoch is used only within LeaseTimeout of the start of a read that reached the end
+//     of the log. So a change is in force on a server once that server has refreshed, or else after
+//     LeaseTimeout, even if the server is paused or partitioned.
+package access
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/chain"
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/rpc"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+const (
+	// LeaseTimeout outlasts an election in the cluster group, which therefore delays no cached request.
+	LeaseTimeout    = 5 * time.Second
+	refreshInterval = time.Second
+	// maxCachedFacts bounds the cache, which starts afresh when it is full.
+	maxCachedFacts = 1 << 19
+)
+
+// Source answers a wire.ReadAccessRequest.
+type Source func(context.Context, *wire.ReadAccessRequest) (*wire.ReadAccessResponse, error)
+
+// Gate is the rpc.Authorizer of one server. It is safe for concurrent use.
+type Gate struct {
+	server    *rpc.Server
+	source    Source
+	logger    *slog.Logger
+	rules     map[string]rule
+	startTime time.Time
+
+	// leaseEnd is the time from startTime at which the lease ends, or 0 before the first.
+	leaseEnd atomic.Int64
+	version  atomic.Uint64
+
+	roles                 sync.Map // membership -> wire.Role
+	keyEpochs             sync.Map // volume ID -> uint32
+	sessionOwners         sync.Map // session ID -> certificate name, empty if it has ended
+	revokedAdministrators sync.Map // of certificate names
+
+	// mutex serializes all changes to the fields above.
+	mutex     sync.Mutex
+	factCount int
+}
+
+// membership is the key of a device's role. Volume 0 stands for any role in any volume.
+type membership struct {
+	principal string
+	volume    uint64
+}
+
+// NewGate returns a Gate and installs it in server. The caller runs Run for as long as it serves.
+func NewGate(server *rpc.Server, source Source, logger *slog.Logger) *Gate {
+	g := &Gate{server: server, source: source, logger: logger, rules: map[string]rule{}, startTime: time.Now()}
+	for _, r := range listRules() {
+		g.rules[r.methodName] = r
+	}
+	server.SetAuthorizer(g)
+	return g
+}
+
+// Run renews the lease until ctx ends.
+func (g *Gate) Run(ctx context.Context) {
+	ticker := time.NewTicker(refreshInterval)
+	defer ticker.Stop()
+	for {
+		if _, err := g.read(ctx, &wire.ReadAccessRequest{}); err != nil {
+			g.logger.Debug("access log refresh failed", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+// HandleRefresh returns once the gate enforces every change that was committed before the call.
+func (g *Gate) HandleRefresh(ctx context.Context, _ rpc.Peer, _ *wire.Empty) (*wire.Empty, error) {
+	_, err := g.read(ctx, &wire.ReadAccessRequest{})
+	return &wire.Empty{}, err
+}
+
+// CheckRequest implements rpc.Authorizer.
+func (g *Gate) CheckRequest(caller rpc.Peer, methodName string, request rpc.Message) (func(context.Context) error, error) {
+	r, ok := g.rules[methodName]
+	if !ok {
+		return nil, errcode.New(errcode.PermissionDenied, "method %s has no access rule", methodName)
+	}
+	requirement := r.getRequirement(request)
+	if isDecided, err := g.check(caller, requirement, nil); isDecided {
+		return nil, err
+	}
+	return g.deferDecision(caller, requirement), nil
+}
+
+// deferDecision is a function of its own, so that the closure's variables are allocated only on a miss.
+func (g *Gate) deferDecision(caller rpc.Peer, requirement Requirement) func(context.Context) error {
+	return func(ctx context.Context) error { return g.Authorize(ctx, caller, requirement) }
+}
+
+// Authorize returns nil if the client meets requirement. It blocks only on a cache miss.
+func (g *Gate) Authorize(ctx context.Context, caller rpc.Peer, requirement Requirement) error {
+	if isDecided, err := g.check(caller, requirement, nil); isDecided {
+		return err
+	}
+	query := &wire.ReadAccessRequest{Volume: requirement.Volume, Session: requirement.Session}
+	if caller.IsMember {
+		query.Principal = caller.Name
+	}
+	answer, err := g.read(ctx, query)
+	if err != nil {
+		return err
+	}
+	_, err = g.check(caller, requirement, answer)
+	return err
+}
+
+// check decides from answer or, if that is nil, from the cache if it can.
+func (g *Gate) check(caller rpc.Peer, r Requirement, answer *wire.ReadAccessResponse) (isDecided bool, err error) {
+	switch {
+	case r.Scope == ScopeNone || caller.IsMember && r.Scope <= ScopeCluster:
+		return true, errcode.New(errcode.PermissionDenied, "the request is for administrators of the cluster only")
+	case !caller.IsMember && contains(&g.revokedAdministrators, caller.Name):
+		return true, errcode.New(errcode.PermissionDenied, "the certificate of administrator %q is revoked", caller.Name)
+	case r.Scope == ScopeRescue:
+		return true, nil
+	}
+	if answer == nil {
+		var cached wire.ReadAccessResponse
+		var owner string
+		if cached.SessionOwner = &owner; !g.loadCached(caller, r, &cached) {
+			return false, nil
+		}
+		return true, decide(caller, r, &cached)
+	}
+	return true, decide(caller, r, answer)
+}
+
+func contains(set *sync.Map, key string) bool {
+	_, ok := set.Load(key)
+	return ok
+}
+
+func load[Key comparable, Value any](facts *sync.Map, key Key, value *Value) bool {
+	found, ok := facts.Load(key)
+	if ok {
+		*value = found.(Value)
+	}
+	return ok
+}
+
+// loadCached fills in the facts that decide needs, and reports whether the cache has them all.
+func (g *Gate) loadCached(caller rpc.Peer, r Requirement, facts *wire.ReadAccessResponse) bool {
+	needsRole := caller.IsMember && r.Scope != ScopeAny
+	leaseEnd := time.Duration(g.leaseEnd.Load())
+	if leaseEnd == 0 || (needsRole || r.HasCiphertext) && time.Since(g.startTime) >= leaseEnd {
+		return false
+	}
+	facts.Enrolled = true
+	return (!needsRole || load(&g.roles, membership{caller.Name, r.Volume}, &facts.Role)) &&
+		(!r.HasCiphertext || load(&g.keyEpochs, r.Volume, &facts.KeyEpoch)) &&
+		(r.Session == 0 || load(&g.sessionOwners, r.Session, facts.SessionOwner))
+}
+
+func decide(caller rpc.Peer, r Requirement, facts *wire.ReadAccessResponse) error {
+	switch {
+	case caller.IsMember && r.Scope == ScopeEnrolled && !facts.Enrolled:
+		return errcode.New(errcode.PermissionDenied, "this device is a member of no volume: it is not approved yet, or it was revoked")
+	case caller.IsMember && r.Scope == ScopeVolume && (r.Volume == 0 || facts.Role < max(r.Role, wire.Role_READER)):
+		return NewRoleError(fmt.Sprintf("%016x", r.Volume), facts.Role, r.Role)
+	case r.HasCiphertext && facts.VolumeDeleted:
+		return errcode.New(errcode.PermissionDenied, "volume %016x was deleted", r.Volume)
+	case r.Session != 0 && (facts.SessionOwner == nil || *facts.SessionOwner != "" && *facts.SessionOwner != caller.Name):
+		return errcode.New(errcode.PermissionDenied, "session %d does not belong to client %q", r.Session, caller.Name)
+	case r.Session != 0 && *facts.SessionOwner == "" && !r.AllowsEndedSession:
+		return errcode.New(errcode.SessionExpired, "session %d is over", r.Session)
+	case r.HasCiphertext && r.KeyEpoch < facts.KeyEpoch:
+		return errcode.New(errcode.StaleKeyEpoch, "request has key epoch %d, expected at least %d", r.KeyEpoch, facts.KeyEpoch)
+	}
+	return nil
+}
+
+// NewRoleError returns the refusal of a device that has the role actual in volume.
+func NewRoleError(volume string, actual, expected wire.Role) error {
+	if actual == wire.Role_NONE {
+		return errcode.New(errcode.PermissionDenied, "this device is not a member of volume %s: it is not approved yet, it was revoked, or the volume does not exist", volume)
+	}
+	return errcode.New(errcode.PermissionDenied, "this device has role %s in volume %s, expected %s", chain.FormatRole(actual), volume, chain.FormatRole(expected))
+}
+
+// read asks the source until an answer reaches the end of the log.
+func (g *Gate) read(ctx context.Context, query *wire.ReadAccessRequest) (*wire.ReadAccessResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, LeaseTimeout)
+	defer cancel()
+	for {
+		query.AfterVersion = g.version.Load()
+		leaseEnd := time.Since(g.startTime) + LeaseTimeout
+		answer, err := g.source(ctx, query)
+		if err != nil {
+			return nil, errcode.New(errcode.Unavailable, "read access rights: %v", err)
+		}
+		if g.record(query, answer, leaseEnd) {
+			return answer, nil
+		}
+	}
+}
+
+// record applies an answer, and reports whether it is current as far as the gate knows.
+func (g *Gate) record(query *wire.ReadAccessRequest, answer *wire.ReadAccessResponse, leaseEnd time.Duration) (isCurrent bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if answer.Version < query.AfterVersion {
+		// The log has lost entries, as after a forced rejoin.
+		g.clearFacts()
+		g.version.Store(0)
+		return false
+	}
+	for _, change := range answer.Changes {
+		if change.Version == g.version.Load()+1 {
+			g.applyChange(change)
+			g.version.Store(change.Version)
+		}
+	}
+	if answer.Version != g.version.Load() {
+		return false
+	}
+	if answer.Enrolled {
+		g.storeFact(&g.roles, membership{query.Principal, 0}, wire.Role_NONE)
+	}
+	if answer.Role != wire.Role_NONE {
+		g.storeFact(&g.roles, membership{query.Principal, query.Volume}, answer.Role)
+	}
+	if query.Volume != 0 && !answer.VolumeDeleted {
+		g.storeFact(&g.keyEpochs, query.Volume, answer.KeyEpoch)
+	}
+	if answer.SessionOwner != nil {
+		g.storeFact(&g.sessionOwners, query.Session, *answer.SessionOwner)
+	}
+	g.leaseEnd.Store(max(g.leaseEnd.Load(), int64(leaseEnd)))
+	return true
+}
+
+func (g *Gate) storeFact(facts *sync.Map, key, value any) {
+	if g.factCount >= maxCachedFacts {
+		g.clearFacts()
+	}
+	if _, existed := facts.Swap(key, value); !existed {
+		g.factCount++
+	}
+}
+
+func (g *Gate) clearFacts() {
+	g.roles.Clear()
+	g.keyEpochs.Clear()
+	g.sessionOwners.Clear()
+	g.factCount = 0
+}
+
+func (g *Gate) applyChange(change *wire.AccessChange) {
+	if change.Deleted {
+		g.clearFacts() // The entry does not list the members, of which there can be many.
+	}
+	g.keyEpochs.Delete(change.Volume)
+	isAffected := map[rpc.Peer]bool{}
+	for _, principal := range change.Principals {
+		if change.Volume == 0 {
+			g.revokedAdministrators.Store(principal, nil)
+		}
+		g.roles.Delete(membership{principal, change.Volume})
+		g.roles.Delete(membership{principal, 0})
+		isAffected[rpc.Peer{Role: rpc.RoleClient, Name: principal, IsMember: change.Volume != 0}] = true
+	}
+	// Before the first lease no request has been admitted, and the entries can be years old.
+	if len(isAffected) > 0 && g.leaseEnd.Load() != 0 {
+		g.server.CloseConnections(func(peer rpc.Peer) bool { return isAffected[peer] })
+	}
+}

@@ -1,0 +1,307 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/keyring"
+	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/rpc"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// maxMemberAttempts bounds how often a change of members yields to concurrent ones.
+const maxMemberAttempts = 32
+
+// callGroup calls the leader of a Raft group within the client's timeout.
+func callGroup[Request, Response any](ctx context.Context, c *Client, group uint32, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	return metaclient.Call(ctx, c.meta, group, method, request)
+}
+
+func callCluster[Request, Response any](ctx context.Context, c *Client, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
+	return callGroup(ctx, c, format.ClusterGroup, method, request)
+}
+
+// administer calls change with the current keyring of a volume, and again after each conflict.
+func (c *Client) administer(ctx context.Context, volume string, change func(*keyring.Keyring) error) (err error) {
+	for range maxMemberAttempts {
+		var current *keyring.Keyring
+		if current, err = c.OpenKeyring(ctx, volume); err != nil {
+			return err
+		}
+		if err = current.CheckAdministrator(); err != nil {
+			return err
+		}
+		if err = change(current); !errors.Is(err, errcode.Conflict) {
+			break
+		}
+	}
+	return err
+}
+
+// Invite creates an invitation for one device. The caller adds the cluster's authority to the result.
+func (c *Client) Invite(ctx context.Context, volume, memberName string, role wire.Role, lifetime time.Duration) (secret *wire.InvitationSecret, err error) {
+	err = c.administer(ctx, volume, func(current *keyring.Keyring) (err error) {
+		var invitation *wire.Invitation
+		if invitation, secret, err = current.Invite(memberName, role, time.Now().Add(lifetime)); err != nil {
+			return err
+		}
+		issued, err := callCluster(ctx, c, wire.CreateInvitation, invitation)
+		secret.Certificates, secret.MetaAddresses = issued.GetCertificates(), c.config.MetaAddresses
+		return err
+	})
+	return secret, err
+}
+
+// Redeem binds an invitation to identity, and returns the certificate chain of its signing key. network
+// authenticates with the invitation's key. It can be repeated until the device is approved.
+func Redeem(ctx context.Context, network rpc.Network, secret *wire.InvitationSecret, identity *keyring.Identity, deviceName string) ([][]byte, error) {
+	pool := rpc.NewPool(network)
+	defer pool.Close()
+	key := identity.VerifyingKey()
+	issued, err := metaclient.Call(ctx, metaclient.New(pool, secret.MetaAddresses), format.ClusterGroup, wire.RedeemInvitation, &wire.RedeemInvitationRequest{
+		Volume:     secret.VolumeId,
+		MemberName: secret.MemberName,
+		Device:     &wire.Device{Key: key[:], Name: deviceName, Recipient: identity.Recipient().String()},
+	})
+	return issued.GetCertificates(), err
+}
+
+// Approve admits the device with the given fingerprint, which has redeemed an invitation for
+// memberName, in the role of that invitation. It succeeds if the member has that device already.
+func (c *Client) Approve(ctx context.Context, volume, memberName string, fingerprint keyring.Fingerprint) (approved keyring.Device, err error) {
+	matches := func(device keyring.Device) bool {
+		return device.MemberName == memberName && device.Fingerprint() == fingerprint
+	}
+	err = c.administer(ctx, volume, func(current *keyring.Keyring) error {
+		applicants, err := c.listApplicants(ctx, current, memberName)
+		if err != nil {
+			return err
+		}
+		if index := slices.IndexFunc(applicants, func(a keyring.Applicant) bool { return a.HasJoined && matches(a.Device) }); index >= 0 {
+			approved = applicants[index].Device
+			return c.addDevices(ctx, current, []keyring.Device{approved})
+		}
+		_, devices, err := c.listDevices(ctx, volume, current, false)
+		if err != nil {
+			return err
+		}
+		if index := slices.IndexFunc(devices, matches); index >= 0 {
+			approved = devices[index]
+			return nil
+		}
+		if slices.ContainsFunc(applicants, func(a keyring.Applicant) bool { return a.HasJoined }) {
+			return errcode.New(errcode.PermissionDenied, "the device that joined volume %q as %q does not have fingerprint %v; if that is what the member's join printed, someone else has used the invitation", volume, memberName, fingerprint)
+		}
+		return errcode.New(errcode.NotFound, "no device has joined volume %q as %q with an unexpired invitation from a current administrator", volume, memberName)
+	})
+	return approved, err
+}
+
+// AddDevices admits devices whose identities the caller holds.
+func (c *Client) AddDevices(ctx context.Context, volume string, devices ...keyring.Device) error {
+	return c.administer(ctx, volume, func(current *keyring.Keyring) error { return c.addDevices(ctx, current, devices) })
+}
+
+func (c *Client) addDevices(ctx context.Context, current *keyring.Keyring, devices []keyring.Device) error {
+	return sendInBatches(ctx, devices, func(ctx context.Context, batch []keyring.Device) error {
+		request := &wire.AddMembersRequest{Volume: current.VolumeID()}
+		for _, device := range batch {
+			member, err := current.Approve(device)
+			if err != nil {
+				return err
+			}
+			request.Members = append(request.Members, member)
+		}
+		_, err := callCluster(ctx, c, wire.AddMembers, request)
+		return err
+	})
+}
+
+// sendInBatches calls send, which encrypts to each device, on all cores.
+func sendInBatches(ctx context.Context, devices []keyring.Device, send func(context.Context, []keyring.Device) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(min(runtime.GOMAXPROCS(0)+1, 16))
+	for batch := range slices.Chunk(devices, wire.MaxMembersPerRequest) {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return send(ctx, batch)
+		})
+	}
+	return group.Wait()
+}
+
+// ListMembers returns the authenticated devices of a volume, and its open invitations.
+func (c *Client) ListMembers(ctx context.Context, volume string) (devices []keyring.Device, applicants []keyring.Applicant, err error) {
+	err = c.administer(ctx, volume, func(current *keyring.Keyring) (err error) {
+		if current, devices, err = c.listDevices(ctx, volume, current, false); err == nil {
+			applicants, err = c.listApplicants(ctx, current, "")
+		}
+		return err
+	})
+	return devices, applicants, err
+}
+
+// listApplicants leaves out the invitations that have expired or that no current administrator signed.
+func (c *Client) listApplicants(ctx context.Context, current *keyring.Keyring, memberName string) (applicants []keyring.Applicant, err error) {
+	for query := (&wire.InvitationQuery{Volume: current.VolumeID(), MemberName: memberName}); ; {
+		page, err := callCluster(ctx, c, wire.ListInvitations, query)
+		if err != nil {
+			return nil, err
+		}
+		for _, invitation := range page.Invitations {
+			if applicant, err := current.VerifyInvitation(invitation); err == nil && applicant.Expiry.After(time.Now()) {
+				applicants = append(applicants, applicant)
+			}
+		}
+		if query.PageToken = page.NextPageToken; len(query.PageToken) == 0 {
+			return applicants, nil
+		}
+	}
+}
+
+// listDevices returns the devices in the epoch of known, and a keyring that is at least as recent.
+func (c *Client) listDevices(ctx context.Context, volume string, known *keyring.Keyring, includeRecipients bool) (*keyring.Keyring, []keyring.Device, error) {
+	var members []*wire.Member
+	request := &wire.ListMembersRequest{Volume: known.VolumeID(), KeyEpoch: known.Epoch(), IncludeRecipients: includeRecipients}
+	for more := true; more; more = len(request.PageToken) > 0 {
+		page, err := callCluster(ctx, c, wire.ListMembers, request)
+		if err != nil {
+			return nil, nil, err
+		}
+		members, request.PageToken = append(members, page.Members...), page.NextPageToken
+	}
+	current, err := c.OpenKeyring(ctx, volume)
+	if err != nil {
+		return nil, nil, err
+	}
+	if current.VolumeID() != known.VolumeID() || current.Epoch() != known.Epoch() {
+		return nil, nil, errcode.New(errcode.Conflict, "volume %q has left key epoch %d", volume, known.Epoch())
+	}
+	devices, err := current.VerifyMembers(members)
+	return current, devices, err
+}
+
+// Revoke ends the access of a member's device, which is given by name or fingerprint, and starts a key
+// epoch. An empty device selects all of the member's devices and open invitations.
+func (c *Client) Revoke(ctx context.Context, volume, memberName, device string) error {
+	hadInvitations := false
+	if device == "" {
+		err := c.administer(ctx, volume, func(current *keyring.Keyring) error {
+			applicants, err := c.listApplicants(ctx, current, memberName)
+			if hadInvitations = len(applicants) > 0; hadInvitations {
+				_, err = callCluster(ctx, c, wire.CancelInvitations, &wire.InvitationQuery{Volume: current.VolumeID(), MemberName: memberName})
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if err := c.SetRole(ctx, volume, memberName, device, wire.Role_NONE); !hadInvitations || !errors.Is(err, errcode.NotFound) {
+		return err
+	}
+	return nil
+}
+
+// SetRole changes the role of a member's device, or of all if device is empty, and starts a key epoch.
+func (c *Client) SetRole(ctx context.Context, volume, memberName, device string, role wire.Role) error {
+	fingerprint, _ := keyring.ParseFingerprint(device)
+	isSelected := func(d keyring.Device) bool {
+		return d.MemberName == memberName && (device == "" || d.Name == device || d.Fingerprint() == fingerprint)
+	}
+	return c.startEpoch(ctx, volume, func(devices []keyring.Device) error {
+		first := slices.IndexFunc(devices, isSelected)
+		switch {
+		case first < 0 && device == "":
+			return errcode.New(errcode.NotFound, "volume %q has no member %q", volume, memberName)
+		case first < 0:
+			return errcode.New(errcode.NotFound, "member %q of volume %q has no device %q", memberName, volume, device)
+		case device != "" && slices.ContainsFunc(devices[first+1:], isSelected):
+			return errcode.New(errcode.InvalidArgument, "member %q has several devices called %q; give a fingerprint instead", memberName, device)
+		}
+		return nil
+	}, func(d keyring.Device) wire.Role {
+		if isSelected(d) {
+			return role
+		}
+		return d.Role
+	})
+}
+
+// RotateKey starts a key epoch with the same members.
+func (c *Client) RotateKey(ctx context.Context, volume string) error {
+	return c.startEpoch(ctx, volume, func([]keyring.Device) error { return nil }, func(d keyring.Device) wire.Role { return d.Role })
+}
+
+// startEpoch wraps a new key to the devices that keep a role. When it returns, no server accepts data
+// under an older key. Devices that are approved meanwhile cost only their own grants.
+func (c *Client) startEpoch(ctx context.Context, volume string, check func([]keyring.Device) error, getRole func(keyring.Device) wire.Role) error {
+	var rotation keyring.Rotation
+	var stagedFor *keyring.Keyring
+	var isStaged map[keyring.VerifyingKey]bool
+	return c.administer(ctx, volume, func(known *keyring.Keyring) error {
+		current, devices, err := c.listDevices(ctx, volume, known, true)
+		if err != nil {
+			return err
+		}
+		if err := check(devices); err != nil {
+			return err
+		}
+		if stagedFor == nil || stagedFor.VolumeID() != current.VolumeID() || stagedFor.Epoch() != current.Epoch() {
+			rotation, stagedFor, isStaged = keyring.NewRotation(), current, map[keyring.VerifyingKey]bool{}
+		}
+		request, remaining, err := current.Rotate(rotation, devices, getRole)
+		if err != nil {
+			return err
+		}
+		unstaged := slices.DeleteFunc(remaining, func(d keyring.Device) bool { return isStaged[d.Key] })
+		if err := c.stageGrants(ctx, current, rotation, unstaged); err != nil {
+			return err
+		}
+		for _, device := range unstaged {
+			isStaged[device.Key] = true
+		}
+		if _, err = callCluster(ctx, c, wire.StartEpoch, request); errors.Is(err, errcode.Unavailable) {
+			return newOutcomeUnknown(err)
+		} else if err != nil {
+			return err
+		}
+		// This stores the new head, so that this client never accepts a keyring without the change.
+		next, err := c.OpenKeyring(ctx, volume)
+		if err == nil && next.Epoch() <= current.Epoch() {
+			err = errcode.New(errcode.Corrupt, "the server confirmed key epoch %d, but returns epoch %d", current.Epoch()+1, next.Epoch())
+		}
+		if err != nil {
+			return fmt.Errorf("read the keyring after starting key epoch %d: %w", current.Epoch()+1, err)
+		}
+		return nil
+	})
+}
+
+func (c *Client) stageGrants(ctx context.Context, current *keyring.Keyring, rotation keyring.Rotation, devices []keyring.Device) error {
+	return sendInBatches(ctx, devices, func(ctx context.Context, batch []keyring.Device) error {
+		request := &wire.StageGrantsRequest{Volume: current.VolumeID(), KeyEpoch: current.Epoch(), KeyCommitment: rotation.Commitment()}
+		for _, device := range batch {
+			grant, err := rotation.Wrap(device)
+			if err != nil {
+				return err
+			}
+			request.Grants = append(request.Grants, &wire.StageGrantsRequest_Grant{DeviceKey: device.Key[:], Grant: grant})
+		}
+		_, err := callCluster(ctx, c, wire.StageGrants, request)
+		return err
+	})
+}
