@@ -14,9 +14,21 @@ func showProgress(output io.Writer, options *transfer.Options) (stop func()) {
 	if !isTerminal(output) {
 		return func() {}
 	}
-	const clearLine = "\r\x1b[K"
-	progress, start, stopped := &transfer.Progress{}, time.Now(), make(chan struct{})
+	progress, start := &transfer.Progress{}, time.Now()
 	options.Progress = progress
+	return showStatusLine(output, func() string {
+		byteCount := progress.ByteCount.Load()
+		return fmt.Sprintf("%d files, %s, %s/s", progress.FileCount.Load(), formatBytes(byteCount), formatBytes(float64(byteCount)/time.Since(start).Seconds()))
+	})
+}
+
+// showStatusLine keeps the result of describe on a line if output is a terminal, until stop is called.
+func showStatusLine(output io.Writer, describe func() string) (stop func()) {
+	if !isTerminal(output) {
+		return func() {}
+	}
+	const clearLine = "\r\x1b[K"
+	stopped := make(chan struct{})
 	var group sync.WaitGroup
 	group.Go(func() {
 		for ticks := time.Tick(200 * time.Millisecond); ; {
@@ -25,9 +37,7 @@ func showProgress(output io.Writer, options *transfer.Options) (stop func()) {
 				fmt.Fprint(output, clearLine)
 				return
 			case <-ticks:
-				byteCount := progress.ByteCount.Load()
-				fmt.Fprintf(output, "%s%d files, %s, %s/s", clearLine, progress.FileCount.Load(),
-					formatBytes(byteCount), formatBytes(float64(byteCount)/time.Since(start).Seconds()))
+				fmt.Fprint(output, clearLine, describe())
 			}
 		}
 	})

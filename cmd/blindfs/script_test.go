@@ -48,6 +48,7 @@ func TestScripts(t *testing.T) {
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"expect-exit":        expectExitCode,
 			"create-random-file": createRandomFile,
+			"save-last-word":     saveLastWord,
 			"kill-node":          killNode,
 			"release-address":    releaseAddress,
 			"wait-until-healthy": waitUntilHealthy,
@@ -68,6 +69,12 @@ func expectExitCode(script *testscript.TestScript, _ bool, arguments []string) {
 	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || strconv.Itoa(exit.ExitCode()) != arguments[0] {
 		script.Fatalf("result is %v, expected exit code %s", err, arguments[0])
 	}
+}
+
+// saveLastWord implements "save-last-word VARIABLE" for the standard output of the previous command.
+func saveLastWord(script *testscript.TestScript, _ bool, arguments []string) {
+	words := strings.Fields(script.ReadFile("stdout"))
+	script.Setenv(arguments[0], words[len(words)-1])
 }
 
 // createRandomFile implements "create-random-file PATH SIZE".

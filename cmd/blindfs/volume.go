@@ -1,11 +1,16 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -21,7 +26,7 @@ func newVolumeCommand(app *application) *cobra.Command {
 	}
 	list := &cobra.Command{
 		Use:   "list",
-		Short: "Print the names of all volumes",
+		Short: "Print the names of this device's volumes, or of all for an administrator of the cluster",
 		Args:  cobra.NoArgs,
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {
 			formatName := newNameFormatter(command.OutOrStdout())
@@ -31,7 +36,62 @@ func newVolumeCommand(app *application) *cobra.Command {
 			})
 		}),
 	}
-	return newParentCommand("volume", "Create and list volumes", create, list)
+	return newParentCommand("volume", "Create, list, rekey and delete volumes", create, list, newRekeyCommand(app), newVolumeDeleteCommand(app))
+}
+
+func newVolumeDeleteCommand(app *application) *cobra.Command {
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use:   "delete NAME [--yes]",
+		Short: "Delete a volume with all its files and keys, for good",
+		Args:  cobra.ExactArgs(1),
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
+			if !isConfirmed && isTerminal(os.Stdin) {
+				fmt.Fprintf(command.ErrOrStderr(), "Deleting volume %q cannot be undone. Type its name to confirm: ", arguments[0])
+				if answer, _ := bufio.NewReader(os.Stdin).ReadString('\n'); strings.TrimSpace(answer) != arguments[0] {
+					return errcode.New(errcode.InvalidArgument, "the answer is not %q; nothing was deleted", arguments[0])
+				}
+			}
+			return c.DeleteVolume(command.Context(), arguments[0])
+		}),
+	}
+	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask for confirmation on a terminal")
+	return command
+}
+
+func newRekeyCommand(app *application) *cobra.Command {
+	var isRotation bool
+	command := &cobra.Command{
+		Use:   "rekey NAME [--rotate]",
+		Short: "Rewrite the data that is sealed under retired keys",
+		Long: `Rekey reseals every block, length, name and attribute under the newest key epoch. The volume stays in
+use, and contents and modification times do not change. If it is interrupted, run it again: it
+skips what is done.`,
+		Args: cobra.ExactArgs(1),
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
+			if isRotation {
+				if err := c.RotateKey(command.Context(), arguments[0]); err != nil {
+					return err
+				}
+			}
+			volume, err := c.OpenVolume(command.Context(), arguments[0])
+			if err != nil {
+				return err
+			}
+			var progress client.RekeyProgress
+			describe := func() string {
+				return fmt.Sprintf("Resealed %d blocks and %d names and attributes", progress.BlockCount.Load(), progress.ValueCount.Load())
+			}
+			stop := showStatusLine(command.ErrOrStderr(), describe)
+			epoch, err := volume.Rekey(command.Context(), &progress)
+			if stop(); err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "%s. All data is under key epoch %d or later.\n", describe(), epoch)
+			}
+			return err
+		}),
+	}
+	command.Flags().BoolVar(&isRotation, "rotate", false, "first start a new key epoch")
+	return command
 }
 
 // visitVolumes calls visit for each volume, in the order of their names.

@@ -23,8 +23,6 @@ const (
 
 // RekeyProgress counts the work of Rekey. It can be read while Rekey runs.
 type RekeyProgress struct {
-	// InodeCount is the number of inodes that the current pass has examined.
-	InodeCount atomic.Int64
 	// BlockCount and ValueCount are the numbers of blocks, and of names and attributes, that were resealed.
 	BlockCount, ValueCount atomic.Int64
 }
@@ -60,7 +58,6 @@ func (v *Volume) Rekey(ctx context.Context, progress *RekeyProgress) (epoch uint
 // runPass goes on after damaged data, so that one bad block does not keep the rest under an old key.
 func (r rekeyer) runPass(ctx context.Context) error {
 	var firstDamage atomic.Pointer[error]
-	r.progress.InodeCount.Store(0)
 	for request := (&wire.ListInodesRequest{Volume: uint64(r.id)}); ; {
 		page, err := callGroup(ctx, r.client, r.shard, wire.ListInodes, request)
 		if err != nil {
@@ -70,7 +67,6 @@ func (r rekeyer) runPass(ctx context.Context) error {
 			break
 		}
 		err = runParallel(ctx, page.Files, func(ctx context.Context, encoded []byte) error {
-			defer r.progress.InodeCount.Add(1)
 			id, err := format.ParseID[format.FileID](encoded)
 			if err == nil {
 				err = r.resealInode(ctx, id)

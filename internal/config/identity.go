@@ -33,19 +33,14 @@ func LoadIdentity(path string) (*keyring.Identity, error) {
 }
 
 // WriteIdentity atomically replaces the identity file at path. An empty passphrase leaves it unprotected.
-func WriteIdentity(path string, identity *keyring.Identity, passphrase string) error {
-	text, err := marshalIdentity(identity, passphrase)
-	if err != nil {
-		return err
+func WriteIdentity(path string, identity *keyring.Identity, passphrase string) (err error) {
+	text := identity.Marshal()
+	if passphrase != "" {
+		if text, err = identity.MarshalProtected(passphrase); err != nil {
+			return err
+		}
 	}
 	return maybe.WriteFile(path, text, 0o600)
-}
-
-func marshalIdentity(identity *keyring.Identity, passphrase string) ([]byte, error) {
-	if passphrase == "" {
-		return identity.Marshal(), nil
-	}
-	return identity.MarshalProtected(passphrase)
 }
 
 // ReadPassphrase returns the first line of the file at path or, if path is empty, prompts on the

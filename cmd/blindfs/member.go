@@ -1,0 +1,222 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/blindfs/blindfs/internal/chain"
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/keyring"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+const (
+	defaultInvitationLifetime = 7 * 24 * time.Hour
+	maxInvitationLifetime     = 90 * 24 * time.Hour
+)
+
+func newMemberCommand(app *application) *cobra.Command {
+	return newParentCommand("member", "Give people access to a volume, and take it away",
+		newInviteCommand(app), newApproveCommand(app), newRevokeCommand(app), newSetRoleCommand(app), newMemberListCommand(app))
+}
+
+func addVolumeFlag(command *cobra.Command, volume *string) {
+	command.Flags().StringVar(volume, "volume", "", "`name` of the volume")
+}
+
+func newInviteCommand(app *application) *cobra.Command {
+	var volume, roleName string
+	var lifetime time.Duration
+	command := &cobra.Command{
+		Use:   "invite NAME --volume V --role reader|writer|admin",
+		Short: "Print a single-use invitation for one device",
+		Long: `Invite prints an invitation, which the member passes to 'blindfs join'. It holds no key to the volume:
+access begins with 'member approve'. Invite the same NAME again for each further device.`,
+		Example: "  blindfs member invite alice --volume legal --role writer > invitation.txt",
+		Args:    cobra.ExactArgs(1),
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
+			role, err := chain.ParseRole(roleName)
+			if err != nil {
+				return err
+			}
+			if lifetime < time.Second || lifetime > maxInvitationLifetime {
+				return errcode.New(errcode.InvalidArgument, "--expires is %v, expected 1s to %v", lifetime, maxInvitationLifetime)
+			}
+			file, err := app.loadConfig()
+			if err != nil {
+				return err
+			}
+			secret, err := c.Invite(command.Context(), volume, arguments[0], role, lifetime)
+			if err != nil {
+				return err
+			}
+			text, err := file.FormatInvitation(secret)
+			if err == nil {
+				_, err = fmt.Fprintln(command.OutOrStdout(), text)
+			}
+			return err
+		}),
+	}
+	addVolumeFlag(command, &volume)
+	command.Flags().StringVar(&roleName, "role", "", "reader, writer or admin")
+	command.Flags().DurationVar(&lifetime, "expires", defaultInvitationLifetime, "time within which the device must join and be approved")
+	requireFlags(command, "volume", "role")
+	return command
+}
+
+func newApproveCommand(app *application) *cobra.Command {
+	var volume, fingerprintText string
+	command := &cobra.Command{
+		Use:   "approve NAME --volume V --fingerprint F",
+		Short: "Wrap the volume's keys to a device that has joined",
+		Long: `Approve gives the device the role of its invitation. Get the fingerprint from the member, by a channel
+that you trust: it is the only proof that the device is theirs.`,
+		Args: cobra.ExactArgs(1),
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
+			fingerprint, err := keyring.ParseFingerprint(fingerprintText)
+			if err != nil {
+				return err
+			}
+			device, err := c.Approve(command.Context(), volume, arguments[0], fingerprint)
+			if err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "Device %q of %q has role %s in volume %q.\n", device.Name, device.MemberName, chain.FormatRole(device.Role), volume)
+			}
+			return err
+		}),
+	}
+	addVolumeFlag(command, &volume)
+	command.Flags().StringVar(&fingerprintText, "fingerprint", "", "the `fingerprint` that the member's 'blindfs join' printed")
+	requireFlags(command, "volume", "fingerprint")
+	return command
+}
+
+func newRevokeCommand(app *application) *cobra.Command {
+	var volume, device string
+	var inAllVolumes bool
+	command := &cobra.Command{
+		Use:   "revoke NAME --volume V [--device D]",
+		Short: "End the access of a member or of one device, and start a new key epoch",
+		Long: `Revoke returns once every server refuses the member, and accepts new data only under a key that the
+member never had. Data written earlier stays under the old keys until 'volume rekey'.`,
+		Example: "  blindfs member revoke alice --volume legal\n  blindfs member revoke bob --device laptop --all-volumes",
+		Args:    cobra.ExactArgs(1),
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
+			if command.Flags().Changed("device") && device == "" {
+				return errcode.New(errcode.InvalidArgument, "--device is empty, expected a name or fingerprint")
+			}
+			revoke := func(volume string) error {
+				err := c.Revoke(command.Context(), volume, arguments[0], device)
+				if err == nil {
+					_, err = fmt.Fprintf(command.OutOrStdout(), "Revoked in volume %q.\n", volume)
+				}
+				return err
+			}
+			if !inAllVolumes {
+				return revoke(volume)
+			}
+			var failures []error
+			revokedCount := 0
+			err := c.visitVolumes(command.Context(), func(volume *wire.Volume) error {
+				if err := revoke(volume.Name); err == nil {
+					revokedCount++
+				} else if !errors.Is(err, errcode.NotFound) {
+					failures = append(failures, err)
+				}
+				return command.Context().Err()
+			})
+			if err = errors.Join(append(failures, err)...); err == nil && revokedCount == 0 {
+				return errcode.New(errcode.NotFound, "no volume has such a device of member %q", arguments[0])
+			}
+			return err
+		}),
+	}
+	addVolumeFlag(command, &volume)
+	command.Flags().StringVar(&device, "device", "", "`name` or fingerprint of the one device to revoke (default: all, and open invitations)")
+	command.Flags().BoolVar(&inAllVolumes, "all-volumes", false, "revoke in every volume that 'volume list' prints")
+	command.MarkFlagsOneRequired("volume", "all-volumes")
+	command.MarkFlagsMutuallyExclusive("volume", "all-volumes")
+	return command
+}
+
+func newSetRoleCommand(app *application) *cobra.Command {
+	var volume, device, roleName string
+	command := &cobra.Command{
+		Use:   "set-role NAME --volume V --role reader|writer|admin [--device D]",
+		Short: "Change the role of a member or of one device, and start a new key epoch",
+		Args:  cobra.ExactArgs(1),
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
+			role, err := chain.ParseRole(roleName)
+			if err != nil {
+				return err
+			}
+			return c.SetRole(command.Context(), volume, arguments[0], device, role)
+		}),
+	}
+	addVolumeFlag(command, &volume)
+	command.Flags().StringVar(&roleName, "role", "", "reader, writer or admin")
+	command.Flags().StringVar(&device, "device", "", "`name` or fingerprint of one device (default: all)")
+	requireFlags(command, "volume", "role")
+	return command
+}
+
+// memberRow is a device or an open invitation.
+type memberRow struct {
+	Name   string `json:"name"`
+	Device string `json:"device,omitempty"`
+	Role   string `json:"role"`
+	State  string `json:"state"`
+	// Fingerprint is left out until the approval, so that nobody copies it from a server instead of
+	// asking the member.
+	Fingerprint string    `json:"fingerprint,omitempty"`
+	Expiry      time.Time `json:"expires,omitzero"`
+}
+
+func newMemberRows(devices []keyring.Device, applicants []keyring.Applicant) []memberRow {
+	var rows []memberRow
+	for _, d := range devices {
+		rows = append(rows, memberRow{Name: d.MemberName, Device: d.Name, Role: chain.FormatRole(d.Role), State: "approved", Fingerprint: d.Fingerprint().String()})
+	}
+	for _, a := range applicants {
+		row := memberRow{Name: a.MemberName, Device: a.Name, Role: chain.FormatRole(a.Role), State: "invited", Expiry: a.Expiry.UTC()}
+		if a.HasJoined {
+			row.State = "joined"
+		}
+		rows = append(rows, row)
+	}
+	slices.SortStableFunc(rows, func(a, b memberRow) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Device, b.Device)) })
+	return rows
+}
+
+func newMemberListCommand(app *application) *cobra.Command {
+	var volume string
+	var asJSON bool
+	command := &cobra.Command{
+		Use:   "list [--volume V] [--json]",
+		Short: "Print the devices and open invitations of a volume, verified against its keyring",
+		Args:  cobra.NoArgs,
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {
+			devices, applicants, err := c.ListMembers(command.Context(), cmp.Or(volume, c.defaultVolume))
+			if err != nil {
+				return err
+			}
+			rows := newMemberRows(devices, applicants)
+			if asJSON {
+				return printJSON(command.OutOrStdout(), rows)
+			}
+			table := newTable(command.OutOrStdout())
+			fmt.Fprintln(table, "NAME\tDEVICE\tROLE\tSTATE\tFINGERPRINT")
+			for _, row := range rows {
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", escapeText(row.Name), escapeText(cmp.Or(row.Device, "-")), row.Role, row.State, cmp.Or(row.Fingerprint, "-"))
+			}
+			return table.Flush()
+		}),
+	}
+	addVolumeFlag(command, &volume)
+	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return command
+}

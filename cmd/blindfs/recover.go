@@ -1,0 +1,85 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/config"
+	"github.com/blindfs/blindfs/internal/deployment"
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/keyring"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+func newRecoverCommand(app *application) *cobra.Command {
+	var directory, recoveryPath string
+	command := &cobra.Command{
+		Use:   "recover NAME --dir D --recovery-identity FILE --config FILE",
+		Short: "Create an administrator of the cluster and of every volume, with the offline recovery identity",
+		Long: `Recover needs no existing administrator. It writes a configuration with a new identity and certificate,
+and approves that identity in every volume. It stores no copy of the recovery identity. If it is
+interrupted, run it again.`,
+		Example: `  blindfs recover carol --dir cluster --recovery-identity /media/usb/recovery-identity.txt --config carol.toml
+  blindfs --config carol.toml cluster revoke-admin admin
+  blindfs --config carol.toml member revoke admin --all-volumes`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if app.configPath == "" {
+				return errcode.New(errcode.InvalidArgument, "--config is missing, expected the path of the new configuration")
+			}
+			recovery, err := config.LoadIdentity(recoveryPath)
+			if err != nil {
+				return err
+			}
+			file, err := deployment.AddAdministrator(directory, app.configPath, arguments[0], recovery)
+			if err != nil {
+				return err
+			}
+			c := &connection{}
+			if c.config, err = file.ClientConfig(); err != nil {
+				return err
+			}
+			if c.config.Identity == nil || c.config.Trust.Root != recovery.VerifyingKey() {
+				return errcode.New(errcode.Exists, "%s was not written with this recovery identity; give the path of a new file", app.configPath)
+			}
+			device := keyring.NewDevice(arguments[0], wire.Role_ADMIN, c.config.Identity)
+			c.config.Identity, c.config.Timeout = recovery, app.timeout
+			if c.Client, err = client.Dial(command.Context(), c.config); err != nil {
+				return err
+			}
+			defer c.Close()
+			var failures []error
+			recoveredCount := 0
+			err = c.visitVolumes(command.Context(), func(volume *wire.Volume) error {
+				if err := c.AddDevices(command.Context(), volume.Name, device); err != nil {
+					failures = append(failures, err)
+				} else {
+					recoveredCount++
+				}
+				return command.Context().Err()
+			})
+			fmt.Fprintf(command.OutOrStdout(), "%q administers %d volumes.\n", arguments[0], recoveredCount)
+			return errors.Join(append(failures, err)...)
+		},
+	}
+	command.Flags().StringVar(&directory, "dir", "", "the `directory` that cluster init wrote, with the certificate authority")
+	command.Flags().StringVar(&recoveryPath, "recovery-identity", "", "the recovery identity `file`")
+	requireFlags(command, "dir", "recovery-identity")
+	return command
+}
+
+func newRevokeAdministratorCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "revoke-admin NAME",
+		Short: "Disable the certificate of an administrator of the cluster, for good",
+		Long:  "Revoke-admin ends the connections of the certificate. To retire its holder's keys as well, run 'member revoke NAME --all-volumes'.",
+		Args:  cobra.ExactArgs(1),
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
+			_, err := callCluster(command.Context(), c, wire.RevokeAdministrator, &wire.RevokeAdministratorRequest{Name: arguments[0]})
+			return err
+		}),
+	}
+}
