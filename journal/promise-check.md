@@ -45,7 +45,7 @@ that the hardest file of that run took, with each change added to the one before
 | Count the producers of a size, because two runs of appends often pass through the same offset | 210,197 |
 | First search with states merged whenever only their bytes differ | 894,087; removed |
 
-With the second change on, all 279 files were linearizable, so that failure was the checker's. The margin was still only a factor
+With markers, all 279 files were linearizable, so that failure was the checker's. The margin was still only a factor
 of five, and the load now has four writers per file. The hardest files of the next two runs took 7,532 and 3,436 states. That is a
 weaker load, chosen after the failing histories had been decided. Many unknown outcomes remain out of reach: a history that was cut
 off with 100 calls in progress was inconclusive. So the run kills at most three clients at once, and pauses the rest.
@@ -62,8 +62,9 @@ histories with Porcupine on a plain byte slice.
 | 1 | 6 | 111,721 | 63 | 0 | 1.97 s | 1.97 s | Inconclusive, then linearizable |
 | 1 | 4 | 85,150 | 58 | 0 | 2.60 s | 1.27 s | Passed |
 | 2 | 4 | 81,264 | 53 | 0 | 3.61 s | 1.65 s | Passed |
+| 3 | 4 | 82,616 | 59 | 0 | 3.77 s | 1.94 s | Passed |
 
-The 1.97 s is close to the goal. It fits two leases of 1 s in a row, but I did not confirm that.
+The 1.97 s and 1.94 s are close to the goal. They fit two leases of 1 s in a row, but I did not confirm that.
 
 ## What was found
 
