@@ -64,11 +64,11 @@ func (s *Store) waitForCache() error {
 func (s *Store) loadEntry(key Key) (entry, error) {
 	hash := s.hashKey(key)
 	for s.err == nil {
+		if s.filter.excludesKey(hash) {
+			return entry{}, nil
+		}
 		if e, ok := s.cache.findEntry(hash, key); ok {
 			return e, nil
-		}
-		if s.filter.Load().excludesKey(hash) {
-			return entry{}, nil
 		}
 		g := s.cache.generations[0]
 		s.mutex.Unlock()
@@ -103,7 +103,11 @@ func (s *Store) getEntry(key Key) (entry, error) {
 
 // setEntry replaces the entry that loadEntry has just returned.
 func (s *Store) setEntry(key Key, previous, next *entry) {
-	s.cache.generations[0].setEntry(s.hashKey(key), key, previous, next)
+	hash := s.hashKey(key)
+	s.cache.generations[0].setEntry(hash, key, previous, next)
+	if next.getFlags()&^previous.getFlags()&isPresent != 0 {
+		s.addToFilters(hash)
+	}
 	// Adding first keeps the counters of a segment that holds live blocks throughout.
 	s.counters.addEntry(key.Group, next, 1)
 	s.counters.addEntry(key.Group, previous, -1)

@@ -93,7 +93,6 @@ func (s *Store) commitGeneration(isNeeded func(*generation) bool) error {
 	}
 
 	s.isFlushed = false
-	s.addNewKeys(g)
 	batch := s.index.NewBatch()
 	err := g.writeChanges(batch)
 	if err == nil {
@@ -116,7 +115,7 @@ func (g *generation) writeChanges(batch *pebble.Batch) (err error) {
 		}
 	}
 	var indexKey, value []byte
-	for _, cached := range g.listDirtyEntries() {
+	for _, cached := range g.dirty {
 		flags := cached.getFlags()
 		indexKey, value = appendKey(append(indexKey[:0], fragmentTable), cached.key), appendEntry(value[:0], &cached.entry)
 		write(indexKey, value, flags&isPresent != 0, cached.previousFlags&isPresent != 0)

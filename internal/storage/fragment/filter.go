@@ -21,8 +21,8 @@ type keyHash uint64
 
 func (s *Store) hashKey(key Key) keyHash { return keyHash(maphash.Comparable(s.hashSeed, key)) }
 
-// keyFilter is a Bloom filter of the fragment keys in Pebble, with all bits of a key in one word.
-// Nearly every put has a new key, for which it saves a Pebble read, and in a large index a disk read.
+// keyFilter is a Bloom filter of the keys of all fragments, with all bits of a key in one word.
+// Nearly every put has a new key, for which it saves the lookups in the cache and in Pebble.
 // Deleted keys stay in it, so it is rebuilt when it is full.
 type keyFilter struct {
 	words []atomic.Uint64
@@ -62,17 +62,11 @@ func (f *keyFilter) excludesKey(hash keyHash) bool {
 	return word.Load()&mask != mask
 }
 
-// addNewKeys adds the keys that g creates to the filters. The caller holds checkpointLock, so g stays
-// in the cache until the filters have them.
-func (s *Store) addNewKeys(g *generation) {
-	filter := s.filter.Load()
-	for hash, cached := range g.listDirtyEntries() {
-		if cached.getFlags()&^cached.previousFlags&isPresent != 0 {
-			filter.addKey(hash)
-			s.nextFilter.addKey(hash)
-		}
-	}
-	if filter != nil && s.nextFilter == nil && filter.remainingCount.Load() < 0 {
+// addToFilters records a key that has become present. The caller holds the mutex.
+func (s *Store) addToFilters(hash keyHash) {
+	s.filter.addKey(hash)
+	s.nextFilter.addKey(hash)
+	if s.filter != nil && s.nextFilter == nil && s.filter.remainingCount.Load() < 0 {
 		s.filterNeeded.notify()
 	}
 }
@@ -90,13 +84,16 @@ func (s *Store) runFilterBuilder(ctx context.Context) error {
 	}
 }
 
-// rebuildFilter replaces the filter. The scan finds the keys that were committed before it began, and
-// addNewKeys adds the later ones.
+// rebuildFilter replaces the filter. The scan finds the keys that were present when the rebuild began,
+// and addToFilters adds the later ones.
 func (s *Store) rebuildFilter(ctx context.Context) error {
 	next := newKeyFilter(s.GetStats().FragmentCount*3/2+8*int64(s.cache.maxGenerationSize), s.options.CacheBytes/4)
-	s.checkpointLock.acquire()
+	s.mutex.Lock()
 	s.nextFilter = next
-	s.checkpointLock.release()
+	s.mutex.Unlock()
+	if err := s.publishChanges(isAlwaysNeeded); err != nil {
+		return err
+	}
 
 	for after, count := []byte(nil), filterPageSize; count == filterPageSize; {
 		count = 0
@@ -113,9 +110,8 @@ func (s *Store) rebuildFilter(ctx context.Context) error {
 		}
 	}
 
-	s.checkpointLock.acquire()
-	defer s.checkpointLock.release()
-	s.filter.Store(next)
-	s.nextFilter = nil
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.filter, s.nextFilter = next, nil
 	return nil
 }

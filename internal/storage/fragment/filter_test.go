@@ -1,16 +1,25 @@
 package fragment
 
 import (
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
 func useTinyCache(options *Options) { options.CacheBytes = 32 << 10 }
+
+func getFilter(s *Store) *keyFilter {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.filter
+}
 
 func TestFilterKeepsStoredKeysAcrossRebuilds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -31,7 +40,7 @@ func TestFilterKeepsStoredKeysAcrossRebuilds(t *testing.T) {
 
 		var falsePositiveCount int
 		for id := range 1000 {
-			if !s.filter.Load().excludesKey(s.hashKey(newRange(fragmentCount+id, 0, 1).Key())) {
+			if !getFilter(s).excludesKey(s.hashKey(newRange(fragmentCount+id, 0, 1).Key())) {
 				falsePositiveCount++
 			}
 		}
@@ -39,26 +48,31 @@ func TestFilterKeepsStoredKeysAcrossRebuilds(t *testing.T) {
 	})
 }
 
-func TestFilterRebuildKeepsKeysCommittedAfterItsScan(t *testing.T) {
+func TestFilterRebuildKeepsKeysThatAreNotInPebble(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := openStore(t, vfs.NewMem(), useTinyCache)
+		var pause atomic.Pointer[chan struct{}]
+		s := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") {
+				if resume := pause.Load(); resume != nil {
+					<-*resume
+				}
+			}
+			return nil
+		})))
+		flushed, cached, concurrent := newRange(1, 0, 1), newRange(2, 0, 1), newRange(3, 0, 1)
+		mustPut(t, s, flushed)
+		require.NoError(t, s.Checkpoint())
 		synctest.Wait()
-		mustPut(t, s, newRange(1, 0, 1))
+		mustPut(t, s, cached)
 
-		// The lock is granted in order: the rebuild starts, the checkpoint commits, the rebuild ends.
-		var tasks sync.WaitGroup
-		s.checkpointLock.acquire()
-		tasks.Go(func() { assert.NoError(t, s.rebuildFilter(t.Context())) })
+		resume, result := make(chan struct{}), make(chan error, 1)
+		pause.Store(&resume)
+		go func() { result <- s.rebuildFilter(t.Context()) }()
 		synctest.Wait()
-		tasks.Go(func() {
-			s.checkpointLock.acquire()
-			defer s.checkpointLock.release()
-			synctest.Wait()
-			assert.NoError(t, s.commitGeneration(isAlwaysNeeded))
-		})
-		synctest.Wait()
-		s.checkpointLock.release()
-		tasks.Wait()
-		require.False(t, s.filter.Load().excludesKey(s.hashKey(newRange(1, 0, 1).Key())))
+		mustPut(t, s, concurrent)
+		require.Empty(t, result, "the scan has not been paused")
+		close(resume)
+		require.NoError(t, <-result)
+		requireReadable(t, s, flushed, cached, concurrent)
 	})
 }

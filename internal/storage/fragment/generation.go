@@ -1,12 +1,11 @@
 package fragment
 
-import "iter"
-
 // generation holds the index entries that were read or changed between two commits. It is immutable
 // once it is not the newest.
 type generation struct {
 	// entries is keyed by hash, so that a lookup hashes once for all generations and the map stays small.
 	entries map[keyHash]*cachedEntry
+	dirty   []*cachedEntry
 	// values holds the changes to the other tables by index key. A nil value is a deletion.
 	values map[string][]byte
 	// unconfirmed holds the changed entries that have unconfirmed blocks.
@@ -50,6 +49,7 @@ func (g *generation) setEntry(hash keyHash, key Key, previous, next *entry) {
 	}
 	if !cached.isDirty {
 		cached.isDirty, cached.previousFlags = true, previous.getFlags()
+		g.dirty = append(g.dirty, cached)
 	}
 	cached.entry = *next
 	flags := next.getFlags()
@@ -58,22 +58,6 @@ func (g *generation) setEntry(hash keyHash, key Key, previous, next *entry) {
 	} else if !previous.unconfirmed.IsEmpty() {
 		delete(g.unconfirmed, cached)
 	}
-	if flags == 0 && cached.previousFlags == 0 && cached.next == nil && g.entries[hash] == cached {
-		delete(g.entries, hash)
-	}
 	g.isDirty = true
 	g.hasNewDamage = g.hasNewDamage || flags&^cached.previousFlags&hasDamaged != 0
-}
-
-// listDirtyEntries yields the changed entries in no particular order.
-func (g *generation) listDirtyEntries() iter.Seq2[keyHash, *cachedEntry] {
-	return func(yield func(keyHash, *cachedEntry) bool) {
-		for hash, cached := range g.entries {
-			for ; cached != nil; cached = cached.next {
-				if cached.isDirty && !yield(hash, cached) {
-					return
-				}
-			}
-		}
-	}
 }

@@ -19,7 +19,7 @@ func TestGenerationSeparatesKeysWithOneHash(t *testing.T) {
 	require.Nil(t, g.findEntry(hash, Key{Window: 3}))
 	require.Equal(t, *entries[1], g.findEntry(hash, Key{Window: 1}).entry)
 	actual := map[uint64]entry{}
-	for _, cached := range g.listDirtyEntries() {
+	for _, cached := range g.dirty {
 		actual[cached.key.Window] = cached.entry
 	}
 	require.Equal(t, map[uint64]entry{0: {}, 1: *entries[1], 2: {}}, actual)

@@ -48,6 +48,7 @@ func benchmarkLargeIndex(b *testing.B, fragmentsPerFile int) {
 		s.mutex.Lock()
 		err := s.waitForCache()
 		s.cache.generations[0].setEntry(s.hashKey(key), key, &entry{}, &e)
+		s.addToFilters(s.hashKey(key))
 		s.counters.groups[0], s.counters.dirtyGroups[0] = GroupStats{FragmentCount: int64(index + 1), LiveBytes: int64(index+1) * format.SealedBlockSize}, struct{}{}
 		s.mutex.Unlock()
 		require.NoError(b, err)
@@ -63,7 +64,7 @@ func benchmarkLargeIndex(b *testing.B, fragmentsPerFile int) {
 	start := time.Now()
 	s = openStore(b, nil, configure)
 	b.ReportMetric(time.Since(start).Seconds()*1000, "restart-ms")
-	for s.filter.Load() == nil {
+	for getFilter(s) == nil {
 		time.Sleep(time.Millisecond)
 	}
 	b.ReportMetric(time.Since(start).Seconds(), "filter-s")
@@ -80,7 +81,9 @@ func benchmarkLargeIndex(b *testing.B, fragmentsPerFile int) {
 	}
 	measureLookups("hit-cpu-µs", 0, true)
 	measureLookups("miss-cpu-µs", b.N, false)
-	s.filter.Store(nil)
+	s.mutex.Lock()
+	s.filter = nil
+	s.mutex.Unlock()
 	measureLookups("unfiltered-miss-cpu-µs", 2*b.N, false)
 	var memory runtime.MemStats
 	runtime.GC()

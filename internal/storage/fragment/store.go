@@ -25,7 +25,6 @@ import (
 	"hash/maphash"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -79,10 +78,6 @@ type Store struct {
 	stopped   chan struct{} // closed when err is set
 
 	hashSeed maphash.Seed
-	// filter is nil until the first rebuild has ended. nextFilter is the one being rebuilt. Both are
-	// changed under checkpointLock.
-	filter     atomic.Pointer[keyFilter]
-	nextFilter *keyFilter
 
 	checkpointLock, reclaimLock                                  semaphore
 	checkpointNeeded, reclaimNeeded, refreshNeeded, filterNeeded signal
@@ -95,6 +90,8 @@ type Store struct {
 	applied  segmentlog.Position // of the last record that the index reflects
 	counters counters
 	space    space
+	// filter is nil until the first rebuild has ended. nextFilter is set during a rebuild.
+	filter, nextFilter *keyFilter
 	// lastErasureSegment is the highest segment that was added to the erasure queue.
 	lastErasureSegment uint64
 }
