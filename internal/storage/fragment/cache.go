@@ -108,6 +108,11 @@ func (s *Store) setEntry(key Key, previous, next *entry) {
 	if next.getFlags()&^previous.getFlags()&isPresent != 0 {
 		s.addToFilters(hash)
 	}
+	for _, l := range previous.locations {
+		if next.getLiveAt(l.position).IsEmpty() {
+			s.deadRecords.addRecord(l.position)
+		}
+	}
 	// Adding first keeps the counters of a segment that holds live blocks throughout.
 	s.counters.addEntry(key.Group, next, 1)
 	s.counters.addEntry(key.Group, previous, -1)

@@ -46,7 +46,10 @@ func (c *compactor) emptySegment(ctx context.Context, segment uint64) error {
 	}
 	err := s.log.ScanSegment(segmentlog.Position{Segment: segment}, recordHeaderSize, func(position segmentlog.Position, prefix []byte) error {
 		h, ok := decodeRecordHeader(prefix)
-		if !ok {
+		s.mutex.Lock()
+		isDead := s.deadRecords.hasRecord(position)
+		s.mutex.Unlock()
+		if !ok || isDead {
 			return nil
 		}
 		return c.moveRecord(ctx, h.key, position)

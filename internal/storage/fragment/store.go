@@ -84,12 +84,13 @@ type Store struct {
 	isFlushed                                                    bool // guarded by checkpointLock
 	reclaimer                                                    reclaimer
 
-	mutex    sync.Mutex
-	err      error
-	cache    cache
-	applied  segmentlog.Position // of the last record that the index reflects
-	counters counters
-	space    space
+	mutex       sync.Mutex
+	err         error
+	cache       cache
+	applied     segmentlog.Position // of the last record that the index reflects
+	counters    counters
+	space       space
+	deadRecords deadRecords
 	// filter is nil until the first rebuild has ended. nextFilter is set during a rebuild.
 	filter, nextFilter *keyFilter
 	// lastErasureSegment is the highest segment that was added to the erasure queue.
