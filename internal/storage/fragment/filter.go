@@ -87,7 +87,7 @@ func (s *Store) runFilterBuilder(ctx context.Context) error {
 // rebuildFilter replaces the filter. The scan finds the keys that were present when the rebuild began,
 // and addToFilters adds the later ones.
 func (s *Store) rebuildFilter(ctx context.Context) error {
-	next := newKeyFilter(s.GetStats().FragmentCount*3/2+8*int64(s.cache.maxGenerationSize), s.options.CacheBytes/4)
+	next := newKeyFilter(s.GetStats().FragmentCount*3/2+8*int64(s.cache.maxGenerationSize), s.options.CacheBytes/8)
 	s.mutex.Lock()
 	s.nextFilter = next
 	s.mutex.Unlock()

@@ -34,8 +34,8 @@ func (s *Store) openIndex() (*pebble.DB, error) {
 		Logger:             pebbleLogger{s.options.Logger},
 		FormatMajorVersion: pebble.FormatColumnarBlocks,
 		DisableWAL:         true,
-		CacheSize:          s.options.CacheBytes / 2,
-		MemTableSize:       uint64(min(max(s.options.CacheBytes/128, 256<<10), 64<<20)),
+		CacheSize:          s.options.CacheBytes / 4,
+		MemTableSize:       uint64(min(max(s.options.CacheBytes/256, 256<<10), 64<<20)),
 		// Each checkpoint waits for its flush, which bounds the memtables. A write stall could not
 		// be interrupted when the store fails.
 		MemTableStopWritesThreshold: 1 << 10,

@@ -35,7 +35,7 @@ import (
 )
 
 const (
-	defaultCacheBytes    = 256 << 20
+	defaultCacheBytes    = 512 << 20
 	defaultMaxGarbageAge = 7 * 24 * time.Hour
 	defaultScrubInterval = 14 * 24 * time.Hour
 	maxCommitInterval    = 2 * time.Millisecond
@@ -53,8 +53,8 @@ type Options struct {
 	CapacityBytes int64
 	// SegmentSize is the size of a log segment. The default depends on the capacity.
 	SegmentSize int
-	// CacheBytes is the memory for the index. The default is 256 MiB. The key filter of a large index
-	// takes up to a quarter more, and twice that while it is rebuilt.
+	// CacheBytes is the memory for the index. The default is 512 MiB. The key filter of a large index
+	// takes up to an eighth more, and twice that while it is rebuilt.
 	CacheBytes int64
 	// MaxGarbageAge is the time after which deleted blocks are compacted away even if that frees
 	// little space. The default is 7 days.
@@ -124,7 +124,7 @@ func Open(options Options) (*Store, error) {
 		isFlushed:        true,
 		counters:         newCounters(),
 	}
-	s.cache.initialize(&s.mutex, options.CacheBytes/2)
+	s.cache.initialize(&s.mutex, options.CacheBytes/4*3)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if err := s.recoverState(); err != nil {
 		s.cancel()
