@@ -22,12 +22,21 @@ func (s *Store) ListGroups() ([]uint32, error) {
 
 // ListGroup returns the fragments of group in key order, starting after the key after unless it is
 // nil. A page with fewer than limit fragments is the last. The other listings are paged alike.
+//
+// Only the first page commits the cache, so later pages can omit fragments that were put after it.
 func (s *Store) ListGroup(group uint32, after *Key, limit int) (infos []Info, err error) {
-	if err := s.publishChanges(isAlwaysNeeded); err != nil || limit <= 0 {
+	if err := s.publishChanges(func(*generation) bool { return after == nil }); err != nil || limit <= 0 {
 		return nil, err
 	}
 	err = s.scanEntries(binary.BigEndian.AppendUint32([]byte{fragmentTable}, group), after, func(key Key, e *entry) bool {
-		infos = append(infos, e.getInfo(key))
+		s.mutex.Lock()
+		if cached, ok := s.cache.findEntry(s.hashKey(key), key); ok {
+			*e = cached
+		}
+		s.mutex.Unlock()
+		if e.getFlags()&isPresent != 0 {
+			infos = append(infos, e.getInfo(key))
+		}
 		return len(infos) < limit
 	})
 	return infos, err

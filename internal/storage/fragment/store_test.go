@@ -120,6 +120,26 @@ func TestCopyFromReplicaKeepsOperationOfPut(t *testing.T) {
 	requireReadable(t, s, newRange(1, 0, 3))
 }
 
+func TestLaterPagesOfListingAreCurrentWithoutCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openStore(t, vfs.NewMem())
+		synctest.Wait()
+		mustPut(t, s, newRange(0, 0, 2), newRange(3, 0, 2), newRange(6, 0, 2))
+		all, err := s.ListGroup(0, nil, 3)
+		require.NoError(t, err)
+		_, err = s.Apply([]Change{{Kind: Delete, Key: all[1].Key, Blocks: all[1].Live}, {Kind: Delete, Key: all[2].Key, Blocks: NewBitmap(0, 1)}})
+		require.NoError(t, err)
+
+		newest := s.cache.generations[0]
+		page, err := s.ListGroup(0, &all[0].Key, 1)
+		require.NoError(t, err)
+		require.Len(t, page, 1)
+		require.Equal(t, all[2].Key, page[0].Key)
+		require.Equal(t, NewBitmap(1, 1), page[0].Live)
+		require.Same(t, newest, s.cache.generations[0])
+	})
+}
+
 func TestRestartReadsOnlyRecordsAfterCheckpoint(t *testing.T) {
 	disk := vfs.NewMem()
 	s := openStore(t, disk)
