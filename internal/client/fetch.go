@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,13 +15,8 @@ import (
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
-const (
-	// transferConcurrency is the number of fragments that one call has in flight.
-	transferConcurrency = 8
-	// cipherTaskBlocks is the most blocks that one goroutine seals or opens. They take about six times as
-	// long as its wakeup.
-	cipherTaskBlocks = 64
-)
+// transferConcurrency is the number of fragments that one call has in flight.
+const transferConcurrency = 8
 
 // runParallel calls task for each item, with bounded concurrency, and returns the first error.
 func runParallel[Item any](ctx context.Context, items []Item, task func(context.Context, Item) error) error {
@@ -103,38 +97,15 @@ func (f *file) fetchPieces(ctx context.Context, pieces []extent, getDestination 
 func (f *file) openBlocks(extents []extent, sealed []byte, getDestination func(index uint64) []byte) error {
 	keys := f.getKeys()
 	for _, piece := range extents {
-		size := int(piece.end-piece.first) * format.SealedBlockSize
-		if len(sealed) < size {
-			return errcode.New(errcode.Corrupt, "reply ends before block %d", piece.end-1)
-		}
-		err := forEachBlock(piece, sealed, func(index uint64, source []byte) error {
+		for index := piece.first; index < piece.end; index++ {
+			if len(sealed) < format.SealedBlockSize {
+				return errcode.New(errcode.Corrupt, "reply ends before block %d", index)
+			}
 			// The keys cover the epoch in the map, so a newer epoch in a block is damage too.
-			if err := keys.OpenBlock(getDestination(index), source, index, piece.writeID); err != nil {
+			if err := keys.OpenBlock(getDestination(index), sealed[:format.SealedBlockSize], index, piece.writeID); err != nil {
 				return errcode.New(errcode.Corrupt, "block %d, write ID %v: %v", index, piece.writeID, err)
 			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		sealed = sealed[size:]
-	}
-	return nil
-}
-
-// forEachBlock calls visit with each block's part of sealed, on several goroutines if there are many.
-func forEachBlock(blocks extent, sealed []byte, visit func(index uint64, sealedBlock []byte) error) error {
-	if count := blocks.end - blocks.first; count > cipherTaskBlocks {
-		var other errgroup.Group
-		middle := blocks.first + count/2
-		other.Go(func() error {
-			return forEachBlock(extent{first: middle, end: blocks.end}, sealed[count/2*format.SealedBlockSize:], visit)
-		})
-		return cmp.Or(forEachBlock(extent{first: blocks.first, end: middle}, sealed, visit), other.Wait())
-	}
-	for index := blocks.first; index < blocks.end; index++ {
-		if err := visit(index, sealed[(index-blocks.first)*format.SealedBlockSize:][:format.SealedBlockSize]); err != nil {
-			return err
+			sealed = sealed[format.SealedBlockSize:]
 		}
 	}
 	return nil

@@ -12,10 +12,6 @@ import (
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
-type fragmentBuffer [format.FragmentBlocks * format.SealedBlockSize]byte
-
-var fragmentPool = sync.Pool{New: func() any { return new(fragmentBuffer) }}
-
 // upload seals the blocks of a draft for a commit.
 type upload struct {
 	file   *file
@@ -75,12 +71,6 @@ func (u *upload) putBlocks(ctx context.Context) error {
 }
 
 func (u *upload) putFragment(ctx context.Context, blocks extent) (placementEpoch uint64, err error) {
-	var sealed []byte
-	if blocks.end-blocks.first > cipherTaskBlocks {
-		pooled := fragmentPool.Get().(*fragmentBuffer)
-		defer fragmentPool.Put(pooled)
-		sealed = pooled[:0]
-	}
 	client := u.file.volume.client
 	ctx, cancel := client.withTimeout(ctx)
 	defer cancel()
@@ -88,17 +78,16 @@ func (u *upload) putFragment(ctx context.Context, blocks extent) (placementEpoch
 		Range:        u.file.newFragmentRange(blocks),
 		Operation:    u.commit.Operation,
 		UseReserve:   u.commit.UseReserve,
-		SealedBlocks: u.appendSealed(sealed, blocks),
+		SealedBlocks: u.appendSealed(make([]byte, 0, (blocks.end-blocks.first)*format.SealedBlockSize), blocks),
 	})
 }
 
-// appendSealed appends the sealed blocks to sealed.
+// appendSealed seals blocks into the spare capacity of sealed.
 func (u *upload) appendSealed(sealed []byte, blocks extent) []byte {
-	start, size := len(sealed), int(blocks.end-blocks.first)*format.SealedBlockSize
-	sealed = slices.Grow(sealed, size)[:start+size]
-	_ = forEachBlock(blocks, sealed[start:], func(index uint64, destination []byte) error {
-		u.keys.SealBlock(destination, u.blocks[index], index, blocks.writeID)
-		return nil
-	})
+	for index := blocks.first; index < blocks.end; index++ {
+		start := len(sealed)
+		sealed = sealed[:start+format.SealedBlockSize]
+		u.keys.SealBlock(sealed[start:], u.blocks[index], index, blocks.writeID)
+	}
 	return sealed
 }
