@@ -65,8 +65,13 @@ func New(volume *client.Volume, isWriteBack bool) *Volume {
 }
 
 // Close commits the changes of the Files that are still open, and gives up when ctx ends.
-func (v *Volume) Close(ctx context.Context) (err error) {
+func (v *Volume) Close(ctx context.Context) error {
 	defer v.endLifetime()
+	return v.SyncAll(ctx)
+}
+
+// SyncAll commits the buffered changes of every file.
+func (v *Volume) SyncAll(ctx context.Context) (err error) {
 	v.startAllCommits()
 	for _, buffer := range v.listBuffers() {
 		err = errors.Join(err, buffer.sync(ctx))

@@ -154,9 +154,10 @@ func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*c
 	change := decodeLock(in)
 	use := lockUse{owner: in.Owner, handle: in.Fh, isFlock: change.IsFlock}
 	if change.Mode != client.ExclusiveLock {
-		// This can release bytes, so buffered writes come first. Their handles report a failed commit.
+		// This can release bytes, so buffered writes come first, to any file that the lock may guard.
+		// Their handles report a failed commit.
 		f.synchronizeFile(file)
-		if err := f.volume.Sync(ctx, file.id); ctx.Err() != nil {
+		if err := f.volume.SyncAll(ctx); ctx.Err() != nil {
 			return nil, cmp.Or(err, ctx.Err())
 		}
 	}
@@ -186,7 +187,7 @@ func (f *fileSystem) synchronizeFile(file *node) { f.kernel.InodeNotify(file.nod
 // releaseLocks ends all locks of the owners in uses.
 func (f *fileSystem) releaseLocks(file *node, uses ...lockUse) {
 	for _, use := range uses {
-		_ = f.volume.Sync(f.lifetime, file.id) // The handles that wrote report a failed commit.
+		_ = f.volume.SyncAll(f.lifetime) // The handles that wrote report a failed commit.
 		ctx, cancel := context.WithTimeout(f.lifetime, closeTimeout)
 		_, err := f.volume.SetLock(ctx, file.id, client.Lock{IsFlock: use.isFlock, Last: client.MaxLockOffset, Owner: use.owner})
 		cancel()
