@@ -1,0 +1,78 @@
+package client_test
+
+import (
+	"io/fs"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/simcluster"
+	"github.com/blindfs/blindfs/internal/simnet"
+)
+
+// The clock is virtual and only the laptop's link has a delay, so elapsed time counts round trips.
+func TestNamespaceChangesTakeOneRoundTrip(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		const roundTrip = 30 * time.Millisecond
+		cluster.Net.SetHostFaults("laptop", simnet.Faults{MinDelay: roundTrip / 2, MaxDelay: roundTrip / 2})
+		laptop, ctx := cluster.OpenVolume("laptop"), t.Context()
+		laptop.EnableSpareFiles()
+		for range 10 {
+			createFile(t, laptop, nil)
+		}
+		time.Sleep(time.Minute)
+
+		start := time.Now()
+		info, err := laptop.Create(ctx, format.RootID, "old", client.NewInode{Mode: 0o644})
+		require.NoError(t, err)
+		require.WithinRange(t, info.ModifyTime, start, time.Now(), "the file has the time of its spare contents")
+		_, err = laptop.SetAttributes(ctx, info.ID, client.AttributeChange{Mode: new(fs.FileMode(0o600))})
+		require.NoError(t, err)
+		_, err = laptop.Lookup(ctx, format.RootID, "old")
+		require.NoError(t, err)
+		require.NoError(t, laptop.Rename(ctx, format.RootID, "old", format.RootID, "new", 0))
+		require.Equal(t, 4*roundTrip, time.Since(start).Round(roundTrip))
+	})
+}
+
+func TestStaleHintsChangeNoResult(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		a, b, ctx := cluster.OpenVolume("a"), cluster.OpenVolume("b"), t.Context()
+		first, err := b.Create(ctx, format.RootID, "name", client.NewInode{Mode: 0o644})
+		require.NoError(t, err)
+		_, err = a.Lookup(ctx, format.RootID, "name")
+		require.NoError(t, err)
+
+		_, err = b.SetAttributes(ctx, first.ID, client.AttributeChange{UID: new(uint32(7))})
+		require.NoError(t, err)
+		info, err := a.SetAttributes(ctx, first.ID, client.AttributeChange{GID: new(uint32(8))})
+		require.NoError(t, err)
+		require.Equal(t, [2]uint32{7, 8}, [2]uint32{info.UID, info.GID})
+
+		second := createFile(t, b, nil)
+		_, err = b.Link(ctx, second, format.RootID, "name", true)
+		require.NoError(t, err)
+		require.NoError(t, a.Rename(ctx, format.RootID, "name", format.RootID, "renamed", 0))
+		info, err = b.Lookup(ctx, format.RootID, "renamed")
+		require.NoError(t, err)
+		require.Equal(t, second, info.ID)
+	})
+}
+
+// The shards have deleted the spare contents of an expired session.
+func TestTrapSpareFileOfExpiredSession(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		volume := cluster.OpenVolume("client")
+		volume.EnableSpareFiles()
+		createFile(t, volume, nil)
+		time.Sleep(time.Second)
+		cluster.Net.Isolate("client")
+		time.Sleep(2 * time.Minute)
+		cluster.Net.Heal()
+		time.Sleep(10 * time.Second)
+		require.Empty(t, readFile(t, volume, createFile(t, volume, nil)))
+	})
+}
