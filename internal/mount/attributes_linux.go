@@ -97,7 +97,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 			}
 		}
 		change := decodeChange(in)
-		if size, ok := in.GetSize(); ok {
+		if size, ok := in.GetSize(); ok && !f.isWriteRollback(in) {
 			if err := f.truncate(ctx, n, in); err != nil {
 				return err
 			}

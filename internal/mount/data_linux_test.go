@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -26,6 +27,7 @@ func TestData(t *testing.T) {
 	f.runCase("LargestAtomicAppend", testLargestAtomicAppend)
 	f.runCase("AppendFlagFollowsFcntl", testAppendFlagFollowsFcntl)
 	f.runCase("AppendFlagOfOneCall", testAppendFlagOfOneCall)
+	f.runCase("FailedAsynchronousWriteCutsNothing", testFailedAsynchronousWriteCutsNothing)
 	f.runCase("CopyTruncate", testCopyTruncate)
 	f.runCase("SizeIsNeverStale", testSizeIsNeverStale)
 	f.runCase("GapReadsZeros", testGapReadsZeros)
@@ -150,10 +152,39 @@ func testAppendFlagFollowsFcntl(f *fixture) {
 	f.requireContents("file", "From B,appended")
 }
 
-func testAppendFlagOfOneCall(f *fixture) {
+func (f *fixture) skipUnlessTraceable() {
 	if os.Geteuid() != 0 {
 		f.Skip("the mount needs the right to trace its callers")
 	}
+}
+
+func testFailedAsynchronousWriteCutsNothing(f *fixture) {
+	f.skipUnlessTraceable()
+	a, b := f.openOnBothMounts("file")
+	f.writeString(b, "from B")
+
+	var aioContext uintptr
+	_, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&aioContext)), 0)
+	require.Zero(f, errno)
+	defer unix.Syscall(unix.SYS_IO_DESTROY, aioContext, 0, 0) //nolint:errcheck // It fails only for an invalid context.
+	// A struct iocb with IOCB_CMD_PWRITE, past the largest file.
+	request := &struct {
+		_                  [2]uint64
+		opcode, _          uint16
+		descriptor         uint32
+		buffer             *byte
+		size, offset, _, _ uint64
+	}{opcode: 1, descriptor: uint32(a.Fd()), buffer: unsafe.StringData("x"), size: 1, offset: 1 << 61}
+	_, _, errno = unix.Syscall(unix.SYS_IO_SUBMIT, aioContext, 1, uintptr(unsafe.Pointer(&request)))
+	require.Zero(f, errno)
+	f.requireContents("file", "from B")
+
+	require.NoError(f, a.Truncate(4))
+	f.requireContents("file", "from")
+}
+
+func testAppendFlagOfOneCall(f *fixture) {
+	f.skipUnlessTraceable()
 	a, b := f.openOnBothMounts("file")
 	for range 50 {
 		for letter, file := range []*os.File{a, b} {

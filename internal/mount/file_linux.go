@@ -105,7 +105,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 }
 
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	return uint32(len(data)), f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
+	status := f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
 		if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 			if err := f.clearSetID(ctx, file); err != nil {
 				return err
@@ -122,6 +122,10 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		}
 		return opened.Sync(ctx)
 	})
+	if !status.Ok() {
+		f.handles.get(in.Fh).hasFailedWrite.Store(true)
+	}
+	return uint32(len(data)), status
 }
 
 // CopyFileRange copies through this client. The kernel's fallback would commit every 64 KiB.

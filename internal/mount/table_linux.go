@@ -91,6 +91,8 @@ func (t *nodeTable) forget(nodeID, lookupCount uint64) {
 
 // openHandle is an open file or directory.
 type openHandle struct {
+	hasFailedWrite atomic.Bool
+
 	hold *client.Handle
 	// file is nil for a directory.
 	file    *buffered.File
