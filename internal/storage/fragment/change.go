@@ -39,7 +39,7 @@ func (s *Store) Apply(changes []Change) (missing []Change, err error) {
 }
 
 func (s *Store) applyChange(change Change) (missing Bitmap, err error) {
-	s.mutex.Lock()
+	s.mutex.lockInBackground()
 	defer s.mutex.Unlock()
 	if err := s.waitForCache(); err != nil {
 		return Bitmap{}, err

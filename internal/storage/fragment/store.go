@@ -84,7 +84,7 @@ type Store struct {
 	isFlushed                                                    bool // guarded by checkpointLock
 	reclaimer                                                    reclaimer
 
-	mutex       sync.Mutex
+	mutex       priorityMutex
 	err         error
 	cache       cache
 	applied     segmentlog.Position // of the last record that the index reflects

@@ -1,0 +1,35 @@
+package fragment
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+)
+
+// maxYieldCount bounds the time for which background work defers to each waiter.
+const maxYieldCount = 4
+
+// priorityMutex is a mutex that background work can take in a loop without starving requests. A
+// sync.Mutex lets the running goroutine overtake a waiter for up to 1 ms, which a group commit would
+// suffer once per put.
+type priorityMutex struct {
+	sync.Mutex
+	waiterCount atomic.Int32
+}
+
+// Lock locks the mutex for a request.
+func (m *priorityMutex) Lock() {
+	if !m.TryLock() {
+		m.waiterCount.Add(1)
+		m.Mutex.Lock()
+		m.waiterCount.Add(-1)
+	}
+}
+
+// lockInBackground is like Lock, but first yields to the waiting callers of Lock.
+func (m *priorityMutex) lockInBackground() {
+	for count := 0; count < maxYieldCount && m.waiterCount.Load() > 0; count++ {
+		runtime.Gosched()
+	}
+	m.Mutex.Lock()
+}
