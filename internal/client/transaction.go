@@ -15,6 +15,10 @@ import (
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
+// maxOptimisticAppendSize is the largest append that is tried without the lease. Every block of an
+// append depends on its offset, so a conflict wastes the whole upload.
+const maxOptimisticAppendSize = 4 << 20
+
 // transaction is the state of one mutation across its attempts.
 type transaction struct {
 	file      *file
@@ -38,7 +42,7 @@ func (t *transaction) run(ctx context.Context) ([]byte, error) {
 	var start *base
 	if t.isCreation {
 		start = &base{state: &fileState{ContentInfo: ContentInfo{BlockCount: 1}}}
-	} else if !isShared {
+	} else if !isShared && (t.own.kind != kindAppend || len(t.own.data) <= maxOptimisticAppendSize) {
 		start = t.file.getCachedBase(mutations)
 	}
 	// A submission returns the file's state as a lookup does, and nobody can overtake it.
