@@ -9,7 +9,7 @@ overlapping faults, and a real-process run yields one schedule per minute and ca
 
 `internal/sim` runs the production code in a `testing/synctest` bubble, on `simnet` and Pebble's crashable `MemFS`. Its package comment
 says how each invariant is checked. A seed chooses 3 or 5 metadata servers, 3 or 4 storage servers, 3 to 5 clients, the relay's budget, and
-2 to 9 draws from 20 kinds of fault. Faults overlap for 12 s of virtual time. A seed makes 100 to 300 calls and costs about 0.9 CPU seconds.
+2 to 9 draws from 20 kinds of fault. Faults overlap for 12 s of virtual time. A seed makes about 200 calls and costs about 0.9 CPU seconds.
 
 A single-threaded scheduler would replay exactly, but needs every goroutine, Pebble's too, rewritten as a state machine. It was only reasoned
 about. The price of the bubble is real: the failure of seed 2334 below did not recur in 240 replays.
@@ -31,8 +31,9 @@ about. The price of the bubble is real: the failure of seed 2334 below did not r
 The third cause came from reading the code. Its test shows the same symptom without the fix, but nothing proves that seed 2334 took that path.
 The seed numbers belong to the fault mix of that time. No run lost acknowledged data or returned wrong bytes.
 
-With the three fixes, seeds 1 to 10,000 all passed in one run: 16 minutes in 11 processes on a busy machine, with the simulation as of commit
-b50bd31. They made 1,531,965 successful file calls, 68,457 failed ones, 79,705 with an unknown outcome, and 280,009 directory calls.
+With the three fixes, seeds 1 to 10,000 all passed in one run: 16 minutes in 11 processes on a busy machine, on commit 3942d7a plus the
+third fix and the simulation of b50bd31. They made 1,531,965 successful file calls, 68,457 failed ones, 79,705 with an unknown outcome, and 280,009 directory calls.
+Seeds 10,001 to 10,400 passed on the later commit af921c3.
 
 ## Planted bugs
 
