@@ -167,7 +167,7 @@ func (l *lockedFile) findLocalConflict(session uint64, change Lock) (*LockConfli
 func (l *lockedFile) findRemoteConflict(session uint64, change Lock) *LockConflict {
 	for position, record := range l.remote.records {
 		locks := l.remote.locks[position]
-		if index := slices.IndexFunc(locks, change.excludes); index >= 0 && record.Session != session {
+		if index := slices.IndexFunc(locks, change.getRemoteView().excludes); index >= 0 && record.Session != session {
 			return &LockConflict{Lock: locks[index], file: l.file, record: record}
 		}
 	}

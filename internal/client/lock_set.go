@@ -32,6 +32,8 @@ type Lock struct {
 	// leaves the client, so both are 0 in another client's lock.
 	Owner     uint64
 	ProcessID uint32
+	// ExcludesOtherClients makes a shared lock exclusive between clients.
+	ExcludesOtherClients bool
 }
 
 func (l Lock) validate() error {
@@ -43,6 +45,14 @@ func (l Lock) validate() error {
 
 func (l Lock) hasSameOwner(other Lock) bool {
 	return l.Owner == other.Owner && l.IsFlock == other.IsFlock
+}
+
+// getRemoteView returns l as it acts between clients.
+func (l Lock) getRemoteView() Lock {
+	if l.ExcludesOtherClients && l.Mode == SharedLock {
+		l.Mode = ExclusiveLock
+	}
+	return l
 }
 
 func (l Lock) overlaps(other Lock) bool { return l.First <= other.Last && other.First <= l.Last }
@@ -64,7 +74,7 @@ func (s lockSet) apply(change Lock) lockSet {
 		switch {
 		case !held.hasSameOwner(change):
 			result = append(result, held)
-		case held.Mode == change.Mode && held.First-1 <= change.Last && change.First-1 <= held.Last:
+		case held.Mode == change.Mode && held.ExcludesOtherClients == change.ExcludesOtherClients && held.First-1 <= change.Last && change.First-1 <= held.Last:
 			change.First, change.Last = min(change.First, held.First), max(change.Last, held.Last)
 		default:
 			if before := held; held.First < change.First {
@@ -87,7 +97,7 @@ func (s lockSet) apply(change Lock) lockSet {
 func (s lockSet) covers(change Lock) bool {
 	var heldCount uint64
 	for _, held := range s {
-		if held.hasSameOwner(change) && held.overlaps(change) && held.Mode >= change.Mode {
+		if held.hasSameOwner(change) && held.overlaps(change) && held.Mode >= change.Mode && held.getRemoteView().Mode >= change.getRemoteView().Mode {
 			heldCount += uint64(min(held.Last, change.Last)-max(held.First, change.First)) + 1
 		}
 	}
@@ -115,7 +125,7 @@ func encodeLocks(locks lockSet) ([]byte, error) {
 	}
 	entries := make([]encodedLock, 1<<bits.Len(uint(max(len(locks), minPaddedLockCount)-1)))
 	for index, held := range locks {
-		entries[index] = encodedLock{held.Mode, held.IsFlock, held.First, held.Last}
+		entries[index] = encodedLock{held.getRemoteView().Mode, held.IsFlock, held.First, held.Last}
 	}
 	return binary.Append(nil, binary.BigEndian, entries)
 }

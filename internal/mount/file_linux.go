@@ -43,7 +43,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 }
 
 func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	return f.handleEntry(interrupt, &in.InHeader, &out.EntryOut, func(ctx context.Context, parent *node) (client.Info, error) {
+	return f.handleEntry(interrupt, &in.InHeader, name, &out.EntryOut, func(ctx context.Context, parent *node) (client.Info, error) {
 		for {
 			info, err := f.volume.Create(ctx, parent.id, name, describeInode(parent, in.Caller, in.Mode))
 			if errors.Is(err, errcode.Exists) && in.Flags&syscall.O_EXCL == 0 {
@@ -80,7 +80,7 @@ func (f *fileSystem) openExisting(ctx context.Context, parent *node, name string
 }
 
 func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
-	return f.handleEntry(interrupt, &in.InHeader, &out.EntryOut, func(ctx context.Context, parent *node) (client.Info, error) {
+	return f.handleEntry(interrupt, &in.InHeader, "", &out.EntryOut, func(ctx context.Context, parent *node) (client.Info, error) {
 		info, hold, err := f.volume.CreateUnlinked(ctx, describeInode(parent, in.Caller, in.Mode))
 		if err == nil {
 			out.OpenOut = f.openFile(info.ID, hold, in.Flags)

@@ -24,6 +24,11 @@ const (
 	closeTimeout = 10 * time.Second
 )
 
+// sharedMemorySuffix ends the name of the file that SQLite maps in WAL mode. Its users also store into
+// the mapping under shared locks, so two mounts would lose commits. Each of them keeps a lock on the
+// file, and any lock on it therefore excludes other mounts.
+const sharedMemorySuffix = "-shm"
+
 // lockTypes is indexed by client.LockMode.
 var lockTypes = []uint32{syscall.F_UNLCK, syscall.F_RDLCK, syscall.F_WRLCK}
 
@@ -79,7 +84,7 @@ func (u *lockUses) mayBeReleased(owner uint64) bool {
 	return owner != 0
 }
 
-func decodeLock(in *fuse.LkIn) client.Lock {
+func decodeLock(file *node, in *fuse.LkIn) client.Lock {
 	return client.Lock{
 		Mode:      client.LockMode(slices.Index(lockTypes, in.Lk.Typ)),
 		IsFlock:   in.LkFlags&fuse.LK_FLOCK != 0,
@@ -87,12 +92,14 @@ func decodeLock(in *fuse.LkIn) client.Lock {
 		Last:      int64(in.Lk.End),
 		Owner:     in.Owner,
 		ProcessID: in.Lk.Pid,
+
+		ExcludesOtherClients: file.isSharedMemory.Load(),
 	}
 }
 
 func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
-		conflict, err := f.volume.TestLock(ctx, file.id, decodeLock(in))
+		conflict, err := f.volume.TestLock(ctx, file.id, decodeLock(file, in))
 		out.Lk = fuse.FileLock{Typ: syscall.F_UNLCK}
 		if conflict != nil {
 			out.Lk = fuse.FileLock{Start: uint64(conflict.First), End: uint64(conflict.Last), Typ: lockTypes[conflict.Mode], Pid: conflict.ProcessID}
@@ -151,7 +158,7 @@ func (f *fileSystem) waitForLock(ctx context.Context, interrupt <-chan struct{},
 }
 
 func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*client.LockConflict, error) {
-	change := decodeLock(in)
+	change := decodeLock(file, in)
 	use := lockUse{owner: in.Owner, handle: in.Fh, isFlock: change.IsFlock}
 	if change.Mode != client.ExclusiveLock {
 		// This can release bytes, so buffered writes come first, to any file that the lock may guard.

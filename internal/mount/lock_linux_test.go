@@ -26,9 +26,10 @@ func TestLocks(t *testing.T) {
 	f.runCase("LocksSplitAndMerge", testLocksSplitAndMerge)
 	f.runCase("DescriptionLocksEndWithLastClose", testDescriptionLocksEndWithLastClose)
 	f.runCase("FlockUpgradesDoNotDeadlock", testFlockUpgradesDoNotDeadlock)
-	f.runCase("KilledWaiterTakesNoLock", testKilledWaiterTakesNoLock)
+	f.runCase("InterruptedWaiterTakesNoLock", testInterruptedWaiterTakesNoLock)
 	f.runCase("ManyWaitersExcludeEachOther", testManyWaitersExcludeEachOther)
 	f.runCase("LocksMakeMappingsCoherent", testLocksMakeMappingsCoherent)
+	f.runCase("SharedMemoryBelongsToOneMount", testSharedMemoryBelongsToOneMount)
 	f.runCase("SDKLocksExcludeMounts", testSDKLocksExcludeMounts)
 }
 
@@ -115,7 +116,7 @@ func testFlockUpgradesDoNotDeadlock(f *fixture) {
 	require.NoError(f, upgrades.Wait())
 }
 
-func testKilledWaiterTakesNoLock(f *fixture) {
+func testInterruptedWaiterTakesNoLock(f *fixture) {
 	a, b := f.openOnBothMounts("file")
 	require.NoError(f, unix.Flock(int(a.Fd()), unix.LOCK_EX))
 	// flock(1) ends its wait with a signal whose handler does not restart calls.
@@ -168,6 +169,15 @@ func testLocksMakeMappingsCoherent(f *fixture) {
 		require.NoError(f, setLock(files[step%2], unix.F_SETLK, unix.F_UNLCK, 0, 0))
 	}
 	f.requireContents("file", "g")
+}
+
+func testSharedMemoryBelongsToOneMount(f *fixture) {
+	a, b := f.openOnBothMounts("database-shm")
+	require.NoError(f, setLock(a, unix.F_SETLK, unix.F_RDLCK, 128, 1))
+	require.NoError(f, setLock(a, unix.F_OFD_SETLK, unix.F_RDLCK, 128, 1))
+	require.ErrorIs(f, setLock(b, unix.F_SETLK, unix.F_RDLCK, 128, 1), syscall.EAGAIN)
+	require.NoError(f, a.Close())
+	require.NoError(f, setLock(b, unix.F_SETLKW, unix.F_RDLCK, 128, 1))
 }
 
 func (f *fixture) mapShared(file *os.File, size int) []byte {

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"io/fs"
+	"strings"
 	"syscall"
 	"time"
 
@@ -19,25 +20,28 @@ var renameFlags = map[uint32]client.RenameFlags{
 }
 
 // handleEntry is handle for a request whose reply is an entry of the directory that it names.
-func (f *fileSystem) handleEntry(interrupt <-chan struct{}, header *fuse.InHeader, out *fuse.EntryOut, handler func(context.Context, *node) (client.Info, error)) fuse.Status {
+func (f *fileSystem) handleEntry(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut, handler func(context.Context, *node) (client.Info, error)) fuse.Status {
 	return f.handle(interrupt, header, func(ctx context.Context, parent *node) error {
 		info, err := handler(ctx, parent)
 		if err == nil {
-			f.addEntry(info, f.options.CacheTimeout, out)
+			f.addEntry(name, info, f.options.CacheTimeout, out)
 		}
 		return err
 	})
 }
 
 // addEntry fills out with an entry that the kernel may reuse until timeout.
-func (f *fileSystem) addEntry(info client.Info, timeout time.Duration, out *fuse.EntryOut) {
+func (f *fileSystem) addEntry(name string, info client.Info, timeout time.Duration, out *fuse.EntryOut) {
 	f.nodes.add(info, out)
+	if strings.HasSuffix(name, sharedMemorySuffix) {
+		f.nodes.get(out.NodeId).isSharedMemory.Store(true)
+	}
 	out.SetEntryTimeout(timeout)
 	out.SetAttrTimeout(timeout)
 }
 
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	status := f.handleEntry(interrupt, header, out, func(ctx context.Context, parent *node) (client.Info, error) {
+	status := f.handleEntry(interrupt, header, name, out, func(ctx context.Context, parent *node) (client.Info, error) {
 		return f.volume.Lookup(ctx, parent.id, name)
 	})
 	if status == fuse.ENOENT && f.options.CacheTimeout > 0 {
@@ -62,13 +66,13 @@ func describeInode(parent *node, caller fuse.Caller, unixMode uint32) client.New
 }
 
 func (f *fileSystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.handleEntry(interrupt, &in.InHeader, out, func(ctx context.Context, parent *node) (client.Info, error) {
+	return f.handleEntry(interrupt, &in.InHeader, name, out, func(ctx context.Context, parent *node) (client.Info, error) {
 		return f.volume.Create(ctx, parent.id, name, describeInode(parent, in.Caller, syscall.S_IFDIR|in.Mode))
 	})
 }
 
 func (f *fileSystem) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.handleEntry(interrupt, &in.InHeader, out, func(ctx context.Context, parent *node) (client.Info, error) {
+	return f.handleEntry(interrupt, &in.InHeader, name, out, func(ctx context.Context, parent *node) (client.Info, error) {
 		inode := describeInode(parent, in.Caller, in.Mode)
 		inode.Device = uint64(in.Rdev)
 		return f.volume.Create(ctx, parent.id, name, inode)
@@ -76,7 +80,7 @@ func (f *fileSystem) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name str
 }
 
 func (f *fileSystem) Symlink(interrupt <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	return f.handleEntry(interrupt, header, out, func(ctx context.Context, parent *node) (client.Info, error) {
+	return f.handleEntry(interrupt, header, name, out, func(ctx context.Context, parent *node) (client.Info, error) {
 		inode := describeInode(parent, header.Caller, syscall.S_IFLNK|0o777)
 		inode.Target = target
 		return f.volume.Create(ctx, parent.id, name, inode)
@@ -88,7 +92,7 @@ func (f *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte,
 }
 
 func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.handleEntry(interrupt, &in.InHeader, out, func(ctx context.Context, parent *node) (client.Info, error) {
+	return f.handleEntry(interrupt, &in.InHeader, name, out, func(ctx context.Context, parent *node) (client.Info, error) {
 		return f.volume.Link(ctx, f.nodes.get(in.Oldnodeid).id, parent.id, name, false)
 	})
 }

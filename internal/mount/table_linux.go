@@ -22,6 +22,8 @@ type node struct {
 	lookupCount uint64
 	lastSeen    atomic.Pointer[nodeAttributes]
 	lockUses    lockUses
+	// isSharedMemory is set once the node has had a name with sharedMemorySuffix.
+	isSharedMemory atomic.Bool
 }
 
 // nodeAttributes are those that the kernel was last given, usually within the current system call.
