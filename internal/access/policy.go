@@ -97,6 +97,12 @@ func listRules() []rule {
 		newScopeRule(wire.GetStatus, ScopeCluster),
 		newScopeRule(wire.DrainServer, ScopeCluster),
 		newScopeRule(wire.SetQuota, ScopeCluster),
+		newScopeRule(wire.ExportDirectory, ScopeCluster),
+		newScopeRule(wire.RestoreVolume, ScopeCluster),
+		newScopeRule(wire.RestoreEntries, ScopeCluster),
+		newRule(wire.RestoreWindow, func(r *wire.RestoreWindowRequest) Requirement {
+			return Requirement{Scope: ScopeCluster}.WithSession(r.Operation.GetSession())
+		}),
 		newScopeRule(wire.CreateVolume, ScopeCluster),
 		newScopeRule(wire.RevokeAdministrator, ScopeCluster),
 		newScopeRule(wire.ReadChanges, ScopeCluster),

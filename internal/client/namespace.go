@@ -65,7 +65,7 @@ func (v *Volume) verifyEntry(ctx context.Context, requested entryName, view *wir
 // changeNamespace applies a mutation at most once. build sets the request's change, and is called
 // again if the keys turn out to be retired.
 func (v *Volume) changeNamespace(ctx context.Context, build func(*seal.Keys, *wire.ChangeNamespaceRequest) error) (reply *wire.InodeView, err error) {
-	err = v.runOperation(ctx, v.shard, func(ctx context.Context, operation *wire.OperationID) error {
+	err = v.client.RunOperation(ctx, v.shard, func(ctx context.Context, operation *wire.OperationID) error {
 		// Only the reload of useKeys is needed, because a change uses the keys of several inodes.
 		return v.useKeys(ctx, format.RootID, func(*seal.FileKeys) (err error) {
 			keys := v.keys.Load()

@@ -157,12 +157,12 @@ func newOutcomeUnknown(cause error) error {
 	return errcode.New(errcode.OutcomeUnknown, "the operation may or may not have taken effect: %v", cause)
 }
 
-// runOperation runs a mutation that consists of one request, and whose refusal the shard records as
+// RunOperation runs a mutation that consists of one request, and whose refusal the shard records as
 // its outcome.
-func (v *Volume) runOperation(ctx context.Context, shard uint32, send func(context.Context, *wire.OperationID) error) error {
-	ctx, cancel := v.client.withTimeout(ctx)
+func (c *Client) RunOperation(ctx context.Context, shard uint32, send func(context.Context, *wire.OperationID) error) error {
+	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
-	op, err := v.client.beginOperation(ctx, shard)
+	op, err := c.beginOperation(ctx, shard)
 	if err != nil {
 		return err
 	}

@@ -164,6 +164,8 @@ func (s *Server) registerServices() {
 		GracePeriod: config.UnlinkGracePeriod,
 	})
 	s.registerHandlers()
+	wire.RestoreWindow.Handle(s.rpcServer, s.restoreWindow)
+	wire.RestoreEntries.Handle(s.rpcServer, s.restoreEntries)
 	wire.GetQuota.Handle(s.rpcServer, s.getQuota)
 	wire.GetMetaStats.Handle(s.rpcServer, s.getRequestStats)
 	for _, replica := range s.shards {

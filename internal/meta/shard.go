@@ -35,7 +35,9 @@ const (
 	kindDropLocks                              // wire.DropLocksCommand
 	kindPurgeVolume                            // wire.PurgeVolumeCommand
 
-	kindLimitedCommit commandKind = 0x30 // wire.LimitedCommitCommand
+	kindLimitedCommit  commandKind = 0x30 // wire.LimitedCommitCommand
+	kindRestoreWindow  commandKind = 0x31 // wire.RestoreWindowRequest
+	kindRestoreEntries commandKind = 0x32 // wire.RestoreEntriesRequest
 
 	// Kinds from this one on belong to package namespace.
 	firstNamespaceKind commandKind = 0x40
@@ -62,18 +64,22 @@ func (m shardMachine) Apply(tx kv.Writer, entry consensus.Entry, commands [][]by
 		case commandKind(command[0]) >= firstNamespaceKind:
 			results[i] = namespace.Apply(tx, entry, command)
 		default:
-			results[i] = applyCommand(tx, batch, commandKind(command[0]), command[1:])
+			results[i] = applyCommand(tx, entry, batch, commandKind(command[0]), command[1:])
 		}
 	}
 	batch.Flush()
 }
 
-func applyCommand(tx kv.Writer, batch *content.Batch, kind commandKind, payload []byte) any {
+func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kind commandKind, payload []byte) any {
 	switch kind {
 	case kindCommit:
 		return applyRequest(payload, batch.Commit)
 	case kindLimitedCommit:
 		return applyRequest(payload, batch.CommitWithinLimit)
+	case kindRestoreWindow:
+		return applyMessage(payload, batch.RestoreWindow)
+	case kindRestoreEntries:
+		return applyMessage(payload, func(request *wire.RestoreEntriesRequest) error { return namespace.RestoreEntries(tx, entry, request) })
 	case kindPin:
 		return applyRequest(payload, batch.Pin)
 	case kindUnpin:

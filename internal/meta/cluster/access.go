@@ -108,13 +108,26 @@ func (s *service) proposeAndEnforce(ctx context.Context, peer rpc.Peer, command 
 			"rotated_volume_id", command.StartEpoch.GetVolume(), "removed_device_count", len(command.StartEpoch.GetRemovedDevices()),
 			"revoked_administrator", command.RevokeAdministrator.GetName())
 	}
+	return &wire.Empty{}, s.enforceAccessLog(ctx)
+}
+
+// enforceAccessLog returns once the entries that this server has applied are in force everywhere.
+func (s *service) enforceAccessLog(ctx context.Context) error {
+	var version uint64
+	err := s.group.ReadLocal(func(reader kv.Reader) error {
+		version = accessVersion.get(reader)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
 	if err := s.refreshGates(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	for s.config.IsAccessApplied != nil && !s.config.IsAccessApplied(version) && ctx.Err() == nil {
 		time.Sleep(enforcementPollInterval)
 	}
-	return &wire.Empty{}, ctx.Err()
+	return ctx.Err()
 }
 
 // refreshGates returns when every server has refreshed its gate, or when all earlier leases have ended.

@@ -102,6 +102,7 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.RevokeAdministrator.Handle(server, s.revokeAdministrator)
 	wire.ReadAccess.Handle(server, s.readAccess)
 	wire.Heartbeat.Handle(server, s.recordHeartbeat)
+	wire.RestoreVolume.Handle(server, s.restoreVolume)
 	wire.SetQuota.Handle(server, s.setQuota)
 	wire.DrainServer.Handle(server, s.drainServer)
 	wire.GetCapacity.Handle(server, s.getCapacity)

@@ -18,6 +18,7 @@ const (
 	prefixVolumeName = 4 // volume ID -> volume name, empty once it is deleted
 	prefixPlacement  = 5 // -> wire.PlacementMap
 	prefixQuota      = 6 // volume ID -> limit in blocks
+	prefixRestore    = 7 // volume ID -> the ID of the backup that it is or was restored from
 
 	prefixKeyringRecord    = 16 // volume ID, epoch -> signed wire.KeyringRecord
 	prefixApproval         = 17 // volume ID, device key -> signed wire.Approval
@@ -72,10 +73,14 @@ func (StateMachine) Apply(tx kv.Writer, entry consensus.Entry, commands [][]byte
 
 type commandResult struct {
 	sessionID uint64
+	isResumed bool
 	err       error
 }
 
 func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result commandResult) {
+	if len(encoded) > 0 && encoded[0] == kindRestore {
+		return applyRestore(tx, encoded[1:])
+	}
 	var command wire.ClusterCommand
 	switch err := command.UnmarshalVTUnsafe(encoded); {
 	case err != nil:

@@ -106,7 +106,7 @@ func applyCreateVolume(tx kv.Writer, request *wire.Volume) error {
 	switch existingName := tx.Get(nameKey); {
 	case existingName != nil && string(existingName) == request.Name:
 		return nil
-	case existingName != nil:
+	case existingName != nil || isRestoring(tx, request.Id):
 		return errcode.New(errcode.Exists, "volume ID %016x", request.Id)
 	case tx.Get(encodeVolumeKey(request.Name)) != nil:
 		return errcode.New(errcode.Exists, "volume %q", request.Name)
@@ -143,14 +143,18 @@ func applyDeleteVolume(tx kv.Writer, id uint64) {
 	for _, stored := range listApprovals(tx, id) {
 		tx.Delete(encodeRoleKey(stored.deviceKey, volume.Name))
 	}
+	tx.Delete(encodeVolumeKey(volume.Name))
+	volumeCount.add(tx, -1)
+	retireVolumeID(tx, id)
+}
+
+func retireVolumeID(tx kv.Writer, id uint64) {
 	for _, prefix := range []byte{prefixKeyringRecord, prefixApproval, prefixGrant, prefixQuota} {
 		for _, key := range listKeys(tx, encodeIDKey(prefix, id)) {
 			tx.Delete(key)
 		}
 	}
-	tx.Delete(encodeVolumeKey(volume.Name))
 	tx.Set(encodeIDKey(prefixVolumeName, id), nil)
-	volumeCount.add(tx, -1)
 	appendAccessChange(tx, &wire.AccessChange{Volume: id, Deleted: true})
 }
 

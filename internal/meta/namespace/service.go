@@ -37,6 +37,7 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.ListDirectory.Handle(server, s.listDirectory)
 	wire.ListInodes.Handle(server, s.listInodes)
 	wire.ChangeNamespace.Handle(server, s.changeNamespace)
+	wire.ExportDirectory.Handle(server, s.exportDirectory)
 	wire.UpdateHolds.Handle(server, s.updateHolds)
 	for shard := uint32(1); shard <= config.ShardCount; shard++ {
 		node.Group(shard).RunAsLeader(func(ctx context.Context) { s.runCleaner(ctx, shard) })

@@ -1,0 +1,145 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/blindfs/blindfs/internal/backup"
+	"github.com/blindfs/blindfs/internal/errcode"
+)
+
+func newBackupCommand(app *application) *cobra.Command {
+	return newParentCommand("backup", "Copy a volume's ciphertext out of a cluster and into another, without its keys",
+		newBackupCreateCommand(app), newBackupVerifyCommand(), newBackupRestoreCommand(app))
+}
+
+func newBackupCreateCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "create VOLUME FILE",
+		Short: "Write a backup of a volume that can be in use",
+		Long: `Create writes a volume's ciphertext, directory tree, keyring, members and quota to FILE, or to standard
+output for -. Each file comes from one generation. FILE is replaced only once the backup is complete.`,
+		Example: "  blindfs backup create legal legal.backup",
+		Args:    cobra.ExactArgs(2),
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
+			var result backup.Result
+			err := writeOutput(command, arguments[1], func(output io.Writer) (err error) {
+				result, err = backup.Write(command.Context(), c.Client, arguments[0], output)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			if !result.IsTreeAtomic {
+				fmt.Fprintln(command.ErrOrStderr(), "warning: directories kept changing, so an entry that moved between two of them during the backup can be missing")
+			}
+			return printSummary(command.ErrOrStderr(), "backed up", result.Summary)
+		}),
+	}
+}
+
+// writeOutput passes write the standard output for "-", and otherwise a file that replaces path once it is durable.
+func writeOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
+	if path == "-" && isTerminal(command.OutOrStdout()) {
+		return errcode.New(errcode.InvalidArgument, "standard output is a terminal; name a file or pipe it")
+	} else if path == "-" {
+		return write(command.OutOrStdout())
+	}
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return errcode.New(errcode.InvalidArgument, "%s is not a regular file; use - and redirect the output", path)
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".partial-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}
+
+func openBackup(command *cobra.Command, path string) (io.ReadCloser, error) {
+	if path == "-" {
+		return io.NopCloser(command.InOrStdin()), nil
+	}
+	return os.Open(path)
+}
+
+func printSummary(output io.Writer, verb string, summary backup.Summary) error {
+	_, err := fmt.Fprintf(output, "%s volume %q of %s: %d entries, %s of ciphertext\n",
+		verb, summary.VolumeName, summary.StartTime.UTC().Format(time.RFC3339), summary.EntryCount, formatBytes(summary.SealedBytes))
+	return err
+}
+
+func newBackupVerifyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "verify FILE",
+		Short: "Check that a backup is complete and that its checksums match; needs no cluster",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			input, err := openBackup(command, arguments[0])
+			if err != nil {
+				return err
+			}
+			defer input.Close()
+			summary, err := backup.Verify(input)
+			if err != nil {
+				return err
+			}
+			return printSummary(command.OutOrStdout(), "verified", summary)
+		},
+	}
+}
+
+func newBackupRestoreCommand(app *application) *cobra.Command {
+	var abandons bool
+	command := &cobra.Command{
+		Use:   "restore [--abandon] FILE",
+		Short: "Create a volume from a backup, in a cluster that has never held it",
+		Long: `Restore reads a backup from FILE, or from standard input for -. The volume appears once it is complete.
+After a failure, the same command resumes. A cluster accepts only one backup of a volume, so a regular
+file is verified before anything is stored.`,
+		Example: "  blindfs backup restore legal.backup",
+		Args:    cobra.ExactArgs(1),
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
+			input, err := openBackup(command, arguments[0])
+			if err != nil {
+				return err
+			}
+			defer input.Close()
+			if abandons {
+				return backup.Abandon(command.Context(), c.Client, input)
+			}
+			if err := verifyRegularFile(input); err != nil {
+				return err
+			}
+			summary, err := backup.Restore(command.Context(), c.Client, input)
+			if err != nil {
+				return err
+			}
+			return printSummary(command.OutOrStdout(), "restored", summary)
+		}),
+	}
+	command.Flags().BoolVar(&abandons, "abandon", false, "delete what an unfinished restore of FILE has stored; the cluster then refuses that volume for good")
+	return command
+}
+
+// verifyRegularFile verifies input, without moving its offset, if it can be read twice.
+func verifyRegularFile(input io.Reader) error {
+	file, ok := input.(*os.File)
+	if !ok {
+		return nil
+	}
+	info, err := file.Stat()
+	if err == nil && info.Mode().IsRegular() {
+		_, err = backup.Verify(io.NewSectionReader(file, 0, info.Size()))
+	}
+	return err
+}
