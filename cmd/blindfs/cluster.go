@@ -14,7 +14,7 @@ import (
 
 func newClusterCommand(app *application) *cobra.Command {
 	return newParentCommand("cluster", "Set up a cluster on several machines, and change its servers",
-		newClusterInitCommand(), newIssueCommand(), newClusterJoinCommand(), newAddStorageCommand(), newReplaceMetaCommand(app), newForceRejoinCommand(app),
+		newClusterInitCommand(), newIssueCommand(), newClusterJoinCommand(), newAddStorageCommand(), newAddOperatorCommand(), newReplaceMetaCommand(app), newForceRejoinCommand(app),
 		newRevokeAdministratorCommand(app))
 }
 

@@ -72,3 +72,26 @@ which a running server starts to use within 5 s.`,
 	requireFlags(command, "dir")
 	return command
 }
+
+func newAddOperatorCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:   "add-operator --dir D NAME OUTPUT_DIRECTORY",
+		Short: "Generate a configuration that administers the cluster but holds no key to any volume",
+		Long: `Add-operator writes a client.toml and a certificate to OUTPUT_DIRECTORY. An operator can read the status,
+drain servers, set quotas, and back up, restore and delete volumes, but cannot decrypt or add members.
+'cluster revoke-admin NAME' ends its access.`,
+		Example: "  blindfs cluster add-operator --dir cluster olga olga",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := deployment.AddOperator(directory, arguments[0], arguments[1]); err != nil {
+				return err
+			}
+			_, err := fmt.Fprintln(command.OutOrStdout(), deployment.GetClientConfigPath(arguments[1]))
+			return err
+		},
+	}
+	command.Flags().StringVar(&directory, "dir", "", "the `directory` that cluster init wrote")
+	requireFlags(command, "dir")
+	return command
+}

@@ -45,7 +45,7 @@ Exit codes: 0 success, 1 other failure, 2 invalid argument, 3 not found, 4 permi
 		newRmCommand(app), newMountCommand(app))
 	addGroup("Administration",
 		newStatusCommand(app), newStatusPageCommand(app), newFsckCommand(app), newBenchCommand(app), newVolumeCommand(app), newDrainCommand(app),
-		newClusterCommand(app), newQuotaCommand(app), newBackupCommand(app))
+		newClusterCommand(app), newQuotaCommand(app), newBackupCommand(app), newAuditCommand(app))
 	addGroup("Members", newMemberCommand(app), newJoinCommand(app), newIdentityCommand(app), newRecoverCommand(app))
 	addGroup("Servers", newMetaCommand(app), newStorageCommand(app))
 	return root

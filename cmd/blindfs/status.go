@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -46,15 +47,19 @@ type storageReport struct {
 }
 
 func newStatusCommand(app *application) *cobra.Command {
-	var asJSON bool
+	var asJSON, waits bool
 	command := &cobra.Command{
-		Use:   "status [--json]",
+		Use:   "status [--wait] [--json]",
 		Short: "Print the state of the cluster and of each node",
 		Long: `Status prints the state of the cluster and of each node. The cluster is healthy only when every node
 is up and caught up. The exit code is 0 whenever the cluster answers, healthy or not.`,
 		Args: cobra.NoArgs,
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {
 			report, err := c.getStatus(command.Context())
+			for waits && err == nil && !report.Healthy {
+				time.Sleep(500 * time.Millisecond)
+				report, err = c.getStatus(command.Context())
+			}
 			if err != nil {
 				return err
 			}
@@ -65,6 +70,7 @@ is up and caught up. The exit code is 0 whenever the cluster answers, healthy or
 		}),
 	}
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	command.Flags().BoolVar(&waits, "wait", false, "wait until the cluster is healthy")
 	return command
 }
 

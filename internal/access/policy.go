@@ -97,6 +97,7 @@ func listRules() []rule {
 		newScopeRule(wire.GetStatus, ScopeCluster),
 		newScopeRule(wire.DrainServer, ScopeCluster),
 		newScopeRule(wire.SetQuota, ScopeCluster),
+		newScopeRule(wire.ReadAudit, ScopeCluster),
 		newScopeRule(wire.ExportDirectory, ScopeCluster),
 		newScopeRule(wire.RestoreVolume, ScopeCluster),
 		newScopeRule(wire.RestoreEntries, ScopeCluster),

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,18 +48,14 @@ func Restore(ctx context.Context, c *client.Client, input io.Reader) (Summary, e
 		r.uncertainCount = concurrency
 	}
 
-	var summary Summary
 	var trailer *wire.BackupTrailer
 	tasks, taskContext := errgroup.WithContext(ctx)
-	tasks.SetLimit(concurrency + 1) // The reader is a task too.
-	tasks.Go(func() (err error) {
-		summary, err = stream.visitRecords(func(record *wire.BackupRecord) error {
-			trailer = record.GetTrailer()
-			return r.restoreRecord(taskContext, tasks, record)
-		})
-		return err
+	tasks.SetLimit(concurrency)
+	summary, err := stream.visitRecords(func(record *wire.BackupRecord) error {
+		trailer = record.GetTrailer()
+		return r.restoreRecord(taskContext, tasks, record)
 	})
-	if err := tasks.Wait(); err != nil {
+	if err := cmp.Or(tasks.Wait(), err); err != nil {
 		return Summary{}, err
 	}
 	_, err = call(ctx, c, format.ClusterGroup, wire.RestoreVolume, &wire.RestoreRequest{Id: r.id, Publish: trailer})

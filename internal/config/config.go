@@ -36,7 +36,7 @@ type File struct {
 	Volume        string   `toml:"volume,omitempty" comment:"The volume of paths that name none."`
 	Timeout       Duration `toml:"timeout,omitempty" comment:"How long a call retries before it fails. A negative value means no limit."`
 	CacheBytes    int64    `toml:"cache_bytes,omitempty" comment:"The size of the in-memory block cache."`
-	Keys          Keys     `toml:"keys" comment:"Paths are relative to this file."`
+	Keys          Keys     `toml:"keys,omitempty" comment:"Paths are relative to this file."`
 	TLS           TLS      `toml:"tls"`
 }
 
@@ -143,14 +143,21 @@ func (f *File) validate() error {
 		return fmt.Errorf("cache_bytes is %d, expected at least 0", f.CacheBytes)
 	}
 	for _, field := range []struct{ key, value string }{
-		{"keys.identity", f.Keys.Identity},
-		{"keys.root_key", f.Keys.RootKey},
 		{"tls.authority", f.TLS.Authority},
 		{"tls.certificate", f.TLS.Certificate},
 	} {
 		if field.value == "" {
 			return fmt.Errorf("%s is missing or empty", field.key)
 		}
+	}
+	if f.Keys.isAbsent() {
+		return nil
+	}
+	if f.Keys.Identity == "" {
+		return errors.New("keys.identity is missing or empty")
+	}
+	if f.Keys.RootKey == "" {
+		return errors.New("keys.root_key is missing or empty")
 	}
 	if _, err := keyring.ParseVerifyingKey(f.Keys.RootKey); err != nil {
 		return fmt.Errorf("keys.root_key: %w", err)

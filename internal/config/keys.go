@@ -62,8 +62,14 @@ func createFile(path string, content []byte) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// Load reads the files that k names.
+// isAbsent reports whether k belongs to an operator, who has no identity.
+func (k Keys) isAbsent() bool { return k.Identity == "" && k.RootKey == "" }
+
+// Load reads the files that k names. An operator's identity is nil.
 func (k Keys) Load() (*keyring.Identity, keyring.Trust, error) {
+	if k.isAbsent() {
+		return nil, keyring.Trust{}, nil
+	}
 	identity, err := LoadIdentity(k.Identity)
 	if err != nil {
 		return nil, keyring.Trust{}, fmt.Errorf("keys.identity: %w", err)

@@ -846,8 +846,7 @@ func (x *KeyringPage) GetVolume() *Volume {
 	return nil
 }
 
-// RestoreRequest is a step of a restore in the cluster group, and its Raft command. One field besides
-// id is set.
+// RestoreRequest is a step of a restore in the cluster group, and its Raft command. It has an ID and one step.
 type RestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *RestoreID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -857,7 +856,9 @@ type RestoreRequest struct {
 	// Makes the volume visible and ends the restore.
 	Publish *BackupTrailer `protobuf:"bytes,4,opt,name=publish,proto3" json:"publish,omitempty"`
 	// Deletes what was restored. Like the ID of any deleted volume, the ID cannot be used again.
-	Abandon       bool `protobuf:"varint,5,opt,name=abandon,proto3" json:"abandon,omitempty"`
+	Abandon bool `protobuf:"varint,5,opt,name=abandon,proto3" json:"abandon,omitempty"`
+	// Set by the server, for the audit log.
+	Caller        string `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -927,6 +928,13 @@ func (x *RestoreRequest) GetAbandon() bool {
 	return false
 }
 
+func (x *RestoreRequest) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
 var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
@@ -984,13 +992,14 @@ const file_backup_proto_rawDesc = "" +
 	"\vKeyringPage\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\rR\n" +
 	"firstEpoch\x12'\n" +
-	"\x06volume\x18\x02 \x01(\v2\x0f.blindfs.VolumeR\x06volume\"\xc2\x01\n" +
+	"\x06volume\x18\x02 \x01(\v2\x0f.blindfs.VolumeR\x06volume\"\xda\x01\n" +
 	"\x0eRestoreRequest\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.blindfs.RestoreIDR\x02id\x12\x14\n" +
 	"\x05begin\x18\x02 \x01(\tR\x05begin\x12*\n" +
 	"\x05stage\x18\x03 \x01(\v2\x14.blindfs.KeyringPageR\x05stage\x120\n" +
 	"\apublish\x18\x04 \x01(\v2\x16.blindfs.BackupTrailerR\apublish\x12\x18\n" +
-	"\aabandon\x18\x05 \x01(\bR\aabandonB*Z(github.com/blindfs/blindfs/internal/wireb\x06proto3"
+	"\aabandon\x18\x05 \x01(\bR\aabandon\x12\x16\n" +
+	"\x06caller\x18\x06 \x01(\tR\x06callerB*Z(github.com/blindfs/blindfs/internal/wireb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once

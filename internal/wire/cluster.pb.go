@@ -666,6 +666,8 @@ func (x *GetVolumeRequest) GetAfterEpoch() uint32 {
 type ClusterCommand struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	SetQuota *Quota                 `protobuf:"bytes,30,opt,name=set_quota,json=setQuota,proto3" json:"set_quota,omitempty"`
+	// Not a command: the name in the certificate of the client that asked for a change of access.
+	Caller string `protobuf:"bytes,31,opt,name=caller,proto3" json:"caller,omitempty"`
 	// Opens a session for the client with this certificate name.
 	OpenSession  *string  `protobuf:"bytes,1,opt,name=open_session,json=openSession,proto3,oneof" json:"open_session,omitempty"`
 	EndSessions  []uint64 `protobuf:"varint,2,rep,packed,name=end_sessions,json=endSessions,proto3" json:"end_sessions,omitempty"`
@@ -712,6 +714,13 @@ func (x *ClusterCommand) GetSetQuota() *Quota {
 		return x.SetQuota
 	}
 	return nil
+}
+
+func (x *ClusterCommand) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
 }
 
 func (x *ClusterCommand) GetOpenSession() string {
@@ -807,9 +816,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\rR\n" +
-	"afterEpoch\"\xbb\x02\n" +
+	"afterEpoch\"\xd3\x02\n" +
 	"\x0eClusterCommand\x12+\n" +
-	"\tset_quota\x18\x1e \x01(\v2\x0e.blindfs.QuotaR\bsetQuota\x12&\n" +
+	"\tset_quota\x18\x1e \x01(\v2\x0e.blindfs.QuotaR\bsetQuota\x12\x16\n" +
+	"\x06caller\x18\x1f \x01(\tR\x06caller\x12&\n" +
 	"\fopen_session\x18\x01 \x01(\tH\x00R\vopenSession\x88\x01\x01\x12!\n" +
 	"\fend_sessions\x18\x02 \x03(\x04R\vendSessions\x124\n" +
 	"\rcreate_volume\x18\x03 \x01(\v2\x0f.blindfs.VolumeR\fcreateVolume\x12:\n" +

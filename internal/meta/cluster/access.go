@@ -97,7 +97,7 @@ func (s *service) proposeAndEnforce(ctx context.Context, peer rpc.Peer, command 
 	if err := readVersion(&before); err != nil {
 		return nil, err
 	}
-	if err := s.proposeMemberCommand(ctx, command); err != nil {
+	if err := s.proposeMemberCommand(ctx, peer, command); err != nil {
 		return nil, err
 	}
 	if err := readVersion(&version); err != nil {

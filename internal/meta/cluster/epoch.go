@@ -27,7 +27,7 @@ func applyStageGrants(tx kv.Writer, request *wire.StageGrantsRequest) error {
 	return nil
 }
 
-func (s *service) stageGrants(ctx context.Context, _ rpc.Peer, request *wire.StageGrantsRequest) (*wire.Empty, error) {
+func (s *service) stageGrants(ctx context.Context, peer rpc.Peer, request *wire.StageGrantsRequest) (*wire.Empty, error) {
 	if len(request.Grants) > wire.MaxMembersPerRequest {
 		return nil, errcode.New(errcode.TooLarge, "request has %d grants, limit %d", len(request.Grants), wire.MaxMembersPerRequest)
 	}
@@ -37,7 +37,7 @@ func (s *service) stageGrants(ctx context.Context, _ rpc.Peer, request *wire.Sta
 				len(staged.Grant), len(staged.DeviceKey), maxKeyTextSize, ed25519.PublicKeySize)
 		}
 	}
-	return &wire.Empty{}, s.proposeMemberCommand(ctx, &wire.MemberCommand{StageGrants: request})
+	return &wire.Empty{}, s.proposeMemberCommand(ctx, peer, &wire.MemberCommand{StageGrants: request})
 }
 
 // epochChange is a decoded wire.StartEpochRequest.

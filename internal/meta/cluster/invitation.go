@@ -113,7 +113,7 @@ func (s *service) createInvitation(ctx context.Context, peer rpc.Peer, request *
 		return nil, err
 	}
 	command := &wire.MemberCommand{CreateInvitation: &wire.Invitation{Volume: request.Volume, Offer: request.Offer}}
-	if err := s.proposeMemberCommand(ctx, command); err != nil {
+	if err := s.proposeMemberCommand(ctx, peer, command); err != nil {
 		return nil, err
 	}
 	offer, _ := chain.DecodeApproval(request.Offer)
@@ -144,7 +144,7 @@ func (s *service) redeemInvitation(ctx context.Context, peer rpc.Peer, request *
 		return nil
 	})
 	if err == nil {
-		err = s.proposeMemberCommand(ctx, &wire.MemberCommand{RedeemInvitation: redemption})
+		err = s.proposeMemberCommand(ctx, peer, &wire.MemberCommand{RedeemInvitation: redemption})
 	}
 	if err != nil {
 		return nil, err
@@ -152,11 +152,11 @@ func (s *service) redeemInvitation(ctx context.Context, peer rpc.Peer, request *
 	return s.issueCertificate(joining.Key)
 }
 
-func (s *service) cancelInvitations(ctx context.Context, _ rpc.Peer, query *wire.InvitationQuery) (*wire.Empty, error) {
+func (s *service) cancelInvitations(ctx context.Context, peer rpc.Peer, query *wire.InvitationQuery) (*wire.Empty, error) {
 	if err := chain.ValidateName("member name", query.MemberName); err != nil {
 		return nil, err
 	}
-	return &wire.Empty{}, s.proposeMemberCommand(ctx, &wire.MemberCommand{CancelInvitations: &wire.InvitationQuery{Volume: query.Volume, MemberName: query.MemberName}})
+	return &wire.Empty{}, s.proposeMemberCommand(ctx, peer, &wire.MemberCommand{CancelInvitations: &wire.InvitationQuery{Volume: query.Volume, MemberName: query.MemberName}})
 }
 
 func (s *service) listInvitations(ctx context.Context, _ rpc.Peer, query *wire.InvitationQuery) (*wire.ListInvitationsResponse, error) {

@@ -190,8 +190,8 @@ func applyMemberCommand(tx kv.Writer, now time.Time, command *wire.MemberCommand
 	return nil
 }
 
-func (s *service) proposeMemberCommand(ctx context.Context, command *wire.MemberCommand) error {
-	return s.propose(ctx, &wire.ClusterCommand{Member: command}).err
+func (s *service) proposeMemberCommand(ctx context.Context, peer rpc.Peer, command *wire.MemberCommand) error {
+	return s.propose(ctx, &wire.ClusterCommand{Member: command, Caller: peer.Name}).err
 }
 
 func (s *service) addMembers(ctx context.Context, peer rpc.Peer, request *wire.AddMembersRequest) (*wire.Empty, error) {
@@ -202,7 +202,7 @@ func (s *service) addMembers(ctx context.Context, peer rpc.Peer, request *wire.A
 	if err != nil {
 		return nil, err
 	}
-	if err := s.proposeMemberCommand(ctx, &wire.MemberCommand{AddMembers: request}); err != nil {
+	if err := s.proposeMemberCommand(ctx, peer, &wire.MemberCommand{AddMembers: request}); err != nil {
 		return nil, err
 	}
 	for _, d := range devices {

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"encoding/binary"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/kv"
@@ -36,6 +37,7 @@ func CheckRestoring(reader kv.Reader, id *wire.RestoreID) error {
 }
 
 func (s *service) restoreVolume(ctx context.Context, peer rpc.Peer, request *wire.RestoreRequest) (*wire.RestoreResponse, error) {
+	request.Caller = peer.Name
 	encoded, err := request.MarshalVT()
 	if err != nil {
 		return nil, err
@@ -52,12 +54,13 @@ func (s *service) restoreVolume(ctx context.Context, peer rpc.Peer, request *wir
 	return &wire.RestoreResponse{}, s.enforceAccessLog(ctx)
 }
 
-func applyRestore(tx kv.Writer, encoded []byte) (result commandResult) {
+func applyRestore(tx kv.Writer, now time.Time, encoded []byte) (result commandResult) {
 	var request wire.RestoreRequest
 	if err := request.UnmarshalVTUnsafe(encoded); err != nil || request.Id.GetVolume() == 0 || request.Id.Backup == 0 {
 		return commandResult{err: errcode.New(errcode.InvalidArgument, "restore request is malformed or has no ID")}
 	}
 	id := request.Id
+	tx = &auditWriter{Writer: tx, time: now, caller: request.Caller}
 	name, inProgress := tx.Get(encodeIDKey(prefixVolumeName, id.Volume)), CheckRestoring(tx, id)
 	hasEnded := name != nil && getRestoredBackup(tx, id.Volume) == id.Backup
 	switch {

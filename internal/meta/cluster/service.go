@@ -103,6 +103,7 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.ReadAccess.Handle(server, s.readAccess)
 	wire.Heartbeat.Handle(server, s.recordHeartbeat)
 	wire.RestoreVolume.Handle(server, s.restoreVolume)
+	wire.ReadAudit.Handle(server, s.readAudit)
 	wire.SetQuota.Handle(server, s.setQuota)
 	wire.DrainServer.Handle(server, s.drainServer)
 	wire.GetCapacity.Handle(server, s.getCapacity)

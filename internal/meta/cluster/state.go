@@ -19,6 +19,7 @@ const (
 	prefixPlacement  = 5 // -> wire.PlacementMap
 	prefixQuota      = 6 // volume ID -> limit in blocks
 	prefixRestore    = 7 // volume ID -> the ID of the backup that it is or was restored from
+	prefixAuditEntry = 8 // sequence -> wire.AuditEntry
 
 	prefixKeyringRecord    = 16 // volume ID, epoch -> signed wire.KeyringRecord
 	prefixApproval         = 17 // volume ID, device key -> signed wire.Approval
@@ -41,6 +42,7 @@ const (
 	placementEpoch
 	accessVersion
 	invitationCount
+	auditSequence
 )
 
 func (c counter) get(reader kv.Reader) uint64 {
@@ -79,10 +81,12 @@ type commandResult struct {
 
 func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result commandResult) {
 	if len(encoded) > 0 && encoded[0] == kindRestore {
-		return applyRestore(tx, encoded[1:])
+		return applyRestore(tx, entry.Time, encoded[1:])
 	}
 	var command wire.ClusterCommand
-	switch err := command.UnmarshalVTUnsafe(encoded); {
+	err := command.UnmarshalVTUnsafe(encoded)
+	tx = &auditWriter{Writer: tx, time: entry.Time, caller: command.Caller}
+	switch {
 	case err != nil:
 		result.err = errcode.New(errcode.InvalidArgument, "decode cluster command: %v", err)
 	case command.OpenSession != nil:

@@ -158,11 +158,11 @@ func retireVolumeID(tx kv.Writer, id uint64) {
 	appendAccessChange(tx, &wire.AccessChange{Volume: id, Deleted: true})
 }
 
-func (s *service) createVolume(ctx context.Context, _ rpc.Peer, volume *wire.Volume) (*wire.Empty, error) {
+func (s *service) createVolume(ctx context.Context, peer rpc.Peer, volume *wire.Volume) (*wire.Empty, error) {
 	if err := validateVolume(volume); err != nil {
 		return nil, err
 	}
-	return &wire.Empty{}, s.propose(ctx, &wire.ClusterCommand{CreateVolume: volume}).err
+	return &wire.Empty{}, s.propose(ctx, &wire.ClusterCommand{CreateVolume: volume, Caller: peer.Name}).err
 }
 
 func (s *service) deleteVolume(ctx context.Context, peer rpc.Peer, request *wire.DeleteVolumeRequest) (*wire.Empty, error) {
