@@ -66,6 +66,21 @@ func (v *Volume) Truncate(ctx context.Context, path string, size int64) (err err
 	return v.tree.Truncate(ctx, target.info.ID, size)
 }
 
+// Defragment merges the extents that small writes and appends have left in the file at path, and
+// returns how many it removed. It changes neither the contents nor the modification time, and other
+// clients can use the file meanwhile.
+func (v *Volume) Defragment(ctx context.Context, path string) (removedCount int, err error) {
+	defer wrapPathError(ctx, "defragment", path, &err)
+	target, err := v.resolveExisting(ctx, path, followSymlink)
+	if err != nil {
+		return 0, err
+	}
+	if err := checkRegular(target.info.Mode); err != nil {
+		return 0, err
+	}
+	return v.tree.Defragment(ctx, target.info.ID)
+}
+
 // Rename moves oldPath to newPath atomically. It replaces a file or an empty directory at newPath.
 func (v *Volume) Rename(ctx context.Context, oldPath, newPath string) (err error) {
 	defer wrapLinkError(ctx, "rename", oldPath, newPath, &err)

@@ -180,7 +180,9 @@ func (r rekeyer) resealContents(ctx context.Context, f *file) error {
 		case damage != nil && state.Generation == damagedGeneration:
 			return damage
 		default:
-			err = r.resealBlocks(ctx, f, state, retired)
+			if err = f.resealBlocks(ctx, state, retired); err == nil {
+				r.progress.BlockCount.Add(countBlocks(retired))
+			}
 		}
 		switch {
 		case err == nil && next >= state.BlockCount:
@@ -224,50 +226,4 @@ func (r rekeyer) findRetired(ctx context.Context, f *file, first, limit uint64) 
 		}
 	}
 	return current.state, retired, next, nil
-}
-
-// resealBlocks fails with Conflict if any of the blocks has changed or is contended.
-func (r rekeyer) resealBlocks(ctx context.Context, f *file, state *fileState, retired []extent) error {
-	blocks := map[uint64][]byte{}
-	var readSet []*wire.BlockVersion
-	for _, old := range retired {
-		for index := old.first; index < old.end; index++ {
-			blocks[index], readSet = newPlaintext(), append(readSet, &wire.BlockVersion{BlockIndex: index, WriteId: old.writeID[:]})
-		}
-	}
-	if err := f.fetchBlocks(ctx, retired, func(index uint64) []byte { return blocks[index] }); err != nil {
-		return err
-	}
-	op, err := r.client.beginOperation(ctx, f.shard)
-	if err != nil {
-		return err
-	}
-	t := &transaction{file: f, operation: op}
-	err = f.useKeys(ctx, func(*seal.FileKeys) error {
-		request := &wire.CommitRequest{Volume: uint64(r.id), File: f.id[:], Operation: op.id, ReadSet: readSet, Reseal: true}
-		transfer := upload{file: f, keys: f.getKeys(), blocks: blocks, commit: request}
-		transfer.assignExtents()
-		if err := transfer.putBlocks(ctx); err != nil {
-			return err
-		}
-		if blocks[state.getEdgeIndex()] != nil {
-			sealedLength := transfer.keys.SealLength(state.Size, format.WriteID(request.Extents[len(request.Extents)-1].WriteId))
-			request.Edge = &wire.EdgeChange{ExpectedWriteId: state.edgeWriteID[:], BlockCount: state.BlockCount, SealedLength: sealedLength}
-		}
-		reply, err := t.sendCommit(ctx, request)
-		if errors.Is(err, errcode.StalePlacement) {
-			err = t.refreshPlacement(ctx)
-		}
-		if err == nil && (reply == nil || !isApplied(reply)) {
-			return errcode.New(errcode.Conflict, "reseal blocks from %d of file %v", retired[0].first, f.id)
-		}
-		return err
-	})
-	if err == nil {
-		op.finish()
-	} else if _, err = op.abandon(ctx, err); err != nil {
-		return err
-	}
-	r.progress.BlockCount.Add(int64(len(blocks)))
-	return nil
 }

@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/seal"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// resealBlocks stores the same plaintext again, under the newest key epoch and one write ID for each run
+// of consecutive blocks. It fails with Conflict if any of the blocks has changed or is contended.
+func (f *file) resealBlocks(ctx context.Context, state *fileState, extents []extent) error {
+	blocks := map[uint64][]byte{}
+	var readSet []*wire.BlockVersion
+	for _, old := range extents {
+		for index := old.first; index < old.end; index++ {
+			blocks[index], readSet = newPlaintext(), append(readSet, &wire.BlockVersion{BlockIndex: index, WriteId: old.writeID[:]})
+		}
+	}
+	if err := f.fetchBlocks(ctx, extents, func(index uint64) []byte { return blocks[index] }); err != nil {
+		return err
+	}
+	op, err := f.volume.client.beginOperation(ctx, f.shard)
+	if err != nil {
+		return err
+	}
+	t := &transaction{file: f, operation: op}
+	err = f.useKeys(ctx, func(*seal.FileKeys) error {
+		request := &wire.CommitRequest{Volume: uint64(f.volume.id), File: f.id[:], Operation: op.id, ReadSet: readSet, Reseal: true}
+		transfer := upload{file: f, keys: f.getKeys(), blocks: blocks, commit: request}
+		transfer.assignExtents()
+		if err := transfer.putBlocks(ctx); err != nil {
+			return err
+		}
+		if blocks[state.getEdgeIndex()] != nil {
+			sealedLength := transfer.keys.SealLength(state.Size, format.WriteID(request.Extents[len(request.Extents)-1].WriteId))
+			request.Edge = &wire.EdgeChange{ExpectedWriteId: state.edgeWriteID[:], BlockCount: state.BlockCount, SealedLength: sealedLength}
+		}
+		reply, err := t.sendCommit(ctx, request)
+		if errors.Is(err, errcode.StalePlacement) {
+			err = t.refreshPlacement(ctx)
+		}
+		if err == nil && (reply == nil || !isApplied(reply)) {
+			return errcode.New(errcode.Conflict, "reseal blocks from %d of file %v", extents[0].first, f.id)
+		}
+		return err
+	})
+	if err == nil {
+		op.finish()
+	} else {
+		_, err = op.abandon(ctx, err)
+	}
+	return err
+}
+
+func countBlocks(extents []extent) (blockCount int64) {
+	for _, e := range extents {
+		blockCount += int64(e.end - e.first)
+	}
+	return blockCount
+}
