@@ -8,6 +8,7 @@ import (
 	"github.com/blindfs/blindfs/internal/meta/cluster"
 	"github.com/blindfs/blindfs/internal/meta/content"
 	"github.com/blindfs/blindfs/internal/meta/namespace"
+	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -96,4 +97,12 @@ func applyPurgeVolume(tx kv.Writer, command *wire.PurgeVolumeCommand) *wire.Purg
 	}
 	content.PurgeCursor.Advance(tx, command.Version)
 	return nil
+}
+
+func (s *Server) expectMemberNames() {
+	names := map[string]string{}
+	for _, member := range s.node.GetMembers() {
+		names[member.Address] = member.Name
+	}
+	s.pool.ExpectServerNames(rpc.RoleMeta, 1, names)
 }

@@ -44,7 +44,8 @@ func (s *Server) relayCommit(target *shard, request *wire.CommitRequest, finish 
 	})
 }
 
-// followPlacement keeps the relay's placement map as new as this server's replica of it.
+// followPlacement keeps the relay's placement map as new as this server's replica of it, and the
+// pool's server names as new as the membership.
 func (s *Server) followPlacement(ctx context.Context) {
 	ticker := time.NewTicker(s.config.PollInterval)
 	defer ticker.Stop()
@@ -53,6 +54,7 @@ func (s *Server) followPlacement(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+			s.expectMemberNames()
 			_ = s.node.Group(format.ClusterGroup).ReadLocal(func(reader kv.Reader) error {
 				s.relay.NotePlacementEpoch(cluster.GetPlacementEpoch(reader))
 				return nil

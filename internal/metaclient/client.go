@@ -92,6 +92,8 @@ func (c *Client) loadCluster(ctx context.Context, isFresh func(*clusterCache) bo
 		return nil, err
 	}
 	c.setAddresses(cache.info.MetaAddresses)
+	expectMetaNames(c.pool, cache.info)
+	ExpectStorageNames(c.pool, cache.info.Placement)
 	c.cluster.Store(cache)
 	return cache.info, nil
 }

@@ -36,6 +36,8 @@ type clientConn struct {
 	pool   *Pool
 	target endpoint
 	sender sender
+	// serverName is set by the handshake. The pool's mutex guards it.
+	serverName string
 	// redialDelay is the backoff that applies if the server never answers on this connection.
 	redialDelay time.Duration
 	failure     atomic.Pointer[connFailure]
@@ -99,6 +101,9 @@ func (c *clientConn) dial() (Conn, error) {
 	peer, err := conn.Handshake(ctx)
 	if err == nil && peer.Role != c.target.role {
 		err = errcode.New(errcode.PermissionDenied, "server %q has role %s, expected %s", peer.Name, peer.Role, c.target.role)
+	}
+	if err == nil {
+		err = c.pool.admitServer(c, peer.Name)
 	}
 	if err != nil {
 		conn.Close()

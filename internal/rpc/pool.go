@@ -22,7 +22,8 @@ type Pool struct {
 
 	mutex sync.RWMutex
 	// conns is nil after Close.
-	conns map[endpoint]*clientConn
+	conns       map[endpoint]*clientConn
+	serverNames [RoleClient + 1]serverNames
 }
 
 // endpoint includes the role, so that no request is written before the server has proved it.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/metaclient"
 	"github.com/blindfs/blindfs/internal/placement"
 	"github.com/blindfs/blindfs/internal/storage/fragment"
 	"github.com/blindfs/blindfs/internal/wire"
@@ -165,6 +166,7 @@ func (s *Server) installAssignment(ctx context.Context, next *assignment) error 
 			s.followers = append(s.followers, newFollower(shard+1))
 		}
 	}
+	metaclient.ExpectStorageNames(s.pool, next.PlacementMap)
 	// The followers must see a new group before its reconciliation can start.
 	s.assignment.Store(next)
 	s.groups.applyAssignment(next)

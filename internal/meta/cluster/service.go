@@ -20,6 +20,7 @@ import (
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/kv"
+	"github.com/blindfs/blindfs/internal/metaclient"
 	"github.com/blindfs/blindfs/internal/placement"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/wire"
@@ -77,6 +78,7 @@ type service struct {
 	group        *consensus.Group
 	leader       atomic.Pointer[leader]            // nil unless this server leads the group
 	placementMap atomic.Pointer[wire.PlacementMap] // the map decoded last; immutable
+	namedEpoch   atomic.Uint64                     // the epoch of the map whose server names the pool has
 }
 
 // Register adds the handlers of the cluster group to server, and its leader task to node.
@@ -137,6 +139,9 @@ func (s *service) readPlacement(ctx context.Context) (placementMap *wire.Placeme
 		}
 		return nil
 	})
+	if err == nil && s.namedEpoch.Swap(placementMap.Epoch) != placementMap.Epoch {
+		metaclient.ExpectStorageNames(s.config.Pool, placementMap)
+	}
 	return placementMap, err
 }
 
