@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"strconv"
 	"strings"
 	"unicode"
@@ -165,17 +166,19 @@ func (s *service) createVolume(ctx context.Context, peer rpc.Peer, volume *wire.
 	return &wire.Empty{}, s.propose(ctx, &wire.ClusterCommand{CreateVolume: volume, Caller: peer.Name}).err
 }
 
+// deleteVolume checks the role itself, because a resent request finds the volume and its members deleted.
 func (s *service) deleteVolume(ctx context.Context, peer rpc.Peer, request *wire.DeleteVolumeRequest) (*wire.Empty, error) {
+	var isDeleted bool
 	err := s.group.Read(ctx, func(reader kv.Reader) error {
-		if volume := findVolume(reader, request.Volume); volume != nil && peer.IsMember {
-			if role := getRole(reader, decodePrincipal(peer.Name), volume.Name); role != wire.Role_ADMIN {
-				return access.NewRoleError(strconv.FormatUint(request.Volume, 16), role, wire.Role_ADMIN)
-			}
+		name := reader.Get(encodeIDKey(prefixVolumeName, request.Volume))
+		isDeleted = name != nil && len(name) == 0
+		if role := getRole(reader, decodePrincipal(peer.Name), string(name)); peer.IsMember && !isDeleted && role != wire.Role_ADMIN {
+			return access.NewRoleError(fmt.Sprintf("%016x", request.Volume), role, wire.Role_ADMIN)
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, err
+	if err != nil || isDeleted && peer.IsMember {
+		return &wire.Empty{}, err
 	}
 	return s.proposeAndEnforce(ctx, peer, &wire.MemberCommand{DeleteVolume: request})
 }
