@@ -2,7 +2,7 @@
 // its server.toml. A deployment is this directory:
 //
 //	client.toml, admin/   the administrator's configuration, identity and certificate
-//	authority/            the certificate authority, needed only to add nodes
+//	authority/            the certificate authority, needed only to issue certificates
 //	nodes/NAME/           one server's server.toml and certificate, and by default its data/
 //
 // A node's directory is self-contained and holds no key to file contents, so it can be copied to
