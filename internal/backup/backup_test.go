@@ -209,19 +209,21 @@ func TestRestoreKeepsEverything(t *testing.T) {
 
 func TestBackupOfVolumeInUse(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		const size = 3 << 20
+		const tailOffset = 1 << 30
 		var directories []format.FileID
 		for parent := format.RootID; len(directories) < 10; directories = append(directories, parent) {
 			parent = f.create(parent, "directory", client.NewInode{Mode: fs.ModeDir})
 		}
 		f.create(directories[9], "moving", client.NewInode{})
-		rewritten := f.create(format.RootID, "rewritten", client.NewInode{Data: make([]byte, size)})
+		rewritten := f.create(format.RootID, "rewritten", client.NewInode{})
+		require.NoError(t, f.Truncate(f.ctx, rewritten, tailOffset+1))
 		f.source.Net.SetFaults(simnet.Faults{MinDelay: 5 * time.Millisecond, MaxDelay: 10 * time.Millisecond})
 		var writers sync.WaitGroup
 		var isDone atomic.Bool
 		writers.Go(func() {
 			for value := byte(1); !isDone.Load(); value++ {
-				assert.NoError(t, f.WriteAt(f.ctx, rewritten, bytes.Repeat([]byte{value}, size), 0))
+				assert.NoError(t, f.WriteAt(f.ctx, rewritten, []byte{value}, 0))
+				assert.NoError(t, f.WriteAt(f.ctx, rewritten, []byte{value}, tailOffset))
 			}
 		})
 		isRootListed := make(chan struct{})
@@ -240,10 +242,16 @@ func TestBackupOfVolumeInUse(t *testing.T) {
 		isDone.Store(true)
 		writers.Wait()
 
-		nodes := f.readTree(f.restore(stream))
-		require.Len(t, nodes, 13)
-		data := nodes["/rewritten"].data
-		require.Equal(t, size, bytes.Count(data, data[:1]))
+		// In every generation, the first byte equals the last or is one ahead.
+		restored, ends := f.restore(stream), make([]byte, 2)
+		for index, offset := range []int64{0, tailOffset} {
+			_, err := restored.ReadAt(f.ctx, rewritten, ends[index:index+1], offset)
+			require.NoError(t, err)
+		}
+		require.NotZero(t, ends[0])
+		require.LessOrEqual(t, ends[0]-ends[1], byte(1))
+		require.NoError(t, restored.Unlink(f.ctx, format.RootID, "rewritten"))
+		require.Len(t, f.readTree(restored), 12)
 	})
 }
 
@@ -285,13 +293,15 @@ func TestRestoreResumes(t *testing.T) {
 		second := dialWithoutKeys(f.target, "second")
 		f.target.Net.SetHostFaults("second", simnet.Faults{MinDelay: 50 * time.Millisecond, MaxDelay: 50 * time.Millisecond})
 		putCount := f.countPuts()
+		secondContext, cancel := context.WithCancel(f.ctx)
 		go func() {
 			for f.countPuts() < putCount+30 {
 				time.Sleep(time.Millisecond)
 			}
 			f.target.Net.Crash("second")
+			cancel()
 		}()
-		_, err = backup.Restore(f.ctx, second, bytes.NewReader(stream))
+		_, err = backup.Restore(secondContext, second, bytes.NewReader(stream))
 		require.Error(t, err)
 
 		_, err = f.openRestored()
