@@ -43,9 +43,9 @@ func TestCachedRoleEndsWithTheLease(t *testing.T) {
 		source = func(context.Context, *wire.ReadAccessRequest) (*wire.ReadAccessResponse, error) {
 			return nil, errcode.Unavailable
 		}
-		time.Sleep(LeaseTimeout - time.Second - 1)
+		time.Sleep(LeaseTimeout - time.Second - time.Nanosecond)
 		require.NoError(t, gate.Authorize(t.Context(), member, requirement))
-		time.Sleep(1)
+		time.Sleep(time.Nanosecond)
 		require.ErrorIs(t, gate.Authorize(t.Context(), member, requirement), errcode.Unavailable)
 	})
 }

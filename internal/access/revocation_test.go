@@ -273,7 +273,8 @@ func TestRekeyIsOnlineAndResumable(t *testing.T) {
 		volume, model := openVolume(t, administrator), newRandomBytes(5<<20)
 		busy, idle := createFile(t, volume, "busy", model), createFile(t, volume, "idle", []byte("idle"))
 		dated, modifyTime := createFile(t, volume, "dated", []byte("dated")), time.Unix(1e9, 0)
-		require.NoError(t, volume.WriteAt(ctx, idle, []byte("past a hole"), 1<<30))
+		require.NoError(t, volume.WriteAt(ctx, idle, []byte("between holes"), 1<<50))
+		require.NoError(t, volume.Truncate(ctx, idle, 1<<55))
 		require.NoError(t, volume.SetExtendedAttribute(ctx, idle, "user.client", []byte("value"), 0))
 		_, err := volume.SetAttributes(ctx, dated, client.AttributeChange{ModifyTime: &modifyTime})
 		require.NoError(t, err)
@@ -329,7 +330,7 @@ func TestRekeyIsOnlineAndResumable(t *testing.T) {
 			for _, sealed := range [][]byte{view.SealedName, view.Inode.Attributes.Sealed, view.State.SealedLength} {
 				require.EqualValues(t, 2, seal.GetEpoch(sealed))
 			}
-			ranges := []*wire.BlockRange{{BlockCount: 4096}, {FirstBlock: 1 << 18, BlockCount: 1}}
+			ranges := []*wire.BlockRange{{BlockCount: 4096}, {FirstBlock: 1 << 38, BlockCount: 1}}
 			blockMap, err := metaclient.Call(ctx, administrator.Meta(), 1, wire.Lookup, &wire.LookupRequest{Volume: record.Id, File: view.File, Ranges: ranges})
 			require.NoError(t, err)
 			for _, extent := range blockMap.Extents {

@@ -215,6 +215,10 @@ func (r rekeyer) findRetired(ctx context.Context, f *file, first, limit uint64) 
 	if err != nil {
 		return nil, nil, 0, err
 	}
+	if len(current.extents) == 0 && next < current.state.BlockCount {
+		next, err = r.skipHole(ctx, f, next)
+		return current.state, nil, next, err
+	}
 	for index, found := range current.extents {
 		if reply.Extents[index].KeyEpoch >= r.epoch {
 			continue
@@ -226,4 +230,16 @@ func (r rekeyer) findRetired(ctx context.Context, f *file, first, limit uint64) 
 		}
 	}
 	return current.state, retired, next, nil
+}
+
+// skipHole returns an index such that no block from first up to it is under a retired epoch. Such a
+// block cannot be written any more, so it is in every generation that is pinned now.
+func (r rekeyer) skipHole(ctx context.Context, f *file, first uint64) (uint64, error) {
+	snapshot, err := r.Pin(ctx, f.id)
+	if err != nil {
+		return 0, err
+	}
+	defer snapshot.Close()
+	offset, err := snapshot.skipHole(ctx, first)
+	return getBlockIndex(offset), err
 }
