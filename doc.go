@@ -10,7 +10,8 @@
 //
 // Each read, write, append and truncate is atomic and linearizable across all clients. A mutation is
 // durable when it returns, so there is nothing to flush or sync. To read one version of a file with
-// several calls, use [File.Pin]. To replace a file as a whole, use [Volume.Put].
+// several calls, use [File.Pin]. To replace a file as a whole, use [Volume.Put]. To exclude other
+// clients and mounts across several calls, use [File.Lock].
 //
 // # Errors
 //

@@ -13,7 +13,7 @@ that the mount needs, and the higher-level API would keep a tree of names that o
 Requests were counted with `--debug` on Linux 7.3. `pwrite`, an append, `pread` and `fstat` are one request each.
 
 - **FLUSH and FSYNC answer `ENOSYS`.** The kernel sends each once and never again. `FOPEN_NOFLUSH` was the first idea, and was dropped
-  because it also skips the writeback of mapped pages at `close`.
+  because it also skips the writeback of mapped pages at `close`. FLUSH came back with locks (locks.md).
 - **The mount clears setuid bits itself** (`HANDLE_KILLPRIV_V2`). No `GETXATTR` precedes a write. One for `security.capability` still
   accompanies each truncate, which was not expected. It is refused locally, along with the other attributes outside `user.*`.
 - **No `default_permissions` for a private mount by root.** With zero timeouts, that option refreshes the attributes of every
@@ -41,7 +41,7 @@ exceptions, all decided in the kernel from its last known size:
 | `pwritev2` with `RWF_APPEND` | Overwrote the byte at offset 2 |
 
 The request carries nothing that tells `RWF_APPEND` from a `pwrite`. Fixing these needs the servers to push invalidations, or a kernel
-change. docs/mount.md lists them.
+change. posix.md in this directory has what was done about them later.
 
 ## Speed so far
 

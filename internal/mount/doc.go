@@ -1,4 +1,5 @@
-// Package mount serves a volume through FUSE on Linux. docs/mount.md describes it for users.
+// Package mount serves a volume through FUSE on Linux. docs/mount.md and docs/posix.md describe it
+// for users.
 //
 // # Coherence
 //
@@ -7,13 +8,13 @@
 // mmap, which needs the page cache. Options.WriteBack and Options.CacheTimeout each relax this.
 //
 // The kernel's idea of a file's size may be stale, so a write with O_APPEND ignores its offset and
-// becomes an atomic append.
+// becomes an atomic append. caller_linux.go corrects the other requests that depend on that size.
 //
 // # Interrupts
 //
 // A signal never fails a request. The Go runtime signals its own threads, and a program that retried
 // an interrupted append could apply it twice. A request is abandoned only if its caller is being
-// killed, and so cannot observe the result.
+// killed, and so cannot observe the result. The exception is the wait for a lock, which changes nothing.
 package mount
 
 import (

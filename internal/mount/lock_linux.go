@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"syscall"
@@ -178,6 +179,8 @@ func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*c
 	switch {
 	case errcode.GetCode(err) == errcode.TooLarge:
 		err = errnoError(syscall.ENOLCK)
+	case errcode.GetCode(err) == errcode.LockLost:
+		err = fmt.Errorf("%w: %w", errnoError(syscall.EIO), err) // SQLite would retry after ENOLCK.
 	case conflict != nil && change.IsFlock:
 		// flock(2) gives up a lock to convert it, so two upgrades cannot wait for each other.
 		f.releaseLocks(file, use)

@@ -228,10 +228,11 @@ func TestLostLock(t *testing.T) {
 	require.NoError(f, b.Close())
 
 	_, err = a.WriteString("from A")
-	require.ErrorIs(f, err, syscall.EIO)
+	require.ErrorIs(f, err, syscall.ENOLCK)
 	_, err = a.ReadAt(make([]byte, 1), 0)
-	require.ErrorIs(f, err, syscall.EIO)
-	require.ErrorIs(f, os.Remove(f.onA("journal")), syscall.EIO)
+	require.ErrorIs(f, err, syscall.ENOLCK)
+	require.ErrorIs(f, setLock(a, unix.F_SETLK, unix.F_WRLCK, 0, 1), syscall.EIO)
+	require.ErrorIs(f, os.Remove(f.onA("journal")), syscall.ENOLCK)
 	require.Error(f, exec.Command("rm", f.onA("journal")).Run(), "a child of the holder changed a file")
 
 	require.NoError(f, setLock(a, unix.F_SETLK, unix.F_UNLCK, 0, 0))

@@ -32,6 +32,7 @@ var errnos = map[errcode.Code]syscall.Errno{
 	errcode.NameTooLong:      syscall.ENAMETOOLONG,
 	errcode.FileDeleted:      syscall.ESTALE, // The kernel then walks the path again.
 	errcode.NoSpace:          syscall.ENOSPC,
+	errcode.LockLost:         syscall.ENOLCK, // SQLite would report EIO from a read as a corrupt database.
 }
 
 // errnoError is a failure that has no error class. It is distinct from syscall.Errno, so that the
@@ -69,7 +70,7 @@ func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, ha
 		return fuse.OK
 	}
 	errno := getErrno(err)
-	if errno == syscall.EIO && ctx.Err() == nil {
+	if (errno == syscall.EIO || errors.Is(err, errcode.LockLost)) && ctx.Err() == nil {
 		f.logger.Error("request failed", "opcode", header.Opcode, "file", target.id, "error", err)
 	}
 	return fuse.Status(errno)
