@@ -7,7 +7,9 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -39,8 +41,21 @@ func (f *fixture) pauseNodes(nodes []devcluster.Node) (resume func()) {
 	f.Cleanup(resume)
 	for _, node := range nodes {
 		require.NoError(f, f.cluster.Pause(node.ID))
+		f.waitUntilStopped(node.PID)
 	}
 	return resume
+}
+
+// waitUntilStopped follows a SIGSTOP, which takes effect only once some thread is scheduled to handle it.
+func (f *fixture) waitUntilStopped(processID int) {
+	waitUntil(f.T, "every thread has stopped", func() bool {
+		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", processID))
+		require.NoError(f, err)
+		return !slices.ContainsFunc(paths, func(path string) bool {
+			status, err := os.ReadFile(path)
+			return err == nil && !strings.Contains(string(status), "State:\tT")
+		})
+	})
 }
 
 func testSignalsDoNotFailAWrite(f *fixture) {
