@@ -38,6 +38,27 @@ func TestNamespaceChangesTakeOneRoundTrip(t *testing.T) {
 	})
 }
 
+func TestSmallFileIsReadIntoLargeBufferInOneRoundTrip(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		const roundTrip = 30 * time.Millisecond
+		expected, buffer := newRandomBytes(1, 10000), make([]byte, 1<<20)
+		file := createFile(t, cluster.OpenVolume("nearby"), expected)
+		cluster.Net.SetHostFaults("laptop", simnet.Faults{MinDelay: roundTrip / 2, MaxDelay: roundTrip / 2})
+		laptop := cluster.OpenVolume("laptop")
+		_, err := laptop.StatContent(t.Context(), file)
+		require.NoError(t, err)
+
+		start := time.Now()
+		byteCount, err := laptop.ReadAt(t.Context(), file, buffer, 0)
+		require.NoError(t, err)
+		require.Equal(t, expected, buffer[:byteCount])
+		byteCount, err = laptop.ReadAt(t.Context(), file, buffer, int64(byteCount))
+		require.NoError(t, err)
+		require.Zero(t, byteCount)
+		require.Equal(t, 2*roundTrip, time.Since(start).Round(roundTrip))
+	})
+}
+
 func TestStaleHintsChangeNoResult(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		a, b, ctx := cluster.OpenVolume("a"), cluster.OpenVolume("b"), t.Context()

@@ -44,6 +44,10 @@ func (f *file) read(ctx context.Context, buffer []byte, offset int64, pin *wire.
 	if err != nil {
 		return 0, err
 	}
+	if first >= current.state.BlockCount {
+		return 0, nil
+	}
+	buffer = buffer[:min(int64(len(buffer)), getBlockOffset(current.state.BlockCount)-offset)]
 	extents := current.extents
 	if edge := current.state.getEdgeIndex(); edge == last+1 {
 		// A reader that knows the length skips an empty edge block, which would reveal that it is empty.

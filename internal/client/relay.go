@@ -35,8 +35,14 @@ func (c *Client) getRelayMode(blockCount uint64) wire.RelayMode {
 
 // requestBlocks asks for the blocks of a lookup's ranges to come with its reply, unless they are cached.
 func (f *file) requestBlocks(request *wire.LookupRequest) {
+	ranges := request.Ranges
+	if state := f.lastState.Load(); state != nil && len(ranges) == 1 && ranges[0].BlockCount > maxCachedBlocks && ranges[0].FirstBlock < state.BlockCount {
+		// Programs read small files into large buffers.
+		first := ranges[0].FirstBlock
+		ranges = []*wire.BlockRange{{FirstBlock: first, BlockCount: uint32(min(uint64(ranges[0].BlockCount), state.BlockCount-first))}}
+	}
 	var blockCount uint64
-	for _, blocks := range request.Ranges {
+	for _, blocks := range ranges {
 		blockCount += uint64(blocks.BlockCount)
 	}
 	if blockCount == 0 || blockCount > maxCachedBlocks {
@@ -46,7 +52,7 @@ func (f *file) requestBlocks(request *wire.LookupRequest) {
 	if request.Relay = client.getRelayMode(blockCount); request.Relay == wire.RelayMode_RELAY_NONE {
 		return
 	}
-	for _, blocks := range request.Ranges {
+	for _, blocks := range ranges {
 		for index := range uint64(blocks.BlockCount) {
 			if found, ok := client.blocks.Get(f.getBlockKey(blocks.FirstBlock + index)); ok {
 				request.Cached = append(request.Cached, &wire.BlockVersion{BlockIndex: blocks.FirstBlock + index, WriteId: found.writeID[:]})
