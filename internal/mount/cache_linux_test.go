@@ -66,6 +66,21 @@ func TestCacheTimeout(t *testing.T) {
 		_, err := os.OpenFile(f.onB("later"), os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o644)
 		require.ErrorIs(f, err, os.ErrExist)
 	})
+	root.runCase("a new directory hides none of its own entries", func(f *fixture) {
+		require.NoError(f, os.Mkdir(f.onB("new"), 0o755))
+		f.writeFile(f.onA("new/foreign"), "")
+		f.writeFile(f.onB("new/created"), "")
+		f.writeFile(f.onB("outside"), "")
+		require.NoError(f, os.Link(f.onB("outside"), f.onB("new/linked")))
+		require.NoError(f, os.Rename(f.onB("outside"), f.onB("new/moved")))
+		require.NoFileExists(f, f.onB("new/foreign"))
+		for _, name := range []string{"created", "linked", "moved"} {
+			// O_EXCL makes the kernel look the name up again.
+			_, err := os.OpenFile(f.onB("new/"+name), os.O_CREATE|os.O_EXCL, 0o644)
+			require.ErrorIs(f, err, os.ErrExist)
+			require.FileExists(f, f.onB("new/"+name))
+		}
+	})
 	root.runCase("a listing hides no buffered write", func(f *fixture) {
 		f.writeString(f.openFile(f.onB("file"), os.O_CREATE|os.O_WRONLY), "data")
 		f.listNames(f.onB(""))

@@ -82,6 +82,7 @@ func (f *fileSystem) listEntries(interrupt <-chan struct{}, in *fuse.ReadIn, add
 		defer position.mutex.Unlock()
 		entries, err := position.seek(ctx, f, directory, in.Offset)
 		for _, entry := range entries {
+			directory.allowName(entry.Name)
 			if !add(position, fuse.DirEntry{Name: entry.Name, Ino: getInodeNumber(entry.Info.ID), Mode: encodeMode(entry.Info.Mode)}, entry.Info) {
 				break
 			}

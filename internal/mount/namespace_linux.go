@@ -22,6 +22,7 @@ var renameFlags = map[uint32]client.RenameFlags{
 // handleEntry is handle for a request whose reply is an entry of the directory that it names.
 func (f *fileSystem) handleEntry(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut, handler func(context.Context, *node) (client.Info, error)) fuse.Status {
 	return f.handle(interrupt, header, func(ctx context.Context, parent *node) error {
+		parent.allowName(name)
 		info, err := handler(ctx, parent)
 		if err == nil {
 			f.addEntry(name, info, f.options.CacheTimeout, out)
@@ -41,6 +42,10 @@ func (f *fileSystem) addEntry(name string, info client.Info, timeout time.Durati
 }
 
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if timeout := f.nodes.get(header.NodeId).getAbsenceTimeout(name); timeout > 0 {
+		out.SetEntryTimeout(timeout)
+		return fuse.OK
+	}
 	status := f.handleEntry(interrupt, header, name, out, func(ctx context.Context, parent *node) (client.Info, error) {
 		return f.volume.Lookup(ctx, parent.id, name)
 	})
@@ -66,9 +71,14 @@ func describeInode(parent *node, caller fuse.Caller, unixMode uint32) client.New
 }
 
 func (f *fileSystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.handleEntry(interrupt, &in.InHeader, name, out, func(ctx context.Context, parent *node) (client.Info, error) {
+	expiry := time.Now().Add(f.options.CacheTimeout)
+	status := f.handleEntry(interrupt, &in.InHeader, name, out, func(ctx context.Context, parent *node) (client.Info, error) {
 		return f.volume.Create(ctx, parent.id, name, describeInode(parent, in.Caller, syscall.S_IFDIR|in.Mode))
 	})
+	if status.Ok() && f.options.CacheTimeout > 0 {
+		f.nodes.get(out.NodeId).possibleNames.Store(&nameSet{expiry: expiry})
+	}
+	return status
 }
 
 func (f *fileSystem) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
@@ -115,6 +125,9 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 		return fuse.EINVAL
 	}
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, parent *node) error {
-		return f.volume.Rename(ctx, parent.id, oldName, f.nodes.get(in.Newdir).id, newName, flags)
+		newParent := f.nodes.get(in.Newdir)
+		parent.allowName(oldName)
+		newParent.allowName(newName)
+		return f.volume.Rename(ctx, parent.id, oldName, newParent.id, newName, flags)
 	})
 }

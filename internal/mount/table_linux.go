@@ -24,6 +24,8 @@ type node struct {
 	lockUses    lockUses
 	// isSharedMemory is set once the node has had a name with sharedMemorySuffix.
 	isSharedMemory atomic.Bool
+	// possibleNames is set for a directory that this mount has made, if Options.CacheTimeout is.
+	possibleNames atomic.Pointer[nameSet]
 }
 
 // nodeAttributes are those that the kernel was last given, usually within the current system call.
