@@ -81,7 +81,10 @@ and revoke: about 5 ms and 2 s at the target size.
 | The same on 8 threads | 97 and 146 ns per check, or 0.8 to 1.2 µs of CPU |
 
 The check is three lookups in `sync.Map` and a clock read. It is slower than expected and was not profiled. At 200,000 requests a second it
-costs at most a third of a core over all servers. `bench` connects as an administrator of the cluster, which skips the role lookup.
+costs at most a third of a core over all servers. `bench` with the default configuration connects as an administrator of the cluster, which skips the role lookup.
+
+On real processes, 16 clients of a member ran the mixed workload for 8 s through two revocations and two rekeys of about 15,000 blocks each,
+with no error and no wrong answer.
 
 Six faults were planted one at a time, and a test caught each: no epoch check, no wait for the refresh, connections left open, combined operations
 unchecked, member hash unchecked, and no purge of a deleted volume.
