@@ -47,7 +47,7 @@ change. posix.md in this directory has what was done about them later.
 
 On a 32-core VM at a load average of 50, with 3 metadata and 3 storage servers on one disk, the median request that the mount answers
 locally took 0.08 ms, `fstat` 1.4 ms, a 100-byte `pread` 1.5 ms, a 100-byte `pwrite` 3.8 ms and a create 7.2 ms. So FUSE is a small
-part of each call. `git clone` of 1,222 files took 62 s. It was not profiled; the lookup per path component is the first suspect.
+part of each call. `git clone` of 1,222 files took 62 s. `mount-speed.md` continues from here.
 
 A first fio verification failed. The same job failed at the same offsets on the local disk, because its unaligned random writes and its
 jobs overlapped. Without the overlap, random, unaligned sequential and `mmap` jobs verify on the mount.
