@@ -79,3 +79,12 @@ likewise shows whether it ends on a block boundary.
 Any optimistic attempt has this leak. Closing it would send every mutation of the edge through the lease, at two round trips even
 without contention, and an expired lease would still leak. It is now a stated limit. The test of the queued path was narrowed to
 match: it compares histories in which the attempts, too, end in the same blocks.
+
+## Independent check of the narrowed test
+
+The narrowing is needed, but it went further than the leak. It dropped every pair of calls whose attempts end in different blocks, so
+nothing checked that such a pair reveals *only* that block. A second leak in the `Submit` after such an attempt would have passed.
+
+`TestOnlyConflictingAttemptRevealsItsEdgeBlock` restores the original histories, with the same seed. Every step whose attempts end in the
+same block must have equal requests. In the others, each history may have one request that the other lacks, and that must be a `Commit`.
+It passes, so the leak is no wider than stated in these histories. The test of the direct path is back on unnarrowed histories too.

@@ -113,3 +113,21 @@ Five servers without restrictions are out of reach. Liveness is checked only as 
   acknowledgement under the voter ID went nowhere. It now goes to the last known leader, ahead of any heartbeat response.
 - `TestRandomFaults` lost an acknowledged command in about 1 of 100 seeds. Logging showed that the acknowledgement came from a server
   whose disk the test had already copied for the crash. With servers stopped before the copy, runs of 400 and 600 seeds passed.
+
+## Independent check of the changed `crash`
+
+Stopping a node before its disk is copied could hide an acknowledgement that precedes its sync, if the sync finished meanwhile. It
+cannot: `stopGroups` takes only mutexes, so the bubble's clock stands still until the copy, and every sync sleeps on that clock.
+
+To confirm, a planted bug acknowledged each write as soon as it was queued. Three runs:
+
+| Test | Failed with the planted bug |
+|-|-|
+| `TestCommitReadAndPowerLoss`, 1 server | 3 of 3 |
+| `TestCommitReadAndPowerLoss`, 3 and 5 servers | **0 of 6** |
+| `TestRandomFaults`, 6 seeds | 3 of 18 |
+| `TestFailedSyncIsNotAcknowledged` | 3 of 3 |
+
+So `crash` is as strict as before, but its main caller was weak: a sync of 200 us ends within a round trip, so an early acknowledgement
+was durable when it arrived. `TestPowerLossWithSlowSyncs` cuts the power after each of ten commits, with syncs of 20 ms. With the planted
+bug it failed in 6 of 6 runs on 3 and 5 servers.

@@ -63,8 +63,9 @@ func generateCall(random *rand.Rand, kind history.Kind, length int64) call {
 // generateHistories returns two histories whose calls differ only in offsets within blocks.
 //
 // A client first attempts a call on the length that it saw last. An attempt that conflicts reveals its
-// resulting edge block just as a commit does, so that block must be equal in both histories too.
-func generateHistories(seed uint64, clientCount int) (histories [2][][]call) {
+// resulting edge block just as a commit does. With hasEqualAttempts, that block is equal in both
+// histories too. Otherwise leakingSteps lists the steps in which it differs.
+func generateHistories(seed uint64, clientCount int, hasEqualAttempts bool) (histories [2][][]call, leakingSteps []int) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	var lengths [2]int64
 	seenLengths := make([][2]int64, clientCount)
@@ -79,7 +80,10 @@ func generateHistories(seed uint64, clientCount int) (histories [2][][]call) {
 			second := generateCall(random, kind, lengths[1])
 			second.clientIndex = first.clientIndex
 			actual, secondLength := second.getVisiblePart(lengths[1])
-			if actualAttempt, _ := second.getVisiblePart(seen[1]); actual == expected && actualAttempt == expectedAttempt && second != first {
+			if actualAttempt, _ := second.getVisiblePart(seen[1]); actual == expected && (actualAttempt == expectedAttempt || !hasEqualAttempts) && second != first {
+				if actualAttempt != expectedAttempt {
+					leakingSteps = append(leakingSteps, len(histories[0]))
+				}
 				lengths = [2]int64{firstLength, secondLength}
 				*seen = lengths
 				histories[0], histories[1] = append(histories[0], []call{first}), append(histories[1], []call{second})
@@ -87,7 +91,7 @@ func generateHistories(seed uint64, clientCount int) (histories [2][][]call) {
 			}
 		}
 	}
-	return histories
+	return histories, leakingSteps
 }
 
 func (c call) run(ctx context.Context, volume *client.Volume, file format.FileID) (err error) {
@@ -197,12 +201,40 @@ func requireSameRequests(t *testing.T, clientCount int, histories [2][][]call) s
 
 func TestDirectRequestsHideOffsetsWithinBlocks(t *testing.T) {
 	t.Parallel()
-	require.Contains(t, requireSameRequests(t, 1, generateHistories(1, 1)), "CommitRequest")
+	histories, _ := generateHistories(1, 1, false)
+	require.Contains(t, requireSameRequests(t, 1, histories), "CommitRequest")
 }
 
 func TestQueuedRequestsHideOffsetsWithinBlocks(t *testing.T) {
 	t.Parallel()
-	require.Contains(t, requireSameRequests(t, 3, generateHistories(2, 3)), "sealed_operation")
+	histories, _ := generateHistories(2, 3, true)
+	require.Contains(t, requireSameRequests(t, 3, histories), "sealed_operation")
+}
+
+// The histories that the previous test leaves out may differ in the conflicting attempt, and in nothing else.
+func TestOnlyConflictingAttemptRevealsItsEdgeBlock(t *testing.T) {
+	t.Parallel()
+	histories, leakingSteps := generateHistories(2, 3, false)
+	require.NotEmpty(t, leakingSteps)
+	traces := [2][]string{traceRequests(t, 3, histories[0]), traceRequests(t, 3, histories[1])}
+	for step := range traces[0] {
+		if !slices.Contains(leakingSteps, step) {
+			require.Equal(t, traces[0][step], traces[1][step], "step %d", step)
+			continue
+		}
+		for index, trace := range traces {
+			unmatched := strings.Split(trace[step], "\n")
+			for request := range strings.SplitSeq(traces[1-index][step], "\n") {
+				if position := slices.Index(unmatched, request); position >= 0 {
+					unmatched = slices.Delete(unmatched, position, position+1)
+				}
+			}
+			require.LessOrEqual(t, len(unmatched), 1, "step %d: %q", step, unmatched)
+			for _, request := range unmatched {
+				require.True(t, strings.HasPrefix(request, "CommitRequest"), "step %d: %s", step, request)
+			}
+		}
+	}
 }
 
 func TestCombinedRequestsHideOffsetsWithinBlocks(t *testing.T) {

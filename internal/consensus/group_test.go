@@ -40,6 +40,26 @@ func TestCommitReadAndPowerLoss(t *testing.T) {
 	}
 }
 
+// A sync must outlast a round trip, or an early acknowledgement is durable by the time it arrives.
+func TestPowerLossWithSlowSyncs(t *testing.T) {
+	for _, serverCount := range []int{3, 5} {
+		t.Run(fmt.Sprint(serverCount), func(t *testing.T) {
+			runCluster(t, clusterOptions{serverCount: serverCount}, func(_ *testing.T, c *testCluster) {
+				for _, s := range c.servers {
+					s.syncDelay.Store(int64(20 * time.Millisecond))
+				}
+				commands := makeCommands(10, 8)
+				for index, command := range commands {
+					c.commit(command)
+					c.crash(c.servers...)
+					c.start(c.servers...)
+					c.requireList(c.servers, commands[:index+1]...)
+				}
+			})
+		})
+	}
+}
+
 func TestCommandsShareEntriesAndKeepOrder(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 3}, func(t *testing.T, c *testCluster) {
 		leader := c.waitForLeader(c.servers, 0)
