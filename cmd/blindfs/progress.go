@@ -18,7 +18,8 @@ func showProgress(output io.Writer, options *transfer.Options) (stop func()) {
 	options.Progress = progress
 	return showStatusLine(output, func() string {
 		byteCount := progress.ByteCount.Load()
-		return fmt.Sprintf("%d files, %s, %s/s", progress.FileCount.Load(), formatBytes(byteCount), formatBytes(float64(byteCount)/time.Since(start).Seconds()))
+		return fmt.Sprintf("%d files (%d skipped), %s, %s/s", progress.FileCount.Load(), progress.SkippedFileCount.Load(),
+			formatBytes(byteCount), formatBytes(float64(byteCount)/time.Since(start).Seconds()))
 	})
 }
 

@@ -14,11 +14,14 @@ import (
 
 const transferHelp = `Modes, modification times, links and holes are kept. A file is copied into the destination if that
 is a directory. With -r the destination becomes the copy of the source directory, or holds the copy
-if it ends in a slash.`
+if it ends in a slash. A rerun skips the finished files that have not changed on either side.`
 
 func addTransferFlags(command *cobra.Command, options *transfer.Options) {
 	command.Flags().BoolVarP(&options.Recursive, "recursive", "r", false, "copy a directory with its contents, in parallel")
-	command.Flags().BoolVar(&options.Resume, "resume", false, "skip files whose copy has the same size and modification time")
+	command.Flags().BoolVar(&options.Resume, "resume", false, "also skip files whose copy has the same size and modification time")
+	if directory, err := os.UserCacheDir(); err == nil {
+		options.CheckpointDirectory = filepath.Join(directory, "blindfs", "checkpoints")
+	}
 }
 
 func newPutCommand(app *application) *cobra.Command {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -41,6 +42,7 @@ func TestScripts(t *testing.T) {
 			}
 			file.Volume = strings.TrimPrefix(filepath.Base(env.WorkDir), "script-")
 			env.Setenv(config.EnvironmentVariable, filepath.Join(env.WorkDir, "client.toml"))
+			env.Setenv("XDG_CACHE_HOME", filepath.Join(env.WorkDir, "cache"))
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
 			env.Defer(func() { killCluster(filepath.Join(env.WorkDir, "cluster")) })
 			return errors.Join(file.Write(env.Getenv(config.EnvironmentVariable)), administrator.CreateVolume(t.Context(), file.Volume))
@@ -51,6 +53,7 @@ func TestScripts(t *testing.T) {
 			"save-last-word":     saveLastWord,
 			"kill-node":          killNode,
 			"release-address":    releaseAddress,
+			"wait-until-match":   waitUntilMatch,
 			"wait-until-healthy": waitUntilHealthy,
 		},
 	})
@@ -118,4 +121,15 @@ func waitUntilHealthy(script *testscript.TestScript, _ bool, _ []string) {
 		}
 	}
 	script.Fatalf("the cluster did not become healthy")
+}
+
+// waitUntilMatch implements "wait-until-match PATTERN FILE".
+func waitUntilMatch(script *testscript.TestScript, _ bool, arguments []string) {
+	pattern := regexp.MustCompile("(?m)" + arguments[0])
+	for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		if content, _ := os.ReadFile(script.MkAbs(arguments[1])); pattern.Match(content) {
+			return
+		}
+	}
+	script.Fatalf("%s does not match %q", arguments[1], arguments[0])
 }

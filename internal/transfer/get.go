@@ -19,7 +19,7 @@ func Get(ctx context.Context, volume *blindfs.Volume, path, localPath string, op
 		localPath = resolved
 	}
 	c := &copier{Options: options, volume: volume, source: volume, destination: localFileSystem{}, getInodeKey: getVolumeInodeKey}
-	c.copyContent = c.getFile
+	c.copyContent, c.getSourceVersion, c.getDestinationVersion = c.getFile, c.getVolumeVersion, getLocalVersion
 	return c.run(ctx, path, localPath)
 }
 

@@ -3,8 +3,13 @@
 package transfer
 
 import (
+	"context"
+	"fmt"
 	"io/fs"
 	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func getLocalInodeKey(info fs.FileInfo) any {
@@ -12,4 +17,20 @@ func getLocalInodeKey(info fs.FileInfo) any {
 		return [2]any{stat.Dev, stat.Ino}
 	}
 	return nil
+}
+
+// timestampGranularity is the coarsest of local file systems. A file that changed more recently can
+// change again and keep its times.
+const timestampGranularity = 2 * time.Second
+
+func getLocalVersion(_ context.Context, path string) fileVersion {
+	var stat unix.Stat_t
+	if unix.Stat(path, &stat) != nil {
+		return fileVersion{}
+	}
+	return fileVersion{
+		key:  fmt.Sprint(stat.Dev, stat.Ino, stat.Size, stat.Mtim, stat.Ctim),
+		size: stat.Size, modifyTime: time.Unix(stat.Mtim.Unix()),
+		isRecent: time.Since(time.Unix(stat.Ctim.Unix())) < timestampGranularity,
+	}
 }

@@ -10,7 +10,7 @@ import (
 // Put copies localPath to path in volume.
 func Put(ctx context.Context, volume *blindfs.Volume, localPath, path string, options Options) error {
 	c := &copier{Options: options, volume: volume, source: localFileSystem{}, destination: volume, getInodeKey: getLocalInodeKey}
-	c.copyContent = c.putFile
+	c.copyContent, c.getSourceVersion, c.getDestinationVersion = c.putFile, getLocalVersion, c.getVolumeVersion
 	return c.run(ctx, localPath, path)
 }
 

@@ -35,6 +35,9 @@ type Options struct {
 	Recursive bool
 	// Resume skips a file whose destination has the same size and modification time.
 	Resume bool
+	// CheckpointDirectory, if not empty, holds the record by which a recursive copy skips the files that
+	// an earlier run has finished and that have not changed on either side.
+	CheckpointDirectory string
 	// Progress, if not nil, is updated during the copy.
 	Progress *Progress
 }
@@ -42,6 +45,8 @@ type Options struct {
 // Progress counts what has been copied.
 type Progress struct {
 	FileCount, ByteCount atomic.Int64
+	// SkippedFileCount is the part of FileCount that needed no copy.
+	SkippedFileCount atomic.Int64
 }
 
 // fileSystem is one end of a copy. Paths are separated by slashes.
@@ -74,6 +79,9 @@ type copier struct {
 	// getInodeKey returns a comparable identity of a source file that has several links, else nil.
 	getInodeKey func(fs.FileInfo) any
 
+	getSourceVersion, getDestinationVersion func(ctx context.Context, path string) fileVersion
+	checkpoint                              *checkpoint // may be nil
+
 	files  *errgroup.Group
 	weight *semaphore.Weighted
 
@@ -99,11 +107,16 @@ func (c *copier) run(ctx context.Context, source, destination string) error {
 	if !c.Recursive {
 		return errcode.New(errcode.IsDirectory, "%s; pass -r to copy it with its contents", source)
 	}
+	c.checkpoint = openCheckpoint(c.CheckpointDirectory, source, destination)
 	var walkContext context.Context
 	c.files, walkContext = errgroup.WithContext(ctx)
 	c.weight, c.firstLinks = semaphore.NewWeighted(maxWeight), map[any]string{}
 	c.files.Go(func() error { return c.copyDirectory(walkContext, root, c.destination.Stat) })
-	if err := c.files.Wait(); err != nil {
+	err = c.files.Wait()
+	if c.checkpoint != nil {
+		c.checkpoint.close(err == nil)
+	}
+	if err != nil {
 		return err
 	}
 	for _, link := range c.extraLinks {
@@ -201,8 +214,12 @@ func (c *copier) copyFile(ctx context.Context, file item) error {
 	if c.Resume {
 		existing, err := c.destination.Lstat(ctx, file.destination)
 		if err == nil && existing.Mode().IsRegular() && existing.Size() == file.info.Size() && existing.ModTime().Equal(file.info.ModTime()) {
+			c.Progress.SkippedFileCount.Add(1)
 			return nil
 		}
+	}
+	if c.checkpoint != nil {
+		return c.copyUnlessFinished(ctx, file)
 	}
 	return c.copyContent(ctx, file)
 }

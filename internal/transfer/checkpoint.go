@@ -1,0 +1,127 @@
+package transfer
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/blindfs/blindfs"
+)
+
+// checkpointRetention is how long a checkpoint outlives its last use.
+const checkpointRetention = 30 * 24 * time.Hour
+
+// copyDigest identifies a version of a source file together with a version of its copy.
+type copyDigest [16]byte
+
+// checkpoint lists the files that a recursive copy has finished, so that a rerun skips them.
+//
+// Equal sizes and modification times do not imply equal contents, so it records versions that no program
+// can set: the inode and change time of a local file, and the ID and generation of a remote one. The
+// file holds only digests. Losing any part of it only repeats copies, so its errors are ignored.
+type checkpoint struct {
+	file     *os.File
+	finished map[copyDigest]bool // by earlier runs
+
+	mutex   sync.Mutex
+	current []byte // the records of this run
+}
+
+// openCheckpoint returns the checkpoint for the copy of source to destination, or nil.
+func openCheckpoint(directory, source, destination string) *checkpoint {
+	if directory == "" || os.MkdirAll(directory, 0o700) != nil {
+		return nil
+	}
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > checkpointRetention {
+			os.Remove(filepath.Join(directory, entry.Name()))
+		}
+	}
+	workingDirectory, _ := os.Getwd()
+	path := filepath.Join(directory, fmt.Sprintf("%x", computeDigest(workingDirectory, source, destination)))
+	content, _ := os.ReadFile(path)
+	c := &checkpoint{finished: map[copyDigest]bool{}}
+	for record := range slices.Chunk(content, len(copyDigest{})) {
+		if len(record) == len(copyDigest{}) {
+			c.finished[copyDigest(record)] = true
+		}
+	}
+	var err error
+	if c.file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+		return nil
+	}
+	_ = c.file.Truncate(int64(len(content) - len(content)%len(copyDigest{}))) // Drop a torn record.
+	return c
+}
+
+func computeDigest(parts ...string) copyDigest {
+	hash := sha256.Sum256(fmt.Appendf(nil, "%q", parts))
+	return copyDigest(hash[:])
+}
+
+// addRecord marks a file as finished in this run.
+func (c *checkpoint) addRecord(digest copyDigest) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.current = append(c.current, digest[:]...)
+	if !c.finished[digest] {
+		_, _ = c.file.Write(digest[:])
+	}
+}
+
+// close drops the obsolete records if this run has seen every file.
+func (c *checkpoint) close(isComplete bool) {
+	c.file.Close()
+	if isComplete {
+		_ = os.WriteFile(c.file.Name(), c.current, 0o600)
+	}
+}
+
+// fileVersion differs after every change of a file. Its key is empty if no such version is known.
+type fileVersion struct {
+	key        string
+	size       int64
+	modifyTime time.Time
+	// isRecent is set if the file could change again and keep this version.
+	isRecent bool
+}
+
+func (c *copier) getVolumeVersion(ctx context.Context, path string) fileVersion {
+	info, err := c.volume.Stat(ctx, path)
+	if err != nil {
+		return fileVersion{}
+	}
+	attributes := info.Sys().(*blindfs.Attributes)
+	key := fmt.Sprint(attributes.ID, attributes.Generation, info.Mode(), info.ModTime().UnixNano())
+	return fileVersion{key: key, size: info.Size(), modifyTime: info.ModTime()}
+}
+
+// copyUnlessFinished copies file unless the checkpoint lists it, and then records it.
+func (c *copier) copyUnlessFinished(ctx context.Context, file item) error {
+	source := c.getSourceVersion(ctx, file.source)
+	if source.key == "" || source.isRecent {
+		return c.copyContent(ctx, file)
+	}
+	if len(c.checkpoint.finished) > 0 {
+		if digest := computeDigest(source.key, c.getDestinationVersion(ctx, file.destination).key); c.checkpoint.finished[digest] {
+			c.checkpoint.addRecord(digest)
+			c.Progress.SkippedFileCount.Add(1)
+			return nil
+		}
+	}
+	if err := c.copyContent(ctx, file); err != nil {
+		return err
+	}
+	// A write to the copy before this call has replaced the modification time that it got from source.
+	copied := c.getDestinationVersion(ctx, file.destination)
+	if copied.key != "" && copied.size == source.size && copied.modifyTime.Equal(source.modifyTime) {
+		c.checkpoint.addRecord(computeDigest(source.key, copied.key))
+	}
+	return nil
+}
