@@ -16,7 +16,9 @@ type Attributes struct {
 	// Generation increases with every change of the contents.
 	Generation uint64
 	// BlockCount is the size that servers see, in blocks of 4 KiB and including holes.
-	BlockCount             uint64
+	BlockCount uint64
+	// StoredBlockCount leaves out holes. For a while it can include blocks that were cut or replaced.
+	StoredBlockCount       uint64
 	AccessTime, ChangeTime time.Time
 }
 
@@ -38,13 +40,14 @@ func (f *fileInfo) String() string     { return fs.FormatFileInfo(f) }
 
 func (f *fileInfo) Sys() any {
 	return &Attributes{
-		ID:         f.info.ID,
-		UID:        f.info.UID,
-		GID:        f.info.GID,
-		LinkCount:  f.info.LinkCount,
-		Generation: f.info.Generation,
-		BlockCount: f.info.BlockCount,
-		AccessTime: f.info.AccessTime,
-		ChangeTime: f.info.ChangeTime,
+		ID:               f.info.ID,
+		UID:              f.info.UID,
+		GID:              f.info.GID,
+		LinkCount:        f.info.LinkCount,
+		Generation:       f.info.Generation,
+		BlockCount:       f.info.BlockCount,
+		StoredBlockCount: f.info.StoredBlockCount,
+		AccessTime:       f.info.AccessTime,
+		ChangeTime:       f.info.ChangeTime,
 	}
 }

@@ -80,9 +80,10 @@ func printSummary(output io.Writer, verb string, summary backup.Summary) error {
 
 func newBackupVerifyCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "verify FILE",
-		Short: "Check that a backup is complete and that its checksums match; needs no cluster",
-		Args:  cobra.ExactArgs(1),
+		Use:     "verify FILE",
+		Short:   "Check that a backup is complete and that its checksums match; needs no cluster",
+		Example: "  blindfs backup verify legal.backup",
+		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			input, err := openBackup(command, arguments[0])
 			if err != nil {

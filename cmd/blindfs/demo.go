@@ -52,7 +52,8 @@ func newDemoCommand() *cobra.Command {
 		Short: "Run the main job on a temporary cluster while processes are killed",
 		Long: `Demo starts a temporary cluster, runs the mixed workload while it kills a client and two servers,
 verifies every byte, shows what the servers stored, and cleans up. It needs neither root nor FUSE.`,
-		Args: cobra.NoArgs,
+		Example: "  blindfs demo",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			directory, err := os.MkdirTemp("", "blindfs-demo-")
 			if err != nil {

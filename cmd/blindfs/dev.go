@@ -55,9 +55,10 @@ func newDevCommand() *cobra.Command {
 		}),
 	}
 	add := &cobra.Command{
-		Use:   "add-storage --dir D",
-		Short: "Start an additional storage server and print its ID",
-		Args:  cobra.NoArgs,
+		Use:     "add-storage --dir D",
+		Short:   "Start an additional storage server and print its ID",
+		Example: "  blindfs dev add-storage --dir cluster",
+		Args:    cobra.NoArgs,
 		RunE: withCluster(func(command *cobra.Command, cluster *devcluster.Cluster, _ []string) error {
 			node, err := cluster.AddStorage(command.Context())
 			if err == nil {
@@ -67,9 +68,10 @@ func newDevCommand() *cobra.Command {
 		}),
 	}
 	down := &cobra.Command{
-		Use:   "down --dir D",
-		Short: "Stop the cluster and keep its data",
-		Args:  cobra.NoArgs,
+		Use:     "down --dir D",
+		Short:   "Stop the cluster and keep its data",
+		Example: "  blindfs dev down --dir cluster",
+		Args:    cobra.NoArgs,
 		RunE: withCluster(func(_ *cobra.Command, cluster *devcluster.Cluster, _ []string) error {
 			return cluster.Down()
 		}),

@@ -40,7 +40,8 @@ func newFsckCommand(app *application) *cobra.Command {
 		Long: `Fsck reads every copy of every block that any volume references, and authenticates blocks, names,
 attributes and lengths. It changes no file and can run under load. The exit code is 7 if a block has
 no good copy or metadata is damaged, and 4 if the client lacks the keys of a volume.`,
-		Args: cobra.NoArgs,
+		Example: "  blindfs fsck\n  blindfs fsck --json",
+		Args:    cobra.NoArgs,
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {
 			report, err := c.checkCluster(command.Context())
 			if err != nil {

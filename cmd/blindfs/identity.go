@@ -78,9 +78,10 @@ func newIdentityCommand(app *application) *cobra.Command {
 		return config.LoadIdentity(path)
 	}
 	fingerprint := &cobra.Command{
-		Use:   "fingerprint",
-		Short: "Print the fingerprint of this device",
-		Args:  cobra.NoArgs,
+		Use:     "fingerprint",
+		Short:   "Print the fingerprint of this device",
+		Example: "  blindfs identity fingerprint",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			identity, err := loadIdentity()
 			if err == nil {
@@ -90,9 +91,10 @@ func newIdentityCommand(app *application) *cobra.Command {
 		},
 	}
 	passphrase := &cobra.Command{
-		Use:   "passphrase [--remove]",
-		Short: "Set, change or remove the passphrase of the identity",
-		Args:  cobra.NoArgs,
+		Use:     "passphrase [--remove]",
+		Short:   "Set, change or remove the passphrase of the identity",
+		Example: "  blindfs identity passphrase\n  blindfs identity passphrase --remove",
+		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			identity, err := loadIdentity()
 			var passphrase string

@@ -76,7 +76,8 @@ func newApproveCommand(app *application) *cobra.Command {
 		Short: "Wrap the volume's keys to a device that has joined",
 		Long: `Approve gives the device the role of its invitation. Get the fingerprint from the member, by a channel
 that you trust: it is the only proof that the device is theirs.`,
-		Args: cobra.ExactArgs(1),
+		Example: "  blindfs member approve alice --volume legal --fingerprint 5d1c09ab-7e02f6c4-91b83d57-c0a4e612-38f97b0d",
+		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 			fingerprint, err := keyring.ParseFingerprint(fingerprintText)
 			if err != nil {
@@ -146,9 +147,10 @@ member never had. Data written earlier stays under the old keys until 'volume re
 func newSetRoleCommand(app *application) *cobra.Command {
 	var volume, device, roleName string
 	command := &cobra.Command{
-		Use:   "set-role NAME --volume V --role reader|writer|admin [--device D]",
-		Short: "Change the role of a member or of one device, and start a new key epoch",
-		Args:  cobra.ExactArgs(1),
+		Use:     "set-role NAME --volume V --role reader|writer|admin [--device D]",
+		Short:   "Change the role of a member or of one device, and start a new key epoch",
+		Example: "  blindfs member set-role alice --volume legal --role reader",
+		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 			role, err := chain.ParseRole(roleName)
 			if err != nil {
@@ -196,9 +198,10 @@ func newMemberListCommand(app *application) *cobra.Command {
 	var volume string
 	var asJSON bool
 	command := &cobra.Command{
-		Use:   "list [--volume V] [--json]",
-		Short: "Print the devices and open invitations of a volume, verified against its keyring",
-		Args:  cobra.NoArgs,
+		Use:     "list [--volume V] [--json]",
+		Short:   "Print the devices and open invitations of a volume, verified against its keyring",
+		Example: "  blindfs member list --volume legal",
+		Args:    cobra.NoArgs,
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {
 			devices, applicants, err := c.ListMembers(command.Context(), cmp.Or(volume, c.defaultVolume))
 			if err != nil {

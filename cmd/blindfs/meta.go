@@ -24,7 +24,8 @@ directory it catches up from the other metadata servers before it votes.`,
 		Short: "Prepare the data directory of a metadata server of a new cluster",
 		Long: `Init prepares the data directory of a metadata server, once, before the cluster first starts. Never run
 it for a server that has lost its disk: the server would claim that it had never stored anything.`,
-		Args: cobra.NoArgs,
+		Example: "  blindfs meta init --config nodes/meta-1/server.toml",
+		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			server, err := flags.loadServer()
 			if err != nil {

@@ -73,10 +73,11 @@ interrupted, run it again.`,
 
 func newRevokeAdministratorCommand(app *application) *cobra.Command {
 	return &cobra.Command{
-		Use:   "revoke-admin NAME",
-		Short: "Disable the certificate of an administrator of the cluster, for good",
-		Long:  "Revoke-admin ends the connections of the certificate. To retire its holder's keys as well, run 'member revoke NAME --all-volumes'.",
-		Args:  cobra.ExactArgs(1),
+		Use:     "revoke-admin NAME",
+		Short:   "Disable the certificate of an administrator of the cluster, for good",
+		Long:    "Revoke-admin ends the connections of the certificate. To retire its holder's keys as well, run 'member revoke NAME --all-volumes'.",
+		Example: "  blindfs cluster revoke-admin bob",
+		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 			_, err := callCluster(command.Context(), c, wire.RevokeAdministrator, &wire.RevokeAdministratorRequest{Name: arguments[0]})
 			return err

@@ -53,7 +53,8 @@ func newStatusCommand(app *application) *cobra.Command {
 		Short: "Print the state of the cluster and of each node",
 		Long: `Status prints the state of the cluster and of each node. The cluster is healthy only when every node
 is up and caught up. The exit code is 0 whenever the cluster answers, healthy or not.`,
-		Args: cobra.NoArgs,
+		Example: "  blindfs status\n  blindfs status --json",
+		Args:    cobra.NoArgs,
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {
 			report, err := c.getStatus(command.Context())
 			for waits && err == nil && !report.Healthy {

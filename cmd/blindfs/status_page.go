@@ -22,7 +22,8 @@ func newStatusPageCommand(app *application) *cobra.Command {
 		Short: "Serve a web page with the cluster's nodes, capacity, traffic and backlogs",
 		Long: `Status-page serves a read-only web page until SIGINT or SIGTERM. It runs wherever a client can, and
 reads the cluster with that client's certificate. The page itself has no authentication.`,
-		Args: cobra.NoArgs,
+		Example: "  blindfs status-page --listen 127.0.0.1:7080",
+		Args:    cobra.NoArgs,
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {
 			if !allowsRemote && !httpserver.IsLoopback(address) {
 				return errcode.New(errcode.InvalidArgument, "--listen is %q, expected a loopback address such as 127.0.0.1:7080, or --allow-remote", address)

@@ -24,27 +24,40 @@ func newVolumeCommand(app *application) *cobra.Command {
 			return c.CreateVolume(command.Context(), arguments[0])
 		}),
 	}
+	var asJSON bool
 	list := &cobra.Command{
-		Use:   "list",
-		Short: "Print the names of this device's volumes, or of all for an administrator of the cluster",
-		Args:  cobra.NoArgs,
+		Use:     "list [--json]",
+		Short:   "Print the names of this device's volumes, or of all for an administrator of the cluster",
+		Example: "  blindfs volume list --json",
+		Args:    cobra.NoArgs,
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {
 			formatName := newNameFormatter(command.OutOrStdout())
-			return c.visitVolumes(command.Context(), func(volume *wire.Volume) error {
-				_, err := fmt.Fprintln(command.OutOrStdout(), formatName(volume.Name))
+			reports := []map[string]string{}
+			err := c.visitVolumes(command.Context(), func(volume *wire.Volume) (err error) {
+				if asJSON {
+					reports = append(reports, map[string]string{"name": volume.Name})
+				} else {
+					_, err = fmt.Fprintln(command.OutOrStdout(), formatName(volume.Name))
+				}
 				return err
 			})
+			if err == nil && asJSON {
+				return printJSON(command.OutOrStdout(), reports)
+			}
+			return err
 		}),
 	}
+	list.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return newParentCommand("volume", "Create, list, rekey and delete volumes", create, list, newRekeyCommand(app), newVolumeDeleteCommand(app))
 }
 
 func newVolumeDeleteCommand(app *application) *cobra.Command {
 	var isConfirmed bool
 	command := &cobra.Command{
-		Use:   "delete NAME [--yes]",
-		Short: "Delete a volume with all its files and keys, for good",
-		Args:  cobra.ExactArgs(1),
+		Use:     "delete NAME [--yes]",
+		Short:   "Delete a volume with all its files and keys, for good",
+		Example: "  blindfs volume delete legal",
+		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 			if !isConfirmed && isTerminal(os.Stdin) {
 				fmt.Fprintf(command.ErrOrStderr(), "Deleting volume %q cannot be undone. Type its name to confirm: ", arguments[0])
@@ -67,7 +80,8 @@ func newRekeyCommand(app *application) *cobra.Command {
 		Long: `Rekey reseals every block, length, name and attribute under the newest key epoch. The volume stays in
 use, and contents and modification times do not change. If it is interrupted, run it again: it
 skips what is done.`,
-		Args: cobra.ExactArgs(1),
+		Example: "  blindfs volume rekey legal --rotate",
+		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 			if isRotation {
 				if err := c.RotateKey(command.Context(), arguments[0]); err != nil {

@@ -32,6 +32,17 @@ func LoadIdentity(path string) (*keyring.Identity, error) {
 	return identity, nil
 }
 
+// NeedsPassphrasePrompt reports whether LoadIdentity would ask for a passphrase on the terminal.
+func NeedsPassphrasePrompt(path string) (isNeeded bool) {
+	if text, err := readText(path); err == nil && os.Getenv(PassphraseVariable) == "" {
+		_, _ = keyring.UnlockIdentity(text, func() (string, error) {
+			isNeeded = true
+			return "", errcode.PermissionDenied
+		})
+	}
+	return isNeeded
+}
+
 // WriteIdentity atomically replaces the identity file at path. An empty passphrase leaves it unprotected.
 func WriteIdentity(path string, identity *keyring.Identity, passphrase string) (err error) {
 	text := identity.Marshal()
