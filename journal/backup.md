@@ -1,0 +1,55 @@
+# Keyless backup and restore
+
+## Problem
+
+An operator without keys must copy a volume in use, and a member must read the copy in another cluster. Reading the seal
+formats showed what that fixes: a block binds its volume, file and write ID, and an explicit modification time holds only
+while the file's generation equals the one sealed beside it. Nothing can be renumbered.
+
+## How to write the data back
+
+| Option | Assessment |
+| --- | --- |
+| Copy the servers' disks | Reasoned only. Not per volume, and consistent only with the cluster stopped. |
+| Replay ordinary commits and creations | My first plan, dropped on reading the code. Generations and commit times would restart, so every modification time would change. Worse, a file whose creator dies before linking it is deleted. A resumed restore would then map write IDs that storage servers were already told to delete. |
+| Commands of their own | Built. `RestoreWindow` and `RestoreEntries` keep generations and times, and skip what exists. They record no creation, so an interruption deletes nothing. |
+
+The volume record is written last. A file that lacks a window is a valid sparse file, so a visible half-restored volume
+would return zeros without an error.
+
+The rule that a write ID never returns also costs something: a cluster refuses a volume that it has deleted, and a second
+backup of one that it has begun. Allowing either needs proof that every storage server, including those that are down, has
+finished deleting. I did not build that. Because one damaged backup would so lock out an older good one, `restore`
+verifies a regular file before it stores anything.
+
+## Resuming
+
+Fragments that an interrupted restore put but never mapped are garbage under a dead operation. Storage servers refuse the
+same blocks under a new one; with the wait below removed, `TestRestoreResumes` fails on exactly that. A resumed restore
+therefore waits until no server has a window's blocks. Windows start in stream order, 32 at a time, so only the first 32
+unmapped ones need the check.
+
+That test passed at first even without the wait. The interrupted client spent 30 s timing out, by which time the servers had
+collected its fragments. Likewise the test of "one generation" passed without the pin, because its 3 MiB file fitted in one
+lookup. I found both by planting the defects, and rewrote both tests. Two other planted defects, a single walk and ignoring
+replaced files, were caught at once.
+
+## The directory tree
+
+| Option | Assessment |
+| --- | --- |
+| Walk while copying, like tar | Reasoned only. A directory that moves from the unvisited part to the visited part drops out with all below it, and the window for that is the whole backup. |
+| A snapshot of the shard's database | Reasoned only. Exact, but it is state on one server that must outlive many requests. |
+| Walk the metadata first, until a walk sees no changed directory generation | Built. Two agreeing walks prove one instant. It holds the tree in memory, and a tree that never rests gets the last of 8 walks and a warning. |
+
+## Measured
+
+One run each, on two local clusters of 3 metadata and 3 storage servers, at the lowest priority on 32 cores with a load
+average of 34. The backup file was in the page cache, and a restore includes verifying it.
+
+| Volume | Backup | Restore | Peak memory, backup / restore |
+| --- | --- | --- | --- |
+| One file of 256 MiB | 0.34 s | 1.21 s | 129 / 287 MiB |
+| 30,000 files of 100 bytes | 7.6 s | 7.3 s | 132 / 54 MiB |
+
+A small file costs two Raft commands, for its pin and unpin. I did not try to avoid them.
