@@ -22,7 +22,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -68,9 +67,6 @@ type Options struct {
 	// MinSegment is the least number of a new segment. A caller that stores positions sets it, so that
 	// they are not reused if segment files are lost.
 	MinSegment uint64
-	// MaxCommitInterval, if set, lets a log that receives thousands of small records per second start
-	// its group commits up to this far apart. It saves CPU time and adds half as much mean latency.
-	MaxCommitInterval time.Duration
 	// OnBatchDone, if set, runs on the writer goroutine after the callbacks of each group commit.
 	OnBatchDone func()
 }
@@ -92,7 +88,6 @@ type Log struct {
 	options   Options
 	directory vfs.File
 	stopped   chan struct{} // closed when the writer goroutine has returned
-	pacer     pacer         // belongs to the writer goroutine
 
 	mutex       sync.Mutex // never held during I/O
 	batchQueued sync.Cond
@@ -127,7 +122,6 @@ func Open(options Options) (*Log, error) {
 		return nil, fmt.Errorf("create log directory %s: %w", options.Directory, err)
 	}
 	l := &Log{options: options, directory: directory, handles: handles, stopped: make(chan struct{})}
-	l.pacer.maxInterval = options.MaxCommitInterval
 	l.batchQueued.L, l.batchDone.L = &l.mutex, &l.mutex
 	if err = l.recoverSegments(); err == nil {
 		l.tail.Segment = max(l.tail.Segment, options.MinSegment)

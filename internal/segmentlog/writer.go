@@ -3,7 +3,6 @@ package segmentlog
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -93,12 +92,6 @@ func (l *Log) takeBatch() *batch {
 		l.batchQueued.Wait()
 	}
 	b := l.queue[0]
-	if delay := l.pacer.getDelay(time.Now(), len(b.data)); delay > 0 && len(l.queue) == 1 {
-		l.mutex.Unlock()
-		time.Sleep(delay)
-		l.mutex.Lock()
-	}
-	l.pacer.recordCommit(time.Now(), len(b.headers))
 	l.queue = slices.Delete(l.queue, 0, 1)
 	return b
 }

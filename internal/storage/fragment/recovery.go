@@ -20,12 +20,11 @@ func (s *Store) recoverState() (err error) {
 		return err
 	}
 	s.log, err = segmentlog.Open(segmentlog.Options{
-		FS:                s.options.FS,
-		Directory:         s.getPath("log"),
-		SegmentSize:       s.options.SegmentSize,
-		MaxSpareSegments:  min(maxSpareBytes/s.options.SegmentSize, 64),
-		MaxCommitInterval: maxCommitInterval,
-		MinSegment:        s.applied.Segment + 1,
+		FS:               s.options.FS,
+		Directory:        s.getPath("log"),
+		SegmentSize:      s.options.SegmentSize,
+		MaxSpareSegments: min(maxSpareBytes/s.options.SegmentSize, 64),
+		MinSegment:       s.applied.Segment + 1,
 	})
 	if err != nil {
 		return err

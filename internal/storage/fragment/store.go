@@ -38,7 +38,6 @@ const (
 	defaultCacheBytes    = 512 << 20
 	defaultMaxGarbageAge = 7 * 24 * time.Hour
 	defaultScrubInterval = 14 * 24 * time.Hour
-	maxCommitInterval    = 2 * time.Millisecond
 	maxSpareBytes        = 1 << 30
 )
 
