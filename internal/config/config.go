@@ -1,6 +1,6 @@
 // Package config reads and writes client.toml, and loads the keys and certificates that it names.
 //
-// A relative path in the file is relative to the file's directory. An unknown key is an error. Line
+// A relative path in the file is relative to the file's directory. An unknown key is an error. CRLF line
 // endings, byte order marks and blank lines do not affect the result.
 package config
 

@@ -107,6 +107,7 @@ func TestLoadNamesTheCause(t *testing.T) {
 		{"ed25519:ab", "ed25519:", "keys.root_key"},
 		{"client.pem", "", "tls.certificate is missing"},
 		{"[tls]", "[tls", "line 6"},
+		{"timeout", "timeout\u00a0", "line 2, column 8: unexpected character U+00A0"},
 	} {
 		_, err := loadText(t, t.TempDir(), strings.Replace(sample, test.old, test.replacement, 1))
 		require.ErrorIs(t, err, errcode.InvalidArgument, test.expected)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
@@ -28,13 +29,24 @@ func ReadTOML(path string, target any) error {
 		line, _ := unknown.Errors[0].Position()
 		err = fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
 	} else if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := malformed.Position()
-		err = fmt.Errorf("line %d: %w", line, err)
+		err = describeSyntaxError(text, malformed)
 	}
 	if err != nil {
 		return newInvalidError(path, err)
 	}
 	return nil
+}
+
+// describeSyntaxError names a non-ASCII character, such as a no-break space, of which the library
+// prints only the first byte. It quotes no more of text, which may hold a secret.
+func describeSyntaxError(text []byte, cause *toml.DecodeError) error {
+	line, column := cause.Position()
+	if lines := bytes.Split(text, []byte("\n")); line <= len(lines) && column <= len(lines[line-1]) {
+		if character, size := utf8.DecodeRune(lines[line-1][column-1:]); size > 1 {
+			return fmt.Errorf("line %d, column %d: unexpected character %U, expected ASCII outside strings and comments", line, column, character)
+		}
+	}
+	return fmt.Errorf("line %d, column %d: %w", line, column, cause)
 }
 
 func newInvalidError(path string, cause error) error {

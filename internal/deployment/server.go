@@ -98,16 +98,25 @@ func (s *Server) validate() error {
 		return fmt.Errorf("version is %d, expected %d", s.Version, format.Version)
 	case s.Role != RoleMeta && s.Role != RoleStorage:
 		return fmt.Errorf("role is %q, expected %q or %q", s.Role, RoleMeta, RoleStorage)
-	case s.Name == "" || s.DataDirectory == "" || len(s.MetaServers) == 0:
-		return errors.New("name, data_directory and meta_servers are required")
-	case s.TLS.Authority == "" || s.TLS.Certificate == "" || s.TLS.Key == "":
-		return errors.New("tls.authority, tls.certificate and tls.key are required")
+	case len(s.MetaServers) == 0:
+		return errors.New("meta_servers is missing or empty")
 	case s.CapacityBytes < 0 || s.CacheBytes < 0:
 		return fmt.Errorf("capacity_bytes is %d and cache_bytes is %d, expected at least 0", s.CapacityBytes, s.CacheBytes)
 	case (s.Role == RoleMeta) != (s.Cluster != nil):
 		return fmt.Errorf("role is %q, but the cluster table belongs to every metadata server and to no other", s.Role)
 	case s.Cluster != nil && (s.Cluster.SessionTimeout.Duration < 0 || s.Cluster.EvictionDelay.Duration < 0):
 		return fmt.Errorf("session_timeout is %v and eviction_delay is %v, expected at least 0", s.Cluster.SessionTimeout, s.Cluster.EvictionDelay)
+	}
+	for _, field := range []struct{ key, value string }{
+		{"name", s.Name},
+		{"data_directory", s.DataDirectory},
+		{"tls.authority", s.TLS.Authority},
+		{"tls.certificate", s.TLS.Certificate},
+		{"tls.key", s.TLS.Key},
+	} {
+		if field.value == "" {
+			return fmt.Errorf("%s is missing or empty", field.key)
+		}
 	}
 	for _, member := range s.MetaServers {
 		if err := ValidateAddress(member.Address); err != nil {

@@ -145,7 +145,7 @@ func (r *Recipient) String() string { return r.key.String() }
 // quote text, which may hold a secret.
 func findKeyLine(text, kind, prefix string) (string, error) {
 	var key string
-	for line := range strings.Lines(strings.TrimPrefix(text, "\ufeff")) {
+	for line := range strings.FieldsFuncSeq(strings.TrimPrefix(text, "\ufeff"), func(r rune) bool { return r == '\r' || r == '\n' }) {
 		switch line = strings.TrimSpace(line); {
 		case line == "" || line[0] == '#':
 		case !strings.HasPrefix(line, prefix):

@@ -35,6 +35,9 @@ func UnlockIdentity(text []byte, getPassphrase func() (string, error)) (*Identit
 	switch trimmed := bytes.TrimSpace(text); {
 	case bytes.HasPrefix(trimmed, []byte(armor.Header)):
 		lines := bytes.FieldsFunc(trimmed, func(r rune) bool { return r == '\r' || r == '\n' })
+		for index, line := range lines {
+			lines[index] = bytes.TrimSpace(line)
+		}
 		source = armor.NewReader(bytes.NewReader(bytes.Join(lines, []byte("\n"))))
 	case bytes.HasPrefix(text, []byte("age-encryption.org/")):
 		source = bytes.NewReader(text)

@@ -1,0 +1,21 @@
+package keyring
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestIdentityWithEditedLineEnds(t *testing.T) {
+	identity, err := GenerateIdentity()
+	require.NoError(t, err)
+	protected, err := identity.MarshalProtected("passphrase")
+	require.NoError(t, err)
+	for _, text := range [][]byte{identity.Marshal(), protected} {
+		edited := bytes.ReplaceAll(text, []byte("\n"), []byte(" \t\r"))
+		actual, err := UnlockIdentity(edited, func() (string, error) { return "passphrase", nil })
+		require.NoError(t, err)
+		require.Equal(t, identity.Fingerprint(), actual.Fingerprint())
+	}
+}
