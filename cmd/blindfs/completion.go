@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -14,7 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
-// The shell blocks during a completion, so it is limited in time and in the entries that it reads.
+// The shell blocks during a completion, so it is limited in time (unless --timeout is given) and in entries.
 const (
 	completionTimeout    = 5 * time.Second
 	maxCompletionEntries = 20000
@@ -56,7 +57,7 @@ func (app *application) listCandidates(ctx context.Context, prefix string) (cand
 	if err != nil || config.NeedsPassphrasePrompt(file.Keys.Identity) {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(max(0, app.timeout), completionTimeout))
 	defer cancel()
 	c, err := app.connect(ctx)
 	if err != nil {
