@@ -23,6 +23,6 @@ No run had an error or a wrong answer.
 
 - `mixed` is limited by its appends. Clients that lose the race for a hot log's edge block spend seconds in backoff, and in
   a closed loop they write nothing else meanwhile. Most of the later gain is therefore [combining](combining.md), which was
-  designed at the same time and landed three minutes later.
+  already written, though not yet run, and landed three minutes later.
 - One later commit, `c4d0fe5`, touches the `mixed` workload: it staggers which mutation each client's read follows, because
   very short runs had too few reads. The ratio of one read to two mutations is the same.

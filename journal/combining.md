@@ -19,7 +19,7 @@ for both. Three alternating runs of 2 s (4 s for combining at 2,000). Compare-an
 | 200 | 300 / 329 / 318 | 2,986 / 2,863 / 2,918 | 17,818 / 20,445 / 20,856 | 23 / 20 / 17 |
 | 2,000 | 205 / 217 / 223 | 11,125 / 10,519 / 10,306 | 29,915 / 29,692 / 31,165 | 115 / 113 / 98 |
 
-I expected compare-and-swap to be good enough for two clients. Its throughput is, but the longest wait equals the length
+For two clients compare-and-swap has the same throughput, but the longest wait equals the length
 of the run: the winner has the new edge block in its cache and needs one round trip, the loser needs two, and so **the
 loser never wins**. There is no client count at which it is the better design, so it is gone and has no switch.
 
