@@ -51,3 +51,9 @@ correctness: after 200 ms without a block, or 500 ms without a quorum, the clien
 Two smaller changes came with it and were not timed by themselves. The lookup for a write's base skips the Raft read,
 because the commit check validates the base anyway. The leader keeps the last 4,096 relayed edge blocks, so a grant on a
 busy log needs no storage read.
+
+## A feedback loop that I built in
+
+"Distant" first used the smoothed ping time. On separate machines an overloaded leader answered pings in more than 5 ms, so
+every client exempted itself from the budget just when the budget was needed. It now uses the connection's shortest round
+trip, and `TestSlowRepliesDoNotExemptAClientFromTheRelayBudget` fails with the old rule.

@@ -27,7 +27,7 @@ func (c *Client) getRelayMode(blockCount uint64) wire.RelayMode {
 	if until := c.relay.pausedUntil.Load(); blockCount == 0 || blockCount > format.MaxRelayBlocks || until != nil && time.Now().Before(*until) {
 		return wire.RelayMode_RELAY_NONE
 	}
-	if c.meta.GetRoundTrip() >= distantRoundTrip {
+	if c.meta.GetShortestRoundTrip() >= distantRoundTrip {
 		return wire.RelayMode_RELAY_DISTANT
 	}
 	return wire.RelayMode_RELAY_NEARBY

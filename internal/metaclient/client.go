@@ -113,10 +113,20 @@ func validatePlacement(placement *wire.PlacementMap) error {
 // GetRoundTrip returns the smoothed round-trip time to the nearest responsive metadata server, or 0 if
 // none has been contacted. It is measured with pings, so slow calls do not affect it.
 func (c *Client) GetRoundTrip() time.Duration {
+	return c.findShortest(func(status rpc.ServerStatus) time.Duration { return status.RoundTrip })
+}
+
+// GetShortestRoundTrip is like GetRoundTrip, but takes the lowest sample, which overload does not raise.
+func (c *Client) GetShortestRoundTrip() time.Duration {
+	return c.findShortest(func(status rpc.ServerStatus) time.Duration { return status.ShortestRoundTrip })
+}
+
+func (c *Client) findShortest(getDuration func(rpc.ServerStatus) time.Duration) time.Duration {
 	var shortest time.Duration
 	for _, address := range c.getAddresses() {
-		if status := c.getStatus(address); !status.Unresponsive && status.RoundTrip > 0 && (shortest == 0 || status.RoundTrip < shortest) {
-			shortest = status.RoundTrip
+		status := c.getStatus(address)
+		if duration := getDuration(status); !status.Unresponsive && duration > 0 && (shortest == 0 || duration < shortest) {
+			shortest = duration
 		}
 	}
 	return shortest

@@ -29,9 +29,10 @@ type liveness struct {
 	// established is set once the server's preamble has arrived.
 	established atomic.Bool
 	// received is set by each read and cleared by each tick.
-	received     atomic.Bool
-	unresponsive atomic.Bool
-	roundTrip    atomic.Int64
+	received          atomic.Bool
+	unresponsive      atomic.Bool
+	roundTrip         atomic.Int64
+	shortestRoundTrip atomic.Int64
 	// acknowledgedAge is the connection's age when the last answered ping was sent.
 	acknowledgedAge atomic.Int64
 
@@ -45,9 +46,10 @@ type liveness struct {
 
 func (l *liveness) getStatus() ServerStatus {
 	return ServerStatus{
-		Unresponsive:     l.unresponsive.Load(),
-		RoundTrip:        time.Duration(l.roundTrip.Load()),
-		AcknowledgedTime: l.startTime.Add(time.Duration(l.acknowledgedAge.Load())),
+		Unresponsive:      l.unresponsive.Load(),
+		ShortestRoundTrip: time.Duration(l.shortestRoundTrip.Load()),
+		RoundTrip:         time.Duration(l.roundTrip.Load()),
+		AcknowledgedTime:  l.startTime.Add(time.Duration(l.acknowledgedAge.Load())),
 	}
 }
 
@@ -140,6 +142,9 @@ func (c *clientConn) recordPong(timestamp uint64) {
 	}
 	c.acknowledgedAge.Store(max(c.acknowledgedAge.Load(), int64(timestamp)))
 	sample := int64(now - timestamp)
+	if shortest := c.shortestRoundTrip.Load(); shortest == 0 || sample < shortest {
+		c.shortestRoundTrip.Store(max(sample, 1))
+	}
 	if estimate := c.roundTrip.Load(); estimate != 0 {
 		sample = min(sample, (3*estimate+min(sample, 2*estimate+int64(time.Millisecond)))/4)
 	}

@@ -61,6 +61,8 @@ type ServerStatus struct {
 	Unresponsive bool
 	// RoundTrip is the smoothed round-trip time of pings, or 0 before the first.
 	RoundTrip time.Duration
+	// ShortestRoundTrip is the lowest of the connection. It reflects distance, and hardly load.
+	ShortestRoundTrip time.Duration
 	// AcknowledgedTime is when the last answered ping was sent. If a call that was started earlier is
 	// still in flight, its request and response are not waiting behind other traffic: the server has
 	// held it for at least the difference, or a frame was lost.
