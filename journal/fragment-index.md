@@ -33,8 +33,8 @@ the space comes back as soon as the load ends, and the store stops waiting when 
 
 On an idle machine with ext4, three runs of 640,000 operations: 44, 48 and 52 µs of CPU per operation,
 the system calls and the benchmark's own work included; p50 1.2, 1.2 and 1.4 ms; p99 11, 17 and 18 ms.
-Latency counts from the scheduled time, and one goroutine issues all reads and puts. I have not found
-the cause of that p99. On the busy machine most of the tail was that goroutine running late. In a
+Latency counts from the scheduled time, and one goroutine issues all reads and puts. I had not found
+the cause of that p99; [storage-speed.md](storage-speed.md) follows it up, and adds a key filter. On the busy machine most of the tail was that goroutine running late. In a
 profile, index lookups were 30% of the CPU time: half Pebble gets, and a third probes of the three maps
 under the store's mutex. Removing one redundant probe per miss made no measurable difference.
 
