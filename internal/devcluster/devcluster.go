@@ -127,7 +127,7 @@ func (c *Cluster) create() error {
 	if min(metaCount, storageCount) < 1 || max(metaCount, storageCount) > maxNodeCount {
 		return errcode.New(errcode.InvalidArgument, "%d meta and %d storage nodes requested, expected 1 to %d of each", metaCount, storageCount, maxNodeCount)
 	}
-	addresses, err := findFreeAddresses(2*(metaCount+storageCount), nil)
+	addresses, err := findFreeAddresses(c.chooseHost(), 2*(metaCount+storageCount), nil)
 	if err != nil {
 		return err
 	}
@@ -157,7 +157,7 @@ func describeServer(server *deployment.Server) Node {
 // AddStorage starts another storage node, and returns once the placement map lists it.
 func (c *Cluster) AddStorage(ctx context.Context) (node Node, err error) {
 	err = c.update(func() error {
-		addresses, err := findFreeAddresses(2, c.nodes)
+		addresses, err := findFreeAddresses(c.chooseHost(), 2, c.nodes)
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"runtime"
 )
 
 // The ports lie below the ephemeral ranges of Linux, macOS and Windows, so that no outgoing
@@ -13,14 +14,24 @@ const (
 	portCount = 32768 - firstPort
 )
 
-// findFreeAddresses returns count random loopback addresses that are neither bound nor used by nodes.
-func findFreeAddresses(count int, nodes []Node) (addresses []string, err error) {
+// chooseHost returns the loopback address for new nodes. Attached clusters run side by side, and one
+// could take the port of another's node while that is down, so each gets its own address where the
+// system routes all of 127.0.0.0/8.
+func (c *Cluster) chooseHost() string {
+	if c.options.Attached && runtime.GOOS == "linux" {
+		return fmt.Sprintf("127.%d.%d.1", 1+rand.N(254), rand.N(256))
+	}
+	return "127.0.0.1"
+}
+
+// findFreeAddresses returns count random addresses on host that are neither bound nor used by nodes.
+func findFreeAddresses(host string, count int, nodes []Node) (addresses []string, err error) {
 	isTaken := map[string]bool{}
 	for _, node := range nodes {
 		isTaken[node.Address], isTaken[node.ProfileAddress] = true, true
 	}
 	for _, offset := range rand.Perm(portCount) {
-		address := fmt.Sprintf("127.0.0.1:%d", firstPort+offset)
+		address := fmt.Sprintf("%s:%d", host, firstPort+offset)
 		if isTaken[address] {
 			continue
 		}
