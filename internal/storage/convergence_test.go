@@ -257,3 +257,29 @@ func TestStaleResolutionDoesNotConfirmLateCopy(t *testing.T) {
 		c.requireBlockCount(2)
 	})
 }
+
+// A resumed restore puts a write ID again, under a new operation, once its first copies are deleted.
+// A reconciliation can have queued a second deletion of those copies.
+func TestTrapQueuedDeletionSparesLaterPutOfSameWriteID(t *testing.T) {
+	runCluster(t, 3, nil, func(c *testCluster) {
+		file, names := c.createFile(0), []string{"s0", "s1", "s2"}
+		put := c.newPut(file, 0, 2)
+		c.putOn(put, names...)
+		mustCall(c, getShard(put.Range), wire.Abort, &wire.AbortRequest{Shard: getShard(put.Range), Operation: put.Operation})
+		time.Sleep(7 * time.Second)
+		for _, name := range names {
+			require.NoError(c, c.servers[name].Close())
+			c.net.Crash(name)
+			c.startServer(name, c.disks[name])
+		}
+		time.Sleep(4500 * time.Millisecond) // OrphanAge has passed, but DeletionDelay has not.
+		require.Zero(c, c.countCopies(put.Range))
+
+		put.Operation = c.newPut(file, 0, 2).Operation
+		c.putOn(put, names...)
+		require.NoError(c, c.commitPut(put))
+		time.Sleep(10 * time.Second)
+		require.Equal(c, 3, c.countCopies(put.Range))
+		c.requireBlockCount(3)
+	})
+}

@@ -47,14 +47,13 @@ func (queue *deletionQueue) pop(maxChanges int) (batch deletionBatch, found bool
 }
 
 // countUnqueuedBytes returns the size of the blocks of changes that the queue does not hold already.
-// changes names each fragment once.
 func (queue *deletionQueue) countUnqueuedBytes(changes []fragment.Change) (byteCount int64) {
 	if len(changes) == 0 {
 		return 0
 	}
 	unqueued := map[fragment.Key]fragment.Bitmap{}
 	for _, change := range changes {
-		unqueued[change.Key] = change.Blocks
+		unqueued[change.Key] = unqueued[change.Key].Or(change.Blocks)
 	}
 	queue.mutex.Lock()
 	batches := slices.Clone(queue.batches)

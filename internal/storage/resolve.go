@@ -112,8 +112,12 @@ func (s *Server) findGarbage(ctx context.Context, infos []fragment.Info, kind fr
 		if blocks := resolution.referenced.And(unconfirmed[index]); !blocks.IsEmpty() {
 			confirmations = append(confirmations, fragment.Change{Kind: fragment.Confirm, Key: sets[index].key, Blocks: blocks})
 		}
-		if !resolution.unreferenced.IsEmpty() {
-			garbage = append(garbage, fragment.Change{Kind: kind, Key: sets[index].key, Blocks: resolution.unreferenced})
+		if blocks := resolution.unreferenced.AndNot(unconfirmed[index]); !blocks.IsEmpty() {
+			garbage = append(garbage, fragment.Change{Kind: kind, Key: sets[index].key, Blocks: blocks})
+		}
+		// Only this operation is known to have failed. A resumed restore puts the same write ID under another.
+		if blocks := resolution.unreferenced.And(unconfirmed[index]); !blocks.IsEmpty() {
+			garbage = append(garbage, fragment.Change{Kind: kind, Key: sets[index].key, Blocks: blocks, Operation: sets[index].operation})
 		}
 	}
 	// Metadata servers that were wiped and created anew would call everything unreferenced. A

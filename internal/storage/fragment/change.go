@@ -21,6 +21,9 @@ type Change struct {
 	Kind   ChangeKind
 	Key    Key
 	Blocks Bitmap
+	// Operation, unless it is zero, restricts the change to blocks that are still unconfirmed and
+	// belong to it. Another operation may have put them again since they were found to be garbage.
+	Operation Operation
 }
 
 // Apply applies changes in order. They are durable at the next checkpoint. For each Confirm change
@@ -47,6 +50,12 @@ func (s *Store) applyChange(change Change) (missing Bitmap, err error) {
 	previous, err := s.loadEntry(change.Key)
 	if err != nil {
 		return Bitmap{}, err
+	}
+	if change.Operation != (Operation{}) {
+		if change.Operation != previous.operation {
+			return Bitmap{}, nil
+		}
+		change.Blocks = change.Blocks.And(previous.unconfirmed)
 	}
 	next, live := previous, previous.getLive()
 	switch change.Kind {
