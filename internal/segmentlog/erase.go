@@ -36,6 +36,10 @@ func (l *Log) Erase(number uint64, ranges []ByteRange) error {
 		}
 	}
 
+	// If a crash undid the rename that sealed the segment, an erased record could start its torn tail.
+	if err := l.directory.Sync(); err != nil {
+		return err
+	}
 	file, err := l.options.FS.OpenReadWrite(l.getPath(segment), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package segmentlog
 
 import (
 	"errors"
+	"io"
 	"slices"
 	"strings"
 
@@ -58,26 +59,36 @@ func (l *Log) recoverSegment(segment Segment) (Segment, error) {
 		return Segment{}, err
 	}
 	reader := &segmentReader{file: file, segment: segment, size: segment.FileSize, windowSize: scanWindowSize}
-	if segment.Size, err = reader.findTornTail(); err == nil {
+	var syncedSize int64
+	if syncedSize, segment.Size, err = reader.findTornTail(); err == nil {
+		err = rewriteRange(file, syncedSize, segment.Size)
+	}
+	if err == nil {
 		segment, err = l.sealSegment(segment, file)
 	}
 	return segment, errors.Join(err, file.Close())
 }
 
-// findTornTail returns the offset of the first invalid record that no later header proves to have
-// been synced. An invalid record before that offset is corruption, which reading it reports.
-func (r *segmentReader) findTornTail() (int64, error) {
-	var offset int64
-	err := r.scanHeaders(0, func(_ int64, h header) error {
-		offset = max(offset, int64(h.durableSize))
+// rewriteRange makes the next sync write the bytes [start, end) of file. After a failed sync, Linux
+// keeps the pages in its cache but marks them clean, so they can be readable and not on the disk.
+func rewriteRange(file vfs.File, start, end int64) error {
+	_, err := io.Copy(io.NewOffsetWriter(file, start), io.NewSectionReader(file, start, end-start))
+	return err
+}
+
+// findTornTail returns the size that headers prove to have been synced, and the offset of the first
+// invalid record after it. An invalid record before it is corruption, which reading it reports.
+func (r *segmentReader) findTornTail() (syncedSize, tailOffset int64, err error) {
+	err = r.scanHeaders(0, func(_ int64, h header) error {
+		syncedSize = max(syncedSize, int64(h.durableSize))
 		return nil
 	})
-	for err == nil {
+	for offset := syncedSize; err == nil; {
 		var payload []byte
 		if payload, err = r.readRecord(offset); errors.Is(err, errcode.Corrupt) {
-			return offset, nil
+			return syncedSize, offset, nil
 		}
 		offset += HeaderSize + int64(len(payload))
 	}
-	return 0, err
+	return 0, 0, err
 }
