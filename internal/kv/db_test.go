@@ -218,3 +218,11 @@ func TestCallsAfterCloseFail(t *testing.T) {
 	require.ErrorIs(t, db.Store(2).View(func(Reader) error { return nil }), errcode.Closed)
 	require.ErrorIs(t, db.Persist(), errcode.Closed)
 }
+
+func TestOnlyPanicInUpdateFailsDB(t *testing.T) {
+	db := openTestDB(t, vfs.NewMem(), smallOptions)
+	require.Panics(t, func() { _ = db.Store(1).View(func(Reader) error { panic("defect") }) })
+	require.NoError(t, writeRecords(db.Store(1), 1, 1))
+	require.Panics(t, func() { _ = db.Store(1).Update(2, 1, func(Writer) { panic("defect") }) })
+	require.ErrorContains(t, db.Persist(), "defect")
+}

@@ -75,7 +75,7 @@ func (s *Store) View(read func(Reader) error) (err error) {
 	if err := s.db.Err(); err != nil {
 		return err
 	}
-	defer s.recoverReadFailure(&err)
+	defer s.recoverReadFailure(&err, false)
 	return read(reader{s})
 }
 
@@ -90,7 +90,7 @@ func (s *Store) Update(appliedIndex, appliedTerm uint64, write func(Writer)) (er
 	if err := s.db.Err(); err != nil {
 		return err
 	}
-	defer s.recoverReadFailure(&err)
+	defer s.recoverReadFailure(&err, true)
 	previousSize := s.active.size
 	write(writer{reader{s}})
 	s.applied = position{appliedIndex, appliedTerm}
@@ -101,14 +101,16 @@ func (s *Store) Update(appliedIndex, appliedTerm uint64, write func(Writer)) (er
 // readFailure is the panic value that unwinds the callback of a View or Update.
 type readFailure struct{ err error }
 
-func (s *Store) recoverReadFailure(err *error) {
+func (s *Store) recoverReadFailure(err *error, isUpdate bool) {
 	switch value := recover().(type) {
 	case nil:
 	case readFailure:
 		s.db.fail(fmt.Errorf("read group %d: %w", s.group, value.err))
 		*err = s.db.Err()
 	default:
-		s.db.fail(fmt.Errorf("panic in group %d: %v", s.group, value)) // A partial Update is never written.
+		if isUpdate {
+			s.db.fail(fmt.Errorf("panic in group %d: %v", s.group, value)) // A partial Update is never written.
+		}
 		panic(value)
 	}
 }

@@ -5,7 +5,8 @@
 // Its outcome, success or failure, goes into the session's slot table.
 //
 // Invariants:
-//   - The child of every entry has an inode, whose link count is the number of such entries.
+//   - The child of every entry has an inode, whose link count is the number of such entries. The
+//     exception is a deleted volume during its purge, which can still be read.
 //   - Linked directories form a tree under the root. A directory without links is empty.
 //   - The contents of a regular file are committed before its inode is created, and are deleted
 //     only after its inode is.
@@ -148,7 +149,11 @@ func (t treeReader) findEntry(key *wire.EntryKey) (*wire.InodeView, error) {
 	if entry == nil {
 		return nil, t.checkDirectory(format.FileID(key.Parent))
 	}
-	return &wire.InodeView{File: entry.Child, SealedName: entry.SealedName, Inode: t.findInode(format.FileID(entry.Child))}, nil
+	inode, err := t.getInode(format.FileID(entry.Child))
+	if err != nil {
+		return nil, err
+	}
+	return &wire.InodeView{File: entry.Child, SealedName: entry.SealedName, Inode: inode}, nil
 }
 
 func (t treeReader) getEntry(key *wire.EntryKey) (*wire.InodeView, error) {
