@@ -58,6 +58,29 @@ func (f *file) getCachedBase(mutations []mutation) *base {
 	return result
 }
 
+// loadBase fetches the base of mutations at the versions in current, or in a new lookup if current is
+// nil. A version may be collected at any time after it is superseded, so a block counts as damaged
+// only if a later, linearizable lookup still names it.
+func (f *file) loadBase(ctx context.Context, mutations []mutation, current *blockMap) (*base, error) {
+	var damaged *base
+	for {
+		var err error
+		if current == nil {
+			if current, err = f.lookUpBase(ctx, mutations, damaged == nil); err != nil {
+				return nil, err
+			}
+		}
+		if damaged != nil && damaged.hasVersions(current) {
+			return damaged, nil
+		}
+		fetched, err := f.fetchBase(ctx, mutations, current)
+		if err != nil || len(fetched.damage) == 0 {
+			return fetched, err
+		}
+		damaged, current = fetched, nil
+	}
+}
+
 // lookUpBase returns the map entries that mutations need.
 func (f *file) lookUpBase(ctx context.Context, mutations []mutation, allowStale bool) (*blockMap, error) {
 	var ranges []*wire.BlockRange

@@ -65,7 +65,7 @@ func (v *Volume) Commit(ctx context.Context, id format.FileID, batch Batch) erro
 		}
 		mutations[index] = change.mutation
 	}
-	_, err := v.mutate(ctx, &transaction{file: v.getFile(id), own: mutations[0], following: mutations[1:]})
+	_, err := v.newTransaction(id, mutations...).run(ctx)
 	return err
 }
 

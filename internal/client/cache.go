@@ -43,7 +43,7 @@ func (f *file) cacheCommit(result *draft, extents []*wire.Extent, committed *wir
 	state := *result.base.state
 	if result.hasEdge {
 		state.Size, state.BlockCount = result.length, format.GetBlockCount(result.length)
-		state.edgeWriteID = format.WriteID(extents[len(extents)-1].WriteId)
+		state.edgeWriteID = getLastWriteID(extents)
 	}
 	state.Generation, state.CommitTime = committed.GetGeneration(), time.Unix(0, committed.GetCommitTimeNs())
 	state.StoredBlockCount = committed.GetStoredBlockCount()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/keyring"
 	"github.com/blindfs/blindfs/internal/metaclient"
 	"github.com/blindfs/blindfs/internal/replica"
@@ -136,4 +137,15 @@ func (c *Client) withTimeout(ctx context.Context) (context.Context, context.Canc
 		return ctx, func() {}
 	}
 	return context.WithTimeout(ctx, c.config.Timeout)
+}
+
+// callGroup sends a request to the leader of a Raft group, within Config.Timeout.
+func callGroup[Request, Response any](ctx context.Context, c *Client, group uint32, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	return metaclient.Call(ctx, c.meta, group, method, request)
+}
+
+func callCluster[Request, Response any](ctx context.Context, c *Client, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
+	return callGroup(ctx, c, format.ClusterGroup, method, request)
 }

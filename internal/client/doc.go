@@ -3,12 +3,12 @@
 //
 // # A mutation
 //
-// WriteAt, Append and Truncate share one path, [Volume.mutate]:
+// WriteAt, Append, Truncate, ZeroRange and Commit share one path. transaction.go has it in order:
 //
 //  1. Load a base: the file's length and the blocks that the mutation covers in part (base.go).
 //  2. Apply the mutation to the base in memory, which gives a draft (draft.go).
 //  3. Seal the draft's blocks under fresh write IDs and put them on a storage quorum (upload.go).
-//  4. Commit the new extents, naming the base's versions as the read set (transaction.go).
+//  4. Commit the new extents, naming the base's versions as the read set (commit.go).
 //
 // If the commit conflicts, the client submits the mutation to a queue on the shard's leader. One
 // queued client at a time runs the same four steps for a whole batch (combine.go).

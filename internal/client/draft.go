@@ -20,6 +20,8 @@ type draft struct {
 	hasEdge bool
 	// hole is the blocks that a kindZero removes, or nil.
 	hole *wire.BlockRange
+	// appliedCount is the number of mutations in the draft.
+	appliedCount int
 }
 
 func newDraft(base *base) *draft {
@@ -35,14 +37,22 @@ func (d *draft) apply(m mutation) (offset int64, err error) {
 	if err := m.validate(); err != nil {
 		return 0, err
 	}
-	if m.kind == kindTruncate {
-		return m.offset, d.truncate(m.offset)
+	switch m.kind {
+	case kindTruncate:
+		err = d.truncate(m.offset)
+	case kindZero:
+		err = d.zero(m)
+	default:
+		err = d.write(m.data, m.offset)
 	}
-	if m.kind == kindZero {
-		return m.offset, d.zero(m)
+	if err == nil {
+		d.appliedCount++
 	}
-	return m.offset, d.write(m.data, m.offset)
+	return m.offset, err
 }
+
+// isPureTruncate reports whether the draft is one truncate and nothing else.
+func (d *draft) isPureTruncate() bool { return d.appliedCount == 1 && d.cutBlockCount != 0 }
 
 func (d *draft) write(data []byte, offset int64) error {
 	first, last := getTouchedBlocks(offset, len(data))

@@ -8,7 +8,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
-	"github.com/blindfs/blindfs/internal/metaclient"
 	"github.com/blindfs/blindfs/internal/seal"
 	"github.com/blindfs/blindfs/internal/wire"
 )
@@ -107,11 +106,9 @@ func (f *file) openState(ctx context.Context, sealed *wire.FileState) (*fileStat
 
 // lookUp reads the state and parts of the map at one generation. It fills in the request's file.
 func (f *file) lookUp(ctx context.Context, request *wire.LookupRequest) (*blockMap, error) {
-	ctx, cancel := f.volume.client.withTimeout(ctx)
-	defer cancel()
 	request.Volume, request.File = uint64(f.volume.id), f.id[:]
 	f.requestBlocks(request)
-	reply, err := metaclient.Call(ctx, f.volume.client.meta, f.shard, wire.Lookup, request)
+	reply, err := callGroup(ctx, f.volume.client, f.shard, wire.Lookup, request)
 	if err != nil {
 		return nil, err
 	}

@@ -88,11 +88,9 @@ func (c *LockConflict) Wait(ctx context.Context) error {
 		}
 		return ctx.Err()
 	}
-	waitContext, cancelTimeout := client.withTimeout(waitContext)
-	defer cancelTimeout()
 	request := &wire.ReadLocksRequest{Volume: uint64(c.file.volume.id), File: c.file.id[:], WaitSession: c.record.Session, WaitSequence: c.record.Sequence}
 	// The next SetLock reports a failure that persists.
-	_, _ = metaclient.Call(waitContext, client.meta, c.file.shard, wire.ReadLocks, request)
+	_, _ = callGroup(waitContext, client, c.file.shard, wire.ReadLocks, request)
 	return ctx.Err()
 }
 

@@ -21,17 +21,6 @@ import (
 // maxMemberAttempts bounds how often a change of members yields to concurrent ones.
 const maxMemberAttempts = 32
 
-// callGroup calls the leader of a Raft group within the client's timeout.
-func callGroup[Request, Response any](ctx context.Context, c *Client, group uint32, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
-	ctx, cancel := c.withTimeout(ctx)
-	defer cancel()
-	return metaclient.Call(ctx, c.meta, group, method, request)
-}
-
-func callCluster[Request, Response any](ctx context.Context, c *Client, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
-	return callGroup(ctx, c, format.ClusterGroup, method, request)
-}
-
 // administer calls change with the current keyring of a volume, and again after each conflict.
 func (c *Client) administer(ctx context.Context, volume string, change func(*keyring.Keyring) error) (err error) {
 	for range maxMemberAttempts {

@@ -35,10 +35,8 @@ func (v *Volume) Stat(ctx context.Context, id format.FileID) (Info, error) {
 }
 
 func (v *Volume) fetchInode(ctx context.Context, request *wire.GetInodeRequest) (*wire.InodeView, error) {
-	ctx, cancel := v.client.withTimeout(ctx)
-	defer cancel()
 	request.Volume = uint64(v.id)
-	return metaclient.Call(ctx, v.client.meta, v.shard, wire.GetInode, request)
+	return callGroup(ctx, v.client, v.shard, wire.GetInode, request)
 }
 
 // Lookup describes the child of a directory entry.

@@ -110,7 +110,7 @@ func (o *operation) finish() { o.client.slots.release(o.id.Slot) }
 // operation turns out to have applied.
 func (o *operation) abandon(ctx context.Context, cause error) (sealedResult []byte, err error) {
 	if o.isSent && !errors.Is(cause, errcode.Unavailable) && !errors.Is(cause, errcode.SessionExpired) {
-		if reply, err := o.abort(ctx); err == nil {
+		if reply, err := callGroup(ctx, o.client, o.shard, wire.Abort, o.newAbort()); err == nil {
 			o.finish()
 			if reply.Applied {
 				return reply.SealedResult, nil
@@ -130,10 +130,8 @@ func (o *operation) abandon(ctx context.Context, cause error) (sealedResult []by
 	return nil, cause
 }
 
-func (o *operation) abort(ctx context.Context) (*wire.AbortResponse, error) {
-	ctx, cancel := o.client.withTimeout(ctx)
-	defer cancel()
-	return metaclient.Call(ctx, o.client.meta, o.shard, wire.Abort, &wire.AbortRequest{Shard: o.shard, Operation: o.id})
+func (o *operation) newAbort() *wire.AbortRequest {
+	return &wire.AbortRequest{Shard: o.shard, Operation: o.id}
 }
 
 // abortInBackground lets storage servers reclaim the operation's fragments before the session ends.
@@ -146,7 +144,7 @@ func (o *operation) abortInBackground() {
 	}
 	started := o.client.startTask(func(ctx context.Context) {
 		defer finish()
-		_, _ = metaclient.Call(ctx, o.client.meta, o.shard, wire.Abort, &wire.AbortRequest{Shard: o.shard, Operation: o.id})
+		_, _ = metaclient.Call(ctx, o.client.meta, o.shard, wire.Abort, o.newAbort())
 	})
 	if !started {
 		finish()

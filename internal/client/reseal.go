@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/blindfs/blindfs/internal/errcode"
-	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/seal"
 	"github.com/blindfs/blindfs/internal/wire"
 )
@@ -27,23 +26,20 @@ func (f *file) resealBlocks(ctx context.Context, state *fileState, extents []ext
 	if err != nil {
 		return err
 	}
-	t := &transaction{file: f, operation: op}
 	err = f.useKeys(ctx, func(*seal.FileKeys) error {
-		request := &wire.CommitRequest{Volume: uint64(f.volume.id), File: f.id[:], Operation: op.id, ReadSet: readSet, Reseal: true}
+		request := f.newCommit(op, readSet)
+		request.Reseal = true
 		transfer := upload{file: f, keys: f.getKeys(), blocks: blocks, commit: request}
 		transfer.assignExtents()
 		if err := transfer.putBlocks(ctx); err != nil {
 			return err
 		}
 		if blocks[state.getEdgeIndex()] != nil {
-			sealedLength := transfer.keys.SealLength(state.Size, format.WriteID(request.Extents[len(request.Extents)-1].WriteId))
-			request.Edge = &wire.EdgeChange{ExpectedWriteId: state.edgeWriteID[:], BlockCount: state.BlockCount, SealedLength: sealedLength}
+			request.Edge = newEdgeChange(transfer.keys, state.Size, request.Extents)
+			request.Edge.ExpectedWriteId = state.edgeWriteID[:]
 		}
-		reply, err := t.sendCommit(ctx, request)
-		if errors.Is(err, errcode.StalePlacement) {
-			err = t.refreshPlacement(ctx)
-		}
-		if err == nil && (reply == nil || !isApplied(reply)) {
+		reply, err := op.sendCommit(ctx, request)
+		if errors.Is(err, errUploadObsolete) || err == nil && !isApplied(reply) {
 			return errcode.New(errcode.Conflict, "reseal blocks from %d of file %v", extents[0].first, f.id)
 		}
 		return err

@@ -5,7 +5,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
-	"github.com/blindfs/blindfs/internal/metaclient"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -95,8 +94,6 @@ func (f *file) seekWithin(ctx context.Context, offset int64, target SeekTarget, 
 // skipHole returns an offset before the edge block, such that all blocks from first up to it are holes.
 func (s *Snapshot) skipHole(ctx context.Context, first uint64) (int64, error) {
 	f := s.file
-	ctx, cancel := f.volume.client.withTimeout(ctx)
-	defer cancel()
-	reply, err := metaclient.Call(ctx, f.volume.client.meta, f.shard, wire.SkipHole, &wire.SkipHoleRequest{Volume: uint64(f.volume.id), File: f.id[:], FirstBlock: first})
+	reply, err := callGroup(ctx, f.volume.client, f.shard, wire.SkipHole, &wire.SkipHoleRequest{Volume: uint64(f.volume.id), File: f.id[:], FirstBlock: first})
 	return getBlockOffset(max(first, min(reply.GetNextBlock(), s.info.BlockCount-2))), err
 }

@@ -1,231 +1,179 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
-	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
-	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/seal"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
-// maxOptimisticAppendSize is the largest append that is tried without the lease. Every block of an
-// append depends on its offset, so a conflict wastes the whole upload.
+// maxOptimisticAppendSize is the size from which an append is not tried without the lease. Every block
+// of an append depends on its offset, so a conflict wastes the whole upload.
 const maxOptimisticAppendSize = 4 << 20
 
-// transaction is the state of one mutation across its attempts.
+// transaction applies mutations to one file, in order and as one operation, in as many attempts as that
+// takes.
 type transaction struct {
-	file      *file
-	operation *operation
-	own       mutation
-	// following holds the other mutations of a batch.
-	following  []mutation
+	file *file
+	// mutations is not empty, and has more than one element only for a Batch.
+	mutations  []mutation
 	isCreation bool
-	// isSolo asks for a lease without a batch.
-	isSolo bool
+
+	operation *operation
 	// interior is the uploaded part of a large write that does not depend on the base, or nil.
 	interior *wire.Extent
+	// isSolo asks the queue for a lease without other clients' mutations.
+	isSolo bool
 	// lease is set while this client is the file's combiner.
 	lease *lease
 }
 
-// run applies the mutation and returns its sealed result. It commits directly unless it meets, or
-// expects, another writer.
-func (t *transaction) run(ctx context.Context) ([]byte, error) {
-	mutations, isShared := t.getOwnMutations(), t.file.isShared.Load()
-	var start *base
-	if t.isCreation {
-		start = &base{state: &fileState{ContentInfo: ContentInfo{BlockCount: 1}}}
-	} else if !isShared && (t.own.kind != kindAppend || len(t.own.data) <= maxOptimisticAppendSize) {
-		start = t.file.getCachedBase(mutations)
-	}
-	// A submission returns the file's state as a lookup does, and nobody can overtake it.
-	if start == nil && (t.own.kind == kindAppend || t.own.kind == kindTruncate && isShared) {
-		return t.runQueued(ctx)
-	}
-	if start == nil {
-		var err error
-		if start, err = t.loadBase(ctx, mutations, nil); err != nil {
-			return nil, err
+// outcome is what the shard answered. The zero value means that the operation is still pending.
+type outcome struct {
+	isApplied    bool
+	sealedResult []byte
+}
+
+func (v *Volume) newTransaction(id format.FileID, mutations ...mutation) *transaction {
+	return &transaction{file: v.getFile(id), mutations: mutations}
+}
+
+// run applies the mutations at most once, and returns the offset at which the first took effect.
+func (t *transaction) run(ctx context.Context) (int64, error) {
+	for index := range t.mutations {
+		if err := t.mutations[index].validate(); err != nil {
+			return 0, err
 		}
 	}
-	reply, err := t.attempt(ctx, start, mutations)
-	if err != nil || isApplied(reply) {
-		return reply.GetSealedResult(), err
-	}
-	t.file.isShared.Store(true)
-	return t.runQueued(ctx)
-}
-
-func (t *transaction) getOwnMutations() []mutation { return append([]mutation{t.own}, t.following...) }
-
-func isApplied(reply *wire.CommitResponse) bool {
-	return reply.Status == wire.CommitResponse_COMMITTED || reply.Status == wire.CommitResponse_DUPLICATE
-}
-
-// loadBase fetches the base of mutations at the versions in current, or in a new lookup if current is
-// nil. A version may be collected at any time after it is superseded, so a block counts as damaged
-// only if a later, linearizable lookup still names it.
-func (t *transaction) loadBase(ctx context.Context, mutations []mutation, current *blockMap) (*base, error) {
-	var damaged *base
+	client := t.file.volume.client
 	for {
-		var err error
-		if current == nil {
-			if current, err = t.file.lookUpBase(ctx, mutations, damaged == nil); err != nil {
-				return nil, err
-			}
-		}
-		if damaged != nil && damaged.hasVersions(current) {
-			return damaged, nil
-		}
-		fetched, err := t.file.fetchBase(ctx, mutations, current)
-		if err != nil || len(fetched.damage) == 0 {
-			return fetched, err
-		}
-		damaged, current = fetched, nil
-	}
-}
-
-// attempt applies mutations, the client's own first, to start, uploads the result and commits it. It
-// repeats the upload if the relay failed, or the placement map or the key epoch has changed meanwhile.
-func (t *transaction) attempt(ctx context.Context, start *base, mutations []mutation) (*wire.CommitResponse, error) {
-	for {
-		keys := t.file.getKeys()
-		result := newDraft(start)
-		request, err := t.applyMutations(keys, result, mutations)
+		op, err := client.beginOperation(ctx, t.file.shard)
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
-		isPureTruncate := t.own.kind == kindTruncate && len(t.following)+len(request.Combined) == 0
-		request.UseReserve = isPureTruncate && !t.isCreation || result.hole != nil
-		if err := t.uploadDraft(ctx, keys, result, request); err != nil {
-			return nil, err
+		t.operation, t.interior = op, nil
+		var sealedResult []byte
+		err = client.retryUnreachable(ctx, func() error {
+			// Servers refuse a put, commit or submission under a retired key epoch.
+			return t.file.useKeys(ctx, func(*seal.FileKeys) (err error) {
+				if sealedResult, err = t.apply(ctx); errors.Is(err, errcode.StaleKeyEpoch) {
+					t.interior = nil
+				}
+				return err
+			})
+		})
+		if err == nil {
+			op.finish()
+		} else if sealedResult, err = op.abandon(ctx, err); errors.Is(err, errSessionReplaced) {
+			continue
+		} else if err != nil {
+			return 0, err
 		}
-		if result.hasEdge {
-			request.Edge = t.newEdgeChange(keys, result, request.Extents, isPureTruncate)
-		}
-
-		reply, err := t.sendCommit(ctx, request)
-		if reply.GetRelayDeclined() || errors.Is(err, errcode.StalePlacement) {
-			t.file.volume.client.relay.pause()
-		}
-		switch {
-		case reply.GetStatus() == wire.CommitResponse_NOT_RELAYED:
-		case errors.Is(err, errcode.StalePlacement):
-			err = t.refreshPlacement(ctx)
-		case errors.Is(err, errcode.StaleKeyEpoch):
-			err = t.file.volume.loadKeys(ctx, keys.epoch+1)
-		case err == nil && reply.Status == wire.CommitResponse_COMMITTED:
-			t.file.cacheCommit(result, request.Extents, reply.GetCurrent().GetState())
-			reply.SealedResult = request.SealedResult
-			return reply, nil
-		default:
-			return reply, err
-		}
-		if t.interior = nil; err != nil {
-			return nil, err
-		}
+		return t.file.openResult(ctx, op.id, &t.mutations[0], sealedResult)
 	}
 }
 
-// applyMutations fills the draft, and returns a commit with each mutation's result. Another client's
-// mutation that fails is left out; that client then runs it and sees the error.
-func (t *transaction) applyMutations(keys *fileKeys, result *draft, mutations []mutation) (*wire.CommitRequest, error) {
-	offset, err := result.apply(t.own)
-	for index := 0; err == nil && index < len(t.following); index++ {
-		_, err = result.apply(t.following[index])
-	}
+// apply commits directly, or through the file's queue if it meets or expects another writer.
+func (t *transaction) apply(ctx context.Context) (sealedResult []byte, err error) {
+	start, err := t.selectBase(ctx)
 	if err != nil {
 		return nil, err
 	}
-	request := &wire.CommitRequest{
-		Volume:       uint64(t.file.volume.id),
-		File:         t.file.id[:],
-		Operation:    t.operation.id,
-		Create:       t.isCreation,
-		Hole:         result.hole,
-		ReadSet:      result.base.getReadSet(),
-		SealedResult: sealResult(keys, t.operation.id, t.own.kind, offset),
+	if start != nil {
+		if result, err := t.attempt(ctx, start, nil); err != nil || result.isApplied {
+			return result.sealedResult, err
+		}
+		t.file.isShared.Store(true)
 	}
-	if t.lease != nil {
-		request.Lease = t.lease.id
+	return t.applyQueued(ctx)
+}
+
+// selectBase returns the base of a direct commit, or nil if the queue is the faster way.
+func (t *transaction) selectBase(ctx context.Context) (*base, error) {
+	if t.isCreation {
+		return &base{state: &fileState{ContentInfo: ContentInfo{BlockCount: 1}}}, nil
 	}
-	for _, m := range mutations[1+len(t.following):] {
+	first, isShared := &t.mutations[0], t.file.isShared.Load()
+	if !isShared && (first.kind != kindAppend || len(first.data) < maxOptimisticAppendSize) {
+		if cached := t.file.getCachedBase(t.mutations); cached != nil {
+			return cached, nil
+		}
+	}
+	// A submission returns the file's state as a lookup does, and nobody can overtake it.
+	if first.kind == kindAppend || first.kind == kindTruncate && isShared {
+		return nil, nil
+	}
+	return t.file.loadBase(ctx, t.mutations, nil)
+}
+
+// attempt applies the client's own mutations and then the queued ones of others to start, uploads the
+// result and commits it.
+func (t *transaction) attempt(ctx context.Context, start *base, queued []mutation) (outcome, error) {
+	for {
+		keys, result := t.file.getKeys(), newDraft(start)
+		request, err := t.prepareCommit(keys, result, queued)
+		if err != nil {
+			return outcome{}, err
+		}
+		if err := t.uploadDraft(ctx, keys, result, request); err != nil {
+			return outcome{}, err
+		}
+		request.Edge = t.describeEdge(keys, result, request.Extents)
+
+		reply, err := t.operation.sendCommit(ctx, request)
+		switch {
+		case errors.Is(err, errUploadObsolete):
+			t.interior = nil
+		case err != nil:
+			return outcome{}, err
+		case reply.Status == wire.CommitResponse_COMMITTED:
+			t.file.cacheCommit(result, request.Extents, reply.State)
+			return outcome{isApplied: true, sealedResult: request.SealedResult}, nil
+		default:
+			return outcome{isApplied: isApplied(reply), sealedResult: reply.SealedResult}, nil
+		}
+	}
+}
+
+// prepareCommit fills the draft, and returns its commit without extents and edge. A queued mutation that
+// fails is left out; its own client then runs it and sees the error.
+func (t *transaction) prepareCommit(keys *fileKeys, result *draft, queued []mutation) (*wire.CommitRequest, error) {
+	request := t.file.newCommit(t.operation, result.base.getReadSet())
+	for index, m := range t.mutations {
+		offset, err := result.apply(m)
+		if err != nil {
+			return nil, err
+		}
+		if index == 0 {
+			request.SealedResult = sealResult(keys, t.operation.id, m.kind, offset)
+		}
+	}
+	for _, m := range queued {
 		if offset, err := result.apply(m); err == nil {
 			request.Combined = append(request.Combined, &wire.CombinedOperation{Operation: m.operation, SealedResult: sealResult(keys, m.operation, m.kind, offset)})
 		}
 	}
+	request.Create, request.Hole, request.Lease = t.isCreation, result.hole, t.lease.getID()
+	request.UseReserve = !t.isCreation && (result.isPureTruncate() || result.hole != nil)
 	return request, nil
 }
 
-// uploadDraft sets a commit's extents. It makes the draft's blocks durable, or attaches them for the
-// relay to do so. The blocks strictly inside a write that is too large to be combined are uploaded
-// once, however often its boundary blocks conflict.
-func (t *transaction) uploadDraft(ctx context.Context, keys *fileKeys, result *draft, request *wire.CommitRequest) error {
-	first, last := t.own.getBoundaryBlocks()
-	if t.interior != nil {
-		for index := first + 1; index < last; index++ {
-			delete(result.blocks, index)
-		}
-	} else {
-		request.Relay = t.file.volume.client.getRelayMode(uint64(len(result.blocks)))
-	}
-	transfer := upload{file: t.file, keys: keys, blocks: result.blocks, commit: request, lease: t.lease}
-	transfer.assignExtents()
-	if request.Relay != wire.RelayMode_RELAY_NONE {
-		transfer.attachBlocks()
+// describeEdge returns the edge change of a draft that is stored in extents, or nil if it has none.
+func (t *transaction) describeEdge(keys *fileKeys, result *draft, extents []*wire.Extent) *wire.EdgeChange {
+	if !result.hasEdge {
 		return nil
 	}
-	switch err := transfer.putBlocks(ctx); {
-	case err != nil:
-		return err
-	case t.interior != nil:
-		request.Extents = append(request.Extents, t.interior)
-		slices.SortFunc(request.Extents, func(a, b *wire.Extent) int { return cmp.Compare(a.FirstBlock, b.FirstBlock) })
-	case t.own.kind == kindWrite && !t.own.isQueueable() && len(t.following) == 0:
-		t.interior = proto.CloneOf(request.Extents[0])
-		t.interior.FirstBlock, t.interior.BlockCount = first+1, uint32(last-first-1)
-	}
-	return nil
-}
-
-func (t *transaction) newEdgeChange(keys *fileKeys, result *draft, extents []*wire.Extent, isPureTruncate bool) *wire.EdgeChange {
-	edge := &wire.EdgeChange{
-		BlockCount:   format.GetBlockCount(result.length),
-		SealedLength: keys.SealLength(result.length, format.WriteID(extents[len(extents)-1].WriteId)),
-	}
+	edge := newEdgeChange(keys, result.length, extents)
 	if t.isCreation {
 		return edge
 	}
 	edge.CutBlockCount = result.cutBlockCount
 	// A truncate does not depend on the old length, so appends need not make it conflict.
-	if !isPureTruncate {
+	if !result.isPureTruncate() {
 		edge.ExpectedWriteId = result.base.state.edgeWriteID[:]
 	}
 	return edge
-}
-
-func (t *transaction) sendCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
-	client := t.file.volume.client
-	ctx, cancel := client.withTimeout(ctx)
-	defer cancel()
-	if err := t.operation.markSent(ctx); err != nil {
-		return nil, err
-	}
-	defer func(start time.Time) { client.commitDuration.Store(int64(time.Since(start))) }(time.Now())
-	return metaclient.Call(ctx, client.meta, t.file.shard, wire.Commit, request)
-}
-
-func (t *transaction) refreshPlacement(ctx context.Context) error {
-	client := t.file.volume.client
-	ctx, cancel := client.withTimeout(ctx)
-	defer cancel()
-	_, err := client.meta.RefreshCluster(ctx)
-	return err
 }

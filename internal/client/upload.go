@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -8,9 +9,35 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/wire"
 )
+
+// uploadDraft sets a commit's extents. It makes the draft's blocks durable, or attaches them for the
+// relay to do so. The blocks strictly inside a write that is too large to be combined are uploaded
+// once, however often its boundary blocks conflict.
+func (t *transaction) uploadDraft(ctx context.Context, keys *fileKeys, result *draft, request *wire.CommitRequest) error {
+	transfer := upload{file: t.file, keys: keys, blocks: result.blocks, commit: request, lease: t.lease}
+	if t.interior != nil {
+		return transfer.putBoundary(ctx, t.interior)
+	}
+	transfer.assignExtents()
+	if request.Relay = t.file.volume.client.getRelayMode(uint64(len(result.blocks))); request.Relay != wire.RelayMode_RELAY_NONE {
+		transfer.attachBlocks()
+		return nil
+	}
+	if err := transfer.putBlocks(ctx); err != nil {
+		return err
+	}
+	if m := &t.mutations[0]; len(t.mutations) == 1 && m.kind == kindWrite && !m.isQueueable() {
+		first, last := m.getBoundaryBlocks()
+		t.interior = proto.CloneOf(request.Extents[0])
+		t.interior.FirstBlock, t.interior.BlockCount = first+1, uint32(last-first-1)
+	}
+	return nil
+}
 
 // upload seals the blocks of a draft for a commit.
 type upload struct {
@@ -68,6 +95,20 @@ func (u *upload) putBlocks(ctx context.Context) error {
 		next.parent.PlacementEpoch = min(next.parent.PlacementEpoch, epoch)
 		return nil
 	})
+}
+
+// putBoundary puts only the blocks outside interior, which an earlier attempt has stored.
+func (u *upload) putBoundary(ctx context.Context, interior *wire.Extent) error {
+	for offset := range uint64(interior.BlockCount) {
+		delete(u.blocks, interior.FirstBlock+offset)
+	}
+	u.assignExtents()
+	if err := u.putBlocks(ctx); err != nil {
+		return err
+	}
+	u.commit.Extents = append(u.commit.Extents, interior)
+	slices.SortFunc(u.commit.Extents, func(a, b *wire.Extent) int { return cmp.Compare(a.FirstBlock, b.FirstBlock) })
+	return nil
 }
 
 func (u *upload) putFragment(ctx context.Context, blocks extent) (placementEpoch uint64, err error) {

@@ -2,11 +2,8 @@ package client
 
 import (
 	"context"
-	"errors"
 
-	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
-	"github.com/blindfs/blindfs/internal/seal"
 )
 
 // WriteAt atomically writes data at offset. A gap after the old end of the file reads as zeros.
@@ -15,7 +12,7 @@ func (v *Volume) WriteAt(ctx context.Context, id format.FileID, data []byte, off
 	if len(data) == 0 {
 		return m.validate()
 	}
-	_, err := v.mutate(ctx, &transaction{file: v.getFile(id), own: m})
+	_, err := v.newTransaction(id, m).run(ctx)
 	return err
 }
 
@@ -25,58 +22,28 @@ func (v *Volume) Append(ctx context.Context, id format.FileID, data []byte) (int
 		info, err := v.StatContent(ctx, id)
 		return info.Size, err
 	}
-	return v.mutate(ctx, &transaction{file: v.getFile(id), own: mutation{kind: kindAppend, data: data}})
+	return v.newTransaction(id, mutation{kind: kindAppend, data: data}).run(ctx)
 }
 
 // Truncate atomically sets the length of the file. Added bytes read as zeros.
 func (v *Volume) Truncate(ctx context.Context, id format.FileID, length int64) error {
-	_, err := v.mutate(ctx, &transaction{file: v.getFile(id), own: mutation{kind: kindTruncate, offset: length}})
+	_, err := v.newTransaction(id, mutation{kind: kindTruncate, offset: length}).run(ctx)
 	return err
 }
 
 // createContent commits generation 1 of a new file, which a directory must then link.
 func (v *Volume) createContent(ctx context.Context, id format.FileID, data []byte) (ContentInfo, error) {
-	t := &transaction{file: v.getFile(id), own: mutation{kind: kindWrite, data: data}, isCreation: true}
+	m := mutation{kind: kindWrite, data: data}
 	if len(data) == 0 {
-		t.own.kind = kindTruncate
+		m.kind = kindTruncate
 	}
-	if _, err := v.mutate(ctx, t); err != nil {
+	t := v.newTransaction(id, m)
+	t.isCreation = true
+	if _, err := t.run(ctx); err != nil {
 		return ContentInfo{}, err
 	}
 	if state := t.file.lastState.Load(); state != nil {
 		return state.ContentInfo, nil
 	}
 	return v.StatContent(ctx, id)
-}
-
-// mutate runs a transaction as one operation, and returns the offset at which it took effect.
-func (v *Volume) mutate(ctx context.Context, t *transaction) (int64, error) {
-	if err := t.own.validate(); err != nil {
-		return 0, err
-	}
-	for {
-		op, err := v.client.beginOperation(ctx, t.file.shard)
-		if err != nil {
-			return 0, err
-		}
-		t.operation, t.interior = op, nil
-		var sealedResult []byte
-		err = v.client.retryUnreachable(ctx, func() error {
-			// Servers refuse a put or submission under a retired key epoch.
-			return t.file.useKeys(ctx, func(*seal.FileKeys) (err error) {
-				if sealedResult, err = t.run(ctx); errors.Is(err, errcode.StaleKeyEpoch) {
-					t.interior = nil
-				}
-				return err
-			})
-		})
-		if err == nil {
-			op.finish()
-		} else if sealedResult, err = op.abandon(ctx, err); errors.Is(err, errSessionReplaced) {
-			continue
-		} else if err != nil {
-			return 0, err
-		}
-		return t.file.openResult(ctx, op.id, &t.own, sealedResult)
-	}
 }

@@ -31,7 +31,7 @@ func (v *Volume) ZeroRange(ctx context.Context, id format.FileID, offset, byteCo
 		size := min(end-offset, format.MaxWriteSize)
 		isLast := offset+size == end
 		m := mutation{kind: kindZero, offset: offset, zeroCount: size, mayExtend: mayExtend && isLast}
-		if _, err := v.mutate(ctx, &transaction{file: v.getFile(id), own: m}); err != nil || isLast {
+		if _, err := v.newTransaction(id, m).run(ctx); err != nil || isLast {
 			return err
 		}
 		next, err := v.Seek(ctx, id, offset+size, SeekData)

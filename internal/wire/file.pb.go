@@ -81,7 +81,7 @@ const (
 	CommitResponse_COMMITTED CommitResponse_Status = 1
 	// An earlier request with the same operation ID applied; sealed_result is its result.
 	CommitResponse_DUPLICATE CommitResponse_Status = 2
-	// The check failed. `current` holds the state and the map entries of the read set's blocks.
+	// The check failed. The operation is still pending.
 	CommitResponse_CONFLICT CommitResponse_Status = 3
 	// Another client holds the file's lease. The request was not checked; submit it to the queue.
 	CommitResponse_REDIRECTED CommitResponse_Status = 4
@@ -1122,10 +1122,10 @@ type CommitResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Status       CommitResponse_Status  `protobuf:"varint,1,opt,name=status,proto3,enum=blindfs.CommitResponse_Status" json:"status,omitempty"`
 	SealedResult []byte                 `protobuf:"bytes,2,opt,name=sealed_result,json=sealedResult,proto3" json:"sealed_result,omitempty"`
-	// For COMMITTED, only `state` is set.
-	Current *LookupResponse `protobuf:"bytes,3,opt,name=current,proto3" json:"current,omitempty"`
 	// As in LookupResponse.
 	RelayDeclined bool `protobuf:"varint,4,opt,name=relay_declined,json=relayDeclined,proto3" json:"relay_declined,omitempty"`
+	// For COMMITTED, the new state.
+	State         *FileState `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1174,18 +1174,18 @@ func (x *CommitResponse) GetSealedResult() []byte {
 	return nil
 }
 
-func (x *CommitResponse) GetCurrent() *LookupResponse {
-	if x != nil {
-		return x.Current
-	}
-	return nil
-}
-
 func (x *CommitResponse) GetRelayDeclined() bool {
 	if x != nil {
 		return x.RelayDeclined
 	}
 	return false
+}
+
+func (x *CommitResponse) GetState() *FileState {
+	if x != nil {
+		return x.State
+	}
+	return nil
 }
 
 // SubmitRequest adds an operation to the in-memory queue of a contended file on the shard leader.
@@ -1626,12 +1626,12 @@ const file_file_proto_rawDesc = "" +
 	"\rsealed_length\x18\x04 \x01(\fR\fsealedLength\"l\n" +
 	"\x11CombinedOperation\x122\n" +
 	"\toperation\x18\x01 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12#\n" +
-	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"\xb6\x02\n" +
+	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"\xb3\x02\n" +
 	"\x0eCommitResponse\x126\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1e.blindfs.CommitResponse.StatusR\x06status\x12#\n" +
-	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\x121\n" +
-	"\acurrent\x18\x03 \x01(\v2\x17.blindfs.LookupResponseR\acurrent\x12%\n" +
-	"\x0erelay_declined\x18\x04 \x01(\bR\rrelayDeclined\"m\n" +
+	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\x12%\n" +
+	"\x0erelay_declined\x18\x04 \x01(\bR\rrelayDeclined\x12(\n" +
+	"\x05state\x18\x05 \x01(\v2\x12.blindfs.FileStateR\x05state\"m\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\r\n" +
@@ -1639,7 +1639,7 @@ const file_file_proto_rawDesc = "" +
 	"\bCONFLICT\x10\x03\x12\x0e\n" +
 	"\n" +
 	"REDIRECTED\x10\x04\x12\x0f\n" +
-	"\vNOT_RELAYED\x10\x05\"\xe6\x01\n" +
+	"\vNOT_RELAYED\x10\x05J\x04\b\x03\x10\x04\"\xe6\x01\n" +
 	"\rSubmitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x120\n" +
@@ -1728,7 +1728,7 @@ var file_file_proto_depIdxs = []int32{
 	4,  // 15: blindfs.CommitRequest.hole:type_name -> blindfs.BlockRange
 	21, // 16: blindfs.CombinedOperation.operation:type_name -> blindfs.OperationID
 	1,  // 17: blindfs.CommitResponse.status:type_name -> blindfs.CommitResponse.Status
-	8,  // 18: blindfs.CommitResponse.current:type_name -> blindfs.LookupResponse
+	2,  // 18: blindfs.CommitResponse.state:type_name -> blindfs.FileState
 	17, // 19: blindfs.SubmitRequest.queued:type_name -> blindfs.QueuedOperation
 	4,  // 20: blindfs.SubmitRequest.range:type_name -> blindfs.BlockRange
 	0,  // 21: blindfs.SubmitRequest.relay:type_name -> blindfs.RelayMode

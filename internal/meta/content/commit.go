@@ -36,7 +36,7 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 		return nil, err
 	}
 	if e.hasConflict(request) {
-		return &wire.CommitResponse{Status: wire.CommitResponse_CONFLICT, Current: e.readBlocks(request.ReadSet)}, nil
+		return &wire.CommitResponse{Status: wire.CommitResponse_CONFLICT}, nil
 	}
 	if err := e.checkQuota(request.Edge); err != nil {
 		return nil, err
@@ -50,7 +50,7 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	for _, combined := range request.Combined {
 		session.Record(b.tx, combined.Operation, combined.SealedResult)
 	}
-	return &wire.CommitResponse{Status: wire.CommitResponse_COMMITTED, Current: &wire.LookupResponse{State: e.record.State}}, nil
+	return &wire.CommitResponse{Status: wire.CommitResponse_COMMITTED, State: e.record.State}, nil
 }
 
 // openForCommit checks that the file exists or, for a creation, starts it at generation 0.
@@ -91,20 +91,6 @@ func (f *file) hasConflict(request *wire.CommitRequest) bool {
 		outcome, _ := session.GetOutcome(f.reader, combined.Operation)
 		return outcome != session.Pending
 	})
-}
-
-// readBlocks returns the current state and the map entries of a read set's blocks.
-func (f *file) readBlocks(readSet []*wire.BlockVersion) *wire.LookupResponse {
-	blocks := make([]uint64, len(readSet))
-	for i, version := range readSet {
-		blocks[i] = version.BlockIndex
-	}
-	slices.Sort(blocks)
-	ranges := make([]*wire.BlockRange, 0, len(blocks))
-	for _, block := range slices.Compact(blocks) {
-		ranges = append(ranges, &wire.BlockRange{FirstBlock: block, BlockCount: 1})
-	}
-	return f.readMap(f.record.State, ranges)
 }
 
 // checkCut refuses a commit that shrinks the file without a cut, or whose mask does not fit.

@@ -42,7 +42,8 @@ func TestTrapBlockCutToHoleConflicts(t *testing.T) {
 
 			write := f.newWrite(key, 5, 6)
 			write.ReadSet = []*wire.BlockVersion{version}
-			require.Empty(t, f.requireStatus(write, wire.CommitResponse_CONFLICT).Current.Extents)
+			f.requireStatus(write, wire.CommitResponse_CONFLICT)
+			require.Empty(t, f.readMap(key, 5, 6))
 			write.ReadSet = []*wire.BlockVersion{{BlockIndex: 5}}
 			f.commit(write)
 		})
@@ -99,9 +100,9 @@ func TestCommitCheck(t *testing.T) {
 
 	staleAppend.Operation = f.newOperation(testSession)
 	staleAppend.ReadSet = []*wire.BlockVersion{{BlockIndex: 11}, {BlockIndex: 8}, {BlockIndex: 8}, {BlockIndex: math.MaxUint64}}
-	current := f.requireStatus(staleAppend, wire.CommitResponse_CONFLICT).Current
-	require.EqualValues(t, 12, current.State.BlockCount)
-	require.Len(t, current.Extents, 2)
+	f.requireStatus(staleAppend, wire.CommitResponse_CONFLICT)
+	require.EqualValues(t, 12, f.getState(key).BlockCount)
+	require.Len(t, f.readMap(key, 8, 12), 4)
 	staleAppend.ReadSet = nil
 	f.requireStatus(staleAppend, wire.CommitResponse_CONFLICT)
 

@@ -143,8 +143,10 @@ func (m *model) commitToModel(file *modelFile, request *wire.CommitRequest) {
 	written := request.Extents[0]
 	end := written.FirstBlock + uint64(written.BlockCount)
 	if !request.Create && (source.blocks[block] != file.blocks[block] || request.Edge == nil && end == file.blockCount) {
-		current := m.requireStatus(request, wire.CommitResponse_CONFLICT).Current
-		require.Equal(m, file.blocks[block], expandExtents(current.Extents)[block])
+		m.requireStatus(request, wire.CommitResponse_CONFLICT)
+		key, err := NewFileKey(request.Volume, request.File)
+		require.NoError(m, err)
+		require.Equal(m, file.blocks[block], m.readMap(key, block, block+1)[block])
 		return
 	}
 	if request.Create {
