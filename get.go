@@ -39,20 +39,17 @@ func (v *Volume) ReadFile(ctx context.Context, path string) ([]byte, error) {
 // at most 32 MiB. writer can be a [HoleWriter].
 func (v *Volume) Get(ctx context.Context, path string, writer io.Writer) (_ int64, err error) {
 	defer wrapPathError(ctx, "get", path, &err)
-	source, err := v.resolveExisting(ctx, path, followSymlink)
+	source, err := v.resolveRegular(ctx, path)
 	if err != nil {
 		return 0, err
 	}
-	if err := checkRegular(source.info.Mode); err != nil {
-		return 0, err
-	}
-	handle := v.tree.Open(source.info.ID)
+	handle := v.tree.Open(source.ID)
 	defer handle.Close()
 
 	// One read that reaches the end of the file needs no pin.
-	if paddedSize := getPaddedSize(source.info.Size); paddedSize <= chunkSize {
+	if paddedSize := getPaddedSize(source.Size); paddedSize <= chunkSize {
 		buffer := make([]byte, paddedSize)
-		byteCount, err := v.tree.ReadAt(ctx, source.info.ID, buffer, 0)
+		byteCount, err := v.tree.ReadAt(ctx, source.ID, buffer, 0)
 		if err != nil {
 			return 0, err
 		}
@@ -61,7 +58,7 @@ func (v *Volume) Get(ctx context.Context, path string, writer io.Writer) (_ int6
 			return int64(byteCount), err
 		}
 	}
-	return pinAndCopy(ctx, v.tree, source.info.ID, writer, 0)
+	return pinAndCopy(ctx, v.tree, source.ID, writer, 0)
 }
 
 // getPaddedSize returns the end of the edge block. Transfers run to that offset, because stopping at

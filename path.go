@@ -144,3 +144,12 @@ func checkRegular(mode fs.FileMode) error {
 	}
 	return nil
 }
+
+// resolveRegular returns the regular file at path, following symbolic links.
+func (v *Volume) resolveRegular(ctx context.Context, path string) (client.Info, error) {
+	target, err := v.resolveExisting(ctx, path, followSymlink)
+	if err != nil {
+		return client.Info{}, err
+	}
+	return target.info, checkRegular(target.info.Mode)
+}

@@ -17,8 +17,9 @@ import (
 	"github.com/blindfs/blindfs/internal/sparse"
 )
 
-// extensionSize is how far Put extends a file beyond the data that it has read.
-const extensionSize = 1 << 30
+// extensionSize is how far Put extends a file beyond the data that it has read. It counts toward the
+// volume's quota until Put ends.
+const extensionSize = transferConcurrency * chunkSize
 
 // PutOptions sets attributes of the file that Put creates.
 type PutOptions struct {
@@ -116,8 +117,7 @@ func (v *Volume) upload(ctx context.Context, id format.FileID, source *sparse.Re
 			data = append(data, make([]byte, getPaddedSize(size)-size)...)
 		}
 		if end := offset + int64(len(data)); end > extendedSize {
-			extendedSize = end + extensionSize
-			if err = v.tree.Truncate(writersContext, id, extendedSize); err != nil {
+			if extendedSize, err = v.extendPast(writersContext, id, end); err != nil {
 				break
 			}
 		}
@@ -140,4 +140,13 @@ func (v *Volume) upload(ctx context.Context, id format.FileID, source *sparse.Re
 		return 0, err
 	}
 	return size, v.tree.Truncate(ctx, id, size)
+}
+
+// extendPast extends a file to end, and by extensionSize more if the quota allows. It returns the size.
+func (v *Volume) extendPast(ctx context.Context, id format.FileID, end int64) (int64, error) {
+	err := v.tree.Truncate(ctx, id, end+extensionSize)
+	if errors.Is(err, errcode.NoSpace) || errors.Is(err, errcode.TooLarge) {
+		return end, v.tree.Truncate(ctx, id, end)
+	}
+	return end + extensionSize, err
 }

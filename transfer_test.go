@@ -7,8 +7,10 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -17,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/devcluster/devclustertest"
 )
 
 const chunkSize = 4 << 20
@@ -44,6 +47,31 @@ func TestPutAndGetAroundChunkBoundaries(t *testing.T) {
 		require.EqualValues(t, size, actualSize)
 		requireContents(t, volume, "/file", data)
 	}
+}
+
+func TestPutFitsAQuota(t *testing.T) {
+	const size = 3*chunkSize + 5000
+	ctx, name := t.Context(), "quota-"+strconv.FormatUint(rand.Uint64(), 16)
+	client, err := blindfs.Connect(ctx, "")
+	require.NoError(t, err)
+	defer client.Close()
+	require.NoError(t, client.CreateVolume(ctx, name))
+	output, err := exec.Command(devclustertest.GetExecutable(t), "quota", name, "--limit", "13MiB").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	volume, err := client.Volume(ctx, name)
+	require.NoError(t, err)
+	// The limit reaches each shard's leader through its own replica of the cluster group.
+	probe, err := volume.Create(ctx, "/probe")
+	require.NoError(t, err)
+	defer probe.Close()
+	for probe.Truncate(14<<20) == nil {
+		require.NoError(t, probe.Truncate(0))
+	}
+
+	data := generateData(size)
+	_, err = volume.Put(ctx, "/file", strings.NewReader(data), blindfs.PutOptions{})
+	require.NoError(t, err)
+	requireContents(t, volume, "/file", data)
 }
 
 func TestPutAttributes(t *testing.T) {

@@ -56,14 +56,11 @@ func (v *Volume) stat(ctx context.Context, operation, path string, policy symlin
 // Truncate sets the length of the file at path. An extension reads as zeros and takes no space.
 func (v *Volume) Truncate(ctx context.Context, path string, size int64) (err error) {
 	defer wrapPathError(ctx, "truncate", path, &err)
-	target, err := v.resolveExisting(ctx, path, followSymlink)
+	info, err := v.resolveRegular(ctx, path)
 	if err != nil {
 		return err
 	}
-	if err := checkRegular(target.info.Mode); err != nil {
-		return err
-	}
-	return v.tree.Truncate(ctx, target.info.ID, size)
+	return v.tree.Truncate(ctx, info.ID, size)
 }
 
 // Defragment merges the extents that small writes and appends have left in the file at path, and
@@ -71,14 +68,11 @@ func (v *Volume) Truncate(ctx context.Context, path string, size int64) (err err
 // clients can use the file meanwhile.
 func (v *Volume) Defragment(ctx context.Context, path string) (removedCount int, err error) {
 	defer wrapPathError(ctx, "defragment", path, &err)
-	target, err := v.resolveExisting(ctx, path, followSymlink)
+	info, err := v.resolveRegular(ctx, path)
 	if err != nil {
 		return 0, err
 	}
-	if err := checkRegular(target.info.Mode); err != nil {
-		return 0, err
-	}
-	return v.tree.Defragment(ctx, target.info.ID)
+	return v.tree.Defragment(ctx, info.ID)
 }
 
 // Rename moves oldPath to newPath atomically. It replaces a file or an empty directory at newPath.
