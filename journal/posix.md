@@ -66,3 +66,35 @@ decide whether to seek. Seeking after a chunk of zeros was the first idea, and w
 
 `tar -d` reads holes 512 bytes at a time, and each read is a round trip. The comparison of a 1 GiB sparse file was stopped after some
 minutes, and repeated with 2 MiB.
+
+## Independent review
+
+### The changed test
+
+`BlockedCallerCanBeKilled` pauses the storage servers, starts a writer, and requires that `SIGTERM` ends it. `pauseNodes` now waits
+until every thread of each server has stopped. **It is as strict as before.** The assertions, timeouts and workload are unchanged. The
+wait only establishes the test's premise: a server that was still running could acknowledge the write, and the writer then exited by
+itself. That made a correct mount fail and could not make a broken one pass, since the test requires the exit status "terminated". The other
+users of `pauseNodes` assert that nothing completes during the pause, and are not weakened either. The verdict comes from reading the change.
+
+### Faults that it found
+
+Each has a test that failed before the fix.
+
+| Fault | Test's result | Fix |
+| --- | --- | --- |
+| An asynchronous write that fails inside the kernel sends no `WRITE`, so the handle was not marked and the truncate ran, even for root | `io_submit` of a null buffer cut another mount's 6 bytes to 0 | Every truncate with a handle checks the system call. |
+| A mount that cannot trace its caller ran the kernel's truncate | The same loss, with the mount in its own PID namespace | See below. |
+| After `flock 9`, a shell that had lost its lock could still change other files | `unlink` succeeded after the lock had passed on | The lock belongs to the process that opened the descriptor. |
+| `put` extended its file by 1 GiB ahead of the data, which counts toward a quota | 12 MiB did not fit into an empty volume with 13 MiB | It extends by 32 MiB, or exactly if that is refused. The effect on throughput was not measured. |
+
+Options for a truncate whose caller is unknown, after a failed write:
+
+| Option | Verdict |
+| --- | --- |
+| Ignore it (reasoned) | A real `ftruncate` would succeed without effect. The old code did that to truncates through `io_uring`. |
+| Refuse it (reasoned) | Programs truncate to undo their work after `ENOSPC`, and that must succeed. |
+| **Refuse it only if it names the last seen size and that is outdated** | The kernel's truncate always names that size, and a program's rarely does. The mount has to follow the size that the kernel keeps, which a concurrent `stat` can upset. |
+
+`RWF_APPEND` from an unknown caller has no such rule. Its request equals that of a `pwrite` at the last seen size, which is legitimate and
+common when several mounts fill one file, or after `copytruncate`. Refusing it would fail those programs to protect a rarer one. It remains a limit.

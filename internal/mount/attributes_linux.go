@@ -97,10 +97,11 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 			}
 		}
 		change := decodeChange(in)
-		if size, ok := in.GetSize(); ok && !f.isWriteRollback(in) {
+		if size, ok := in.GetSize(); ok {
 			if err := f.truncate(ctx, n, in); err != nil {
 				return err
 			}
+			n.lastSeenSize.Store(size)
 			if change == (client.AttributeChange{}) {
 				// These attributes expire on arrival, so the kernel uses only the size.
 				out.Attr = n.lastSeen.Load().encoded
@@ -123,6 +124,9 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 
 // truncate buffers only ftruncate(2), because no fsync or close follows a truncate(2).
 func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn) error {
+	if isRollback, err := f.isWriteRollback(ctx, n, in); isRollback {
+		return err
+	}
 	if handle, ok := in.GetFh(); ok {
 		return f.handles.get(handle).file.Apply(ctx, client.NewTruncate(int64(in.Size)))
 	}

@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"context"
+	"fmt"
 	"strconv"
 	"strings"
 	"syscall"
@@ -34,15 +36,28 @@ func (f *fileSystem) isAppend(in *fuse.WriteIn) bool {
 	return callFlags&unix.RWF_APPEND != 0 || in.Flags&syscall.O_APPEND != 0 && callFlags&unix.RWF_NOAPPEND == 0
 }
 
-// isWriteRollback reports whether a truncate is the kernel's reaction to a failed asynchronous write.
-// A failed write leaves nothing to remove here, so the truncate could only cut other mounts' data.
-func (f *fileSystem) isWriteRollback(in *fuse.SetAttrIn) bool {
+// isWriteRollback reports whether a truncate is the kernel's reaction to a failed asynchronous write, to
+// be ignored. A failed write leaves nothing to remove here, so the truncate could only cut other mounts'
+// data. One that may be a rollback and would change the size is refused: the kernel ignores the error,
+// and a program can repeat its call.
+func (f *fileSystem) isWriteRollback(ctx context.Context, n *node, in *fuse.SetAttrIn) (bool, error) {
 	handleID, hasHandle := in.GetFh()
-	if !hasHandle || !f.handles.get(handleID).hasFailedWrite.Load() {
-		return false
+	if !hasHandle {
+		return false, nil
 	}
-	call, ok := readSystemCall(in.Pid)
-	return ok && (call.number == unix.SYS_IO_SUBMIT || call.number == unix.SYS_IO_URING_ENTER)
+	followsFailure := f.handles.get(handleID).hasFailedWrite.Swap(false)
+	// Of the asynchronous interfaces, only io_uring can also ask for a truncate.
+	if call, ok := readSystemCall(in.Pid); ok && call.number != unix.SYS_IO_URING_ENTER {
+		return call.number == unix.SYS_IO_SUBMIT, nil
+	}
+	if !followsFailure || in.Size != n.lastSeenSize.Load() {
+		return false, nil
+	}
+	info, err := f.volume.Stat(ctx, n.id)
+	if err == nil && uint64(info.Size) != in.Size {
+		err = fmt.Errorf("refused a truncate to the stale size %d after a failed write; the size is %d", in.Size, info.Size)
+	}
+	return true, err
 }
 
 type systemCall struct {

@@ -28,6 +28,7 @@ func TestData(t *testing.T) {
 	f.runCase("AppendFlagFollowsFcntl", testAppendFlagFollowsFcntl)
 	f.runCase("AppendFlagOfOneCall", testAppendFlagOfOneCall)
 	f.runCase("FailedAsynchronousWriteCutsNothing", testFailedAsynchronousWriteCutsNothing)
+	f.runCase("AsynchronousWriteOfBadAddressCutsNothing", testAsynchronousWriteOfBadAddressCutsNothing)
 	f.runCase("CopyTruncate", testCopyTruncate)
 	f.runCase("SizeIsNeverStale", testSizeIsNeverStale)
 	f.runCase("GapReadsZeros", testGapReadsZeros)
@@ -158,29 +159,66 @@ func (f *fixture) skipUnlessTraceable() {
 	}
 }
 
-func testFailedAsynchronousWriteCutsNothing(f *fixture) {
-	f.skipUnlessTraceable()
-	a, b := f.openOnBothMounts("file")
-	f.writeString(b, "from B")
-
+// submitWrite writes one byte through io_submit(2), which reports a failure only in its completion.
+func (f *fixture) submitWrite(file *os.File, buffer *byte, offset uint64) {
 	var aioContext uintptr
 	_, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&aioContext)), 0)
 	require.Zero(f, errno)
 	defer unix.Syscall(unix.SYS_IO_DESTROY, aioContext, 0, 0) //nolint:errcheck // It fails only for an invalid context.
-	// A struct iocb with IOCB_CMD_PWRITE, past the largest file.
+	// A struct iocb with IOCB_CMD_PWRITE.
 	request := &struct {
 		_                  [2]uint64
 		opcode, _          uint16
 		descriptor         uint32
 		buffer             *byte
 		size, offset, _, _ uint64
-	}{opcode: 1, descriptor: uint32(a.Fd()), buffer: unsafe.StringData("x"), size: 1, offset: 1 << 61}
+	}{opcode: 1, descriptor: uint32(file.Fd()), buffer: buffer, size: 1, offset: offset}
 	_, _, errno = unix.Syscall(unix.SYS_IO_SUBMIT, aioContext, 1, uintptr(unsafe.Pointer(&request)))
 	require.Zero(f, errno)
+}
+
+// pastLargestFile is an offset that the kernel accepts and the mount refuses.
+const pastLargestFile = 1 << 61
+
+func testFailedAsynchronousWriteCutsNothing(f *fixture) {
+	a, b := f.openOnBothMounts("file")
+	f.writeString(b, "from B")
+	f.submitWrite(a, unsafe.StringData("x"), pastLargestFile)
 	f.requireContents("file", "from B")
 
 	require.NoError(f, a.Truncate(4))
 	f.requireContents("file", "from")
+}
+
+// The kernel fails this write without a request to the mount.
+func testAsynchronousWriteOfBadAddressCutsNothing(f *fixture) {
+	f.skipUnlessTraceable()
+	a, b := f.openOnBothMounts("file")
+	f.writeString(b, "from B")
+	f.submitWrite(a, nil, 0)
+	f.requireContents("file", "from B")
+}
+
+// A mount in a PID namespace of its own cannot see its callers, like one that may not trace them.
+func TestUntraceableCallers(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	f := &fixture{T: t, cluster: cluster, rootB: startMount(t, cluster).path}
+	if os.Geteuid() != 0 {
+		t.Skip("a new PID namespace needs root")
+	}
+	f.rootA = startMountWithCloneFlags(t, cluster, syscall.CLONE_NEWPID).path
+	f.runCase("FailedAsynchronousWriteCutsNothing", testFailedAsynchronousWriteCutsNothing)
+	f.runCase("TruncateFollowsFailedWrite", func(f *fixture) {
+		file := f.openFile(f.onA("file"), os.O_RDWR|os.O_CREATE)
+		f.writeString(file, "from A")
+		for _, size := range []int64{6, 4, 0} {
+			_, err := file.WriteAt([]byte("x"), pastLargestFile)
+			require.ErrorIs(f, err, syscall.EFBIG)
+			require.NoError(f, file.Truncate(size))
+			f.requireContents("file", "from A"[:size])
+		}
+	})
 }
 
 func testAppendFlagOfOneCall(f *fixture) {

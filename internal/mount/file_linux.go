@@ -18,9 +18,9 @@ const (
 	maxConcurrentCopies = 8
 )
 
-func (f *fileSystem) openFile(id format.FileID, hold *client.Handle, flags uint32) fuse.OpenOut {
+func (f *fileSystem) openFile(id format.FileID, hold *client.Handle, flags, threadID uint32) fuse.OpenOut {
 	file := f.volume.OpenFile(id, flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY)
-	return fuse.OpenOut{Fh: f.handles.add(&openHandle{hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
+	return fuse.OpenOut{Fh: f.handles.add(&openHandle{openerID: threadID, hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
 }
 
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -32,11 +32,13 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		if err != nil {
 			return err
 		}
-		*out = f.openFile(file.id, f.volume.Open(file.id), in.Flags)
+		*out = f.openFile(file.id, f.volume.Open(file.id), in.Flags, in.Pid)
 		if in.Flags&syscall.O_TRUNC != 0 {
 			if err = f.handles.get(out.Fh).file.Apply(ctx, client.NewTruncate(0)); err != nil {
 				f.Release(nil, &fuse.ReleaseIn{InHeader: in.InHeader, Fh: out.Fh})
+				return err
 			}
+			file.lastSeenSize.Store(0)
 		}
 		return err
 	})
@@ -52,7 +54,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 				}
 			}
 			if err == nil {
-				out.OpenOut = f.openFile(info.ID, f.volume.Open(info.ID), in.Flags)
+				out.OpenOut = f.openFile(info.ID, f.volume.Open(info.ID), in.Flags, in.Pid)
 			}
 			return info, err
 		}
@@ -83,7 +85,7 @@ func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *
 	return f.handleEntry(interrupt, &in.InHeader, "", &out.EntryOut, func(ctx context.Context, parent *node) (client.Info, error) {
 		info, hold, err := f.volume.CreateUnlinked(ctx, describeInode(parent, in.Caller, in.Mode))
 		if err == nil {
-			out.OpenOut = f.openFile(info.ID, hold, in.Flags)
+			out.OpenOut = f.openFile(info.ID, hold, in.Flags, in.Pid)
 		}
 		return info, err
 	})
@@ -122,8 +124,8 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		}
 		return opened.Sync(ctx)
 	})
-	if !status.Ok() {
-		f.handles.get(in.Fh).hasFailedWrite.Store(true)
+	if f.handles.get(in.Fh).hasFailedWrite.Store(!status.Ok()); status.Ok() {
+		f.nodes.get(in.NodeId).recordExtension(in.Offset + uint64(len(data)))
 	}
 	return uint32(len(data)), status
 }
@@ -148,8 +150,11 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 		if err != nil || byteCount == 0 {
 			return err
 		}
-		copiedBytes = uint32(byteCount)
-		return f.handles.get(in.FhOut).file.Apply(ctx, client.NewWrite(buffer[:byteCount], int64(in.OffOut)))
+		if err = f.handles.get(in.FhOut).file.Apply(ctx, client.NewWrite(buffer[:byteCount], int64(in.OffOut))); err == nil {
+			copiedBytes = uint32(byteCount)
+			destination.recordExtension(in.OffOut + uint64(byteCount))
+		}
+		return err
 	})
 	return copiedBytes, status
 }

@@ -54,13 +54,17 @@ type mountProcess struct {
 }
 
 func startMount(t *testing.T, cluster *devcluster.Cluster, flags ...string) *mountProcess {
+	return startMountWithCloneFlags(t, cluster, 0, flags...)
+}
+
+func startMountWithCloneFlags(t *testing.T, cluster *devcluster.Cluster, cloneFlags uintptr, flags ...string) *mountProcess {
 	path, err := os.MkdirTemp("", "blindfs-mount-") //nolint:usetesting // Other users cannot traverse t.TempDir.
 	require.NoError(t, err)
 	m := &mountProcess{path: path, exited: make(chan struct{})}
 	var output bytes.Buffer
 	m.command = exec.Command(devclustertest.GetExecutable(t), append([]string{"mount", "--config", cluster.ConfigPath(), path}, flags...)...)
 	m.command.Stderr = &output
-	m.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	m.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM, Cloneflags: cloneFlags}
 	require.NoError(t, m.command.Start())
 	go func() {
 		defer close(m.exited)

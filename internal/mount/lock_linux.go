@@ -160,6 +160,9 @@ func (f *fileSystem) waitForLock(ctx context.Context, interrupt <-chan struct{},
 
 func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*client.LockConflict, error) {
 	change := decodeLock(file, in)
+	if change.IsFlock && change.Mode != client.Unlocked {
+		change.ProcessID = f.findFlockHolder(in)
+	}
 	use := lockUse{owner: in.Owner, handle: in.Fh, isFlock: change.IsFlock}
 	if change.Mode != client.ExclusiveLock {
 		// This can release bytes, so buffered writes come first, to any file that the lock may guard.
@@ -225,6 +228,17 @@ func newLockScope(target *node, threadID uint32) client.LockScope {
 	return func(file format.FileID, held client.Lock) bool {
 		return file == target.id || isDescendant(threadID, held.ProcessID)
 	}
+}
+
+// findFlockHolder returns the process that opened the descriptor of a flock(2), if the caller has
+// inherited it from there, as when a shell runs `flock 9`. Otherwise it returns the caller's process.
+func (f *fileSystem) findFlockHolder(in *fuse.LkIn) uint32 {
+	if openerID := f.handles.get(in.Fh).openerID; openerID != in.Pid {
+		if processID := uint32(readStatusField(openerID, "Tgid", 10)); isDescendant(in.Pid, processID) {
+			return processID
+		}
+	}
+	return in.Lk.Pid
 }
 
 // isDescendant reports whether a thread belongs to the process ancestorID or to a descendant of it.

@@ -240,3 +240,24 @@ func TestLostLock(t *testing.T) {
 	require.NoError(f, setLock(a, unix.F_SETLK, unix.F_WRLCK, 0, 0))
 	require.NoError(f, os.Remove(f.onA("journal")))
 }
+
+// A shell runs `flock 9` on a descriptor of its own, so the process that takes the lock exits at once.
+func TestLostLockOfInheritedDescriptor(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithOptions(t, devcluster.Options{StorageCount: 3, Layout: deployment.Layout{SessionTimeout: 6 * time.Second}})
+	paused := startMount(t, cluster)
+	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}
+	a, b := f.openOnBothMounts("lock")
+	f.writeFile(f.onA("guarded"), "data")
+	command := exec.Command("flock", "3")
+	command.ExtraFiles = []*os.File{a}
+	require.NoError(f, command.Run())
+
+	require.NoError(f, paused.command.Process.Signal(syscall.SIGSTOP))
+	err := unix.Flock(int(b.Fd()), unix.LOCK_EX)
+	require.NoError(f, errors.Join(err, paused.command.Process.Signal(syscall.SIGCONT)))
+
+	require.ErrorIs(f, os.Remove(f.onA("guarded")), syscall.ENOLCK)
+	require.NoError(f, unix.Flock(int(a.Fd()), unix.LOCK_UN))
+	require.NoError(f, os.Remove(f.onA("guarded")))
+}

@@ -14,7 +14,7 @@ import (
 
 // Fallocate reserves no space in any mode, because every write goes to new blocks.
 func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
-	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
+	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) (err error) {
 		if err := f.volume.Sync(ctx, file.id); err != nil {
 			return err
 		}
@@ -26,14 +26,16 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 		offset, length, mayExtend := int64(in.Offset), int64(in.Length), in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0
 		switch mode := in.Mode &^ unix.FALLOC_FL_KEEP_SIZE; {
 		case mode == unix.FALLOC_FL_PUNCH_HOLE || mode == unix.FALLOC_FL_ZERO_RANGE:
-			return f.volume.ZeroRange(ctx, file.id, offset, length, mayExtend)
+			err = f.volume.ZeroRange(ctx, file.id, offset, length, mayExtend)
 		case mode != 0:
 			return errnoError(syscall.EOPNOTSUPP)
 		case mayExtend:
-			return f.volume.Extend(ctx, file.id, offset+length)
-		default:
-			return nil
+			err = f.volume.Extend(ctx, file.id, offset+length)
 		}
+		if err == nil && mayExtend {
+			file.recordExtension(in.Offset + in.Length)
+		}
+		return err
 	})
 }
 

@@ -21,7 +21,9 @@ type node struct {
 	// lookupCount is guarded by nodeTable.mutex.
 	lookupCount uint64
 	lastSeen    atomic.Pointer[nodeAttributes]
-	lockUses    lockUses
+	// lastSeenSize follows the size that the kernel keeps.
+	lastSeenSize atomic.Uint64
+	lockUses     lockUses
 	// isSharedMemory is set once the node has had a name with sharedMemorySuffix.
 	isSharedMemory atomic.Bool
 	// possibleNames is set for a directory that this mount has made, if Options.CacheTimeout is.
@@ -42,6 +44,14 @@ type nodeAttributes struct {
 func (n *node) report(info client.Info, out *fuse.Attr) {
 	*out = encodeAttributes(info)
 	n.lastSeen.Store(&nodeAttributes{mode: info.Mode, gid: info.GID, parent: info.Parent, encoded: *out})
+	n.lastSeenSize.Store(out.Size)
+}
+
+// recordExtension follows a change that ends at the offset end, as the kernel counts it.
+func (n *node) recordExtension(end uint64) {
+	for size := n.lastSeenSize.Load(); size < end; size = n.lastSeenSize.Load() {
+		n.lastSeenSize.CompareAndSwap(size, end)
+	}
 }
 
 // nodeTable maps the kernel's node IDs to file IDs. The kernel's inode cache bounds its size.
@@ -95,6 +105,9 @@ func (t *nodeTable) forget(nodeID, lookupCount uint64) {
 
 // openHandle is an open file or directory.
 type openHandle struct {
+	// openerID is the thread that opened a file.
+	openerID uint32
+	// hasFailedWrite is set from a failed write to the next write or truncate.
 	hasFailedWrite atomic.Bool
 
 	hold *client.Handle
