@@ -674,6 +674,7 @@ type ClusterCommand struct {
 	CreateVolume *Volume  `protobuf:"bytes,3,opt,name=create_volume,json=createVolume,proto3" json:"create_volume,omitempty"`
 	// Applies only if its epoch is one more than the current map's.
 	SetPlacement  *PlacementMap  `protobuf:"bytes,4,opt,name=set_placement,json=setPlacement,proto3" json:"set_placement,omitempty"`
+	SetDowntimes  *Downtimes     `protobuf:"bytes,5,opt,name=set_downtimes,json=setDowntimes,proto3" json:"set_downtimes,omitempty"`
 	Member        *MemberCommand `protobuf:"bytes,10,opt,name=member,proto3" json:"member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -751,9 +752,62 @@ func (x *ClusterCommand) GetSetPlacement() *PlacementMap {
 	return nil
 }
 
+func (x *ClusterCommand) GetSetDowntimes() *Downtimes {
+	if x != nil {
+		return x.SetDowntimes
+	}
+	return nil
+}
+
 func (x *ClusterCommand) GetMember() *MemberCommand {
 	if x != nil {
 		return x.Member
+	}
+	return nil
+}
+
+// Downtimes is the part of the eviction delay that has passed for each storage server.
+type Downtimes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By index in PlacementMap.servers. Trailing zeros may be omitted.
+	Seconds       []uint32 `protobuf:"varint,1,rep,packed,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Downtimes) Reset() {
+	*x = Downtimes{}
+	mi := &file_cluster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Downtimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Downtimes) ProtoMessage() {}
+
+func (x *Downtimes) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Downtimes.ProtoReflect.Descriptor instead.
+func (*Downtimes) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Downtimes) GetSeconds() []uint32 {
+	if x != nil {
+		return x.Seconds
 	}
 	return nil
 }
@@ -816,17 +870,20 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\rR\n" +
-	"afterEpoch\"\xd3\x02\n" +
+	"afterEpoch\"\x8c\x03\n" +
 	"\x0eClusterCommand\x12+\n" +
 	"\tset_quota\x18\x1e \x01(\v2\x0e.blindfs.QuotaR\bsetQuota\x12\x16\n" +
 	"\x06caller\x18\x1f \x01(\tR\x06caller\x12&\n" +
 	"\fopen_session\x18\x01 \x01(\tH\x00R\vopenSession\x88\x01\x01\x12!\n" +
 	"\fend_sessions\x18\x02 \x03(\x04R\vendSessions\x124\n" +
 	"\rcreate_volume\x18\x03 \x01(\v2\x0f.blindfs.VolumeR\fcreateVolume\x12:\n" +
-	"\rset_placement\x18\x04 \x01(\v2\x15.blindfs.PlacementMapR\fsetPlacement\x12.\n" +
+	"\rset_placement\x18\x04 \x01(\v2\x15.blindfs.PlacementMapR\fsetPlacement\x127\n" +
+	"\rset_downtimes\x18\x05 \x01(\v2\x12.blindfs.DowntimesR\fsetDowntimes\x12.\n" +
 	"\x06member\x18\n" +
 	" \x01(\v2\x16.blindfs.MemberCommandR\x06memberB\x0f\n" +
-	"\r_open_sessionB*Z(github.com/blindfs/blindfs/internal/wireb\x06proto3"
+	"\r_open_session\"%\n" +
+	"\tDowntimes\x12\x18\n" +
+	"\aseconds\x18\x01 \x03(\rR\asecondsB*Z(github.com/blindfs/blindfs/internal/wireb\x06proto3"
 
 var (
 	file_cluster_proto_rawDescOnce sync.Once
@@ -840,7 +897,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_cluster_proto_goTypes = []any{
 	(*ClusterInfo)(nil),      // 0: blindfs.ClusterInfo
 	(*PlacementMap)(nil),     // 1: blindfs.PlacementMap
@@ -852,24 +909,26 @@ var file_cluster_proto_goTypes = []any{
 	(*Volume)(nil),           // 7: blindfs.Volume
 	(*GetVolumeRequest)(nil), // 8: blindfs.GetVolumeRequest
 	(*ClusterCommand)(nil),   // 9: blindfs.ClusterCommand
-	(*Member)(nil),           // 10: blindfs.Member
-	(*Quota)(nil),            // 11: blindfs.Quota
-	(*MemberCommand)(nil),    // 12: blindfs.MemberCommand
+	(*Downtimes)(nil),        // 10: blindfs.Downtimes
+	(*Member)(nil),           // 11: blindfs.Member
+	(*Quota)(nil),            // 12: blindfs.Quota
+	(*MemberCommand)(nil),    // 13: blindfs.MemberCommand
 }
 var file_cluster_proto_depIdxs = []int32{
 	1,  // 0: blindfs.ClusterInfo.placement:type_name -> blindfs.PlacementMap
 	2,  // 1: blindfs.PlacementMap.servers:type_name -> blindfs.StorageServer
 	3,  // 2: blindfs.PlacementMap.groups:type_name -> blindfs.PlacementGroup
-	10, // 3: blindfs.Volume.members:type_name -> blindfs.Member
-	11, // 4: blindfs.ClusterCommand.set_quota:type_name -> blindfs.Quota
+	11, // 3: blindfs.Volume.members:type_name -> blindfs.Member
+	12, // 4: blindfs.ClusterCommand.set_quota:type_name -> blindfs.Quota
 	7,  // 5: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
 	1,  // 6: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
-	12, // 7: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	10, // 7: blindfs.ClusterCommand.set_downtimes:type_name -> blindfs.Downtimes
+	13, // 8: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -887,7 +946,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

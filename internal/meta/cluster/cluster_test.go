@@ -279,6 +279,26 @@ func TestFailureDetection(t *testing.T) {
 	})
 }
 
+func TestEvictionDelaySurvivesLeaderChanges(t *testing.T) {
+	runGroup(t, cluster.Options{StorageServerCount: 4}, func(g *testGroup) {
+		changeLeadersFor := func(duration time.Duration) (server *wire.StorageServer) {
+			for start := time.Now(); time.Since(start) < duration; {
+				g.net.Isolate(g.findLeader())
+				g.sendHeartbeatsFor(5*time.Second, 3)
+				g.net.Heal()
+				server = g.sendHeartbeatsFor(10*time.Second, 3).Servers[3]
+			}
+			return server
+		}
+		for range 2 { // A server that has returned gets the whole delay again.
+			g.sendHeartbeatsFor(2*time.Second, 4)
+			server := changeLeadersFor(40 * time.Second)
+			require.True(g, server.Down && !server.Evicted)
+			require.True(g, changeLeadersFor(40*time.Second).Evicted)
+		}
+	})
+}
+
 func TestAddressBelongsToOneServer(t *testing.T) {
 	runGroup(t, cluster.Options{}, func(g *testGroup) {
 		g.sendHeartbeatsFor(time.Second, 3)

@@ -117,7 +117,7 @@ func (s *service) maintainPlacement(ctx context.Context, current *leader) error 
 	return s.updatePlacement(ctx, func(next *wire.PlacementMap) (bool, error) {
 		heartbeats, serviceTime := current.copyHeartbeats()
 		changed := registerServers(next, heartbeats)
-		changed = detectFailures(next, heartbeats, serviceTime, s.config.Options) || changed
+		changed = current.detectFailures(next, heartbeats, serviceTime, s.config.Options) || changed
 		if !placement.IsAssigned(next) {
 			return (len(next.Servers) >= s.config.StorageServerCount && placement.Assign(next)) || changed, nil
 		}
@@ -175,7 +175,7 @@ func registerServers(placementMap *wire.PlacementMap, heartbeats map[string]hear
 
 // detectFailures updates the down and evicted flags. A flag that an earlier leader set stays until
 // the server sends a heartbeat.
-func detectFailures(placementMap *wire.PlacementMap, heartbeats map[string]heartbeat, serviceTime time.Duration, options Options) (changed bool) {
+func (current *leader) detectFailures(placementMap *wire.PlacementMap, heartbeats map[string]heartbeat, serviceTime time.Duration, options Options) (changed bool) {
 	upCount, downCount := 0, 0
 	for _, server := range placementMap.Servers {
 		record, found := heartbeats[server.Name]
@@ -193,8 +193,9 @@ func detectFailures(placementMap *wire.PlacementMap, heartbeats map[string]heart
 	if downCount > upCount {
 		return changed
 	}
-	for _, server := range placementMap.Servers {
-		if server.Down && !server.Evicted && serviceTime-heartbeats[server.Name].arrivalTime > options.DownTimeout+options.EvictionDelay {
+	for index, server := range placementMap.Servers {
+		silence := getSilence(heartbeats, server.Name, serviceTime, current.getInheritedSeconds(index))
+		if server.Down && !server.Evicted && silence > options.DownTimeout+options.EvictionDelay {
 			server.Evicted, changed = true, true
 		}
 	}

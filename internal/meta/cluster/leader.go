@@ -21,6 +21,8 @@ type leader struct {
 	heartbeats       map[string]heartbeat
 	// plannedEpoch is the epoch of the last map for which no move could start or end.
 	plannedEpoch uint64
+	// inheritedDowntimes were stored when the term began, and recordedDowntimes are stored now.
+	inheritedDowntimes, recordedDowntimes []uint32
 }
 
 // getLeader returns the state of the current term, or an error that makes the caller resend.
@@ -37,6 +39,11 @@ func (s *service) getLeader() (*leader, error) {
 // runLeader expires sessions and maintains the placement map until the term ends.
 func (s *service) runLeader(ctx context.Context) {
 	current := &leader{sessions: map[uint64]*sessionLease{}, heartbeats: map[string]heartbeat{}}
+	_ = s.group.ReadLocal(func(reader kv.Reader) error { // A failure stops the node.
+		current.inheritedDowntimes = loadDowntimes(reader)
+		current.recordedDowntimes = current.inheritedDowntimes
+		return nil
+	})
 	s.leader.Store(current)
 	defer s.leader.CompareAndSwap(current, nil)
 
@@ -76,7 +83,10 @@ func (s *service) runTick(ctx context.Context, current *leader, elapsed time.Dur
 	if err := s.expireSessions(ctx, current); err != nil {
 		return err
 	}
-	return s.maintainPlacement(ctx, current)
+	if err := s.maintainPlacement(ctx, current); err != nil {
+		return err
+	}
+	return s.recordDowntimes(ctx, current)
 }
 
 func (s *service) createPlacement(ctx context.Context) error {

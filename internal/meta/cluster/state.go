@@ -20,6 +20,7 @@ const (
 	prefixQuota      = 6 // volume ID -> limit in blocks
 	prefixRestore    = 7 // volume ID -> the ID of the backup that it is or was restored from
 	prefixAuditEntry = 8 // sequence -> wire.AuditEntry
+	prefixDowntimes  = 9 // -> wire.Downtimes
 
 	prefixKeyringRecord    = 16 // volume ID, epoch -> signed wire.KeyringRecord
 	prefixApproval         = 17 // volume ID, device key -> signed wire.Approval
@@ -101,6 +102,8 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result c
 		result.err = applyMemberCommand(tx, entry.Time, command.Member)
 	case command.SetPlacement != nil:
 		result.err = applySetPlacement(tx, command.SetPlacement)
+	case command.SetDowntimes != nil:
+		tx.Set([]byte{prefixDowntimes}, encodeStored(command.SetDowntimes))
 	default:
 		result.err = errcode.New(errcode.UnsupportedVersion, "cluster command of %d bytes has no known field", len(encoded))
 	}
