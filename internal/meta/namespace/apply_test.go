@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/consensus"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/meta/content"
 	"github.com/blindfs/blindfs/internal/meta/session"
 	"github.com/blindfs/blindfs/internal/wire"
 )
@@ -301,4 +302,24 @@ func TestCleanupRunsInBatchesAndLeavesNoRecords(t *testing.T) {
 	require.True(t, s.applyCommand(encodeTrim(1000)).more)
 	require.False(t, s.applyCommand(encodeTrim(1000)).more)
 	require.Len(t, s.listRecords(prefixOrphan, prefixTombstone), 2, "only the bounds of the two queues remain")
+}
+
+func TestKeyEpochFenceRefusesOnlyNewChanges(t *testing.T) {
+	s := newTestShard()
+	applied := s.encodeChange(1, makeCreate(3, wire.Inode_FILE, makeKey(1, 'b')))
+	require.NoError(t, s.applyCommand(applied).err)
+	batch := content.Shard{Index: 1, ShardCount: testShardCount, PlacementGroupCount: 1}.NewBatch(s, time.Unix(1, 0))
+	require.NoError(t, batch.FollowAccess(&wire.FollowAccessCommand{Changes: []*wire.AccessChange{{Version: 1, Volume: testVolume, KeyEpoch: 2}}}))
+	require.NoError(t, s.applyCommand(applied).err, "a resent change keeps its outcome")
+
+	var command wire.NamespaceCommand
+	require.NoError(t, command.UnmarshalVTUnsafe(s.encodeChange(0, makeCreate(2, wire.Inode_FILE, makeKey(1, 'a')))[1:]))
+	command.GetChange().KeyEpoch = 1
+	before := maps.Clone(s.records)
+	require.ErrorIs(t, s.applyCommand(encodeCommand(&command)).err, errcode.StaleKeyEpoch)
+	require.Equal(t, before, s.records)
+
+	command.GetChange().KeyEpoch = 2
+	require.NoError(t, s.applyCommand(encodeCommand(&command)).err, "the same operation under the new epoch")
+	require.True(t, s.hasInode(2))
 }
