@@ -191,6 +191,35 @@ func TestLeaderWithStalledDiskGivesWay(t *testing.T) {
 	})
 }
 
+func TestPreferredLeaderWithSlowDiskDoesNotTakeOver(t *testing.T) {
+	for _, syncDelay := range []time.Duration{400 * time.Millisecond, 3 * time.Second} {
+		t.Run(syncDelay.String(), func(t *testing.T) {
+			runCluster(t, clusterOptions{serverCount: 3}, func(t *testing.T, c *testCluster) {
+				preferred := c.servers[0]
+				c.waitUntil("the preferred server leads", func() bool { return findLeader(c.servers, 0) == preferred })
+				preferred.syncDelay.Store(int64(3 * time.Second))
+				c.commit("a")
+				successor := c.waitForLeader(c.listOthers(preferred), 0).getGroup(0)
+				term, _ := successor.Leadership()
+				preferred.syncDelay.Store(int64(syncDelay))
+				// The group is busy and then idle. The time is simulated.
+				for _, command := range makeCommands(100, 8) {
+					start := time.Now()
+					require.NoError(t, proposeWithTimeout(successor, command))
+					require.Less(t, time.Since(start), tickInterval)
+					time.Sleep(100 * time.Millisecond)
+				}
+				time.Sleep(20 * time.Second)
+				currentTerm, _ := successor.Leadership()
+				require.Equal(t, term, currentTerm)
+
+				preferred.syncDelay.Store(0)
+				c.waitUntil("the preferred server leads again", func() bool { return findLeader(c.servers, 0) == preferred })
+			})
+		})
+	}
+}
+
 func TestFailedSyncIsNotAcknowledged(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 3}, func(t *testing.T, c *testCluster) {
 		leader := c.waitForLeader(c.servers, 0)

@@ -14,6 +14,9 @@ const (
 	rebalanceTicks = 60
 	// stalledWriteTicks is the age of a pending write at which a leader gives way to a faster follower.
 	stalledWriteTicks = 20
+	// probeWriteTicks is the time within which a preferred leader must sync a record before it takes
+	// over. The group accepts no command until it has synced the log and its vote.
+	probeWriteTicks = 4
 )
 
 // leadership is an immutable view of who leads a group.
@@ -147,11 +150,18 @@ func (g *Group) tickElection() {
 	if g.isLeader() && isDiskStalled {
 		g.transferToFastestFollower()
 	}
-	if g.isLeader() || isDiskStalled || !g.isCaughtUp() {
+	if g.isLeader() || isDiskStalled || !g.isCaughtUp() || g.getRank() != 0 {
 		g.healthyTickCount = 0
-	} else if g.healthyTickCount++; g.healthyTickCount >= rebalanceTicks && g.getRank() == 0 {
+		return
+	}
+	switch g.healthyTickCount++; g.healthyTickCount {
+	case rebalanceTicks - probeWriteTicks:
+		g.writeRecord(nil) // An idle group has no other write that could show a slow disk.
+	case rebalanceTicks:
 		g.healthyTickCount = 0
-		g.raft.TransferLeader(g.node.self.id)
+		if g.getWriteAge() < probeWriteTicks {
+			g.raft.TransferLeader(g.node.self.id)
+		}
 	}
 }
 
