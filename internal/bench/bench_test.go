@@ -76,6 +76,16 @@ func TestOpenLoopCountsWaitingAndBacklog(t *testing.T) {
 	require.Greater(t, result.P50, 1000.0)
 }
 
+func TestOpenLoopDoesNotCountPauseAfterErrorAsLatency(t *testing.T) {
+	refuseWrite := func(*memoryVolume, format.FileID, []byte, int64) error { return errcode.NoSpace }
+	config := newTestConfig("small-write", &faultyVolume{memoryVolume: newMemoryVolume(1), period: 2, writeAt: refuseWrite})
+	config.ClientCount, config.Rate = 1, 100
+	result, _ := runInBubble(t, config)
+	require.Positive(t, result.Errors)
+	require.Zero(t, result.Backlog)
+	require.Less(t, result.Max, 50.0)
+}
+
 // faultyVolume replaces every period-th call of the methods that have a replacement.
 type faultyVolume struct {
 	*memoryVolume

@@ -10,7 +10,8 @@ import (
 const (
 	// drainTimeout is how long an open loop may work off its backlog after the end of a phase.
 	drainTimeout = time.Second
-	// errorDelay keeps a client whose operations fail at once from spinning.
+	// errorDelay keeps a closed loop whose operations fail at once from spinning. In an open loop it
+	// would count as the latency of later operations.
 	errorDelay = 100 * time.Millisecond
 )
 
@@ -105,7 +106,7 @@ func (w *worker) execute(ctx context.Context, next operation, scheduled time.Tim
 		return
 	}
 	w.run.recorder.addOperation(next.operationType, scheduled, byteCount, err)
-	if err != nil {
+	if err != nil && w.run.Rate == 0 {
 		sleepUntil(ctx, time.Now().Add(errorDelay))
 	}
 }
