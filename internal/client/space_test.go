@@ -1,7 +1,10 @@
 package client_test
 
 import (
+	"strings"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -55,5 +58,109 @@ func TestFullMetadataDisksRefuseWritesButNotRemovals(t *testing.T) {
 
 		setFull("meta1", false)
 		require.NoError(t, volume.WriteAt(t.Context(), file, data, 0))
+	})
+}
+
+// allocatingFS fails, while isFull is set, every write that reaches past a file's allocated space.
+type allocatingFS struct {
+	fillableFS
+	allocatedSizes *sync.Map // of *atomic.Int64, by path
+}
+
+func (f allocatingFS) wrapFile(name string, file vfs.File) vfs.File {
+	size, _ := f.allocatedSizes.LoadOrStore(name, new(atomic.Int64))
+	return allocatingFile{File: file, isFull: f.isFull, allocatedSize: size.(*atomic.Int64)}
+}
+
+func (f allocatingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	if !strings.HasSuffix(name, ".sst") { // Pebble writes its other files under a mutex, which stops the virtual clock.
+		return file, err
+	}
+	return f.wrapFile(name, file), err
+}
+
+func (f allocatingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.OpenReadWrite(name, category, options...)
+	return f.wrapFile(name, file), err
+}
+
+func (f allocatingFS) Rename(oldName, newName string) error {
+	if size, found := f.allocatedSizes.LoadAndDelete(oldName); found {
+		f.allocatedSizes.Store(newName, size)
+	}
+	return f.FS.Rename(oldName, newName)
+}
+
+type allocatingFile struct {
+	vfs.File
+	isFull        *atomic.Bool
+	allocatedSize *atomic.Int64
+}
+
+func (f allocatingFile) Preallocate(offset, length int64) error {
+	if offset+length > f.allocatedSize.Load() {
+		if f.isFull.Load() {
+			return syscall.ENOSPC
+		}
+		f.allocatedSize.Store(offset + length)
+	}
+	return nil
+}
+
+func (f allocatingFile) WriteAt(data []byte, offset int64) (int, error) {
+	if err := f.Preallocate(offset, int64(len(data))); err != nil {
+		return 0, err
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+func (f allocatingFile) Write(data []byte) (int, error) {
+	if f.isFull.Load() {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.Write(data)
+}
+
+func TestMetadataServersSurviveDisksThatAnotherProgramKeepsFull(t *testing.T) {
+	var isFull atomic.Bool
+	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) {
+		config.FS = allocatingFS{fillableFS{config.FS, &isFull}, new(sync.Map)}
+	}}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		defer isFull.Store(false)
+		volume, data := cluster.OpenVolume("writer"), newRandomBytes(1, 10_000)
+		file := createFile(t, volume, data)
+		var names []string
+		for range 100 {
+			names = append(names, format.NewFileID().String())
+			_, err := volume.Create(t.Context(), format.RootID, names[len(names)-1], client.NewInode{Mode: 0o644, Data: data[:1]})
+			require.NoError(t, err)
+		}
+
+		isFull.Store(true)
+		time.Sleep(3 * time.Second)
+		start := time.Now()
+		require.ErrorIs(t, volume.WriteAt(t.Context(), file, []byte("refused"), 0), errcode.NoSpace)
+		for index, name := range names {
+			require.NoError(t, volume.Unlink(t.Context(), format.RootID, name))
+			require.NoError(t, volume.Truncate(t.Context(), file, int64(len(data)-index)))
+		}
+		require.Less(t, time.Since(start), time.Second, "in virtual time")
+
+		// Once the log has used up its reserve, calls wait for space.
+		time.AfterFunc(10*time.Second, func() { isFull.Store(false) })
+		size := len(data) - len(names)
+		for ; isFull.Load(); size-- {
+			require.NoError(t, volume.Truncate(t.Context(), file, int64(size)))
+		}
+		for _, node := range cluster.Meta {
+			require.Empty(t, node.Failed())
+		}
+		cluster.CrashAll()
+		for _, node := range cluster.GetNodes() {
+			node.Start()
+		}
+		require.Equal(t, data[:size+1], readFile(t, volume, file))
 	})
 }

@@ -40,6 +40,7 @@ func (n *Node) openLog() (err error) {
 		Directory:        n.config.FS.PathJoin(n.config.Directory, logDirectoryName),
 		SegmentSize:      n.config.LogSegmentBytes,
 		MaxSpareSegments: segmentsPerCheckpoint + 1,
+		ReserveBytes:     n.getLogReserveBytes(),
 		OnBatchDone:      n.flushPeers,
 		// Append must never block, because it is called with a group locked and from the log's own
 		// callbacks. Each group bounds its share instead; see isWriteQueueFull.

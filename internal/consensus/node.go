@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/diskspace"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/kv"
 	"github.com/blindfs/blindfs/internal/segmentlog"
@@ -66,11 +67,13 @@ func Start(config Config) (*Node, error) {
 	// The fixed bits keep an incarnation apart from voter IDs and from Raft's reserved IDs.
 	n.sender = &wire.RaftSender{Incarnation: rand.Uint64()>>2 | 1<<62, Address: n.self.configuredAddress}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.config.FS = diskspace.NewRetryingFS(config.FS, n.waitForSpace)
 	n.closeOnce = sync.OnceValue(n.close)
 	if err := n.openStorage(); err != nil {
 		_ = n.Close()
 		return nil, fmt.Errorf("open metadata directory %s: %w", config.Directory, err)
 	}
+	n.space.canWait.Store(true)
 
 	wire.StepRaft.HandleInline(config.Server, n.handleStepRaft)
 	wire.InstallSnapshot.Handle(config.Server, n.handleInstallSnapshot)

@@ -18,12 +18,17 @@ const (
 	// The reserve is 1/reserveDivisor of the file system, and at most maxReserveBytes.
 	reserveDivisor  = 16
 	maxReserveBytes = 1 << 30
+	// The log keeps 1/logReserveDivisor of the file system allocated, and at most one segment.
+	logReserveDivisor  = 256
+	spaceRetryInterval = 100 * time.Millisecond
 )
 
-// spaceState tracks which servers have less free disk space than their reserve. A server whose disk
-// does fill up stops, as on any I/O error.
+// spaceState tracks which servers have less free disk space than their reserve. If another program fills
+// the disk regardless, the log uses the space that it has allocated in advance, and other writes wait.
 type spaceState struct {
 	isLow atomic.Bool
+	// canWait is set once Start has opened the disk. Nothing could interrupt a wait before that.
+	canWait atomic.Bool
 	// isQuorumLow is set while no quorum can be formed without a server that is low on space.
 	isQuorumLow atomic.Bool
 }
@@ -37,6 +42,24 @@ func (n *Node) CheckSpace() error {
 	return nil
 }
 
+func (n *Node) getLogReserveBytes() int64 {
+	usage, _ := n.config.FS.GetDiskUsage(n.config.Directory) // A disk of unknown size gets no reserve.
+	return min(int64(usage.TotalBytes/logReserveDivisor), int64(n.config.LogSegmentBytes))
+}
+
+// waitForSpace reports whether a write that lacked space should be repeated, after a delay.
+func (n *Node) waitForSpace() bool {
+	if !n.space.canWait.Load() {
+		return false
+	}
+	select {
+	case <-time.After(spaceRetryInterval):
+		return true
+	case <-n.ctx.Done():
+		return false
+	}
+}
+
 func (n *Node) runSpaceMonitor() {
 	ticker := time.NewTicker(spaceCheckInterval)
 	defer ticker.Stop()
@@ -46,7 +69,10 @@ func (n *Node) runSpaceMonitor() {
 			return
 		}
 		if err == nil {
-			n.space.isLow.Store(usage.AvailBytes < min(usage.TotalBytes/reserveDivisor, maxReserveBytes))
+			isLow := usage.AvailBytes < min(usage.TotalBytes/reserveDivisor, maxReserveBytes)
+			if wasLow := n.space.isLow.Swap(isLow); isLow && !wasLow {
+				n.logger.Warn("the disk is nearly full", "available_bytes", usage.AvailBytes)
+			}
 		}
 		lowCount, sufficientCount := n.countServersBySpace()
 		n.space.isQuorumLow.Store(lowCount > 0 && sufficientCount <= len(n.members)/2 && lowCount+sufficientCount > len(n.members)/2)

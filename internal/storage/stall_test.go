@@ -2,6 +2,7 @@ package storage
 
 import (
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -39,6 +40,50 @@ func TestServerWithHungDiskIsEvictedAndUsedAgain(t *testing.T) {
 		w.requireConvergence()
 		require.EqualValues(c, 6, findNode(c.getStatus(), "s0").GroupCount)
 	})
+}
+
+func TestStatusReportsFullDisk(t *testing.T) {
+	runCluster(t, 4, nil, func(c *testCluster) {
+		var isFull atomic.Bool
+		defer isFull.Store(false)
+		disk := c.crashServer("s0")
+		config := c.getServerConfig("s0", disk)
+		config.FS = fullFS{isFull: &isFull, FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFull.Load() && (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))}
+		server, err := Start(config)
+		require.NoError(c, err)
+		c.servers["s0"] = server
+		w := c.newWorkload(1)
+		w.writeFor(time.Second)
+		c.waitUntilHealthy()
+
+		isFull.Store(true)
+		w.writeFor(15 * time.Second)
+		status := c.getStatus()
+		require.False(c, status.Healthy)
+		require.True(c, findNode(status, "s0").Up)
+		require.Equal(c, "its disk is full", findNode(status, "s0").Problem)
+
+		isFull.Store(false)
+		w.requireConvergence()
+	})
+}
+
+// fullFS reports no available space while isFull is set.
+type fullFS struct {
+	vfs.FS
+	isFull *atomic.Bool
+}
+
+func (f fullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if f.isFull.Load() {
+		return vfs.DiskUsage{TotalBytes: 1 << 30}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}, nil
 }
 
 // hangingFS blocks the data syncs of the log's files while isHung is set.

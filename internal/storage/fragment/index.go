@@ -9,7 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/blindfs/blindfs/internal/diskspace"
 )
 
 // The first byte of an index key selects its table.
@@ -30,7 +31,7 @@ func encodeIndexKey(table byte, key Key) []byte {
 
 func (s *Store) openIndex() (*pebble.DB, error) {
 	options := &pebble.Options{
-		FS:                 retryingFS{FS: s.options.FS, waitForSpace: s.waitForSpace},
+		FS:                 diskspace.NewRetryingFS(s.options.FS, s.waitForSpace),
 		Logger:             pebbleLogger{s.options.Logger},
 		FormatMajorVersion: pebble.FormatColumnarBlocks,
 		DisableWAL:         true,
@@ -123,40 +124,4 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 // Fatalf must not return: Pebble calls it when continuing could damage the index.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	panic("fragment index: " + fmt.Sprintf(format, arguments...))
-}
-
-// retryingFS makes Pebble wait for space on a full disk. Pebble itself repeats a failed flush without
-// a delay, and treats a failed manifest write as fatal. A sync is never retried.
-type retryingFS struct {
-	vfs.FS
-	// waitForSpace reports whether to repeat the operation that returned err.
-	waitForSpace func(err error) bool
-}
-
-func (f retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	for {
-		file, err := f.FS.Create(name, category)
-		if err == nil {
-			return retryingFile{File: file, waitForSpace: f.waitForSpace}, nil
-		}
-		if !f.waitForSpace(err) {
-			return nil, err
-		}
-	}
-}
-
-func (f retryingFS) Unwrap() vfs.FS { return f.FS }
-
-type retryingFile struct {
-	vfs.File
-	waitForSpace func(err error) bool
-}
-
-func (f retryingFile) Write(data []byte) (total int, err error) {
-	for {
-		count, err := f.File.Write(data[total:])
-		if total += count; err == nil || !f.waitForSpace(err) {
-			return total, err
-		}
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/diskspace"
 	"github.com/blindfs/blindfs/internal/segmentlog"
 )
 
@@ -66,7 +67,7 @@ func (s *Store) runReclaimer(ctx context.Context) error {
 		isComplete, err := s.runReclaimRound(ctx, false)
 		timeout = reclaimInterval - time.Since(start)
 		switch {
-		case isNoSpace(err):
+		case diskspace.IsExhausted(err):
 			s.noteDiskFull()
 		case err != nil:
 			return err
@@ -98,7 +99,7 @@ func (s *Store) runReclaimRound(ctx context.Context, isExhaustive bool) (isCompl
 	}
 	// Removal and erasure go on when the disk is too full to copy anything.
 	isComplete, compactionErr := s.compactSegments(ctx, policy, space.getAvailableBytes()/2)
-	if compactionErr != nil && !isNoSpace(compactionErr) {
+	if compactionErr != nil && !diskspace.IsExhausted(compactionErr) {
 		return false, compactionErr
 	}
 	if err := s.removeGarbage(ctx); err != nil {

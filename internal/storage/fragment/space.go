@@ -6,11 +6,11 @@ import (
 	"errors"
 	"io/fs"
 	"math"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/blindfs/blindfs/internal/diskspace"
 	"github.com/blindfs/blindfs/internal/errcode"
 )
 
@@ -79,14 +79,10 @@ func (s *Store) newNoSpaceError() error {
 		max(s.space.getAvailableBytes(), 0), s.space.reserveBytes)
 }
 
-func isNoSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
 // handleLogError returns the error for a put whose record has failed with err.
 func (s *Store) handleLogError(err error) error {
 	switch {
-	case isNoSpace(err):
+	case diskspace.IsExhausted(err):
 		s.noteDiskFull()
 		return errcode.New(errcode.NoSpace, "%v", err)
 	case errors.Is(err, errcode.Closed):
@@ -102,11 +98,8 @@ func (s *Store) noteDiskFull() {
 	s.space.isDiskFull = true
 }
 
-// waitForSpace reports whether an index write that has returned err should be repeated, after a delay.
-func (s *Store) waitForSpace(err error) bool {
-	if !isNoSpace(err) {
-		return false
-	}
+// waitForSpace reports whether an index write that lacked space should be repeated, after a delay.
+func (s *Store) waitForSpace() bool {
 	s.noteDiskFull()
 	return s.releaseBallast() == nil && sleep(s.ctx, spaceRefreshInterval) == nil
 }
@@ -156,7 +149,7 @@ func (s *Store) runSpaceMonitor(ctx context.Context) error {
 		}
 		if !time.Now().Before(nextCheck) {
 			nextCheck = time.Now().Add(spaceRefreshInterval)
-			if err := s.manageSpace(); isNoSpace(err) {
+			if err := s.manageSpace(); diskspace.IsExhausted(err) {
 				s.noteDiskFull()
 			} else if err != nil {
 				return err
@@ -171,7 +164,7 @@ func (s *Store) runSpaceMonitor(ctx context.Context) error {
 // manageSpace keeps the ballast while there is space, and frees space when there is little.
 func (s *Store) manageSpace() error {
 	space, logErr := s.getSpace(), s.log.Err()
-	if logErr != nil && !isNoSpace(logErr) {
+	if logErr != nil && !diskspace.IsExhausted(logErr) {
 		return logErr
 	}
 	if !space.isLow() && logErr == nil {

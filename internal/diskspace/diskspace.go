@@ -1,0 +1,78 @@
+// Package diskspace lets writers that cannot handle a full disk wait for space. Pebble repeats a failed
+// flush without a delay and treats a failed manifest write as fatal, and Raft cannot skip a record.
+//
+// A sync is never retried, because a failed one may have dropped the data.
+package diskspace
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// IsExhausted reports whether err is caused by a full file system or quota.
+func IsExhausted(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// NewRetryingFS returns a file system that calls waitForSpace when an operation lacks space, and repeats
+// the operation if that returns true.
+func NewRetryingFS(fs vfs.FS, waitForSpace func() bool) vfs.FS {
+	return &retryingFS{fs, waitForSpace} // Pebble compares file systems, and a function is not comparable.
+}
+
+type retrier func() bool
+
+func (waitForSpace retrier) runOperation(operation func() error) error {
+	for {
+		if err := operation(); !IsExhausted(err) || !waitForSpace() {
+			return err
+		}
+	}
+}
+
+func (r retrier) openFile(open func() (vfs.File, error)) (file vfs.File, err error) {
+	if err := r.runOperation(func() error { file, err = open(); return err }); err != nil {
+		return nil, err
+	}
+	return retryingFile{file, r}, nil
+}
+
+type retryingFS struct {
+	vfs.FS
+	retrier
+}
+
+func (f retryingFS) Unwrap() vfs.FS { return f.FS }
+
+func (f retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return f.openFile(func() (vfs.File, error) { return f.FS.Create(name, category) })
+}
+
+func (f retryingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.openFile(func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, options...) })
+}
+
+func (f retryingFS) Rename(oldName, newName string) error {
+	return f.runOperation(func() error { return f.FS.Rename(oldName, newName) })
+}
+
+type retryingFile struct {
+	vfs.File
+	retrier
+}
+
+func (f retryingFile) Write(data []byte) (total int, err error) {
+	err = f.runOperation(func() error {
+		count, err := f.File.Write(data[total:])
+		total += count
+		return err
+	})
+	return total, err
+}
+
+func (f retryingFile) WriteAt(data []byte, offset int64) (count int, err error) {
+	err = f.runOperation(func() error { count, err = f.File.WriteAt(data, offset); return err })
+	return count, err
+}
