@@ -15,6 +15,10 @@ const (
 	reclaimInterval = 10 * time.Second
 	// garbageDivisor sets the garbage that is tolerated at rest, as a fraction of the live data.
 	garbageDivisor = 4
+	// Rounds run every busyReclaimInterval while the puts of one reclaimInterval exceed 1/busyDivisor
+	// of the live data. See journal/steady-garbage.md.
+	busyReclaimInterval = 2 * time.Second
+	busyDivisor         = 64
 	// minGainDivisor sets the least garbage, as a fraction of a segment, that justifies copying it.
 	minGainDivisor = 32
 	// A segment is small if it has less than SegmentSize / smallSegmentDivisor bytes. Small segments
@@ -31,6 +35,27 @@ const (
 type reclaimer struct {
 	putBytes            int64 // space.putBytes at the previous round
 	compactedIndexBytes int64 // the index size after its last manual compaction, until the next change
+	roundTime           time.Time
+	interval            time.Duration // from the start of the previous round to that of the next
+}
+
+// planRound sets the interval until the next round, and returns the garbage that this one may leave and
+// the bytes put per reclaimInterval. It aims at a log of at most 1.5 times the live data.
+func (r *reclaimer) planRound(usedBytes, putBytes int64) (toleratedBytes, recentBytes int64) {
+	elapsed := max(time.Since(r.roundTime), busyReclaimInterval)
+	recentBytes = int64(float64(putBytes-r.putBytes) * max(reclaimInterval.Seconds()/elapsed.Seconds(), 1))
+	r.putBytes, r.roundTime, r.interval = putBytes, time.Now(), reclaimInterval
+	toleratedBytes = usedBytes / garbageDivisor
+	if recentBytes > toleratedBytes {
+		// At this rate the superseded blocks that await deletion put the aim out of reach. Recent blocks
+		// are the likeliest to be superseded, so waiting a round avoids copying them.
+		return toleratedBytes + recentBytes, recentBytes
+	}
+	if recentBytes > usedBytes/busyDivisor {
+		r.interval = busyReclaimInterval
+	}
+	// Blocks that await deletion count as used here. They are about half of recentBytes.
+	return toleratedBytes - recentBytes/2, recentBytes
 }
 
 // candidate is a segment with its usage.
@@ -65,7 +90,9 @@ func (s *Store) runReclaimer(ctx context.Context) error {
 		}
 		start := time.Now()
 		isComplete, err := s.runReclaimRound(ctx, false)
-		timeout = reclaimInterval - time.Since(start)
+		s.reclaimLock.acquire()
+		timeout = s.reclaimer.interval - time.Since(start)
+		s.reclaimLock.release()
 		switch {
 		case diskspace.IsExhausted(err):
 			s.noteDiskFull()
@@ -83,14 +110,12 @@ func (s *Store) runReclaimRound(ctx context.Context, isExhaustive bool) (isCompl
 	s.reclaimLock.acquire()
 	defer s.reclaimLock.release()
 	space := s.getSpace()
-	recentBytes := space.putBytes - s.reclaimer.putBytes
-	s.reclaimer.putBytes = space.putBytes
+	s.mutex.Lock()
+	toleratedBytes, recentBytes := s.reclaimer.planRound(s.counters.usedBytes, space.putBytes)
+	s.mutex.Unlock()
 	policy := reclaimPolicy{isExhaustive: isExhaustive}
 	if !isExhaustive && !space.isLow() {
-		// Recent blocks are the likeliest to be superseded, so waiting a round avoids copying them.
-		s.mutex.Lock()
-		policy.toleratedBytes = s.counters.usedBytes/garbageDivisor + recentBytes
-		s.mutex.Unlock()
+		policy.toleratedBytes = toleratedBytes
 	}
 
 	// Spares that a whole round has not used are surplus, and they hold deleted blocks.
