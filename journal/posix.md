@@ -87,6 +87,8 @@ Each has a test that failed before the fix.
 | A mount that cannot trace its caller ran the kernel's truncate | The same loss, with the mount in its own PID namespace | See below. |
 | After `flock 9`, a shell that had lost its lock could still change other files | `unlink` succeeded after the lock had passed on | The lock belongs to the process that opened the descriptor. |
 | `put` extended its file by 1 GiB ahead of the data, which counts toward a quota | 12 MiB did not fit into an empty volume with 13 MiB | It extends by 32 MiB, or exactly if that is refused. The effect on throughput was not measured. |
+| A rekey changed the modification time of a file that had never been written | It went back by the age of the spare contents | Generations that only reseal do not count as writes. |
+| An append of exactly 4 MiB was committed directly, and the other sizes with its block count were queued | Servers could tell that size from its neighbors | The threshold is a block count. |
 
 Options for a truncate whose caller is unknown, after a failed write:
 

@@ -52,8 +52,8 @@ type readAhead struct {
 
 func (r *readAhead) readAt(ctx context.Context, window []byte, offset int64) (int, error) {
 	if offset >= 0 && offset < format.MaxFileSize && len(window) > 0 && r.isBusy.CompareAndSwap(false, true) {
-		byteCount, isServed := r.serve(ctx, window, offset)
-		r.release()
+		byteCount, isServed := r.readChunks(ctx, window, offset)
+		r.endRead()
 		if isServed {
 			return byteCount, nil
 		}
@@ -61,8 +61,8 @@ func (r *readAhead) readAt(ctx context.Context, window []byte, offset int64) (in
 	return r.volume.ReadAt(ctx, r.id, window, offset)
 }
 
-// serve fills window from the chunks if it can. The direct read that follows otherwise reports any error.
-func (r *readAhead) serve(ctx context.Context, window []byte, offset int64) (byteCount int, isServed bool) {
+// readChunks fills window from the chunks if it can. The direct read that follows otherwise reports any error.
+func (r *readAhead) readChunks(ctx context.Context, window []byte, offset int64) (byteCount int, isServed bool) {
 	first, last := uint64(offset)/format.BlockSize, (uint64(offset)+uint64(len(window))-1)/format.BlockSize
 	if first != r.lastBlock && first != r.lastBlock+1 {
 		r.restart(first)
@@ -153,8 +153,8 @@ func (r *readAhead) restart(block uint64) {
 	r.startBlock, r.lastBlock = block, block
 }
 
-// release ends the turn of a read.
-func (r *readAhead) release() {
+// endRead clears isBusy and restarts the expiry timer.
+func (r *readAhead) endRead() {
 	if len(r.chunks) > 0 {
 		r.expiry.Reset(chunkLifetime)
 	}

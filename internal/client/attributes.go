@@ -152,7 +152,7 @@ func (o openedInode) buildInfo(contents ContentInfo) Info {
 		copy(info.Parent[:], inode.Parent)
 		info.LinkCount = 2 + inode.SubdirectoryCount
 	}
-	if inode.Type == wire.Inode_FILE && contents.Generation == 1 {
+	if inode.Type == wire.Inode_FILE && contents.Generation-contents.resealCount == 1 {
 		info.ModifyTime = time.Unix(0, inode.CreateTimeNs) // The contents may be those of a spare file.
 	}
 	if contents.CommitTime.After(info.ChangeTime) {

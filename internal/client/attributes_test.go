@@ -79,3 +79,23 @@ func TestConcurrentExtendedAttributesAreAllKept(t *testing.T) {
 		require.Equal(t, expected, actual)
 	})
 }
+
+func TestRekeyKeepsTheModifyTimeOfANewFile(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, v := t.Context(), cluster.OpenVolume("client")
+		v.EnableSpareFiles()
+		createFile(t, v, nil)
+		time.Sleep(time.Second)
+		file := createFile(t, v, nil) // Its contents are a second older than its inode.
+		before, err := v.Stat(ctx, file)
+		require.NoError(t, err)
+
+		require.NoError(t, cluster.Dial("administrator", nil).RotateKey(ctx, simcluster.VolumeName))
+		_, err = v.Rekey(ctx, &client.RekeyProgress{})
+		require.NoError(t, err)
+		after, err := v.Stat(ctx, file)
+		require.NoError(t, err)
+		require.Greater(t, after.Generation, before.Generation)
+		require.Equal(t, before.ModifyTime, after.ModifyTime)
+	})
+}

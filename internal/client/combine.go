@@ -26,7 +26,7 @@ func (t *transaction) applyQueued(ctx context.Context) ([]byte, error) {
 			t.file.isShared.Store(true)
 			return reply.SealedResult, nil
 		case reply.Grant != nil:
-			if result, err := t.combine(ctx, reply.Grant); err != nil || result.isApplied {
+			if result, err := t.combineBatch(ctx, reply.Grant); err != nil || result.isApplied {
 				return result.sealedResult, err
 			}
 		}
@@ -59,8 +59,8 @@ func (t *transaction) submit(ctx context.Context) (*wire.SubmitResponse, error) 
 	return metaclient.Call(ctx, meta, f.shard, wire.Submit, request)
 }
 
-// combine applies the client's own mutations and a grant's batch in one commit.
-func (t *transaction) combine(ctx context.Context, grant *wire.Grant) (result outcome, err error) {
+// combineBatch applies the client's own mutations and a grant's batch in one commit.
+func (t *transaction) combineBatch(ctx context.Context, grant *wire.Grant) (result outcome, err error) {
 	t.lease = t.file.holdLease(grant.Lease)
 	defer func() {
 		t.lease.stop(err != nil)
@@ -81,7 +81,7 @@ func (t *transaction) combine(ctx context.Context, grant *wire.Grant) (result ou
 	if err != nil {
 		return outcome{}, err
 	}
-	result, err = t.attempt(ctx, start, queued)
+	result, err = t.attemptCommit(ctx, start, queued)
 	if errcode.GetCode(err) == errcode.NoSpace && len(grant.Batch) > 0 {
 		// Alone, the mutation may fit the quota, and a truncate may use the space reserve.
 		t.isSolo = true

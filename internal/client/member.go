@@ -21,8 +21,8 @@ import (
 // maxMemberAttempts bounds how often a change of members yields to concurrent ones.
 const maxMemberAttempts = 32
 
-// administer calls change with the current keyring of a volume, and again after each conflict.
-func (c *Client) administer(ctx context.Context, volume string, change func(*keyring.Keyring) error) (err error) {
+// changeKeyring calls change with the current keyring of a volume, and again after each conflict.
+func (c *Client) changeKeyring(ctx context.Context, volume string, change func(*keyring.Keyring) error) (err error) {
 	for range maxMemberAttempts {
 		var current *keyring.Keyring
 		if current, err = c.OpenKeyring(ctx, volume); err != nil {
@@ -40,7 +40,7 @@ func (c *Client) administer(ctx context.Context, volume string, change func(*key
 
 // Invite creates an invitation for one device. The caller adds the cluster's authority to the result.
 func (c *Client) Invite(ctx context.Context, volume, memberName string, role wire.Role, lifetime time.Duration) (secret *wire.InvitationSecret, err error) {
-	err = c.administer(ctx, volume, func(current *keyring.Keyring) (err error) {
+	err = c.changeKeyring(ctx, volume, func(current *keyring.Keyring) (err error) {
 		var invitation *wire.Invitation
 		if invitation, secret, err = current.Invite(memberName, role, time.Now().Add(lifetime)); err != nil {
 			return err
@@ -72,7 +72,7 @@ func (c *Client) Approve(ctx context.Context, volume, memberName string, fingerp
 	matches := func(device keyring.Device) bool {
 		return device.MemberName == memberName && device.Fingerprint() == fingerprint
 	}
-	err = c.administer(ctx, volume, func(current *keyring.Keyring) error {
+	err = c.changeKeyring(ctx, volume, func(current *keyring.Keyring) error {
 		applicants, err := c.listApplicants(ctx, current, memberName)
 		if err != nil {
 			return err
@@ -99,7 +99,7 @@ func (c *Client) Approve(ctx context.Context, volume, memberName string, fingerp
 
 // AddDevices admits devices whose identities the caller holds.
 func (c *Client) AddDevices(ctx context.Context, volume string, devices ...keyring.Device) error {
-	return c.administer(ctx, volume, func(current *keyring.Keyring) error { return c.addDevices(ctx, current, devices) })
+	return c.changeKeyring(ctx, volume, func(current *keyring.Keyring) error { return c.addDevices(ctx, current, devices) })
 }
 
 func (c *Client) addDevices(ctx context.Context, current *keyring.Keyring, devices []keyring.Device) error {
@@ -134,7 +134,7 @@ func sendInBatches(ctx context.Context, devices []keyring.Device, send func(cont
 
 // ListMembers returns the authenticated devices of a volume, and its open invitations.
 func (c *Client) ListMembers(ctx context.Context, volume string) (devices []keyring.Device, applicants []keyring.Applicant, err error) {
-	err = c.administer(ctx, volume, func(current *keyring.Keyring) (err error) {
+	err = c.changeKeyring(ctx, volume, func(current *keyring.Keyring) (err error) {
 		if current, devices, err = c.listDevices(ctx, volume, current, false); err == nil {
 			applicants, err = c.listApplicants(ctx, current, "")
 		}
@@ -188,7 +188,7 @@ func (c *Client) listDevices(ctx context.Context, volume string, known *keyring.
 func (c *Client) Revoke(ctx context.Context, volume, memberName, device string) error {
 	hadInvitations := false
 	if device == "" {
-		err := c.administer(ctx, volume, func(current *keyring.Keyring) error {
+		err := c.changeKeyring(ctx, volume, func(current *keyring.Keyring) error {
 			applicants, err := c.listApplicants(ctx, current, memberName)
 			if hadInvitations = len(applicants) > 0; hadInvitations {
 				_, err = callCluster(ctx, c, wire.CancelInvitations, &wire.InvitationQuery{Volume: current.VolumeID(), MemberName: memberName})
@@ -241,7 +241,7 @@ func (c *Client) startEpoch(ctx context.Context, volume string, check func([]key
 	var rotation keyring.Rotation
 	var stagedFor *keyring.Keyring
 	var isStaged map[keyring.VerifyingKey]bool
-	return c.administer(ctx, volume, func(known *keyring.Keyring) error {
+	return c.changeKeyring(ctx, volume, func(known *keyring.Keyring) error {
 		current, devices, err := c.listDevices(ctx, volume, known, true)
 		if err != nil {
 			return err

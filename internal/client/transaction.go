@@ -83,7 +83,7 @@ func (t *transaction) apply(ctx context.Context) (sealedResult []byte, err error
 		return nil, err
 	}
 	if start != nil {
-		if result, err := t.attempt(ctx, start, nil); err != nil || result.isApplied {
+		if result, err := t.attemptCommit(ctx, start, nil); err != nil || result.isApplied {
 			return result.sealedResult, err
 		}
 		t.file.isShared.Store(true)
@@ -109,9 +109,9 @@ func (t *transaction) selectBase(ctx context.Context) (*base, error) {
 	return t.file.loadBase(ctx, t.mutations, nil)
 }
 
-// attempt applies the client's own mutations and then the queued ones of others to start, uploads the
+// attemptCommit applies the client's mutations and then the queued ones of others to start, uploads the
 // result and commits it.
-func (t *transaction) attempt(ctx context.Context, start *base, queued []mutation) (outcome, error) {
+func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []mutation) (outcome, error) {
 	for {
 		keys, result := t.file.getKeys(), newDraft(start)
 		request, err := t.prepareCommit(keys, result, queued)

@@ -16,7 +16,7 @@ type nameSet struct {
 	words  [64]atomic.Uint64
 }
 
-func (s *nameSet) locate(name string) (word *atomic.Uint64, mask uint64) {
+func (s *nameSet) findBit(name string) (word *atomic.Uint64, mask uint64) {
 	hash := crc32.ChecksumIEEE([]byte(name))
 	return &s.words[hash/64%uint32(len(s.words))], 1 << (hash % 64)
 }
@@ -24,7 +24,7 @@ func (s *nameSet) locate(name string) (word *atomic.Uint64, mask uint64) {
 // allowName precedes every request that can give the directory n an entry called name, or reveal one.
 func (n *node) allowName(name string) {
 	if names := n.possibleNames.Load(); names != nil {
-		word, mask := names.locate(name)
+		word, mask := names.findBit(name)
 		word.Or(mask)
 	}
 }
@@ -35,7 +35,7 @@ func (n *node) getAbsenceTimeout(name string) time.Duration {
 	if names == nil || len(name) > seal.MaxNameLength {
 		return 0
 	}
-	if word, mask := names.locate(name); word.Load()&mask != 0 {
+	if word, mask := names.findBit(name); word.Load()&mask != 0 {
 		return 0
 	}
 	return time.Until(names.expiry)

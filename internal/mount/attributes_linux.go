@@ -82,7 +82,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
 		info, err := f.volume.Stat(ctx, n.id)
 		if err == nil {
-			n.report(info, &out.Attr)
+			n.recordAttributes(info, &out.Attr)
 			out.SetTimeout(f.options.CacheTimeout)
 		}
 		return err
@@ -116,7 +116,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 			info, err = f.volume.Stat(ctx, n.id)
 		}
 		if err == nil {
-			n.report(info, &out.Attr)
+			n.recordAttributes(info, &out.Attr)
 		}
 		return err
 	})
@@ -165,7 +165,7 @@ func (f *fileSystem) clearSetID(ctx context.Context, n *node) error {
 		info, err = f.volume.SetAttributes(ctx, n.id, client.AttributeChange{Mode: new(removeSetID(info.Mode))})
 	}
 	if err == nil {
-		n.report(info, new(fuse.Attr))
+		n.recordAttributes(info, new(fuse.Attr))
 	}
 	return err
 }

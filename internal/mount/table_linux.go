@@ -40,8 +40,8 @@ type nodeAttributes struct {
 	encoded fuse.Attr
 }
 
-// report fills out from info, which describes n.
-func (n *node) report(info client.Info, out *fuse.Attr) {
+// recordAttributes fills out from info, which describes n.
+func (n *node) recordAttributes(info client.Info, out *fuse.Attr) {
 	*out = encodeAttributes(info)
 	n.lastSeen.Store(&nodeAttributes{mode: info.Mode, gid: info.GID, parent: info.Parent, encoded: *out})
 	n.lastSeenSize.Store(out.Size)
@@ -87,7 +87,7 @@ func (t *nodeTable) add(info client.Info, out *fuse.EntryOut) {
 	}
 	n.lookupCount++
 	out.NodeId = n.nodeID
-	n.report(info, &out.Attr)
+	n.recordAttributes(info, &out.Attr)
 }
 
 func (t *nodeTable) forget(nodeID, lookupCount uint64) {
