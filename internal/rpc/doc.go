@@ -20,6 +20,7 @@
 //
 //   - Sending never blocks. A frame is queued, or the call fails with Overloaded.
 //   - Sizes, roles and in-flight limits are checked on the header, before the payload is allocated.
+//     The elements of a client's request are counted before it is decoded.
 //   - A request is sent at most once; retrying is the caller's job. Overloaded means that it was not
 //     executed, and Unavailable that it may have been.
 //   - A call may take any time, but a server that answers no ping loses its connection.

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"runtime/debug"
 	"slices"
@@ -166,8 +167,8 @@ func (call *serverCall) readPayload(reader *frameReader) ([]byte, error) {
 func (call *serverCall) dispatch(payload []byte) {
 	defer call.recoverPanic()
 	request := call.handler.newRequest()
-	if err := request.UnmarshalVTUnsafe(payload); err != nil {
-		call.reply(nil, errcode.New(errcode.InvalidArgument, "decode %s request: %v", call.handler.name, err))
+	if err := decodeRequest(call.conn.peer, payload, request); err != nil {
+		call.reply(nil, fmt.Errorf("decode %s request: %w", call.handler.name, err))
 		return
 	}
 	if observer := call.conn.observer; observer != nil {

@@ -19,6 +19,8 @@ const (
 	maxFragmentSize = format.FragmentBlocks * format.SealedBlockSize
 	// maxDeferredBytes bounds the puts that wait for a newer map.
 	maxDeferredBytes = 64 << 20
+	// maxReadBytes bounds the buffers of the gets that read from the disk. Further gets wait.
+	maxReadBytes = 64 << 20
 	// maxInlineBlocks bounds the time for which a get delays the later requests of its connection.
 	maxInlineBlocks = 16
 )
@@ -110,10 +112,14 @@ func (s *Server) handleGet(_ rpc.Peer, request *wire.GetRequest, reply func(*wir
 	}
 	s.tasks.Go(func() {
 		current, err := s.getAssignment(s.ctx)
+		if err == nil {
+			err = s.readBytes.Acquire(s.ctx, int64(size))
+		}
 		if err != nil {
 			reply(nil, err)
 			return
 		}
+		defer s.readBytes.Release(int64(size))
 		response := getResponseBuffer(size)
 		defer responseBuffers.Put(response)
 		reply(response, readRanges(current, request.Ranges, response.SealedBlocks, s.store.Read))

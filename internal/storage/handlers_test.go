@@ -3,10 +3,14 @@ package storage
 import (
 	"maps"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/blindfs/blindfs/internal/errcode"
@@ -140,5 +144,42 @@ func FuzzParseRange(f *testing.F) {
 			require.Less(t, r.Group, uint32(testGroupCount))
 			require.Equal(t, r, blockSet{key: r.Key(), blocks: r.Blocks()}.getSpan())
 		}
+	})
+}
+
+// A get of a few bytes asks for a buffer of 1 MiB, and a slow disk lets thousands of them accumulate.
+func TestTrapGetsOnSlowDiskHoldBoundedMemory(t *testing.T) {
+	runCluster(t, 3, nil, func(c *testCluster) {
+		var isSlow atomic.Bool
+		var readCount atomic.Int64
+		disk := c.crashServer("s0")
+		config := c.getServerConfig("s0", disk)
+		config.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "/log/") && isSlow.Load() {
+				readCount.Add(1)
+				time.Sleep(time.Second)
+			}
+			return nil
+		}))
+		server, err := Start(config)
+		require.NoError(c, err)
+		c.servers["s0"] = server
+		put := c.newPut(c.createFile(0), 0, format.FragmentBlocks)
+		c.putOn(put, "s0")
+
+		const maxGetCount = maxReadBytes / maxFragmentSize
+		isSlow.Store(true)
+		var gets errgroup.Group
+		for range maxGetCount + 8 {
+			gets.Go(func() error {
+				_, err := wire.Get.Call(c.Context(), c.pool, "s0:1", &wire.GetRequest{Ranges: []*wire.FragmentRange{put.Range}})
+				return err
+			})
+		}
+		time.Sleep(time.Second / 2)
+		concurrentCount := readCount.Load()
+		isSlow.Store(false)
+		require.NoError(c, gets.Wait())
+		require.EqualValues(c, maxGetCount, concurrentCount)
 	})
 }

@@ -69,6 +69,7 @@ type Server struct {
 	activePuts    atomic.Int64
 	stalls        stallDetector
 	deferredBytes *semaphore.Weighted
+	readBytes     *semaphore.Weighted
 	fetchBytes    *semaphore.Weighted
 	fetchRate     *rate.Limiter
 	damageLock    *semaphore.Weighted
@@ -101,6 +102,7 @@ func Start(config Config) (*Server, error) {
 		groups:         groupTable{reconcileInterval: config.ReconcileInterval, retryInterval: config.PollInterval},
 		deletions:      deletionQueue{applyLock: semaphore.NewWeighted(1)},
 		deferredBytes:  semaphore.NewWeighted(maxDeferredBytes),
+		readBytes:      semaphore.NewWeighted(maxReadBytes),
 		fetchBytes:     semaphore.NewWeighted(maxFetchBytes),
 		fetchRate:      rate.NewLimiter(rate.Limit(config.RepairBytesPerSecond), maxFragmentSize),
 		damageLock:     semaphore.NewWeighted(1),

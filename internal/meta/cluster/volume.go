@@ -57,7 +57,7 @@ func validateVolume(volume *wire.Volume) error {
 	case volume.SizeVT() > MaxVolumeSize:
 		return errcode.New(errcode.TooLarge, "the record of volume %q has %d bytes, limit %d", volume.Name, volume.SizeVT(), MaxVolumeSize)
 	}
-	return nil
+	return validateToken("key_commitment", volume.KeyCommitment)
 }
 
 func encodeVolumeKey(name string) []byte {
