@@ -8,12 +8,15 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/errcode"
@@ -206,19 +209,38 @@ func TestEveryMethodEnforcesRoleAndSession(t *testing.T) {
 	})
 }
 
-func TestTableCoversEveryClientMethod(t *testing.T) {
+// clientMethod is the declaration of a method that clients may call.
+type clientMethod struct {
+	id          uint16
+	name        string
+	serverRole  rpc.Role
+	requestType protoreflect.MessageType
+}
+
+// listClientMethods reads the source of package wire, so that no new method is overlooked.
+func listClientMethods(t testing.TB) (methods []clientMethod) {
 	paths, err := filepath.Glob("../wire/*.go")
 	require.NoError(t, err)
-	declaration := regexp.MustCompile(`rpc\.NewMethod\[.*\]\(\d+, "(\w+)", (.*)\)`)
-	declared, probed := map[string]bool{}, map[string]bool{}
+	declaration := regexp.MustCompile(`rpc\.NewMethod\[(\w+), \w+\]\((\d+), "(\w+)", rpc\.Role(\w+),.*RoleClient`)
+	packageName := new(wire.Empty).ProtoReflect().Descriptor().FullName().Parent()
 	for _, path := range paths {
 		source, err := os.ReadFile(path)
 		require.NoError(t, err)
 		for _, match := range declaration.FindAllStringSubmatch(string(source), -1) {
-			if strings.Contains(match[2], "RoleClient") {
-				declared[match[1]] = true
-			}
+			requestType, typeErr := protoregistry.GlobalTypes.FindMessageByName(packageName.Append(protoreflect.Name(match[1])))
+			id, idErr := strconv.ParseUint(match[2], 10, 16)
+			serverRole, roleErr := rpc.ParseRole(strings.ToLower(match[4]))
+			require.NoError(t, errors.Join(typeErr, idErr, roleErr))
+			methods = append(methods, clientMethod{uint16(id), match[3], serverRole, requestType})
 		}
+	}
+	return methods
+}
+
+func TestTableCoversEveryClientMethod(t *testing.T) {
+	declared, probed := map[string]bool{}, map[string]bool{}
+	for _, method := range listClientMethods(t) {
+		declared[method.name] = true
 	}
 	for _, p := range listProbes(1) {
 		probed[p.methodName] = true
