@@ -23,6 +23,7 @@ type Change struct {
 	Blocks Bitmap
 	// Operation, unless it is zero, restricts the change to blocks that are still unconfirmed and
 	// belong to it. Another operation may have put them again since they were found to be garbage.
+	// The other blocks become unconfirmed, because their confirmation may be the older finding.
 	Operation Operation
 }
 
@@ -51,13 +52,15 @@ func (s *Store) applyChange(change Change) (missing Bitmap, err error) {
 	if err != nil {
 		return Bitmap{}, err
 	}
-	if change.Operation != (Operation{}) {
-		if change.Operation != previous.operation {
-			return Bitmap{}, nil
-		}
-		change.Blocks = change.Blocks.And(previous.unconfirmed)
-	}
 	next, live := previous, previous.getLive()
+	var spared Bitmap
+	if change.Operation != (Operation{}) {
+		var owned Bitmap
+		if change.Operation == previous.operation {
+			owned = previous.unconfirmed
+		}
+		change.Blocks, spared = change.Blocks.And(owned), change.Blocks.And(live).AndNot(owned)
+	}
 	switch change.Kind {
 	case Confirm:
 		next.unconfirmed = next.unconfirmed.AndNot(change.Blocks)
@@ -72,6 +75,10 @@ func (s *Store) applyChange(change Change) (missing Bitmap, err error) {
 	default:
 		return Bitmap{}, errcode.New(errcode.InvalidArgument, "change of %v has unknown kind %d", change.Key, change.Kind)
 	}
+	if !spared.IsEmpty() && next.unconfirmed.IsEmpty() {
+		next.operation, next.putTime = Operation{}, s.options.WallClock().UnixNano()
+	}
+	next.unconfirmed = next.unconfirmed.Or(spared)
 	if next.unconfirmed != previous.unconfirmed || next.damaged != previous.damaged || next.getLive() != live {
 		s.setEntry(change.Key, &previous, &next)
 	}

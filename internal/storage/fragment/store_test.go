@@ -420,3 +420,18 @@ func TestPutsResumeAfterENOSPC(t *testing.T) {
 		require.EqualValues(t, 3, s.GetStats().FragmentCount)
 	})
 }
+
+func TestDeletionOfOperationLeavesConfirmedBlocksToBeResolvedAgain(t *testing.T) {
+	s, r := openStore(t, vfs.NewMem()), newRange(1, 0, 2)
+	mustPut(t, s, r)
+	confirmed := NewBitmap(0, 1)
+	_, err := s.Apply([]Change{
+		{Kind: Erase, Key: r.Key(), Blocks: r.Blocks(), Operation: Operation{Session: testOperation.Session + 1}},
+		{Kind: Confirm, Key: r.Key(), Blocks: confirmed},
+		{Kind: Erase, Key: r.Key(), Blocks: r.Blocks(), Operation: testOperation},
+	})
+	require.NoError(t, err)
+	info, err := s.GetInfo(r.Key())
+	require.NoError(t, err)
+	require.Equal(t, Info{Key: r.Key(), Live: confirmed, Unconfirmed: confirmed, PutTime: info.PutTime}, info)
+}
