@@ -80,7 +80,7 @@ func (g *Gate) Run(ctx context.Context) {
 	ticker := time.NewTicker(refreshInterval)
 	defer ticker.Stop()
 	for {
-		if _, err := g.read(ctx, &wire.ReadAccessRequest{}); err != nil {
+		if _, err := g.readFacts(ctx, &wire.ReadAccessRequest{}); err != nil {
 			g.logger.Debug("access log refresh failed", "error", err)
 		}
 		select {
@@ -93,7 +93,7 @@ func (g *Gate) Run(ctx context.Context) {
 
 // HandleRefresh returns once the gate enforces every change that was committed before the call.
 func (g *Gate) HandleRefresh(ctx context.Context, _ rpc.Peer, _ *wire.Empty) (*wire.Empty, error) {
-	_, err := g.read(ctx, &wire.ReadAccessRequest{})
+	_, err := g.readFacts(ctx, &wire.ReadAccessRequest{})
 	return &wire.Empty{}, err
 }
 
@@ -104,7 +104,7 @@ func (g *Gate) CheckRequest(caller rpc.Peer, methodName string, request rpc.Mess
 		return nil, errcode.New(errcode.PermissionDenied, "method %s has no access rule", methodName)
 	}
 	requirement := r.getRequirement(request)
-	if isDecided, err := g.check(caller, requirement, nil); isDecided {
+	if isDecided, err := g.checkRequirement(caller, requirement, nil); isDecided {
 		return nil, err
 	}
 	return g.deferDecision(caller, requirement), nil
@@ -117,27 +117,27 @@ func (g *Gate) deferDecision(caller rpc.Peer, requirement Requirement) func(cont
 
 // Authorize returns nil if the client meets requirement. It blocks only on a cache miss.
 func (g *Gate) Authorize(ctx context.Context, caller rpc.Peer, requirement Requirement) error {
-	if isDecided, err := g.check(caller, requirement, nil); isDecided {
+	if isDecided, err := g.checkRequirement(caller, requirement, nil); isDecided {
 		return err
 	}
 	query := &wire.ReadAccessRequest{Volume: requirement.Volume, Session: requirement.Session}
 	if caller.IsMember {
 		query.Principal = caller.Name
 	}
-	answer, err := g.read(ctx, query)
+	answer, err := g.readFacts(ctx, query)
 	if err != nil {
 		return err
 	}
-	_, err = g.check(caller, requirement, answer)
+	_, err = g.checkRequirement(caller, requirement, answer)
 	return err
 }
 
-// check decides from answer or, if that is nil, from the cache if it can.
-func (g *Gate) check(caller rpc.Peer, r Requirement, answer *wire.ReadAccessResponse) (isDecided bool, err error) {
+// checkRequirement decides from answer or, if that is nil, from the cache if it can.
+func (g *Gate) checkRequirement(caller rpc.Peer, r Requirement, answer *wire.ReadAccessResponse) (isDecided bool, err error) {
 	switch {
 	case r.Scope == ScopeNone || caller.IsMember && r.Scope <= ScopeCluster:
 		return true, errcode.New(errcode.PermissionDenied, "the request is for administrators of the cluster only")
-	case !caller.IsMember && contains(&g.revokedAdministrators, caller.Name):
+	case !caller.IsMember && containsKey(&g.revokedAdministrators, caller.Name):
 		return true, errcode.New(errcode.PermissionDenied, "the certificate of administrator %q is revoked", caller.Name)
 	case r.Scope == ScopeRescue:
 		return true, nil
@@ -148,17 +148,17 @@ func (g *Gate) check(caller rpc.Peer, r Requirement, answer *wire.ReadAccessResp
 		if cached.SessionOwner = &owner; !g.loadCached(caller, r, &cached) {
 			return false, nil
 		}
-		return true, decide(caller, r, &cached)
+		return true, decideRequest(caller, r, &cached)
 	}
-	return true, decide(caller, r, answer)
+	return true, decideRequest(caller, r, answer)
 }
 
-func contains(set *sync.Map, key string) bool {
+func containsKey(set *sync.Map, key string) bool {
 	_, ok := set.Load(key)
 	return ok
 }
 
-func load[Key comparable, Value any](facts *sync.Map, key Key, value *Value) bool {
+func loadFact[Key comparable, Value any](facts *sync.Map, key Key, value *Value) bool {
 	found, ok := facts.Load(key)
 	if ok {
 		*value = found.(Value)
@@ -166,7 +166,7 @@ func load[Key comparable, Value any](facts *sync.Map, key Key, value *Value) boo
 	return ok
 }
 
-// loadCached fills in the facts that decide needs, and reports whether the cache has them all.
+// loadCached fills in the facts that decideRequest needs, and reports whether the cache has them all.
 func (g *Gate) loadCached(caller rpc.Peer, r Requirement, facts *wire.ReadAccessResponse) bool {
 	needsRole := caller.IsMember && r.Scope != ScopeAny
 	leaseEnd := time.Duration(g.leaseEnd.Load())
@@ -174,12 +174,12 @@ func (g *Gate) loadCached(caller rpc.Peer, r Requirement, facts *wire.ReadAccess
 		return false
 	}
 	facts.Enrolled = true
-	return (!needsRole || load(&g.roles, membership{caller.Name, r.Volume}, &facts.Role)) &&
-		(!r.HasCiphertext || load(&g.keyEpochs, r.Volume, &facts.KeyEpoch)) &&
-		(r.Session == 0 || load(&g.sessionOwners, r.Session, facts.SessionOwner))
+	return (!needsRole || loadFact(&g.roles, membership{caller.Name, r.Volume}, &facts.Role)) &&
+		(!r.HasCiphertext || loadFact(&g.keyEpochs, r.Volume, &facts.KeyEpoch)) &&
+		(r.Session == 0 || loadFact(&g.sessionOwners, r.Session, facts.SessionOwner))
 }
 
-func decide(caller rpc.Peer, r Requirement, facts *wire.ReadAccessResponse) error {
+func decideRequest(caller rpc.Peer, r Requirement, facts *wire.ReadAccessResponse) error {
 	switch {
 	case caller.IsMember && r.Scope == ScopeEnrolled && !facts.Enrolled:
 		return errcode.New(errcode.PermissionDenied, "this device is a member of no volume: it is not approved yet, or it was revoked")
@@ -205,8 +205,8 @@ func NewRoleError(volume string, actual, expected wire.Role) error {
 	return errcode.New(errcode.PermissionDenied, "this device has role %s in volume %s, expected %s", chain.FormatRole(actual), volume, chain.FormatRole(expected))
 }
 
-// read asks the source until an answer reaches the end of the log.
-func (g *Gate) read(ctx context.Context, query *wire.ReadAccessRequest) (*wire.ReadAccessResponse, error) {
+// readFacts asks the source until an answer reaches the end of the log.
+func (g *Gate) readFacts(ctx context.Context, query *wire.ReadAccessRequest) (*wire.ReadAccessResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, LeaseTimeout)
 	defer cancel()
 	for {
@@ -216,14 +216,14 @@ func (g *Gate) read(ctx context.Context, query *wire.ReadAccessRequest) (*wire.R
 		if err != nil {
 			return nil, errcode.New(errcode.Unavailable, "read access rights: %v", err)
 		}
-		if g.record(query, answer, leaseEnd) {
+		if g.recordAnswer(query, answer, leaseEnd) {
 			return answer, nil
 		}
 	}
 }
 
-// record applies an answer, and reports whether it is current as far as the gate knows.
-func (g *Gate) record(query *wire.ReadAccessRequest, answer *wire.ReadAccessResponse, leaseEnd time.Duration) (isCurrent bool) {
+// recordAnswer applies an answer, and reports whether it is current as far as the gate knows.
+func (g *Gate) recordAnswer(query *wire.ReadAccessRequest, answer *wire.ReadAccessResponse, leaseEnd time.Duration) (isCurrent bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if answer.Version < query.AfterVersion {

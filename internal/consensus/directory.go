@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/blindfs/blindfs/internal/disk"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/wire"
 )
@@ -29,7 +30,7 @@ func Initialize(fs vfs.FS, directory string, members []Member) error {
 			return errcode.New(errcode.Exists, "directory %s already belongs to a metadata server", directory)
 		}
 	}
-	if err := createDirectory(fs, directory); err != nil {
+	if err := disk.CreateDirectory(fs, directory); err != nil {
 		return err
 	}
 	return writeMembershipFile(fs, directory, listNames(members), nil)
@@ -60,40 +61,6 @@ func readMembershipFile(fs vfs.FS, directory string) (*wire.MembershipFile, erro
 }
 
 func writeMembershipFile(fs vfs.FS, directory string, names []string, replacements *wire.Replacements) error {
-	path := fs.PathJoin(directory, membershipFileName)
-	file, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(mustMarshal(&wire.MembershipFile{FormatVersion: formatVersion, Names: names, Replacements: replacements}))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := fs.Rename(path+".new", path); err != nil {
-		return err
-	}
-	return syncDirectory(fs, directory)
-}
-
-// createDirectory durably creates directory and its missing ancestors.
-func createDirectory(fs vfs.FS, directory string) error {
-	parent := fs.PathDir(directory)
-	if _, err := fs.Stat(directory); err == nil || parent == directory {
-		return nil
-	}
-	if err := createDirectory(fs, parent); err != nil {
-		return err
-	}
-	if err := fs.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(fs, parent)
-}
-
-func syncDirectory(fs vfs.FS, directory string) error {
-	file, err := fs.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	contents := &wire.MembershipFile{FormatVersion: formatVersion, Names: names, Replacements: replacements}
+	return disk.WriteFile(fs, directory, membershipFileName, wire.MustMarshal(contents))
 }

@@ -322,7 +322,7 @@ func TestTruncationKeepsUnappliedEntries(t *testing.T) {
 }
 
 func encodeCommand(command string) []byte {
-	return mustMarshal(&wire.CommandBatch{Commands: [][]byte{[]byte(command)}})
+	return wire.MustMarshal(&wire.CommandBatch{Commands: [][]byte{[]byte(command)}})
 }
 
 func TestLaggingFollowerGetsSnapshot(t *testing.T) {

@@ -144,7 +144,7 @@ func storeReplacement(tx kv.Writer, index uint64, replacement *wire.MetaMember) 
 		return err
 	}
 	others := slices.DeleteFunc(replacements.Members, func(member *wire.MetaMember) bool { return member.Name == replacement.Name })
-	tx.Set([]byte(replacementsKey), mustMarshal(&wire.Replacements{Version: index, Members: append(others, replacement)}))
+	tx.Set([]byte(replacementsKey), wire.MustMarshal(&wire.Replacements{Version: index, Members: append(others, replacement)}))
 	return nil
 }
 

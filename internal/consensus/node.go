@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/disk"
 	"github.com/blindfs/blindfs/internal/diskspace"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/kv"
@@ -94,7 +95,7 @@ func Start(config Config) (*Node, error) {
 
 func (n *Node) openStorage() (err error) {
 	fs := n.config.FS
-	if err := createDirectory(fs, n.config.Directory); err != nil {
+	if err := disk.CreateDirectory(fs, n.config.Directory); err != nil {
 		return err
 	}
 	if n.database, err = kv.Open(fs, fs.PathJoin(n.config.Directory, stateDirectoryName), n.config.Database); err != nil {

@@ -121,7 +121,7 @@ func (g *Group) proposeNextEntry() bool {
 // proposeEntry appends batch to the log of a leader whose output has been drained.
 func (g *Group) proposeEntry(batch *wire.CommandBatch, callbacks []callback) bool {
 	batch.UnixNanoseconds = g.node.config.WallClock().UnixNano()
-	if err := g.raft.Propose(mustMarshal(batch)); err != nil {
+	if err := g.raft.Propose(wire.MustMarshal(batch)); err != nil {
 		g.isTransferring = true
 		return false
 	}
@@ -188,13 +188,4 @@ func awaitResult(ctx context.Context, start func(done callback)) (any, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-}
-
-// mustMarshal encodes message. Generated code fails only if the message is modified meanwhile.
-func mustMarshal(message interface{ MarshalVT() ([]byte, error) }) []byte {
-	data, err := message.MarshalVT()
-	if err != nil {
-		panic(err)
-	}
-	return data
 }

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"encoding/binary"
-	"fmt"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -10,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/blindfs/blindfs/internal/disk"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 )
@@ -53,7 +53,7 @@ func newPebbleOptions(fs vfs.FS, memoryBytes int64, logger *slog.Logger, fail fu
 	const memTableCount = 4
 	options := &pebble.Options{
 		FS:                          fs,
-		Logger:                      pebbleLogger{logger},
+		Logger:                      disk.PebbleLogger{Logger: logger, Name: "pebble"},
 		FormatMajorVersion:          pebble.FormatColumnarBlocks,
 		DisableWAL:                  true,
 		CacheSize:                   2 * memoryBytes, // Pebble charges its memtables to the cache.
@@ -73,20 +73,4 @@ func newPebbleOptions(fs vfs.FS, memoryBytes int64, logger *slog.Logger, fail fu
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	options.EnsureDefaults()
 	return options
-}
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf must not return: Pebble calls it when continuing could damage the database, as after a
-// failed write to its manifest.
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic("pebble: " + fmt.Sprintf(format, arguments...))
 }

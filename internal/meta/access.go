@@ -68,7 +68,7 @@ func (l *shardLeader) purgeVolumes(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	for {
-		if command, err = propose[wire.PurgeVolumeCommand](ctx, l.shard, kindPurgeVolume, command); err != nil || command == nil {
+		if command, err = proposeCommand[wire.PurgeVolumeCommand](ctx, l.shard, kindPurgeVolume, command); err != nil || command == nil {
 			return true, err
 		}
 	}

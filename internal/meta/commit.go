@@ -11,9 +11,9 @@ import (
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
-// commit is the hot path. It runs on the connection's reader and replies from the goroutine that
+// handleCommit is the hot path. It runs on the connection's reader and replies from the goroutine that
 // applies the entry. Only a commit that carries its blocks has a goroutine of its own.
-func (s *Server) commit(_ rpc.Peer, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
+func (s *Server) handleCommit(_ rpc.Peer, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
 	key, err := content.ValidateCommit(request)
 	if err == nil {
 		err = relay.ValidateBlocks(request)
@@ -55,7 +55,7 @@ func (s *shard) proposeCommit(request *wire.CommitRequest, finish func(*wire.Com
 	s.group.ProposeAsync(command, func(result any, err error) { finish(convertResult[wire.CommitResponse](result, err)) })
 }
 
-func (s *Server) submit(ctx context.Context, _ rpc.Peer, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
+func (s *Server) handleSubmit(ctx context.Context, _ rpc.Peer, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
 	target, err := s.parseFileShard(request.Volume, request.File)
 	if err != nil {
 		return nil, err

@@ -68,8 +68,8 @@ type Config struct {
 	Cluster cluster.Options
 }
 
-// complete fills in the defaults and validates the result.
-func (config *Config) complete() error {
+// applyDefaults fills in the defaults and validates the result.
+func (config *Config) applyDefaults() error {
 	config.ShardCount = cmp.Or(config.ShardCount, DefaultShardCount)
 	config.PlacementGroupCount = cmp.Or(config.PlacementGroupCount, DefaultPlacementGroupCount)
 	config.FS = cmp.Or(config.FS, vfs.Default)

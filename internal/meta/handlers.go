@@ -21,13 +21,13 @@ const (
 )
 
 func (s *Server) registerHandlers() {
-	wire.Commit.HandleInline(s.rpcServer, s.commit)
-	wire.Submit.Handle(s.rpcServer, s.submit)
+	wire.Commit.HandleInline(s.rpcServer, s.handleCommit)
+	wire.Submit.Handle(s.rpcServer, s.handleSubmit)
 	wire.UpdateLease.Handle(s.rpcServer, s.updateLease)
-	wire.Lookup.Handle(s.rpcServer, s.lookup)
-	wire.Pin.Handle(s.rpcServer, s.pin)
-	wire.Unpin.Handle(s.rpcServer, s.unpin)
-	wire.Abort.Handle(s.rpcServer, s.abort)
+	wire.Lookup.Handle(s.rpcServer, s.handleLookup)
+	wire.Pin.Handle(s.rpcServer, s.handlePin)
+	wire.Unpin.Handle(s.rpcServer, s.handleUnpin)
+	wire.Abort.Handle(s.rpcServer, s.handleAbort)
 	wire.SkipHole.Handle(s.rpcServer, s.skipHole)
 	wire.UpdateLocks.HandleInline(s.rpcServer, s.updateLocks)
 	wire.ReadLocks.Handle(s.rpcServer, s.readLocks)
@@ -68,7 +68,7 @@ func serveRead[Request, Response any](ctx context.Context, s *shard, request *Re
 	return response, err
 }
 
-func (s *Server) lookup(ctx context.Context, _ rpc.Peer, request *wire.LookupRequest) (*wire.LookupResponse, error) {
+func (s *Server) handleLookup(ctx context.Context, _ rpc.Peer, request *wire.LookupRequest) (*wire.LookupResponse, error) {
 	target, err := s.parseFileShard(request.Volume, request.File)
 	if err != nil {
 		return nil, err
@@ -94,7 +94,7 @@ func endsBeforeEdge(ranges []*wire.BlockRange, state *wire.FileState) bool {
 	return last >= 0 && ranges[last].FirstBlock+uint64(ranges[last].BlockCount) == state.BlockCount-1
 }
 
-func (s *Server) pin(ctx context.Context, _ rpc.Peer, request *wire.PinRequest) (*wire.FileState, error) {
+func (s *Server) handlePin(ctx context.Context, _ rpc.Peer, request *wire.PinRequest) (*wire.FileState, error) {
 	target, err := s.parseFileShard(request.Volume, request.File)
 	if err != nil {
 		return nil, err
@@ -102,19 +102,19 @@ func (s *Server) pin(ctx context.Context, _ rpc.Peer, request *wire.PinRequest) 
 	if err := session.Validate(request.Operation); err != nil {
 		return nil, err
 	}
-	return propose[wire.FileState](ctx, target, kindPin, request)
+	return proposeCommand[wire.FileState](ctx, target, kindPin, request)
 }
 
-func (s *Server) unpin(ctx context.Context, _ rpc.Peer, request *wire.UnpinRequest) (*wire.Empty, error) {
+func (s *Server) handleUnpin(ctx context.Context, _ rpc.Peer, request *wire.UnpinRequest) (*wire.Empty, error) {
 	target, err := s.parseFileShard(request.Volume, request.File)
 	if err != nil {
 		return nil, err
 	}
-	_, err = propose[wire.Empty](ctx, target, kindUnpin, request)
+	_, err = proposeCommand[wire.Empty](ctx, target, kindUnpin, request)
 	return &wire.Empty{}, err
 }
 
-func (s *Server) abort(ctx context.Context, _ rpc.Peer, request *wire.AbortRequest) (*wire.AbortResponse, error) {
+func (s *Server) handleAbort(ctx context.Context, _ rpc.Peer, request *wire.AbortRequest) (*wire.AbortResponse, error) {
 	target, err := s.parseShard(request.Shard)
 	if err != nil {
 		return nil, err
@@ -122,7 +122,7 @@ func (s *Server) abort(ctx context.Context, _ rpc.Peer, request *wire.AbortReque
 	if err := session.Validate(request.Operation); err != nil {
 		return nil, err
 	}
-	return propose[wire.AbortResponse](ctx, target, kindAbort, request)
+	return proposeCommand[wire.AbortResponse](ctx, target, kindAbort, request)
 }
 
 func (s *Server) readChanges(ctx context.Context, _ rpc.Peer, request *wire.ReadChangesRequest) (*wire.ReadChangesResponse, error) {

@@ -32,7 +32,7 @@ func (s *Server) restoreEntries(ctx context.Context, _ rpc.Peer, request *wire.R
 func (s *Server) proposeRestore(ctx context.Context, id *wire.RestoreID, target *shard, kind commandKind, request rpc.Message) (*wire.Empty, error) {
 	err := s.node.Group(format.ClusterGroup).Read(ctx, func(reader kv.Reader) error { return cluster.CheckRestoring(reader, id) })
 	if err == nil {
-		_, err = propose[wire.Empty](ctx, target, kind, request)
+		_, err = proposeCommand[wire.Empty](ctx, target, kind, request)
 	}
 	return &wire.Empty{}, err
 }

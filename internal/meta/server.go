@@ -51,7 +51,7 @@ type Server struct {
 // Initialize prepares the directory of a member of a new cluster. It must not be called for a
 // server that replaces a lost disk.
 func Initialize(config Config) error {
-	if err := config.complete(); err != nil {
+	if err := config.applyDefaults(); err != nil {
 		return err
 	}
 	if err := consensus.Initialize(config.FS, config.Directory, config.Members); err != nil {
@@ -62,7 +62,7 @@ func Initialize(config Config) error {
 
 // Start opens the directory and serves requests until Close. It does not wait for other members.
 func Start(config Config) (*Server, error) {
-	if err := config.complete(); err != nil {
+	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}
 	if config.Network == nil {

@@ -150,8 +150,8 @@ type shard struct {
 	lockWatchers lock.Watchers
 }
 
-// propose replicates a command and returns its response, which is nil if it has none.
-func propose[Response any](ctx context.Context, s *shard, kind commandKind, message rpc.Message) (*Response, error) {
+// proposeCommand replicates a command and returns its response, which is nil if it has none.
+func proposeCommand[Response any](ctx context.Context, s *shard, kind commandKind, message rpc.Message) (*Response, error) {
 	command, err := encodeCommand(kind, message)
 	if err != nil {
 		return nil, err

@@ -91,7 +91,7 @@ func (s *Server) leadShard(ctx context.Context, led *shard) {
 }
 
 func (l *shardLeader) proposeStep(ctx context.Context, kind commandKind, message rpc.Message) error {
-	_, err := propose[wire.Empty](ctx, l.shard, kind, message)
+	_, err := proposeCommand[wire.Empty](ctx, l.shard, kind, message)
 	return err
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/blindfs/blindfs/internal/disk"
 	"github.com/blindfs/blindfs/internal/errcode"
 )
 
@@ -122,9 +123,12 @@ func Open(options Options) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	directory, err := createDirectory(options.FS, options.Directory)
-	if err != nil {
+	if err := disk.CreateDirectory(options.FS, options.Directory); err != nil {
 		return nil, fmt.Errorf("create log directory %s: %w", options.Directory, err)
+	}
+	directory, err := options.FS.OpenDir(options.Directory)
+	if err != nil {
+		return nil, err
 	}
 	l := &Log{options: options, directory: directory, handles: handles, stopped: make(chan struct{})}
 	l.batchQueued.L, l.batchDone.L = &l.mutex, &l.mutex

@@ -2,12 +2,9 @@ package segmentlog
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -240,29 +237,4 @@ func (l *Log) takeSpare() (Segment, bool) {
 	l.spares = l.spares[1:]
 	l.usage.SpareBytes -= spare.FileSize
 	return spare, true
-}
-
-// createDirectory durably creates path and its ancestors, and opens it.
-func createDirectory(fileSystem vfs.FS, path string) (vfs.File, error) {
-	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
-		return nil, err
-	}
-	for child, parent := path, fileSystem.PathDir(path); parent != child; child, parent = parent, fileSystem.PathDir(parent) {
-		directory, err := fileSystem.OpenDir(parent)
-		if errors.Is(err, fs.ErrPermission) {
-			break // This process did not create it.
-		}
-		if err != nil {
-			return nil, err
-		}
-		// An ancestor on a read-only or virtual file system cannot be synced and has no need to be.
-		if err := errors.Join(directory.Sync(), directory.Close()); err != nil && !isSyncUnsupported(err) {
-			return nil, err
-		}
-	}
-	return fileSystem.OpenDir(path)
-}
-
-func isSyncUnsupported(err error) bool {
-	return errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/blindfs/blindfs/internal/disk"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/rpc"
@@ -89,7 +90,7 @@ func (s *Server) replaceBlock(ctx context.Context, block fragment.Range, local, 
 	// The first copy that was displaced is the one to keep.
 	name := hex.EncodeToString(encoded)
 	if !slices.Contains(names, name) {
-		if err := writeFile(s.config.FS, directory, name, local); err != nil {
+		if err := disk.WriteFile(s.config.FS, directory, name, local); err != nil {
 			return err
 		}
 	}

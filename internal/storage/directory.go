@@ -6,8 +6,7 @@ import (
 	"io"
 	"io/fs"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/blindfs/blindfs/internal/disk"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/storage/fragment"
@@ -43,7 +42,7 @@ func openDirectory(config *Config) (store *fragment.Store, clusterID uint64, err
 	case owner.Name != config.Name:
 		return nil, 0, errcode.New(errcode.InvalidArgument, "the directory belongs to server %q, not to %q", owner.Name, config.Name)
 	}
-	if err := createDirectory(config.FS, config.FS.PathJoin(config.Directory, quarantineDirectoryName)); err != nil {
+	if err := disk.CreateDirectory(config.FS, config.FS.PathJoin(config.Directory, quarantineDirectoryName)); err != nil {
 		return nil, 0, err
 	}
 	store, err = fragment.Open(fragment.Options{
@@ -84,45 +83,5 @@ func writeIdentity(config *Config, clusterID uint64) error {
 	if err != nil {
 		return err
 	}
-	return writeFile(config.FS, config.Directory, identityFileName, append(content, '\n'))
-}
-
-// writeFile creates or replaces a file atomically and durably.
-func writeFile(fileSystem vfs.FS, directory, name string, content []byte) error {
-	temporaryPath := fileSystem.PathJoin(directory, "temporary")
-	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := fileSystem.Rename(temporaryPath, fileSystem.PathJoin(directory, name)); err != nil {
-		return err
-	}
-	return syncDirectory(fileSystem, directory)
-}
-
-// createDirectory creates path and its missing parents durably.
-func createDirectory(fileSystem vfs.FS, path string) error {
-	parent := fileSystem.PathDir(path)
-	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
-		return err
-	}
-	if err := createDirectory(fileSystem, parent); err != nil {
-		return err
-	}
-	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(fileSystem, parent)
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return disk.WriteFile(config.FS, config.Directory, identityFileName, append(content, '\n'))
 }

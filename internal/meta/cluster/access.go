@@ -22,7 +22,7 @@ const (
 // appendAccessChange adds an entry to the access log, which like the keyrings is never trimmed.
 func appendAccessChange(tx kv.Writer, change *wire.AccessChange) {
 	change.Version = accessVersion.add(tx, 1)
-	tx.Set(encodeIDKey(prefixAccessChange, change.Version), encodeStored(change))
+	tx.Set(encodeIDKey(prefixAccessChange, change.Version), wire.MustMarshal(change))
 }
 
 // ListAccessChanges returns up to limit of the access log's entries that follow afterVersion.
@@ -30,7 +30,7 @@ func ListAccessChanges(reader kv.Reader, afterVersion uint64, limit int) (change
 	newest := accessVersion.get(reader)
 	for version, size := afterVersion, 0; version < newest && len(changes) < limit && size < maxPageSize; version++ {
 		value := reader.Get(encodeIDKey(prefixAccessChange, version+1))
-		changes, size = append(changes, decodeStored[wire.AccessChange](value)), size+len(value)
+		changes, size = append(changes, wire.DecodeStored[wire.AccessChange](value)), size+len(value)
 	}
 	return changes
 }

@@ -39,14 +39,14 @@ func (w *auditWriter) Delete(key []byte) {
 func (w *auditWriter) recordChange(key, value []byte) {
 	switch key[0] {
 	case prefixVolume:
-		w.recordVolume(decodeStored[wire.Volume](w.Get(key)), decodeStored[wire.Volume](value))
+		w.recordVolume(wire.DecodeStored[wire.Volume](w.Get(key)), wire.DecodeStored[wire.Volume](value))
 	case prefixApproval:
 		// Both were parsed before they were stored, so only an absent one is nil.
 		before, _ := chain.DecodeApproval(w.Get(key))
 		after, _ := chain.DecodeApproval(value)
 		w.recordDevice(binary.BigEndian.Uint64(key[1:]), before, after)
 	case prefixAccessChange:
-		if change := decodeStored[wire.AccessChange](value); change.GetVolume() == 0 {
+		if change := wire.DecodeStored[wire.AccessChange](value); change.GetVolume() == 0 {
 			for _, name := range change.GetPrincipals() {
 				w.appendEntry(&wire.AuditEntry{Action: wire.AuditEntry_REVOKE_ADMINISTRATOR, MemberName: name})
 			}
@@ -89,7 +89,7 @@ func (w *auditWriter) appendEntry(entry *wire.AuditEntry) {
 		w.callerMember = approval.GetMemberName()
 	}
 	entry.Sequence, entry.TimeNs, entry.Caller, entry.CallerMember = auditSequence.add(w.Writer, 1), w.time.UnixNano(), w.caller, w.callerMember
-	w.Writer.Set(encodeIDKey(prefixAuditEntry, entry.Sequence), encodeStored(entry))
+	w.Writer.Set(encodeIDKey(prefixAuditEntry, entry.Sequence), wire.MustMarshal(entry))
 }
 
 func (s *service) readAudit(ctx context.Context, _ rpc.Peer, request *wire.ReadAuditRequest) (*wire.ReadAuditResponse, error) {
@@ -97,7 +97,7 @@ func (s *service) readAudit(ctx context.Context, _ rpc.Peer, request *wire.ReadA
 	return response, s.group.Read(ctx, func(reader kv.Reader) error {
 		start := append(binary.BigEndian.AppendUint64(nil, request.AfterSequence), 0)
 		scanPrefix(reader, []byte{prefixAuditEntry}, start, func(_, value []byte) bool {
-			response.Entries = append(response.Entries, decodeStored[wire.AuditEntry](value))
+			response.Entries = append(response.Entries, wire.DecodeStored[wire.AuditEntry](value))
 			return len(response.Entries) < maxPageAuditEntries
 		})
 		return nil

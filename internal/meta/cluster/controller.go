@@ -93,7 +93,7 @@ func (s *service) updatePlacement(ctx context.Context, modify func(*wire.Placeme
 		if changed, err := modify(next); !changed || err != nil {
 			return err
 		}
-		err = s.propose(ctx, &wire.ClusterCommand{SetPlacement: next}).err
+		err = s.proposeCommand(ctx, &wire.ClusterCommand{SetPlacement: next}).err
 		if err == nil {
 			s.logServerChanges(previous, next)
 		}

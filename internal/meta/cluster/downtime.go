@@ -19,7 +19,7 @@ func getSilence(heartbeats map[string]heartbeat, name string, serviceTime time.D
 
 // loadDowntimes returns the last result of recordDowntimes, by server index.
 func loadDowntimes(reader kv.Reader) []uint32 {
-	return decodeStored[wire.Downtimes](reader.Get([]byte{prefixDowntimes})).GetSeconds()
+	return wire.DecodeStored[wire.Downtimes](reader.Get([]byte{prefixDowntimes})).GetSeconds()
 }
 
 // getInheritedSeconds returns the downtime that earlier leaders counted for a server.
@@ -50,7 +50,7 @@ func (s *service) recordDowntimes(ctx context.Context, current *leader) error {
 	if slices.Equal(seconds, current.recordedDowntimes) {
 		return nil
 	}
-	if err := s.propose(ctx, &wire.ClusterCommand{SetDowntimes: &wire.Downtimes{Seconds: seconds}}).err; err != nil {
+	if err := s.proposeCommand(ctx, &wire.ClusterCommand{SetDowntimes: &wire.Downtimes{Seconds: seconds}}).err; err != nil {
 		return err
 	}
 	current.recordedDowntimes = seconds

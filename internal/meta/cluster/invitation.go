@@ -45,7 +45,7 @@ func applyCreateInvitation(tx kv.Writer, now time.Time, request *wire.Invitation
 	case invitationCount.get(tx) >= maxInvitations:
 		return errcode.New(errcode.TooLarge, "the limit of %d unexpired invitations is reached", maxInvitations)
 	}
-	tx.Set(key, encodeStored(&wire.Invitation{Volume: volume.Id, Offer: request.Offer}))
+	tx.Set(key, wire.MustMarshal(&wire.Invitation{Volume: volume.Id, Offer: request.Offer}))
 	tx.Set(append(encodeIDKey(prefixInvitationExpiry, uint64(offer.ExpiryUnixSeconds)), key...), nil)
 	invitationCount.add(tx, 1)
 	return nil
@@ -71,7 +71,7 @@ func removeExpiredInvitations(tx kv.Writer, now time.Time) {
 
 func applyRedeemInvitation(tx kv.Writer, now time.Time, request *wire.RedeemInvitationRequest) error {
 	key := encodeInvitationKey(request.Volume, request.MemberName, request.InvitationKey)
-	invitation := decodeStored[wire.Invitation](tx.Get(key))
+	invitation := wire.DecodeStored[wire.Invitation](tx.Get(key))
 	offer, _ := chain.DecodeApproval(invitation.GetOffer())
 	switch {
 	case offer == nil || findVolume(tx, request.Volume) == nil:
@@ -84,7 +84,7 @@ func applyRedeemInvitation(tx kv.Writer, now time.Time, request *wire.RedeemInvi
 		return errcode.New(errcode.PermissionDenied, "the invitation was already used, or was cancelled")
 	case invitation.Device == nil:
 		invitation.Device = request.Device
-		tx.Set(key, encodeStored(invitation))
+		tx.Set(key, wire.MustMarshal(invitation))
 	}
 	return nil
 }
@@ -93,9 +93,9 @@ func applyRedeemInvitation(tx kv.Writer, now time.Time, request *wire.RedeemInvi
 // They stay until they expire, so that a delayed CreateInvitation cannot reopen one.
 func closeInvitations(tx kv.Writer, volume uint64, memberName string, deviceKey []byte) {
 	for _, key := range listKeys(tx, encodeInvitationKey(volume, memberName, nil)) {
-		if invitation := decodeStored[wire.Invitation](tx.Get(key)); deviceKey == nil || bytes.Equal(invitation.Device.GetKey(), deviceKey) {
+		if invitation := wire.DecodeStored[wire.Invitation](tx.Get(key)); deviceKey == nil || bytes.Equal(invitation.Device.GetKey(), deviceKey) {
 			invitation.Closed, invitation.Device = true, nil
-			tx.Set(key, encodeStored(invitation))
+			tx.Set(key, wire.MustMarshal(invitation))
 		}
 	}
 }
@@ -176,7 +176,7 @@ func (s *service) listInvitations(ctx context.Context, _ rpc.Peer, query *wire.I
 				return false
 			}
 			size += len(value)
-			invitation := decodeStored[wire.Invitation](value)
+			invitation := wire.DecodeStored[wire.Invitation](value)
 			if offer, _ := chain.DecodeApproval(invitation.Offer); !invitation.Closed && offer.GetExpiryUnixSeconds() >= time.Now().Unix() {
 				response.Invitations = append(response.Invitations, invitation)
 			}

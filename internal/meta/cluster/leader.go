@@ -94,5 +94,5 @@ func (s *service) createPlacement(ctx context.Context) error {
 	for range s.config.PlacementGroupCount {
 		placementMap.Groups = append(placementMap.Groups, &wire.PlacementGroup{})
 	}
-	return s.propose(ctx, &wire.ClusterCommand{SetPlacement: placementMap}).err
+	return s.proposeCommand(ctx, &wire.ClusterCommand{SetPlacement: placementMap}).err
 }

@@ -191,7 +191,7 @@ func applyMemberCommand(tx kv.Writer, now time.Time, command *wire.MemberCommand
 }
 
 func (s *service) proposeMemberCommand(ctx context.Context, peer rpc.Peer, command *wire.MemberCommand) error {
-	return s.propose(ctx, &wire.ClusterCommand{Member: command, Caller: peer.Name}).err
+	return s.proposeCommand(ctx, &wire.ClusterCommand{Member: command, Caller: peer.Name}).err
 }
 
 func (s *service) addMembers(ctx context.Context, peer rpc.Peer, request *wire.AddMembersRequest) (*wire.Empty, error) {

@@ -27,7 +27,7 @@ func applySetQuota(tx kv.Writer, quota *wire.Quota) error {
 }
 
 func (s *service) setQuota(ctx context.Context, peer rpc.Peer, quota *wire.Quota) (*wire.Empty, error) {
-	if err := s.propose(ctx, &wire.ClusterCommand{SetQuota: quota}).err; err != nil {
+	if err := s.proposeCommand(ctx, &wire.ClusterCommand{SetQuota: quota}).err; err != nil {
 		return nil, err
 	}
 	s.config.Logger.Info("quota set", "caller", peer.Name, "volume_id", quota.Volume, "limit_blocks", quota.LimitBlocks)

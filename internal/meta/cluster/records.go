@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/errcode"
@@ -19,40 +18,12 @@ func validateToken(field string, token []byte) error {
 	return nil
 }
 
-func encodeStored(message interface{ MarshalVT() ([]byte, error) }) []byte {
-	value, err := message.MarshalVT()
-	if err != nil {
-		panic(fmt.Sprintf("encode %T: %v", message, err))
-	}
-	return value
-}
-
-// decodeStored decodes a result of encodeStored. It returns nil for an absent value.
-func decodeStored[Message any, Pointer interface {
-	*Message
-	UnmarshalVTUnsafe([]byte) error
-}](value []byte) Pointer {
-	if value == nil {
-		return nil
-	}
-	message := Pointer(new(Message))
-	if err := message.UnmarshalVTUnsafe(value); err != nil {
-		panic(fmt.Sprintf("decode the %T that this package stored: %v", message, err))
-	}
-	return message
-}
-
 // setCopy stores a field of a command without keeping the whole command in memory.
 func setCopy(tx kv.Writer, key, value []byte) { tx.Set(key, bytes.Clone(value)) }
 
 // scanPrefix visits the keys with prefix, from the suffix start on, and passes visit their suffixes.
 func scanPrefix(reader kv.Reader, prefix, start []byte, visit func(suffix, value []byte) bool) {
-	end := bytes.Clone(prefix)
-	for end[len(end)-1] == 0xff {
-		end = end[:len(end)-1]
-	}
-	end[len(end)-1]++
-	reader.Scan(slices.Concat(prefix, start), end, func(key, value []byte) bool { return visit(key[len(prefix):], value) })
+	reader.Scan(slices.Concat(prefix, start), kv.GetPrefixEnd(prefix), func(key, value []byte) bool { return visit(key[len(prefix):], value) })
 }
 
 func listKeys(reader kv.Reader, prefix []byte) (keys [][]byte) {

@@ -146,8 +146,8 @@ func (s *service) readPlacement(ctx context.Context) (placementMap *wire.Placeme
 	return placementMap, err
 }
 
-// propose replicates command and returns its result.
-func (s *service) propose(ctx context.Context, command *wire.ClusterCommand) commandResult {
+// proposeCommand replicates command and returns its result.
+func (s *service) proposeCommand(ctx context.Context, command *wire.ClusterCommand) commandResult {
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return commandResult{err: err}

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"encoding/binary"
-	"fmt"
 
 	"github.com/blindfs/blindfs/internal/consensus"
 	"github.com/blindfs/blindfs/internal/errcode"
@@ -103,7 +102,7 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result c
 	case command.SetPlacement != nil:
 		result.err = applySetPlacement(tx, command.SetPlacement)
 	case command.SetDowntimes != nil:
-		tx.Set([]byte{prefixDowntimes}, encodeStored(command.SetDowntimes))
+		tx.Set([]byte{prefixDowntimes}, wire.MustMarshal(command.SetDowntimes))
 	default:
 		result.err = errcode.New(errcode.UnsupportedVersion, "cluster command of %d bytes has no known field", len(encoded))
 	}
@@ -114,11 +113,7 @@ func applySetPlacement(tx kv.Writer, placementMap *wire.PlacementMap) error {
 	if expected := placementEpoch.get(tx) + 1; placementMap.Epoch != expected {
 		return errcode.New(errcode.Conflict, "set placement map: epoch %d, expected %d", placementMap.Epoch, expected)
 	}
-	value, err := placementMap.MarshalVT()
-	if err != nil {
-		return err
-	}
-	tx.Set([]byte{prefixPlacement}, value)
+	tx.Set([]byte{prefixPlacement}, wire.MustMarshal(placementMap))
 	placementEpoch.add(tx, 1)
 	return nil
 }
@@ -132,8 +127,6 @@ func GetPlacementEpoch(reader kv.Reader) uint64 {
 // has created it.
 func GetPlacement(reader kv.Reader) *wire.PlacementMap {
 	placementMap := &wire.PlacementMap{}
-	if err := placementMap.UnmarshalVTUnsafe(reader.Get([]byte{prefixPlacement})); err != nil {
-		panic(fmt.Sprintf("decode the placement map that this package stored: %v", err))
-	}
+	wire.MustUnmarshal(placementMap, reader.Get([]byte{prefixPlacement}))
 	return placementMap
 }

@@ -74,7 +74,7 @@ func findVolume(reader kv.Reader, id uint64) *wire.Volume {
 	if len(name) == 0 {
 		return nil
 	}
-	return decodeStored[wire.Volume](reader.Get(encodeVolumeKey(string(name))))
+	return wire.DecodeStored[wire.Volume](reader.Get(encodeVolumeKey(string(name))))
 }
 
 func loadVolume(reader kv.Reader, id uint64) (*wire.Volume, error) {
@@ -99,7 +99,7 @@ func newEpochConflict(volume *wire.Volume, expected uint32) error {
 }
 
 func storeVolume(tx kv.Writer, volume *wire.Volume) {
-	tx.Set(encodeVolumeKey(volume.Name), encodeStored(volume))
+	tx.Set(encodeVolumeKey(volume.Name), wire.MustMarshal(volume))
 }
 
 func applyCreateVolume(tx kv.Writer, request *wire.Volume) error {
@@ -163,7 +163,7 @@ func (s *service) createVolume(ctx context.Context, peer rpc.Peer, volume *wire.
 	if err := validateVolume(volume); err != nil {
 		return nil, err
 	}
-	return &wire.Empty{}, s.propose(ctx, &wire.ClusterCommand{CreateVolume: volume, Caller: peer.Name}).err
+	return &wire.Empty{}, s.proposeCommand(ctx, &wire.ClusterCommand{CreateVolume: volume, Caller: peer.Name}).err
 }
 
 // deleteVolume checks the role itself, because a resent request finds the volume and its members deleted.
@@ -192,7 +192,7 @@ func (s *service) getVolume(ctx context.Context, peer rpc.Peer, request *wire.Ge
 		if peer.IsMember && getRole(reader, decodePrincipal(peer.Name), request.Name) == wire.Role_NONE {
 			return access.NewRoleError(strconv.Quote(request.Name), wire.Role_NONE, wire.Role_READER)
 		}
-		if volume = decodeStored[wire.Volume](reader.Get(encodeVolumeKey(request.Name))); volume == nil {
+		if volume = wire.DecodeStored[wire.Volume](reader.Get(encodeVolumeKey(request.Name))); volume == nil {
 			return errcode.New(errcode.NotFound, "volume %q", request.Name)
 		}
 		volume.Grant = reader.Get(encodeGrantKey(volume.Id, volume.KeyCommitment, request.DeviceKey))
@@ -216,7 +216,7 @@ func (s *service) listVolumes(ctx context.Context, peer rpc.Peer, request *wire.
 	response := &wire.ListVolumesResponse{}
 	return response, s.group.Read(ctx, func(reader kv.Reader) error {
 		scanPrefix(reader, prefix, []byte(request.After+"\x00"), func(name, _ []byte) bool {
-			volume := decodeStored[wire.Volume](reader.Get(encodeVolumeKey(string(name))))
+			volume := wire.DecodeStored[wire.Volume](reader.Get(encodeVolumeKey(string(name))))
 			volume.Delegations = nil
 			response.Volumes = append(response.Volumes, volume)
 			return len(response.Volumes) < maxPageVolumes

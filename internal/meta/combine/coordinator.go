@@ -65,9 +65,9 @@ func NewCoordinator(shard content.Shard, replica Replica) *Coordinator {
 	return &Coordinator{shard: shard, replica: replica, queues: map[content.FileKey]*queue{}}
 }
 
-// update runs change on the queue of a file, under the queue's mutex. Unless create is set, it does
+// updateQueue runs change on the queue of a file, under the queue's mutex. Unless create is set, it does
 // nothing if the file has no queue. A queue exists for as long as it is not idle.
-func (c *Coordinator) update(key content.FileKey, create bool, change func(*queue)) {
+func (c *Coordinator) updateQueue(key content.FileKey, create bool, change func(*queue)) {
 	for {
 		q := c.getQueue(key, create)
 		if q == nil {
@@ -108,7 +108,7 @@ func (c *Coordinator) Submit(ctx context.Context, request *wire.SubmitRequest) (
 		return nil, err
 	}
 	var e *entry
-	c.update(key, true, func(q *queue) { e, err = q.add(request) })
+	c.updateQueue(key, true, func(q *queue) { e, err = q.addEntry(request) })
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +127,7 @@ func (c *Coordinator) Submit(ctx context.Context, request *wire.SubmitRequest) (
 	case <-ctx.Done():
 	}
 	response := &wire.SubmitResponse{}
-	c.update(key, false, func(q *queue) {
+	c.updateQueue(key, false, func(q *queue) {
 		e.waiterCount--
 		response.InProgress = q.lease != nil && time.Since(q.lease.grantedAt) > progressInterval-LeaseTimeout
 	})
@@ -154,22 +154,22 @@ func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest) (f
 	// Only a lease entitles a client to finish the operations of other sessions.
 	finish, admitted = func(*wire.CommitResponse) {}, len(request.Combined) == 0
 	isDirectEdge := request.Edge != nil && !request.Create
-	c.update(key, isDirectEdge, func(q *queue) {
+	c.updateQueue(key, isDirectEdge, func(q *queue) {
 		switch held := q.lease; {
 		case held != nil && held.id == request.Lease && held.covers(request.Combined):
 			admitted, held.isCommitting = true, true
 			finish = func(response *wire.CommitResponse) {
 				// Waking a batch of waiters would delay the shard's apply loop.
-				go c.update(key, false, func(q *queue) { q.endLease(held, response.GetStatus() == wire.CommitResponse_COMMITTED) })
+				go c.updateQueue(key, false, func(q *queue) { q.endLease(held, response.GetStatus() == wire.CommitResponse_COMMITTED) })
 			}
 		case !admitted || q.conflictsWith(request):
 			admitted = false
 		case isDirectEdge:
 			q.directCommitCount++
 			finish = func(*wire.CommitResponse) {
-				c.update(key, false, func(q *queue) {
+				c.updateQueue(key, false, func(q *queue) {
 					q.directCommitCount--
-					q.dispatch()
+					q.dispatchBatch()
 				})
 			}
 		}
@@ -183,7 +183,7 @@ func (c *Coordinator) UpdateLease(request *wire.LeaseRequest) error {
 	if err != nil {
 		return err
 	}
-	c.update(key, false, func(q *queue) {
+	c.updateQueue(key, false, func(q *queue) {
 		switch held := q.lease; {
 		case held == nil || held.id != request.Lease:
 		case request.Release:
@@ -202,6 +202,6 @@ func (c *Coordinator) Reset() {
 	keys := slices.Collect(maps.Keys(c.queues))
 	c.mutex.Unlock()
 	for _, key := range keys {
-		c.update(key, false, func(q *queue) { q.flush(nil) })
+		c.updateQueue(key, false, func(q *queue) { q.answerAll(nil) })
 	}
 }

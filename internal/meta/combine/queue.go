@@ -90,7 +90,7 @@ type queue struct {
 	isRemoved bool
 	// entries holds the waiting entries and those of the lease.
 	entries map[slotKey]*entry
-	// waiting is in FIFO order. It can hold answered entries, which dispatch skips.
+	// waiting is in FIFO order. It can hold answered entries, which dispatchBatch skips.
 	waiting []*entry
 	lease   *lease
 	// directCommitCount is the number of admitted commits to the edge that have not yet applied. A
@@ -102,8 +102,8 @@ func (q *queue) isIdle() bool {
 	return len(q.entries) == 0 && q.lease == nil && q.directCommitCount == 0
 }
 
-// add returns the entry of an operation, which it queues unless an earlier request has.
-func (q *queue) add(request *wire.SubmitRequest) (*entry, error) {
+// addEntry returns the entry of an operation, which it queues unless an earlier request has.
+func (q *queue) addEntry(request *wire.SubmitRequest) (*entry, error) {
 	e := &entry{request: request, isSolo: len(request.Queued.SealedOperation) == 0, waiterCount: 1, answered: make(chan struct{})}
 	if old := q.entries[e.getSlot()]; old != nil {
 		oldID, newID := old.request.Queued.Operation, request.Queued.Operation
@@ -114,7 +114,7 @@ func (q *queue) add(request *wire.SubmitRequest) (*entry, error) {
 		case oldID.Sequence > newID.Sequence:
 			return nil, errcode.New(errcode.SessionExpired, "slot %d holds sequence %d, above %d", newID.Slot, oldID.Sequence, newID.Sequence)
 		}
-		q.remove(old, &wire.SubmitResponse{}, nil)
+		q.removeEntry(old, &wire.SubmitResponse{}, nil)
 	}
 	if total := q.coordinator.queuedBytes.Add(e.getSize()); total > maxQueuedBytes {
 		q.coordinator.queuedBytes.Add(-e.getSize())
@@ -125,12 +125,12 @@ func (q *queue) add(request *wire.SubmitRequest) (*entry, error) {
 	}
 	q.entries[e.getSlot()] = e
 	q.waiting = append(q.waiting, e)
-	q.dispatch()
+	q.dispatchBatch()
 	return e, nil
 }
 
-// remove answers an entry, unless it has its answer, and forgets it.
-func (q *queue) remove(e *entry, response *wire.SubmitResponse, err error) {
+// removeEntry answers an entry, unless it has its answer, and forgets it.
+func (q *queue) removeEntry(e *entry, response *wire.SubmitResponse, err error) {
 	e.answer(response, err)
 	if q.entries[e.getSlot()] == e {
 		delete(q.entries, e.getSlot())
@@ -154,9 +154,9 @@ func (q *queue) conflictsWith(request *wire.CommitRequest) bool {
 	return false
 }
 
-// dispatch answers the finished entries at the head of the queue and grants the next lease, if the
+// dispatchBatch answers the finished entries at the head of the queue and grants the next lease, if the
 // file is free.
-func (q *queue) dispatch() {
+func (q *queue) dispatchBatch() {
 	if q.lease != nil || q.directCommitCount > 0 || len(q.waiting) == 0 {
 		return
 	}
@@ -169,7 +169,7 @@ func (q *queue) dispatch() {
 		return nil
 	})
 	if err != nil {
-		q.flush(err)
+		q.answerAll(err)
 	}
 }
 
@@ -196,9 +196,9 @@ func (q *queue) removeIfFinished(reader kv.Reader, e *entry) bool {
 	case session.Pending:
 		return false
 	case session.Applied:
-		q.remove(e, &wire.SubmitResponse{Applied: true, SealedResult: result}, nil)
+		q.removeEntry(e, &wire.SubmitResponse{Applied: true, SealedResult: result}, nil)
 	default:
-		q.remove(e, nil, errcode.New(errcode.SessionExpired, "operation %d of session %d is finished", operation.Sequence, operation.Session))
+		q.removeEntry(e, nil, errcode.New(errcode.SessionExpired, "operation %d of session %d is finished", operation.Sequence, operation.Session))
 	}
 	return true
 }
@@ -213,7 +213,7 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 	}
 	if combiner == nil {
 		for _, e := range batch {
-			q.remove(e, &wire.SubmitResponse{}, nil)
+			q.removeEntry(e, &wire.SubmitResponse{}, nil)
 		}
 		return nil
 	}
@@ -231,10 +231,10 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 		}
 	}
 	granted.timer = time.AfterFunc(LeaseTimeout, func() {
-		q.coordinator.update(q.key, false, func(q *queue) {
+		q.coordinator.updateQueue(q.key, false, func(q *queue) {
 			// Other clients may have stopped with the combiner. Only live ones submit again.
 			if q.lease == granted && !granted.isCommitting {
-				q.flush(nil)
+				q.answerAll(nil)
 			}
 		})
 	})
@@ -258,7 +258,7 @@ func getBoundaryRanges(batch []*entry) (ranges []*wire.BlockRange) {
 	return ranges
 }
 
-// endLease returns a lease's batch to the head of the queue, where dispatch finds out which operations
+// endLease returns a lease's batch to the head of the queue, where dispatchBatch finds out which operations
 // have applied. An operation that a successful commit left out failed, so its own client runs it and
 // sees the error.
 func (q *queue) endLease(ended *lease, isCommitted bool) {
@@ -267,21 +267,21 @@ func (q *queue) endLease(ended *lease, isCommitted bool) {
 	}
 	ended.timer.Stop()
 	q.lease = nil
-	q.remove(ended.combiner, nil, nil)
+	q.removeEntry(ended.combiner, nil, nil)
 	for _, e := range ended.batch {
 		e.isSolo = isCommitted
 	}
 	q.waiting = append(ended.batch, q.waiting...)
-	q.dispatch()
+	q.dispatchBatch()
 }
 
-// flush ends the lease and answers every entry: with err, or else with a request to submit again.
-func (q *queue) flush(err error) {
+// answerAll ends the lease and answers every entry: with err, or else with a request to submit again.
+func (q *queue) answerAll(err error) {
 	if q.lease != nil {
 		q.lease.timer.Stop()
 	}
 	q.lease, q.waiting = nil, nil
 	for _, e := range q.entries {
-		q.remove(e, &wire.SubmitResponse{}, err)
+		q.removeEntry(e, &wire.SubmitResponse{}, err)
 	}
 }

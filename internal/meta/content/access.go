@@ -46,7 +46,7 @@ func (b *Batch) FollowAccess(command *wire.FollowAccessCommand) error {
 
 // ListFiles returns, in ascending order, up to limit files of after.Volume that are above after.
 func ListFiles(reader kv.Reader, after FileKey, limit int) (keys []FileKey) {
-	reader.Scan(getSuccessor(makeFileKey(prefixFile, after)), getPrefixEnd(makeIntegerKey(prefixFile, uint64(after.Volume))), func(key, _ []byte) bool {
+	reader.Scan(getSuccessor(makeFileKey(prefixFile, after)), kv.GetPrefixEnd(makeIntegerKey(prefixFile, uint64(after.Volume))), func(key, _ []byte) bool {
 		keys = append(keys, decodeFileKey(key[1:]))
 		return len(keys) < limit
 	})

@@ -27,7 +27,7 @@ func (e *editor) save() {
 		e.batch.tx.Delete(key)
 		return
 	}
-	e.batch.tx.Set(key, mustEncode(record))
+	e.batch.tx.Set(key, wire.MustMarshal(record))
 }
 
 // addChange is Batch.addChange for this file, whose stored blocks it counts.

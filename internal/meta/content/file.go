@@ -45,7 +45,7 @@ type file struct {
 
 func loadRecord(reader kv.Reader, key FileKey) *wire.FileRecord {
 	record := new(wire.FileRecord)
-	mustDecode(record, reader.Get(makeFileKey(prefixFile, key)))
+	wire.MustUnmarshal(record, reader.Get(makeFileKey(prefixFile, key)))
 	return record
 }
 
@@ -95,7 +95,7 @@ func (f *file) visitStored(first, end uint64, withRetained bool, visit func(e ex
 
 // scanStripe is visitStored for blocks of one stripe.
 func (f *file) scanStripe(first, end uint64, withRetained bool, visit func(e extent, died uint64)) {
-	f.reader.Scan(f.makePageKey(first), getPrefixEnd(f.makePageKey(end-1)), func(key, value []byte) bool {
+	f.reader.Scan(f.makePageKey(first), kv.GetPrefixEnd(f.makePageKey(end-1)), func(key, value []byte) bool {
 		if _, block, died := decodePageKey(key); died == 0 || withRetained {
 			page{block, value}.visitOverlap(first, end, func(e extent) { visit(e, died) })
 		}

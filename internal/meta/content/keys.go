@@ -1,7 +1,6 @@
 package content
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -111,37 +110,10 @@ func makePinKey(sessionID uint64, key FileKey, sequence uint64) []byte {
 // getSuccessor returns the lowest key above key.
 func getSuccessor(key []byte) []byte { return slices.Concat(key, []byte{0}) }
 
-// getPrefixEnd returns the lowest key above every key that starts with prefix, whose first byte
-// is below 0xff.
-func getPrefixEnd(prefix []byte) []byte {
-	end := bytes.Clone(prefix)
-	for end[len(end)-1] == 0xff {
-		end = end[:len(end)-1]
-	}
-	end[len(end)-1]++
-	return end
-}
-
 // decodeInteger decodes a stored integer. An absent one is 0.
 func decodeInteger(value []byte) uint64 {
 	if value == nil {
 		return 0
 	}
 	return binary.BigEndian.Uint64(value)
-}
-
-// mustDecode decodes a message that this package stored. kv checksums every value, so a failure
-// is a defect.
-func mustDecode(message interface{ UnmarshalVTUnsafe([]byte) error }, value []byte) {
-	if err := message.UnmarshalVTUnsafe(value); err != nil {
-		panic(errcode.New(errcode.Internal, "decode stored %T: %v", message, err))
-	}
-}
-
-func mustEncode(message interface{ MarshalVT() ([]byte, error) }) []byte {
-	value, err := message.MarshalVT()
-	if err != nil {
-		panic(errcode.New(errcode.Internal, "encode %T: %v", message, err))
-	}
-	return value
 }

@@ -44,7 +44,7 @@ func (b *Batch) Pin(request *wire.PinRequest) (*wire.FileState, error) {
 	}
 	e.setPinnedGenerations(append(generations, state.Generation))
 	e.save()
-	b.tx.Set(makePinKey(operation.Session, key, operation.Sequence), mustEncode(state))
+	b.tx.Set(makePinKey(operation.Session, key, operation.Sequence), wire.MustMarshal(state))
 	session.Record(b.tx, operation, nil)
 	return state, nil
 }
@@ -80,7 +80,7 @@ func (b *Batch) Unpin(request *wire.UnpinRequest) error {
 // ListPins returns up to limit pins of a session, each as the request that releases it.
 func ListPins(reader kv.Reader, sessionID uint64, limit int) (pins []*wire.UnpinRequest) {
 	prefix := makeIntegerKey(prefixPin, sessionID)
-	reader.Scan(prefix, getPrefixEnd(prefix), func(key, _ []byte) bool {
+	reader.Scan(prefix, kv.GetPrefixEnd(prefix), func(key, _ []byte) bool {
 		suffix := key[len(prefix):]
 		file := decodeFileKey(suffix)
 		pin := &wire.PinID{Session: sessionID, Sequence: decodeInteger(suffix[fileKeySize:])}
@@ -97,7 +97,7 @@ func loadPin(reader kv.Reader, key FileKey, pin *wire.PinID) *wire.FileState {
 		return nil
 	}
 	state := new(wire.FileState)
-	mustDecode(state, value)
+	wire.MustUnmarshal(state, value)
 	return state
 }
 

@@ -24,7 +24,7 @@ func (s Shard) ListGroup(reader kv.Reader, request *wire.ListGroupRequest) (*wir
 	}
 	response := &wire.ListGroupResponse{GroupEpoch: loadPlacementFence(reader).getGroupEpoch(request.Group)}
 	lower := appendGroupPrefix(nil, request.Group)
-	upper := getPrefixEnd(lower)
+	upper := kv.GetPrefixEnd(lower)
 	if token := request.PageToken; len(token) > 0 {
 		if len(token) <= 8 || len(token) > 2*pageKeySize {
 			return nil, newInvalidError("page_token of %d bytes is malformed", len(token))

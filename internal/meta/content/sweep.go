@@ -35,7 +35,7 @@ func scanBudgeted(reader kv.Reader, lower, upper []byte, budget *int) (records [
 
 // scanFileKeys returns up to limit of the file keys that follow prefix and are above after.
 func scanFileKeys(reader kv.Reader, prefix []byte, after FileKey, limit int) (keys []FileKey) {
-	reader.Scan(getSuccessor(after.appendTo(bytes.Clone(prefix))), getPrefixEnd(prefix), func(key, _ []byte) bool {
+	reader.Scan(getSuccessor(after.appendTo(bytes.Clone(prefix))), kv.GetPrefixEnd(prefix), func(key, _ []byte) bool {
 		keys = append(keys, decodeFileKey(key[len(prefix):]))
 		return len(keys) < limit
 	})
@@ -65,12 +65,12 @@ func (b *Batch) Sweep(command *wire.SweepCommand) error {
 
 func (e *editor) loadSweep() *wire.SweepRecord {
 	progress := new(wire.SweepRecord)
-	mustDecode(progress, e.reader.Get(makeFileKey(prefixSweep, e.key)))
+	wire.MustUnmarshal(progress, e.reader.Get(makeFileKey(prefixSweep, e.key)))
 	return progress
 }
 
 func (e *editor) storeSweep(progress *wire.SweepRecord) {
-	e.batch.tx.Set(makeFileKey(prefixSweep, e.key), mustEncode(progress))
+	e.batch.tx.Set(makeFileKey(prefixSweep, e.key), wire.MustMarshal(progress))
 }
 
 func (e *editor) sweep(budget int) {
@@ -122,7 +122,7 @@ func (e *editor) sweepOldestCut(progress *wire.SweepRecord, budget *int) {
 // releaseExtents drops the retained extents, from cursor on, that no pin covers. It returns the
 // next cursor, or nil at the end.
 func (e *editor) releaseExtents(cursor []byte, budget *int) []byte {
-	records, next := scanBudgeted(e.reader, cursor, getPrefixEnd(makeFileKey(prefixRelease, e.key)), budget)
+	records, next := scanBudgeted(e.reader, cursor, kv.GetPrefixEnd(makeFileKey(prefixRelease, e.key)), budget)
 	for _, record := range records {
 		suffix := record.key[1+fileKeySize:]
 		died, firstBlock := decodeInteger(suffix), decodeInteger(suffix[8:])

@@ -23,7 +23,7 @@ type result struct {
 }
 
 func encodeCommand(command *wire.NamespaceCommand) []byte {
-	return append([]byte{commandKind}, encodeRecord(command)...)
+	return append([]byte{commandKind}, wire.MustMarshal(command)...)
 }
 
 // Apply executes one namespace command of a shard's Raft log. It is deterministic, and accepts
@@ -69,7 +69,7 @@ func applyChange(tx kv.Writer, entry consensus.Entry, request *wire.ChangeNamesp
 		if failure, ok := errors.AsType[*errcode.Error](err); ok {
 			outcome.ErrorCode, outcome.ErrorMessage = uint32(failure.Code), failure.Message
 		}
-		session.Record(tx, request.Operation, encodeRecord(outcome))
+		session.Record(tx, request.Operation, wire.MustMarshal(outcome))
 	} else if outcome.UnmarshalVTUnsafe(stored) != nil || outcome.View != nil && validateID(outcome.View.File) != nil {
 		return result{err: errcode.New(errcode.InvalidArgument, "operation ID was used by a request of another kind")}
 	}

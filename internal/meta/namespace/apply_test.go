@@ -167,7 +167,7 @@ func (s *testShard) checkInvariants(t *testing.T) {
 			addCounts(decodeHold(key).target, counts{holds: 1})
 		case prefixEntry:
 			parent := decodeAddress(key[1:])
-			child := address{parent.volume, format.FileID(decodeRecord[wire.EntryValue](value).Child)}
+			child := address{parent.volume, format.FileID(wire.DecodeStored[wire.EntryValue](value).Child)}
 			addCounts(child, counts{links: 1})
 			addCounts(parent, counts{entries: 1})
 			if inode := (treeReader{s, child.volume}).findInode(child.file); inode.GetType() == wire.Inode_DIRECTORY {
@@ -250,7 +250,7 @@ func TestDuplicateRepeatsOutcome(t *testing.T) {
 	require.ErrorIs(t, s.applyCommand(remove).err, errcode.NotFound, "a failed operation must not apply later")
 	second := s.applyCommand(create)
 	require.NoError(t, second.err)
-	require.Equal(t, encodeRecord(first.view), encodeRecord(second.view))
+	require.Equal(t, wire.MustMarshal(first.view), wire.MustMarshal(second.view))
 	require.Equal(t, before, s.records)
 }
 

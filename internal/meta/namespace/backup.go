@@ -46,12 +46,12 @@ func (t treeReader) exportPage(request *wire.ExportDirectoryRequest) (*wire.Expo
 		return page, nil
 	}
 	prefix, size := t.encodeKey(prefixEntry, directory), 0
-	t.reader.Scan(slices.Concat(prefix, request.PageToken), getPrefixEnd(prefix), func(key, value []byte) bool {
+	t.reader.Scan(slices.Concat(prefix, request.PageToken), kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
 		if len(page.Entries) == exportPageSize || size >= exportPageBytes {
 			page.NextPageToken = key[len(prefix):]
 			return false
 		}
-		entry := decodeRecord[wire.EntryValue](value)
+		entry := wire.DecodeStored[wire.EntryValue](value)
 		view := t.exportInode(entry.Child)
 		view.SealedName, size = entry.SealedName, size+view.SizeVT()
 		page.Entries = append(page.Entries, &wire.ExportedEntry{Key: &wire.EntryKey{Parent: request.Directory, NameHash: key[len(prefix):]}, View: view})
@@ -102,7 +102,7 @@ func RestoreEntries(tx kv.Writer, entry consensus.Entry, request *wire.RestoreEn
 
 func (t treeWriter) restoreEntry(key *wire.EntryKey, view *wire.InodeView) error {
 	file, isDirectory := format.FileID(view.File), view.Inode.Type == wire.Inode_DIRECTORY
-	child := decodeRecord[wire.Inode](t.tx.Get(t.encodeKey(prefixInode, file)))
+	child := wire.DecodeStored[wire.Inode](t.tx.Get(t.encodeKey(prefixInode, file)))
 	if key == nil {
 		if child == nil {
 			t.restoreInode(view, format.RootID[:])
@@ -121,7 +121,7 @@ func (t treeWriter) restoreEntry(key *wire.EntryKey, view *wire.InodeView) error
 		child.LinkCount++
 		storeInode(t.tx, address{t.volume, file}, child)
 	}
-	t.tx.Set(t.encodeEntryKey(key), encodeRecord(&wire.EntryValue{Child: view.File, SealedName: view.SealedName}))
+	t.tx.Set(t.encodeEntryKey(key), wire.MustMarshal(&wire.EntryValue{Child: view.File, SealedName: view.SealedName}))
 	parent := t.findInode(format.FileID(key.Parent))
 	if parent.EntryCount++; isDirectory {
 		parent.SubdirectoryCount++
@@ -142,6 +142,6 @@ func (t treeWriter) restoreInode(view *wire.InodeView, parent []byte) {
 	}
 	storeInode(t.tx, address{t.volume, file}, inode)
 	if view.ExtendedAttributes != nil {
-		t.tx.Set(t.encodeKey(prefixExtendedAttributes, file), encodeRecord(view.ExtendedAttributes))
+		t.tx.Set(t.encodeKey(prefixExtendedAttributes, file), wire.MustMarshal(view.ExtendedAttributes))
 	}
 }

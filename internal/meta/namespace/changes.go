@@ -40,7 +40,7 @@ func (t treeWriter) createInode(create *wire.ChangeNamespaceRequest_Create, sess
 		Generation:   1,
 	}
 	// This bypasses the orphan queue, because the link or hold follows at once.
-	t.tx.Set(t.encodeKey(prefixInode, file), encodeRecord(inode))
+	t.tx.Set(t.encodeKey(prefixInode, file), wire.MustMarshal(inode))
 	if create.Key != nil {
 		t.setEntry(create.Key, &wire.EntryValue{Child: create.File, SealedName: create.SealedName})
 	} else {
@@ -181,7 +181,7 @@ func (t treeWriter) setAttributes(set *wire.ChangeNamespaceRequest_SetAttributes
 	}
 	value := &wire.VersionedValue{Version: set.Value.Version, Sealed: set.Value.Sealed}
 	if set.Extended {
-		t.tx.Set(t.encodeKey(prefixExtendedAttributes, file), encodeRecord(value))
+		t.tx.Set(t.encodeKey(prefixExtendedAttributes, file), wire.MustMarshal(value))
 	} else {
 		inode.Attributes = value
 	}

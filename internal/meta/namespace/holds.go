@@ -70,7 +70,7 @@ func releaseSessionHolds(tx kv.Writer, sessionID uint64) (more bool) {
 	}
 	var holds []hold
 	prefix := encodeHoldPrefix(sessionID)
-	tx.Scan(prefix, getPrefixEnd(prefix), func(key, _ []byte) bool {
+	tx.Scan(prefix, kv.GetPrefixEnd(prefix), func(key, _ []byte) bool {
 		holds = append(holds, decodeHold(key))
 		return len(holds) < cleanupBatchSize
 	})
@@ -82,7 +82,7 @@ func releaseSessionHolds(tx kv.Writer, sessionID uint64) (more bool) {
 
 // findNextHolder returns the lowest session above afterSession that has holds, or 0.
 func findNextHolder(r kv.Reader, afterSession uint64) (sessionID uint64) {
-	r.Scan(getPrefixEnd(encodeHoldPrefix(afterSession)), []byte{prefixHold + 1}, func(key, _ []byte) bool {
+	r.Scan(kv.GetPrefixEnd(encodeHoldPrefix(afterSession)), []byte{prefixHold + 1}, func(key, _ []byte) bool {
 		sessionID = decodeHold(key).session
 		return false
 	})

@@ -101,12 +101,12 @@ func (t treeReader) scanEntries(directory format.FileID, pageToken []byte) (*wir
 	}
 	page := &wire.ListDirectoryResponse{}
 	prefix := t.encodeKey(prefixEntry, directory)
-	t.reader.Scan(slices.Concat(prefix, pageToken), getPrefixEnd(prefix), func(key, value []byte) bool {
+	t.reader.Scan(slices.Concat(prefix, pageToken), kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
 		if len(page.Views) == pageSize {
 			page.NextPageToken = key[len(prefix):]
 			return false
 		}
-		entry := decodeRecord[wire.EntryValue](value)
+		entry := wire.DecodeStored[wire.EntryValue](value)
 		page.Views = append(page.Views, &wire.InodeView{File: entry.Child, SealedName: entry.SealedName})
 		return true
 	})

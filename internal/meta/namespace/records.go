@@ -19,7 +19,6 @@ package namespace
 
 import (
 	"encoding/binary"
-	"fmt"
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
@@ -57,44 +56,6 @@ func (a address) encodeKey(prefix byte) []byte {
 	return a.appendTo(append(make([]byte, 0, 1+addressSize+wire.NameHashSize), prefix))
 }
 
-// getPrefixEnd returns the smallest key above all keys with prefix, whose first byte is below 0xff.
-func getPrefixEnd(prefix []byte) []byte {
-	for prefix[len(prefix)-1] == 0xff {
-		prefix = prefix[:len(prefix)-1]
-	}
-	end := append([]byte(nil), prefix...)
-	end[len(end)-1]++
-	return end
-}
-
-type message interface {
-	MarshalVT() ([]byte, error)
-	UnmarshalVTUnsafe([]byte) error
-}
-
-func encodeRecord(record message) []byte {
-	encoded, err := record.MarshalVT()
-	if err != nil {
-		panic(fmt.Sprintf("encode %T: %v", record, err))
-	}
-	return encoded
-}
-
-// decodeRecord decodes a value that encodeRecord produced. It returns nil for an absent value.
-func decodeRecord[Record any, Pointer interface {
-	*Record
-	message
-}](encoded []byte) Pointer {
-	if encoded == nil {
-		return nil
-	}
-	record := Pointer(new(Record))
-	if err := record.UnmarshalVTUnsafe(encoded); err != nil {
-		panic(fmt.Sprintf("decode stored %T: %v", record, err))
-	}
-	return record
-}
-
 // HasInode reports whether an inode exists, with or without links.
 func HasInode(r kv.Reader, volume format.VolumeID, file format.FileID) bool {
 	return treeReader{r, volume}.findInode(file) != nil
@@ -117,7 +78,7 @@ func (t treeReader) encodeEntryKey(key *wire.EntryKey) []byte {
 // findInode returns nil if the inode does not exist. The root exists before its first write, so
 // creating a volume does not involve its shard.
 func (t treeReader) findInode(file format.FileID) *wire.Inode {
-	inode := decodeRecord[wire.Inode](t.reader.Get(t.encodeKey(prefixInode, file)))
+	inode := wire.DecodeStored[wire.Inode](t.reader.Get(t.encodeKey(prefixInode, file)))
 	if inode == nil && file == format.RootID {
 		return &wire.Inode{Type: wire.Inode_DIRECTORY, LinkCount: 1, Parent: format.RootID[:], Generation: 1}
 	}
@@ -145,7 +106,7 @@ func (t treeReader) checkDirectory(directory format.FileID) error {
 
 // findEntry returns the child of an entry, or nil if the directory has no such entry.
 func (t treeReader) findEntry(key *wire.EntryKey) (*wire.InodeView, error) {
-	entry := decodeRecord[wire.EntryValue](t.reader.Get(t.encodeEntryKey(key)))
+	entry := wire.DecodeStored[wire.EntryValue](t.reader.Get(t.encodeEntryKey(key)))
 	if entry == nil {
 		return nil, t.checkDirectory(format.FileID(key.Parent))
 	}
@@ -165,5 +126,5 @@ func (t treeReader) getEntry(key *wire.EntryKey) (*wire.InodeView, error) {
 }
 
 func (t treeReader) findExtendedAttributes(file format.FileID) *wire.VersionedValue {
-	return decodeRecord[wire.VersionedValue](t.reader.Get(t.encodeKey(prefixExtendedAttributes, file)))
+	return wire.DecodeStored[wire.VersionedValue](t.reader.Get(t.encodeKey(prefixExtendedAttributes, file)))
 }

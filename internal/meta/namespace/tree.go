@@ -26,7 +26,7 @@ func storeInode(tx kv.Writer, target address, inode *wire.Inode) {
 	} else if inode.OrphanSequence == 0 {
 		inode.OrphanSequence = getOrphanQueue().addItem(tx, target)
 	}
-	tx.Set(target.encodeKey(prefixInode), encodeRecord(inode))
+	tx.Set(target.encodeKey(prefixInode), wire.MustMarshal(inode))
 }
 
 // storeChangedInode sets the change time of an inode and writes it.
@@ -40,7 +40,7 @@ func (t treeWriter) storeChangedInode(file format.FileID, inode *wire.Inode) {
 func (t treeWriter) setEntry(key *wire.EntryKey, value *wire.EntryValue) {
 	parentID, entryKey := format.FileID(key.Parent), t.encodeEntryKey(key)
 	parent := t.findInode(parentID)
-	if previous := decodeRecord[wire.EntryValue](t.tx.Get(entryKey)); previous != nil {
+	if previous := wire.DecodeStored[wire.EntryValue](t.tx.Get(entryKey)); previous != nil {
 		child := t.findInode(format.FileID(previous.Child))
 		child.LinkCount--
 		parent.EntryCount--
@@ -62,7 +62,7 @@ func (t treeWriter) setEntry(key *wire.EntryKey, value *wire.EntryValue) {
 		}
 		t.storeChangedInode(format.FileID(value.Child), child)
 		// Only the known fields are stored, so the size limits hold.
-		t.tx.Set(entryKey, encodeRecord(&wire.EntryValue{Child: value.Child, SealedName: value.SealedName}))
+		t.tx.Set(entryKey, wire.MustMarshal(&wire.EntryValue{Child: value.Child, SealedName: value.SealedName}))
 	}
 	parent.Generation++
 	parent.ModifyTimeNs = t.entry.Time.UnixNano()

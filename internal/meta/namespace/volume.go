@@ -26,7 +26,7 @@ func PurgeVolume(tx kv.Writer, volume uint64, cursor []byte) (next []byte) {
 	var keys [][]byte
 	for _, kind := range []byte{prefixInode, prefixEntry, prefixExtendedAttributes} {
 		start := encodeVolumePrefix(kind, volume)
-		end := getPrefixEnd(start)
+		end := kv.GetPrefixEnd(start)
 		if bytes.Compare(cursor, start) > 0 {
 			start = cursor
 		}
@@ -52,7 +52,7 @@ func (s *service) listInodes(ctx context.Context, _ rpc.Peer, request *wire.List
 	}
 	response, prefix := &wire.ListInodesResponse{}, encodeVolumePrefix(prefixInode, request.Volume)
 	return response, s.node.Group(s.getVolumeShard(request.Volume)).Read(ctx, func(r kv.Reader) error {
-		r.Scan(slices.Concat(prefix, request.After, []byte{0}), getPrefixEnd(prefix), func(key, _ []byte) bool {
+		r.Scan(slices.Concat(prefix, request.After, []byte{0}), kv.GetPrefixEnd(prefix), func(key, _ []byte) bool {
 			response.Files = append(response.Files, key[len(prefix):])
 			return len(response.Files) < inodePageSize
 		})
@@ -63,7 +63,7 @@ func (s *service) listInodes(ctx context.Context, _ rpc.Peer, request *wire.List
 // resealName changes no time or generation, because the directory's plaintext stays the same.
 func (t treeWriter) resealName(reseal *wire.ChangeNamespaceRequest_ResealName) {
 	key := t.encodeEntryKey(reseal.Key)
-	if entry := decodeRecord[wire.EntryValue](t.tx.Get(key)); bytes.Equal(entry.GetChild(), reseal.Value.Child) {
-		t.tx.Set(key, encodeRecord(&wire.EntryValue{Child: entry.Child, SealedName: reseal.Value.SealedName}))
+	if entry := wire.DecodeStored[wire.EntryValue](t.tx.Get(key)); bytes.Equal(entry.GetChild(), reseal.Value.Child) {
+		t.tx.Set(key, wire.MustMarshal(&wire.EntryValue{Child: entry.Child, SealedName: reseal.Value.SealedName}))
 	}
 }

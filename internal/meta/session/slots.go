@@ -93,7 +93,7 @@ func GetOutcome(reader kv.Reader, operation *wire.OperationID) (State, []byte) {
 // and duplicate is true. If err is not nil, the caller must neither apply nor Record it. A cloned
 // operation ends its session.
 func Begin(tx kv.Writer, operation *wire.OperationID) (result []byte, duplicate bool, err error) {
-	state, result, err := admit(tx, operation)
+	state, result, err := admitOperation(tx, operation)
 	if state == Aborted {
 		err = errcode.New(errcode.Conflict, "operation %d of session %d was aborted", operation.Sequence, operation.Session)
 	}
@@ -108,7 +108,7 @@ func Record(tx kv.Writer, operation *wire.OperationID, result []byte) {
 // Abort finishes an operation unless it has applied. It fails with SessionExpired if the outcome
 // is forgotten.
 func Abort(tx kv.Writer, operation *wire.OperationID) (*wire.AbortResponse, error) {
-	state, result, err := admit(tx, operation)
+	state, result, err := admitOperation(tx, operation)
 	if err != nil {
 		return nil, err
 	}
@@ -118,9 +118,9 @@ func Abort(tx kv.Writer, operation *wire.OperationID) (*wire.AbortResponse, erro
 	return &wire.AbortResponse{Applied: state == Applied, SealedResult: result}, nil
 }
 
-// admit is GetOutcome with an error for an invalid operation and for each state whose outcome is
+// admitOperation is GetOutcome with an error for an invalid operation and for each state whose outcome is
 // unknown.
-func admit(tx kv.Writer, operation *wire.OperationID) (State, []byte, error) {
+func admitOperation(tx kv.Writer, operation *wire.OperationID) (State, []byte, error) {
 	if err := Validate(operation); err != nil {
 		return Pending, nil, err
 	}

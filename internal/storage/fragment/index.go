@@ -2,15 +2,15 @@ package fragment
 
 import (
 	"errors"
-	"fmt"
-	"log/slog"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/blindfs/blindfs/internal/disk"
 	"github.com/blindfs/blindfs/internal/diskspace"
+	"github.com/blindfs/blindfs/internal/kv"
 )
 
 // The first byte of an index key selects its table.
@@ -32,7 +32,7 @@ func encodeIndexKey(table byte, key Key) []byte {
 func (s *Store) openIndex() (*pebble.DB, error) {
 	options := &pebble.Options{
 		FS:                 diskspace.NewRetryingFS(s.options.FS, s.waitForSpace),
-		Logger:             pebbleLogger{s.options.Logger},
+		Logger:             disk.PebbleLogger{Logger: s.options.Logger, Name: "fragment index"},
 		FormatMajorVersion: pebble.FormatColumnarBlocks,
 		DisableWAL:         true,
 		CacheSize:          s.options.CacheBytes / 4,
@@ -88,7 +88,7 @@ func (s *Store) scanIndex(prefix, after []byte, visit func(key, value []byte) (b
 		if slices.Compare(after, prefix) > 0 {
 			lower = append(slices.Clip(after), 0)
 		}
-		iterator, err := s.index.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: getPrefixEnd(prefix)})
+		iterator, err := s.index.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: kv.GetPrefixEnd(prefix)})
 		if err != nil {
 			return err
 		}
@@ -99,29 +99,4 @@ func (s *Store) scanIndex(prefix, after []byte, visit func(key, value []byte) (b
 		}
 		return iterator.Close()
 	})
-}
-
-// getPrefixEnd returns the least key above all keys with prefix, which starts with a table.
-func getPrefixEnd(prefix []byte) []byte {
-	end := slices.Clone(prefix)
-	for end[len(end)-1] == 0xff {
-		end = end[:len(end)-1]
-	}
-	end[len(end)-1]++
-	return end
-}
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug("fragment index", "message", fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error("fragment index", "message", fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf must not return: Pebble calls it when continuing could damage the index.
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic("fragment index: " + fmt.Sprintf(format, arguments...))
 }

@@ -2,6 +2,7 @@ package fragment
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/format"
@@ -15,8 +16,8 @@ const (
 	maxScrubDelay = 10 * time.Minute
 	// scrubStepBytes is the amount of data that is verified between two delays.
 	scrubStepBytes = 4 << 20
-	// scrubCursorName is the state that holds the last verified key, so that a restart continues a pass.
-	scrubCursorName = "fragment/scrub-cursor"
+	// scrubCursorKey is the index key that holds the last verified key, so that a restart continues a pass.
+	scrubCursorKey = string(stateTable) + "fragment/scrub-cursor"
 )
 
 // Scrub verifies every live block now, at full speed. ListDamaged returns those that fail.
@@ -37,7 +38,7 @@ func (s *Store) runScrubber(ctx context.Context) error {
 
 // runScrubPass continues the current pass, at a rate that completes one in half of ScrubInterval.
 func (s *Store) runScrubPass(ctx context.Context) error {
-	cursor, err := s.GetState(scrubCursorName)
+	cursor, err := s.loadScrubCursor()
 	if err != nil {
 		return err
 	}
@@ -64,11 +65,29 @@ func (s *Store) runScrubPass(ctx context.Context) error {
 	return s.saveScrubCursor([]byte{})
 }
 
-// saveScrubCursor does not call SetState, which can wait for a checkpointer that Close has stopped.
+func (s *Store) loadScrubCursor() (cursor []byte, err error) {
+	s.mutex.Lock()
+	for _, g := range slices.Backward(s.cache.generations[:]) {
+		if cached, ok := g.values[scrubCursorKey]; ok {
+			cursor = cached
+		}
+	}
+	s.mutex.Unlock()
+	if cursor != nil {
+		return cursor, nil
+	}
+	err = s.readIndex([]byte(scrubCursorKey), func(stored []byte) error {
+		cursor = slices.Clone(stored)
+		return nil
+	})
+	return cursor, err
+}
+
+// saveScrubCursor does not call waitForCache, which can wait for a checkpointer that Close has stopped.
 func (s *Store) saveScrubCursor(cursor []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.cache.setValue(encodeStateKey(scrubCursorName), cursor)
+	s.cache.setValue([]byte(scrubCursorKey), cursor)
 	return s.err
 }
 

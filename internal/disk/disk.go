@@ -1,0 +1,58 @@
+// Package disk holds what the servers' stores share: file operations that are durable when they
+// return, and Pebble's logger.
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// temporaryName is the same for every file, so a crash leaves at most one in a directory.
+const temporaryName = "temporary"
+
+// CreateDirectory durably creates path and its ancestors. It syncs existing ancestors too, because an
+// earlier process may have stopped between creating and syncing one.
+func CreateDirectory(fileSystem vfs.FS, path string) error {
+	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	for child, parent := path, fileSystem.PathDir(path); parent != child; child, parent = parent, fileSystem.PathDir(parent) {
+		switch err := syncDirectory(fileSystem, parent); {
+		case errors.Is(err, fs.ErrPermission):
+			return nil // This process did not create it.
+		case errors.Is(err, syscall.EINVAL), errors.Is(err, syscall.EROFS):
+			// An ancestor on a read-only or virtual file system cannot be synced and has no need to be.
+		case err != nil:
+			return err
+		}
+	}
+	return nil
+}
+
+// WriteFile creates or replaces a file atomically and durably. Calls for one directory must not overlap.
+func WriteFile(fileSystem vfs.FS, directory, name string, content []byte) error {
+	temporaryPath := fileSystem.PathJoin(directory, temporaryName)
+	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(temporaryPath, fileSystem.PathJoin(directory, name)); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, directory)
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
