@@ -123,7 +123,7 @@ func (s *Store) runReclaimRound(ctx context.Context, isExhaustive bool) (isCompl
 		return false, err
 	}
 	// Removal and erasure go on when the disk is too full to copy anything.
-	isComplete, compactionErr := s.compactSegments(ctx, policy, space.getAvailableBytes()/2)
+	isComplete, compactionErr := s.compactSegments(ctx, policy, space.getCompactionBudget())
 	if compactionErr != nil && !diskspace.IsExhausted(compactionErr) {
 		return false, compactionErr
 	}
@@ -151,7 +151,10 @@ func (s *Store) compactSegments(ctx context.Context, policy reclaimPolicy, maxMo
 	}
 	c, deadline := s.newCompactor(), time.Now().Add(reclaimInterval)
 	for _, victim := range s.selectVictims(policy) {
-		if c.movedBytes > max(maxMovedBytes, 0) || time.Now().After(deadline) {
+		if victim.usedBytes > max(maxMovedBytes, 0) {
+			continue // A partial copy frees nothing, and takes the space that truncates and the index need.
+		}
+		if c.movedBytes > 0 && c.movedBytes+victim.usedBytes > maxMovedBytes || time.Now().After(deadline) {
 			return false, nil
 		}
 		if err := c.emptySegment(ctx, victim.Number); err != nil {

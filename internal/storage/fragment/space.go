@@ -48,6 +48,15 @@ func (p *space) isLow() bool { return p.isDiskFull || p.getAvailableBytes() < 2*
 
 func (p *space) isExhausted() bool { return p.isDiskFull || p.getAvailableBytes() < p.reserveBytes/4 }
 
+// getCompactionBudget returns the bytes that one round may copy. No segment can be removed without space
+// for a checkpoint, and servers that share a file system all see the same last bytes.
+func (p *space) getCompactionBudget() int64 {
+	if p.isExhausted() {
+		return p.getAvailableBytes() / 8
+	}
+	return p.getAvailableBytes() / 2
+}
+
 func (p *space) canAllocate(size int64, useReserve bool) bool {
 	if useReserve {
 		return p.getAvailableBytes()-size >= p.reserveBytes/2 || p.putBytes+size <= p.emergencyLimit

@@ -1,8 +1,10 @@
 package fragment
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -59,4 +61,36 @@ func TestDiskUseStaysBoundedUnderSteadyOverwrites(t *testing.T) {
 			})
 		})
 	}
+}
+
+// nearlyFullFS reports availableBytes as free, once that is set.
+type nearlyFullFS struct {
+	vfs.FS
+	availableBytes *atomic.Uint64
+}
+
+func (f nearlyFullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: cmp.Or(f.availableBytes.Load(), 1<<30)}, nil
+}
+
+func TestCompactionLeavesLastSpaceToTruncates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var availableBytes atomic.Uint64
+		s := openStore(t, nearlyFullFS{vfs.NewMem(), &availableBytes}, func(options *Options) { options.SegmentSize = 1 << 20 })
+		for id := range 30 {
+			mustPut(t, s, newRange(id, 0, 32))
+			mustApply(t, s, Delete, newRange(id, 0, 4))
+		}
+		availableBytes.Store(minBallastBytes)
+		time.Sleep(3 * reclaimInterval)
+		require.Equal(t, s.getSpace().putBytes, s.getSpace().chargedBytes, "compaction copied from a segment that does not fit")
+		require.NoError(t, putBlocks(s, newRange(30, 0, 1), true))
+
+		diskBytes := s.GetStats().DiskBytes
+		for id := range 15 {
+			mustApply(t, s, Delete, newRange(id, 4, 28))
+		}
+		time.Sleep(reclaimInterval)
+		require.Less(t, s.GetStats().DiskBytes, diskBytes*2/3)
+	})
 }
