@@ -32,7 +32,7 @@ backlog that a stall leaves. A "slow disk" is capped at 10 operations and 1 MiB 
 Neither run had an error or a wrong answer. In the first, the two storage misses each appeared on one client machine only, and
 one machine reached 275 ms with no fault in force.
 
-**The 7.2 s is unresolved.** The leader gave up its shard 1.8 s after the cap began, as designed. The shard went to one of the two
+**The 7.2 s is not fully explained** (see "Follow-up on one machine"). The leader gave up its shard 1.8 s after the cap began, as designed. The shard went to one of the two
 slowest machines, and the backlog then grew by about 0.45 s per second until the shard moved back. A repeat fell behind from its
 first second, before any fault, and reached 8.4 s, so by then 8,250/s was the cluster's limit and not 70% of it. My guess is
 that the relay saturates a slow leader and is never shed: its budget of 16,000 requests/s is not reached, and a loaded round trip of
@@ -95,7 +95,7 @@ machine: after 50 s of 3,000 rewrites/s with a paused server, `du` fell from 3.1
    truncates now fail with `NoSpace` once no quorum has 1 GiB (or 1/16 of the disk) free. Checking only the leader's disk would have let
    one full disk refuse a shard's writes. Changes to directories are not refused. Only a simulated disk has tested this.
 4. **`status` showed storage servers with full disks as down**, because it listed the index, which waits for space. They now report
-   `its disk is full`. No test covers this yet.
+   `its disk is full`. `TestStatusReportsFullDisk` covers it.
 
 ## Full disks
 
@@ -122,3 +122,52 @@ It found **no repeated nonce in 10,000,884 distinct seals**, across 697 client c
 
 The clone shares the session, slots, sequence number and keys, but not the kernel's generator. A restored image whose kernel does
 not reseed would repeat nonces, as the control does.
+
+## Follow-up on one machine
+
+These ran on a shared 32-core VM or on the virtual clock. None was repeated on separate machines. Each fix has a test that fails without it.
+[Garbage under steady overwrites](steady-garbage.md) explains the 1.72.
+
+### The slow metadata disk
+
+I could not reproduce 7.2 s. On the virtual clock, with five servers, a leader whose syncs took 0.3 to 3 s delayed no write or stat
+by more than 0.55 s, because its followers form the quorum. That also speaks against reads on a lagging follower, but the
+simulation has no CPU limit, and delays only the log's syncs.
+
+It did show another fault. A server counted as healthy unless a write was 1 s old, so the slow one claimed its shard back every
+3 s. Raft accepts no proposal during a transfer, which waits for the slow disk. With 450 ms syncs, six attempts in 40 s stalled calls for
+340 to 540 ms each. That takes up to a sixth of a shard's time, and may have fed the backlog. A preferred leader now writes a record
+first, and takes over only if that is synced within 200 ms. No call in the same run then exceeded 200 ms. The cost is that leaders
+stay unbalanced while every disk is that slow.
+
+Clients now judge their distance by the shortest round trip, so load no longer forces the relay on them. The relay's budget is still
+a fixed rate, and does not shrink on a machine that is saturated below it.
+
+### Full disks
+
+All servers shared a 1.5 GiB tmpfs, under 1,000 writes/s.
+
+- **The metadata servers exited** when a Raft log had to grow. The log now keeps space allocated after its tail and in a spare segment,
+  and other writes wait for space. With a program that retried every 2 ms for 10 s, all three exited before the change (one run), and none
+  after it (four runs). `rm` took under 60 ms. I rejected a ballast file without trying it, since that program takes whatever is released.
+- **The 8.5 s came from the benchmark.** It paused 100 ms after each error, and an open loop counts the resulting backlog as latency.
+  Without the pause, the longest call fell from 9.4 s to 22-31 ms.
+- **Compaction used up the storage servers' ballast.** It always started on one segment, whether or not that fitted. So `truncate` failed
+  with `ENOSPC` even when the other program had stopped at its first error. With segments that do not fit skipped, it succeeded, but in one
+  of two runs the disk was again at 0 bytes 8 s later, probably because four servers each copied half of what was left. With an
+  eighth, `truncate` succeeded in three of three runs, and 130 to 200 MiB were free within 20 s.
+- A program that keeps retrying also takes the ballast. `truncate` then fails with `ENOSPC` (four of four runs), and `rm` succeeds but its
+  space cannot be freed until a checkpoint fits. Handing the ballast's blocks to the log by a rename would help the first; I did not build it.
+
+### The clients' memory
+
+It is the benchmark's verifier. I took heap profiles after a collection, 60 and 150 s into `small-write` with 32 clients. The live heap
+grew by 6.5 MiB. The verifier's model of written byte ranges grew by 7.3 MiB, the rest shrank slightly, and the goroutine count
+stayed at 253. The model is bounded by the data size but fills slowly under Zipf traffic, and the collector's setting of 400%
+multiplies it by five in the resident size.
+
+### The eviction delay
+
+The leader now replicates, once a second, how long each down server has been silent, and its successor continues from there. I only
+reasoned about two alternatives. A field in the placement map would send a new map to every node each second. A wall-clock stamp would
+count a power cut as downtime, and evict the servers that start last.
