@@ -38,6 +38,19 @@ func newCache[Key comparable, Value any](entryCount int) *lru.Cache[Key, Value] 
 	return cache
 }
 
+// TrimCaches frees all but the most recently used blocks and files, for a client that has become idle.
+func (v *Volume) TrimCaches() {
+	trimCache(v.client.blocks)
+	trimCache(v.files)
+}
+
+func trimCache[Key comparable, Value any](cache *lru.Cache[Key, Value]) {
+	const keptEntryCount = 1024
+	for cache.Len() > keptEntryCount {
+		cache.RemoveOldest()
+	}
+}
+
 // cacheCommit remembers what a commit wrote, so that the next mutation needs no lookup or fetch.
 func (f *file) cacheCommit(result *draft, extents []*wire.Extent, committed *wire.FileState) {
 	state := *result.base.state

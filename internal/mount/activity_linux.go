@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// idleInterval is the time without requests after which a mount returns its free memory. It outlasts the
-// chunks of read-ahead and the batches of write-back.
+// idleInterval is the time without requests after which a mount trims its caches and returns its free
+// memory. It outlasts the chunks of read-ahead and the batches of write-back.
 const idleInterval = 10 * time.Second
 
 // The opcodes in linux/fuse.h of frequent requests that change nothing.
@@ -36,7 +36,7 @@ func (m *activityMonitor) recordRequest(opcode uint32) {
 }
 
 // releaseMemoryWhenIdle runs until ctx ends. The Go runtime alone would take minutes to shrink the heap.
-func (m *activityMonitor) releaseMemoryWhenIdle(ctx context.Context) {
+func (m *activityMonitor) releaseMemoryWhenIdle(ctx context.Context, trimCaches func()) {
 	ticker := time.NewTicker(idleInterval)
 	defer ticker.Stop()
 	var previousCount, releasedCount uint64
@@ -48,6 +48,7 @@ func (m *activityMonitor) releaseMemoryWhenIdle(ctx context.Context) {
 		}
 		count := m.changeCount.Load() + m.readCount.Load()
 		if count == previousCount && count != releasedCount {
+			trimCaches()
 			runtime.GC() // A sync.Pool keeps its items through one collection.
 			debug.FreeOSMemory()
 			releasedCount = count

@@ -94,7 +94,7 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	}
 	f.kernel = s.fuse
 	f.lifetime, s.endLifetime = context.WithCancel(context.Background())
-	go f.activity.releaseMemoryWhenIdle(f.lifetime)
+	go f.activity.releaseMemoryWhenIdle(f.lifetime, volume.TrimCaches)
 	go func() {
 		defer close(s.stopped)
 		s.fuse.Serve()
