@@ -84,6 +84,12 @@ learns its file only from the reply, so it repeats the stat if a commit may have
 Two mistakes were found by rereading. A failed buffer first left the table at once, so `link` could have named an incomplete temporary
 file. And an unlock committed only the locked file, although a lock file usually guards others.
 
+## Idle memory
+
+A mount held 140-235 MiB of anonymous memory when a workload ended. Forcing a collection when idle left 133 MiB resident, against a
+goal of 100. Also trimming the block and file caches to 1,024 entries each left 96 MiB, of which 31 MiB is the binary (one run each).
+What the other 65 MiB holds was not profiled.
+
 ## Do the tests detect bugs?
 
 Four were planted, one at a time, and each failed its test: read-ahead ignores the generation; a stat ignores a commit that ended
