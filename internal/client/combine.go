@@ -44,7 +44,7 @@ func (t *transaction) submit(ctx context.Context) (*wire.SubmitResponse, error) 
 		File:        f.id[:],
 		Queued:      &wire.QueuedOperation{Operation: t.operation.id},
 		Range:       getCoveringRange(t.mutations),
-		Relay:       f.volume.client.getRelayMode(1),
+		Relay:       f.volume.client.getBatchRelayMode(1),
 		RoundTripUs: uint32(min(f.volume.client.getRoundTrip().Microseconds(), math.MaxUint32)),
 	}
 	if m := &t.mutations[0]; len(t.mutations) == 1 && m.isQueueable() && !t.isSolo {

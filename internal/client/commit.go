@@ -38,8 +38,11 @@ func (o *operation) sendCommit(ctx context.Context, request *wire.CommitRequest)
 	client.commitDuration.Store(int64(time.Since(start)))
 
 	isPlacementStale := errors.Is(err, errcode.StalePlacement)
-	if reply.GetRelayDeclined() || isPlacementStale {
-		client.relay.pause()
+	isObsolete := isPlacementStale || reply.GetStatus() == wire.CommitResponse_NOT_RELAYED
+	if isObsolete {
+		client.relay.failed.start()
+	} else if reply.GetRelayDeclined() {
+		client.relay.declined.start()
 	}
 	if isPlacementStale {
 		ctx, cancel := client.withTimeout(ctx)
@@ -48,7 +51,7 @@ func (o *operation) sendCommit(ctx context.Context, request *wire.CommitRequest)
 			return nil, err
 		}
 	}
-	if isPlacementStale || reply.GetStatus() == wire.CommitResponse_NOT_RELAYED {
+	if isObsolete {
 		return nil, errUploadObsolete
 	}
 	return reply, err

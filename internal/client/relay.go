@@ -11,23 +11,40 @@ import (
 const (
 	// distantRoundTrip is the round-trip time from which a saved round trip outweighs the relay's load.
 	distantRoundTrip = 5 * time.Millisecond
-	// relayPause is how long a client goes to the storage servers itself after the relay declined.
-	relayPause = 5 * time.Second
+	// relayPauseDuration is how long a client goes to the storage servers itself after the relay declined.
+	relayPauseDuration = 5 * time.Second
 )
 
 // relayPolicy decides whether small transfers go through the metadata servers' relay.
 type relayPolicy struct {
-	pausedUntil atomic.Pointer[time.Time]
+	// declined is set when the relay is over its budget, and failed when it could not store a commit.
+	declined, failed relayPause
 }
 
-func (p *relayPolicy) pause() { p.pausedUntil.Store(new(time.Now().Add(relayPause))) }
+type relayPause struct{ end atomic.Pointer[time.Time] }
+
+func (p *relayPause) start() { p.end.Store(new(time.Now().Add(relayPauseDuration))) }
+
+func (p *relayPause) isActive() bool {
+	end := p.end.Load()
+	return end != nil && time.Now().Before(*end)
+}
 
 // getRelayMode returns how to ask for a transfer of blockCount blocks.
 func (c *Client) getRelayMode(blockCount uint64) wire.RelayMode {
-	if until := c.relay.pausedUntil.Load(); blockCount == 0 || blockCount > format.MaxRelayBlocks || until != nil && time.Now().Before(*until) {
+	if c.relay.declined.isActive() {
 		return wire.RelayMode_RELAY_NONE
 	}
-	if c.meta.GetShortestRoundTrip() >= distantRoundTrip {
+	return c.getBatchRelayMode(blockCount)
+}
+
+// getBatchRelayMode is getRelayMode for a transfer that other clients may be waiting for. The relay
+// serves it beyond its budget.
+func (c *Client) getBatchRelayMode(blockCount uint64) wire.RelayMode {
+	switch {
+	case blockCount == 0 || blockCount > format.MaxRelayBlocks || c.relay.failed.isActive():
+		return wire.RelayMode_RELAY_NONE
+	case c.meta.GetShortestRoundTrip() >= distantRoundTrip:
 		return wire.RelayMode_RELAY_DISTANT
 	}
 	return wire.RelayMode_RELAY_NEARBY
@@ -66,7 +83,7 @@ func (f *file) requestBlocks(request *wire.LookupRequest) {
 func (f *file) cacheRelayedBlocks(current *blockMap, reply *wire.LookupResponse) {
 	client, keys := f.volume.client, f.getKeys()
 	if reply.RelayDeclined {
-		client.relay.pause()
+		client.relay.declined.start()
 	}
 	for _, sealed := range reply.Blocks {
 		opened := block{writeID: current.getWriteID(sealed.BlockIndex), plaintext: newPlaintext()}

@@ -1,11 +1,13 @@
 package client_test
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/meta"
 	"github.com/blindfs/blindfs/internal/rpc"
@@ -37,4 +39,38 @@ func TestSlowRepliesDoNotExemptAClientFromTheRelayBudget(t *testing.T) {
 	})
 	require.Zero(t, distantCount.Load())
 	require.Greater(t, directCount.Load(), int64(200))
+}
+
+// Otherwise every client of a shared log, as its combiner, would connect to every storage server while
+// the others wait.
+func TestBatchesAreRelayedBeyondTheBudget(t *testing.T) {
+	var relayedCount, directCount atomic.Int64
+	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) {
+		config.RelayRate = 1
+		config.Network = rpc.ObserveRequests(config.Network, func(_ rpc.Peer, _ string, request rpc.Message) {
+			if commit, _ := request.(*wire.CommitRequest); len(commit.GetCombined()) > 0 && commit.Relay == wire.RelayMode_RELAY_NONE {
+				directCount.Add(1)
+			} else if len(commit.GetCombined()) > 0 {
+				relayedCount.Add(1)
+			}
+		})
+	}}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		file := createFile(t, cluster.OpenVolume("creator"), nil)
+		var writers errgroup.Group
+		for index := range 8 {
+			name := fmt.Sprint("writer-", index)
+			cluster.Net.SetHostFaults(name, simnet.Faults{MinDelay: time.Millisecond, MaxDelay: time.Millisecond})
+			volume := cluster.OpenVolume(name)
+			writers.Go(func() (err error) {
+				for count := 0; count < 40 && err == nil; count++ {
+					_, err = volume.Append(t.Context(), file, []byte("record"))
+				}
+				return err
+			})
+		}
+		require.NoError(t, writers.Wait())
+	})
+	require.Positive(t, relayedCount.Load())
+	require.Zero(t, directCount.Load())
 }

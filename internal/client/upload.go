@@ -24,7 +24,11 @@ func (t *transaction) uploadDraft(ctx context.Context, keys *fileKeys, result *d
 		return transfer.putBoundary(ctx, t.interior)
 	}
 	transfer.assignExtents()
-	if request.Relay = t.file.volume.client.getRelayMode(uint64(len(result.blocks))); request.Relay != wire.RelayMode_RELAY_NONE {
+	getRelayMode := t.file.volume.client.getRelayMode
+	if len(request.Combined) > 0 {
+		getRelayMode = t.file.volume.client.getBatchRelayMode
+	}
+	if request.Relay = getRelayMode(uint64(len(result.blocks))); request.Relay != wire.RelayMode_RELAY_NONE {
 		transfer.attachBlocks()
 		return nil
 	}

@@ -29,6 +29,10 @@ const (
 	RoleStorage = "storage"
 )
 
+// dedicatedRelayRate is the default relay_rate of a metadata server that other machines dial. Its
+// network traffic limits the cluster, and the relay multiplies that traffic (journal/scale.md).
+const dedicatedRelayRate = 200
+
 // Server is the content of server.toml. A zero value selects the default of an optional key.
 type Server struct {
 	Version        int        `toml:"version"`
@@ -179,6 +183,9 @@ func (s *Server) getMetaConfig(network rpc.Network, logger *slog.Logger) meta.Co
 			SessionTimeout:     s.Cluster.SessionTimeout.Duration,
 			EvictionDelay:      s.Cluster.EvictionDelay.Duration,
 		},
+	}
+	if !httpserver.IsLoopback(s.Address) {
+		metaConfig.RelayRate = cmp.Or(metaConfig.RelayRate, dedicatedRelayRate)
 	}
 	for _, member := range s.MetaServers {
 		if member.Name == s.Name {

@@ -70,7 +70,8 @@ func (s *Server) handleSubmit(ctx context.Context, _ rpc.Peer, request *wire.Sub
 		return &wire.SubmitResponse{}, err
 	}
 	if grant := response.GetGrant(); grant != nil {
-		current := s.addBlocks(ctx, &wire.LookupRequest{Volume: request.Volume, File: request.File, Relay: request.Relay}, grant.Current, true)
+		lookup := &wire.LookupRequest{Volume: request.Volume, File: request.File, Relay: request.Relay}
+		current := s.addBlocks(ctx, lookup, grant.Current, true, len(grant.Batch) > 0)
 		return &wire.SubmitResponse{Grant: &wire.Grant{Lease: grant.Lease, Batch: grant.Batch, Current: current}}, nil
 	}
 	return response, err

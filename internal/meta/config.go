@@ -59,8 +59,8 @@ type Config struct {
 	// UnlinkGracePeriod is namespace.Config.GracePeriod.
 	UnlinkGracePeriod time.Duration
 	// RelayRate is the number of requests per second for which the server moves blocks on behalf of
-	// nearby clients. The default is 2,000 for each CPU. A negative value turns the relay off for
-	// distant clients too, for metadata servers with little bandwidth (journal/relay.md).
+	// nearby clients. The default, 2,000 for each CPU, suits a cluster on one machine. A negative value
+	// turns the relay off for all clients, for metadata servers with little bandwidth (journal/relay.md).
 	RelayRate int
 	// IssueCertificate is cluster.Config.IssueCertificate.
 	IssueCertificate func(publicKey []byte) (certificates [][]byte, err error)

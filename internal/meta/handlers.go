@@ -86,7 +86,7 @@ func (s *Server) handleLookup(ctx context.Context, _ rpc.Peer, request *wire.Loo
 			return nil, err
 		}
 	}
-	return s.addBlocks(ctx, request, current, !request.AllowStale && endsBeforeEdge(request.Ranges, current.State)), nil
+	return s.addBlocks(ctx, request, current, !request.AllowStale && endsBeforeEdge(request.Ranges, current.State), false), nil
 }
 
 func endsBeforeEdge(ranges []*wire.BlockRange, state *wire.FileState) bool {

@@ -13,12 +13,12 @@ import (
 )
 
 // addBlocks returns a copy of a map with the blocks that the relay supplies for it.
-func (s *Server) addBlocks(ctx context.Context, request *wire.LookupRequest, current *wire.LookupResponse, withEdge bool) *wire.LookupResponse {
+func (s *Server) addBlocks(ctx context.Context, request *wire.LookupRequest, current *wire.LookupResponse, withEdge, isBatch bool) *wire.LookupResponse {
 	if request.Relay == wire.RelayMode_RELAY_NONE {
 		return current
 	}
 	response := &wire.LookupResponse{State: current.State, Extents: current.Extents, RelayDeclined: true}
-	if s.relay.Charge(request.Relay) && len(request.Cached) <= format.MaxRelayBlocks {
+	if s.relay.Charge(request.Relay, isBatch) && len(request.Cached) <= format.MaxRelayBlocks {
 		var err error
 		response.Blocks, err = s.relay.Fetch(ctx, request.Volume, request.File, current, request.Cached, withEdge)
 		response.RelayDeclined = errors.Is(err, errcode.Unavailable)
@@ -28,7 +28,7 @@ func (s *Server) addBlocks(ctx context.Context, request *wire.LookupRequest, cur
 
 // relayCommit proposes a commit once the blocks that it carries are durable.
 func (s *Server) relayCommit(target *shard, request *wire.CommitRequest, finish func(*wire.CommitResponse, error)) {
-	isDeclined := !s.relay.Charge(request.Relay)
+	isDeclined := !s.relay.Charge(request.Relay, len(request.Combined) > 0)
 	if err := s.relay.Store(request); errors.Is(err, errcode.Unavailable) {
 		finish(&wire.CommitResponse{Status: wire.CommitResponse_NOT_RELAYED, RelayDeclined: true}, nil)
 		return

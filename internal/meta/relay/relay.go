@@ -4,7 +4,7 @@
 // A distant client saves a round trip on each read and each commit, and uploads a block once instead
 // of three times. A nearby one saves CPU time, because the relay's connections carry many clients'
 // blocks per system call. But the metadata servers are few, so the relay has a budget, beyond which
-// it sends nearby clients to the storage servers.
+// it sends clients to the storage servers, the nearby ones first.
 //
 // The relay is optional. Whatever it fails to do in time, the client does by itself. It holds no
 // key, and the client authenticates every block.
@@ -36,6 +36,9 @@ const (
 	storeTimeout = 500 * time.Millisecond
 	// edgeCacheSize is the number of recently committed edge blocks that are kept for the next append.
 	edgeCacheSize = 4096
+	// distantRequestsPerSecond is finite because a client that connects during an overload measures a long
+	// round trip, wherever it is.
+	distantRequestsPerSecond = 2000
 )
 
 type blockKey struct {
@@ -49,9 +52,9 @@ type blockKey struct {
 type Relay struct {
 	meta    *metaclient.Client
 	storage *replica.Client
-	// budget is nil if the relay is off.
-	budget *rate.Limiter
-	edges  *lru.Cache[blockKey, []byte]
+	// budget is nil if the relay is off. distantBudget adds to it for distant clients.
+	budget, distantBudget *rate.Limiter
+	edges                 *lru.Cache[blockKey, []byte]
 }
 
 // New returns a Relay that serves nearby clients up to requestsPerSecond. If that is negative, it
@@ -62,6 +65,7 @@ func New(pool *rpc.Pool, metaAddresses []string, requestsPerSecond int) *Relay {
 	r.edges, _ = lru.New[blockKey, []byte](edgeCacheSize) // It fails only for a size below 1.
 	if requestsPerSecond >= 0 {
 		r.budget = rate.NewLimiter(rate.Limit(requestsPerSecond), requestsPerSecond)
+		r.distantBudget = rate.NewLimiter(distantRequestsPerSecond, distantRequestsPerSecond)
 	}
 	return r
 }
@@ -70,8 +74,9 @@ func New(pool *rpc.Pool, metaAddresses []string, requestsPerSecond int) *Relay {
 func (r *Relay) NotePlacementEpoch(epoch uint64) { r.meta.NotePlacementEpoch(epoch) }
 
 // Charge counts a request against the budget, and reports whether its client may keep using the relay.
-func (r *Relay) Charge(mode wire.RelayMode) bool {
-	return r.budget != nil && (r.budget.Allow() || mode == wire.RelayMode_RELAY_DISTANT)
+// A request for a batch of queued operations is free, because all their clients wait for it.
+func (r *Relay) Charge(mode wire.RelayMode, isBatch bool) bool {
+	return r.budget != nil && (isBatch || r.budget.Allow() || mode == wire.RelayMode_RELAY_DISTANT && r.distantBudget.Allow())
 }
 
 // Fetch returns the sealed blocks that a map names, but for those in cached, or nothing if they are too
