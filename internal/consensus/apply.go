@@ -19,6 +19,7 @@ func (g *Group) runApply() {
 		select {
 		case <-g.committed:
 			for entry := g.getNextCommittedEntry(); entry != nil; entry = g.getNextCommittedEntry() {
+				g.prefetchFrom(entry.GetIndex())
 				if err := g.applyEntry(entry); err != nil {
 					g.node.fail(fmt.Errorf("apply entry %d of group %d: %w", entry.GetIndex(), g.index, err))
 					return
@@ -53,6 +54,7 @@ func (g *Group) applyEntry(entry *raftpb.Entry) error {
 		return errcode.New(errcode.Corrupt, "decode the command batch: %v", err)
 	}
 	results := make([]any, len(batch.Commands))
+	g.prefetchWindow.commandCount += len(batch.Commands)
 	var replaceErr error
 	err := g.store.Update(at.index, at.term, func(tx kv.Writer) {
 		if len(batch.Commands) > 0 {

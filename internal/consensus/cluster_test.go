@@ -41,11 +41,18 @@ func (m listMachine) Apply(tx kv.Writer, _ Entry, commands [][]byte, results []a
 	}
 	count := getCount(tx)
 	for index, command := range commands {
-		tx.Set(binary.BigEndian.AppendUint64([]byte{2}, uint64(count)), slices.Clone(command))
+		key := binary.BigEndian.AppendUint64([]byte{2}, uint64(count))
+		tx.Get(key) // The cache miss makes every test exercise prefetching.
+		tx.Set(key, slices.Clone(command))
 		count++
 		results[index] = count
 	}
 	tx.Set([]byte(countKey), binary.AppendUvarint(nil, uint64(count)))
+}
+
+func (m listMachine) Prefetch(reader kv.Reader, command []byte) {
+	m.server.prefetchCount.Add(1)
+	reader.Get(append([]byte{3}, command...))
 }
 
 func getCount(reader kv.Reader) int {
@@ -62,6 +69,8 @@ func getList(reader kv.Reader) (list []string) {
 }
 
 type testServer struct {
+	prefetchCount atomic.Int64
+
 	name      string
 	members   []Member
 	layout    string

@@ -57,6 +57,9 @@ type Group struct {
 	electionState
 	voterState
 	lagState
+
+	// prefetchWindow belongs to runApply.
+	prefetchWindow prefetchWindow
 }
 
 type contact struct{ raftID, tickCount uint64 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -40,6 +41,8 @@ type Store struct {
 	frozen     *buffer // empty unless a write-back is running
 	applied    position
 	cacheOwner uint64 // replaced by a restore, which invalidates the cached values
+
+	missCount atomic.Uint64
 
 	written position // the applied position in Pebble; guarded by DB.writeLock
 }
@@ -140,6 +143,7 @@ func (r reader) Get(key []byte) []byte {
 	if value, ok := s.db.cache.get(s.cacheOwner, key); ok {
 		return value
 	}
+	s.missCount.Add(1)
 	// The key is in neither buffer and the lock is held, so no write-back can race with this fill.
 	value, err := s.readPebble(sectionData, key)
 	if err != nil {

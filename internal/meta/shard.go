@@ -70,6 +70,19 @@ func (m shardMachine) Apply(tx kv.Writer, entry consensus.Entry, commands [][]by
 	batch.Flush()
 }
 
+// Prefetch implements consensus.Prefetcher.
+func (m shardMachine) Prefetch(reader kv.Reader, command []byte) {
+	var limited wire.LimitedCommitCommand
+	var request wire.CommitRequest
+	switch {
+	case len(command) == 0:
+	case commandKind(command[0]) == kindCommit && request.UnmarshalVTUnsafe(command[1:]) == nil:
+		m.PrefetchCommit(reader, &request)
+	case commandKind(command[0]) == kindLimitedCommit && limited.UnmarshalVTUnsafe(command[1:]) == nil && limited.Commit != nil:
+		m.PrefetchCommit(reader, limited.Commit)
+	}
+}
+
 func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kind commandKind, payload []byte) any {
 	switch kind {
 	case kindCommit:

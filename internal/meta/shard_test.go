@@ -103,6 +103,9 @@ func FuzzApply(f *testing.F) {
 			store := db.Store(uint32(replica))
 			for index, commands := range [][][]byte{before, {first, second}, {second}, after} {
 				entry := consensus.Entry{Index: uint64(index + 1), Time: time.Unix(1, 0)}
+				if replica == 1 {
+					store.Prefetch(len(commands), func(reader kv.Reader, i int) { testMachine.Prefetch(reader, commands[i]) })
+				}
 				require.NoError(t, store.Update(entry.Index, 1, func(tx kv.Writer) {
 					testMachine.Apply(tx, entry, commands, make([]any, len(commands)))
 				}))
@@ -167,4 +170,33 @@ func BenchmarkApplyCommit(b *testing.B) {
 			b.Fatalf("commit: response %v, error %v", response, err)
 		}
 	}
+}
+
+func TestPrefetchedCommitReadsNothingFromPebble(t *testing.T) {
+	fs, file := vfs.NewMem(), format.FileID{1}
+	applyCommit := func(store *kv.Store, request *wire.CommitRequest) {
+		results := make([]any, 1)
+		require.NoError(t, store.Update(request.Operation.Sequence, 1, func(tx kv.Writer) {
+			testMachine.Apply(tx, consensus.Entry{}, [][]byte{mustEncodeCommand(t, kindCommit, request)}, results)
+		}))
+		require.Equal(t, wire.CommitResponse_COMMITTED, results[0].(*wire.CommitResponse).Status)
+	}
+	db, err := kv.Open(fs, "db", kv.Options{MemoryBytes: 16 << 20})
+	require.NoError(t, err)
+	applyCommit(db.Store(1), newCreation(file, &wire.OperationID{Session: 1, Sequence: 1}, 1000))
+	require.NoError(t, db.Persist())
+	require.NoError(t, db.Close())
+
+	db, err = kv.Open(fs, "db", kv.Options{MemoryBytes: 16 << 20})
+	require.NoError(t, err)
+	defer db.Close()
+	store := db.Store(1)
+	// This caches the keys that every commit reads.
+	applyCommit(store, newCreation(format.FileID{2}, &wire.OperationID{Session: 1, Sequence: 2}, 1))
+	request := newCommit(file, &wire.OperationID{Session: 1, Sequence: 3}, 500, 1)
+	command, missCount := mustEncodeCommand(t, kindCommit, request), store.GetMissCount()
+	store.Prefetch(1, func(reader kv.Reader, _ int) { testMachine.Prefetch(reader, command) })
+	require.Equal(t, missCount+2, store.GetMissCount())
+	applyCommit(store, request)
+	require.Equal(t, missCount+2, store.GetMissCount())
 }

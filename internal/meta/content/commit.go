@@ -6,6 +6,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/kv"
 	"github.com/blindfs/blindfs/internal/meta/session"
 	"github.com/blindfs/blindfs/internal/wire"
 )
@@ -51,6 +52,14 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 		session.Record(b.tx, combined.Operation, combined.SealedResult)
 	}
 	return &wire.CommitResponse{Status: wire.CommitResponse_COMMITTED, State: e.record.State}, nil
+}
+
+// PrefetchCommit reads the record of a commit's file and the page of its first block.
+func (s Shard) PrefetchCommit(reader kv.Reader, request *wire.CommitRequest) {
+	if key, err := ValidateCommit(request); err == nil && len(request.Extents) > 0 {
+		f := s.loadFile(reader, key)
+		reader.Get(f.makePageKey(request.Extents[0].FirstBlock))
+	}
 }
 
 // openForCommit checks that the file exists or, for a creation, starts it at generation 0.
