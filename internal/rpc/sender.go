@@ -21,10 +21,6 @@ const (
 	// coalesceCallCount is the number of calls in flight from which more frames are expected to follow
 	// at once, so that a goroutine handoff saves more system calls than it costs.
 	coalesceCallCount = 8
-	// From lingerCallCount calls in flight, small frames wait lingerDelay for others. The calls are
-	// queueing anyway, and each write saved also saves the receiver a wakeup (journal/single-machine.md).
-	lingerCallCount = 8
-	lingerDelay     = 500 * time.Microsecond
 	// The same holds after burstWriteCount writes that each began within burstInterval of the end of
 	// the last. This covers a server that answers each pipelined request before it reads the next.
 	burstWriteCount = 12
@@ -63,8 +59,6 @@ type sender struct {
 	queue   []*buffer
 	writing bool
 	closed  bool
-	// callCount is the number of calls that were in flight at the last frame.
-	callCount int
 }
 
 // initialize makes frames accumulate until start.
@@ -97,11 +91,9 @@ func (s *sender) send(h header, payload Message, callCount int) error {
 			return err
 		}
 	}
-	isWriter, err := s.enqueue(h, payload, own, callCount)
+	isWriter, err := s.enqueue(h, payload, own)
 	switch {
 	case !isWriter:
-	case own == nil && callCount >= lingerCallCount && s.nonblocking != nil:
-		time.AfterFunc(lingerDelay, s.drainQueue)
 	case own == nil && s.nonblocking != nil && !s.predictBurst(callCount):
 		s.writeInline()
 	default:
@@ -121,7 +113,7 @@ func (s *sender) predictBurst(callCount int) bool {
 
 // enqueue queues own, or encodes the frame into a shared buffer if own is nil. It reports whether the
 // caller became the writer.
-func (s *sender) enqueue(h header, payload Message, own *buffer, callCount int) (isWriter bool, err error) {
+func (s *sender) enqueue(h header, payload Message, own *buffer) (isWriter bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.closed {
@@ -140,7 +132,7 @@ func (s *sender) enqueue(h header, payload Message, own *buffer, callCount int) 
 			tail.data = tail.data[:end]
 		}
 	}
-	isWriter, s.writing, s.callCount = !s.writing, true, callCount
+	isWriter, s.writing = !s.writing, true
 	return isWriter, err
 }
 
@@ -214,18 +206,7 @@ func (s *sender) drainQueue() {
 		}
 		s.writeEndTime = time.Now()
 		s.releaseBuffer(b)
-		if s.shouldLinger() {
-			time.AfterFunc(lingerDelay, s.drainQueue)
-			return
-		}
 	}
-}
-
-// shouldLinger reports whether all that is queued is one shared buffer that more frames will soon join.
-func (s *sender) shouldLinger() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.nonblocking != nil && s.callCount >= lingerCallCount && len(s.queue) == 1 && cap(s.queue[0].data) == coalesceSize
 }
 
 func (s *sender) writeBlocking(data []byte) error {
