@@ -86,7 +86,7 @@ Each has a test that failed before the fix.
 | An asynchronous write that fails inside the kernel sends no `WRITE`, so the handle was not marked and the truncate ran, even for root | `io_submit` of a null buffer cut another mount's 6 bytes to 0 | Every truncate with a handle checks the system call. |
 | A mount that cannot trace its caller ran the kernel's truncate | The same loss, with the mount in its own PID namespace | See below. |
 | After `flock 9`, a shell that had lost its lock could still change other files | `unlink` succeeded after the lock had passed on | The lock belongs to the process that opened the descriptor. |
-| `put` extended its file by 1 GiB ahead of the data, which counts toward a quota | 12 MiB did not fit into an empty volume with 13 MiB | It extends by 32 MiB, or exactly if that is refused. The effect on throughput was not measured. |
+| `put` extended its file by 1 GiB ahead of the data, which counts toward a quota | 12 MiB did not fit into an empty volume with 13 MiB | It extends by 32 MiB, or exactly if that is refused. A `put` of 256 MiB took 1.00, 0.91, 0.97 and 1.05 s before and 1.03, 0.99, 1.01 and 1.06 s after, alternating, in tmpfs at a load average of 85. |
 | A rekey changed the modification time of a file that had never been written | It went back by the age of the spare contents | Generations that only reseal do not count as writes. |
 | An append of exactly 4 MiB was committed directly, and the other sizes with its block count were queued | Servers could tell that size from its neighbors | The threshold is a block count. |
 
