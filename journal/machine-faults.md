@@ -149,15 +149,16 @@ All servers shared a 1.5 GiB tmpfs, under 1,000 writes/s.
 
 - **The metadata servers exited** when a Raft log had to grow. The log now keeps space allocated after its tail and in a spare segment,
   and other writes wait for space. With a program that retried every 2 ms for 10 s, all three exited before the change (one run), and none
-  after it (four runs). `rm` took under 60 ms. I rejected a ballast file without trying it, since that program takes whatever is released.
+  after it (seven runs). `rm` took under 60 ms. I rejected a ballast file without trying it, since that program takes whatever is released.
 - **The 8.5 s came from the benchmark.** It paused 100 ms after each error, and an open loop counts the resulting backlog as latency.
   Without the pause, the longest call fell from 9.4 s to 22-31 ms.
 - **Compaction used up the storage servers' ballast.** It always started on one segment, whether or not that fitted. So `truncate` failed
   with `ENOSPC` even when the other program had stopped at its first error. With segments that do not fit skipped, it succeeded, but in one
   of two runs the disk was again at 0 bytes 8 s later, probably because four servers each copied half of what was left. With an
-  eighth, `truncate` succeeded in three of three runs, and 130 to 200 MiB were free within 20 s.
-- A program that keeps retrying also takes the ballast. `truncate` then fails with `ENOSPC` (four of four runs), and `rm` succeeds but its
+  eighth, `truncate` succeeded in four of four runs, and 130 to 200 MiB were free within 20 s.
+- A program that keeps retrying also takes the ballast. `truncate` then fails with `ENOSPC` (two of three runs with all fixes), and `rm` succeeds but its
   space cannot be freed until a checkpoint fits. Handing the ballast's blocks to the log by a rename would help the first; I did not build it.
+- In the last four runs the cluster became healthy once the other program's file was removed, and `fsck` found three good copies of every block.
 
 ### The clients' memory
 

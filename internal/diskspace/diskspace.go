@@ -22,11 +22,12 @@ func NewRetryingFS(fs vfs.FS, waitForSpace func() bool) vfs.FS {
 	return &retryingFS{fs, waitForSpace} // Pebble compares file systems, and a function is not comparable.
 }
 
+// retrier waits for space, and reports whether to repeat the operation.
 type retrier func() bool
 
-func (waitForSpace retrier) runOperation(operation func() error) error {
+func (r retrier) runOperation(operation func() error) error {
 	for {
-		if err := operation(); !IsExhausted(err) || !waitForSpace() {
+		if err := operation(); !IsExhausted(err) || !r() {
 			return err
 		}
 	}
