@@ -32,7 +32,7 @@ import (
 // method that a client may call. The sender is a cluster administrator, so the gate shields no handler.
 // No server may panic or stop, all must replay their logs, and another volume must stay intact.
 func FuzzClientRequests(f *testing.F) {
-	for seed := range uint64(4) {
+	for seed := range uint64(3) {
 		f.Add(seed, []byte("\x08\x01\x12\x02\x08\x01")[:2*seed])
 	}
 	methods := listClientMethods(f)
@@ -50,10 +50,19 @@ func FuzzClientRequests(f *testing.F) {
 			for _, method := range methods {
 				c.sendRaw(method, arbitrary)
 			}
-			for range 30 {
+			openSession := func() {
 				session, err := metaclient.Call(t.Context(), c.meta, format.ClusterGroup, wire.OpenSession, &wire.Empty{})
 				require.NoError(t, err)
 				m.session = session.Id
+			}
+			for _, method := range methods {
+				openSession()
+				for _, request := range m.listIncompleteRequests(method.requestType) {
+					c.sendRaw(method, request)
+				}
+			}
+			for range 30 {
+				openSession()
 				for _, method := range methods {
 					c.sendRaw(method, m.generateRequest(method.requestType, arbitrary))
 				}
@@ -101,7 +110,10 @@ func runWorkload(t *testing.T, cluster *simcluster.Cluster) {
 	require.NoError(t, err)
 	mustSucceed := func(_ any, err error) { require.NoError(t, err) }
 
-	file := createFile(t, volume, "file", newRandomBytes(70*format.BlockSize))
+	// This commit bypasses the relay, whose puts would refuse some of its mutations before Apply.
+	large := newRandomBytes((format.MaxRelayBlocks + 1) * format.BlockSize)
+	require.NoError(t, volume.WriteAt(ctx, createFile(t, volume, "overwritten", large), large, 0))
+	file := createFile(t, volume, "file", large)
 	directory, err := volume.Create(ctx, format.RootID, "directory", client.NewInode{Mode: fs.ModeDir})
 	require.NoError(t, err)
 	mustSucceed(volume.Create(ctx, directory.ID, "child", client.NewInode{Mode: fs.ModeDir}))
@@ -118,7 +130,7 @@ func runWorkload(t *testing.T, cluster *simcluster.Cluster) {
 	require.NoError(t, volume.WriteAt(ctx, file, []byte("data"), 1<<30))
 	require.NoError(t, volume.ZeroRange(ctx, file, 0, 3*format.BlockSize, false))
 	require.NoError(t, volume.Truncate(ctx, file, 9*format.BlockSize))
-	mustSucceed(snapshot.ReadAt(ctx, make([]byte, 70*format.BlockSize), 0))
+	mustSucceed(snapshot.ReadAt(ctx, large, 0))
 	var appends sync.WaitGroup
 	for range 3 {
 		appends.Go(func() {
@@ -172,6 +184,12 @@ func (m *mutator) recordRequest(_ *simcluster.Node, caller rpc.Peer, request rpc
 	}
 	recorded := proto.Clone(request.(proto.Message)).ProtoReflect()
 	m.requests = append(m.requests, recorded)
+	if commit, ok := request.(*wire.CommitRequest); ok {
+		// The commit itself makes its read set stale, so without this copy its mutations would all conflict.
+		commit = proto.CloneOf(commit)
+		commit.ReadSet = nil
+		m.requests = append(m.requests, commit.ProtoReflect())
+	}
 	for _, message := range listMessages(recorded) {
 		for field, value := range message.Range {
 			if !field.IsList() && field.Message() == nil {
@@ -202,21 +220,50 @@ func chooseElement[Element any](random *rand.Rand, elements ...Element) Element 
 	return elements[random.IntN(len(elements))]
 }
 
-// generateRequest mutates a recorded request of the type or, if there is none, a random one.
-func (m *mutator) generateRequest(requestType protoreflect.MessageType, arbitrary []byte) []byte {
-	recorded := slices.DeleteFunc(slices.Clone(m.requests), func(r protoreflect.Message) bool { return r.Descriptor() != requestType.Descriptor() })
-	request := requestType.New()
-	if len(recorded) > 0 {
-		proto.Merge(request.Interface(), chooseElement(m.random, recorded...).Interface())
-	} else {
-		m.fillMessage(request)
-	}
+func (m *mutator) listRecorded(requestType protoreflect.MessageType) []protoreflect.Message {
+	return slices.DeleteFunc(slices.Clone(m.requests), func(r protoreflect.Message) bool { return r.Descriptor() != requestType.Descriptor() })
+}
+
+// renewOperations gives request unused operation IDs, so that it is not taken for a duplicate.
+func (m *mutator) renewOperations(request protoreflect.Message) {
 	for _, message := range listMessages(request) {
 		if operation, ok := message.Interface().(*wire.OperationID); ok {
 			m.sequence++
 			operation.Session, operation.Slot, operation.Sequence = m.session, 0, m.sequence
 		}
 	}
+}
+
+// listIncompleteRequests returns each recorded request of the type without each one of its fields.
+// Random mutations seldom change only the one field that a handler fails to validate.
+func (m *mutator) listIncompleteRequests(requestType protoreflect.MessageType) (requests [][]byte) {
+	for _, recorded := range m.listRecorded(requestType) {
+		for index, message := range listMessages(recorded) {
+			for field := range message.Range {
+				request := proto.Clone(recorded.Interface()).ProtoReflect()
+				m.renewOperations(request)
+				listMessages(request)[index].Clear(field)
+				requests = append(requests, encodeRequest(request))
+			}
+		}
+	}
+	return requests
+}
+
+// encodeRequest accepts invalid UTF-8, unlike package proto.
+func encodeRequest(request protoreflect.Message) []byte {
+	return wire.MustMarshal(request.Interface().(interface{ MarshalVT() ([]byte, error) }))
+}
+
+// generateRequest mutates a recorded request of the type or, if there is none, a random one.
+func (m *mutator) generateRequest(requestType protoreflect.MessageType, arbitrary []byte) []byte {
+	request := requestType.New()
+	if recorded := m.listRecorded(requestType); len(recorded) > 0 {
+		proto.Merge(request.Interface(), chooseElement(m.random, recorded...).Interface())
+	} else {
+		m.fillMessage(request)
+	}
+	m.renewOperations(request)
 	for range m.random.IntN(4) {
 		message := chooseElement(m.random, listMessages(request)...)
 		if fields := message.Descriptor().Fields(); fields.Len() > 0 {
@@ -227,9 +274,7 @@ func (m *mutator) generateRequest(requestType protoreflect.MessageType, arbitrar
 			}
 		}
 	}
-	message := request.Interface().(rpc.Message) // Unlike package proto, it encodes invalid UTF-8.
-	encoded := make([]byte, message.SizeVT())
-	_, _ = message.MarshalToSizedBufferVT(encoded)
+	encoded := encodeRequest(request)
 	if m.random.IntN(8) == 0 {
 		encoded = slices.Insert(encoded, chooseElement(m.random, len(encoded), m.random.IntN(len(encoded)+1)), arbitrary...)
 	}

@@ -226,3 +226,12 @@ func TestOnlyPanicInUpdateFailsDB(t *testing.T) {
 	require.Panics(t, func() { _ = db.Store(1).Update(2, 1, func(Writer) { panic("defect") }) })
 	require.ErrorContains(t, db.Persist(), "defect")
 }
+
+func FuzzDecodePosition(f *testing.F) {
+	f.Add(position{index: 1, term: 2}.encode())
+	f.Fuzz(func(t *testing.T, record []byte) {
+		if decoded, err := decodePosition(record); err == nil {
+			require.Equal(t, record, decoded.encode())
+		}
+	})
+}

@@ -335,3 +335,14 @@ func FuzzRecovery(f *testing.F) {
 		}
 	})
 }
+
+func FuzzParseSegmentName(f *testing.F) {
+	f.Add(Segment{Number: 1, salt: 2}.getName())
+	f.Add(Segment{Number: 1, Size: 3, salt: 2, sealed: true}.getName())
+	f.Fuzz(func(t *testing.T, name string) {
+		if segment, ok := parseSegmentName(name); ok {
+			require.GreaterOrEqual(t, segment.Size, int64(0))
+			require.Equal(t, segment.sealed, strings.HasSuffix(name, ".sealed"))
+		}
+	})
+}
