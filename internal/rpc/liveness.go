@@ -18,6 +18,10 @@ const (
 	// failureTicks is the silence that ends the connection. It is far above unresponsiveTicks, so that a
 	// brief stall of a server does not make thousands of clients repeat their handshakes.
 	failureTicks = 30
+	// Thousands of waiting clients would overload a slow server with pings alone. So all the durations
+	// above grow by congestionFactor times the pings' queueing delay, and by at most maxCongestionTicks.
+	congestionFactor   = 16
+	maxCongestionTicks = 30
 	// roundTripSampleTicks is the interval between pings on a busy connection.
 	roundTripSampleTicks = 50
 )
@@ -53,6 +57,13 @@ func (l *liveness) getStatus() ServerStatus {
 	}
 }
 
+func (l *liveness) getCongestionTicks() int {
+	// A connection that began during an overload has no sample without queueing.
+	distance := min(time.Duration(l.shortestRoundTrip.Load()), tickInterval)
+	queueingDelay := max(time.Duration(l.roundTrip.Load())-distance, 0)
+	return min(int(congestionFactor*queueingDelay/tickInterval), maxCongestionTicks)
+}
+
 func (c *clientConn) markEstablished() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -84,13 +95,15 @@ func (c *clientConn) runTick() {
 		c.unresponsive.Store(false)
 	}
 	silentTicks, isConnected := c.silentTicks, c.conn != nil
-	latencyTicks := int(2 * time.Duration(c.roundTrip.Load()) / tickInterval)
+	congestionTicks := c.getCongestionTicks()
+	latencyTicks := int(2*time.Duration(c.roundTrip.Load())/tickInterval) + congestionTicks
 	if silentTicks >= unresponsiveTicks+latencyTicks {
 		c.unresponsive.Store(true)
 	}
 	expired, oldestCallTicks := c.takeExpiredCallsLocked()
 	sincePing := c.tickCount - c.lastPingTick
-	needsPing := sincePing >= roundTripSampleTicks || sincePing >= pingTicks && max(silentTicks, oldestCallTicks) > pingTicks
+	pingInterval := pingTicks + congestionTicks
+	needsPing := sincePing >= roundTripSampleTicks || sincePing >= pingInterval && max(silentTicks, oldestCallTicks) > pingInterval
 	if needsPing {
 		c.lastPingTick = c.tickCount
 	}

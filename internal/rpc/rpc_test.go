@@ -245,6 +245,27 @@ func TestSlowCallIsNotTakenForSilence(t *testing.T) {
 	})
 }
 
+func TestQueueingDelaySlowsPings(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		f.net.SetFaults(simnet.Faults{MinDelay: 100 * time.Millisecond})
+		f.handleUntilCanceled()
+		done := f.start(testMethod, 1, 0)
+		time.Sleep(30 * time.Second)
+		pingTimes := map[time.Time]bool{}
+		for range 300 {
+			time.Sleep(100 * time.Millisecond)
+			require.False(t, f.getStatus().Unresponsive)
+			pingTimes[f.getStatus().AcknowledgedTime] = true
+		}
+		require.InDelta(t, 10, len(pingTimes), 2, "pings in 30 s")
+
+		f.net.Pause("server")
+		start := time.Now()
+		require.ErrorIs(t, <-done, errcode.Unavailable)
+		require.Less(t, time.Since(start), 7*time.Second)
+	})
+}
+
 func TestSlowTransferIsNotTakenForSilence(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		f.net.SetFaults(simnet.Faults{BytesPerSecond: 100 << 10})
