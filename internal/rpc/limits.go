@@ -14,6 +14,9 @@ const (
 	maxServerRequestBytes = 1 << 30
 	// maxServerConns includes connections that are still in their handshake.
 	maxServerConns = 64 << 10
+	// reservedDescriptors covers a server's open files and outgoing connections. A server stops if it
+	// cannot open a file, so accepted connections must not use them.
+	reservedDescriptors = 2048
 
 	// maxClientQueuedBytes and maxPoolQueuedBytes bound unsent requests.
 	maxClientQueuedBytes = 32 << 20
@@ -25,6 +28,11 @@ const (
 	// reached, so that hung peers do not stop the traffic of the others.
 	guaranteedQueuedBytes = 2 * coalesceSize
 )
+
+// getMaxConnCount returns how many connections a process with descriptorLimit descriptors may accept.
+func getMaxConnCount(descriptorLimit uint64) int64 {
+	return int64(min(descriptorLimit-min(reservedDescriptors, descriptorLimit/2), maxServerConns))
+}
 
 // usage counts requests in flight.
 type usage struct {

@@ -22,16 +22,17 @@ const (
 // Server is the serving side. Register handlers before Serve: a call to a method without one fails
 // with UnsupportedVersion.
 type Server struct {
-	logger      *slog.Logger
-	ctx         context.Context
-	cancel      context.CancelFunc
-	goroutines  sync.WaitGroup
-	handlers    atomic.Pointer[map[uint16]*handler]
-	connCount   atomic.Int64
-	queuedBytes atomic.Int64
-	usageByRole [RoleClient + 1]usage
-	authorizer  Authorizer
-	conns       sync.Map // of *serverConn keys
+	logger       *slog.Logger
+	ctx          context.Context
+	cancel       context.CancelFunc
+	goroutines   sync.WaitGroup
+	handlers     atomic.Pointer[map[uint16]*handler]
+	connCount    atomic.Int64
+	queuedBytes  atomic.Int64
+	usageByRole  [RoleClient + 1]usage
+	maxConnCount int64
+	authorizer   Authorizer
+	conns        sync.Map // of *serverConn keys
 
 	// mutex orders Serve against Close, and serializes the copy-on-write updates of handlers.
 	mutex sync.Mutex
@@ -51,7 +52,7 @@ func NewServer(logger *slog.Logger) *Server {
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
 	}
-	s := &Server{logger: logger}
+	s := &Server{logger: logger, maxConnCount: getMaxConnCount(getDescriptorLimit())}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.handlers.Store(&map[uint16]*handler{})
 	return s
@@ -109,8 +110,8 @@ func (s *Server) Close() {
 }
 
 func (s *Server) acceptConn(conn Conn, observer Observer) {
-	if s.connCount.Add(1) > maxServerConns {
-		s.closeConn(conn, errcode.New(errcode.Overloaded, "server has %d connections", maxServerConns))
+	if s.connCount.Add(1) > s.maxConnCount {
+		s.closeConn(conn, errcode.New(errcode.Overloaded, "server is at its limit of %d connections", s.maxConnCount))
 		return
 	}
 	s.goroutines.Go(func() {

@@ -2,8 +2,13 @@
 
 package rpc
 
-import "syscall"
+import (
+	"math"
+	"syscall"
+)
 
 // writeNonblocking writes nothing on systems whose sockets use completion-based I/O. All data then
 // takes the blocking path, in the background.
 func writeNonblocking(syscall.RawConn, []byte) (written int, err error) { return 0, nil }
+
+func getDescriptorLimit() uint64 { return math.MaxUint64 }

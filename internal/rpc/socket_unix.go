@@ -4,6 +4,7 @@ package rpc
 
 import (
 	"errors"
+	"math"
 	"syscall"
 )
 
@@ -19,4 +20,12 @@ func writeNonblocking(raw syscall.RawConn, data []byte) (written int, err error)
 		return 0, nil
 	}
 	return written, err
+}
+
+func getDescriptorLimit() uint64 {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return math.MaxUint64
+	}
+	return uint64(limit.Cur) //nolint:unconvert // It is signed on FreeBSD.
 }
