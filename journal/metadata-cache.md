@@ -67,3 +67,4 @@ ran at the same time, three times, at a load average above 30:
 It is 1.2 to 1.4 times faster for absent keys and up to 1.2 times slower for present ones. I kept `Get`: a small write reads
 present keys, and with a billion files the last level's filters would not fit in the block cache, so each read would load
 one. If cold keys come to limit a shard, the next step is to prefetch a command's keys in parallel with its replication.
+[Scale](scale.md#cache-misses) has what came of that.

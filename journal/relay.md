@@ -52,6 +52,8 @@ Two smaller changes came with it and were not timed by themselves. The lookup fo
 because the commit check validates the base anyway. The leader keeps the last 4,096 relayed edge blocks, so a grant on a
 busy log needs no storage read.
 
+Runs on separate machines later lowered the budget there, and gave distant clients one too: see [scale](scale.md).
+
 ## A feedback loop that I built in
 
 "Distant" first used the smoothed ping time. On separate machines an overloaded leader answered pings in more than 5 ms, so
