@@ -34,7 +34,7 @@ time per mutation by 15-20% in every round, and the p99 at 18,000/s from 74 / 67
 
 ## Wrong guesses
 
-- **"Half the CPUs are idle, so something is serial."** I spent two experiments on it, and suspected the guest's scheduler. My script
+- **"Half the CPUs are idle, so something is serial."** I spent an experiment on it, and suspected the guest's scheduler. My script
   sampled CPU time over a window that ran past the end of the load. The CPUs were 80% busy, with 100 runnable threads.
 - **"It is the disk."** With the cluster in tmpfs the rate was no higher (13,205 and 17,742/s against 17,460).
 - **"The tail is Go's garbage collector."** A fifth as many collections left the p99 where it was.
