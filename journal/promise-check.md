@@ -88,3 +88,44 @@ nothing checked that such a pair reveals *only* that block. A second leak in the
 `TestOnlyConflictingAttemptRevealsItsEdgeBlock` restores the original histories, with the same seed. Every step whose attempts end in the
 same block must have equal requests. In the others, each history may have one request that the other lacks, and that must be a `Commit`.
 It passes, so the leak is no wider than stated in these histories. The test of the direct path is back on unnarrowed histories too.
+
+## Repeat after the last fixes
+
+A second checker, which wrote neither the product nor the checks, repeated them unchanged. Every run that was started is listed, and
+all passed. A limit on connections landed after `3bf0c07`, so the local runs were repeated on `02b9850`.
+
+| Commit | Chaos seed | Successful calls | Faults | Errors | Longest call | With client faults only | Simulation seeds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `506e615` | 100 | 140,035 | 60 | 3, all of paused clients | 1.74 s | 1.08 s | 20,001-20,100 |
+| `3bf0c07` | 101 | 137,014 | 61 | 0 | 1.53 s | 1.03 s | 30,001-30,500 |
+| `3bf0c07` | 102 | 149,642 | 71 | 0 | 2.61 s | 0.24 s | |
+| `02b9850` | 103 | 132,877 | 67 | 0 | 2.66 s | 1.05 s | 40,001-40,500 |
+| `02b9850` | 104 | 148,301 | 76 | 0 | 1.88 s | 1.03 s | |
+
+### Separate machines
+
+Ten AMD EPYC virtual machines, at least 2 ms apart: 3 metadata, 4 storage and 2 spare ones with 2 cores, and a client with 8.
+`chaos load` ran 64 clients for 245 s. Beside it, `bench --workload mixed` ran at 1,000/s for the first 170 s, and at 500/s for the last
+75 s. The setup followed `docs/operations.md`, with these differences: the output of `cluster issue` was prepared in advance and copied
+as files, `join` also had `--listen`, and the servers ran directly as root. So the package and its systemd units were not tested.
+
+| Servers | Step | Healthy after the start |
+| --- | --- | --- |
+| `3bf0c07` | Power loss of a metadata server that led two groups | 1.2 s |
+| | Power loss of a storage server | 7.3 s |
+| | Power loss of all servers within 1.2 s, storage first | 9.0 s |
+| | Add a storage server; drain another | 14.3 s; 7.8 s for the drain |
+| | Restart a storage server on an empty directory | 11.8 s |
+| | Move a metadata server to another machine | 3.4 s |
+| Both | Rolling upgrade of all seven servers | 5.2-7.3 s for storage, 0.7-1.4 s for metadata |
+| `02b9850` | Power loss of a metadata server, and then of a storage server | Not recorded |
+| | Power loss of all servers within 1.6 s, metadata first | 6.2 s |
+
+`chaos check` passed on 237,443 calls, with no error; the longest took 4.02 s. The benchmarks made 207,505 mutations with no error or
+wrong answer. `fsck` found three good copies of 68,246 blocks, and a 256 MiB file that was stored before the faults compared equal.
+
+A surviving client resends its unacknowledged calls. So a last run of 6 clients cut the power of all machines together, the client's
+included, with the history on a disk that kept its writes. `chaos check` passed on 1,136 acknowledged calls and 6 that never returned.
+
+These runs say nothing about a failover under overload, which [the scale run](scale.md) failed, nor about partitions or slow disks on
+real machines.
