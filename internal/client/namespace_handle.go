@@ -11,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -87,14 +88,7 @@ func (h *Handle) Close() {
 
 // syncHoldsPeriodically runs while the table is not empty.
 func (v *Volume) syncHoldsPeriodically(ctx context.Context) {
-	ticker := time.NewTicker(holdInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for range periodic.Ticks(ctx, holdInterval) {
 		needsSession, isEmpty := v.handles.checkPending()
 		if isEmpty {
 			return

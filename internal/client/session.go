@@ -11,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -99,16 +100,9 @@ func (k *sessionKeeper) renew(ctx context.Context, observed *session) error {
 }
 
 func (k *sessionKeeper) renewPeriodically(ctx context.Context, interval time.Duration) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			if err := k.renew(ctx, k.current.Load()); err != nil && ctx.Err() == nil {
-				k.client.config.Logger.Warn("session renewal failed", "error", err)
-			}
+	for range periodic.Ticks(ctx, interval) {
+		if err := k.renew(ctx, k.current.Load()); err != nil && ctx.Err() == nil {
+			k.client.config.Logger.Warn("session renewal failed", "error", err)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/pki"
 	"github.com/blindfs/blindfs/internal/rpc"
 )
@@ -77,14 +78,7 @@ func (c *credentialSource) reload() (hasChanged bool, err error) {
 }
 
 func (c *credentialSource) reloadPeriodically(ctx context.Context, logger *slog.Logger) {
-	ticker := time.NewTicker(reloadInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for range periodic.Ticks(ctx, reloadInterval) {
 		if hasChanged, err := c.reload(); err != nil {
 			logger.Warn("certificate was not reloaded", "error", err)
 		} else if hasChanged {

@@ -3,12 +3,12 @@ package meta
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/kv"
 	"github.com/blindfs/blindfs/internal/meta/cluster"
+	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -47,18 +47,11 @@ func (s *Server) relayCommit(target *shard, request *wire.CommitRequest, finish 
 // followPlacement keeps the relay's placement map as new as this server's replica of it, and the
 // pool's server names as new as the membership.
 func (s *Server) followPlacement(ctx context.Context) {
-	ticker := time.NewTicker(s.config.PollInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			s.expectMemberNames()
-			_ = s.node.Group(format.ClusterGroup).ReadLocal(func(reader kv.Reader) error {
-				s.relay.NotePlacementEpoch(cluster.GetPlacementEpoch(reader))
-				return nil
-			})
-		}
+	for range periodic.Ticks(ctx, s.config.PollInterval) {
+		s.expectMemberNames()
+		_ = s.node.Group(format.ClusterGroup).ReadLocal(func(reader kv.Reader) error {
+			s.relay.NotePlacementEpoch(cluster.GetPlacementEpoch(reader))
+			return nil
+		})
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 	"time"
+
+	"github.com/blindfs/blindfs/internal/periodic"
 )
 
 // idleInterval is the time without requests after which a mount trims its caches and returns its free
@@ -37,15 +39,8 @@ func (m *activityMonitor) recordRequest(opcode uint32) {
 
 // releaseMemoryWhenIdle runs until ctx ends. The Go runtime alone would take minutes to shrink the heap.
 func (m *activityMonitor) releaseMemoryWhenIdle(ctx context.Context, trimCaches func()) {
-	ticker := time.NewTicker(idleInterval)
-	defer ticker.Stop()
 	var previousCount, releasedCount uint64
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for range periodic.Ticks(ctx, idleInterval) {
 		count := m.changeCount.Load() + m.readCount.Load()
 		if count == previousCount && count != releasedCount {
 			trimCaches()
