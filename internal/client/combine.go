@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/metaclient"
@@ -38,15 +39,8 @@ func (t *transaction) applyQueued(ctx context.Context) ([]byte, error) {
 }
 
 func (t *transaction) submit(ctx context.Context) (*wire.SubmitResponse, error) {
-	f, meta := t.file, t.file.volume.client.meta
-	request := &wire.SubmitRequest{
-		Volume:      uint64(f.volume.id),
-		File:        f.id[:],
-		Queued:      &wire.QueuedOperation{Operation: t.operation.id},
-		Range:       getCoveringRange(t.mutations),
-		Relay:       f.volume.client.getBatchRelayMode(1),
-		RoundTripUs: uint32(min(f.volume.client.getRoundTrip().Microseconds(), math.MaxUint32)),
-	}
+	f := t.file
+	request := t.newSubmission(f.volume.client.getRoundTrip())
 	if m := &t.mutations[0]; len(t.mutations) == 1 && m.isQueueable() && !t.isSolo {
 		request.Queued.SealedOperation = f.getKeys().SealMessage(seal.PurposeOperation, encodeMutation(m), getSealContext(t.operation.id))
 	}
@@ -56,7 +50,20 @@ func (t *transaction) submit(ctx context.Context) (*wire.SubmitResponse, error) 
 	if err := t.operation.markSent(ctx); err != nil {
 		return nil, err
 	}
-	return metaclient.Call(ctx, meta, f.shard, wire.Submit, request)
+	return metaclient.Call(ctx, f.volume.client.meta, f.shard, wire.Submit, request)
+}
+
+// newSubmission returns a request without a sealed operation.
+func (t *transaction) newSubmission(roundTrip time.Duration) *wire.SubmitRequest {
+	f := t.file
+	return &wire.SubmitRequest{
+		Volume:      uint64(f.volume.id),
+		File:        f.id[:],
+		Queued:      &wire.QueuedOperation{Operation: t.operation.id},
+		Range:       getCoveringRange(t.mutations),
+		Relay:       f.volume.client.getBatchRelayMode(1),
+		RoundTripUs: uint32(min(roundTrip.Microseconds(), math.MaxUint32)),
+	}
 }
 
 // combineBatch applies the client's own mutations and a grant's batch in one commit.
@@ -66,6 +73,7 @@ func (t *transaction) combineBatch(ctx context.Context, grant *wire.Grant) (resu
 		t.lease.stop(err != nil)
 		t.lease = nil
 	}()
+	t.startStandby(grant)
 	current, err := t.file.openMap(ctx, grant.Current)
 	if err != nil {
 		return outcome{}, err

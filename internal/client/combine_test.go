@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/simcluster"
 	"github.com/blindfs/blindfs/internal/simnet"
@@ -21,32 +22,44 @@ type appenders struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
-	mutex   sync.Mutex
-	records map[int64][]byte
+	mutex       sync.Mutex
+	records     map[int64][]byte
+	longestWait time.Duration
 }
 
 func startAppenders(t *testing.T, cluster *simcluster.Cluster, file format.FileID, count int) *appenders {
 	cluster.Net.SetFaults(simnet.Faults{MinDelay: time.Millisecond, MaxDelay: 2 * time.Millisecond})
+	volumes := make([]*client.Volume, count)
+	for writer := range volumes {
+		volumes[writer] = cluster.OpenVolume(fmt.Sprint("appender", writer))
+	}
+	return startAppendersOn(t, volumes, file)
+}
+
+func startAppendersOn(t *testing.T, volumes []*client.Volume, file format.FileID) *appenders {
 	ctx, cancel := context.WithCancel(t.Context())
 	a := &appenders{cancel: cancel, records: map[int64][]byte{}}
-	for writer := range count {
-		volume := cluster.OpenVolume(fmt.Sprint("appender", writer))
+	for writer, volume := range volumes {
 		a.running.Go(func() {
 			for sequence := 0; ctx.Err() == nil; sequence++ {
-				record := fmt.Appendf(nil, "writer %d record %d\n", writer, sequence)
+				record, start := fmt.Appendf(nil, "writer %d record %d\n", writer, sequence), time.Now()
 				offset, err := volume.Append(context.WithoutCancel(ctx), file, record)
 				if !assert.NoError(t, err) {
 					return
 				}
-				a.mutex.Lock()
-				a.records[offset] = record
-				a.mutex.Unlock()
+				a.addRecord(offset, record, time.Since(start))
 			}
 		})
 	}
 	t.Cleanup(a.stop)
 	time.Sleep(200 * time.Millisecond)
 	return a
+}
+
+func (a *appenders) addRecord(offset int64, record []byte, wait time.Duration) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.records[offset], a.longestWait = record, max(a.longestWait, wait)
 }
 
 func (a *appenders) stop() {

@@ -11,7 +11,8 @@
 //  4. Commit the new extents, naming the base's versions as the read set (commit.go).
 //
 // If the commit conflicts, the client submits the mutation to a queue on the shard's leader. One
-// queued client at a time runs the same four steps for a whole batch (combine.go).
+// queued client at a time runs the same four steps for a whole batch (combine.go), and on a busy file
+// for the following batches too (standby.go).
 //
 // # Invariants
 //

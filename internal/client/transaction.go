@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
@@ -18,7 +19,7 @@ const maxOptimisticAppendSize = 4 << 20
 // takes.
 type transaction struct {
 	file *file
-	// mutations is not empty, and has more than one element only for a Batch.
+	// mutations has more than one element only for a Batch, and is empty only for a standby.
 	mutations  []mutation
 	isCreation bool
 
@@ -29,6 +30,8 @@ type transaction struct {
 	isSolo bool
 	// lease is set while this client is the file's combiner.
 	lease *lease
+	// standbyDeadline is when a standby stops offering to combine further batches.
+	standbyDeadline time.Time
 }
 
 // outcome is what the shard answered. The zero value means that the operation is still pending.

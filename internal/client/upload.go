@@ -35,8 +35,8 @@ func (t *transaction) uploadDraft(ctx context.Context, keys *fileKeys, result *d
 	if err := transfer.putBlocks(ctx); err != nil {
 		return err
 	}
-	if m := &t.mutations[0]; len(t.mutations) == 1 && m.kind == kindWrite && !m.isQueueable() {
-		first, last := m.getBoundaryBlocks()
+	if len(t.mutations) == 1 && t.mutations[0].kind == kindWrite && !t.mutations[0].isQueueable() {
+		first, last := t.mutations[0].getBoundaryBlocks()
 		t.interior = proto.CloneOf(request.Extents[0])
 		t.interior.FirstBlock, t.interior.BlockCount = first+1, uint32(last-first-1)
 	}

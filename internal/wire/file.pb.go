@@ -1200,7 +1200,10 @@ type SubmitRequest struct {
 	// The client's estimate of its round-trip time. The lease prefers low values.
 	RoundTripUs uint32 `protobuf:"varint,5,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
 	// Asks for a grant to carry the edge block and the blocks of its map entries.
-	Relay         RelayMode `protobuf:"varint,6,opt,name=relay,proto3,enum=blindfs.RelayMode" json:"relay,omitempty"`
+	Relay RelayMode `protobuf:"varint,6,opt,name=relay,proto3,enum=blindfs.RelayMode" json:"relay,omitempty"`
+	// If not 0, nothing is queued: the holder of this lease offers to combine the next batch too, under the
+	// operation ID in queued. An empty response declines the offer.
+	StandbyLease  uint64 `protobuf:"fixed64,7,opt,name=standby_lease,json=standbyLease,proto3" json:"standby_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1277,6 +1280,13 @@ func (x *SubmitRequest) GetRelay() RelayMode {
 	return RelayMode_RELAY_NONE
 }
 
+func (x *SubmitRequest) GetStandbyLease() uint64 {
+	if x != nil {
+		return x.StandbyLease
+	}
+	return 0
+}
+
 type QueuedOperation struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation *OperationID           `protobuf:"bytes,1,opt,name=operation,proto3" json:"operation,omitempty"`
@@ -1337,7 +1347,7 @@ type SubmitResponse struct {
 	SealedResult []byte `protobuf:"bytes,2,opt,name=sealed_result,json=sealedResult,proto3" json:"sealed_result,omitempty"`
 	// Set if the client is now the combiner. If neither is set, the client submits again.
 	Grant *Grant `protobuf:"bytes,3,opt,name=grant,proto3" json:"grant,omitempty"`
-	// The operation is still queued, behind a large one that is making progress.
+	// The operation is still queued, and the queue or a large operation in it is making progress.
 	InProgress    bool `protobuf:"varint,4,opt,name=in_progress,json=inProgress,proto3" json:"in_progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1639,14 +1649,15 @@ const file_file_proto_rawDesc = "" +
 	"\bCONFLICT\x10\x03\x12\x0e\n" +
 	"\n" +
 	"REDIRECTED\x10\x04\x12\x0f\n" +
-	"\vNOT_RELAYED\x10\x05J\x04\b\x03\x10\x04\"\xe6\x01\n" +
+	"\vNOT_RELAYED\x10\x05J\x04\b\x03\x10\x04\"\x8b\x02\n" +
 	"\rSubmitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x120\n" +
 	"\x06queued\x18\x03 \x01(\v2\x18.blindfs.QueuedOperationR\x06queued\x12)\n" +
 	"\x05range\x18\x04 \x01(\v2\x13.blindfs.BlockRangeR\x05range\x12\"\n" +
 	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\x12(\n" +
-	"\x05relay\x18\x06 \x01(\x0e2\x12.blindfs.RelayModeR\x05relay\"p\n" +
+	"\x05relay\x18\x06 \x01(\x0e2\x12.blindfs.RelayModeR\x05relay\x12#\n" +
+	"\rstandby_lease\x18\a \x01(\x06R\fstandbyLease\"p\n" +
 	"\x0fQueuedOperation\x122\n" +
 	"\toperation\x18\x01 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12)\n" +
 	"\x10sealed_operation\x18\x02 \x01(\fR\x0fsealedOperation\"\x96\x01\n" +

@@ -985,6 +985,12 @@ func (m *SubmitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StandbyLease != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StandbyLease))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.Relay != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Relay))
 		i--
@@ -1671,6 +1677,9 @@ func (m *SubmitRequest) SizeVT() (n int) {
 	}
 	if m.Relay != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Relay))
+	}
+	if m.StandbyLease != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4226,6 +4235,16 @@ func (m *SubmitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbyLease", wireType)
+			}
+			m.StandbyLease = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StandbyLease = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

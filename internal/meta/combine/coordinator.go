@@ -3,7 +3,8 @@
 // A keyless server cannot merge two changes to one block, and clients that race for the block commit
 // one change per round trip and starve the slowest. So they submit sealed operations to a queue. The
 // coordinator grants one of them a short lease and a batch of the others' operations; that client,
-// the combiner, applies them all and commits them as one generation.
+// the combiner, applies them all and commits them as one generation. A combiner can offer to take the
+// next batch too, without an operation of its own (standby.go).
 //
 // # Invariants
 //
@@ -94,7 +95,7 @@ func (c *Coordinator) getQueue(key content.FileKey, create bool) *queue {
 	defer c.mutex.Unlock()
 	q := c.queues[key]
 	if q == nil && create {
-		q = &queue{coordinator: c, key: key}
+		q = &queue{coordinator: c, key: key, batchByteLimit: minBatchBytes}
 		c.queues[key] = q
 	}
 	return q
@@ -118,7 +119,11 @@ func (c *Coordinator) Submit(ctx context.Context, request *wire.SubmitRequest) (
 	default:
 	}
 
-	timer := time.NewTimer(progressInterval)
+	timeout := progressInterval
+	if request.StandbyLease != 0 {
+		timeout = standbyTimeout
+	}
+	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
 	case <-e.answered:
@@ -128,10 +133,15 @@ func (c *Coordinator) Submit(ctx context.Context, request *wire.SubmitRequest) (
 	}
 	response := &wire.SubmitResponse{}
 	c.updateQueue(key, false, func(q *queue) {
-		e.waiterCount--
-		response.InProgress = q.lease != nil && time.Since(q.lease.grantedAt) > progressInterval-LeaseTimeout
+		if e.waiterCount--; e.isAnswered {
+			response, err = e.response, e.err
+		} else if e == q.standby {
+			q.declineStandby()
+		} else {
+			response.InProgress = q.isProgressing()
+		}
 	})
-	return response, nil
+	return response, err
 }
 
 func validateSubmit(request *wire.SubmitRequest) (content.FileKey, error) {

@@ -1,7 +1,6 @@
 package combine
 
 import (
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -12,74 +11,6 @@ import (
 	"github.com/blindfs/blindfs/internal/meta/session"
 	"github.com/blindfs/blindfs/internal/wire"
 )
-
-// Limits of one batch, which a grant must carry in one message.
-const (
-	maxBatchOperations = 512
-	maxBatchBytes      = 4 << 20
-)
-
-// slotKey identifies a slot of a session. A queue holds at most one operation per slot.
-type slotKey struct {
-	session uint64
-	slot    uint32
-}
-
-// entry is a submitted operation. It is answered once: with its outcome, a grant, an error, or an
-// empty response that asks for a resubmission.
-type entry struct {
-	request *wire.SubmitRequest
-	// isSolo is set if only the operation's own client can apply it.
-	isSolo bool
-	// waiterCount is the number of Submit calls that wait for the answer.
-	waiterCount int
-
-	answered   chan struct{}
-	isAnswered bool
-	response   *wire.SubmitResponse
-	err        error
-}
-
-func (e *entry) getSlot() slotKey {
-	return slotKey{session: e.request.Queued.Operation.Session, slot: e.request.Queued.Operation.Slot}
-}
-
-func (e *entry) getSize() int64 {
-	return int64(len(e.request.Queued.SealedOperation)) + entryOverheadBytes
-}
-
-func (e *entry) answer(response *wire.SubmitResponse, err error) {
-	if !e.isAnswered {
-		e.isAnswered, e.response, e.err = true, response, err
-		close(e.answered)
-	}
-}
-
-// lease is the right of one client to commit a batch without competition.
-type lease struct {
-	id        uint64
-	grantedAt time.Time
-	timer     *time.Timer
-	combiner  *entry
-	// batch holds the other clients' entries.
-	batch []*entry
-	// isCommitting is set once the commit is proposed. The proposal's end then ends the lease.
-	isCommitting bool
-}
-
-// covers reports whether the combined operations are a subsequence of the lease's batch.
-func (l *lease) covers(combined []*wire.CombinedOperation) bool {
-	for _, e := range l.batch {
-		if len(combined) == 0 {
-			break
-		}
-		granted, claimed := e.request.Queued.Operation, combined[0].Operation
-		if granted.Session == claimed.GetSession() && granted.Slot == claimed.GetSlot() && granted.Sequence == claimed.GetSequence() && granted.Nonce == claimed.GetNonce() {
-			combined = combined[1:]
-		}
-	}
-	return len(combined) == 0
-}
 
 // queue holds the submitted operations of one file.
 type queue struct {
@@ -93,28 +24,44 @@ type queue struct {
 	// waiting is in FIFO order. It can hold answered entries, which dispatchBatch skips.
 	waiting []*entry
 	lease   *lease
+	// standby is the last combiner's offer to take another batch, or nil. It is not in entries.
+	standby *entry
+	// batchByteLimit bounds the next batch, and batchDuration is the time that the last one took.
+	batchByteLimit int64
+	batchDuration  time.Duration
+	// committedAt is when a lease last ended with a commit.
+	committedAt time.Time
 	// directCommitCount is the number of admitted commits to the edge that have not yet applied. A
 	// lease that was granted before they do would start from a stale state.
 	directCommitCount int
 }
 
 func (q *queue) isIdle() bool {
-	return len(q.entries) == 0 && q.lease == nil && q.directCommitCount == 0
+	return len(q.entries) == 0 && q.lease == nil && q.standby == nil && q.directCommitCount == 0
+}
+
+// isProgressing reports whether, during the last progressInterval, a lease has committed or kept being renewed.
+func (q *queue) isProgressing() bool {
+	return time.Since(q.committedAt) < progressInterval || q.lease != nil && time.Since(q.lease.grantedAt) > progressInterval-LeaseTimeout
 }
 
 // addEntry returns the entry of an operation, which it queues unless an earlier request has.
 func (q *queue) addEntry(request *wire.SubmitRequest) (*entry, error) {
-	e := &entry{request: request, isSolo: len(request.Queued.SealedOperation) == 0, waiterCount: 1, answered: make(chan struct{})}
+	if request.StandbyLease != 0 {
+		return q.addStandby(request), nil
+	}
+	e := newEntry(request)
 	if old := q.entries[e.getSlot()]; old != nil {
 		oldID, newID := old.request.Queued.Operation, request.Queued.Operation
 		switch {
-		case oldID.Sequence == newID.Sequence && oldID.Nonce == newID.Nonce:
+		case old.hasOperation(newID):
 			old.waiterCount++
 			return old, nil
 		case oldID.Sequence > newID.Sequence:
 			return nil, errcode.New(errcode.SessionExpired, "slot %d holds sequence %d, above %d", newID.Slot, oldID.Sequence, newID.Sequence)
 		}
 		q.removeEntry(old, &wire.SubmitResponse{}, nil)
+		q.waiting = slices.DeleteFunc(q.waiting, func(waiting *entry) bool { return waiting == old })
 	}
 	if total := q.coordinator.queuedBytes.Add(e.getSize()); total > maxQueuedBytes {
 		q.coordinator.queuedBytes.Add(-e.getSize())
@@ -144,14 +91,21 @@ func (q *queue) conflictsWith(request *wire.CommitRequest) bool {
 		return len(q.entries) > 0
 	}
 	for _, e := range q.entries {
-		queued := e.request.Range
-		if queued != nil && slices.ContainsFunc(request.Extents, func(extent *wire.Extent) bool {
-			return extent.FirstBlock < queued.FirstBlock+uint64(queued.BlockCount) && queued.FirstBlock < extent.FirstBlock+uint64(extent.BlockCount)
-		}) {
+		if hasOverlap(e.request.Range, request.Hole) || slices.ContainsFunc(request.Extents, func(extent *wire.Extent) bool { return hasOverlap(e.request.Range, extent) }) {
 			return true
 		}
 	}
 	return false
+}
+
+// blockRange is an extent or a wire.BlockRange. A nil one is empty.
+type blockRange interface {
+	GetFirstBlock() uint64
+	GetBlockCount() uint32
+}
+
+func hasOverlap(a, b blockRange) bool {
+	return max(a.GetFirstBlock(), b.GetFirstBlock()) < min(a.GetFirstBlock()+uint64(a.GetBlockCount()), b.GetFirstBlock()+uint64(b.GetBlockCount()))
 }
 
 // dispatchBatch answers the finished entries at the head of the queue and grants the next lease, if the
@@ -182,7 +136,7 @@ func (q *queue) takeBatch(reader kv.Reader) (batch []*entry) {
 			continue
 		}
 		size += e.getSize()
-		if len(batch) > 0 && (e.isSolo || batch[0].isSolo || len(batch) == maxBatchOperations || size > maxBatchBytes) {
+		if len(batch) > 0 && (e.isSolo || batch[0].isSolo || len(batch) == maxBatchOperations || size > q.batchByteLimit) {
 			break
 		}
 		batch = append(batch, e)
@@ -203,84 +157,13 @@ func (q *queue) removeIfFinished(reader kv.Reader, e *entry) bool {
 	return true
 }
 
-// grantLease makes the connected client with the lowest round-trip time the combiner of batch.
-func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
-	var combiner *entry
-	for _, e := range batch {
-		if e.waiterCount > 0 && (combiner == nil || e.request.RoundTripUs < combiner.request.RoundTripUs) {
-			combiner = e
-		}
-	}
-	if combiner == nil {
-		for _, e := range batch {
-			q.removeEntry(e, &wire.SubmitResponse{}, nil)
-		}
-		return nil
-	}
-	lookup := &wire.LookupRequest{Volume: combiner.request.Volume, File: combiner.request.File, Ranges: getBoundaryRanges(batch)}
-	current, err := q.coordinator.shard.Lookup(reader, lookup)
-	if err != nil {
-		return err
-	}
-
-	granted := &lease{id: rand.Uint64() | 1, grantedAt: time.Now(), combiner: combiner}
-	grant := &wire.Grant{Lease: granted.id, Current: current}
-	for _, e := range batch {
-		if e != combiner {
-			granted.batch, grant.Batch = append(granted.batch, e), append(grant.Batch, e.request.Queued)
-		}
-	}
-	granted.timer = time.AfterFunc(LeaseTimeout, func() {
-		q.coordinator.updateQueue(q.key, false, func(q *queue) {
-			// Other clients may have stopped with the combiner. Only live ones submit again.
-			if q.lease == granted && !granted.isCommitting {
-				q.answerAll(nil)
-			}
-		})
-	})
-	q.lease = granted
-	combiner.answer(&wire.SubmitResponse{Grant: grant}, nil)
-	return nil
-}
-
-// getBoundaryRanges returns the first and last block of each entry's range, ascending.
-func getBoundaryRanges(batch []*entry) (ranges []*wire.BlockRange) {
-	var indices []uint64
-	for _, e := range batch {
-		if blocks := e.request.Range; blocks != nil {
-			indices = append(indices, blocks.FirstBlock, blocks.FirstBlock+uint64(blocks.BlockCount)-1)
-		}
-	}
-	slices.Sort(indices)
-	for _, index := range slices.Compact(indices) {
-		ranges = append(ranges, &wire.BlockRange{FirstBlock: index, BlockCount: 1})
-	}
-	return ranges
-}
-
-// endLease returns a lease's batch to the head of the queue, where dispatchBatch finds out which operations
-// have applied. An operation that a successful commit left out failed, so its own client runs it and
-// sees the error.
-func (q *queue) endLease(ended *lease, isCommitted bool) {
-	if q.lease != ended {
-		return
-	}
-	ended.timer.Stop()
-	q.lease = nil
-	q.removeEntry(ended.combiner, nil, nil)
-	for _, e := range ended.batch {
-		e.isSolo = isCommitted
-	}
-	q.waiting = append(ended.batch, q.waiting...)
-	q.dispatchBatch()
-}
-
 // answerAll ends the lease and answers every entry: with err, or else with a request to submit again.
 func (q *queue) answerAll(err error) {
 	if q.lease != nil {
 		q.lease.timer.Stop()
 	}
-	q.lease, q.waiting = nil, nil
+	q.lease, q.waiting, q.batchByteLimit = nil, nil, minBatchBytes
+	q.declineStandby()
 	for _, e := range q.entries {
 		q.removeEntry(e, &wire.SubmitResponse{}, err)
 	}
