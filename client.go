@@ -3,6 +3,7 @@ package blindfs
 import (
 	"cmp"
 	"context"
+	"io/fs"
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/config"
@@ -47,12 +48,11 @@ func NewClient(session *client.Client, defaultVolume string) *Client {
 }
 
 // Volume verifies the keyring of a volume and opens it. An empty name selects the configured volume.
-func (c *Client) Volume(ctx context.Context, name string) (_ *Volume, err error) {
+func (c *Client) Volume(ctx context.Context, name string) (*Volume, error) {
 	name = cmp.Or(name, c.defaultVolume)
-	defer wrapPathError(ctx, "open volume", name, &err)
 	tree, err := c.session.OpenVolume(ctx, name)
 	if err != nil {
-		return nil, err
+		return nil, &fs.PathError{Op: "open volume", Path: name, Err: addContextError(ctx, err)}
 	}
 	return &Volume{tree: tree}, nil
 }

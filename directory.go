@@ -35,13 +35,13 @@ func (v *Volume) MkdirAll(ctx context.Context, path string, permissions fs.FileM
 		path = trimmed
 	}
 	err := v.Mkdir(ctx, path, permissions)
-	if parentEnd := strings.LastIndexByte(path, '/'); errors.Is(err, errcode.NotFound) && parentEnd > 0 {
+	if parentEnd := strings.LastIndexByte(path, '/'); errors.Is(err, fs.ErrNotExist) && parentEnd > 0 {
 		if err := v.MkdirAll(ctx, path[:parentEnd], permissions); err != nil {
 			return err
 		}
 		err = v.Mkdir(ctx, path, permissions)
 	}
-	if !errors.Is(err, errcode.Exists) {
+	if !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	info, err := v.stat(ctx, "mkdir", path, followSymlink)

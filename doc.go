@@ -16,8 +16,9 @@
 // # Errors
 //
 // Errors are of type [*fs.PathError], or [*os.LinkError] for calls with two paths. Test them with
-// [errors.Is] against the errors of this package, of io/fs and of context. Calls retry through server
-// failures until the context ends or the configured timeout passes. A write, append, truncate or
+// [errors.Is] against the errors of this package, of io/fs and of context. [os.IsNotExist] and
+// [os.IsExist] work for paths too. Calls retry through server failures
+// until the context ends or the configured timeout passes. A write, append, truncate or
 // change of a directory entry that fails has had no effect, unless the error is [ErrOutcomeUnknown].
 //
 // # Paths and permissions

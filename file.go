@@ -216,6 +216,38 @@ func (f *File) Write(data []byte) (_ int, err error) {
 	return len(data), nil
 }
 
+// WriteString is like Write.
+func (f *File) WriteString(text string) (int, error) { return f.Write([]byte(text)) }
+
+// ReadFrom implements [io.ReaderFrom]. Each read of up to 4 MiB becomes one Write, where [io.Copy]
+// would make a round trip per 32 KiB.
+func (f *File) ReadFrom(reader io.Reader) (int64, error) {
+	return io.CopyBuffer(struct{ io.Writer }{f}, struct{ io.Reader }{reader}, make([]byte, chunkSize))
+}
+
+// Sync does nothing on an open file, because every write is durable when it returns.
+func (f *File) Sync() (err error) {
+	defer wrapPathError(f.ctx, "sync", f.path, &err)
+	return f.checkOpen()
+}
+
+// Chmod is like [Volume.Chmod].
+func (f *File) Chmod(mode fs.FileMode) error {
+	return f.setAttributes("chmod", client.AttributeChange{Mode: &mode})
+}
+
+// Chown is like [Volume.Chown].
+func (f *File) Chown(uid, gid int) error { return f.setAttributes("chown", newOwnerChange(uid, gid)) }
+
+func (f *File) setAttributes(operation string, change client.AttributeChange) (err error) {
+	defer wrapPathError(f.ctx, operation, f.path, &err)
+	if err := f.checkOpen(); err != nil {
+		return err
+	}
+	_, err = f.tree.SetAttributes(f.ctx, f.id, change)
+	return err
+}
+
 // Append adds data to the end of the file atomically, and returns the offset at which it starts.
 // Concurrent appends never overlap or interleave. It does not need O_APPEND or move the offset of f.
 func (f *File) Append(data []byte) (offset int64, err error) {

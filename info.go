@@ -22,6 +22,13 @@ type Attributes struct {
 	AccessTime, ChangeTime time.Time
 }
 
+// SameFile is like [os.SameFile] for two files of one volume. It returns false for values of other packages.
+func SameFile(first, second fs.FileInfo) bool {
+	a, isFirstKnown := first.(*fileInfo)
+	b, isSecondKnown := second.(*fileInfo)
+	return isFirstKnown && isSecondKnown && a.info.ID == b.info.ID
+}
+
 type fileInfo struct {
 	name string
 	info client.Info

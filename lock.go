@@ -9,12 +9,12 @@ import (
 )
 
 // LockMode says what a lock excludes.
-type LockMode = client.LockMode
+type LockMode uint8
 
 // A SharedLock excludes exclusive locks, and an ExclusiveLock excludes all others.
 const (
-	SharedLock    = client.SharedLock
-	ExclusiveLock = client.ExclusiveLock
+	SharedLock    = LockMode(client.SharedLock)
+	ExclusiveLock = LockMode(client.ExclusiveLock)
 )
 
 // Lock waits for an advisory lock on length bytes from offset on, or on all of them if length is 0.
@@ -27,7 +27,7 @@ const (
 func (f *File) Lock(mode LockMode, offset, length int64) (err error) {
 	defer wrapPathError(f.ctx, "lock", f.path, &err)
 	for {
-		conflict, err := f.setLock(mode, offset, length)
+		conflict, err := f.acquireLock(mode, offset, length)
 		if conflict == nil {
 			return err
 		}
@@ -40,7 +40,7 @@ func (f *File) Lock(mode LockMode, offset, length int64) (err error) {
 // TryLock is like Lock, but returns false instead of waiting.
 func (f *File) TryLock(mode LockMode, offset, length int64) (isAcquired bool, err error) {
 	defer wrapPathError(f.ctx, "lock", f.path, &err)
-	conflict, err := f.setLock(mode, offset, length)
+	conflict, err := f.acquireLock(mode, offset, length)
 	return conflict == nil && err == nil, err
 }
 
@@ -52,7 +52,14 @@ func (f *File) Unlock(offset, length int64) (err error) {
 	return err
 }
 
-func (f *File) setLock(mode LockMode, offset, length int64) (*client.LockConflict, error) {
+func (f *File) acquireLock(mode LockMode, offset, length int64) (*client.LockConflict, error) {
+	if mode != SharedLock && mode != ExclusiveLock {
+		return nil, errcode.New(errcode.InvalidArgument, "mode is %d, expected SharedLock or ExclusiveLock", mode)
+	}
+	return f.setLock(client.LockMode(mode), offset, length)
+}
+
+func (f *File) setLock(mode client.LockMode, offset, length int64) (*client.LockConflict, error) {
 	f.lockMutex.RLock()
 	defer f.lockMutex.RUnlock()
 	if err := f.checkOpen(); err != nil {

@@ -40,8 +40,10 @@ func traceTransfer(t *testing.T, size int) []string {
 		volume, err := blindfs.NewClient(cluster.Dial("client", nil), simcluster.VolumeName).Volume(t.Context(), "")
 		require.NoError(t, err)
 		data := generateData(size)
-		require.NoError(t, volume.WriteFile(t.Context(), "/file", []byte(data), 0o644))
-		requireContents(t, volume, "/file", data)
+		for range 2 { // The second call overwrites the file.
+			require.NoError(t, volume.WriteFile(t.Context(), "/file", []byte(data), 0o644))
+			requireContents(t, volume, "/file", data)
+		}
 	})
 	return slices.Sorted(maps.Keys(ranges))
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,29 +28,58 @@ type PutOptions struct {
 	Mode fs.FileMode
 	// ModTime is the modification time. Zero selects the time of the last write.
 	ModTime time.Time
+	// ExtendedAttributes are set before the file gets its name. Those of a replaced file are not kept.
+	ExtendedAttributes map[string][]byte
+	// NoReplace makes Put fail with [fs.ErrExist] if path exists, atomically across clients.
+	NoReplace bool
 }
 
-// WriteFile is Put for data in memory. As with [os.WriteFile], permissions apply only to a new file.
-func (v *Volume) WriteFile(ctx context.Context, path string, data []byte, permissions fs.FileMode) error {
-	_, err := v.put(ctx, path, bytes.NewReader(data), PutOptions{}, permissions)
-	return err
+// WriteFile is like [os.WriteFile], but atomic: no reader sees the file empty or partly written. An
+// existing file keeps its permissions, hard links and open handles. For [MaxWriteSize] bytes or more,
+// use Put.
+func (v *Volume) WriteFile(ctx context.Context, path string, data []byte, permissions fs.FileMode) (err error) {
+	defer wrapPathError(ctx, "write", path, &err)
+	size := int64(len(data))
+	if size >= MaxWriteSize {
+		return errcode.New(errcode.TooLarge, "data has %d bytes, expected fewer than %d; use Put", size, int64(MaxWriteSize))
+	}
+	for {
+		target, err := v.resolve(ctx, path, followSymlink)
+		if err != nil {
+			return err
+		}
+		if !target.exists {
+			_, err = v.put(ctx, target, bytes.NewReader(data), PutOptions{NoReplace: true}, permissions)
+		} else if err = checkRegular(target.info.Mode); err == nil {
+			padded := slices.Concat(data, make([]byte, getPaddedSize(size)-size))
+			err = v.tree.Commit(ctx, target.info.ID, client.Batch{client.NewTruncate(0), client.NewWrite(padded, 0), client.NewTruncate(size)})
+		}
+		if !errors.Is(err, errcode.Exists) && !errors.Is(err, errcode.FileDeleted) {
+			return err
+		}
+		// Another client created or removed the file after the lookup.
+	}
 }
 
 // Put creates a file from reader, links it at path in one atomic step, and returns its size. If Put
 // fails or the process dies, path is unchanged. Open handles and other hard links keep a replaced
 // file. Put buffers at most 40 MiB. If reader is an [*os.File], its holes are kept.
-func (v *Volume) Put(ctx context.Context, path string, reader io.Reader, options PutOptions) (int64, error) {
-	return v.put(ctx, path, reader, options, defaultFileMode)
-}
-
-func (v *Volume) put(ctx context.Context, path string, reader io.Reader, options PutOptions, newPermissions fs.FileMode) (_ int64, err error) {
+func (v *Volume) Put(ctx context.Context, path string, reader io.Reader, options PutOptions) (_ int64, err error) {
 	defer wrapPathError(ctx, "put", path, &err)
-	target, err := v.resolve(ctx, path, followSymlink)
+	policy := followSymlink
+	if options.NoReplace {
+		policy = keepSymlink
+	}
+	target, err := v.resolve(ctx, path, policy)
 	if err != nil {
 		return 0, err
 	}
+	return v.put(ctx, target, reader, options, defaultFileMode)
+}
+
+func (v *Volume) put(ctx context.Context, target location, reader io.Reader, options PutOptions, newPermissions fs.FileMode) (_ int64, err error) {
 	inode := newInode(0, newPermissions)
-	if target.exists {
+	if target.exists && !options.NoReplace {
 		inode = client.NewInode{Mode: target.info.Mode &^ (fs.ModeSetuid | fs.ModeSetgid), UID: target.info.UID, GID: target.info.GID}
 		err = checkRegular(inode.Mode)
 	} else {
@@ -71,8 +101,8 @@ func (v *Volume) put(ctx context.Context, path string, reader io.Reader, options
 	if isInline {
 		inode.Data = first.Data
 	}
-	if isInline && !target.exists && options.ModTime.IsZero() {
-		if _, err := v.create(ctx, target, inode); !errors.Is(err, errcode.Exists) {
+	if isInline && !target.exists && options.ModTime.IsZero() && len(options.ExtendedAttributes) == 0 {
+		if _, err := v.create(ctx, target, inode); options.NoReplace || !errors.Is(err, errcode.Exists) {
 			return size, err
 		}
 	}
@@ -88,10 +118,15 @@ func (v *Volume) put(ctx context.Context, path string, reader io.Reader, options
 	if err == nil && !options.ModTime.IsZero() {
 		_, err = v.tree.SetAttributes(ctx, info.ID, client.AttributeChange{ModifyTime: &options.ModTime})
 	}
+	for name, value := range options.ExtendedAttributes {
+		if err == nil {
+			err = v.tree.SetExtendedAttribute(ctx, info.ID, name, value, 0)
+		}
+	}
 	if err != nil {
 		return 0, downgradeUnknownOutcome(err)
 	}
-	_, err = v.tree.Link(ctx, info.ID, target.parent, target.name, true)
+	_, err = v.tree.Link(ctx, info.ID, target.parent, target.name, !options.NoReplace)
 	return size, err
 }
 

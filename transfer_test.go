@@ -3,6 +3,7 @@ package blindfs_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"io/fs"
 	"math/rand/v2"
@@ -89,6 +90,75 @@ func TestPutAttributes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, fs.FileMode(0o600), info.Mode())
 	require.ErrorIs(t, volume.WriteFile(ctx, "/", nil, 0o644), blindfs.ErrIsDirectory)
+}
+
+func TestWriteFileKeepsTheInode(t *testing.T) {
+	ctx, volume := createVolume(t)
+	require.NoError(t, volume.WriteFile(ctx, "/file", []byte("old"), 0o644))
+	require.NoError(t, volume.Link(ctx, "/file", "/link"))
+	for _, size := range []int{chunkSize + 1, 4096, 0, 1} {
+		require.NoError(t, volume.WriteFile(ctx, "/file", []byte(generateData(size)), 0o644))
+		requireContents(t, volume, "/link", generateData(size))
+	}
+}
+
+func TestNoReplace(t *testing.T) {
+	ctx, volume := createVolume(t)
+	for _, size := range []int{1, chunkSize + 1} {
+		path := "/" + strconv.Itoa(size)
+		createMeanwhile := readerFunc(func([]byte) (int, error) {
+			require.NoError(t, volume.WriteFile(ctx, path, []byte("first"), 0o644))
+			return 0, io.EOF
+		})
+		_, err := volume.Put(ctx, path, io.MultiReader(strings.NewReader(generateData(size)), createMeanwhile), blindfs.PutOptions{NoReplace: true})
+		require.True(t, os.IsExist(err), err)
+		require.NoError(t, volume.WriteFile(ctx, "/other", nil, 0o644))
+		require.True(t, os.IsExist(volume.RenameNoReplace(ctx, "/other", path)))
+		requireContents(t, volume, path, "first")
+	}
+	require.NoError(t, volume.RenameNoReplace(ctx, "/other", "/new"))
+	require.True(t, os.IsNotExist(getError(volume.Stat(ctx, "/other"))))
+}
+
+func TestExtendedAttributes(t *testing.T) {
+	ctx, volume := createVolume(t)
+	options := blindfs.PutOptions{ExtendedAttributes: map[string][]byte{"user.a": {1}, "user.b": {2}}}
+	require.NoError(t, getError(volume.Put(ctx, "/file", strings.NewReader(""), options)))
+	require.NoError(t, volume.SetExtendedAttribute(ctx, "/file", "user.c", []byte{3}))
+	for range 2 {
+		require.NoError(t, volume.RemoveExtendedAttribute(ctx, "/file", "user.b"))
+	}
+	actual, err := volume.ExtendedAttributes(ctx, "/file")
+	require.NoError(t, err)
+	require.Equal(t, map[string][]byte{"user.a": {1}, "user.c": {3}}, actual)
+}
+
+func TestFileMethodsOfPackageOS(t *testing.T) {
+	ctx, volume := createVolume(t)
+	file, err := volume.Create(ctx, "/file")
+	require.NoError(t, err)
+	data := generateData(chunkSize)
+	require.NoError(t, getError(file.WriteString("a")))
+	before, err := file.Stat()
+	require.NoError(t, err)
+	require.NoError(t, getError(io.Copy(file, io.LimitReader(strings.NewReader(data), chunkSize))))
+	require.NoError(t, errors.Join(file.Chmod(0o600), file.Chown(7, 8), file.Sync()))
+	require.ErrorIs(t, file.Lock(0, 0, 0), fs.ErrInvalid)
+	require.NoError(t, file.Close())
+	require.ErrorIs(t, file.Sync(), fs.ErrClosed)
+	requireContents(t, volume, "/file", "a"+data)
+
+	require.NoError(t, errors.Join(volume.Symlink(ctx, "file", "/link"), volume.Lchown(ctx, "/link", 9, -1)))
+	after, err := volume.Stat(ctx, "/link")
+	require.NoError(t, err)
+	link, err := volume.Lstat(ctx, "/link")
+	require.NoError(t, err)
+	require.True(t, blindfs.SameFile(before, after))
+	require.False(t, blindfs.SameFile(link, after))
+	require.Equal(t, fs.FileMode(0o600), after.Mode())
+	require.EqualValues(t, 7, after.Sys().(*blindfs.Attributes).UID)
+	require.EqualValues(t, 9, link.Sys().(*blindfs.Attributes).UID)
+	require.Equal(t, before.Sys().(*blindfs.Attributes).Generation+1, after.Sys().(*blindfs.Attributes).Generation, "io.Copy makes one write")
 }
 
 func TestInterruptedPutLeavesTheOldFile(t *testing.T) {

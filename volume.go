@@ -76,7 +76,16 @@ func (v *Volume) Defragment(ctx context.Context, path string) (removedCount int,
 }
 
 // Rename moves oldPath to newPath atomically. It replaces a file or an empty directory at newPath.
-func (v *Volume) Rename(ctx context.Context, oldPath, newPath string) (err error) {
+func (v *Volume) Rename(ctx context.Context, oldPath, newPath string) error {
+	return v.rename(ctx, oldPath, newPath, 0)
+}
+
+// RenameNoReplace is like Rename, but fails with [fs.ErrExist] if newPath exists, atomically across clients.
+func (v *Volume) RenameNoReplace(ctx context.Context, oldPath, newPath string) error {
+	return v.rename(ctx, oldPath, newPath, client.RenameNoReplace)
+}
+
+func (v *Volume) rename(ctx context.Context, oldPath, newPath string, flags client.RenameFlags) (err error) {
 	defer wrapLinkError(ctx, "rename", oldPath, newPath, &err)
 	source, err := v.resolveExisting(ctx, oldPath, keepSymlink)
 	if err != nil {
@@ -97,7 +106,7 @@ func (v *Volume) Rename(ctx context.Context, oldPath, newPath string) (err error
 	if err != nil {
 		return err
 	}
-	return v.tree.Rename(ctx, source.parent, source.name, target.parent, target.name, 0)
+	return v.tree.Rename(ctx, source.parent, source.name, target.parent, target.name, flags)
 }
 
 // Link creates newPath as a hard link to oldPath.
@@ -146,19 +155,27 @@ func (v *Volume) Readlink(ctx context.Context, path string) (_ string, err error
 
 // Chmod sets the permission, setuid, setgid and sticky bits of the file at path.
 func (v *Volume) Chmod(ctx context.Context, path string, mode fs.FileMode) error {
-	return v.setAttributes(ctx, "chmod", path, client.AttributeChange{Mode: new(mode & permissionBits)})
+	return v.setAttributes(ctx, "chmod", path, followSymlink, client.AttributeChange{Mode: new(mode & permissionBits)})
 }
 
 // Chown sets the owner and group of the file at path. A negative value leaves that ID unchanged.
 func (v *Volume) Chown(ctx context.Context, path string, uid, gid int) error {
-	var change client.AttributeChange
+	return v.setAttributes(ctx, "chown", path, followSymlink, newOwnerChange(uid, gid))
+}
+
+// Lchown is like Chown, but changes a symbolic link itself.
+func (v *Volume) Lchown(ctx context.Context, path string, uid, gid int) error {
+	return v.setAttributes(ctx, "lchown", path, keepSymlink, newOwnerChange(uid, gid))
+}
+
+func newOwnerChange(uid, gid int) (change client.AttributeChange) {
 	if uid >= 0 {
 		change.UID = new(uint32(uid))
 	}
 	if gid >= 0 {
 		change.GID = new(uint32(gid))
 	}
-	return v.setAttributes(ctx, "chown", path, change)
+	return change
 }
 
 // Chtimes sets the times of the file at path. A zero time leaves that time unchanged.
@@ -170,12 +187,12 @@ func (v *Volume) Chtimes(ctx context.Context, path string, accessTime, modifyTim
 	if !modifyTime.IsZero() {
 		change.ModifyTime = &modifyTime
 	}
-	return v.setAttributes(ctx, "chtimes", path, change)
+	return v.setAttributes(ctx, "chtimes", path, followSymlink, change)
 }
 
-func (v *Volume) setAttributes(ctx context.Context, operation, path string, change client.AttributeChange) (err error) {
+func (v *Volume) setAttributes(ctx context.Context, operation, path string, policy symlinkPolicy, change client.AttributeChange) (err error) {
 	defer wrapPathError(ctx, operation, path, &err)
-	target, err := v.resolveExisting(ctx, path, followSymlink)
+	target, err := v.resolveExisting(ctx, path, policy)
 	if err != nil {
 		return err
 	}
