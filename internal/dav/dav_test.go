@@ -8,9 +8,13 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,7 +24,10 @@ import (
 	"github.com/blindfs/blindfs/internal/simcluster"
 )
 
-const testPassword = "test-password"
+const (
+	testPassword = "test-password"
+	lockInfo     = `<lockinfo xmlns="DAV:"><lockscope><exclusive/></lockscope><locktype><write/></locktype></lockinfo>`
+)
 
 func TestMain(m *testing.M) { os.Exit(devclustertest.RunWithCluster(m)) }
 
@@ -63,9 +70,19 @@ func (s *testServer) newRequest(method, path string, body io.Reader, headers ...
 	return request
 }
 
+// sendRequest calls the handler directly if the server has no port.
+func (s *testServer) sendRequest(request *http.Request) (*http.Response, error) {
+	if s.url != "" {
+		return http.DefaultClient.Do(request)
+	}
+	recorder := httptest.NewRecorder()
+	s.handler.ServeHTTP(recorder, request)
+	return recorder.Result(), nil
+}
+
 func (s *testServer) requireResponse(expectedStatus int, request *http.Request) (body string, header http.Header) {
 	s.Helper()
-	response, err := http.DefaultClient.Do(request)
+	response, err := s.sendRequest(request)
 	require.NoError(s, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
@@ -139,7 +156,7 @@ func TestInterruptedPutKeepsOldFile(t *testing.T) {
 		s.requireContent("/a", "old")
 	}
 	s.requireStatus(http.StatusBadRequest, "PUT", "/a", "x", "Content-Range", "bytes 1-1/3")
-	s.requireStatus(http.StatusCreated, "PUT", "/a", "")
+	s.requireStatus(http.StatusNoContent, "PUT", "/a", "")
 	s.requireContent("/a", "")
 }
 
@@ -150,7 +167,7 @@ func TestTagsAndConditions(t *testing.T) {
 	s.requireStatus(http.StatusPreconditionFailed, "PUT", "/a", "other", "If-None-Match", "*")
 	first := s.getTag("/a")
 	s.requireStatus(http.StatusNotModified, "GET", "/a", "", "If-None-Match", first)
-	s.requireStatus(http.StatusCreated, "PUT", "/a", "again", "If-Match", `"other", `+first)
+	s.requireStatus(http.StatusNoContent, "PUT", "/a", "again", "If-Match", `"other", `+first)
 	second := s.getTag("/a")
 	require.NotEqual(t, first, second)
 	s.requireStatus(http.StatusPreconditionFailed, "DELETE", "/a", "", "If-Match", first)
@@ -214,7 +231,10 @@ func TestCopyAndMoveLoseNothing(t *testing.T) {
 		}
 		s.requireContent("/d/e/a", "kept")
 	}
+	require.NoError(t, s.volume.Symlink(t.Context(), "e/a", "/d/relative"))
+	s.requireStatus(http.StatusBadRequest, "MOVE", "/d/e/a", "", "Destination", "/name#suffix")
 	s.requireStatus(http.StatusCreated, "COPY", "/d", "", "Destination", "/copy")
+	s.requireContent("/copy/relative", "kept")
 	s.requireStatus(http.StatusCreated, "PUT", "/b", "other")
 	s.requireStatus(http.StatusPreconditionFailed, "MOVE", "/copy/e/a", "", "Destination", "/b", "Overwrite", "F")
 	s.requireStatus(http.StatusNoContent, "MOVE", "/copy/e/a", "", "Destination", "/b")
@@ -223,22 +243,139 @@ func TestCopyAndMoveLoseNothing(t *testing.T) {
 
 func TestLocks(t *testing.T) {
 	s := startServer(t)
-	const lockInfo = `<lockinfo xmlns="DAV:"><lockscope><exclusive/></lockscope><locktype><write/></locktype></lockinfo>`
 	_, header := s.requireStatus(http.StatusCreated, "LOCK", "/a", lockInfo)
 	s.requireContent("/a", "")
 	s.requireStatus(http.StatusLocked, "PUT", "/a", "other")
 	s.requireStatus(http.StatusPreconditionFailed, "PUT", "/a", "stale", "If", "("+header.Get("Lock-Token")+` ["other"])`)
-	s.requireStatus(http.StatusCreated, "PUT", "/a", "owner", "If", "("+header.Get("Lock-Token")+" ["+s.getTag("/a")+"])")
+	s.requireStatus(http.StatusNoContent, "PUT", "/a", "owner", "If", "("+header.Get("Lock-Token")+" ["+s.getTag("/a")+"])")
 	s.requireStatus(http.StatusNoContent, "UNLOCK", "/a", "", "Lock-Token", header.Get("Lock-Token"))
 	s.requireStatus(http.StatusOK, "LOCK", "/a", lockInfo)
 	s.requireContent("/a", "owner")
+}
+
+// acquireLock returns an If header with the token of a new lock.
+func (s *testServer) acquireLock(expectedStatus int, path, body string, headers ...string) string {
+	s.Helper()
+	_, header := s.requireStatus(expectedStatus, "LOCK", path, body, headers...)
+	return "(" + header.Get("Lock-Token") + ")"
+}
+
+func TestLocksFollowTheNamespace(t *testing.T) {
+	s := startServer(t)
+	s.requireStatus(http.StatusCreated, "MKCOL", "/d", "")
+	first, other := s.acquireLock(http.StatusCreated, "/d/a", lockInfo), s.acquireLock(http.StatusCreated, "/other", lockInfo)
+	s.requireStatus(http.StatusLocked, "DELETE", "/d", "")
+	s.requireStatus(http.StatusLocked, "MOVE", "/d", "", "Destination", "/e")
+	s.requireStatus(http.StatusLocked, "LOCK", "/d", lockInfo)
+	s.requireStatus(http.StatusLocked, "PUT", "/d/a", "", "If", "<"+s.url+"/other> "+other)
+
+	// An editor saves by moving its locked file away and a new one into its place.
+	s.requireStatus(http.StatusCreated, "MOVE", "/d/a", "", "Destination", "/d/backup", "If", first)
+	s.requireStatus(http.StatusCreated, "PUT", "/d/a", "new")
+	s.requireStatus(http.StatusNoContent, "MOVE", "/d/a", "", "Destination", "/other", "If", other)
+	s.requireStatus(http.StatusLocked, "DELETE", "/other", "")
+	s.requireStatus(http.StatusNoContent, "DELETE", "/other", "", "If", other)
+	s.requireStatus(http.StatusCreated, "PUT", "/other", "")
+
+	// A lock of depth 0 protects the names in a directory, and not the contents.
+	s.acquireLock(http.StatusOK, "/d", lockInfo, "Depth", "0")
+	s.requireStatus(http.StatusLocked, "PUT", "/d/new", "")
+	s.requireStatus(http.StatusLocked, "DELETE", "/d/backup", "")
+	s.requireStatus(http.StatusNoContent, "PUT", "/d/backup", "")
+}
+
+func TestSharedLocksExpire(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+		s := newTestServer(t, blindfs.NewClient(cluster.Dial("client", nil), ""))
+		shared := strings.Replace(lockInfo, "exclusive", "shared", 1)
+		first := s.acquireLock(http.StatusCreated, "/a", shared, "Timeout", "Second-5")
+		s.acquireLock(http.StatusOK, "/a", shared, "Timeout", "Second-5")
+		s.requireStatus(http.StatusLocked, "LOCK", "/a", lockInfo)
+		s.requireStatus(http.StatusNoContent, "PUT", "/a", "", "If", first)
+		s.requireStatus(http.StatusOK, "LOCK", "/a", "", "If", first, "Timeout", "Second-20")
+		time.Sleep(10 * time.Second)
+		listing, _ := s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/a", "")
+		require.Equal(t, 1, strings.Count(listing, "<D:activelock>"))
+		s.requireStatus(http.StatusLocked, "PUT", "/a", "")
+		time.Sleep(11 * time.Second)
+		s.requireStatus(http.StatusNoContent, "PUT", "/a", "")
+	})
+}
+
+func TestOneConditionalPutWins(t *testing.T) {
+	s := startServer(t)
+	s.requireStatus(http.StatusCreated, "PUT", "/a", "")
+	tag, statuses := s.getTag("/a"), make([]int, 8)
+	var writers sync.WaitGroup
+	for index := range statuses {
+		request := s.newRequest("PUT", "/a", strings.NewReader(strconv.Itoa(index)), "If-Match", tag)
+		writers.Go(func() {
+			response := httptest.NewRecorder()
+			s.handler.ServeHTTP(response, request)
+			statuses[index] = response.Code
+		})
+	}
+	writers.Wait()
+	s.requireContent("/a", strconv.Itoa(slices.Index(statuses, http.StatusNoContent)))
+	require.Len(t, slices.DeleteFunc(statuses, func(status int) bool { return status == http.StatusPreconditionFailed }), 1)
+
+	s.requireStatus(http.StatusNoContent, "PUT", "/a", "kept", "If", "(["+s.getTag("/a")+"])")
+	s.requireStatus(http.StatusPreconditionFailed, "PUT", "/a", "", "If-Unmodified-Since", "Sat, 03 Feb 2001 04:05:06 GMT")
+	s.requireStatus(http.StatusBadRequest, "PUT", "/a", "short", "X-Expected-Entity-Length", "6")
+	s.requireContent("/a", "kept")
+}
+
+func TestDeadProperties(t *testing.T) {
+	s := startServer(t)
+	setProperties := func(properties string) string {
+		body, _ := s.requireStatus(http.StatusMultiStatus, "PROPPATCH", "/d/a",
+			`<D:propertyupdate xmlns:D="DAV:" xmlns:Z="urn:schemas-microsoft-com:"><D:set><D:prop>`+properties+`</D:prop></D:set></D:propertyupdate>`)
+		return body
+	}
+	s.requireStatus(http.StatusCreated, "MKCOL", "/d", "")
+	s.requireStatus(http.StatusCreated, "PUT", "/d/a", "")
+	require.Contains(t, setProperties(`<Z:color>r&amp;d</Z:color><Z:Win32LastModifiedTime>Sat, 03 Feb 2001 04:05:06 GMT</Z:Win32LastModifiedTime>`), "200 OK")
+	_, header := s.requireStatus(http.StatusOK, "HEAD", "/d/a", "")
+	require.Equal(t, "Sat, 03 Feb 2001 04:05:06 GMT", header.Get("Last-Modified"))
+	require.Regexp(t, "403 Forbidden.*424 Failed", setProperties(`<Z:color>blue</Z:color><D:getetag>x</D:getetag>`))
+	require.Contains(t, setProperties(`<Z:color>`+strings.Repeat("x", maxPropertyBytes)+`</Z:color>`), "507 Insufficient")
+
+	s.requireStatus(http.StatusNoContent, "PUT", "/d/a", "new")
+	s.requireStatus(http.StatusCreated, "COPY", "/d", "", "Destination", "/copy")
+	listing, _ := s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/copy", "", "Depth", "1")
+	require.Contains(t, listing, `<color xmlns="urn:schemas-microsoft-com:">r&amp;d</color>`)
+}
+
+func FuzzParseXML(f *testing.F) {
+	f.Add([]byte(lockInfo))
+	f.Add([]byte(`<a:b xmlns:a="x" xmlns="y" a:c="&quot;" xml:lang="en"><d xmlns="">e<![CDATA[<]]></d></a:b>`))
+	f.Fuzz(func(t *testing.T, document []byte) {
+		root, _ := parseXML(document)
+		if root == nil || len(document) > maxNodeCount {
+			return
+		}
+		reparsed, err := parseXML([]byte(root.formatXML()))
+		require.NoError(t, err)
+		require.Equal(t, root.formatXML(), reparsed.formatXML())
+	})
+}
+
+func FuzzParseIfHeader(f *testing.F) {
+	f.Add(`<http://localhost/a> (<token> ["tag"]) (Not <DAV:no-lock>)`)
+	f.Fuzz(func(t *testing.T, header string) {
+		lists, err := parseIfHeader(header)
+		require.Equal(t, err == nil && strings.TrimSpace(header) != "", len(lists) > 0)
+		for _, list := range lists {
+			require.NotEmpty(t, list.conditions)
+		}
+	})
 }
 
 func TestOutageIsNeverMissingData(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
 		s := newTestServer(t, blindfs.NewClient(cluster.Dial("client", nil), ""))
 		require.NoError(t, s.volume.WriteFile(t.Context(), "/a", []byte("a"), 0o600))
-		// The first write is the XML declaration, which precedes the reading of the directory.
+		// The first write describes the directory itself, and precedes the reading of its entries.
 		partial := hookRecorder{httptest.NewRecorder(), cluster.Meta[0].Crash}
 		require.PanicsWithValue(t, http.ErrAbortHandler, func() {
 			s.handler.ServeHTTP(partial, s.newRequest("PROPFIND", "/", http.NoBody, "Depth", "1"))

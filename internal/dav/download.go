@@ -3,9 +3,9 @@ package dav
 import (
 	"errors"
 	"io"
-	"io/fs"
-
-	"golang.org/x/net/webdav"
+	"net/http"
+	"strings"
+	"sync/atomic"
 
 	"github.com/blindfs/blindfs"
 )
@@ -16,46 +16,60 @@ const (
 	maxReadAheadBytes = 16 << 20
 )
 
-// download is a webdav.File that reads one pinned generation.
-type download struct {
-	*resource
-	info     fileInfo
-	snapshot *blindfs.Snapshot
-	position io.Seeker
-	// buffer holds the bytes from bufferOffset on.
-	buffer       []byte
-	bufferOffset int64
-}
-
-// openDownload pins the file that base names. For a directory it returns base.
-func openDownload(base *resource) (webdav.File, error) {
-	file, err := base.files.volume.Open(base.ctx, base.name)
+func (e *exchange) serveGet() error {
+	if e.request.Method == http.MethodGet {
+		if err := e.transfers.Acquire(e.ctx, 1); err != nil {
+			return err
+		}
+		defer e.transfers.Release(1)
+	}
+	file, err := e.volume.Open(e.ctx, e.path)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
 	info, err := file.Stat()
-	if err != nil || info.IsDir() {
-		return base, err
+	if err != nil {
+		return err
 	}
 	snapshot, err := file.Pin()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	d := &download{resource: base, snapshot: snapshot, info: fileInfo{FileInfo: info, size: snapshot.Size(), generation: snapshot.Generation()}}
-	d.position = io.NewSectionReader(snapshot, 0, snapshot.Size())
-	return d, nil
+	defer snapshot.Close()
+
+	// A time in seconds does not identify a generation.
+	e.request.Header.Del("If-Modified-Since")
+	if condition := e.request.Header.Get("If-Range"); condition != "" && !strings.HasPrefix(condition, `"`) {
+		e.request.Header.Del("Range")
+	}
+	e.response.Header().Set("ETag", formatTag(getAttributes(info).ID, snapshot.Generation()))
+	e.response.Header().Set("Content-Type", getContentType(e.path))
+	source := &download{snapshot: snapshot}
+	e.hasStartedBody = true
+	http.ServeContent(e.response, e.request, "", info.ModTime(), io.NewSectionReader(source, 0, snapshot.Size()))
+	if failure := source.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
 }
 
-func (d *download) Read(destination []byte) (int, error) {
-	offset, _ := d.Seek(0, io.SeekCurrent)
-	if offset >= d.info.size {
-		return 0, io.EOF
-	}
-	if bufferEnd := d.bufferOffset + int64(len(d.buffer)); offset < d.bufferOffset || offset >= bufferEnd {
-		size := minReadAheadBytes
-		if offset == bufferEnd {
-			size = min(max(size, 2*len(d.buffer)), maxReadAheadBytes)
+// download adds read-ahead to a snapshot, for one reader.
+type download struct {
+	snapshot *blindfs.Snapshot
+	// buffer holds the bytes from bufferOffset on.
+	buffer       []byte
+	bufferOffset int64
+	// failure is atomic because a response with several ranges is read on its own goroutine.
+	failure atomic.Pointer[error]
+}
+
+// ReadAt fills destination, which must end within the snapshot.
+func (d *download) ReadAt(destination []byte, offset int64) (int, error) {
+	if bufferEnd := d.bufferOffset + int64(len(d.buffer)); offset < d.bufferOffset || offset+int64(len(destination)) > bufferEnd {
+		size := max(minReadAheadBytes, len(destination))
+		if offset >= d.bufferOffset && offset <= bufferEnd {
+			size = max(size, min(2*len(d.buffer), maxReadAheadBytes))
 		}
 		if cap(d.buffer) < size {
 			d.buffer = make([]byte, size)
@@ -63,18 +77,10 @@ func (d *download) Read(destination []byte) (int, error) {
 		byteCount, err := d.snapshot.ReadAt(d.buffer[:size], offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			d.buffer = nil
-			return 0, d.files.translateError(err)
+			d.failure.Store(&err)
+			return 0, err
 		}
 		d.buffer, d.bufferOffset = d.buffer[:byteCount], offset
 	}
-	byteCount := copy(destination, d.buffer[offset-d.bufferOffset:])
-	_, err := d.Seek(int64(byteCount), io.SeekCurrent)
-	return byteCount, err
+	return copy(destination, d.buffer[offset-d.bufferOffset:]), nil
 }
-
-func (d *download) Seek(offset int64, whence int) (int64, error) {
-	return d.position.Seek(offset, whence)
-}
-
-func (d *download) Stat() (fs.FileInfo, error) { return d.info, nil }
-func (d *download) Close() error               { return d.snapshot.Close() }

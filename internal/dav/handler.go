@@ -1,21 +1,20 @@
-// Package dav serves a volume over WebDAV to programs on the same machine.
+// Package dav serves a volume over WebDAV (RFC 4918, classes 1 and 2) to programs on the same machine.
 //
-// Package webdav implements the protocol and its locks. This package adds authentication and these
-// guarantees:
+// It guarantees that:
 //   - A PUT, and a COPY or MOVE of a file onto a file, replace the destination atomically or not at all.
 //   - A GET reads one generation, which its ETag names.
+//   - Mutations of overlapping paths run one at a time, each together with its preconditions.
 //   - A failure of the cluster is never reported as a missing file or as a shorter listing.
 //   - Plaintext stays in memory.
 package dav
 
 import (
+	"context"
 	"crypto/subtle"
-	"io"
 	"log/slog"
 	"net/http"
-	"strings"
+	"path"
 
-	"golang.org/x/net/webdav"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs"
@@ -27,22 +26,37 @@ const UserName = "blindfs"
 const (
 	// maxTransferCount bounds memory, because a transfer buffers up to 40 MiB. Further ones wait.
 	maxTransferCount = 32
-	maxXMLBytes      = 1 << 20
+	allowedMethods   = "OPTIONS, GET, HEAD, PUT, DELETE, MKCOL, COPY, MOVE, PROPFIND, PROPPATCH, LOCK, UNLOCK"
 )
 
 type handler struct {
 	volume    *blindfs.Volume
 	password  string
 	logger    *slog.Logger
-	locks     webdav.LockSystem
 	transfers *semaphore.Weighted
+	locks     lockTable
+	mutations mutationTable
+}
+
+// exchange is one authenticated request and its response.
+type exchange struct {
+	*handler
+	ctx      context.Context
+	request  *http.Request
+	response http.ResponseWriter
+	// path is the request's, cleaned. destination is set for a COPY or MOVE.
+	path, destination string
+	conditionLists    []conditionList // of the If header
+	hasStartedBody    bool
 }
 
 // NewHandler returns a handler that serves volume to UserName with password, by Basic authentication.
 // Serve it with httpserver.Serve on a loopback address, which refuses DNS rebinding.
 func NewHandler(volume *blindfs.Volume, password string, logger *slog.Logger) http.Handler {
-	return &handler{volume: volume, password: password, logger: logger, locks: webdav.NewMemLS(), transfers: semaphore.NewWeighted(maxTransferCount)}
+	return &handler{volume: volume, password: password, logger: logger, transfers: semaphore.NewWeighted(maxTransferCount)}
 }
+
+func cleanPath(name string) string { return path.Clean("/" + name) }
 
 func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	// A browser must neither store a file, nor run its scripts, nor embed it in another site.
@@ -59,73 +73,62 @@ func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		return
 	}
 
-	switch request.Method {
-	case http.MethodGet, http.MethodPut, "COPY":
-		if h.transfers.Acquire(request.Context(), 1) != nil {
-			panic(http.ErrAbortHandler)
-		}
-		defer h.transfers.Release(1)
+	e := &exchange{handler: h, ctx: request.Context(), request: request, response: response, path: cleanPath(request.URL.Path)}
+	err := e.serveMethod()
+	if err == nil {
+		return
 	}
-	files := &fileSystem{volume: h.volume, request: request}
-	writer := &responseWriter{ResponseWriter: response, files: files}
-	if err := prepareRequest(writer, request, files); err != nil {
-		writer.writeError(err)
-	} else {
-		(&webdav.Handler{FileSystem: files, LockSystem: taggedLockSystem{h.locks, files}}).ServeHTTP(writer, request)
+	status := getStatus(err)
+	if status >= http.StatusInternalServerError && e.ctx.Err() == nil {
+		h.logger.Error("request failed", "method", request.Method, "error", err)
 	}
-	if err := files.getFailure(); err != nil {
-		if getStatus(err) >= http.StatusInternalServerError && request.Context().Err() == nil {
-			h.logger.Error("request failed", "method", request.Method, "error", err)
-		}
-		if !writer.hasWrittenError {
-			panic(http.ErrAbortHandler) // The client must not take the partial body for a complete one.
-		}
+	if e.hasStartedBody {
+		panic(http.ErrAbortHandler) // The client must not take the partial body for a complete one.
 	}
+	if status == http.StatusMethodNotAllowed {
+		header.Set("Allow", allowedMethods)
+	}
+	http.Error(response, err.Error(), status)
 }
 
-// prepareRequest refuses or adjusts the requests that package webdav would mishandle.
-func prepareRequest(response http.ResponseWriter, request *http.Request, files *fileSystem) error {
-	header := request.Header
-	if request.Method == http.MethodPut {
-		// Without a WriteTo method on the body, io.Copy calls upload.ReadFrom also for an empty one.
-		request.Body = struct{ io.ReadCloser }{request.Body}
-	} else {
-		request.Body = http.MaxBytesReader(response, request.Body, maxXMLBytes)
+func (e *exchange) serveMethod() (err error) {
+	if e.conditionLists, err = parseIfHeader(e.request.Header.Get("If")); err != nil {
+		return err
 	}
-	switch request.Method {
-	case http.MethodPost:
-		return newStatusError(http.StatusMethodNotAllowed, "method is POST, expected a WebDAV method")
+	switch e.request.Method {
+	case http.MethodOptions:
+		header := e.response.Header()
+		header.Set("Allow", allowedMethods)
+		header.Set("DAV", "1, 2")
+		header.Set("MS-Author-Via", "DAV")
+		return nil
 	case http.MethodGet, http.MethodHead:
-		// A time in seconds does not identify a generation.
-		header.Del("If-Modified-Since")
-		if condition := header.Get("If-Range"); condition != "" && !strings.HasPrefix(condition, `"`) {
-			header.Del("Range")
-		}
+		return e.serveGet()
 	case http.MethodPut:
-		if header.Get("Content-Range") != "" {
-			return newStatusError(http.StatusBadRequest, "PUT has a Content-Range header, expected the whole file")
-		}
-		return files.checkPreconditions(request.Context())
+		return e.servePut()
 	case http.MethodDelete:
-		return files.checkPreconditions(request.Context())
-	case "PROPFIND":
-		if depth := header.Get("Depth"); depth == "" || depth == "infinity" {
-			return newStatusError(http.StatusForbidden, "Depth is %q, expected 0 or 1", depth)
-		}
+		return e.serveDelete()
+	case "MKCOL":
+		return e.serveMkcol()
 	case "COPY", "MOVE":
-		// RFC 4918 makes T the default, and its grammar ignores case.
-		switch overwrite := strings.ToUpper(header.Get("Overwrite")); overwrite {
-		case "", "T":
-			header.Set("Overwrite", "T")
-		case "F":
-			header.Set("Overwrite", "F")
-		default:
-			return newStatusError(http.StatusBadRequest, "Overwrite is %q, expected T or F", overwrite)
-		}
-		if err := files.checkDestination(request.Context()); err != nil {
-			return err
-		}
-		return files.checkPreconditions(request.Context())
+		return e.serveCopyOrMove()
+	case "PROPFIND":
+		return e.servePropfind()
+	case "PROPPATCH":
+		return e.serveProppatch()
+	case "LOCK":
+		return e.serveLock()
+	case "UNLOCK":
+		return e.serveUnlock()
 	}
-	return nil
+	return newStatusError(http.StatusMethodNotAllowed, "method is %q, expected one of %s", e.request.Method, allowedMethods)
+}
+
+// writeMutationStatus answers a mutation that has created a resource or replaced one.
+func (e *exchange) writeMutationStatus(isCreated bool) {
+	if isCreated {
+		e.response.WriteHeader(http.StatusCreated)
+	} else {
+		e.response.WriteHeader(http.StatusNoContent)
+	}
 }

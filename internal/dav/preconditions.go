@@ -2,27 +2,83 @@ package dav
 
 import (
 	"cmp"
-	"context"
+	"fmt"
 	"io/fs"
 	"net/http"
-	"net/url"
 	"path"
+	"slices"
 	"strings"
-	"time"
-
-	"golang.org/x/net/webdav"
 
 	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/format"
 )
 
-// checkPreconditions evaluates If-Match and If-None-Match, which package webdav ignores on mutations.
-func (f *fileSystem) checkPreconditions(ctx context.Context) error {
-	required, excluded := f.request.Header.Values("If-Match"), f.request.Header.Values("If-None-Match")
+func getAttributes(info fs.FileInfo) *blindfs.Attributes { return info.Sys().(*blindfs.Attributes) }
+
+// formatTag returns a strong ETag. It includes the ID, because a replacement has its own generations.
+func formatTag(id [16]byte, generation uint64) string { return fmt.Sprintf(`"%x-%d"`, id, generation) }
+
+// fetchTag returns the ETag of a file, or "" if it is missing.
+func (e *exchange) fetchTag(name string) (string, error) {
+	info, err := e.volume.Stat(e.ctx, name)
+	if isMissing(err) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	return formatTag(getAttributes(info).ID, getAttributes(info).Generation), nil
+}
+
+// beginMutation waits until no other mutation overlaps changed, and then checks the request's
+// preconditions and that it has the tokens of the locks there. The caller calls end when it is done.
+func (e *exchange) beginMutation(changed ...scope) (end func(), err error) {
+	if end, err = e.mutations.waitUntilExclusive(e.ctx, changed...); err != nil {
+		return nil, err
+	}
+	err = e.checkPreconditions()
+	for _, s := range changed {
+		err = cmp.Or(err, e.locks.checkTokens(s, e.listTokens()))
+	}
+	if err != nil {
+		end()
+		return nil, err
+	}
+	return end, nil
+}
+
+// checkParentLocks runs before name is added to its directory or removed from it.
+func (e *exchange) checkParentLocks(name string) error {
+	return e.locks.checkTokens(scope{root: path.Dir(name)}, e.listTokens())
+}
+
+// listTokens returns the lock tokens that the request submits.
+func (e *exchange) listTokens() (tokens []string) {
+	for _, list := range e.conditionLists {
+		for _, c := range list.conditions {
+			if !c.isTag {
+				tokens = append(tokens, c.value)
+			}
+		}
+	}
+	return tokens
+}
+
+// checkPreconditions evaluates If, If-Match, If-None-Match and If-Unmodified-Since.
+func (e *exchange) checkPreconditions() error {
+	if err := e.checkIfHeader(); err != nil {
+		return err
+	}
+	required, excluded := e.request.Header.Values("If-Match"), e.request.Header.Values("If-None-Match")
+	if limit, err := http.ParseTime(e.request.Header.Get("If-Unmodified-Since")); err == nil && len(required) == 0 {
+		if info, err := e.volume.Stat(e.ctx, e.path); err != nil && !isMissing(err) {
+			return err
+		} else if err == nil && info.ModTime().Unix() > limit.Unix() {
+			return newStatusError(http.StatusPreconditionFailed, "the modification time is %v, after If-Unmodified-Since %v", info.ModTime(), limit)
+		}
+	}
 	if len(required) == 0 && len(excluded) == 0 {
 		return nil
 	}
-	tag, err := f.getTag(ctx, f.request.URL.Path)
+	tag, err := e.fetchTag(e.path)
 	if err != nil {
 		return err
 	}
@@ -30,17 +86,6 @@ func (f *fileSystem) checkPreconditions(ctx context.Context) error {
 		return newStatusError(http.StatusPreconditionFailed, "ETag is %q, which fails If-Match %q or If-None-Match %q", tag, required, excluded)
 	}
 	return nil
-}
-
-// getTag returns the ETag of a file, or "" if it is missing.
-func (f *fileSystem) getTag(ctx context.Context, name string) (string, error) {
-	info, err := f.volume.Stat(ctx, cleanPath(name))
-	if isMissing(err) {
-		return "", nil
-	} else if err != nil {
-		return "", err
-	}
-	return newFileInfo(info).formatTag(), nil
 }
 
 // containsTag reports whether the values of a header match tag, which is empty for a missing file.
@@ -53,75 +98,37 @@ func containsTag(values []string, tag, ignoredPrefix string) bool {
 	return false
 }
 
-// checkDestination runs before a COPY or MOVE. Package webdav removes the destination first, even if
-// the source is missing or lies within it.
-func (f *fileSystem) checkDestination(ctx context.Context) error {
-	destinationURL, err := url.Parse(f.request.Header.Get("Destination"))
-	if err != nil || destinationURL.Path == "" {
-		return newStatusError(http.StatusBadRequest, "Destination is %q, expected a URL with a path", f.request.Header.Get("Destination"))
-	}
-	sourcePath, destinationPath := cleanPath(f.request.URL.Path), cleanPath(destinationURL.Path)
-	source, err := f.volume.Stat(ctx, sourcePath)
-	if isMissing(err) {
-		return newStatusError(http.StatusNotFound, "%v", err)
-	} else if err != nil {
-		return err
-	}
-	destination, err := f.volume.Stat(ctx, destinationPath)
-	if err == nil {
-		f.replacesAtomically = !source.IsDir() && !destination.IsDir()
-		err = f.checkOutside(ctx, sourcePath, destination)
-	}
-	if err == nil || isMissing(err) {
-		err = f.checkOutside(ctx, destinationPath, source)
-	}
-	return err
-}
-
-// checkOutside fails if name is the file that excluded describes, or lies below it. It compares IDs,
-// because symbolic links give a directory several paths.
-func (f *fileSystem) checkOutside(ctx context.Context, name string, excluded fs.FileInfo) error {
-	// The first walk starts at what name resolves to, and the second at the directory with its entry.
-	for _, start := range []string{name, path.Dir(name)} {
-		for ancestor := start; ; ancestor += "/.." {
-			info, err := f.volume.Stat(ctx, ancestor)
-			if isMissing(err) {
-				break
-			} else if err != nil {
-				return err
-			}
-			if getID(info) == getID(excluded) {
-				return newStatusError(http.StatusForbidden, "source and destination overlap at %q", name)
-			}
-			if getID(info) == format.RootID {
-				break
-			}
+// checkIfHeader fails unless the If header is absent or all conditions of one of its lists hold.
+func (e *exchange) checkIfHeader() error {
+	for _, list := range e.conditionLists {
+		if isTrue, err := e.evaluateList(list); isTrue || err != nil {
+			return err
 		}
+	}
+	if len(e.conditionLists) > 0 {
+		return newStatusError(http.StatusPreconditionFailed, "no list of If %q holds", e.request.Header.Get("If"))
 	}
 	return nil
 }
 
-func getID(info fs.FileInfo) format.FileID { return info.Sys().(*blindfs.Attributes).ID }
-
-// taggedLockSystem evaluates the ETags in an If header, which the locks of package webdav ignore.
-type taggedLockSystem struct {
-	webdav.LockSystem
-	files *fileSystem
-}
-
-func (s taggedLockSystem) Confirm(now time.Time, name, otherName string, conditions ...webdav.Condition) (release func(), err error) {
-	for _, condition := range conditions {
-		if condition.ETag == "" {
-			continue
+func (e *exchange) evaluateList(list conditionList) (bool, error) {
+	name := cmp.Or(list.path, e.path)
+	locks := e.locks.listOverlapping(scope{root: name})
+	if list.path == "" && e.destination != "" { // A client may omit the URL for the destination's token.
+		locks = append(locks, e.locks.listOverlapping(scope{root: e.destination})...)
+	}
+	for _, c := range list.conditions {
+		matches := slices.ContainsFunc(locks, func(l lock) bool { return l.token == c.value })
+		if c.isTag {
+			tag, err := e.fetchTag(name)
+			if err != nil {
+				return false, err
+			}
+			matches = tag == c.value
 		}
-		// name is empty for an untagged list of a COPY, which applies to the request's URL.
-		tag, err := s.files.getTag(s.files.request.Context(), cmp.Or(name, s.files.request.URL.Path))
-		if err != nil {
-			return nil, s.files.translateError(err)
-		}
-		if (tag == condition.ETag) == condition.Not {
-			return nil, webdav.ErrConfirmationFailed
+		if matches == c.isNegated {
+			return false, nil
 		}
 	}
-	return s.LockSystem.Confirm(now, name, otherName, conditions...)
+	return true, nil
 }

@@ -1,51 +1,59 @@
 package dav
 
 import (
-	"context"
 	"errors"
 	"io"
-	"io/fs"
 	"net/http"
+	"strconv"
 
 	"github.com/blindfs/blindfs"
 )
 
-// upload is a webdav.File that replaces a file atomically.
-//
-// Package webdav closes a file in the same way after a complete and a failed io.Copy. So the
-// replacement happens in ReadFrom, which sees the source's error, and Write is unsupported.
-type upload struct {
-	*resource
-	mode fs.FileMode
-}
-
-// ReadFrom implements io.ReaderFrom.
-func (u *upload) ReadFrom(source io.Reader) (int64, error) {
-	if u.files.request.Method == http.MethodPut {
-		source = &bodyReader{source: source, upload: u}
+func (e *exchange) servePut() error {
+	if e.request.Header.Get("Content-Range") != "" {
+		return newStatusError(http.StatusBadRequest, "PUT has a Content-Range header, expected the whole file")
 	}
-	size, err := u.files.volume.Put(u.ctx, u.name, source, blindfs.PutOptions{Mode: u.mode})
-	return size, u.files.translateCreationError(err)
+	end, err := e.beginMutation(scope{root: e.path})
+	if err != nil {
+		return err
+	}
+	defer end()
+	if err := e.transfers.Acquire(e.ctx, 1); err != nil {
+		return err
+	}
+	defer e.transfers.Release(1)
+
+	attributes, err := e.volume.ExtendedAttributes(e.ctx, e.path)
+	isCreated := isMissing(err)
+	if isCreated {
+		err = e.checkParentLocks(e.path)
+	}
+	if err != nil {
+		return err
+	}
+	options := blindfs.PutOptions{ExtendedAttributes: selectUserAttributes(attributes), NoReplace: e.request.Header.Get("If-None-Match") == "*"}
+	if _, err := e.volume.Put(e.ctx, e.path, &bodyReader{exchange: e}, options); err != nil {
+		return translateCreationError(err)
+	}
+	e.writeMutationStatus(isCreated)
+	return nil
 }
 
-// Stat returns a placeholder without a request, which could fail a PUT that has taken effect. Package
-// webdav needs it only for an ETag, which responseWriter removes.
-func (u *upload) Stat() (fs.FileInfo, error) { return untaggedInfo{}, nil }
-
-type untaggedInfo struct{ fs.FileInfo }
-
-func (untaggedInfo) ETag(context.Context) (string, error) { return "", nil }
-
-// bodyReader checks the preconditions again at the end of the body, because an upload can take long.
+// bodyReader checks the ETags again at the end of the body, because an upload can take long.
 type bodyReader struct {
-	source io.Reader
-	upload *upload
+	*exchange
+	size int64
 }
 
 func (r *bodyReader) Read(buffer []byte) (int, error) {
-	byteCount, err := r.source.Read(buffer)
+	byteCount, err := r.request.Body.Read(buffer)
+	r.size += int64(byteCount)
 	if errors.Is(err, io.EOF) {
-		if err := r.upload.files.checkPreconditions(r.upload.ctx); err != nil {
+		// macOS sends chunks, and their total in this header.
+		if expected := r.request.Header.Get("X-Expected-Entity-Length"); expected != "" && expected != strconv.FormatInt(r.size, 10) {
+			return 0, newStatusError(http.StatusBadRequest, "the body has %d bytes, but X-Expected-Entity-Length is %q", r.size, expected)
+		}
+		if err := r.checkPreconditions(); err != nil {
 			return 0, err
 		}
 	} else if err != nil {

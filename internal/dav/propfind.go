@@ -1,0 +1,187 @@
+package dav
+
+import (
+	"cmp"
+	"encoding/xml"
+	"fmt"
+	"io/fs"
+	"mime"
+	"net/http"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// listingConcurrency is the number of entries whose dead properties are fetched at once.
+	listingConcurrency = 64
+
+	multistatusStart, multistatusEnd = `<D:multistatus xmlns:D="DAV:">`, `</D:multistatus>`
+)
+
+// property is a name and the XML of the whole element.
+type property struct {
+	name xml.Name
+	xml  string
+}
+
+// propertyQuery is the body of a PROPFIND.
+type propertyQuery struct {
+	names                    []xml.Name
+	includesAll, omitsValues bool
+}
+
+func getContentType(name string) string {
+	return cmp.Or(mime.TypeByExtension(path.Ext(name)), "application/octet-stream")
+}
+
+// isProtected reports whether a client may not set a property. Dead ones need another namespace.
+func isProtected(name xml.Name) bool { return name.Space == davNamespace }
+
+func (e *exchange) readQuery() (query propertyQuery, err error) {
+	body, err := e.readBody("propfind")
+	if err != nil {
+		return query, err
+	}
+	query.omitsValues = body.findChild("propname") != nil
+	query.includesAll = body == nil || query.omitsValues || body.findChild("allprop") != nil
+	for _, requested := range cmp.Or(body.findChild("prop"), body.findChild("include")).listElements() {
+		query.names = append(query.names, requested.name)
+	}
+	if !query.includesAll && len(query.names) == 0 {
+		return query, newStatusError(http.StatusBadRequest, "propfind requests nothing, expected prop, allprop or propname")
+	}
+	return query, nil
+}
+
+func (e *exchange) servePropfind() error {
+	query, err := e.readQuery()
+	if err != nil {
+		return err
+	}
+	depth := strings.ToLower(e.request.Header.Get("Depth"))
+	if depth != "" && depth != "0" && depth != "1" && depth != "infinity" {
+		return newStatusError(http.StatusBadRequest, "Depth is %q, expected 0 or 1", depth)
+	}
+	info, err := e.volume.Stat(e.ctx, e.path)
+	if err != nil {
+		return err
+	}
+	if info.IsDir() && depth != "0" && depth != "1" {
+		return newStatusError(http.StatusForbidden, "Depth is %q, expected 0 or 1", depth)
+	}
+	own, err := e.describeResource(e.path, info, query)
+	if err != nil {
+		return err
+	}
+	if err := e.writeXML(http.StatusMultiStatus, multistatusStart+own); err != nil {
+		return err
+	}
+	if info.IsDir() && depth == "1" {
+		if err := e.writeEntries(query); err != nil {
+			return err
+		}
+	}
+	return e.writeXML(http.StatusMultiStatus, multistatusEnd)
+}
+
+// writeEntries describes the files and directories in e.path. WebDAV cannot represent other types.
+func (e *exchange) writeEntries(query propertyQuery) error {
+	infos, err := e.readDirectory(e.path)
+	if err != nil {
+		return err
+	}
+	infos = slices.DeleteFunc(infos, func(info fs.FileInfo) bool { return !info.IsDir() && !info.Mode().IsRegular() })
+	for batch := range slices.Chunk(infos, listingConcurrency) {
+		var group errgroup.Group
+		responses := make([]string, len(batch))
+		for index, info := range batch {
+			group.Go(func() (err error) {
+				responses[index], err = e.describeResource(path.Join(e.path, info.Name()), info, query)
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		if err := e.writeXML(http.StatusMultiStatus, strings.Join(responses, "")); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// describeResource returns a DAV:response. It makes a request only if query needs dead properties.
+func (e *exchange) describeResource(name string, info fs.FileInfo, query propertyQuery) (string, error) {
+	properties := e.listLiveProperties(name, info)
+	if query.includesAll || slices.ContainsFunc(query.names, func(name xml.Name) bool { return !isProtected(name) }) {
+		dead, err := e.loadDeadProperties(name)
+		if err != nil && !isMissing(err) { // A file that was removed since info is described as it was.
+			return "", err
+		}
+		for _, value := range dead {
+			properties = append(properties, property{value.name, value.formatXML()})
+		}
+	}
+	return formatProperties(name, info, query, properties), nil
+}
+
+func (e *exchange) listLiveProperties(name string, info fs.FileInfo) (properties []property) {
+	add := func(localName, value string) {
+		properties = append(properties, property{xml.Name{Space: davNamespace, Local: localName}, fmt.Sprintf("<D:%s>%s</D:%[1]s>", localName, value)})
+	}
+	if info.IsDir() {
+		add("resourcetype", "<D:collection/>")
+	} else {
+		add("resourcetype", "")
+		add("getcontentlength", strconv.FormatInt(info.Size(), 10))
+		add("getcontenttype", escapeText(getContentType(name)))
+		add("getetag", formatTag(getAttributes(info).ID, getAttributes(info).Generation))
+	}
+	add("displayname", escapeText(strings.TrimPrefix(info.Name(), "/")))
+	add("getlastmodified", info.ModTime().UTC().Format(http.TimeFormat))
+	add("supportedlock", supportedLocksXML)
+	var activeLocks strings.Builder
+	for _, l := range e.locks.listOverlapping(scope{root: name}) {
+		activeLocks.WriteString(l.formatXML())
+	}
+	add("lockdiscovery", activeLocks.String())
+	return properties
+}
+
+// formatProperties returns a DAV:response with the properties that query selects.
+func formatProperties(name string, info fs.FileInfo, query propertyQuery, properties []property) string {
+	var found, missing strings.Builder
+	for _, p := range properties {
+		if query.omitsValues {
+			found.WriteString(formatName(p.name))
+		} else if query.includesAll || slices.Contains(query.names, p.name) {
+			found.WriteString(p.xml)
+		}
+	}
+	for _, requested := range query.names {
+		if !slices.ContainsFunc(properties, func(p property) bool { return p.name == requested }) {
+			missing.WriteString(formatName(requested))
+		}
+	}
+	if info.IsDir() && name != "/" {
+		name += "/"
+	}
+	return formatResponse(name, formatPropstat(http.StatusOK, found.String())+formatPropstat(http.StatusNotFound, missing.String()))
+}
+
+func formatName(name xml.Name) string { return (&element{name: name}).formatXML() }
+
+func formatResponse(name, propstats string) string {
+	return "<D:response>" + formatHref(name) + propstats + "</D:response>"
+}
+
+func formatPropstat(status int, properties string) string {
+	if properties == "" {
+		return ""
+	}
+	return fmt.Sprintf("<D:propstat><D:prop>%s</D:prop><D:status>HTTP/1.1 %d %s</D:status></D:propstat>", properties, status, http.StatusText(status))
+}
