@@ -99,4 +99,5 @@ Options for a truncate whose caller is unknown, after a failed write:
 | **Refuse it only if it names the last seen size and that is outdated** | The kernel's truncate always names that size, and a program's rarely does. The mount has to follow the size that the kernel keeps, which a concurrent `stat` can upset. |
 
 `RWF_APPEND` from an unknown caller has no such rule. Its request equals that of a `pwrite` at the last seen size, which is legitimate and
-common when several mounts fill one file, or after `copytruncate`. Refusing it would fail those programs to protect a rarer one. It remains a limit.
+common when several mounts fill one file, or after `copytruncate`. Refusing it would fail those programs to protect a rarer one. It remained a limit
+until [The kernel's stale size](stale-kernel-size.md), which also replaced the rule for truncates.

@@ -21,6 +21,12 @@ func NewWrite(data []byte, offset int64) Change {
 	return Change{mutation{kind: kindWrite, offset: offset, data: data}}
 }
 
+// NewExtension is NewWrite for a write that replaces nothing. Its commit fails with Conflict if the file
+// is longer than offset, or was when the client last saw it.
+func NewExtension(data []byte, offset int64) Change {
+	return Change{mutation{kind: kindWrite, offset: offset, data: data, mustExtend: true}}
+}
+
 // NewAppend returns the Change of Append. It keeps data, which must not be empty.
 func NewAppend(data []byte) Change { return Change{mutation{kind: kindAppend, data: data}} }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"maps"
 
+	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/wire"
 )
@@ -36,6 +37,9 @@ func (d *draft) apply(m mutation) (offset int64, err error) {
 	}
 	if err := m.validate(); err != nil {
 		return 0, err
+	}
+	if m.mustExtend && m.offset < d.length {
+		return 0, errcode.New(errcode.Conflict, "offset %d is below the length %d", m.offset, d.length)
 	}
 	switch m.kind {
 	case kindTruncate:

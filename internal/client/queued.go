@@ -15,6 +15,8 @@ const (
 	maxQueuedSize = 64 << 10
 	// queuedHeaderSize covers the kind (1 byte), the offset (8) and the data size (4).
 	queuedHeaderSize = 13
+	// mustExtendFlag is added to the kind of a write with mustExtend.
+	mustExtendFlag = 0x80
 )
 
 // encodeMutation returns the plaintext of a queued operation. The padding makes its size depend only
@@ -29,6 +31,9 @@ func encodeMutation(m *mutation) []byte {
 	}
 	encoded := make([]byte, queuedHeaderSize+blockCount*format.BlockSize)
 	encoded[0] = byte(m.kind)
+	if m.mustExtend {
+		encoded[0] |= mustExtendFlag
+	}
 	binary.BigEndian.PutUint64(encoded[1:], uint64(m.offset))
 	binary.BigEndian.PutUint32(encoded[9:], uint32(len(m.data)))
 	copy(encoded[queuedHeaderSize:], m.data)
@@ -41,6 +46,9 @@ func decodeMutation(encoded []byte) (mutation, error) {
 		return mutation{}, errcode.New(errcode.Corrupt, "queued operation has %d bytes, expected at least %d", len(encoded), queuedHeaderSize)
 	}
 	m := mutation{kind: mutationKind(encoded[0]), offset: int64(binary.BigEndian.Uint64(encoded[1:]))}
+	if m.kind == kindWrite|mustExtendFlag {
+		m.kind, m.mustExtend = kindWrite, true
+	}
 	size, padded := uint64(binary.BigEndian.Uint32(encoded[9:])), encoded[queuedHeaderSize:]
 	if m.kind < kindWrite || m.kind > kindTruncate || size > uint64(len(padded)) || (size == 0) != (m.kind == kindTruncate) {
 		return mutation{}, errcode.New(errcode.Corrupt, "queued operation has kind %d and an invalid size", m.kind)

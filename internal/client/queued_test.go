@@ -17,6 +17,13 @@ func TestQueuedSizeHidesOffsetsWithinBlocks(t *testing.T) {
 	require.Len(t, encodeMutation(&short), len(encodeMutation(&long)))
 }
 
+func TestQueuedExtensionKeepsItsCondition(t *testing.T) {
+	extension := NewExtension([]byte("ab"), 7).mutation
+	decoded, err := decodeMutation(encodeMutation(&extension))
+	require.NoError(t, err)
+	require.Equal(t, extension, decoded)
+}
+
 func FuzzDecodeMutation(f *testing.F) {
 	f.Add(encodeMutation(&mutation{kind: kindWrite, offset: 4095, data: []byte("ab")}))
 	f.Add(encodeMutation(&mutation{kind: kindAppend, data: []byte("ab")}))

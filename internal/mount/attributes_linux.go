@@ -80,9 +80,11 @@ func encodeAttributes(info client.Info) fuse.Attr {
 
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
+		origin := newOrigin(in.Pid)
 		info, err := f.volume.Stat(ctx, n.id)
 		if err == nil {
 			n.recordAttributes(info, &out.Attr)
+			n.kernelSize.recordReport(origin, out.Size)
 			out.SetTimeout(f.options.CacheTimeout)
 		}
 		return err
@@ -91,6 +93,12 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 
 func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, n *node) (err error) {
+		origin, isAnnounced := newOrigin(in.Pid), n.announcement.take(in.Pid)
+		defer func() {
+			if err == nil {
+				n.kernelSize.recordReport(origin, out.Size)
+			}
+		}()
 		if in.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
 			if err := f.clearSetID(ctx, n); err != nil {
 				return err
@@ -98,10 +106,9 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		}
 		change := decodeChange(in)
 		if size, ok := in.GetSize(); ok {
-			if err := f.truncate(ctx, n, in); err != nil {
+			if err := f.truncate(ctx, n, in, isAnnounced); err != nil {
 				return err
 			}
-			n.lastSeenSize.Store(size)
 			if change == (client.AttributeChange{}) {
 				// These attributes expire on arrival, so the kernel uses only the size.
 				out.Attr = n.lastSeen.Load().encoded
@@ -123,8 +130,8 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 }
 
 // truncate buffers only ftruncate(2), because no fsync or close follows a truncate(2).
-func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn) error {
-	if isRollback, err := f.isWriteRollback(ctx, n, in); isRollback {
+func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, isAnnounced bool) error {
+	if isRollback, err := f.isWriteRollback(ctx, n, in, isAnnounced); isRollback {
 		return err
 	}
 	if handle, ok := in.GetFh(); ok {

@@ -1,19 +1,12 @@
 package mount
 
 import (
-	"context"
-	"fmt"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
-
-// The kernel derives some requests from the file size that it saw last, which another mount can have
-// changed, and FUSE does not mark them. Only the caller's system call tells them from ordinary ones.
 
 // The caller of a request goes to sleep just after it has queued it, unless it is preempted.
 const (
@@ -21,43 +14,20 @@ const (
 	callerPollTimeout  = time.Second
 )
 
-// isAppend reports whether a write belongs at the end of the file, whatever its offset.
-func (f *fileSystem) isAppend(in *fuse.WriteIn) bool {
-	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
-		return false // The writeback of a mapped page.
+// readWriteFlags returns the RWF flags of the write in which a thread is blocked. They are unknown for
+// asynchronous I/O.
+func readWriteFlags(threadID uint32) (flags uint64, isKnown bool) {
+	call, ok := readSystemCall(threadID)
+	if !ok {
+		return 0, false
 	}
-	var callFlags uint64
-	if !f.options.WriteBack { // The check would cost more than a buffered write (journal/posix.md).
-		if call, ok := readSystemCall(in.Pid); ok && call.number == unix.SYS_PWRITEV2 {
-			callFlags = call.arguments[5]
-		}
+	switch call.number {
+	case unix.SYS_PWRITEV2:
+		return call.arguments[5], true
+	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
+		return 0, true
 	}
-	// in.Flags follows fcntl(F_SETFL).
-	return callFlags&unix.RWF_APPEND != 0 || in.Flags&syscall.O_APPEND != 0 && callFlags&unix.RWF_NOAPPEND == 0
-}
-
-// isWriteRollback reports whether a truncate is the kernel's reaction to a failed asynchronous write, to
-// be ignored. A failed write leaves nothing to remove here, so the truncate could only cut other mounts'
-// data. One that may be a rollback and would change the size is refused: the kernel ignores the error,
-// and a program can repeat its call.
-func (f *fileSystem) isWriteRollback(ctx context.Context, n *node, in *fuse.SetAttrIn) (bool, error) {
-	handleID, hasHandle := in.GetFh()
-	if !hasHandle {
-		return false, nil
-	}
-	followsFailure := f.handles.get(handleID).hasFailedWrite.Swap(false)
-	// Of the asynchronous interfaces, only io_uring can also ask for a truncate.
-	if call, ok := readSystemCall(in.Pid); ok && call.number != unix.SYS_IO_URING_ENTER {
-		return call.number == unix.SYS_IO_SUBMIT, nil
-	}
-	if !followsFailure || in.Size != n.lastSeenSize.Load() {
-		return false, nil
-	}
-	info, err := f.volume.Stat(ctx, n.id)
-	if err == nil && uint64(info.Size) != in.Size {
-		err = fmt.Errorf("refused a truncate to the stale size %d after a failed write; the size is %d", in.Size, info.Size)
-	}
-	return true, err
+	return 0, false
 }
 
 type systemCall struct {
@@ -86,10 +56,11 @@ func readSystemCall(threadID uint32) (call systemCall, ok bool) {
 	return call, false
 }
 
-// parseSystemCall parses a line of /proc/THREAD/syscall, as proc(5) describes it.
+// parseSystemCall parses a line of /proc/THREAD/syscall, as proc(5) describes it. A worker of io_uring
+// shows the registers of the thread that started it, with a program counter of 0.
 func parseSystemCall(line string) (call systemCall, ok bool) {
 	fields := strings.Fields(line)
-	if len(fields) <= len(call.arguments) {
+	if len(fields) <= len(call.arguments) || fields[len(fields)-1] == "0x0" {
 		return call, false
 	}
 	call.number, _ = strconv.ParseUint(fields[0], 0, 64)

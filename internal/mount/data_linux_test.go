@@ -10,7 +10,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -26,9 +25,6 @@ func TestData(t *testing.T) {
 	f.runCase("ConcurrentAppends", testConcurrentAppends)
 	f.runCase("LargestAtomicAppend", testLargestAtomicAppend)
 	f.runCase("AppendFlagFollowsFcntl", testAppendFlagFollowsFcntl)
-	f.runCase("AppendFlagOfOneCall", testAppendFlagOfOneCall)
-	f.runCase("FailedAsynchronousWriteCutsNothing", testFailedAsynchronousWriteCutsNothing)
-	f.runCase("AsynchronousWriteOfBadAddressCutsNothing", testAsynchronousWriteOfBadAddressCutsNothing)
 	f.runCase("CopyTruncate", testCopyTruncate)
 	f.runCase("SizeIsNeverStale", testSizeIsNeverStale)
 	f.runCase("GapReadsZeros", testGapReadsZeros)
@@ -151,93 +147,6 @@ func testAppendFlagFollowsFcntl(f *fixture) {
 	require.NoError(f, err)
 	f.writeAt(file, "F", 0)
 	f.requireContents("file", "From B,appended")
-}
-
-func (f *fixture) skipUnlessTraceable() {
-	if os.Geteuid() != 0 {
-		f.Skip("the mount needs the right to trace its callers")
-	}
-}
-
-// submitWrite writes one byte through io_submit(2), which reports a failure only in its completion.
-func (f *fixture) submitWrite(file *os.File, buffer *byte, offset uint64) {
-	var aioContext uintptr
-	_, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&aioContext)), 0)
-	require.Zero(f, errno)
-	defer unix.Syscall(unix.SYS_IO_DESTROY, aioContext, 0, 0) //nolint:errcheck // It fails only for an invalid context.
-	// A struct iocb with IOCB_CMD_PWRITE.
-	request := &struct {
-		_                  [2]uint64
-		opcode, _          uint16
-		descriptor         uint32
-		buffer             *byte
-		size, offset, _, _ uint64
-	}{opcode: 1, descriptor: uint32(file.Fd()), buffer: buffer, size: 1, offset: offset}
-	_, _, errno = unix.Syscall(unix.SYS_IO_SUBMIT, aioContext, 1, uintptr(unsafe.Pointer(&request)))
-	require.Zero(f, errno)
-}
-
-// pastLargestFile is an offset that the kernel accepts and the mount refuses.
-const pastLargestFile = 1 << 61
-
-func testFailedAsynchronousWriteCutsNothing(f *fixture) {
-	a, b := f.openOnBothMounts("file")
-	f.writeString(b, "from B")
-	f.submitWrite(a, unsafe.StringData("x"), pastLargestFile)
-	f.requireContents("file", "from B")
-
-	require.NoError(f, a.Truncate(4))
-	f.requireContents("file", "from")
-}
-
-// The kernel fails this write without a request to the mount.
-func testAsynchronousWriteOfBadAddressCutsNothing(f *fixture) {
-	f.skipUnlessTraceable()
-	a, b := f.openOnBothMounts("file")
-	f.writeString(b, "from B")
-	f.submitWrite(a, nil, 0)
-	f.requireContents("file", "from B")
-}
-
-// A mount in a PID namespace of its own cannot see its callers, like one that may not trace them.
-func TestUntraceableCallers(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
-	f := &fixture{T: t, cluster: cluster, rootB: startMount(t, cluster).path}
-	if os.Geteuid() != 0 {
-		t.Skip("a new PID namespace needs root")
-	}
-	f.rootA = startMountWithCloneFlags(t, cluster, syscall.CLONE_NEWPID).path
-	f.runCase("FailedAsynchronousWriteCutsNothing", testFailedAsynchronousWriteCutsNothing)
-	f.runCase("TruncateFollowsFailedWrite", func(f *fixture) {
-		file := f.openFile(f.onA("file"), os.O_RDWR|os.O_CREATE)
-		f.writeString(file, "from A")
-		for _, size := range []int64{6, 4, 0} {
-			_, err := file.WriteAt([]byte("x"), pastLargestFile)
-			require.ErrorIs(f, err, syscall.EFBIG)
-			require.NoError(f, file.Truncate(size))
-			f.requireContents("file", "from A"[:size])
-		}
-	})
-}
-
-func testAppendFlagOfOneCall(f *fixture) {
-	f.skipUnlessTraceable()
-	a, b := f.openOnBothMounts("file")
-	for range 50 {
-		for letter, file := range []*os.File{a, b} {
-			_, err := unix.Pwritev2(int(file.Fd()), [][]byte{{byte('a' + letter)}}, 0, unix.RWF_APPEND)
-			require.NoError(f, err)
-		}
-	}
-	f.requireContents("file", strings.Repeat("ab", 50))
-
-	_, err := unix.Pwritev2(int(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND).Fd()), [][]byte{[]byte("xy")}, 0, unix.RWF_NOAPPEND)
-	if errors.Is(err, unix.EOPNOTSUPP) {
-		f.Skip("RWF_NOAPPEND needs Linux 6.9")
-	}
-	require.NoError(f, err)
-	f.requireContents("file", "xy"+strings.Repeat("ab", 49))
 }
 
 func testCopyTruncate(f *fixture) {

@@ -68,7 +68,7 @@ func (f *fileSystem) ReadDirPlus(interrupt <-chan struct{}, in *fuse.ReadIn, out
 		timeout := f.options.CacheTimeout - time.Since(position.fetchTime)
 		isCurrent := !f.volume.IsBuffering(info.ID) && position.changeCount == f.activity.changeCount.Load()
 		if cached != nil && timeout > 0 && isCurrent && entry.Name != "." && entry.Name != ".." {
-			f.addEntry(entry.Name, info, timeout, cached)
+			f.addEntry(requestOrigin{}, entry.Name, info, timeout, cached)
 		}
 		return cached != nil
 	})

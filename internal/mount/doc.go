@@ -8,7 +8,7 @@
 // mmap, which needs the page cache. Options.WriteBack and Options.CacheTimeout each relax this.
 //
 // The kernel's idea of a file's size may be stale, so a write with O_APPEND ignores its offset and
-// becomes an atomic append. caller_linux.go corrects the other requests that depend on that size.
+// becomes an atomic append. stale_size_linux.go corrects the other requests that depend on that size.
 //
 // # Interrupts
 //

@@ -38,7 +38,8 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 				f.Release(nil, &fuse.ReleaseIn{InHeader: in.InHeader, Fh: out.Fh})
 				return err
 			}
-			file.lastSeenSize.Store(0)
+			file.kernelSize.recordReport(newOrigin(in.Pid), 0)
+			file.announcement.skipNext()
 		}
 		return err
 	})
@@ -97,6 +98,10 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 		if err == nil {
 			err = f.volume.CheckLocks(ctx, file.id)
 		}
+		if err == nil && in.ReadFlags&fuse.READ_LOCKOWNER == 0 && byteCount < int(in.Size) {
+			// A short read into the page cache can lower the kernel's size.
+			file.kernelSize.recordReport(requestOrigin{}, in.Offset+uint64(byteCount))
+		}
 		// go-fuse replaces the status of any reply that has a result, so an error would read as EOF.
 		if err == nil {
 			result = fuse.ReadResultData(buffer[:byteCount])
@@ -108,31 +113,31 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	status := f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
+		var end uint64
+		defer func() { file.recordWrite(in.Pid, end) }()
 		if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 			if err := f.clearSetID(ctx, file); err != nil {
 				return err
 			}
 		}
-		change := client.NewWrite(data, int64(in.Offset))
-		if f.isAppend(in) {
-			change = client.NewAppend(data)
+		err := f.applyWrite(ctx, file, in, data)
+		if err == nil && in.Flags&syscall.O_DSYNC != 0 { // O_SYNC includes the bit of O_DSYNC.
+			err = f.handles.get(in.Fh).file.Sync(ctx)
 		}
-		opened := f.handles.get(in.Fh).file
-		// O_SYNC includes the bit of O_DSYNC.
-		if err := opened.Apply(ctx, change); err != nil || in.Flags&syscall.O_DSYNC == 0 {
-			return err
+		if err == nil && in.WriteFlags&fuse.WRITE_CACHE == 0 {
+			end = in.Offset + uint64(len(data))
 		}
-		return opened.Sync(ctx)
+		return err
 	})
-	if f.handles.get(in.Fh).hasFailedWrite.Store(!status.Ok()); status.Ok() {
-		f.nodes.get(in.NodeId).recordExtension(in.Offset + uint64(len(data)))
-	}
 	return uint32(len(data)), status
 }
 
 // CopyFileRange copies through this client. The kernel's fallback would commit every 64 KiB.
 func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileRangeIn) (copiedBytes uint32, status fuse.Status) {
 	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, source *node) error {
+		var end uint64
+		destination := f.nodes.get(in.NodeIdOut)
+		defer func() { destination.recordWrite(in.Pid, end) }()
 		if err := f.copySlots.Acquire(ctx, 1); err != nil {
 			return err
 		}
@@ -142,7 +147,6 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 		if err == nil {
 			err = f.volume.CheckLocks(ctx, source.id)
 		}
-		destination := f.nodes.get(in.NodeIdOut)
 		ctx = client.WithLockScope(ctx, newLockScope(destination, in.Pid))
 		if err == nil && in.Uid != 0 {
 			err = f.clearSetID(ctx, destination)
@@ -152,7 +156,7 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 		}
 		if err = f.handles.get(in.FhOut).file.Apply(ctx, client.NewWrite(buffer[:byteCount], int64(in.OffOut))); err == nil {
 			copiedBytes = uint32(byteCount)
-			destination.recordExtension(in.OffOut + uint64(byteCount))
+			end = in.OffOut + uint64(byteCount)
 		}
 		return err
 	})

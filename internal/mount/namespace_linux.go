@@ -22,20 +22,22 @@ var renameFlags = map[uint32]client.RenameFlags{
 // handleEntry is handle for a request whose reply is an entry of the directory that it names.
 func (f *fileSystem) handleEntry(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut, handler func(context.Context, *node) (client.Info, error)) fuse.Status {
 	return f.handle(interrupt, header, func(ctx context.Context, parent *node) error {
+		origin := newOrigin(header.Pid)
 		parent.allowName(name)
 		info, err := handler(ctx, parent)
 		if err == nil {
-			f.addEntry(name, info, f.options.CacheTimeout, out)
+			f.addEntry(origin, name, info, f.options.CacheTimeout, out)
 		}
 		return err
 	})
 }
 
 // addEntry fills out with an entry that the kernel may reuse until timeout.
-func (f *fileSystem) addEntry(name string, info client.Info, timeout time.Duration, out *fuse.EntryOut) {
-	f.nodes.add(info, out)
+func (f *fileSystem) addEntry(origin requestOrigin, name string, info client.Info, timeout time.Duration, out *fuse.EntryOut) {
+	n := f.nodes.add(info, out)
+	n.kernelSize.recordReport(origin, out.Size)
 	if strings.HasSuffix(name, sharedMemorySuffix) {
-		f.nodes.get(out.NodeId).isSharedMemory.Store(true)
+		n.isSharedMemory.Store(true)
 	}
 	out.SetEntryTimeout(timeout)
 	out.SetAttrTimeout(timeout)

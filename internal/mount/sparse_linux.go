@@ -15,6 +15,8 @@ import (
 // Fallocate reserves no space in any mode, because every write goes to new blocks.
 func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) (err error) {
+		var end uint64
+		defer func() { file.recordWrite(in.Pid, end) }()
 		if err := f.volume.Sync(ctx, file.id); err != nil {
 			return err
 		}
@@ -33,7 +35,7 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 			err = f.volume.Extend(ctx, file.id, offset+length)
 		}
 		if err == nil && mayExtend {
-			file.recordExtension(in.Offset + in.Length)
+			end = in.Offset + in.Length
 		}
 		return err
 	})
@@ -47,7 +49,7 @@ func (f *fileSystem) Lseek(interrupt <-chan struct{}, in *fuse.LseekIn, out *fus
 	}
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
 		// Stores into a mapped hole are data too.
-		f.synchronizeFile(file)
+		f.synchronizeFile(file, in.Pid)
 		if err := f.volume.Sync(ctx, file.id); err != nil {
 			return err
 		}

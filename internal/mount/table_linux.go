@@ -19,10 +19,10 @@ type node struct {
 	// target is the target of a symbolic link, which never changes.
 	target string
 	// lookupCount is guarded by nodeTable.mutex.
-	lookupCount uint64
-	lastSeen    atomic.Pointer[nodeAttributes]
-	// lastSeenSize follows the size that the kernel keeps.
-	lastSeenSize atomic.Uint64
+	lookupCount  uint64
+	lastSeen     atomic.Pointer[nodeAttributes]
+	kernelSize   kernelSize
+	announcement truncateAnnouncement
 	lockUses     lockUses
 	// isSharedMemory is set once the node has had a name with sharedMemorySuffix.
 	isSharedMemory atomic.Bool
@@ -44,14 +44,6 @@ type nodeAttributes struct {
 func (n *node) recordAttributes(info client.Info, out *fuse.Attr) {
 	*out = encodeAttributes(info)
 	n.lastSeen.Store(&nodeAttributes{mode: info.Mode, gid: info.GID, parent: info.Parent, encoded: *out})
-	n.lastSeenSize.Store(out.Size)
-}
-
-// recordExtension follows a change that ends at the offset end, as the kernel counts it.
-func (n *node) recordExtension(end uint64) {
-	for size := n.lastSeenSize.Load(); size < end; size = n.lastSeenSize.Load() {
-		n.lastSeenSize.CompareAndSwap(size, end)
-	}
 }
 
 // nodeTable maps the kernel's node IDs to file IDs. The kernel's inode cache bounds its size.
@@ -76,7 +68,7 @@ func (t *nodeTable) get(nodeID uint64) *node {
 }
 
 // add fills out with an entry, and counts the kernel's reference to its node.
-func (t *nodeTable) add(info client.Info, out *fuse.EntryOut) {
+func (t *nodeTable) add(info client.Info, out *fuse.EntryOut) *node {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	n := t.byFileID[info.ID]
@@ -88,6 +80,7 @@ func (t *nodeTable) add(info client.Info, out *fuse.EntryOut) {
 	n.lookupCount++
 	out.NodeId = n.nodeID
 	n.recordAttributes(info, &out.Attr)
+	return n
 }
 
 func (t *nodeTable) forget(nodeID, lookupCount uint64) {
@@ -107,8 +100,8 @@ func (t *nodeTable) forget(nodeID, lookupCount uint64) {
 type openHandle struct {
 	// openerID is the thread that opened a file.
 	openerID uint32
-	// hasFailedWrite is set from a failed write to the next write or truncate.
-	hasFailedWrite atomic.Bool
+	// refusedWrite is the last write, if that was refused.
+	refusedWrite atomic.Pointer[refusedWrite]
 
 	hold *client.Handle
 	// file is nil for a directory.

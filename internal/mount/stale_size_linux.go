@@ -1,0 +1,137 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/errcode"
+)
+
+// The kernel derives two requests from its own size of a file, which another mount can have changed: the
+// write of RWF_APPEND, and a truncate after a failed asynchronous write. FUSE marks neither. This file
+// keeps them from destroying other mounts' data (journal/stale-kernel-size.md).
+
+// refusedWrite identifies a write that failed with EINTR.
+type refusedWrite struct {
+	offset   uint64
+	size     int
+	checksum uint32
+}
+
+func newRefusedWrite(offset uint64, data []byte) *refusedWrite {
+	return &refusedWrite{offset, len(data), crc32.ChecksumIEEE(data)}
+}
+
+// hasMovedTo reports whether a write repeats w, which may be nil, at a higher offset.
+func (w *refusedWrite) hasMovedTo(offset uint64, data []byte) bool {
+	return w != nil && w.offset < offset && *w == *newRefusedWrite(w.offset, data)
+}
+
+// applyWrite applies a write at its offset or at the end of the file, as its caller asked.
+func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteIn, data []byte) error {
+	opened := f.handles.get(in.Fh)
+	write := client.NewWrite(data, int64(in.Offset))
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		return opened.file.Apply(ctx, write) // The writeback of a mapped page.
+	}
+	isAppend := in.Flags&syscall.O_APPEND != 0 // in.Flags follows fcntl(F_SETFL).
+	mayBeAtEnd, refused := file.kernelSize.mayEqual(in.Pid, in.Offset), opened.refusedWrite.Swap(nil)
+	// Tracing would cost more than a buffered write, and a batch cannot refuse one of its writes.
+	if !f.options.WriteBack {
+		switch flags, isKnown := readWriteFlags(in.Pid); {
+		case isKnown:
+			isAppend = flags&unix.RWF_APPEND != 0 || isAppend && flags&unix.RWF_NOAPPEND == 0
+		case isAppend && !mayBeAtEnd:
+			return errnoError(syscall.EOPNOTSUPP) // This is RWF_NOAPPEND, and the answer of Linux before 6.9.
+		case !isAppend && mayBeAtEnd && refused.hasMovedTo(in.Offset, data):
+			isAppend = true
+		case !isAppend && mayBeAtEnd:
+			return f.applyAmbiguousWrite(ctx, file, opened, in, data)
+		}
+	}
+	if isAppend {
+		write = client.NewAppend(data)
+	}
+	return opened.file.Apply(ctx, write)
+}
+
+// applyAmbiguousWrite applies a write at the kernel's size, which may or may not have RWF_APPEND, unless it
+// would replace data. It then corrects the kernel's size and fails with EINTR. A retry tells which it is:
+// only an append moves to the new size.
+func (f *fileSystem) applyAmbiguousWrite(ctx context.Context, file *node, opened *openHandle, in *fuse.WriteIn, data []byte) error {
+	offset := int64(in.Offset)
+	for {
+		if err := opened.file.Apply(ctx, client.NewExtension(data, offset)); !errors.Is(err, errcode.Conflict) {
+			return err
+		}
+		replaced := make([]byte, len(data))
+		byteCount, err := f.volume.ReadAt(ctx, file.id, replaced, offset)
+		if err != nil {
+			return err
+		}
+		if byteCount == 0 {
+			continue // The file has been truncated since.
+		}
+		if err := f.raiseKernelSize(ctx, file, in.Pid); err != nil {
+			return err
+		}
+		if slices.Max(replaced) == 0 {
+			return opened.file.Apply(ctx, client.NewWrite(data, offset)) // Another mount has written past this hole.
+		}
+		opened.refusedWrite.Store(newRefusedWrite(in.Offset, data))
+		return errnoError(syscall.EINTR)
+	}
+}
+
+// raiseKernelSize sets the kernel's size to that of the file, if that is larger. The only notification
+// that does so is one that stores data into the page cache.
+func (f *fileSystem) raiseKernelSize(ctx context.Context, file *node, threadID uint32) error {
+	info, err := f.volume.Stat(ctx, file.id)
+	if err != nil || info.Size == 0 {
+		return err
+	}
+	lastByte := make([]byte, 1)
+	if _, err := f.volume.ReadAt(ctx, file.id, lastByte, info.Size-1); err != nil {
+		return err
+	}
+	// A cached page has zeros past the old size, which must be neither read nor written back.
+	f.synchronizeFile(file, threadID)
+	defer f.synchronizeFile(file, threadID)
+	file.kernelSize.recordChange(threadID, uint64(info.Size))
+	if status := f.kernel.InodeNotifyStoreCache(file.nodeID, info.Size-1, lastByte); !status.Ok() {
+		return fmt.Errorf("raise the kernel's size to %d: %v", info.Size, status)
+	}
+	return nil
+}
+
+// recordWrite precedes the reply to a request that changes contents. end is 0 unless it has written up to there.
+func (n *node) recordWrite(threadID uint32, end uint64) {
+	n.announcement.take(threadID)
+	n.kernelSize.recordChange(threadID, end)
+}
+
+// isWriteRollback reports whether a truncate may be the kernel's reaction to a failed
+// asynchronous write, and so must not be applied. A failed write leaves nothing to remove here, so it could
+// only cut other mounts' data. One that would change the size is refused. The kernel ignores that error.
+func (f *fileSystem) isWriteRollback(ctx context.Context, n *node, in *fuse.SetAttrIn, isAnnounced bool) (bool, error) {
+	if _, hasHandle := in.GetFh(); !hasHandle || !n.kernelSize.mayEqual(in.Pid, in.Size) {
+		return false, nil
+	}
+	call, _ := readSystemCall(in.Pid)
+	if call.number == unix.SYS_FTRUNCATE || isAnnounced && call.number != unix.SYS_IO_SUBMIT {
+		return false, nil
+	}
+	info, err := f.volume.Stat(ctx, n.id)
+	if err == nil && uint64(info.Size) != in.Size {
+		err = fmt.Errorf("refused a truncate to the kernel's stale size %d; the size is %d", in.Size, info.Size)
+	}
+	return true, err
+}

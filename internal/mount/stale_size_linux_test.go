@@ -1,0 +1,208 @@
+package mount_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+func TestStaleKernelSize(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	rootB := startMount(t, cluster).path
+	// A mount in a PID namespace of its own cannot see its callers, like one that may not trace them.
+	for name, cloneFlags := range map[string]uintptr{"SameNamespace": 0, "OwnNamespace": syscall.CLONE_NEWPID} {
+		t.Run(name, func(t *testing.T) {
+			if cloneFlags != 0 && os.Geteuid() != 0 {
+				t.Skip("a new PID namespace needs root")
+			}
+			f := &fixture{T: t, cluster: cluster, rootA: startMountWithCloneFlags(t, cluster, cloneFlags).path, rootB: rootB}
+			f.runCase(name+"AppendFlag", testAppendFlag)
+			f.runCase(name+"ContendedAppendFlag", testContendedAppendFlag)
+			f.runCase(name+"AsynchronousAppendFlag", testAsynchronousAppendFlag)
+			f.runCase(name+"NoAppendFlag", testNoAppendFlag)
+			f.runCase(name+"OverwriteAtStaleSize", testOverwriteAtStaleSize)
+			f.runCase(name+"DisjointRegions", testDisjointRegions)
+			f.runCase(name+"CopyTruncate", testCopyTruncate)
+			f.runCase(name+"AppendsRaceWithStatAndTruncate", testAppendsRaceWithStatAndTruncate)
+			f.runCase(name+"FailedAsynchronousWriteCutsNothing", testFailedAsynchronousWriteCutsNothing)
+			f.runCase(name+"TruncateToStaleSize", testTruncateToStaleSize)
+			f.runCase(name+"RandomOperationsMatchModel", testRandomOperationsMatchModel)
+		})
+	}
+}
+
+// writeWithFlags is pwritev2(2). Unlike package os, it does not retry on EINTR.
+func writeWithFlags(file *os.File, data string, offset int64, flags int) error {
+	_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte(data)}, offset, flags)
+	return err
+}
+
+// retryOnce repeats a call that fails with EINTR. The second call must not.
+func retryOnce(call func() error) error {
+	if err := call(); !errors.Is(err, syscall.EINTR) {
+		return err
+	}
+	return call()
+}
+
+// submitWrite writes one byte through io_submit(2), and returns the error of its completion.
+func (f *fixture) submitWrite(file *os.File, buffer *byte, offset uint64, flags uint32) error {
+	var aioContext uintptr
+	_, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&aioContext)), 0)
+	require.Zero(f, errno)
+	defer unix.Syscall(unix.SYS_IO_DESTROY, aioContext, 0, 0) //nolint:errcheck // It fails only for an invalid context.
+	// A struct iocb with IOCB_CMD_PWRITE, on a little-endian machine.
+	request := &struct {
+		_                  uint64
+		_, flags           uint32
+		opcode, _          uint16
+		descriptor         uint32
+		buffer             *byte
+		size, offset, _, _ uint64
+	}{flags: flags, opcode: 1, descriptor: uint32(file.Fd()), buffer: buffer, size: 1, offset: offset}
+	_, _, errno = unix.Syscall(unix.SYS_IO_SUBMIT, aioContext, 1, uintptr(unsafe.Pointer(&request)))
+	require.Zero(f, errno)
+	// The write is complete by now, because the mount does not negotiate asynchronous requests.
+	var event struct{ _, _, result, _ int64 }
+	eventCount, _, _ := unix.Syscall6(unix.SYS_IO_GETEVENTS, aioContext, 0, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
+	require.EqualValues(f, 1, eventCount)
+	if event.result < 0 {
+		return syscall.Errno(-event.result)
+	}
+	return nil
+}
+
+func testAppendFlag(f *fixture) {
+	a, b := f.openOnBothMounts("file")
+	for range 20 {
+		require.NoError(f, retryOnce(func() error { return writeWithFlags(a, "a", 0, unix.RWF_APPEND) }))
+		require.NoError(f, retryOnce(func() error { return writeWithFlags(b, "b", 0, unix.RWF_APPEND) }))
+	}
+	f.requireContents("file", strings.Repeat("ab", 20))
+}
+
+func testContendedAppendFlag(f *fixture) {
+	const recordCount = 30
+	a, b := f.openOnBothMounts("log")
+	var writers errgroup.Group
+	for writer, file := range []*os.File{a, b} {
+		writers.Go(func() (err error) {
+			for index := 0; index < recordCount && err == nil; index++ {
+				err = retryOnce(func() error { return writeWithFlags(file, formatRecord(writer, index), 0, unix.RWF_APPEND) })
+			}
+			return err
+		})
+	}
+	require.NoError(f, writers.Wait())
+	f.requireRecords("log", []int{recordCount, recordCount})
+}
+
+func testAsynchronousAppendFlag(f *fixture) {
+	a, b := f.openOnBothMounts("file")
+	f.writeString(b, "from B")
+	require.NoError(f, retryOnce(func() error { return f.submitWrite(a, unsafe.StringData("x"), 0, unix.RWF_APPEND) }))
+	f.requireContents("file", "from Bx")
+}
+
+func testNoAppendFlag(f *fixture) {
+	f.writeFile(f.onB("file"), "from B")
+	expected := "fxym B"
+	if err := writeWithFlags(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND), "xy", 1, unix.RWF_NOAPPEND); err != nil {
+		require.ErrorIs(f, err, syscall.EOPNOTSUPP)
+		expected = "from B"
+	}
+	f.requireContents("file", expected)
+}
+
+func testOverwriteAtStaleSize(f *fixture) {
+	a, b := f.openOnBothMounts("file")
+	f.writeString(b, "from B")
+	require.NoError(f, retryOnce(func() error { return writeWithFlags(a, "F", 0, 0) }))
+	require.NoError(f, writeWithFlags(a, "R", 1, 0))
+
+	// The same data at the next stale size is no retry.
+	f.writeString(b, ", twice")
+	require.NoError(f, retryOnce(func() error { return writeWithFlags(a, "F", 6, 0) }))
+	f.requireContents("file", "FRom BF twice")
+}
+
+func testDisjointRegions(f *fixture) {
+	const recordSize, recordCount = 1000, 10
+	a, b := f.openOnBothMounts("file")
+	for index := range int64(recordCount) {
+		require.NoError(f, writeWithFlags(b, repeatByte('b', recordSize), (recordCount+index)*recordSize, 0))
+		require.NoError(f, writeWithFlags(a, repeatByte('a', recordSize), index*recordSize, 0))
+	}
+	f.requireContents("file", repeatByte('a', recordCount*recordSize)+repeatByte('b', recordCount*recordSize))
+}
+
+// testAppendsRaceWithStatAndTruncate fails if the mount loses track of the kernel's size, and so
+// takes O_APPEND for RWF_NOAPPEND.
+func testAppendsRaceWithStatAndTruncate(f *fixture) {
+	a, b := f.openOnBothMounts("log")
+	ctx, stop := context.WithCancel(f.Context())
+	defer stop()
+	var others errgroup.Group
+	for _, call := range []func() error{
+		func() error { _, err := a.Stat(); return err },
+		func() error { _, err := os.Stat(a.Name()); return err },
+		func() error { _, err := a.WriteAt([]byte("x"), 100); return err },
+		func() error { return errors.Join(b.Truncate(5000), b.Truncate(10)) },
+	} {
+		others.Go(func() (err error) {
+			for err == nil && ctx.Err() == nil {
+				err = call()
+			}
+			return err
+		})
+	}
+	log := f.openFile(a.Name(), os.O_WRONLY|os.O_APPEND)
+	for index := range 50 {
+		require.NoError(f, writeWithFlags(log, formatRecord(0, index), 0, 0))
+	}
+	stop()
+	require.NoError(f, others.Wait())
+}
+
+// pastLargestFile is an offset that the kernel accepts and the mount refuses.
+const pastLargestFile = 1 << 61
+
+func testFailedAsynchronousWriteCutsNothing(f *fixture) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	a, b := f.openOnBothMounts("file")
+	require.NoError(f, a.Truncate(0))
+	f.openFile(a.Name(), os.O_WRONLY|os.O_TRUNC)
+	f.writeString(b, "from B")
+	// The kernel fails this write without a request to the mount.
+	require.ErrorIs(f, f.submitWrite(a, nil, 0, 0), syscall.EFAULT)
+	require.ErrorIs(f, f.submitWrite(a, unsafe.StringData("x"), pastLargestFile, 0), syscall.EFBIG)
+	f.requireContents("file", "from B")
+
+	require.NoError(f, unix.Fallocate(int(a.Fd()), 0, 0, 1))
+	f.writeString(b, ", twice")
+	require.ErrorIs(f, f.submitWrite(a, nil, 6, 0), syscall.EFAULT)
+	f.requireContents("file", "from B, twice")
+}
+
+func testTruncateToStaleSize(f *fixture) {
+	a, b := f.openOnBothMounts("file")
+	f.writeString(a, "from A")
+	for _, size := range []int64{6, 4, 0} {
+		f.writeAt(b, "from B", 10)
+		_, err := a.WriteAt([]byte("x"), pastLargestFile)
+		require.ErrorIs(f, err, syscall.EFBIG)
+		require.NoError(f, unix.Ftruncate(int(a.Fd()), size))
+		f.requireContents("file", "from A"[:size])
+	}
+}

@@ -1,0 +1,47 @@
+# The kernel's stale size
+
+## Problem
+
+[The first round](posix.md) left two ways to lose another mount's acknowledged data, whenever the mount could not read its caller's system
+call. That is every caller of a non-root mount under Yama, and all asynchronous I/O.
+
+- `RWF_APPEND` arrives as a plain write at the kernel's size of the inode.
+- After a failed asynchronous write, `fuse_direct_IO` truncates to that size.
+
+The kernel source read for this entry is Linux 6.12. The tests ran on 7.3.
+
+## Writes
+
+`fuse_write_flags` forwards the descriptor's flags and adds only `O_DSYNC` and `O_SYNC`. No request precedes the choice of the offset, and
+the kernel refuses the error codes that would restart a call. So the first request cannot be told from a `pwrite`.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the kernel's size at a huge sentinel, and answer `stat` with replies that the kernel does not store (reasoned) | Every append would be recognizable. But `SEEK_END`, the offset after `O_APPEND` and `execve` read the stored size. |
+| Keep it one byte past each write (reasoned) | It helps sequential writers only after their first write, and costs a notification per write. |
+| A short write, to see where the rest goes (reasoned) | It tears the record. |
+| Fail every write at a stale size (reasoned) | Exact, but two mounts that fill separate regions and a log under `copytruncate` would get errors, and stdio does not retry. |
+| **Fail it only if it would replace data** | Nothing is lost, and those programs see no error. `RWF_APPEND` into a hole or past a truncate is still misplaced. |
+
+The write is committed on the condition that the file is not longer than its offset, which costs nothing when it holds. Otherwise the mount
+raises the kernel's size with `FUSE_NOTIFY_STORE`, the only notification that changes it, and answers `EINTR`, which most runtimes
+retry. Only an append comes back at the new size. Without that last inference, a busy log could refuse each retry again.
+
+## Which size does the kernel hold?
+
+The old code kept one number. But the kernel drops a reply's attributes if the inode changed during the request, and applies them some time
+after the reply. The mount now keeps every possible value. It discards the older ones only after a reply that no other thread's request came
+within a second of. A value too many costs at most one `EINTR`.
+
+## Truncates
+
+| Option | Verdict |
+| --- | --- |
+| Do not negotiate `FUSE_ASYNC_DIO` | It never was. The rollback does not depend on it. |
+| Recognize the rollback by its flags | It lacks `ATTR_MTIME`, but `update_mtime` strips that from `ftruncate` too. The requests are equal. |
+| **Recognize `ftruncate` by the request before it** | The VFS reads `security.capability` before each truncate of a program, and the rollback bypasses the VFS. |
+
+So the default is reversed: a truncate to the kernel's size is applied only with evidence that a program asked for it, and no failed `WRITE`
+has to be seen. The first version missed that `open` with `O_TRUNC` also reads the attribute, with no truncate after it.
+
+Tracing stays, because it spares root's mounts the `EINTR` and the misplaced cases.
