@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
@@ -138,13 +139,13 @@ func addKeys(t *testing.T, secrets patterns, volume *wire.Volume, identity *keyr
 	var epochKey seal.Key
 	_, err = io.ReadFull(reader, epochKey[:])
 	require.NoError(t, err)
-	nameKey := epochKey.Derive("blindfs/v1/name-key", nil)
+	directoryKey := epochKey.Derive("blindfs/v1/directory-key", append(binary.BigEndian.AppendUint64(nil, volume.Id), format.RootID[:]...))
 	fileKey := epochKey.Derive("blindfs/v1/file-key", append(binary.BigEndian.AppendUint64(nil, volume.Id), file[:]...))
 
 	opened, err := keyring.Open(volume.Name, volume, identity, trust)
 	require.NoError(t, err)
 	keys := opened.Keys()
-	require.Equal(t, keys.File(file).HashName("name"), seal.NewKeys(format.VolumeID(volume.Id), nameKey, epochKey).File(file).HashName("name"))
+	require.Equal(t, hmac.New(sha256.New, directoryKey[:]).Sum(nil)[:28], keys.File(format.RootID).HashName("", keys.Epoch())[4:])
 	sealed := keys.File(file).SealMessage(seal.PurposeResult, []byte("plaintext"), nil)
 	stream, err := chacha20.NewUnauthenticatedCipher(fileKey[:], sealed[4:28])
 	require.NoError(t, err)
@@ -152,7 +153,7 @@ func addKeys(t *testing.T, secrets patterns, volume *wire.Volume, identity *keyr
 	stream.XORKeyStream(sealed[28:], sealed[28:])
 	require.Contains(t, string(sealed), "plaintext")
 
-	for description, key := range map[string][]byte{"identity": identityText, "signing key": signingSeed[:], "epoch key": epochKey[:], "name key": nameKey[:], "file key": fileKey[:]} {
+	for description, key := range map[string][]byte{"identity": identityText, "signing key": signingSeed[:], "epoch key": epochKey[:], "directory key": directoryKey[:], "file key": fileKey[:]} {
 		secrets.addBytes(description, key)
 	}
 }

@@ -135,6 +135,7 @@ func listRules() []rule {
 		}),
 		newRoleRule(wire.GetInode, reader),
 		newRoleRule(wire.ResolveNames, reader),
+		newRoleRule(wire.ListNameEpochs, reader),
 		newRoleRule(wire.ListDirectory, reader),
 		newRoleRule(wire.ListInodes, reader),
 		newRule(wire.Get, getReadRequirement),

@@ -137,6 +137,7 @@ func listProbes(volume uint64) []probe {
 		newProbe(wire.SkipHole, reader, &wire.SkipHoleRequest{Volume: volume}),
 		newProbe(wire.ReadLocks, reader, &wire.ReadLocksRequest{Volume: volume}),
 		newProbe(wire.GetInode, reader, &wire.GetInodeRequest{Volume: volume}),
+		newProbe(wire.ListNameEpochs, reader, &wire.ListNameEpochsRequest{Volume: volume}),
 		newProbe(wire.ResolveNames, reader, &wire.ResolveNamesRequest{Volume: volume}),
 		newProbe(wire.ListDirectory, reader, &wire.ListDirectoryRequest{Volume: volume}),
 		newProbe(wire.ListInodes, reader, &wire.ListInodesRequest{Volume: volume}),

@@ -72,7 +72,7 @@ func (v *Volume) replaceVersioned(ctx context.Context, id format.FileID, purpose
 	if err != nil {
 		return nil, err
 	}
-	return v.changeNamespace(ctx, func(keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
+	return v.changeNamespace(ctx, func(_ context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
 		request.Change = &wire.ChangeNamespaceRequest_SetAttributes_{SetAttributes: &wire.ChangeNamespaceRequest_SetAttributes{
 			File:     id[:],
 			Value:    sealVersioned(keys.File(id), purpose, current.GetVersion()+1, padded),

@@ -29,10 +29,6 @@ func validateNames(names ...string) error {
 	return nil
 }
 
-func (e entryName) buildKey(keys *seal.Keys) *wire.EntryKey {
-	return &wire.EntryKey{Parent: e.parent[:], NameHash: keys.File(e.parent).HashName(e.name)}
-}
-
 func (e entryName) buildValue(keys *seal.Keys, child format.FileID) *wire.EntryValue {
 	return &wire.EntryValue{Child: child[:], SealedName: keys.File(e.parent).SealName(e.name, child)}
 }
@@ -64,13 +60,13 @@ func (v *Volume) verifyEntry(ctx context.Context, requested entryName, view *wir
 
 // changeNamespace applies a mutation at most once. build sets the request's change, and is called
 // again if the keys turn out to be retired.
-func (v *Volume) changeNamespace(ctx context.Context, build func(*seal.Keys, *wire.ChangeNamespaceRequest) error) (reply *wire.InodeView, err error) {
+func (v *Volume) changeNamespace(ctx context.Context, build func(context.Context, *seal.Keys, *wire.ChangeNamespaceRequest) error) (reply *wire.InodeView, err error) {
 	err = v.client.RunOperation(ctx, v.shard, func(ctx context.Context, operation *wire.OperationID) error {
 		// Only the reload of useKeys is needed, because a change uses the keys of several inodes.
 		return v.useKeys(ctx, format.RootID, func(*seal.FileKeys) (err error) {
 			keys := v.keys.Load()
 			request := &wire.ChangeNamespaceRequest{Volume: uint64(v.id), Operation: operation, KeyEpoch: keys.Epoch()}
-			if err = build(keys, request); err == nil {
+			if err = build(ctx, keys, request); err == nil {
 				reply, err = metaclient.Call(ctx, v.client.meta, v.shard, wire.ChangeNamespace, request)
 			}
 			return err

@@ -134,7 +134,7 @@ func (v *Volume) attemptCreation(ctx context.Context, c *creation) (Info, error)
 		return Info{}, err
 	}
 
-	view, err := v.changeNamespace(ctx, func(keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
+	view, err := v.changeNamespace(ctx, func(ctx context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) (err error) {
 		if request.Operation.Session != c.session {
 			return errCreatorReplaced
 		}
@@ -145,10 +145,11 @@ func (v *Volume) attemptCreation(ctx context.Context, c *creation) (Info, error)
 			HoldToken:        c.holdToken,
 		}
 		if c.name != nil {
-			create.Key, create.SealedName = c.name.buildKey(keys), c.name.buildValue(keys, c.id).SealedName
+			create.SealedName = c.name.buildValue(keys, c.id).SealedName
+			create.Key, err = v.buildChangeKey(ctx, keys, *c.name)
 		}
 		request.Change = &wire.ChangeNamespaceRequest_Create_{Create: create}
-		return nil
+		return err
 	})
 	if err != nil {
 		return Info{}, err

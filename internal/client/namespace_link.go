@@ -26,10 +26,11 @@ func (v *Volume) Link(ctx context.Context, id, parent format.FileID, name string
 		return Info{}, err
 	}
 	entry := entryName{parent, name}
-	view, err := v.changeNamespace(ctx, func(keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
-		link := &wire.ChangeNamespaceRequest_Link{Key: entry.buildKey(keys), Value: entry.buildValue(keys, id), Replace: replace}
+	view, err := v.changeNamespace(ctx, func(ctx context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
+		key, err := v.buildChangeKey(ctx, keys, entry)
+		link := &wire.ChangeNamespaceRequest_Link{Key: key, Value: entry.buildValue(keys, id), Replace: replace}
 		request.Change = &wire.ChangeNamespaceRequest_Link_{Link: link}
-		return nil
+		return err
 	})
 	if err != nil {
 		return Info{}, err
@@ -51,10 +52,11 @@ func (v *Volume) removeEntry(ctx context.Context, entry entryName, isDirectory b
 	if err := validateNames(entry.name); err != nil {
 		return err
 	}
-	_, err := v.changeNamespace(ctx, func(keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
-		remove := &wire.ChangeNamespaceRequest_Remove{Key: entry.buildKey(keys), Directory: isDirectory}
+	_, err := v.changeNamespace(ctx, func(ctx context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
+		key, err := v.buildChangeKey(ctx, keys, entry)
+		remove := &wire.ChangeNamespaceRequest_Remove{Key: key, Directory: isDirectory}
 		request.Change = &wire.ChangeNamespaceRequest_Remove_{Remove: remove}
-		return nil
+		return err
 	})
 	return err
 }
@@ -78,10 +80,15 @@ func (v *Volume) Rename(ctx context.Context, oldParent format.FileID, oldName st
 		if err != nil {
 			return err
 		}
-		_, err = v.changeNamespace(ctx, func(keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
+		_, err = v.changeNamespace(ctx, func(ctx context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
+			sourceKey, err := v.buildChangeKey(ctx, keys, source)
+			if err != nil {
+				return err
+			}
+			destinationKey, err := v.buildChangeKey(ctx, keys, destination)
 			rename := &wire.ChangeNamespaceRequest_Rename{
-				Source:           source.buildKey(keys),
-				Destination:      destination.buildKey(keys),
+				Source:           sourceKey,
+				Destination:      destinationKey,
 				DestinationValue: destination.buildValue(keys, sourceChild),
 				NoReplace:        flags == RenameNoReplace,
 			}
@@ -89,7 +96,7 @@ func (v *Volume) Rename(ctx context.Context, oldParent format.FileID, oldName st
 				rename.SourceValue = source.buildValue(keys, destinationChild)
 			}
 			request.Change = &wire.ChangeNamespaceRequest_Rename_{Rename: rename}
-			return nil
+			return err
 		})
 		return err
 	})

@@ -7,6 +7,7 @@ import (
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/seal"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -127,13 +128,26 @@ func (v *Volume) recordHint(name entryName, child Info) {
 	}
 }
 
-func (v *Volume) fetchEntries(ctx context.Context, steps []entryName, omitState bool) ([]*wire.InodeView, error) {
+func (v *Volume) fetchEntries(ctx context.Context, steps []entryName, omitState bool) (views []*wire.InodeView, err error) {
 	ctx, cancel := v.client.withTimeout(ctx)
 	defer cancel()
-	request := &wire.ResolveNamesRequest{Volume: uint64(v.id), OmitState: omitState}
-	for _, step := range steps {
-		request.Steps = append(request.Steps, step.buildKey(v.keys.Load()))
-	}
+	err = v.useKeys(ctx, format.RootID, func(*seal.FileKeys) (err error) {
+		keys, entryKeys := v.keys.Load(), make([]*wire.EntryKey, len(steps))
+		for i, step := range steps {
+			if entryKeys[i], err = v.buildEntryKey(ctx, keys, step, wire.MaxRetiredHashes/len(steps)); err != nil {
+				return err
+			}
+		}
+		if views, err = v.resolveKeys(ctx, keys, entryKeys, omitState); err == nil {
+			v.recordRetiredHashes(keys, steps, views)
+		}
+		return err
+	})
+	return views, err
+}
+
+func (v *Volume) resolveKeys(ctx context.Context, keys *seal.Keys, steps []*wire.EntryKey, omitState bool) ([]*wire.InodeView, error) {
+	request := &wire.ResolveNamesRequest{Volume: uint64(v.id), Steps: steps, OmitState: omitState, KeyEpoch: keys.Epoch()}
 	response, err := metaclient.Call(ctx, v.client.meta, v.shard, wire.ResolveNames, request)
 	return response.GetViews(), err
 }

@@ -16,7 +16,7 @@ import (
 
 // newOfflineVolume returns a Volume that can open sealed values but has no cluster.
 func newOfflineVolume() (*Volume, *seal.Keys) {
-	keys := seal.NewKeys(1, seal.NewKey(), seal.NewKey())
+	keys := seal.NewKeys(1, seal.NewKey())
 	v := &Volume{client: &Client{shardCount: 1}, id: 1, files: newCache[format.FileID, *file](16)}
 	v.keys.Store(keys)
 	return v, keys

@@ -147,10 +147,11 @@ func (r rekeyer) resealNames(ctx context.Context, directory format.FileID) error
 				return err
 			}
 			entry := entryName{directory, name}
-			_, err = r.changeNamespace(ctx, func(keys *seal.Keys, change *wire.ChangeNamespaceRequest) error {
-				reseal := &wire.ChangeNamespaceRequest_ResealName{Key: entry.buildKey(keys), Value: entry.buildValue(keys, child)}
+			_, err = r.changeNamespace(ctx, func(ctx context.Context, keys *seal.Keys, change *wire.ChangeNamespaceRequest) error {
+				key, err := r.buildChangeKey(ctx, keys, entry)
+				reseal := &wire.ChangeNamespaceRequest_ResealName{Key: key, Value: entry.buildValue(keys, child)}
 				change.Change = &wire.ChangeNamespaceRequest_ResealName_{ResealName: reseal}
-				return nil
+				return err
 			})
 			if err == nil {
 				r.progress.ValueCount.Add(1)

@@ -36,8 +36,11 @@ type Volume struct {
 	// recentChildren and recentInodes save Rename and SetAttributes a read. A server checks them too.
 	recentChildren *lru.Cache[entryName, format.FileID]
 	recentInodes   *lru.Cache[format.FileID, *wire.Inode]
-	handles        handleTable
-	spares         spareFiles
+	// nameEpochs and retiredHashes stay empty in the first key epoch. See name_hash.go.
+	nameEpochs    *lru.Cache[epochDirectory, []uint32]
+	retiredHashes *lru.Cache[epochName, []byte]
+	handles       handleTable
+	spares        spareFiles
 }
 
 // CreateVolume creates an empty volume with new keys.
@@ -114,6 +117,8 @@ func (c *Client) OpenVolume(ctx context.Context, name string) (*Volume, error) {
 		directoryHints: newCache[entryName, format.FileID](maxDirectoryHints),
 		recentChildren: newCache[entryName, format.FileID](maxRecentHints),
 		recentInodes:   newCache[format.FileID, *wire.Inode](maxRecentHints),
+		nameEpochs:     newCache[epochDirectory, []uint32](maxDirectoryHints),
+		retiredHashes:  newCache[epochName, []byte](maxDirectoryHints),
 	}
 	v.keys.Store(keys)
 	return v, nil

@@ -48,7 +48,7 @@ func unwrapKey(grant []byte, epoch uint32, identity *Identity) (key seal.Key, er
 // deriveRecordKeys returns the keys that seal the previous epoch key in record: those of the root
 // directory, in a volume whose only epoch key is key.
 func deriveRecordKeys(record *wire.KeyringRecord, key seal.Key) *seal.FileKeys {
-	return seal.NewKeys(format.VolumeID(record.VolumeId), seal.Key{}, key).File(format.RootID)
+	return seal.NewKeys(format.VolumeID(record.VolumeId), key).File(format.RootID)
 }
 
 func sealPreviousKey(record *wire.KeyringRecord, key, previousKey seal.Key) []byte {

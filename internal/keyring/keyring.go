@@ -168,7 +168,7 @@ func (k *Keyring) Epoch() uint32 { return k.volume.KeyEpoch }
 
 // Keys returns the keys of all epochs.
 func (k *Keyring) Keys() *seal.Keys {
-	return seal.NewKeys(format.VolumeID(k.volume.Id), k.epochKeys[0].Derive("blindfs/v1/name-key", nil), k.epochKeys...)
+	return seal.NewKeys(format.VolumeID(k.volume.Id), k.epochKeys...)
 }
 
 // CheckAdministrator fails unless the keyring's identity may change the members.

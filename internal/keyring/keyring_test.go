@@ -150,7 +150,7 @@ func TestNewestKeyOpensEveryEpoch(t *testing.T) {
 			name, err := newest.File(file).OpenName(keys.File(file).SealName("name", file), file)
 			require.NoError(t, err)
 			require.Equal(t, "name", name)
-			require.Equal(t, keys.File(file).HashName("name"), newest.File(file).HashName("name"))
+			require.Equal(t, keys.File(file).HashName("name", keys.Epoch()), newest.File(file).HashName("name", keys.Epoch()))
 		}
 	}
 }

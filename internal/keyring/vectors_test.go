@@ -47,7 +47,7 @@ func TestVectors(t *testing.T) {
 			name, err := keys.File(format.RootID).OpenName(suite.SealedName, format.RootID)
 			require.NoError(t, err)
 			require.Equal(t, "report.txt", name)
-			require.Equal(t, suite.NameHash, keys.File(format.RootID).HashName(name))
+			require.Equal(t, suite.NameHash, keys.File(format.RootID).HashName(name, 1))
 		}
 	}
 }

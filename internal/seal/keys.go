@@ -55,17 +55,16 @@ func (key Key) Derive(label string, context []byte) Key {
 // Keys holds the keys of one volume. It is immutable.
 type Keys struct {
 	volume    format.VolumeID
-	nameKey   Key
 	epochKeys []Key // epochKeys[i] is the key of epoch i+1
 }
 
 // NewKeys returns the keys of a volume. epochKeys are the keys of epochs 1, 2 and so on, and must not
-// be empty. nameKey is the same in every epoch.
-func NewKeys(volume format.VolumeID, nameKey Key, epochKeys ...Key) *Keys {
+// be empty.
+func NewKeys(volume format.VolumeID, epochKeys ...Key) *Keys {
 	if len(epochKeys) == 0 {
 		panic("seal: NewKeys called without epochKeys")
 	}
-	return &Keys{volume: volume, nameKey: nameKey, epochKeys: slices.Clone(epochKeys)}
+	return &Keys{volume: volume, epochKeys: slices.Clone(epochKeys)}
 }
 
 // Epoch returns the newest epoch, under which all values are sealed. The first epoch is 1.

@@ -48,6 +48,10 @@ func (p Purpose) String() string {
 }
 
 const (
+	// formatVersion is authenticated with every stored value, so it cannot follow format.Version. A new
+	// layout needs a new key epoch, whose keyring record has a version that older clients refuse.
+	formatVersion = 1
+
 	epochSize  = 4
 	headerSize = epochSize + chacha20poly1305.NonceSizeX
 )
@@ -111,7 +115,7 @@ func (f *FileKeys) open(destination []byte, purpose Purpose, sealed, context []b
 
 func (f *FileKeys) encodeAssociatedData(buffer *associatedDataBuffer, purpose Purpose, epoch uint32, context []byte) []byte {
 	data := buffer[:0]
-	data = append(data, format.Version, byte(purpose))
+	data = append(data, formatVersion, byte(purpose))
 	data = append(data, f.scope[:]...)
 	data = binary.BigEndian.AppendUint32(data, epoch)
 	return append(data, context...)

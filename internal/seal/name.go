@@ -3,6 +3,7 @@ package seal
 import (
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"math"
 
@@ -13,18 +14,19 @@ import (
 const (
 	// MaxNameLength is the length of the longest directory entry name in bytes.
 	MaxNameLength = math.MaxUint8
-	// NameHashSize is the size of the result of HashName.
-	NameHashSize = sha256.Size
 	// namePadding is the multiple to which a name and its length byte are padded.
 	namePadding = 64
+	// nameHashSize equals wire.NameHashSize.
+	nameHashSize = 32
 )
 
-// HashName returns the lookup key of name in directory f. It is the same in every epoch.
-func (f *FileKeys) HashName(name string) []byte {
-	key := f.keys.nameKey.Derive("blindfs/v1/directory-key", f.scope[:])
+// HashName returns the lookup key of name in directory f, for an entry that was added in an epoch from 1
+// to f.Epoch(): the epoch, and a truncated HMAC under a key of that epoch.
+func (f *FileKeys) HashName(name string, epoch uint32) []byte {
+	key := f.keys.epochKeys[epoch-1].Derive("blindfs/v1/directory-key", f.scope[:])
 	mac := hmac.New(sha256.New, key[:])
 	mac.Write([]byte(name))
-	return mac.Sum(nil)
+	return mac.Sum(binary.BigEndian.AppendUint32(nil, epoch))[:nameHashSize]
 }
 
 // SealName seals the name that directory f gives to child. The caller has checked that name has at

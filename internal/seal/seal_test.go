@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	testKeys    = NewKeys(7, Key{1}, Key{2}, Key{3})
+	testKeys    = NewKeys(7, Key{2}, Key{3})
 	testFile    = format.FileID{1}
 	testWriteID = format.WriteID{2}
 	testBlock   = bytes.Repeat([]byte("data"), format.BlockSize/4)
@@ -34,8 +34,8 @@ func TestBlockOpensOnlyWhereItWasSealed(t *testing.T) {
 		"block index": keys.OpenBlock(block, sealed, 6, testWriteID),
 		"write ID":    keys.OpenBlock(block, sealed, 5, format.WriteID{3}),
 		"file":        testKeys.File(format.FileID{2}).OpenBlock(block, sealed, 5, testWriteID),
-		"volume":      NewKeys(8, Key{1}, Key{2}, Key{3}).File(testFile).OpenBlock(block, sealed, 5, testWriteID),
-		"key":         NewKeys(7, Key{1}, Key{2}, Key{4}).File(testFile).OpenBlock(block, sealed, 5, testWriteID),
+		"volume":      NewKeys(8, Key{2}, Key{3}).File(testFile).OpenBlock(block, sealed, 5, testWriteID),
+		"key":         NewKeys(7, Key{2}, Key{4}).File(testFile).OpenBlock(block, sealed, 5, testWriteID),
 		"truncated":   keys.OpenBlock(block, sealed[:len(sealed)-1], 5, testWriteID),
 		"zeroed":      keys.OpenBlock(block, make([]byte, len(sealed)), 5, testWriteID),
 	} {
@@ -89,7 +89,8 @@ func TestNamesArePaddedAndScopedToTheirDirectory(t *testing.T) {
 		require.Equal(t, name, actual)
 		_, err = other.OpenName(sealed, testFile)
 		require.ErrorIs(t, err, errcode.Corrupt)
-		require.NotEqual(t, directory.HashName(name), other.HashName(name))
+		require.NotEqual(t, directory.HashName(name, 2), other.HashName(name, 2))
+		require.NotEqual(t, directory.HashName(name, 1)[epochSize:], directory.HashName(name, 2)[epochSize:])
 	}
 	require.Equal(t, map[int]int{108: 64, 172: 64, 236: 64, 300: 64}, sizes)
 }

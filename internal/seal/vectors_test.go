@@ -26,10 +26,9 @@ func (h *hexBytes) UnmarshalText(text []byte) (err error) {
 func TestVectors(t *testing.T) {
 	var suite struct {
 		Volume, File, Child hexBytes
-		WriteID             hexBytes            `json:"write_id"`
-		NameKey             hexBytes            `json:"name_key"`
-		EpochKeys           [2]hexBytes         `json:"epoch_keys"`
-		NameHashes          map[string]hexBytes `json:"name_hashes"`
+		WriteID             hexBytes               `json:"write_id"`
+		EpochKeys           [2]hexBytes            `json:"epoch_keys"`
+		NameHashes          map[string][2]hexBytes `json:"name_hashes"`
 		Vectors             []struct {
 			Name, Kind, Expected, Error string
 			Number                      uint64
@@ -41,10 +40,10 @@ func TestVectors(t *testing.T) {
 	require.NoError(t, json.Unmarshal(text, &suite))
 	require.NotEmpty(t, suite.Vectors)
 	volume := format.VolumeID(binary.BigEndian.Uint64(suite.Volume))
-	keys := NewKeys(volume, Key(suite.NameKey), Key(suite.EpochKeys[0]), Key(suite.EpochKeys[1])).File(format.FileID(suite.File))
+	keys := NewKeys(volume, Key(suite.EpochKeys[0]), Key(suite.EpochKeys[1])).File(format.FileID(suite.File))
 
 	for name, expected := range suite.NameHashes {
-		require.EqualValues(t, expected, keys.HashName(name))
+		require.Equal(t, expected, [2]hexBytes{keys.HashName(name, 1), keys.HashName(name, 2)})
 	}
 	for _, vector := range suite.Vectors {
 		t.Run(vector.Name, func(t *testing.T) {

@@ -287,9 +287,13 @@ func (x *VersionedValue) GetSealed() []byte {
 
 // EntryKey identifies a directory entry.
 type EntryKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Parent        []byte                 `protobuf:"bytes,1,opt,name=parent,proto3" json:"parent,omitempty"`
-	NameHash      []byte                 `protobuf:"bytes,2,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Parent []byte                 `protobuf:"bytes,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	// The hash under the request's key epoch. It starts with that epoch, as 4 big-endian bytes.
+	NameHash []byte `protobuf:"bytes,2,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
+	// Concatenated hashes of the same name under retired epochs. If an entry has one of them, the key
+	// denotes that entry. A change has at most one, which a lookup has found.
+	RetiredHashes []byte `protobuf:"bytes,3,opt,name=retired_hashes,json=retiredHashes,proto3" json:"retired_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +338,13 @@ func (x *EntryKey) GetParent() []byte {
 func (x *EntryKey) GetNameHash() []byte {
 	if x != nil {
 		return x.NameHash
+	}
+	return nil
+}
+
+func (x *EntryKey) GetRetiredHashes() []byte {
+	if x != nil {
+		return x.RetiredHashes
 	}
 	return nil
 }
@@ -402,8 +413,10 @@ type InodeView struct {
 	State *FileState `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	// Set on request, if the inode has any.
 	ExtendedAttributes *VersionedValue `protobuf:"bytes,5,opt,name=extended_attributes,json=extendedAttributes,proto3" json:"extended_attributes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set if the entry was found under one of EntryKey.retired_hashes.
+	RetiredHash   []byte `protobuf:"bytes,6,opt,name=retired_hash,json=retiredHash,proto3" json:"retired_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InodeView) Reset() {
@@ -467,6 +480,13 @@ func (x *InodeView) GetState() *FileState {
 func (x *InodeView) GetExtendedAttributes() *VersionedValue {
 	if x != nil {
 		return x.ExtendedAttributes
+	}
+	return nil
+}
+
+func (x *InodeView) GetRetiredHash() []byte {
+	if x != nil {
+		return x.RetiredHash
 	}
 	return nil
 }
@@ -546,8 +566,10 @@ type ResolveNamesRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	// 1 to 256 steps.
-	Steps         []*EntryKey `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
-	OmitState     bool        `protobuf:"varint,3,opt,name=omit_state,json=omitState,proto3" json:"omit_state,omitempty"`
+	Steps     []*EntryKey `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
+	OmitState bool        `protobuf:"varint,3,opt,name=omit_state,json=omitState,proto3" json:"omit_state,omitempty"`
+	// The epoch of the name hashes. If it is retired, a missing entry gives StaleKeyEpoch.
+	KeyEpoch      uint32 `protobuf:"varint,4,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +625,13 @@ func (x *ResolveNamesRequest) GetOmitState() bool {
 	return false
 }
 
+func (x *ResolveNamesRequest) GetKeyEpoch() uint32 {
+	if x != nil {
+		return x.KeyEpoch
+	}
+	return 0
+}
+
 type ResolveNamesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One per step. The list ends before a missing entry, and after a child that is not a directory
@@ -649,6 +678,113 @@ func (x *ResolveNamesResponse) GetViews() []*InodeView {
 	return nil
 }
 
+// ListNameEpochsRequest asks for the retired epochs under which a directory has entries. It succeeds
+// only while key_epoch is the shard's fence, so no entry can be added under those epochs afterwards.
+type ListNameEpochsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Volume        uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Directory     []byte                 `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	KeyEpoch      uint32                 `protobuf:"varint,3,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListNameEpochsRequest) Reset() {
+	*x = ListNameEpochsRequest{}
+	mi := &file_namespace_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListNameEpochsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListNameEpochsRequest) ProtoMessage() {}
+
+func (x *ListNameEpochsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_namespace_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListNameEpochsRequest.ProtoReflect.Descriptor instead.
+func (*ListNameEpochsRequest) Descriptor() ([]byte, []int) {
+	return file_namespace_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListNameEpochsRequest) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *ListNameEpochsRequest) GetDirectory() []byte {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+func (x *ListNameEpochsRequest) GetKeyEpoch() uint32 {
+	if x != nil {
+		return x.KeyEpoch
+	}
+	return 0
+}
+
+type ListNameEpochsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ascending.
+	Epochs        []uint32 `protobuf:"varint,1,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListNameEpochsResponse) Reset() {
+	*x = ListNameEpochsResponse{}
+	mi := &file_namespace_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListNameEpochsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListNameEpochsResponse) ProtoMessage() {}
+
+func (x *ListNameEpochsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_namespace_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListNameEpochsResponse.ProtoReflect.Descriptor instead.
+func (*ListNameEpochsResponse) Descriptor() ([]byte, []int) {
+	return file_namespace_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListNameEpochsResponse) GetEpochs() []uint32 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
 // ListDirectoryRequest reads a page of entries in the order of their name hashes. A listing holds
 // every entry that exists throughout it exactly once.
 type ListDirectoryRequest struct {
@@ -662,7 +798,7 @@ type ListDirectoryRequest struct {
 
 func (x *ListDirectoryRequest) Reset() {
 	*x = ListDirectoryRequest{}
-	mi := &file_namespace_proto_msgTypes[8]
+	mi := &file_namespace_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +810,7 @@ func (x *ListDirectoryRequest) String() string {
 func (*ListDirectoryRequest) ProtoMessage() {}
 
 func (x *ListDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[8]
+	mi := &file_namespace_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +823,7 @@ func (x *ListDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*ListDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{8}
+	return file_namespace_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListDirectoryRequest) GetVolume() uint64 {
@@ -722,7 +858,7 @@ type ListDirectoryResponse struct {
 
 func (x *ListDirectoryResponse) Reset() {
 	*x = ListDirectoryResponse{}
-	mi := &file_namespace_proto_msgTypes[9]
+	mi := &file_namespace_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +870,7 @@ func (x *ListDirectoryResponse) String() string {
 func (*ListDirectoryResponse) ProtoMessage() {}
 
 func (x *ListDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[9]
+	mi := &file_namespace_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +883,7 @@ func (x *ListDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*ListDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{9}
+	return file_namespace_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListDirectoryResponse) GetViews() []*InodeView {
@@ -787,7 +923,7 @@ type ChangeNamespaceRequest struct {
 
 func (x *ChangeNamespaceRequest) Reset() {
 	*x = ChangeNamespaceRequest{}
-	mi := &file_namespace_proto_msgTypes[10]
+	mi := &file_namespace_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +935,7 @@ func (x *ChangeNamespaceRequest) String() string {
 func (*ChangeNamespaceRequest) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[10]
+	mi := &file_namespace_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +948,7 @@ func (x *ChangeNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{10}
+	return file_namespace_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangeNamespaceRequest) GetVolume() uint64 {
@@ -950,7 +1086,7 @@ type NamespaceOutcome struct {
 
 func (x *NamespaceOutcome) Reset() {
 	*x = NamespaceOutcome{}
-	mi := &file_namespace_proto_msgTypes[11]
+	mi := &file_namespace_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1098,7 @@ func (x *NamespaceOutcome) String() string {
 func (*NamespaceOutcome) ProtoMessage() {}
 
 func (x *NamespaceOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[11]
+	mi := &file_namespace_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1111,7 @@ func (x *NamespaceOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceOutcome.ProtoReflect.Descriptor instead.
 func (*NamespaceOutcome) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{11}
+	return file_namespace_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NamespaceOutcome) GetErrorCode() uint32 {
@@ -1014,7 +1150,7 @@ type UpdateHoldsRequest struct {
 
 func (x *UpdateHoldsRequest) Reset() {
 	*x = UpdateHoldsRequest{}
-	mi := &file_namespace_proto_msgTypes[12]
+	mi := &file_namespace_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1162,7 @@ func (x *UpdateHoldsRequest) String() string {
 func (*UpdateHoldsRequest) ProtoMessage() {}
 
 func (x *UpdateHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[12]
+	mi := &file_namespace_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1175,7 @@ func (x *UpdateHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{12}
+	return file_namespace_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UpdateHoldsRequest) GetVolume() uint64 {
@@ -1080,7 +1216,7 @@ type NamespaceCommand struct {
 
 func (x *NamespaceCommand) Reset() {
 	*x = NamespaceCommand{}
-	mi := &file_namespace_proto_msgTypes[13]
+	mi := &file_namespace_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1228,7 @@ func (x *NamespaceCommand) String() string {
 func (*NamespaceCommand) ProtoMessage() {}
 
 func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[13]
+	mi := &file_namespace_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1241,7 @@ func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{13}
+	return file_namespace_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NamespaceCommand) GetCommand() isNamespaceCommand_Command {
@@ -1212,7 +1348,7 @@ type ChangeNamespaceRequest_Create struct {
 
 func (x *ChangeNamespaceRequest_Create) Reset() {
 	*x = ChangeNamespaceRequest_Create{}
-	mi := &file_namespace_proto_msgTypes[14]
+	mi := &file_namespace_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1360,7 @@ func (x *ChangeNamespaceRequest_Create) String() string {
 func (*ChangeNamespaceRequest_Create) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Create) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[14]
+	mi := &file_namespace_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1373,7 @@ func (x *ChangeNamespaceRequest_Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNamespaceRequest_Create.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_Create) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{10, 0}
+	return file_namespace_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *ChangeNamespaceRequest_Create) GetFile() []byte {
@@ -1294,7 +1430,7 @@ type ChangeNamespaceRequest_Link struct {
 
 func (x *ChangeNamespaceRequest_Link) Reset() {
 	*x = ChangeNamespaceRequest_Link{}
-	mi := &file_namespace_proto_msgTypes[15]
+	mi := &file_namespace_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1442,7 @@ func (x *ChangeNamespaceRequest_Link) String() string {
 func (*ChangeNamespaceRequest_Link) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[15]
+	mi := &file_namespace_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1455,7 @@ func (x *ChangeNamespaceRequest_Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNamespaceRequest_Link.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_Link) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{10, 1}
+	return file_namespace_proto_rawDescGZIP(), []int{12, 1}
 }
 
 func (x *ChangeNamespaceRequest_Link) GetKey() *EntryKey {
@@ -1354,7 +1490,7 @@ type ChangeNamespaceRequest_Remove struct {
 
 func (x *ChangeNamespaceRequest_Remove) Reset() {
 	*x = ChangeNamespaceRequest_Remove{}
-	mi := &file_namespace_proto_msgTypes[16]
+	mi := &file_namespace_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1502,7 @@ func (x *ChangeNamespaceRequest_Remove) String() string {
 func (*ChangeNamespaceRequest_Remove) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[16]
+	mi := &file_namespace_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1515,7 @@ func (x *ChangeNamespaceRequest_Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNamespaceRequest_Remove.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_Remove) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{10, 2}
+	return file_namespace_proto_rawDescGZIP(), []int{12, 2}
 }
 
 func (x *ChangeNamespaceRequest_Remove) GetKey() *EntryKey {
@@ -1411,7 +1547,7 @@ type ChangeNamespaceRequest_Rename struct {
 
 func (x *ChangeNamespaceRequest_Rename) Reset() {
 	*x = ChangeNamespaceRequest_Rename{}
-	mi := &file_namespace_proto_msgTypes[17]
+	mi := &file_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1559,7 @@ func (x *ChangeNamespaceRequest_Rename) String() string {
 func (*ChangeNamespaceRequest_Rename) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[17]
+	mi := &file_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1572,7 @@ func (x *ChangeNamespaceRequest_Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNamespaceRequest_Rename.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_Rename) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{10, 3}
+	return file_namespace_proto_rawDescGZIP(), []int{12, 3}
 }
 
 func (x *ChangeNamespaceRequest_Rename) GetSource() *EntryKey {
@@ -1485,7 +1621,7 @@ type ChangeNamespaceRequest_ResealName struct {
 
 func (x *ChangeNamespaceRequest_ResealName) Reset() {
 	*x = ChangeNamespaceRequest_ResealName{}
-	mi := &file_namespace_proto_msgTypes[18]
+	mi := &file_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1633,7 @@ func (x *ChangeNamespaceRequest_ResealName) String() string {
 func (*ChangeNamespaceRequest_ResealName) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_ResealName) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[18]
+	mi := &file_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1646,7 @@ func (x *ChangeNamespaceRequest_ResealName) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use ChangeNamespaceRequest_ResealName.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_ResealName) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{10, 4}
+	return file_namespace_proto_rawDescGZIP(), []int{12, 4}
 }
 
 func (x *ChangeNamespaceRequest_ResealName) GetKey() *EntryKey {
@@ -1540,7 +1676,7 @@ type ChangeNamespaceRequest_SetAttributes struct {
 
 func (x *ChangeNamespaceRequest_SetAttributes) Reset() {
 	*x = ChangeNamespaceRequest_SetAttributes{}
-	mi := &file_namespace_proto_msgTypes[19]
+	mi := &file_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1688,7 @@ func (x *ChangeNamespaceRequest_SetAttributes) String() string {
 func (*ChangeNamespaceRequest_SetAttributes) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[19]
+	mi := &file_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1701,7 @@ func (x *ChangeNamespaceRequest_SetAttributes) ProtoReflect() protoreflect.Messa
 
 // Deprecated: Use ChangeNamespaceRequest_SetAttributes.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_SetAttributes) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{10, 5}
+	return file_namespace_proto_rawDescGZIP(), []int{12, 5}
 }
 
 func (x *ChangeNamespaceRequest_SetAttributes) GetFile() []byte {
@@ -1600,7 +1736,7 @@ type UpdateHoldsRequest_Hold struct {
 
 func (x *UpdateHoldsRequest_Hold) Reset() {
 	*x = UpdateHoldsRequest_Hold{}
-	mi := &file_namespace_proto_msgTypes[20]
+	mi := &file_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1748,7 @@ func (x *UpdateHoldsRequest_Hold) String() string {
 func (*UpdateHoldsRequest_Hold) ProtoMessage() {}
 
 func (x *UpdateHoldsRequest_Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[20]
+	mi := &file_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1761,7 @@ func (x *UpdateHoldsRequest_Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldsRequest_Hold.ProtoReflect.Descriptor instead.
 func (*UpdateHoldsRequest_Hold) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{12, 0}
+	return file_namespace_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *UpdateHoldsRequest_Hold) GetFile() []byte {
@@ -1660,7 +1796,7 @@ type NamespaceCommand_ReclaimOrphans struct {
 
 func (x *NamespaceCommand_ReclaimOrphans) Reset() {
 	*x = NamespaceCommand_ReclaimOrphans{}
-	mi := &file_namespace_proto_msgTypes[21]
+	mi := &file_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1808,7 @@ func (x *NamespaceCommand_ReclaimOrphans) String() string {
 func (*NamespaceCommand_ReclaimOrphans) ProtoMessage() {}
 
 func (x *NamespaceCommand_ReclaimOrphans) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[21]
+	mi := &file_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1821,7 @@ func (x *NamespaceCommand_ReclaimOrphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand_ReclaimOrphans.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand_ReclaimOrphans) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{13, 0}
+	return file_namespace_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *NamespaceCommand_ReclaimOrphans) GetThroughSequence() uint64 {
@@ -1713,7 +1849,7 @@ type NamespaceCommand_TrimTombstones struct {
 
 func (x *NamespaceCommand_TrimTombstones) Reset() {
 	*x = NamespaceCommand_TrimTombstones{}
-	mi := &file_namespace_proto_msgTypes[22]
+	mi := &file_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1861,7 @@ func (x *NamespaceCommand_TrimTombstones) String() string {
 func (*NamespaceCommand_TrimTombstones) ProtoMessage() {}
 
 func (x *NamespaceCommand_TrimTombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[22]
+	mi := &file_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1874,7 @@ func (x *NamespaceCommand_TrimTombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand_TrimTombstones.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand_TrimTombstones) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{13, 1}
+	return file_namespace_proto_rawDescGZIP(), []int{15, 1}
 }
 
 func (x *NamespaceCommand_TrimTombstones) GetTargetShard() uint32 {
@@ -1791,35 +1927,44 @@ const file_namespace_proto_rawDesc = "" +
 	"\aSPECIAL\x10\x03\"B\n" +
 	"\x0eVersionedValue\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"?\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"f\n" +
 	"\bEntryKey\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\fR\x06parent\x12\x1b\n" +
-	"\tname_hash\x18\x02 \x01(\fR\bnameHash\"C\n" +
+	"\tname_hash\x18\x02 \x01(\fR\bnameHash\x12%\n" +
+	"\x0eretired_hashes\x18\x03 \x01(\fR\rretiredHashes\"C\n" +
 	"\n" +
 	"EntryValue\x12\x14\n" +
 	"\x05child\x18\x01 \x01(\fR\x05child\x12\x1f\n" +
 	"\vsealed_name\x18\x02 \x01(\fR\n" +
-	"sealedName\"\xda\x01\n" +
+	"sealedName\"\xfd\x01\n" +
 	"\tInodeView\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.blindfs.InodeR\x05inode\x12\x1f\n" +
 	"\vsealed_name\x18\x03 \x01(\fR\n" +
 	"sealedName\x12(\n" +
 	"\x05state\x18\x04 \x01(\v2\x12.blindfs.FileStateR\x05state\x12H\n" +
-	"\x13extended_attributes\x18\x05 \x01(\v2\x17.blindfs.VersionedValueR\x12extendedAttributes\"\x9c\x01\n" +
+	"\x13extended_attributes\x18\x05 \x01(\v2\x17.blindfs.VersionedValueR\x12extendedAttributes\x12!\n" +
+	"\fretired_hash\x18\x06 \x01(\fR\vretiredHash\"\x9c\x01\n" +
 	"\x0fGetInodeRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x1d\n" +
 	"\n" +
 	"omit_state\x18\x03 \x01(\bR\tomitState\x12>\n" +
-	"\x1binclude_extended_attributes\x18\x04 \x01(\bR\x19includeExtendedAttributes\"u\n" +
+	"\x1binclude_extended_attributes\x18\x04 \x01(\bR\x19includeExtendedAttributes\"\x92\x01\n" +
 	"\x13ResolveNamesRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12'\n" +
 	"\x05steps\x18\x02 \x03(\v2\x11.blindfs.EntryKeyR\x05steps\x12\x1d\n" +
 	"\n" +
-	"omit_state\x18\x03 \x01(\bR\tomitState\"@\n" +
+	"omit_state\x18\x03 \x01(\bR\tomitState\x12\x1b\n" +
+	"\tkey_epoch\x18\x04 \x01(\rR\bkeyEpoch\"@\n" +
 	"\x14ResolveNamesResponse\x12(\n" +
-	"\x05views\x18\x01 \x03(\v2\x12.blindfs.InodeViewR\x05views\"k\n" +
+	"\x05views\x18\x01 \x03(\v2\x12.blindfs.InodeViewR\x05views\"j\n" +
+	"\x15ListNameEpochsRequest\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1c\n" +
+	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1b\n" +
+	"\tkey_epoch\x18\x03 \x01(\rR\bkeyEpoch\"0\n" +
+	"\x16ListNameEpochsResponse\x12\x16\n" +
+	"\x06epochs\x18\x01 \x03(\rR\x06epochs\"k\n" +
 	"\x14ListDirectoryRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1d\n" +
@@ -1912,7 +2057,7 @@ func file_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_namespace_proto_goTypes = []any{
 	(Inode_Type)(0),                              // 0: blindfs.Inode.Type
 	(*Inode)(nil),                                // 1: blindfs.Inode
@@ -1923,46 +2068,48 @@ var file_namespace_proto_goTypes = []any{
 	(*GetInodeRequest)(nil),                      // 6: blindfs.GetInodeRequest
 	(*ResolveNamesRequest)(nil),                  // 7: blindfs.ResolveNamesRequest
 	(*ResolveNamesResponse)(nil),                 // 8: blindfs.ResolveNamesResponse
-	(*ListDirectoryRequest)(nil),                 // 9: blindfs.ListDirectoryRequest
-	(*ListDirectoryResponse)(nil),                // 10: blindfs.ListDirectoryResponse
-	(*ChangeNamespaceRequest)(nil),               // 11: blindfs.ChangeNamespaceRequest
-	(*NamespaceOutcome)(nil),                     // 12: blindfs.NamespaceOutcome
-	(*UpdateHoldsRequest)(nil),                   // 13: blindfs.UpdateHoldsRequest
-	(*NamespaceCommand)(nil),                     // 14: blindfs.NamespaceCommand
-	(*ChangeNamespaceRequest_Create)(nil),        // 15: blindfs.ChangeNamespaceRequest.Create
-	(*ChangeNamespaceRequest_Link)(nil),          // 16: blindfs.ChangeNamespaceRequest.Link
-	(*ChangeNamespaceRequest_Remove)(nil),        // 17: blindfs.ChangeNamespaceRequest.Remove
-	(*ChangeNamespaceRequest_Rename)(nil),        // 18: blindfs.ChangeNamespaceRequest.Rename
-	(*ChangeNamespaceRequest_ResealName)(nil),    // 19: blindfs.ChangeNamespaceRequest.ResealName
-	(*ChangeNamespaceRequest_SetAttributes)(nil), // 20: blindfs.ChangeNamespaceRequest.SetAttributes
-	(*UpdateHoldsRequest_Hold)(nil),              // 21: blindfs.UpdateHoldsRequest.Hold
-	(*NamespaceCommand_ReclaimOrphans)(nil),      // 22: blindfs.NamespaceCommand.ReclaimOrphans
-	(*NamespaceCommand_TrimTombstones)(nil),      // 23: blindfs.NamespaceCommand.TrimTombstones
-	(*FileState)(nil),                            // 24: blindfs.FileState
-	(*OperationID)(nil),                          // 25: blindfs.OperationID
+	(*ListNameEpochsRequest)(nil),                // 9: blindfs.ListNameEpochsRequest
+	(*ListNameEpochsResponse)(nil),               // 10: blindfs.ListNameEpochsResponse
+	(*ListDirectoryRequest)(nil),                 // 11: blindfs.ListDirectoryRequest
+	(*ListDirectoryResponse)(nil),                // 12: blindfs.ListDirectoryResponse
+	(*ChangeNamespaceRequest)(nil),               // 13: blindfs.ChangeNamespaceRequest
+	(*NamespaceOutcome)(nil),                     // 14: blindfs.NamespaceOutcome
+	(*UpdateHoldsRequest)(nil),                   // 15: blindfs.UpdateHoldsRequest
+	(*NamespaceCommand)(nil),                     // 16: blindfs.NamespaceCommand
+	(*ChangeNamespaceRequest_Create)(nil),        // 17: blindfs.ChangeNamespaceRequest.Create
+	(*ChangeNamespaceRequest_Link)(nil),          // 18: blindfs.ChangeNamespaceRequest.Link
+	(*ChangeNamespaceRequest_Remove)(nil),        // 19: blindfs.ChangeNamespaceRequest.Remove
+	(*ChangeNamespaceRequest_Rename)(nil),        // 20: blindfs.ChangeNamespaceRequest.Rename
+	(*ChangeNamespaceRequest_ResealName)(nil),    // 21: blindfs.ChangeNamespaceRequest.ResealName
+	(*ChangeNamespaceRequest_SetAttributes)(nil), // 22: blindfs.ChangeNamespaceRequest.SetAttributes
+	(*UpdateHoldsRequest_Hold)(nil),              // 23: blindfs.UpdateHoldsRequest.Hold
+	(*NamespaceCommand_ReclaimOrphans)(nil),      // 24: blindfs.NamespaceCommand.ReclaimOrphans
+	(*NamespaceCommand_TrimTombstones)(nil),      // 25: blindfs.NamespaceCommand.TrimTombstones
+	(*FileState)(nil),                            // 26: blindfs.FileState
+	(*OperationID)(nil),                          // 27: blindfs.OperationID
 }
 var file_namespace_proto_depIdxs = []int32{
 	0,  // 0: blindfs.Inode.type:type_name -> blindfs.Inode.Type
 	2,  // 1: blindfs.Inode.attributes:type_name -> blindfs.VersionedValue
 	1,  // 2: blindfs.InodeView.inode:type_name -> blindfs.Inode
-	24, // 3: blindfs.InodeView.state:type_name -> blindfs.FileState
+	26, // 3: blindfs.InodeView.state:type_name -> blindfs.FileState
 	2,  // 4: blindfs.InodeView.extended_attributes:type_name -> blindfs.VersionedValue
 	3,  // 5: blindfs.ResolveNamesRequest.steps:type_name -> blindfs.EntryKey
 	5,  // 6: blindfs.ResolveNamesResponse.views:type_name -> blindfs.InodeView
 	5,  // 7: blindfs.ListDirectoryResponse.views:type_name -> blindfs.InodeView
-	25, // 8: blindfs.ChangeNamespaceRequest.operation:type_name -> blindfs.OperationID
-	15, // 9: blindfs.ChangeNamespaceRequest.create:type_name -> blindfs.ChangeNamespaceRequest.Create
-	16, // 10: blindfs.ChangeNamespaceRequest.link:type_name -> blindfs.ChangeNamespaceRequest.Link
-	17, // 11: blindfs.ChangeNamespaceRequest.remove:type_name -> blindfs.ChangeNamespaceRequest.Remove
-	18, // 12: blindfs.ChangeNamespaceRequest.rename:type_name -> blindfs.ChangeNamespaceRequest.Rename
-	20, // 13: blindfs.ChangeNamespaceRequest.set_attributes:type_name -> blindfs.ChangeNamespaceRequest.SetAttributes
-	19, // 14: blindfs.ChangeNamespaceRequest.reseal_name:type_name -> blindfs.ChangeNamespaceRequest.ResealName
+	27, // 8: blindfs.ChangeNamespaceRequest.operation:type_name -> blindfs.OperationID
+	17, // 9: blindfs.ChangeNamespaceRequest.create:type_name -> blindfs.ChangeNamespaceRequest.Create
+	18, // 10: blindfs.ChangeNamespaceRequest.link:type_name -> blindfs.ChangeNamespaceRequest.Link
+	19, // 11: blindfs.ChangeNamespaceRequest.remove:type_name -> blindfs.ChangeNamespaceRequest.Remove
+	20, // 12: blindfs.ChangeNamespaceRequest.rename:type_name -> blindfs.ChangeNamespaceRequest.Rename
+	22, // 13: blindfs.ChangeNamespaceRequest.set_attributes:type_name -> blindfs.ChangeNamespaceRequest.SetAttributes
+	21, // 14: blindfs.ChangeNamespaceRequest.reseal_name:type_name -> blindfs.ChangeNamespaceRequest.ResealName
 	5,  // 15: blindfs.NamespaceOutcome.view:type_name -> blindfs.InodeView
-	21, // 16: blindfs.UpdateHoldsRequest.holds:type_name -> blindfs.UpdateHoldsRequest.Hold
-	11, // 17: blindfs.NamespaceCommand.change:type_name -> blindfs.ChangeNamespaceRequest
-	13, // 18: blindfs.NamespaceCommand.update_holds:type_name -> blindfs.UpdateHoldsRequest
-	22, // 19: blindfs.NamespaceCommand.reclaim_orphans:type_name -> blindfs.NamespaceCommand.ReclaimOrphans
-	23, // 20: blindfs.NamespaceCommand.trim_tombstones:type_name -> blindfs.NamespaceCommand.TrimTombstones
+	23, // 16: blindfs.UpdateHoldsRequest.holds:type_name -> blindfs.UpdateHoldsRequest.Hold
+	13, // 17: blindfs.NamespaceCommand.change:type_name -> blindfs.ChangeNamespaceRequest
+	15, // 18: blindfs.NamespaceCommand.update_holds:type_name -> blindfs.UpdateHoldsRequest
+	24, // 19: blindfs.NamespaceCommand.reclaim_orphans:type_name -> blindfs.NamespaceCommand.ReclaimOrphans
+	25, // 20: blindfs.NamespaceCommand.trim_tombstones:type_name -> blindfs.NamespaceCommand.TrimTombstones
 	0,  // 21: blindfs.ChangeNamespaceRequest.Create.type:type_name -> blindfs.Inode.Type
 	3,  // 22: blindfs.ChangeNamespaceRequest.Create.key:type_name -> blindfs.EntryKey
 	3,  // 23: blindfs.ChangeNamespaceRequest.Link.key:type_name -> blindfs.EntryKey
@@ -1989,7 +2136,7 @@ func file_namespace_proto_init() {
 	}
 	file_common_proto_init()
 	file_file_proto_init()
-	file_namespace_proto_msgTypes[10].OneofWrappers = []any{
+	file_namespace_proto_msgTypes[12].OneofWrappers = []any{
 		(*ChangeNamespaceRequest_Create_)(nil),
 		(*ChangeNamespaceRequest_Link_)(nil),
 		(*ChangeNamespaceRequest_Remove_)(nil),
@@ -1997,7 +2144,7 @@ func file_namespace_proto_init() {
 		(*ChangeNamespaceRequest_SetAttributes_)(nil),
 		(*ChangeNamespaceRequest_ResealName_)(nil),
 	}
-	file_namespace_proto_msgTypes[13].OneofWrappers = []any{
+	file_namespace_proto_msgTypes[15].OneofWrappers = []any{
 		(*NamespaceCommand_Change)(nil),
 		(*NamespaceCommand_UpdateHolds)(nil),
 		(*NamespaceCommand_ReleaseSession)(nil),
@@ -2010,7 +2157,7 @@ func file_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespace_proto_rawDesc), len(file_namespace_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,6 +9,7 @@ var (
 	ListDirectory   = rpc.NewMethod[ListDirectoryRequest, ListDirectoryResponse](62, "ListDirectory", rpc.RoleMeta, rpc.RoleClient)
 	ChangeNamespace = rpc.NewMethod[ChangeNamespaceRequest, InodeView](63, "ChangeNamespace", rpc.RoleMeta, rpc.RoleClient)
 	UpdateHolds     = rpc.NewMethod[UpdateHoldsRequest, Empty](64, "UpdateHolds", rpc.RoleMeta, rpc.RoleClient)
+	ListNameEpochs  = rpc.NewMethod[ListNameEpochsRequest, ListNameEpochsResponse](68, "ListNameEpochs", rpc.RoleMeta, rpc.RoleClient)
 )
 
 // Limits of the namespace requests.
@@ -17,6 +18,8 @@ const (
 	NameHashSize = 32
 	// MaxResolveSteps is the largest length of ResolveNamesRequest.Steps.
 	MaxResolveSteps = 256
+	// MaxRetiredHashes is the largest number of retired hashes in all steps of a ResolveNamesRequest.
+	MaxRetiredHashes = 4096
 	// MaxHoldsPerRequest is the largest length of UpdateHoldsRequest.Holds.
 	MaxHoldsPerRequest = 1024
 )

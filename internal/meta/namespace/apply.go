@@ -7,7 +7,6 @@ import (
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/kv"
-	"github.com/blindfs/blindfs/internal/meta/content"
 	"github.com/blindfs/blindfs/internal/meta/session"
 	"github.com/blindfs/blindfs/internal/wire"
 )
@@ -59,8 +58,8 @@ func applyChange(tx kv.Writer, entry consensus.Entry, request *wire.ChangeNamesp
 
 	// This refusal is not recorded. The client repeats the operation under the new epoch, and the fence
 	// refuses every delayed copy of this request.
-	if fence := content.GetKeyEpochFence(tx, format.VolumeID(request.Volume)); !duplicate && uint64(request.KeyEpoch) < fence {
-		return result{err: errcode.New(errcode.StaleKeyEpoch, "request has key epoch %d, expected at least %d", request.KeyEpoch, fence)}
+	if err := (treeReader{tx, format.VolumeID(request.Volume)}).checkKeyEpoch(request.KeyEpoch); !duplicate && err != nil {
+		return result{err: err}
 	}
 
 	outcome := &wire.NamespaceOutcome{}

@@ -42,7 +42,11 @@ func (s *service) resolveNames(ctx context.Context, _ rpc.Peer, request *wire.Re
 		return nil, err
 	}
 	views, err := s.runQuery(ctx, request.Volume, request.OmitState, func(t treeReader) ([]*wire.InodeView, error) {
-		return t.followSteps(request.Steps)
+		views, err := t.followSteps(request.Steps)
+		if err == nil && len(views) < len(request.Steps) {
+			err = t.checkKeyEpoch(request.KeyEpoch) // The entry may have the hash of a later epoch.
+		}
+		return views, err
 	})
 	return &wire.ResolveNamesResponse{Views: views}, err
 }

@@ -18,7 +18,9 @@
 package namespace
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
@@ -71,8 +73,15 @@ func (t treeReader) encodeKey(prefix byte, file format.FileID) []byte {
 	return address{t.volume, file}.encodeKey(prefix)
 }
 
+// encodeEntryKey returns the key that an entry has, or would get if it were added.
 func (t treeReader) encodeEntryKey(key *wire.EntryKey) []byte {
-	return append(t.encodeKey(prefixEntry, format.FileID(key.Parent)), key.NameHash...)
+	prefix := t.encodeKey(prefixEntry, format.FileID(key.Parent))
+	for hash := range slices.Chunk(key.RetiredHashes, wire.NameHashSize) {
+		if retired := append(prefix, hash...); t.reader.Get(retired) != nil {
+			return retired
+		}
+	}
+	return append(prefix, key.NameHash...)
 }
 
 // findInode returns nil if the inode does not exist. The root exists before its first write, so
@@ -106,7 +115,8 @@ func (t treeReader) checkDirectory(directory format.FileID) error {
 
 // findEntry returns the child of an entry, or nil if the directory has no such entry.
 func (t treeReader) findEntry(key *wire.EntryKey) (*wire.InodeView, error) {
-	entry := wire.DecodeStored[wire.EntryValue](t.reader.Get(t.encodeEntryKey(key)))
+	entryKey := t.encodeEntryKey(key)
+	entry := wire.DecodeStored[wire.EntryValue](t.reader.Get(entryKey))
 	if entry == nil {
 		return nil, t.checkDirectory(format.FileID(key.Parent))
 	}
@@ -114,7 +124,11 @@ func (t treeReader) findEntry(key *wire.EntryKey) (*wire.InodeView, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &wire.InodeView{File: entry.Child, SealedName: entry.SealedName, Inode: inode}, nil
+	view := &wire.InodeView{File: entry.Child, SealedName: entry.SealedName, Inode: inode}
+	if hash := entryKey[1+addressSize:]; !bytes.Equal(hash, key.NameHash) {
+		view.RetiredHash = hash
+	}
+	return view, nil
 }
 
 func (t treeReader) getEntry(key *wire.EntryKey) (*wire.InodeView, error) {

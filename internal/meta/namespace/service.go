@@ -34,6 +34,7 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	s := &service{config, node}
 	wire.GetInode.Handle(server, s.getInode)
 	wire.ResolveNames.Handle(server, s.resolveNames)
+	wire.ListNameEpochs.Handle(server, s.listNameEpochs)
 	wire.ListDirectory.Handle(server, s.listDirectory)
 	wire.ListInodes.Handle(server, s.listInodes)
 	wire.ChangeNamespace.Handle(server, s.changeNamespace)

@@ -35,7 +35,12 @@ func validateID(id []byte) error {
 	return err
 }
 
-func validateEntryKey(key *wire.EntryKey) error {
+func validateEntryKey(key *wire.EntryKey) error { return validateLookupKey(key, 1) }
+
+func validateLookupKey(key *wire.EntryKey, maxRetiredCount int) error {
+	if size := len(key.GetRetiredHashes()); size%wire.NameHashSize != 0 || size/wire.NameHashSize > maxRetiredCount {
+		return errcode.New(errcode.InvalidArgument, "retired hashes have %d bytes, expected at most %d hashes of %d", size, maxRetiredCount, wire.NameHashSize)
+	}
 	return cmp.Or(validateID(key.GetParent()), validateSize("name hash", key.GetNameHash(), wire.NameHashSize, wire.NameHashSize))
 }
 
@@ -114,10 +119,12 @@ func validateSteps(steps []*wire.EntryKey) error {
 	if len(steps) == 0 || len(steps) > wire.MaxResolveSteps {
 		return errcode.New(errcode.InvalidArgument, "path has %d steps, expected 1 to %d", len(steps), wire.MaxResolveSteps)
 	}
+	remainingCount := wire.MaxRetiredHashes
 	for _, step := range steps {
-		if err := validateEntryKey(step); err != nil {
+		if err := validateLookupKey(step, remainingCount); err != nil {
 			return err
 		}
+		remainingCount -= len(step.RetiredHashes) / wire.NameHashSize
 	}
 	return nil
 }

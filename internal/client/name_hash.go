@@ -1,0 +1,110 @@
+package client
+
+// An entry is stored under the hash of the epoch in which its name was added, so a revoked member cannot
+// test guesses of later names. A lookup offers the name's hash under each epoch that the directory has.
+//
+// A change is written to the servers' logs, so it may carry a retired hash only if an entry has it
+// already. A lookup decides that first. Its answer never expires, because the shard has fenced the
+// retired epochs by then: entries under them can only disappear. See journal/name-key-rotation.md.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/seal"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+// epochDirectory is the cache key of the epochs below keyEpoch under which a directory may have entries.
+type epochDirectory struct {
+	directory format.FileID
+	keyEpoch  uint32
+}
+
+// epochName is the cache key of the only hash below keyEpoch that an entry may have, which is nil if none.
+type epochName struct {
+	entryName
+	keyEpoch uint32
+}
+
+// buildChangeKey returns a key that reveals nothing about a new name to the holders of retired keys.
+func (v *Volume) buildChangeKey(ctx context.Context, keys *seal.Keys, name entryName) (*wire.EntryKey, error) {
+	return v.buildEntryKey(ctx, keys, name, 0)
+}
+
+// buildEntryKey returns the key of an entry. If there are more than maxCandidates retired hashes that the
+// entry could have, it first looks up which one it has.
+func (v *Volume) buildEntryKey(ctx context.Context, keys *seal.Keys, name entryName, maxCandidates int) (*wire.EntryKey, error) {
+	directoryKeys := keys.File(name.parent)
+	key := &wire.EntryKey{Parent: name.parent[:], NameHash: directoryKeys.HashName(name.name, keys.Epoch())}
+	if keys.Epoch() == 1 {
+		return key, nil
+	}
+	var isKnown bool
+	if key.RetiredHashes, isKnown = v.retiredHashes.Get(epochName{name, keys.Epoch()}); isKnown {
+		return key, nil
+	}
+	epochs, err := v.getNameEpochs(ctx, epochDirectory{name.parent, keys.Epoch()})
+	for _, epoch := range epochs {
+		key.RetiredHashes = append(key.RetiredHashes, directoryKeys.HashName(name.name, epoch)...)
+	}
+	if len(epochs) > maxCandidates {
+		key.RetiredHashes, err = v.findRetiredHash(ctx, keys, key)
+	}
+	return key, err
+}
+
+func (v *Volume) getNameEpochs(ctx context.Context, key epochDirectory) ([]uint32, error) {
+	if epochs, ok := v.nameEpochs.Get(key); ok {
+		return epochs, nil
+	}
+	request := &wire.ListNameEpochsRequest{Volume: uint64(v.id), Directory: key.directory[:], KeyEpoch: key.keyEpoch}
+	response, err := metaclient.Call(ctx, v.client.meta, v.shard, wire.ListNameEpochs, request)
+	if err != nil {
+		return nil, err
+	}
+	var previous uint32
+	for _, epoch := range response.Epochs {
+		if epoch <= previous || epoch >= key.keyEpoch {
+			return nil, errcode.New(errcode.Corrupt, "directory %s has name epoch %d, expected %d to %d", key.directory, epoch, previous+1, key.keyEpoch-1)
+		}
+		previous = epoch
+	}
+	v.nameEpochs.Add(key, response.Epochs)
+	return response.Epochs, nil
+}
+
+// findRetiredHash returns the one of candidates.RetiredHashes that an entry has, or nil.
+func (v *Volume) findRetiredHash(ctx context.Context, keys *seal.Keys, candidates *wire.EntryKey) ([]byte, error) {
+	for hashes := range slices.Chunk(candidates.RetiredHashes, wire.MaxRetiredHashes*wire.NameHashSize) {
+		step := &wire.EntryKey{Parent: candidates.Parent, NameHash: candidates.NameHash, RetiredHashes: hashes}
+		switch views, err := v.resolveKeys(ctx, keys, []*wire.EntryKey{step}, true); {
+		case errors.Is(err, errcode.NotFound):
+			return nil, nil // The directory was removed, which the caller's request reports.
+		case err != nil:
+			return nil, err
+		case len(views) > 0:
+			return views[0].RetiredHash, nil
+		}
+	}
+	return nil, nil
+}
+
+// recordRetiredHashes saves a change that follows a lookup from repeating it.
+func (v *Volume) recordRetiredHashes(keys *seal.Keys, steps []entryName, views []*wire.InodeView) {
+	for i, step := range steps[:min(len(steps), len(views)+1)] {
+		if keys.Epoch() == 1 || i > 0 && !bytes.Equal(views[i-1].File, step.parent[:]) {
+			return
+		}
+		var hash []byte
+		if i < len(views) {
+			hash = bytes.Clone(views[i].RetiredHash)
+		}
+		v.retiredHashes.Add(epochName{step, keys.Epoch()}, hash)
+	}
+}
