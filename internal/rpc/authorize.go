@@ -23,15 +23,19 @@ func (s *Server) CloseConnections(match func(Peer) bool) {
 
 func (call *serverCall) dispatchIfAuthorized(request Message) {
 	server, peer := call.conn.server, call.conn.peer
-	if server.authorizer == nil || peer.Role != RoleClient {
+	if peer.Role != RoleClient {
 		call.handler.dispatch(call, request)
+		return
+	}
+	if server.authorizer == nil {
+		call.dispatchWhenReserved(request)
 		return
 	}
 	switch decide, err := server.authorizer.CheckRequest(peer, call.handler.name, request); {
 	case err != nil:
 		call.reply(nil, err)
 	case decide == nil:
-		call.handler.dispatch(call, request)
+		call.dispatchWhenReserved(request)
 	default:
 		server.goroutines.Go(func() {
 			defer call.recoverPanic()
@@ -40,7 +44,7 @@ func (call *serverCall) dispatchIfAuthorized(request Message) {
 				call.reply(nil, err)
 				return
 			}
-			call.handler.dispatch(call, request)
+			call.dispatchWhenReserved(request)
 		})
 	}
 }

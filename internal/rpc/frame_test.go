@@ -41,8 +41,8 @@ func readAsServer(t *testing.T, stream []byte) error {
 	errorEchoMethod.Handle(server, func(_ context.Context, _ Peer, request *errorPayload) (*errorPayload, error) { return request, nil })
 	err := serveConn(server, streamConn{stream: bytes.NewReader(stream)}, Peer{Role: RoleClient}, nil)
 	server.Close()
-	require.Zero(t, server.usageByRole[RoleClient].calls.Load())
-	require.Zero(t, server.usageByRole[RoleClient].bytes.Load())
+	require.Zero(t, server.accounts.totalsByRole[RoleClient].conns.Load())
+	require.Zero(t, server.accounts.totalsByRole[RoleClient].requestMemory.Load())
 	return err
 }
 

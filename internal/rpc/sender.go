@@ -36,6 +36,8 @@ type nonblockingWriter interface {
 	flush() error
 }
 
+type counter interface{ Add(delta int64) int64 }
+
 // sender is the send queue of a connection. At most one goroutine is the writer at a time: the one
 // that queued a frame, if that cannot block, or else a temporary one. Its owner bounds the queue.
 //
@@ -44,8 +46,8 @@ type nonblockingWriter interface {
 type sender struct {
 	// queuedBytes is the capacity of the buffers that are queued or being written.
 	queuedBytes atomic.Int64
-	// totalQueuedBytes is the sum of queuedBytes over all senders of a Pool or Server.
-	totalQueuedBytes *atomic.Int64
+	// totalQueuedBytes is the sum of queuedBytes over all senders of a Pool or account.
+	totalQueuedBytes counter
 
 	// conn and nonblocking are set once, by start.
 	conn        Conn
@@ -62,7 +64,7 @@ type sender struct {
 }
 
 // initialize makes frames accumulate until start.
-func (s *sender) initialize(totalQueuedBytes *atomic.Int64) {
+func (s *sender) initialize(totalQueuedBytes counter) {
 	s.totalQueuedBytes = totalQueuedBytes
 	s.writing = true
 }

@@ -28,8 +28,7 @@ type Server struct {
 	goroutines   sync.WaitGroup
 	handlers     atomic.Pointer[map[uint16]*handler]
 	connCount    atomic.Int64
-	queuedBytes  atomic.Int64
-	usageByRole  [RoleClient + 1]usage
+	accounts     *accountTable
 	maxConnCount int64
 	authorizer   Authorizer
 	conns        sync.Map // of *serverConn keys
@@ -41,6 +40,7 @@ type Server struct {
 type handler struct {
 	*descriptor
 	newRequest func() Message
+	schema     *schema
 	dispatch   func(call *serverCall, request Message)
 	counters   methodCounters
 	// isBorrowing is set if dispatch releases serverCall.payloadBuffer.
@@ -52,7 +52,7 @@ func NewServer(logger *slog.Logger) *Server {
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
 	}
-	s := &Server{logger: logger, maxConnCount: getMaxConnCount(getDescriptorLimit())}
+	s := &Server{logger: logger, accounts: newAccountTable(), maxConnCount: getMaxConnCount(getDescriptorLimit())}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.handlers.Store(&map[uint16]*handler{})
 	return s
@@ -65,6 +65,7 @@ func (s *Server) addHandler(h *handler) {
 	if existing := handlers[h.id]; existing != nil {
 		panic(fmt.Sprintf("rpc: methods %s and %s are both registered under ID %d", existing.name, h.name, h.id))
 	}
+	h.schema = newSchema(h.newRequest())
 	handlers[h.id] = h
 	s.handlers.Store(&handlers)
 }

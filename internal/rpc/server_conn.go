@@ -25,6 +25,7 @@ type serverConn struct {
 	ctx      context.Context
 	sender   sender
 	usage    usage
+	account  *account
 
 	// sent is set by each frame sent and cleared by each read.
 	sent atomic.Bool
@@ -34,13 +35,18 @@ type serverConn struct {
 
 // serveConn reads requests until the connection ends, and returns the cause.
 func serveConn(server *Server, conn Conn, peer Peer, observer Observer) error {
+	account, ok := server.accounts.addConn(peer, server.maxConnCount)
+	if !ok {
+		return errcode.New(errcode.Overloaded, "%q has %d connections, which is its share of the limit of %d", peer.Name, account.conns.Load(), server.maxConnCount)
+	}
+	defer account.conns.Add(-1)
 	ctx, cancel := context.WithCancel(server.ctx)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	c := &serverConn{server: server, conn: conn, peer: peer, observer: observer, ctx: ctx, unansweredTime: time.Now()}
+	c := &serverConn{server: server, conn: conn, peer: peer, account: account, observer: observer, ctx: ctx, unansweredTime: time.Now()}
 	server.conns.Store(c, nil)
 	defer server.conns.Delete(c)
-	c.sender.initialize(&server.queuedBytes)
+	c.sender.initialize(&account.queuedBytes)
 	defer c.sender.close()
 	c.sender.start(conn)
 	return c.readRequests()
@@ -103,21 +109,38 @@ func (c *serverConn) admitRequest(h header) (*serverCall, error) {
 		return nil, errcode.New(errcode.UnsupportedVersion, "server has no method with ID %d", h.methodID)
 	case !slices.Contains(handler.callerRoles, c.peer.Role):
 		return nil, errcode.New(errcode.PermissionDenied, "%q has role %s, but %s requires one of %v", c.peer.Name, c.peer.Role, handler.name, handler.callerRoles)
-	case c.isSendQueueFull():
-		return nil, errcode.New(errcode.Overloaded, "connection has %d bytes of unread responses", c.sender.queuedBytes.Load())
-	case !c.usage.tryAcquire(h.payloadSize, maxConnCalls, maxConnRequestBytes):
-		return nil, errcode.New(errcode.Overloaded, "connection is at its limit of %d requests or %d bytes in flight", maxConnCalls, maxConnRequestBytes)
-	case !c.server.usageByRole[c.peer.Role].tryAcquire(h.payloadSize, maxServerCalls, maxServerRequestBytes):
-		c.usage.release(h.payloadSize)
-		return nil, errcode.New(errcode.Overloaded, "server is at its limit of %d requests or %d bytes in flight", maxServerCalls, maxServerRequestBytes)
 	}
-	return &serverCall{conn: c, handler: handler, header: h, startTime: time.Now()}, nil
+	if err := c.checkSendQueue(); err != nil {
+		return nil, err
+	}
+	if !c.usage.tryAcquire(h.payloadSize) {
+		return nil, errcode.New(errcode.Overloaded, "connection is at its limit of %d requests or %d bytes in flight", maxConnCalls, maxConnRequestBytes)
+	}
+	memory := int64(h.payloadSize) + callMemory
+	if err := c.addRequestMemory(memory); err != nil {
+		c.usage.release(h.payloadSize)
+		return nil, err
+	}
+	return &serverCall{conn: c, handler: handler, header: h, memory: memory, startTime: time.Now()}, nil
 }
 
-func (c *serverConn) isSendQueueFull() bool {
-	queuedBytes := c.sender.queuedBytes.Load()
-	return queuedBytes >= maxConnResponseBytes ||
-		queuedBytes >= guaranteedQueuedBytes && c.server.queuedBytes.Load() >= maxServerResponseBytes
+func (c *serverConn) addRequestMemory(size int64) error {
+	if share := &c.account.requestMemory; !share.TryAdd(size, maxServerRequestMemory) {
+		return errcode.New(errcode.Overloaded, "requests in flight from %q take %d bytes, and %d more exceed its share of the server's %d",
+			c.peer.Name, share.Load(), size, maxServerRequestMemory)
+	}
+	return nil
+}
+
+func (c *serverConn) checkSendQueue() error {
+	queuedBytes, limit := c.sender.queuedBytes.Load(), int64(maxBacklogBytes)
+	if queuedBytes < guaranteedQueuedBytes {
+		limit = maxServerResponseBytes
+	}
+	if share := &c.account.queuedBytes; queuedBytes >= maxConnResponseBytes || !share.IsWithin(limit) {
+		return errcode.New(errcode.Overloaded, "%q has %d bytes of unread responses, %d of them on this connection", c.peer.Name, share.Load(), queuedBytes)
+	}
+	return nil
 }
 
 func (c *serverConn) send(h header, payload Message) error {
@@ -128,7 +151,9 @@ func (c *serverConn) send(h header, payload Message) error {
 // sendControlFrame sends a pong or an error even if the queue is full. A client that provokes more of
 // them without reading is disconnected.
 func (c *serverConn) sendControlFrame(h header, payload Message) {
-	if c.sender.queuedBytes.Load() >= 2*maxConnResponseBytes || c.send(h, payload) != nil {
+	queuedBytes := c.sender.queuedBytes.Load()
+	isPastShare := queuedBytes >= guaranteedQueuedBytes && !c.account.queuedBytes.IsWithin(maxServerResponseBytes)
+	if queuedBytes >= 2*maxConnResponseBytes || isPastShare || c.send(h, payload) != nil {
 		c.sender.abort()
 	}
 }
@@ -149,6 +174,8 @@ type serverCall struct {
 	header    header
 	startTime time.Time
 	finished  atomic.Bool
+	// memory is the call's part of account.requestMemory, and reservedBytes of account.reservations.
+	memory, reservedBytes int64
 	// payloadBuffer holds the request if it is borrowed.
 	payloadBuffer *buffer
 }
@@ -166,8 +193,8 @@ func (call *serverCall) readPayload(reader *frameReader) ([]byte, error) {
 
 func (call *serverCall) dispatch(payload []byte) {
 	defer call.recoverPanic()
-	request := call.handler.newRequest()
-	if err := decodeRequest(call.conn.peer, payload, request); err != nil {
+	request, err := call.decodeRequest(payload)
+	if err != nil {
 		call.reply(nil, fmt.Errorf("decode %s request: %w", call.handler.name, err))
 		return
 	}
@@ -199,13 +226,16 @@ func (call *serverCall) finish() bool {
 		return false
 	}
 	call.conn.usage.release(call.header.payloadSize)
-	call.conn.server.usageByRole[call.conn.peer.Role].release(call.header.payloadSize)
+	call.conn.account.requestMemory.Add(-call.memory)
 	return true
 }
 
 func (call *serverCall) reply(response Message, err error) {
 	if !call.finish() {
 		return
+	}
+	if call.reservedBytes > 0 {
+		defer call.conn.account.releaseReservation(call.reservedBytes)
 	}
 	if err == nil && call.header.callID != oneWayCallID {
 		err = call.sendResponse(response)
@@ -222,7 +252,7 @@ func (call *serverCall) sendResponse(response Message) error {
 		return errcode.New(errcode.TooLarge, "%s response has %d bytes, limit %d", call.handler.name, size, MaxMessageSize)
 	}
 	// The request was executed, so the error is not Overloaded.
-	if size > maxErrorTextSize && call.conn.isSendQueueFull() {
+	if size > maxErrorTextSize && call.conn.checkSendQueue() != nil {
 		return errcode.New(errcode.Unavailable, "%s response of %d bytes was dropped because the send queue is full", call.handler.name, size)
 	}
 	call.handler.counters.responseBytes.Add(uint64(size))
