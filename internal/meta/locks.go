@@ -42,31 +42,41 @@ func (s *Server) readLocks(ctx context.Context, _ rpc.Peer, request *wire.ReadLo
 		return nil, err
 	}
 	target, file := s.getFileShard(key.File), key.Encode()
-	readTable := func(reader kv.Reader) (err error) {
+	if request.WaitSession != 0 {
+		return &wire.LockTable{}, target.waitForLockChange(ctx, file, request)
+	}
+	err = target.group.Read(ctx, func(reader kv.Reader) (err error) {
 		table, err = lock.GetTable(reader, file)
 		return err
+	})
+	return table, err
+}
+
+// waitForLockChange returns once the record that request names has changed, or after maxLockWait.
+func (s *shard) waitForLockChange(ctx context.Context, file []byte, request *wire.ReadLocksRequest) error {
+	var isUnchanged bool
+	checkRecord := func(reader kv.Reader) error {
+		isUnchanged = lock.HasRecord(reader, file, request.WaitSession, request.WaitSequence)
+		return nil
 	}
-	changed, stop := target.lockWatchers.Watch(file)
+	changed, stop := s.lockWatchers.Watch(file)
 	defer stop()
-	err = target.group.Read(ctx, readTable)
+	err := s.group.Read(ctx, checkRecord)
 
 	ctx, cancel := context.WithTimeout(ctx, maxLockWait)
 	defer cancel()
-	for err == nil && ctx.Err() == nil {
-		if record := lock.FindRecord(table, request.WaitSession); record == nil || record.Sequence != request.WaitSequence {
-			break
-		}
+	for err == nil && ctx.Err() == nil && isUnchanged {
 		// Only the leader is notified of changes.
-		if err := target.group.CheckLeader(); err != nil {
-			return nil, err
+		if err := s.group.CheckLeader(); err != nil {
+			return err
 		}
 		select {
 		case <-changed:
-			err = target.group.ReadLocal(readTable)
+			err = s.group.ReadLocal(checkRecord)
 		case <-ctx.Done():
 		}
 	}
-	return table, err
+	return err
 }
 
 // dropLocks deletes the lock records of an expired session, and reports whether none is left. A lock

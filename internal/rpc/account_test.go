@@ -94,26 +94,6 @@ func TestLargeResponsesWaitForTheirMemory(t *testing.T) {
 	})
 }
 
-func TestUnreadResponsesCountAgainstOneSharePerIdentity(t *testing.T) {
-	runSimulated(t, func(t *testing.T, f *fixture) {
-		response, executedCount := newMessage(4<<20+256<<10), 0 // Its buffer has 8.5 MiB, of which it fills half.
-		testMethod.HandleInline(f.server, func(_ rpc.Peer, _ *message, reply func(*message, error)) {
-			executedCount++
-			reply(response, nil)
-		})
-		for index := range 100 {
-			host := fmt.Sprint("client", index)
-			connected := &fixture{address: f.address, pool: newPool(t, f.net.NewHost(host, clientPeer))}
-			_ = connected.call(t.Context(), echoMethod, 1)
-			f.net.PartitionOneWay([]string{"server"}, []string{host})
-			connected.start(testMethod, 1, 0)
-			synctest.Wait()
-		}
-		require.InDelta(t, 768/8.5, executedCount, 1)
-		require.NoError(t, f.connect(t, "other", otherPeer).call(t.Context(), testMethod, 1))
-	})
-}
-
 func TestUnknownAndDuplicateFieldsAreRefused(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		for expected, encoded := range map[string][]byte{

@@ -30,3 +30,24 @@ func TestOneIdentityCannotTakeEveryConnection(t *testing.T) {
 	}
 	require.Less(t, len(table.accounts), 4, "idle accounts are removed")
 }
+
+func TestUnreadResponsesCountAgainstOneSharePerIdentity(t *testing.T) {
+	table := newAccountTable()
+	// fillConn opens a connection, and queues responses of 1 MiB until one is refused.
+	fillConn := func(name string) (responseCount int) {
+		c := &serverConn{peer: Peer{Role: RoleClient, Name: name}}
+		c.account, _ = table.addConn(c.peer, maxServerConns)
+		c.sender.initialize(&c.account.queuedBytes)
+		for ; c.checkSendQueue() == nil; responseCount++ {
+			c.sender.addQueuedBytes(1 << 20)
+		}
+		return responseCount
+	}
+	var counts []int
+	for count := fillConn("first"); count > 0; count = fillConn("first") {
+		counts = append(counts, count)
+	}
+	require.Equal(t, []int{128, 128, 128, 128, 65, 1, 1}, counts[:7], "past the backlog, each connection gets one response")
+	require.EqualValues(t, 769<<20, table.totalsByRole[RoleClient].queuedBytes.Load())
+	require.Equal(t, 1, fillConn("second"))
+}

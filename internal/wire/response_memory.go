@@ -7,6 +7,8 @@ import "github.com/blindfs/blindfs/internal/format"
 const (
 	// pageMemory covers a page of any listing, encoded and decoded.
 	pageMemory = 6 << 20
+	// lockTableMemory covers the largest lock table.
+	lockTableMemory = 4 << 20
 	// entryMemory covers an extent and the growth of its list.
 	entryMemory = 256
 	// viewMemory covers an inode with the largest attributes, and extendedViewMemory adds the extended ones.
@@ -47,6 +49,22 @@ func (r *GetInodeRequest) EstimateResponseMemory() int64 {
 // EstimateResponseMemory implements rpc.ResponseEstimator.
 func (r *ResolveNamesRequest) EstimateResponseMemory() int64 {
 	return int64(min(len(r.Steps), MaxResolveSteps)) * viewMemory
+}
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (r *ReadLocksRequest) EstimateResponseMemory() int64 {
+	if r.WaitSession != 0 {
+		return 0
+	}
+	return lockTableMemory
+}
+
+// EstimateResponseMemory implements rpc.ResponseEstimator. Only an acquisition can be refused with the table.
+func (r *UpdateLocksRequest) EstimateResponseMemory() int64 {
+	if r.Release {
+		return 0
+	}
+	return lockTableMemory
 }
 
 // EstimateResponseMemory implements rpc.ResponseEstimator.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/fairshare"
 	"github.com/blindfs/blindfs/internal/kv"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/wire"
@@ -44,9 +45,11 @@ func listSessionsAfter(reader kv.Reader, afterID uint64) (ids []uint64) {
 }
 
 func applyOpenSession(tx kv.Writer, owner string) (id uint64, err error) {
-	if sessionCount.get(tx) >= MaxSessions {
-		return 0, errcode.New(errcode.Overloaded, "open session: the limit of %d live sessions is reached", MaxSessions)
+	owned, total := getOwnedSessionCount(tx, owner), int64(sessionCount.get(tx))
+	if !fairshare.Allows(owned+1, total+1, MaxSessions) {
+		return 0, errcode.New(errcode.Overloaded, "open session: client %q has %d of the %d live sessions, which is its share of the limit of %d", owner, owned, total, MaxSessions)
 	}
+	addOwnedSessions(tx, owner, 1)
 	id = highestSessionID.add(tx, 1)
 	tx.Set(encodeIDKey(prefixSession, id), []byte(owner))
 	sessionCount.add(tx, 1)
@@ -56,7 +59,9 @@ func applyOpenSession(tx kv.Writer, owner string) (id uint64, err error) {
 
 func applyEndSessions(tx kv.Writer, ids []uint64) {
 	for _, id := range ids {
-		if key := encodeIDKey(prefixSession, id); tx.Get(key) != nil {
+		key := encodeIDKey(prefixSession, id)
+		if owner := tx.Get(key); owner != nil {
+			addOwnedSessions(tx, string(owner), -1)
 			tx.Delete(key)
 			sessionCount.add(tx, -1)
 			sessionsVersion.add(tx, 1)

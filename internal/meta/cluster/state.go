@@ -11,15 +11,16 @@ import (
 
 // Key prefixes. Integers are big-endian.
 const (
-	prefixCounter    = 1 // counter -> uint64
-	prefixSession    = 2 // session ID -> the owner's certificate name
-	prefixVolume     = 3 // volume name -> wire.Volume, without its keyring
-	prefixVolumeName = 4 // volume ID -> volume name, empty once it is deleted
-	prefixPlacement  = 5 // -> wire.PlacementMap
-	prefixQuota      = 6 // volume ID -> limit in blocks
-	prefixRestore    = 7 // volume ID -> the ID of the backup that it is or was restored from
-	prefixAuditEntry = 8 // sequence -> wire.AuditEntry
-	prefixDowntimes  = 9 // -> wire.Downtimes
+	prefixCounter      = 1  // counter -> uint64
+	prefixSession      = 2  // session ID -> the owner's certificate name
+	prefixVolume       = 3  // volume name -> wire.Volume, without its keyring
+	prefixVolumeName   = 4  // volume ID -> volume name, empty once it is deleted
+	prefixPlacement    = 5  // -> wire.PlacementMap
+	prefixQuota        = 6  // volume ID -> limit in blocks
+	prefixRestore      = 7  // volume ID -> the ID of the backup that it is or was restored from
+	prefixAuditEntry   = 8  // sequence -> wire.AuditEntry
+	prefixDowntimes    = 9  // -> wire.Downtimes
+	prefixSessionOwner = 10 // certificate name -> the number of its live sessions
 
 	prefixKeyringRecord    = 16 // volume ID, epoch -> signed wire.KeyringRecord
 	prefixApproval         = 17 // volume ID, device key -> signed wire.Approval

@@ -42,6 +42,10 @@ func (b *Batch) Pin(request *wire.PinRequest) (*wire.FileState, error) {
 	if len(generations) >= maxPinCount {
 		return nil, errcode.New(errcode.Overloaded, "file %s has %d pins, which is the limit", key.File, len(generations))
 	}
+	if err := session.CheckUsage(b.tx, request.Volume, session.RecordBytes); err != nil {
+		return nil, err
+	}
+	session.AddUsage(b.tx, request.Volume, session.RecordBytes)
 	e.setPinnedGenerations(append(generations, state.Generation))
 	e.save()
 	b.tx.Set(makePinKey(operation.Session, key, operation.Sequence), wire.MustMarshal(state))
@@ -60,6 +64,7 @@ func (b *Batch) Unpin(request *wire.UnpinRequest) error {
 		return nil
 	}
 	b.tx.Delete(makePinKey(request.Pin.Session, key, request.Pin.Sequence))
+	session.AddUsage(b.tx, request.Volume, -session.RecordBytes)
 	e := b.editFile(key)
 	generations := e.getPinnedGenerations()
 	if index, found := slices.BinarySearch(generations, pinned.Generation); found {

@@ -13,7 +13,7 @@
 //
 //	0x20               the highest version
 //	0x21 file          wire.LockTable
-//	0x22 session file  the session has a record in that table
+//	0x22 session file  the sequence of the session's record in that table
 package lock
 
 import (
@@ -49,6 +49,19 @@ func makeSessionKey(id uint64, file []byte) []byte {
 func GetTable(reader kv.Reader, file []byte) (*wire.LockTable, error) {
 	table := new(wire.LockTable)
 	return table, table.UnmarshalVTUnsafe(reader.Get(makeTableKey(file)))
+}
+
+// HasRecord reports whether a session's record on a file has sequence. It does not read the table.
+func HasRecord(reader kv.Reader, file []byte, sessionID, sequence uint64) bool {
+	return slices.Equal(reader.Get(makeSessionKey(sessionID, file)), binary.BigEndian.AppendUint64(nil, sequence))
+}
+
+// getUsage returns what a record, which may be nil, counts against session.MaxUsageBytes.
+func getUsage(record *wire.LockRecord) int64 {
+	if record == nil {
+		return 0
+	}
+	return session.RecordBytes + int64(len(record.SealedLocks))
 }
 
 // FindRecord returns the record of a session, or nil.
@@ -113,23 +126,32 @@ func storeRecord(tx kv.Writer, file []byte, table *wire.LockTable, request *wire
 		return deleteRecord(tx, file, table, id)
 	}
 	record := FindRecord(table, id)
+	previousUsage := getUsage(record)
 	if record == nil {
 		record = &wire.LockRecord{Session: id}
 		table.Records = append(table.Records, record)
 	}
-	isGrowing := len(request.SealedLocks) > len(record.SealedLocks)
 	record.Sequence, record.SealedLocks = request.Operation.Sequence, request.SealedLocks
-	if size := table.SizeVT(); isGrowing && size > maxTableBytes {
+	growth := getUsage(record) - previousUsage
+	if size := table.SizeVT(); growth > 0 && size > maxTableBytes {
 		return errcode.New(errcode.TooLarge, "lock table would have %d bytes, expected at most %d", size, maxTableBytes)
 	}
+	if err := session.CheckUsage(tx, request.Volume, growth); err != nil {
+		return err
+	}
+	session.AddUsage(tx, request.Volume, growth)
 	if !request.Release || record.Version == 0 {
 		record.Version = incrementVersion(tx)
 	}
-	tx.Set(makeSessionKey(id, file), []byte{})
+	tx.Set(makeSessionKey(id, file), binary.BigEndian.AppendUint64(nil, record.Sequence))
 	return storeTable(tx, file, table)
 }
 
 func deleteRecord(tx kv.Writer, file []byte, table *wire.LockTable, sessionID uint64) error {
+	if record := FindRecord(table, sessionID); record != nil {
+		// An encoded content.FileKey starts with the volume.
+		session.AddUsage(tx, binary.BigEndian.Uint64(file), -getUsage(record))
+	}
 	table.Records = slices.DeleteFunc(table.Records, func(record *wire.LockRecord) bool { return record.Session == sessionID })
 	tx.Delete(makeSessionKey(sessionID, file))
 	return storeTable(tx, file, table)

@@ -176,6 +176,11 @@ func (s *testShard) checkInvariants(t *testing.T) {
 			}
 		}
 	}
+	var holdCount int64
+	for _, c := range expected {
+		holdCount += int64(c.holds)
+	}
+	require.Equal(t, holdCount*session.RecordBytes, session.GetUsage(s, testVolume))
 	for target, c := range expected {
 		tree := treeReader{s, target.volume}
 		inode := tree.findInode(target.file)
@@ -252,6 +257,16 @@ func TestDuplicateRepeatsOutcome(t *testing.T) {
 	require.NoError(t, second.err)
 	require.Equal(t, wire.MustMarshal(first.view), wire.MustMarshal(second.view))
 	require.Equal(t, before, s.records)
+}
+
+func TestHoldsStopAtTheShareOfTheirVolume(t *testing.T) {
+	s := newTestShard()
+	require.NoError(t, s.applyChange(makeCreate(2, wire.Inode_FILE, makeKey(1, 'a'))))
+	session.AddUsage(s, testVolume, session.MaxUsageBytes/4*3-session.RecordBytes)
+	require.NoError(t, s.applyCommand(encodeHold(makeID(2), 1, false)).err)
+	require.ErrorIs(t, s.applyCommand(encodeHold(makeID(2), 2, false)).err, errcode.TooLarge)
+	require.NoError(t, s.applyCommand(encodeHold(makeID(2), 1, true)).err)
+	require.NoError(t, s.applyCommand(encodeHold(makeID(2), 2, false)).err)
 }
 
 func TestExpiredSessionCannotCreateOrHold(t *testing.T) {

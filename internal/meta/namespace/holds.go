@@ -33,17 +33,19 @@ func decodeHold(key []byte) hold {
 func setHold(tx kv.Writer, h hold, held bool) {
 	key := h.encodeKey()
 	inode := treeReader{tx, h.target.volume}.findInode(h.target.file)
-	if inode == nil && !held {
-		tx.Delete(key) // The hold has outlived its volume.
-	}
-	if inode == nil || held == (tx.Get(key) != nil) {
+	if held == (tx.Get(key) != nil) || held && inode == nil {
 		return
 	}
 	if held {
 		tx.Set(key, nil)
+		session.AddUsage(tx, uint64(h.target.volume), session.RecordBytes)
 		inode.HoldCount++
 	} else {
 		tx.Delete(key)
+		session.AddUsage(tx, uint64(h.target.volume), -session.RecordBytes)
+		if inode == nil {
+			return // The hold has outlived its volume.
+		}
 		inode.HoldCount--
 	}
 	storeInode(tx, h.target, inode)
@@ -56,11 +58,19 @@ func updateHolds(tx kv.Writer, request *wire.UpdateHoldsRequest) error {
 	if session.IsExpired(tx, request.Session) {
 		return errcode.New(errcode.SessionExpired, "session %d", request.Session)
 	}
+	// Releases apply even at the limit, or the usage could never fall.
+	var refusal error
 	for _, update := range request.Holds {
+		if !update.Release {
+			if err := session.CheckUsage(tx, request.Volume, session.RecordBytes); err != nil {
+				refusal = err
+				continue
+			}
+		}
 		target := address{format.VolumeID(request.Volume), format.FileID(update.File)}
 		setHold(tx, hold{request.Session, target, update.Token}, !update.Release)
 	}
-	return nil
+	return refusal
 }
 
 // releaseSessionHolds releases a batch of the holds of an expired session.

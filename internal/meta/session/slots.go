@@ -12,6 +12,7 @@
 //	0x02 session slot sequence, nonce, state and result of the slot's last operation
 //	0x03 session      the session has slots
 //	0x04 session      the session has expired and awaits Forget
+//	0x05 volume       the size of its pins, holds and lock records; without a volume, their sum
 package session
 
 import (
@@ -28,6 +29,7 @@ const (
 	prefixSlot
 	prefixActive
 	prefixExpired
+	prefixUsage
 )
 
 // State is what a shard knows about an operation. Every state but Pending is finished.
