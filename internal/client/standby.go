@@ -42,8 +42,8 @@ func (t *transaction) runStandby(ctx context.Context, session, heldLease uint64)
 	if t.operation, err = client.newOperation(ctx, t.file.shard, session); err != nil {
 		return
 	}
-	// The duration of the last commit is left out, because the leader measures it.
-	request := t.newSubmission(client.meta.GetRoundTrip())
+	// The client's other estimates include the time that its batches take.
+	request := t.newSubmission(client.meta.GetShortestRoundTrip())
 	request.StandbyLease = heldLease
 	reply, err := callGroup(ctx, client, t.file.shard, wire.Submit, request)
 	if err != nil || reply.Grant == nil {

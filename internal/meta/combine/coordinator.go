@@ -119,11 +119,7 @@ func (c *Coordinator) Submit(ctx context.Context, request *wire.SubmitRequest) (
 	default:
 	}
 
-	timeout := progressInterval
-	if request.StandbyLease != 0 {
-		timeout = standbyTimeout
-	}
-	timer := time.NewTimer(timeout)
+	timer := time.NewTimer(progressInterval)
 	defer timer.Stop()
 	select {
 	case <-e.answered:

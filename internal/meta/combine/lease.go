@@ -136,6 +136,7 @@ func (q *queue) endLease(ended *lease, isCommitted bool) {
 	}
 	q.waiting = append(ended.batch, q.waiting...)
 	q.dispatchBatch()
+	q.scheduleStandbyTimeout()
 }
 
 // recordCommit adapts the queue to the speed of a lease that has committed.

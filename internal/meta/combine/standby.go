@@ -6,12 +6,20 @@ import (
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
-// standbyTimeout is how long an offer to combine waits for a batch.
-const standbyTimeout = 500 * time.Millisecond
+const (
+	// standbyTimeout is how long an offer to combine outlasts the lease under which it was made.
+	standbyTimeout = 250 * time.Millisecond
+	// maxSlowStartRoundTrips is twice the round trips that the largest batch takes on a new connection.
+	maxSlowStartRoundTrips = 32
+)
 
 // addStandby records a combiner's offer to take the next batch too. A grant is 4 KiB or more per operation,
-// which takes a connection in TCP slow start several round trips, and the last combiner's only one.
+// so it takes several round trips on a connection in TCP slow start, and one on the last combiner's.
 func (q *queue) addStandby(request *wire.SubmitRequest) *entry {
+	if q.standby != nil && q.standby.hasOperation(request.Queued.Operation) {
+		q.standby.waiterCount++
+		return q.standby
+	}
 	offer := newEntry(request)
 	if q.lease == nil || q.lease.id != request.StandbyLease {
 		offer.answer(&wire.SubmitResponse{}, nil)
@@ -23,9 +31,22 @@ func (q *queue) addStandby(request *wire.SubmitRequest) *entry {
 }
 
 // isStandbyFaster reports whether there is a standby, and rival is not much nearer. The duration of the last
-// batch counts too, because the standby's own estimate lags behind a link that has just become slow.
+// batch counts too, because the standby reports its shortest round trip, and its link may have become slow.
 func (q *queue) isStandbyFaster(rival *entry) bool {
-	return q.standby != nil && rival.getRoundTrip() >= max(q.standby.getRoundTrip()/2, q.batchDuration/8)
+	return q.standby != nil && rival.getRoundTrip() >= max(q.standby.getRoundTrip()/2, q.batchDuration/maxSlowStartRoundTrips)
+}
+
+// scheduleStandbyTimeout declines the current offer, if any, unless it gets a batch within standbyTimeout.
+func (q *queue) scheduleStandbyTimeout() {
+	if offer := q.standby; offer != nil {
+		time.AfterFunc(standbyTimeout, func() {
+			q.coordinator.updateQueue(q.key, false, func(q *queue) {
+				if q.standby == offer {
+					q.declineStandby()
+				}
+			})
+		})
+	}
 }
 
 func (q *queue) declineStandby() {
