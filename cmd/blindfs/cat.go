@@ -13,6 +13,7 @@ func newCatCommand(app *application) *cobra.Command {
 		Short:   "Print bytes from one generation of a file",
 		Example: "  blindfs cat --offset 1MiB --length 100 /mail/inbox",
 		Args:    cobra.MinimumNArgs(1),
+		PreRun:  limitInterruptDelay,
 		RunE: app.withLocations(func(command *cobra.Command, source location) error {
 			if !command.Flags().Changed("length") {
 				length = format.MaxFileSize

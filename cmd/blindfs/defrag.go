@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path"
 
 	"github.com/spf13/cobra"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/transfer"
 )
 
 func newDefragCommand(app *application) *cobra.Command {
@@ -46,7 +46,7 @@ func defragmentTree(ctx context.Context, volume *blindfs.Volume, root string, mo
 		return 0, err
 	}
 	for _, entry := range entries {
-		count, err := defragmentTree(ctx, volume, path.Join(root, entry.Name()), entry.Type())
+		count, err := defragmentTree(ctx, volume, transfer.JoinPath(root, entry.Name()), entry.Type())
 		if removedCount += count; err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return removedCount, err
 		}

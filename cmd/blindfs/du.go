@@ -5,18 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/transfer"
 )
 
 // usageReport is the total of the regular files at or below a path.
 type usageReport struct {
 	Path           string `json:"path"`
+	RawPath        []byte `json:"path_base64,omitempty"` // set if Path is not valid UTF-8
 	Size           uint64 `json:"size"`
 	AllocatedBytes uint64 `json:"allocated_bytes"`
 	FileCount      uint64 `json:"file_count"`
@@ -38,6 +39,7 @@ func newDuCommand(app *application) *cobra.Command {
 		Long: `Du prints the allocated space, the sum of the file lengths and the path of each directory. Allocated
 space counts one copy of each 4 KiB block, without holes. Hard links count once per argument.`,
 		Example: "  blindfs du /mail\n  blindfs du -s --json legal:/",
+		PreRun:  limitInterruptDelay,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) == 0 {
 				arguments = []string{"/"}
@@ -83,7 +85,7 @@ space counts one copy of each 4 KiB block, without holes. Hard links count once 
 }
 
 func (c *usageCounter) measureTree(ctx context.Context, root string, info fs.FileInfo) (usageReport, error) {
-	total := usageReport{Path: root}
+	total := usageReport{Path: root, RawPath: getRawName(root)}
 	if attributes := info.Sys().(*blindfs.Attributes); info.Mode().IsRegular() && !c.countedLinks[attributes.ID] {
 		if attributes.LinkCount > 1 {
 			c.countedLinks[attributes.ID] = true
@@ -102,7 +104,7 @@ func (c *usageCounter) measureTree(ctx context.Context, root string, info fs.Fil
 		if err != nil {
 			return total, err
 		}
-		child, err := c.measureTree(ctx, path.Join(root, entry.Name()), info)
+		child, err := c.measureTree(ctx, transfer.JoinPath(root, entry.Name()), info)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue // The directory was removed after the listing.
 		} else if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/transfer"
 )
 
@@ -19,7 +20,8 @@ func newGetCommand(app *application) *cobra.Command {
 		Example: `  blindfs get /report.pdf report.pdf
   blindfs get -r /photos photos
   blindfs get backups:/src.tar - | tar -x`,
-		Args: cobra.ExactArgs(2),
+		Args:   cobra.ExactArgs(2),
+		PreRun: limitInterruptDelay,
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 			ctx, localPath := command.Context(), arguments[1]
 			source, err := c.openLocation(ctx, arguments[0])
@@ -30,13 +32,19 @@ func newGetCommand(app *application) *cobra.Command {
 				_, err := source.volume.Get(ctx, source.path, command.OutOrStdout())
 				return err
 			}
-			if info, err := os.Stat(localPath); err == nil && info.IsDir() {
+			if localPath == "" {
+				return errcode.New(errcode.InvalidArgument, "LOCAL is empty, expected a path or -")
+			}
+			endsInSlash := os.IsPathSeparator(localPath[len(localPath)-1])
+			if info, err := os.Stat(localPath); err != nil && endsInSlash {
+				return err
+			} else if err == nil && info.IsDir() {
 				isDirectory, err := source.isDirectory(ctx)
 				if err != nil {
 					return err
 				}
-				if !isDirectory || os.IsPathSeparator(localPath[len(localPath)-1]) {
-					localPath = filepath.Join(localPath, getEntryName(source.path))
+				if !isDirectory || endsInSlash {
+					localPath = transfer.JoinPath(filepath.ToSlash(localPath), getEntryName(source.path))
 				}
 			}
 			defer showProgress(command.ErrOrStderr(), &options)()

@@ -7,11 +7,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"path"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"github.com/blindfs/blindfs/internal/transfer"
 )
 
 // lister prints the listings of one ls command.
@@ -32,6 +33,7 @@ func newLsCommand(app *application) *cobra.Command {
 		Use:     "ls [-alRd] [PATH...]",
 		Short:   "List directories",
 		Example: "  blindfs ls -l /\n  blindfs ls -R --json legal:/contracts",
+		PreRun:  limitInterruptDelay,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) == 0 {
 				arguments = []string{"/"}
@@ -83,7 +85,7 @@ func (l *lister) listDirectory(ctx context.Context, directory location) error {
 	var reports []fileReport
 	var subdirectories []string
 	for _, entry := range entries {
-		name, entryPath := entry.Name(), path.Join(directory.path, entry.Name())
+		name, entryPath := entry.Name(), transfer.JoinPath(directory.path, entry.Name())
 		if strings.HasPrefix(name, ".") && !l.showsAll {
 			continue
 		}

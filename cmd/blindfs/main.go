@@ -11,6 +11,7 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -52,13 +53,25 @@ func runMain() int {
 		fmt.Fprintf(os.Stderr, "%s: interrupted\n", command.CommandPath())
 		return exitInterrupted
 	case !hasStarted:
-		fmt.Fprintf(os.Stderr, "%s: %s\nRun '%[1]s --help' for usage.\n", command.CommandPath(), strings.TrimSpace(err.Error()))
+		lines := strings.Split(strings.ReplaceAll(strings.TrimSpace(err.Error()), "\t", "  "), "\n")
+		for index, line := range lines {
+			lines[index] = escapeText(line) // A shell's wildcard can pass any file name as a flag.
+		}
+		fmt.Fprintf(os.Stderr, "%s: %s\nRun '%[1]s --help' for usage.\n", command.CommandPath(), strings.Join(lines, "\n"))
 		return exitUsage
 	}
 	for _, cause := range splitErrors(err) {
 		fmt.Fprintf(os.Stderr, "%s: %s\n", command.CommandPath(), escapeText(cause.Error()))
 	}
 	return getExitCode(err)
+}
+
+// limitInterruptDelay is the PreRun of a command that can block on a pipe, which no context interrupts.
+func limitInterruptDelay(command *cobra.Command, _ []string) {
+	context.AfterFunc(command.Context(), func() {
+		time.Sleep(2 * time.Second)
+		os.Exit(exitInterrupted)
+	})
 }
 
 // splitErrors undoes errors.Join.

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/transfer"
 )
 
 func newMvCommand(app *application) *cobra.Command {
@@ -47,7 +48,7 @@ func moveFile(ctx context.Context, c *connection, argument string, target locati
 			source.volumeName, target.volumeName)
 	}
 	if isDirectory {
-		target.path = path.Join(target.path, path.Base(source.path))
+		target.path = transfer.JoinPath(target.path, path.Base(source.path))
 	}
 	return source.volume.Rename(ctx, source.path, target.path)
 }

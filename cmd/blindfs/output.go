@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"golang.org/x/term"
@@ -48,10 +49,32 @@ func newNameFormatter(output io.Writer) func(string) string {
 	}
 }
 
+// printJSON also escapes the control characters that package json leaves for a terminal to interpret.
 func printJSON(output io.Writer, value any) error {
-	encoder := json.NewEncoder(output)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
+	encoded, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	escaped := make([]byte, 0, len(encoded)+1)
+	for _, character := range string(encoded) {
+		if character == '\n' || strconv.IsGraphic(character) {
+			escaped = utf8.AppendRune(escaped, character)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, character) {
+			escaped = fmt.Appendf(escaped, `\u%04x`, unit)
+		}
+	}
+	_, err = output.Write(append(escaped, '\n'))
+	return err
+}
+
+// getRawName returns name if JSON cannot hold it as a string, and otherwise nil.
+func getRawName(name string) []byte {
+	if utf8.ValidString(name) {
+		return nil
+	}
+	return []byte(name)
 }
 
 // newTable returns a writer that aligns tab-separated columns when it is flushed.

@@ -28,17 +28,20 @@ func showStatusLine(output io.Writer, describe func() string) (stop func()) {
 	if !isTerminal(output) {
 		return func() {}
 	}
-	const clearLine = "\r\x1b[K"
+	// Spaces erase the previous text, because a Windows console prints escape sequences by default.
+	width := 0
 	stopped := make(chan struct{})
 	var group sync.WaitGroup
 	group.Go(func() {
 		for ticks := time.Tick(200 * time.Millisecond); ; {
 			select {
 			case <-stopped:
-				fmt.Fprint(output, clearLine)
+				fmt.Fprintf(output, "\r%*s\r", width, "")
 				return
 			case <-ticks:
-				fmt.Fprint(output, clearLine, describe())
+				line := describe()
+				width = max(width, len(line))
+				fmt.Fprintf(output, "\r%-*s", width, line)
 			}
 		}
 	})

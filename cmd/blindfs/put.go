@@ -33,7 +33,8 @@ func newPutCommand(app *application) *cobra.Command {
 		Example: `  blindfs put report.pdf /report.pdf
   blindfs put -r photos /photos
   tar -c src | blindfs put - backups:/src.tar`,
-		Args: cobra.ExactArgs(2),
+		Args:   cobra.ExactArgs(2),
+		PreRun: limitInterruptDelay,
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 			ctx, localPath := command.Context(), arguments[0]
 			target, err := c.openLocation(ctx, arguments[1])
@@ -53,7 +54,7 @@ func newPutCommand(app *application) *cobra.Command {
 				return err
 			}
 			if isDirectory && (!info.IsDir() || strings.HasSuffix(target.path, "/")) {
-				target.path = path.Join(target.path, getEntryName(filepath.ToSlash(localPath)))
+				target.path = transfer.JoinPath(target.path, getEntryName(filepath.ToSlash(localPath)))
 			}
 			defer showProgress(command.ErrOrStderr(), &options)()
 			return transfer.Put(ctx, target.volume, localPath, target.path, options)

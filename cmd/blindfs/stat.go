@@ -25,6 +25,9 @@ type fileReport struct {
 	ModifyTime time.Time `json:"modify_time"`
 	ChangeTime time.Time `json:"change_time"`
 	Target     string    `json:"target,omitempty"`
+	// RawName and RawTarget are set if the string is not valid UTF-8.
+	RawName   []byte `json:"name_base64,omitempty"`
+	RawTarget []byte `json:"target_base64,omitempty"`
 }
 
 // describeFile returns the report on the file at path, whose attributes are info.
@@ -44,6 +47,7 @@ func describeFile(ctx context.Context, volume *blindfs.Volume, path, name string
 		report.Type = "symlink"
 		report.Target, err = volume.Readlink(ctx, path)
 	}
+	report.RawName, report.RawTarget = getRawName(name), getRawName(report.Target)
 	return report, err
 }
 

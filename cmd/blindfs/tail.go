@@ -21,6 +21,7 @@ func newTailCommand(app *application) *cobra.Command {
 It follows the name through truncation, replacement and outages, and reports each on standard error.`,
 		Example: "  blindfs tail -n 100 /logs/build.log\n  blindfs tail -f /logs/build.log",
 		Args:    cobra.ExactArgs(1),
+		PreRun:  limitInterruptDelay,
 		RunE: app.withLocations(func(command *cobra.Command, source location) error {
 			if interval <= 0 {
 				return errcode.New(errcode.InvalidArgument, "--interval is %v, expected a positive duration", interval)

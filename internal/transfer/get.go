@@ -13,6 +13,8 @@ import (
 	"github.com/blindfs/blindfs/internal/format"
 )
 
+const temporaryPattern = ".blindfs-get-*"
+
 // Get copies path in volume to localPath.
 func Get(ctx context.Context, volume *blindfs.Volume, path, localPath string, options Options) error {
 	if resolved, err := filepath.EvalSymlinks(localPath); err == nil {
@@ -20,6 +22,10 @@ func Get(ctx context.Context, volume *blindfs.Volume, path, localPath string, op
 	}
 	c := &copier{Options: options, volume: volume, source: volume, destination: localFileSystem{}, getInodeKey: getVolumeInodeKey}
 	c.copyContent, c.getSourceVersion, c.getDestinationVersion = c.getFile, c.getVolumeVersion, getLocalVersion
+	c.getMode = fs.FileInfo.Mode
+	c.newNameCheck = func(directory string) func(string) error {
+		return (&aliasDetector{directory: directory, firstNames: map[string]string{}}).checkName
+	}
 	return c.run(ctx, path, localPath)
 }
 
@@ -34,8 +40,10 @@ func (c *copier) getFile(ctx context.Context, file item) (err error) {
 	if existing, err := os.Stat(file.destination); err == nil && !existing.Mode().IsRegular() {
 		return c.getIntoSpecialFile(ctx, file)
 	}
-	temporary, err := os.CreateTemp(filepath.Dir(file.destination), ".blindfs-get-*")
-	if err != nil {
+	temporary, err := os.CreateTemp(filepath.Dir(file.destination), temporaryPattern)
+	if pathError, ok := errors.AsType[*fs.PathError](err); ok {
+		return &fs.PathError{Op: "create", Path: file.destination, Err: pathError.Err}
+	} else if err != nil {
 		return err
 	}
 	defer func() {
@@ -45,13 +53,17 @@ func (c *copier) getFile(ctx context.Context, file item) (err error) {
 	}()
 	size, err := c.volume.Get(ctx, file.source, &sparseWriter{file: temporary, progress: c.Progress})
 	if err == nil {
-		err = errors.Join(temporary.Truncate(size), temporary.Chmod(file.getFileMode()))
+		// Without Sync, a power loss could leave zeros that a rerun skips as finished.
+		err = errors.Join(temporary.Truncate(size), temporary.Sync(), temporary.Chmod(file.info.Mode().Perm()))
 	}
 	if err := errors.Join(err, temporary.Close()); err != nil {
 		return err
 	}
 	if err := os.Chtimes(temporary.Name(), time.Time{}, file.info.ModTime()); err != nil {
 		return err
+	}
+	if isWindows {
+		_ = os.Chmod(file.destination, 0o600) // Windows does not replace a read-only file.
 	}
 	return os.Rename(temporary.Name(), file.destination)
 }

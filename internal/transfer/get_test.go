@@ -36,6 +36,21 @@ func TestSparseWriterKeepsContent(t *testing.T) {
 	}
 }
 
+func TestAliasesAreRefusedOnlyWhereTheyCollide(t *testing.T) {
+	for _, names := range [][2]string{{"Readme", "README"}, {"\u00e9", "e\u0301"}} {
+		directory := t.TempDir()
+		detector := &aliasDetector{directory: directory, firstNames: map[string]string{}}
+		require.NoError(t, detector.checkName(names[0]))
+		isRefused := detector.checkName(names[1]) != nil
+		for _, name := range names {
+			require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
+		}
+		entries, err := os.ReadDir(directory)
+		require.NoError(t, err)
+		require.Len(t, entries, map[bool]int{true: 1, false: 2}[isRefused])
+	}
+}
+
 func TestValidateName(t *testing.T) {
 	for _, name := range []string{"", ".", "..", "../a", "a/b", "/a"} {
 		require.Error(t, validateName(name), name)

@@ -5,14 +5,27 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
+	"strings"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/errcode"
 )
 
-// validateName rejects a name that would leave its directory on this operating system.
+const isWindows = runtime.GOOS == "windows"
+
+// getLocalPermissions returns the mode of a local file. Windows has no group or other bits, and package
+// os reports them as writable.
+func getLocalPermissions(info fs.FileInfo) fs.FileMode {
+	if isWindows {
+		return info.Mode() &^ 0o022
+	}
+	return info.Mode()
+}
+
+// validateName rejects a name that would leave its directory on this operating system, or be altered.
 func validateName(name string) error {
-	if !filepath.IsLocal(name) || filepath.Base(name) != name || name == "." {
+	if !filepath.IsLocal(name) || filepath.Base(name) != name || name == "." || isWindows && strings.TrimRight(name, ". ") != name {
 		return errcode.New(errcode.InvalidArgument, "name %q is not a valid local file name", name)
 	}
 	return nil
@@ -34,7 +47,8 @@ func (localFileSystem) ReadDir(_ context.Context, path string) ([]fs.DirEntry, e
 }
 
 func (localFileSystem) Readlink(_ context.Context, path string) (string, error) {
-	return os.Readlink(path)
+	target, err := os.Readlink(path)
+	return filepath.ToSlash(target), err
 }
 
 func (localFileSystem) Mkdir(_ context.Context, path string, permissions fs.FileMode) error {

@@ -2,7 +2,8 @@
 //
 // A copy keeps permissions, modification times, symbolic links, hard links and holes, but neither
 // owners nor a file's setuid and setgid bits. Each file appears at its destination atomically and
-// from one generation. A tree as a whole is not a snapshot.
+// from one generation. A tree as a whole is not a snapshot. An entry that cannot be copied is reported
+// at the end, and does not stop the others.
 package transfer
 
 import (
@@ -10,7 +11,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -69,8 +72,6 @@ type item struct {
 	info                fs.FileInfo // of the source
 }
 
-func (i item) getFileMode() fs.FileMode { return i.info.Mode().Perm() }
-
 type copier struct {
 	Options
 	volume              *blindfs.Volume
@@ -82,13 +83,23 @@ type copier struct {
 	getSourceVersion, getDestinationVersion func(ctx context.Context, path string) fileVersion
 	checkpoint                              *checkpoint // may be nil
 
-	files  *errgroup.Group
+	getMode func(fs.FileInfo) fs.FileMode // of a source file
+	// newNameCheck returns a function that vets each name to be created in a destination directory.
+	newNameCheck func(directory string) func(name string) error
+
+	tasks  *errgroup.Group
 	weight *semaphore.Weighted
 
-	firstLinks  map[any]string // the first destination of each inode
-	extraLinks  []item         // source is the first destination
+	linkGroups  map[any]*linkGroup // by inode
+	symlinks    []item
 	directories []item
-	unsupported []error
+	failures    failureList
+}
+
+// linkGroup is the names of one inode. The first is copied, and the others are linked to its copy.
+type linkGroup struct {
+	names    []item
+	isCopied bool
 }
 
 // run copies source, following it if it is a symbolic link.
@@ -108,32 +119,37 @@ func (c *copier) run(ctx context.Context, source, destination string) error {
 		return errcode.New(errcode.IsDirectory, "%s; pass -r to copy it with its contents", source)
 	}
 	c.checkpoint = openCheckpoint(c.CheckpointDirectory, source, destination)
-	var walkContext context.Context
-	c.files, walkContext = errgroup.WithContext(ctx)
-	c.weight, c.firstLinks = semaphore.NewWeighted(maxWeight), map[any]string{}
-	c.files.Go(func() error { return c.copyDirectory(walkContext, root, c.destination.Stat) })
-	err = c.files.Wait()
+	c.weight, c.linkGroups = semaphore.NewWeighted(maxWeight), map[any]*linkGroup{}
+	err = c.runPhase(ctx, func(ctx context.Context) error { return c.copyDirectory(ctx, root, c.destination.Stat) })
 	if c.checkpoint != nil {
 		c.checkpoint.close(err == nil)
 	}
-	if err != nil {
+	// Symbolic links follow all files, so that no file can be written through one.
+	if err == nil {
+		err = c.runPhase(ctx, c.copyLinks)
+	}
+	if err == nil {
+		err = c.finishDirectories(ctx)
+	}
+	return errors.Join(c.failures.getError(), err)
+}
+
+// runPhase calls start, and waits for the tasks that it starts.
+func (c *copier) runPhase(ctx context.Context, start func(context.Context) error) error {
+	c.tasks, ctx = errgroup.WithContext(ctx)
+	c.tasks.Go(func() error { return start(ctx) })
+	return c.tasks.Wait()
+}
+
+func (c *copier) startTask(ctx context.Context, weight int64, task func() error) error {
+	if err := c.weight.Acquire(ctx, weight); err != nil {
 		return err
 	}
-	for _, link := range c.extraLinks {
-		if err := c.replace(ctx, link.destination, func() error { return c.destination.Link(ctx, link.source, link.destination) }); err != nil {
-			return err
-		}
-	}
-	// Adding an entry changes a directory's time and needs write permission, so these come last.
-	for _, directory := range slices.Backward(c.directories) {
-		if err := c.destination.Chtimes(ctx, directory.destination, time.Time{}, directory.info.ModTime()); err != nil {
-			return err
-		}
-		if err := c.destination.Chmod(ctx, directory.destination, directory.info.Mode()&(fs.ModePerm|fs.ModeSetgid|fs.ModeSticky)); err != nil {
-			return err
-		}
-	}
-	return errors.Join(c.unsupported...)
+	c.tasks.Go(func() error {
+		defer c.weight.Release(weight)
+		return c.failures.recordUnlessFatal(ctx, task())
+	})
+	return nil
 }
 
 func (c *copier) copyDirectory(ctx context.Context, directory item, stat func(context.Context, string) (fs.FileInfo, error)) error {
@@ -155,47 +171,45 @@ func (c *copier) copyDirectory(ctx context.Context, directory item, stat func(co
 	if err != nil {
 		return err
 	}
+	checkName := c.newNameCheck(directory.destination)
 	for _, entry := range entries {
-		if err := validateName(entry.Name()); err != nil {
-			return err
+		child := item{source: JoinPath(directory.source, entry.Name()), destination: JoinPath(directory.destination, entry.Name())}
+		if err = checkName(entry.Name()); err != nil {
+			err = fmt.Errorf("skipped %s: %w", child.source, err)
+		} else if child.info, err = entry.Info(); err == nil {
+			err = c.copyEntry(ctx, child, isMerge)
 		}
-		child := item{source: directory.source + "/" + entry.Name(), destination: directory.destination + "/" + entry.Name()}
-		if child.info, err = entry.Info(); err != nil {
-			return err
-		}
-		if err := c.copyEntry(ctx, child, isMerge); err != nil {
+		if err := c.failures.recordUnlessFatal(ctx, err); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// copyEntry descends into a directory, and starts the copy of anything else.
+// JoinPath appends name to directory. Unlike path.Join it keeps "..", which may follow a symbolic link.
+func JoinPath(directory, name string) string { return strings.TrimSuffix(directory, "/") + "/" + name }
+
+// copyEntry descends into a directory, starts the copy of a file, and queues a link.
 func (c *copier) copyEntry(ctx context.Context, entry item, isMerge bool) error {
-	copyLeaf := c.copyFile
 	switch entry.info.Mode().Type() {
+	case 0:
 	case fs.ModeDir:
 		return c.copyDirectory(ctx, entry, c.destination.Lstat)
 	case fs.ModeSymlink:
-		copyLeaf = c.copySymlink
-	case 0:
-		if key := c.getInodeKey(entry.info); key != nil {
-			if first, ok := c.firstLinks[key]; ok {
-				c.extraLinks = append(c.extraLinks, item{source: first, destination: entry.destination})
-				return nil
-			}
-			c.firstLinks[key] = entry.destination
-		}
-	default:
-		c.unsupported = append(c.unsupported, fmt.Errorf("skipped %s, a special file with mode %v", entry.source, entry.info.Mode()))
+		c.symlinks = append(c.symlinks, entry)
 		return nil
+	default:
+		return fmt.Errorf("skipped %s, a special file with mode %v", entry.source, entry.info.Mode())
 	}
-	weight := min(1+entry.info.Size()>>20, maxFileWeight)
-	if err := c.weight.Acquire(ctx, weight); err != nil {
-		return err
+	group := &linkGroup{names: []item{entry}}
+	if key := c.getInodeKey(entry.info); key != nil {
+		if known, ok := c.linkGroups[key]; ok {
+			known.names = append(known.names, entry)
+			return nil
+		}
+		c.linkGroups[key] = group
 	}
-	c.files.Go(func() error {
-		defer c.weight.Release(weight)
+	return c.startTask(ctx, min(1+entry.info.Size()>>20, maxFileWeight), func() error {
 		// A file within a tree replaces a link or special file, and is never written through it.
 		if isMerge {
 			if existing, err := c.destination.Lstat(ctx, entry.destination); err == nil && !existing.IsDir() && !existing.Mode().IsRegular() {
@@ -204,8 +218,39 @@ func (c *copier) copyEntry(ctx context.Context, entry item, isMerge bool) error 
 				}
 			}
 		}
-		return copyLeaf(ctx, entry)
+		err := c.copyFile(ctx, entry)
+		group.isCopied = err == nil
+		return err
 	})
+}
+
+func (c *copier) copyLinks(ctx context.Context) error {
+	for _, group := range c.linkGroups {
+		for _, link := range group.names[1:] {
+			if err := c.startTask(ctx, 1, func() error { return c.copyHardLink(ctx, group, link) }); err != nil {
+				return err
+			}
+		}
+	}
+	for _, link := range c.symlinks {
+		if err := c.startTask(ctx, 1, func() error { return c.copySymlink(ctx, link) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// finishDirectories comes last, because adding an entry changes a directory's time and needs write permission.
+func (c *copier) finishDirectories(ctx context.Context) error {
+	for _, directory := range slices.Backward(c.directories) {
+		err := c.destination.Chtimes(ctx, directory.destination, time.Time{}, directory.info.ModTime())
+		if err == nil {
+			err = c.destination.Chmod(ctx, directory.destination, c.getMode(directory.info)&(fs.ModePerm|fs.ModeSetgid|fs.ModeSticky))
+		}
+		if err := c.failures.recordUnlessFatal(ctx, err); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -224,10 +269,26 @@ func (c *copier) copyFile(ctx context.Context, file item) error {
 	return c.copyContent(ctx, file)
 }
 
+func (c *copier) copyHardLink(ctx context.Context, group *linkGroup, link item) error {
+	first := group.names[0]
+	if !group.isCopied {
+		return fmt.Errorf("skipped %s, a hard link to %s", link.source, first.source)
+	}
+	if existing, err := c.destination.Lstat(ctx, link.destination); err == nil {
+		if copied, err := c.destination.Lstat(ctx, first.destination); err == nil && (os.SameFile(existing, copied) || blindfs.SameFile(existing, copied)) {
+			return nil
+		}
+	}
+	return c.replace(ctx, link.destination, func() error { return c.destination.Link(ctx, first.destination, link.destination) })
+}
+
 func (c *copier) copySymlink(ctx context.Context, link item) error {
 	target, err := c.source.Readlink(ctx, link.source)
 	if err != nil {
 		return err
+	}
+	if existing, err := c.destination.Readlink(ctx, link.destination); err == nil && existing == target {
+		return nil
 	}
 	return c.replace(ctx, link.destination, func() error { return c.destination.Symlink(ctx, target, link.destination) })
 }

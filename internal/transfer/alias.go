@@ -1,0 +1,44 @@
+package transfer
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+)
+
+// aliasDetector finds names that a local directory would take for the same entry, because its file
+// system ignores case or Unicode normalization. One file would silently replace the other.
+type aliasDetector struct {
+	directory string
+	// firstNames maps a folded name to the first name that had it.
+	firstNames map[string]string
+}
+
+// checkName fails if name cannot be created beside the names of earlier calls.
+func (d *aliasDetector) checkName(name string) error {
+	if err := validateName(name); err != nil {
+		return err
+	}
+	folded := cases.Fold().String(norm.NFD.String(strings.ToUpper(name)))
+	first, isCandidate := d.firstNames[folded]
+	if !isCandidate {
+		d.firstNames[folded] = name
+		return nil
+	}
+	probe, err := os.MkdirTemp(d.directory, temporaryPattern)
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(probe)
+	if err := os.Mkdir(filepath.Join(probe, first), 0o700); err != nil {
+		return err
+	}
+	if _, err := os.Lstat(filepath.Join(probe, name)); err == nil {
+		return fmt.Errorf("the local file system takes name %q for %q", name, first)
+	}
+	return nil
+}
