@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -42,36 +41,6 @@ type file struct {
 	lastState atomic.Pointer[fileState]
 	// isShared is set while other writers seem active, so cached blocks are probably stale.
 	isShared atomic.Bool
-}
-
-// fileKeys are a file's keys up to an epoch.
-type fileKeys struct {
-	*seal.FileKeys
-	epoch uint32
-}
-
-// getKeys returns the file's keys under the newest keyring that the volume has loaded.
-func (f *file) getKeys() *fileKeys {
-	volumeKeys, keys := f.volume.keys.Load(), f.keys.Load()
-	if keys == nil || keys.epoch != volumeKeys.Epoch() {
-		keys = &fileKeys{FileKeys: volumeKeys.File(f.id), epoch: volumeKeys.Epoch()}
-		f.keys.Store(keys)
-	}
-	return keys
-}
-
-// useKeys calls use, and again with a reloaded keyring for as long as it reports StaleKeyEpoch.
-func (f *file) useKeys(ctx context.Context, use func(*seal.FileKeys) error) error {
-	for {
-		keys := f.getKeys()
-		err := use(keys.FileKeys)
-		if !errors.Is(err, errcode.StaleKeyEpoch) {
-			return err
-		}
-		if err := f.volume.loadKeys(ctx, keys.epoch+1); err != nil {
-			return err
-		}
-	}
 }
 
 func (f *file) getBlockKey(index uint64) blockKey {
@@ -130,8 +99,4 @@ func (v *Volume) openState(ctx context.Context, id format.FileID, sealed *wire.F
 		return ContentInfo{}, err
 	}
 	return state.ContentInfo, nil
-}
-
-func (v *Volume) useKeys(ctx context.Context, id format.FileID, use func(*seal.FileKeys) error) error {
-	return v.getFile(id).useKeys(ctx, use)
 }

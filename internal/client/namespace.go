@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/blindfs/blindfs/internal/errcode"
@@ -62,15 +64,21 @@ func (v *Volume) verifyEntry(ctx context.Context, requested entryName, view *wir
 // again if the keys turn out to be retired.
 func (v *Volume) changeNamespace(ctx context.Context, build func(context.Context, *seal.Keys, *wire.ChangeNamespaceRequest) error) (reply *wire.InodeView, err error) {
 	err = v.client.RunOperation(ctx, v.shard, func(ctx context.Context, operation *wire.OperationID) error {
-		// Only the reload of useKeys is needed, because a change uses the keys of several inodes.
-		return v.useKeys(ctx, format.RootID, func(*seal.FileKeys) (err error) {
+		var refusal error
+		err := v.retryStaleKeys(ctx, func() error {
 			keys := v.keys.Load()
 			request := &wire.ChangeNamespaceRequest{Volume: uint64(v.id), Operation: operation, KeyEpoch: keys.Epoch()}
-			if err = build(ctx, keys, request); err == nil {
-				reply, err = metaclient.Call(ctx, v.client.meta, v.shard, wire.ChangeNamespace, request)
+			if err := build(ctx, keys, request); err != nil {
+				return err
 			}
-			return err
+			reply, refusal = metaclient.Call(ctx, v.client.meta, v.shard, wire.ChangeNamespace, request)
+			return refusal
 		})
+		if errors.Is(refusal, errcode.StaleKeyEpoch) {
+			// No request followed the refusal, and RunOperation must know that it may be of a second copy.
+			return fmt.Errorf("%w, after %w", err, refusal)
+		}
+		return err
 	})
 	return reply, err
 }

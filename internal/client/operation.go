@@ -9,6 +9,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -98,6 +99,11 @@ func (o *operation) newAbort() *wire.AbortRequest {
 	return &wire.AbortRequest{Shard: o.shard, Operation: o.id}
 }
 
+// sendAbort returns once the operation cannot apply any more, or ctx has ended.
+func (o *operation) sendAbort(ctx context.Context) {
+	_, _ = metaclient.Call(ctx, o.client.meta, o.shard, wire.Abort, o.newAbort())
+}
+
 // abortInBackground lets storage servers reclaim the operation's fragments before the session ends.
 // It has no timeout, because locks are released only once the operation cannot apply.
 func (o *operation) abortInBackground() {
@@ -108,7 +114,7 @@ func (o *operation) abortInBackground() {
 	}
 	started := o.client.startTask(func(ctx context.Context) {
 		defer finish()
-		_, _ = metaclient.Call(ctx, o.client.meta, o.shard, wire.Abort, o.newAbort())
+		o.sendAbort(ctx)
 	})
 	if !started {
 		finish()
@@ -134,8 +140,8 @@ func (c *Client) RunOperation(ctx context.Context, shard uint32, send func(conte
 		_, err = op.abandon(ctx, err)
 		return err
 	}
-	if errors.Is(err, errcode.PermissionDenied) {
-		// An earlier copy of the request may have applied before the client was revoked.
+	if errors.Is(err, errcode.PermissionDenied) || errors.Is(err, errcode.StaleKeyEpoch) || errors.Is(err, rpc.ErrRefused) {
+		// These refusals precede the shard's slot table, so an earlier copy of the request may have applied.
 		result, abortErr := op.abandon(ctx, err)
 		var outcome wire.NamespaceOutcome
 		if abortErr == nil && (outcome.UnmarshalVTUnsafe(result) != nil || outcome.ErrorCode == 0) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/blindfs/blindfs/internal/errcode"
-	"github.com/blindfs/blindfs/internal/seal"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -26,7 +25,7 @@ func (f *file) resealBlocks(ctx context.Context, state *fileState, extents []ext
 	if err != nil {
 		return err
 	}
-	err = f.useKeys(ctx, func(*seal.FileKeys) error {
+	err = f.volume.retryStaleKeys(ctx, func() error {
 		request := f.newCommit(op, readSet)
 		request.Reseal = true
 		transfer := upload{file: f, keys: f.getKeys(), blocks: blocks, commit: request}

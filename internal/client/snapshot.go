@@ -32,6 +32,10 @@ func (v *Volume) Pin(ctx context.Context, id format.FileID) (*Snapshot, error) {
 		}
 		snapshot := &Snapshot{file: f, pin: &wire.PinID{Session: op.id.Session, Sequence: op.id.Sequence}}
 		sealed, err := metaclient.Call(ctx, v.client.meta, f.shard, wire.Pin, &wire.PinRequest{Volume: uint64(v.id), File: id[:], Operation: op.id})
+		if errors.Is(err, errcode.Unavailable) {
+			snapshot.cancelPin(op)
+			return nil, err
+		}
 		op.finish()
 		if errors.Is(err, errcode.SessionExpired) {
 			v.client.sessions.discard(op.id.Session)
@@ -46,6 +50,16 @@ func (v *Volume) Pin(ctx context.Context, id format.FileID) (*Snapshot, error) {
 		}
 		return snapshot, nil
 	}
+}
+
+// cancelPin ends a Pin whose request may still arrive. The abort precedes the release, because a pin that
+// is taken after its release would last as long as the session.
+func (s *Snapshot) cancelPin(op *operation) {
+	op.client.startTask(func(ctx context.Context) {
+		op.sendAbort(ctx)
+		op.finish()
+		s.Close()
+	})
 }
 
 // Info describes the pinned generation.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
-	"github.com/blindfs/blindfs/internal/seal"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -51,23 +50,13 @@ func (t *transaction) run(ctx context.Context) (int64, error) {
 			return 0, err
 		}
 	}
-	client := t.file.volume.client
 	for {
-		op, err := client.beginOperation(ctx, t.file.shard)
+		op, err := t.file.volume.client.beginOperation(ctx, t.file.shard)
 		if err != nil {
 			return 0, err
 		}
 		t.operation, t.interior = op, nil
-		var sealedResult []byte
-		err = client.retryUnreachable(ctx, func() error {
-			// Servers refuse a put, commit or submission under a retired key epoch.
-			return t.file.useKeys(ctx, func(*seal.FileKeys) (err error) {
-				if sealedResult, err = t.apply(ctx); errors.Is(err, errcode.StaleKeyEpoch) {
-					t.interior = nil
-				}
-				return err
-			})
-		})
+		sealedResult, err := t.applyWithRetries(ctx)
 		if err == nil {
 			op.finish()
 		} else if sealedResult, err = op.abandon(ctx, err); errors.Is(err, errSessionReplaced) {
@@ -77,6 +66,20 @@ func (t *transaction) run(ctx context.Context) (int64, error) {
 		}
 		return t.file.openResult(ctx, op.id, &t.mutations[0], sealedResult)
 	}
+}
+
+// applyWithRetries repeats apply while a replica is unreachable, or a server refuses the key epoch.
+func (t *transaction) applyWithRetries(ctx context.Context) (sealedResult []byte, err error) {
+	volume := t.file.volume
+	err = volume.client.retryUnreachable(ctx, func() error {
+		return volume.retryStaleKeys(ctx, func() (err error) {
+			if sealedResult, err = t.apply(ctx); errors.Is(err, errcode.StaleKeyEpoch) {
+				t.interior = nil
+			}
+			return err
+		})
+	})
+	return sealedResult, err
 }
 
 // apply commits directly, or through the file's queue if it meets or expects another writer.

@@ -132,23 +132,6 @@ func (c *Client) fetchKeys(ctx context.Context, name string) (format.VolumeID, *
 	return format.VolumeID(opened.VolumeID()), opened.Keys(), nil
 }
 
-// loadKeys reloads the keyring unless the volume has the keys of epoch already.
-func (v *Volume) loadKeys(ctx context.Context, epoch uint32) error {
-	for current := v.keys.Load(); current.Epoch() < epoch; current = v.keys.Load() {
-		id, keys, err := v.client.fetchKeys(ctx, v.name)
-		switch {
-		case err != nil:
-			return err
-		case id != v.id:
-			return errcode.New(errcode.FileDeleted, "volume %q was deleted and created again", v.name)
-		case keys.Epoch() < epoch:
-			return errcode.New(errcode.Corrupt, "data names key epoch %d or later, but the keyring of volume %q ends at epoch %d", epoch, v.name, keys.Epoch())
-		}
-		v.keys.CompareAndSwap(current, keys)
-	}
-	return nil
-}
-
 func (v *Volume) getFile(id format.FileID) *file {
 	f, ok := v.files.Get(id)
 	if !ok {
