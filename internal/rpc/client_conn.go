@@ -13,9 +13,15 @@ import (
 )
 
 const (
-	connectTimeout = 5 * time.Second
-	minRedialDelay = 10 * time.Millisecond
-	maxRedialDelay = 250 * time.Millisecond
+	dialTimeout = 5 * time.Second
+	// clientHandshakeTimeout outlasts the queue of a server that all clients dial at once. A shorter one
+	// would waste the server's work on handshakes that their clients have abandoned.
+	clientHandshakeTimeout = 20 * time.Second
+	minRedialDelay         = 10 * time.Millisecond
+	maxRedialDelay         = 250 * time.Millisecond
+	// idleRedialFactor multiplies the backoff while no call needs the connection. It spreads the
+	// handshakes of all clients over seconds after a server's restart.
+	idleRedialFactor = 8
 )
 
 // pendingCall is a request that awaits its response.
@@ -52,7 +58,8 @@ type clientConn struct {
 type connFailure struct {
 	err         error
 	redialDelay time.Duration
-	redialTime  time.Time
+	// redialTime applies to calls, and idleRedialTime to requests for the server's status.
+	redialTime, idleRedialTime time.Time
 }
 
 func newClientConn(pool *Pool, target endpoint, previous *clientConn) *clientConn {
@@ -66,9 +73,9 @@ func newClientConn(pool *Pool, target endpoint, previous *clientConn) *clientCon
 	return c
 }
 
-func (c *clientConn) isRedialDue() bool {
+func (c *clientConn) isRedialDue(isCall bool) bool {
 	failure := c.failure.Load()
-	return failure != nil && !time.Now().Before(failure.redialTime)
+	return failure != nil && (isCall && !time.Now().Before(failure.redialTime) || !time.Now().Before(failure.idleRedialTime))
 }
 
 // connect establishes the connection. Responses are read on a new goroutine, whose stack the
@@ -92,12 +99,14 @@ func (c *clientConn) connect() {
 }
 
 func (c *clientConn) dial() (Conn, error) {
-	ctx, cancel := context.WithTimeout(c.pool.ctx, connectTimeout)
-	defer cancel()
-	conn, err := c.pool.network.Dial(ctx, c.target.address)
+	dialContext, cancelDial := context.WithTimeout(c.pool.ctx, dialTimeout)
+	defer cancelDial()
+	conn, err := c.pool.network.Dial(dialContext, c.target.address)
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(c.pool.ctx, clientHandshakeTimeout)
+	defer cancel()
 	peer, err := conn.Handshake(ctx)
 	if err == nil && peer.Role != c.target.role {
 		err = errcode.New(errcode.PermissionDenied, "server %q has role %s, expected %s", peer.Name, peer.Role, c.target.role)
@@ -126,10 +135,10 @@ func (c *clientConn) classifyError(err error) error {
 
 // fail ends the connection and all its calls. Only the first failure counts.
 func (c *clientConn) fail(err error) {
-	failure := &connFailure{err: err, redialTime: time.Now()}
+	failure := &connFailure{err: err}
 	if !c.established.Load() {
-		failure.redialDelay = c.redialDelay
-		failure.redialTime = failure.redialTime.Add(c.redialDelay/2 + rand.N(c.redialDelay/2))
+		now, delay := time.Now(), c.redialDelay/2+rand.N(c.redialDelay/2)
+		failure.redialDelay, failure.redialTime, failure.idleRedialTime = c.redialDelay, now.Add(delay), now.Add(idleRedialFactor*delay)
 	}
 	c.mutex.Lock()
 	if !c.failure.CompareAndSwap(nil, failure) {
@@ -166,6 +175,7 @@ func (c *clientConn) addCall(call pendingCall) (callID uint64, callCount int, er
 			c.target.address, len(c.calls), queuedBytes)
 	}
 	c.scheduleTickLocked()
+	c.lastCallTick = c.tickCount
 	if call.complete == nil {
 		return oneWayCallID, 0, nil
 	}

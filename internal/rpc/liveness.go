@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -11,17 +12,23 @@ import (
 // does not blame its servers.
 const (
 	tickInterval = 100 * time.Millisecond
-	// pingTicks is the interval between pings while the server is silent or a call is slow.
+	// pingTicks is the shortest interval between pings while the server is silent or a call is slow.
 	pingTicks = 2
-	// unresponsiveTicks is the silence after which callers are advised to prefer other servers.
+	// Thousands of waiting clients would overload a slow server with pings alone. So the interval grows by
+	// congestionFactor times the pings' queueing delay, and by half of the time since the last call began.
+	congestionFactor   = 16
+	maxCongestionTicks = 30
+	maxBackoffTicks    = 8
+	// unresponsiveTicks is the silence after which callers are advised to prefer other servers, provided
+	// that a ping has been unanswered for pongTicks.
 	unresponsiveTicks = 6
+	pongTicks         = 3
 	// failureTicks is the silence that ends the connection. It is far above unresponsiveTicks, so that a
 	// brief stall of a server does not make thousands of clients repeat their handshakes.
 	failureTicks = 30
-	// Thousands of waiting clients would overload a slow server with pings alone. So all the durations
-	// above grow by congestionFactor times the pings' queueing delay, and by at most maxCongestionTicks.
-	congestionFactor   = 16
-	maxCongestionTicks = 30
+	// acknowledgedFailureTicks replaces failureTicks while the server's kernel acknowledges the pings. The
+	// process is then saturated or paused, and a new connection would only add to its work.
+	acknowledgedFailureTicks = 600
 	// roundTripSampleTicks is the interval between pings on a busy connection.
 	roundTripSampleTicks = 50
 )
@@ -45,7 +52,10 @@ type liveness struct {
 	tickScheduled bool
 	tickCount     int
 	silentTicks   int
+	lastCallTick  int
 	lastPingTick  int
+	// unansweredPingTick is when the first ping since the last received byte was sent, or 0.
+	unansweredPingTick int
 }
 
 func (l *liveness) getStatus() ServerStatus {
@@ -91,22 +101,18 @@ func (c *clientConn) runTick() {
 	c.tickCount++
 	c.silentTicks++
 	if c.received.Swap(false) {
-		c.silentTicks = 0
+		c.silentTicks, c.unansweredPingTick = 0, 0
 		c.unresponsive.Store(false)
 	}
-	silentTicks, isConnected := c.silentTicks, c.conn != nil
+	silentTicks, conn := c.silentTicks, c.conn
 	congestionTicks := c.getCongestionTicks()
-	latencyTicks := int(2*time.Duration(c.roundTrip.Load())/tickInterval) + congestionTicks
-	if silentTicks >= unresponsiveTicks+latencyTicks {
+	roundTripTicks := int(2 * time.Duration(c.roundTrip.Load()) / tickInterval)
+	isPongLate := c.unansweredPingTick != 0 && c.tickCount-c.unansweredPingTick >= pongTicks+roundTripTicks
+	if isPongLate && silentTicks >= unresponsiveTicks+roundTripTicks+congestionTicks {
 		c.unresponsive.Store(true)
 	}
 	expired, oldestCallTicks := c.takeExpiredCallsLocked()
-	sincePing := c.tickCount - c.lastPingTick
-	pingInterval := pingTicks + congestionTicks
-	needsPing := sincePing >= roundTripSampleTicks || sincePing >= pingInterval && max(silentTicks, oldestCallTicks) > pingInterval
-	if needsPing {
-		c.lastPingTick = c.tickCount
-	}
+	needsPing := c.schedulePingLocked(pingTicks+congestionTicks, oldestCallTicks)
 	c.tickScheduled = false
 	if len(c.calls) > 0 || silentTicks > 0 {
 		c.scheduleTickLocked()
@@ -117,12 +123,37 @@ func (c *clientConn) runTick() {
 		call.complete(errcode.New(errcode.Unavailable, "%s to %s timed out", call.method.name, c.target.address))
 	}
 	switch {
-	case !isConnected: // connectTimeout applies.
-	case silentTicks >= failureTicks+latencyTicks:
+	case conn == nil: // dialTimeout and clientHandshakeTimeout apply.
+	case silentTicks >= failureTicks+roundTripTicks+congestionTicks && !isPeerKernelAlive(conn, silentTicks, congestionTicks):
 		c.fail(errcode.New(errcode.Unavailable, "server %s was silent for %v", c.target.address, time.Duration(silentTicks)*tickInterval))
 	case needsPing:
 		c.sendPing()
 	}
+}
+
+// schedulePingLocked reports whether a ping is due, and if so records it as sent.
+func (c *clientConn) schedulePingLocked(interval, oldestCallTicks int) bool {
+	backoffTicks := max(c.lastPingTick-c.lastCallTick, 0) / 2
+	if c.unansweredPingTick != 0 {
+		backoffTicks = max(backoffTicks, c.lastPingTick-c.unansweredPingTick)
+	}
+	sincePing := c.tickCount - c.lastPingTick
+	isWaiting := max(c.silentTicks, oldestCallTicks) > interval
+	if sincePing < roundTripSampleTicks && (!isWaiting || sincePing < interval+min(backoffTicks, maxBackoffTicks)) {
+		return false
+	}
+	c.lastPingTick = c.tickCount
+	c.unansweredPingTick = cmp.Or(c.unansweredPingTick, c.tickCount)
+	return true
+}
+
+// isPeerKernelAlive reports whether a silent connection is worth keeping.
+func isPeerKernelAlive(conn Conn, silentTicks, congestionTicks int) bool {
+	pingWindow := time.Duration(failureTicks-maxBackoffTicks+congestionTicks) * tickInterval
+	tcp, ok := conn.(interface {
+		isAcknowledging(period time.Duration) bool
+	})
+	return ok && silentTicks < acknowledgedFailureTicks && tcp.isAcknowledging(pingWindow)
 }
 
 // takeExpiredCallsLocked also returns the age of the oldest call.
@@ -161,5 +192,5 @@ func (c *clientConn) recordPong(timestamp uint64) {
 	if estimate := c.roundTrip.Load(); estimate != 0 {
 		sample = min(sample, (3*estimate+min(sample, 2*estimate+int64(time.Millisecond)))/4)
 	}
-	c.roundTrip.Store(min(sample, int64(connectTimeout)))
+	c.roundTrip.Store(min(sample, int64(dialTimeout)))
 }

@@ -84,7 +84,7 @@ func (p *Pool) getConn(target endpoint, create bool) *clientConn {
 	p.mutex.RLock()
 	conn := p.conns[target]
 	p.mutex.RUnlock()
-	if conn == nil && !create || conn != nil && !conn.isRedialDue() {
+	if conn == nil && !create || conn != nil && !conn.isRedialDue(create) {
 		return conn
 	}
 	p.mutex.Lock()

@@ -241,7 +241,45 @@ func TestSlowCallIsNotTakenForSilence(t *testing.T) {
 		}
 		require.Empty(t, done)
 		require.InDelta(t, 50*time.Millisecond, f.getStatus().RoundTrip, float64(time.Millisecond))
-		require.Less(t, time.Since(f.getStatus().AcknowledgedTime), 400*time.Millisecond)
+		require.Less(t, time.Since(f.getStatus().AcknowledgedTime), 1200*time.Millisecond)
+	})
+}
+
+func TestWaitingCallSlowsPingsUntilTheNextCall(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		f.handleUntilCanceled()
+		f.start(testMethod, 1, 0)
+		pingTimes := map[time.Time]bool{}
+		for range 200 {
+			time.Sleep(100 * time.Millisecond)
+			pingTimes[f.getStatus().AcknowledgedTime] = true
+		}
+		require.Less(t, len(pingTimes), 28, "pings in 20 s")
+
+		f.net.Pause("server")
+		f.start(echoMethod, 1, 0)
+		time.Sleep(750 * time.Millisecond)
+		require.True(t, f.getStatus().Unresponsive)
+	})
+}
+
+func TestStatusRequestsRedialLessOftenThanCalls(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		network := &dialCounter{Network: f.net.NewHost("client", clientPeer)}
+		f.pool = newPool(t, network)
+		f.server.Close()
+		require.ErrorIs(t, f.call(t.Context(), echoMethod, 1), errcode.Unavailable)
+		for range 1000 {
+			require.True(t, f.getStatus().Unresponsive)
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.Less(t, network.count.Load(), int64(17))
+
+		startServer(t, f.net.NewHost("server", serverPeer), f.address)
+		time.Sleep(2 * time.Second)
+		f.getStatus()
+		synctest.Wait()
+		require.False(t, f.getStatus().Unresponsive)
 	})
 }
 

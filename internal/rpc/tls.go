@@ -167,6 +167,10 @@ func (c *tlsConn) tryWrite(data []byte) (complete bool, err error) {
 	return c.socket.tryFlush()
 }
 
+func (c *tlsConn) isAcknowledging(period time.Duration) bool {
+	return isAcknowledging(c.socket.raw, period)
+}
+
 func (c *tlsConn) flush() error { return c.socket.flush() }
 
 // Close omits the close_notify alert, which can block. Frames have lengths, so truncation is detected.
