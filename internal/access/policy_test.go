@@ -157,7 +157,7 @@ func listProbes(volume uint64) []probe {
 			return &wire.UpdateHoldsRequest{Volume: volume, Session: id.Session, Holds: []*wire.UpdateHoldsRequest_Hold{{}}}
 		}),
 
-		newProbe(wire.GetCluster, outsider, empty),
+		newProbe(wire.GetCluster, outsider, &wire.GetClusterRequest{}),
 		newProbe(wire.GetCapacity, outsider, empty),
 		newProbe(wire.OpenSession, outsider, empty),
 		newProbe(wire.ListVolumes, outsider, &wire.ListVolumesRequest{}),

@@ -51,7 +51,7 @@ func forward[Request, Response any](m *modifiedServers, server *rpc.Server, meth
 		}
 		if info, ok := any(response).(*wire.ClusterInfo); ok && err == nil {
 			info.MetaAddresses, info.MetaNames = []string{"modified-meta1:1"}, []string{"meta1"}
-			for _, storage := range info.Placement.Servers {
+			for _, storage := range info.GetPlacement().GetServers() {
 				storage.Address = "modified-" + storage.Address
 			}
 		}
@@ -245,7 +245,7 @@ func TestServerCannotAnswerUnderAnotherName(t *testing.T) {
 	runModified(t, func(t *testing.T, cluster *simcluster.Cluster, m *modifiedServers) {
 		file := createFile(t, cluster.OpenVolume("writer"), "file", []byte("data"))
 		setHook(m, func(info *wire.ClusterInfo) {
-			for _, server := range info.Placement.Servers {
+			for _, server := range info.GetPlacement().GetServers() {
 				server.Name = "expected-" + server.Name
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -16,7 +17,8 @@ const (
 	// pollInterval is how often a waiting call looks at the liveness of its servers.
 	pollInterval = 100 * time.Millisecond
 	// minProbeDelay is how long a responsive server may hold a request before another server is asked
-	// too. A deposed leader with a hung disk still answers pings.
+	// too. A deposed leader with a hung disk still answers pings. This delay and the next grow with the
+	// method's recent latency.
 	minProbeDelay = 300 * time.Millisecond
 	// minResendDelay is how long it may hold a request before it gets a second copy, in case the first
 	// or its response was lost.
@@ -29,28 +31,38 @@ const (
 // other servers after transient errors and while a server is silent or slow. No copy of the request is
 // abandoned, so a handler may block for long. When ctx ends, the error is Unavailable.
 func Call[Request, Response any](ctx context.Context, c *Client, group uint32, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
+	leader := c.getLeader(group)
+	response, address, err := route(ctx, c, group, leader, method, request)
+	if address != "" && address != leader {
+		c.setLeader(group, address)
+	}
+	return response, err
+}
+
+// route is Call with a choice of the first server. It also returns the server that answered, if any.
+func route[Request, Response any](ctx context.Context, c *Client, group uint32, first string, method *rpc.Method[Request, Response], request *Request) (*Response, string, error) {
 	type result struct {
-		address  string
+		attempt
 		response *Response
 		err      error
 	}
-	leader := c.getLeader(group)
-	if leader == "" {
-		return nil, errcode.New(errcode.InvalidArgument, "no metadata server address is configured")
+	if first == "" {
+		return nil, "", errcode.New(errcode.InvalidArgument, "no metadata server address is configured")
 	}
 	results := make(chan result, 4)
-	r := router{client: c, startTime: time.Now(), last: leader, isRetryDue: true, backoff: retry.Backoff{Initial: 10 * time.Millisecond, Max: 200 * time.Millisecond}}
-	if !c.getStatus(leader).Unresponsive {
-		r.preferred = leader
+	r := router{client: c, latency: c.getLatency(method.Name()), startTime: time.Now(), isRetryDue: true, backoff: retry.Backoff{Initial: 10 * time.Millisecond, Max: 200 * time.Millisecond}}
+	if !c.getStatus(first).Unresponsive {
+		r.preferred = first
 	}
 	timer := time.NewTimer(pollInterval)
 	defer timer.Stop()
 	for isDue := true; ctx.Err() == nil; {
 		if isDue {
 			if address := r.selectServer(); address != "" {
+				sent := attempt{address, r.lastSendTime}
 				method.Start(c.pool, address, request, retry.GetAttemptTimeout(ctx), func(response *Response, err error) {
 					select {
-					case results <- result{address, response, err}:
+					case results <- result{sent, response, err}:
 					default: // The call has returned, or will treat this like a lost frame.
 					}
 				})
@@ -59,10 +71,8 @@ func Call[Request, Response any](ctx context.Context, c *Client, group uint32, m
 		select {
 		case result := <-results:
 			if r.isFinal(result.address, result.err) {
-				if result.address != leader {
-					c.setLeader(group, result.address)
-				}
-				return result.response, result.err
+				r.latency.Record(time.Since(result.sendTime))
+				return result.response, result.address, result.err
 			}
 			isDue = false
 			timer.Reset(r.recordFailure(result.address, result.err))
@@ -72,12 +82,13 @@ func Call[Request, Response any](ctx context.Context, c *Client, group uint32, m
 		case <-ctx.Done():
 		}
 	}
-	return nil, retry.NewTimeoutError(ctx, fmt.Sprintf("%s in metadata group %d", method.Name(), group), r.lastCause)
+	return nil, "", retry.NewTimeoutError(ctx, fmt.Sprintf("%s in metadata group %d", method.Name(), group), r.lastCause)
 }
 
 // router decides where and when one Call sends copies of its request.
 type router struct {
 	client    *Client
+	latency   *retry.LatencyPeak
 	startTime time.Time
 	// inFlight has the latest unanswered copy per server.
 	inFlight []attempt
@@ -85,6 +96,8 @@ type router struct {
 	preferred string
 	// last is the position in the rotation over all servers.
 	last string
+	// confirmed is the server that the last reply redirected to, if it has a copy in flight.
+	confirmed string
 	// lastSendTime is when any copy was last sent.
 	lastSendTime time.Time
 	// isRetryDue is set if a copy is to be sent whatever is in flight.
@@ -130,6 +143,9 @@ func (r *router) recordFailure(address string, err error) time.Duration {
 			r.preferred = remote.Redirect
 		}
 	}
+	if r.confirmed = ""; r.findAttempt(r.preferred) >= 0 {
+		r.confirmed = r.preferred
+	}
 	// Every second redirect waits, because during an election servers can point at each other.
 	r.followedRedirect = !r.followedRedirect && r.preferred != "" && !r.client.getStatus(r.preferred).Unresponsive
 	if r.failureCount <= immediateRetryCount || r.followedRedirect {
@@ -158,10 +174,17 @@ func (r *router) selectServer() string {
 // isProbeDue reports whether every server with a copy in flight is silent or slow. The delay grows with
 // the age of the call, so that thousands of queued operations cause little traffic.
 func (r *router) isProbeDue() bool {
-	delay := max(minProbeDelay, time.Since(r.startTime)/8)
-	for _, a := range r.inFlight {
-		status := r.client.getStatus(a.address)
-		if !status.Unresponsive && (status.AcknowledgedTime.Sub(a.sendTime) < minProbeDelay || time.Since(r.lastSendTime) < delay) {
+	delay, sinceSend := time.Since(r.startTime)/8, time.Since(r.lastSendTime)
+	for index, a := range r.inFlight {
+		switch status := r.client.getStatus(a.address); {
+		case status.Unresponsive:
+			// A leader that the other servers still follow is more likely congested than gone.
+			if a.address == r.confirmed && sinceSend < delay {
+				return false
+			}
+		case index == 0 && status.AcknowledgedTime.Sub(a.sendTime) < minProbeDelay:
+			return false // The request may still be on a slow link.
+		case sinceSend < max(minProbeDelay, delay, r.latency.GetSlowThreshold()):
 			return false
 		}
 	}
@@ -175,20 +198,24 @@ func (r *router) canSend(address string) bool {
 		return true
 	}
 	sendTime := r.inFlight[index].sendTime
-	return r.client.getStatus(address).AcknowledgedTime.Sub(sendTime) >= max(minResendDelay, sendTime.Sub(r.startTime)/2)
+	return r.client.getStatus(address).AcknowledgedTime.Sub(sendTime) >= max(minResendDelay, r.latency.GetSlowThreshold(), sendTime.Sub(r.startTime)/2)
 }
 
 // rotate returns the next server that can get a copy, a responsive one if possible, or "".
 func (r *router) rotate() string {
 	addresses := r.client.getAddresses()
 	start := slices.Index(addresses, r.last) + 1
+	if start == 0 {
+		start = rand.N(len(addresses)) // The clients of a failed server must not all turn to its neighbour.
+	}
 	selected := ""
 	for offset := range addresses {
 		address := addresses[(start+offset)%len(addresses)]
 		if !r.canSend(address) {
 			continue
 		}
-		if !r.client.getStatus(address).Unresponsive {
+		// After one refusal, the unresponsive servers must be asked too: they may complete the majority.
+		if len(r.refusers) > 0 || !r.client.getStatus(address).Unresponsive {
 			selected = address
 			break
 		}

@@ -7,6 +7,7 @@ package metaclient
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,8 @@ type Client struct {
 	// addresses is replaced, never modified.
 	addresses []string
 	leaders   map[uint32]string
+	// latencies maps each method's name to its *retry.LatencyPeak.
+	latencies sync.Map
 
 	cluster atomic.Pointer[clusterCache]
 	// notedEpoch is the highest placement epoch that is known to exist.
@@ -85,10 +88,7 @@ func (c *Client) loadCluster(ctx context.Context, isFresh func(*clusterCache) bo
 	}
 	cache := &clusterCache{refreshNumber: c.refreshCount.Add(1), notedEpoch: c.notedEpoch.Load()}
 	var err error
-	if cache.info, err = Call(ctx, c, format.ClusterGroup, wire.GetCluster, &wire.Empty{}); err != nil {
-		return nil, err
-	}
-	if err := validatePlacement(cache.info.Placement); err != nil {
+	if cache.info, err = c.fetchCluster(ctx); err != nil {
 		return nil, err
 	}
 	c.setAddresses(cache.info.MetaAddresses)
@@ -96,6 +96,36 @@ func (c *Client) loadCluster(ctx context.Context, isFresh func(*clusterCache) bo
 	ExpectStorageNames(c.pool, cache.info.Placement)
 	c.cluster.Store(cache)
 	return cache.info, nil
+}
+
+// fetchCluster asks any server, because after a change all clients need the placement map at once. The
+// map is sent only if it differs from the cached one.
+func (c *Client) fetchCluster(ctx context.Context) (*wire.ClusterInfo, error) {
+	var known *wire.PlacementMap
+	if cache := c.cluster.Load(); cache != nil {
+		known = cache.info.Placement
+	}
+	request := &wire.GetClusterRequest{KnownEpoch: known.GetEpoch()}
+	info, _, err := route(ctx, c, format.ClusterGroup, c.selectReplica(), wire.GetCluster, request)
+	if err != nil {
+		return nil, err
+	}
+	if info.Placement == nil {
+		info.Placement = known
+		return info, nil
+	}
+	return info, validatePlacement(info.Placement)
+}
+
+// selectReplica returns a random server that is connected and responsive, or else the cluster group's leader.
+func (c *Client) selectReplica() string {
+	addresses := c.getAddresses()
+	for _, index := range rand.Perm(len(addresses)) {
+		if status := c.getStatus(addresses[index]); !status.Unresponsive && status.RoundTrip > 0 {
+			return addresses[index]
+		}
+	}
+	return c.getLeader(format.ClusterGroup)
 }
 
 // validatePlacement checks the server indices, so that users of the map need not.
@@ -134,6 +164,14 @@ func (c *Client) findShortest(getDuration func(rpc.ServerStatus) time.Duration) 
 
 func (c *Client) getStatus(address string) rpc.ServerStatus {
 	return c.pool.GetServerStatus(address, rpc.RoleMeta)
+}
+
+func (c *Client) getLatency(methodName string) *retry.LatencyPeak {
+	latency, ok := c.latencies.Load(methodName)
+	if !ok {
+		latency, _ = c.latencies.LoadOrStore(methodName, new(retry.LatencyPeak))
+	}
+	return latency.(*retry.LatencyPeak)
 }
 
 func (c *Client) getAddresses() []string {

@@ -66,8 +66,11 @@ func (c *fakeCluster) startServer(t *testing.T, name string, role rpc.Role) {
 		c.executedCount.Add(1)
 		return &wire.Session{}, c.execute(ctx)
 	})
-	wire.GetCluster.Handle(server, func(context.Context, rpc.Peer, *wire.Empty) (*wire.ClusterInfo, error) {
+	wire.GetCluster.Handle(server, func(_ context.Context, _ rpc.Peer, request *wire.GetClusterRequest) (*wire.ClusterInfo, error) {
 		c.refreshCount.Add(1)
+		if request.KnownEpoch != 0 && request.KnownEpoch == c.epoch.Load() {
+			return &wire.ClusterInfo{MetaAddresses: serverNames}, nil
+		}
 		return &wire.ClusterInfo{MetaAddresses: serverNames, Placement: &wire.PlacementMap{Epoch: c.epoch.Load()}}, nil
 	})
 	listener, err := c.net.NewHost(name, rpc.Peer{Role: role, Name: name}).Listen(name)
@@ -231,5 +234,38 @@ func TestClusterCache(t *testing.T) {
 		}
 		refreshes.Wait()
 		require.EqualValues(t, 4, c.refreshCount.Load())
+	})
+}
+
+func TestCongestedLeaderGetsOneCopyOfEachRequest(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.execute = func(context.Context) error {
+			time.Sleep(2500 * time.Millisecond)
+			return nil
+		}
+		c.requireCall(t)
+		time.Sleep(time.Second)
+		c.requestCount.Store(0)
+		for range 10 {
+			c.requireCall(t)
+		}
+		require.EqualValues(t, 10, c.requestCount.Load())
+
+		c.execute = func(context.Context) error { return nil }
+		time.Sleep(time.Minute)
+		c.stalled.Store("m2")
+		c.leader.Store("m0")
+		require.Less(t, c.requireCall(t), 600*time.Millisecond, "the latency peak has decayed")
+	})
+}
+
+func TestRefreshKeepsUnchangedPlacement(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.epoch.Store(7)
+		first, err := c.client.GetCluster(t.Context())
+		require.NoError(t, err)
+		second, err := c.client.RefreshCluster(t.Context())
+		require.NoError(t, err)
+		require.Same(t, first.Placement, second.Placement)
 	})
 }

@@ -24,7 +24,7 @@ const (
 	// pollInterval is how often a waiting call looks at the liveness of its servers.
 	pollInterval = 100 * time.Millisecond
 	// initialResendDelay is how long a responsive server may hold a request before the request or its
-	// response is presumed lost. It doubles with each resend.
+	// response is presumed lost. It grows with the recent latency, and doubles with each resend.
 	initialResendDelay = time.Second
 )
 
@@ -34,6 +34,8 @@ type Client struct {
 	meta *metaclient.Client
 	// readCount spreads reads over equally ranked replicas.
 	readCount atomic.Uint32
+	// latency covers the puts that reached a quorum and the successful gets.
+	latency retry.LatencyPeak
 
 	mutex     sync.Mutex
 	latencies [sizeClassCount]latencyEstimate
@@ -49,6 +51,9 @@ func New(pool *rpc.Pool, meta *metaclient.Client) *Client {
 func (c *Client) getStatus(address string) rpc.ServerStatus {
 	return c.pool.GetServerStatus(address, rpc.RoleStorage)
 }
+
+// GetSlowThreshold returns the age from which a call is slower than the servers' congestion explains.
+func (c *Client) GetSlowThreshold() time.Duration { return c.latency.GetSlowThreshold() }
 
 // location is where one placement map puts a fragment.
 type location struct {

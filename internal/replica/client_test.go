@@ -40,6 +40,8 @@ type fakeStorage struct {
 	// fragments is keyed by first block.
 	fragments map[uint64][]byte
 	putErr    error
+	// putLatency delays the reply to a successful put.
+	putLatency time.Duration
 	// stalled makes the server answer pings but no request.
 	stalled                         bool
 	putCount, getCount, reportCount int
@@ -50,7 +52,7 @@ func runWithCluster(t *testing.T, test func(*testing.T, *fakeCluster)) {
 		c := &fakeCluster{net: simnet.New(1)}
 		c.net.SetFaults(simnet.Faults{MinDelay: roundTrip / 2})
 		c.moveGroup([]uint32{0, 1, 2}, nil)
-		wire.GetCluster.HandleInline(c.startServer(t, "meta", rpc.RoleMeta), func(_ rpc.Peer, _ *wire.Empty, reply func(*wire.ClusterInfo, error)) {
+		wire.GetCluster.HandleInline(c.startServer(t, "meta", rpc.RoleMeta), func(_ rpc.Peer, _ *wire.GetClusterRequest, reply func(*wire.ClusterInfo, error)) {
 			c.withLock(func() { reply(&wire.ClusterInfo{Placement: c.placement}, nil) })
 		})
 		for index, name := range storageNames {
@@ -89,7 +91,7 @@ func (c *fakeCluster) registerStorage(server *rpc.Server, s *fakeStorage) {
 			reply(nil, errcode.StalePlacement)
 		default:
 			s.fragments[request.Range.FirstBlock] = request.SealedBlocks
-			reply(nil, nil)
+			time.AfterFunc(s.putLatency, func() { reply(nil, nil) })
 		}
 	})
 	wire.Get.HandleInline(server, func(_ rpc.Peer, request *wire.GetRequest, reply func(*wire.GetResponse, error)) {
@@ -372,5 +374,24 @@ func TestInvalidRangesAreRefused(t *testing.T) {
 			request := &wire.GetRequest{Ranges: slices.Repeat([]*wire.FragmentRange{newRange(0, 200)}, count)}
 			require.ErrorIs(t, c.client.Get(t.Context(), request, nil), errcode.InvalidArgument)
 		}
+	})
+}
+
+func TestCongestedServersGetOneCopyOfEachPut(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.withLock(func() {
+			for index := range c.servers {
+				c.servers[index].putLatency = 2500 * time.Millisecond
+			}
+		})
+		countPuts := func(s *fakeStorage) int { return s.putCount }
+		_, err := c.putBlock(t, 0)
+		require.NoError(t, err)
+		initialCount := c.getCounts(countPuts)[0]
+		for index := range uint64(10) {
+			_, err := c.putBlock(t, index)
+			require.NoError(t, err)
+		}
+		require.Equal(t, initialCount+10, c.getCounts(countPuts)[0])
 	})
 }

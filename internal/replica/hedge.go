@@ -54,6 +54,7 @@ func (r *reader) readHedged(ctx context.Context, request *wire.GetRequest, verif
 			if attempt.err = result.err; result.err == nil {
 				attempt.err = checkBlocks(result.response.SealedBlocks, blockCount, verify)
 				if attempt.rejected = attempt.err != nil; !attempt.rejected {
+					c.latency.Record(latency)
 					c.recordRead(blockCount, latency, attempts[:result.index])
 					c.reportDamage(attempts, request)
 					return false, nil
@@ -91,7 +92,7 @@ func (r *reader) abandonAttempts(attempts []readAttempt) bool {
 		switch status := r.client.getStatus(attempt.server.Address); {
 		case status.Unresponsive && time.Since(attempt.sendTime) >= pollInterval:
 			silent = append(silent, attempt)
-		case status.AcknowledgedTime.Sub(attempt.sendTime) >= r.resendDelay:
+		case status.AcknowledgedTime.Sub(attempt.sendTime) >= max(r.resendDelay, r.client.GetSlowThreshold()):
 			hasLostRequest = true
 		default:
 			return false

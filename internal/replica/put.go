@@ -82,7 +82,7 @@ func (p *quorumPut) run(ctx context.Context) error {
 	backoff := newBackoff()
 	timer := time.NewTimer(pollInterval)
 	defer timer.Stop()
-	refreshTime, isRetryScheduled := time.Now().Add(refreshInterval), false
+	refreshTime, isRetryScheduled := time.Now(), false
 	for {
 		select {
 		case <-p.changed:
@@ -103,24 +103,26 @@ func (p *quorumPut) run(ctx context.Context) error {
 			return err
 		}
 		if ctx.Err() != nil {
+			p.recordTimeout(targets)
 			return p.describeProgress(targets)
 		}
 		if isRetryScheduled {
 			continue
 		}
-		if isStale := hasStaleError(targets); isStale || !time.Now().Before(refreshTime) {
+		if isStale := hasStaleError(targets); isStale || time.Since(refreshTime) >= refreshInterval+p.client.GetSlowThreshold() {
 			if p.isSuperseded(ctx, isStale) {
 				return errcode.StalePlacement
 			}
-			refreshTime = time.Now().Add(refreshInterval)
+			refreshTime = time.Now()
 		}
 		p.resend(ctx)
 	}
 }
 
 func (p *quorumPut) send(ctx context.Context, index int) {
+	sendTime := time.Now()
 	p.mutex.Lock()
-	p.targets[index].err, p.targets[index].sendTime = nil, time.Now()
+	p.targets[index].err, p.targets[index].sendTime = nil, sendTime
 	p.mutex.Unlock()
 	wire.Put.Start(p.client.pool, p.location.current[index].Address, p.request, retry.GetAttemptTimeout(ctx), func(_ *wire.Empty, err error) {
 		p.mutex.Lock()
@@ -131,7 +133,9 @@ func (p *quorumPut) send(ctx context.Context, index int) {
 		}
 		target.confirmed, target.err, target.lastErr = err == nil, err, err
 		if target.confirmed {
-			p.confirmedCount++
+			if p.confirmedCount++; p.confirmedCount == quorumSize {
+				p.client.latency.Record(time.Since(sendTime))
+			}
 		}
 		if err != nil || p.confirmedCount == quorumSize {
 			select {
@@ -156,7 +160,7 @@ func (p *quorumPut) resend(ctx context.Context) {
 		switch {
 		case target.confirmed:
 		case target.err == nil:
-			delay := max(target.resendDelay, initialResendDelay)
+			delay := max(target.resendDelay, initialResendDelay, p.client.GetSlowThreshold())
 			if p.client.getStatus(p.location.current[index].Address).AcknowledgedTime.Sub(target.sendTime) >= delay {
 				p.mutex.Lock()
 				p.targets[index].resendDelay = 2 * delay
@@ -166,6 +170,21 @@ func (p *quorumPut) resend(ctx context.Context) {
 		case !isLasting(target.err) || time.Since(target.sendTime) >= initialResendDelay:
 			p.send(ctx, index)
 		}
+	}
+}
+
+// recordTimeout counts a put that ran out of time as slow, if a quorum of servers was working on it.
+func (p *quorumPut) recordTimeout(targets [replicaCount]putTarget) {
+	workingCount, age := 0, time.Duration(0)
+	for index, target := range targets {
+		if status := p.client.getStatus(p.location.current[index].Address); target.err == nil && status.AcknowledgedTime.After(target.sendTime) {
+			workingCount, age = workingCount+1, max(age, time.Since(target.sendTime))
+		} else if target.confirmed {
+			workingCount++
+		}
+	}
+	if workingCount >= quorumSize {
+		p.client.latency.Record(age)
 	}
 }
 

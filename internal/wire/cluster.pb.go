@@ -26,7 +26,8 @@ type ClusterInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ShardCount    uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	MetaAddresses []string               `protobuf:"bytes,2,rep,name=meta_addresses,json=metaAddresses,proto3" json:"meta_addresses,omitempty"`
-	Placement     *PlacementMap          `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
+	// Absent if its epoch is the request's known_epoch.
+	Placement *PlacementMap `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
 	// The certificate names of the servers at meta_addresses.
 	MetaNames     []string `protobuf:"bytes,10,rep,name=meta_names,json=metaNames,proto3" json:"meta_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -91,6 +92,51 @@ func (x *ClusterInfo) GetMetaNames() []string {
 	return nil
 }
 
+type GetClusterRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch of the placement map that the caller has, or 0.
+	KnownEpoch    uint64 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetClusterRequest) Reset() {
+	*x = GetClusterRequest{}
+	mi := &file_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetClusterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetClusterRequest) ProtoMessage() {}
+
+func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
+func (*GetClusterRequest) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetClusterRequest) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
+}
+
 // PlacementMap assigns each placement group to storage servers.
 type PlacementMap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -108,7 +154,7 @@ type PlacementMap struct {
 
 func (x *PlacementMap) Reset() {
 	*x = PlacementMap{}
-	mi := &file_cluster_proto_msgTypes[1]
+	mi := &file_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -120,7 +166,7 @@ func (x *PlacementMap) String() string {
 func (*PlacementMap) ProtoMessage() {}
 
 func (x *PlacementMap) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[1]
+	mi := &file_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -133,7 +179,7 @@ func (x *PlacementMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementMap.ProtoReflect.Descriptor instead.
 func (*PlacementMap) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{1}
+	return file_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PlacementMap) GetEpoch() uint64 {
@@ -182,7 +228,7 @@ type StorageServer struct {
 
 func (x *StorageServer) Reset() {
 	*x = StorageServer{}
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -194,7 +240,7 @@ func (x *StorageServer) String() string {
 func (*StorageServer) ProtoMessage() {}
 
 func (x *StorageServer) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -207,7 +253,7 @@ func (x *StorageServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageServer.ProtoReflect.Descriptor instead.
 func (*StorageServer) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{2}
+	return file_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StorageServer) GetName() string {
@@ -267,7 +313,7 @@ type PlacementGroup struct {
 
 func (x *PlacementGroup) Reset() {
 	*x = PlacementGroup{}
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +325,7 @@ func (x *PlacementGroup) String() string {
 func (*PlacementGroup) ProtoMessage() {}
 
 func (x *PlacementGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +338,7 @@ func (x *PlacementGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementGroup.ProtoReflect.Descriptor instead.
 func (*PlacementGroup) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{3}
+	return file_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PlacementGroup) GetServers() []uint32 {
@@ -329,7 +375,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +387,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +400,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Session) GetId() uint64 {
@@ -387,7 +433,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +445,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +458,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SessionRequest) GetId() uint64 {
@@ -437,7 +483,7 @@ type LiveSessions struct {
 
 func (x *LiveSessions) Reset() {
 	*x = LiveSessions{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +495,7 @@ func (x *LiveSessions) String() string {
 func (*LiveSessions) ProtoMessage() {}
 
 func (x *LiveSessions) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +508,7 @@ func (x *LiveSessions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiveSessions.ProtoReflect.Descriptor instead.
 func (*LiveSessions) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LiveSessions) GetVersion() uint64 {
@@ -509,7 +555,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +567,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +580,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Volume) GetId() uint64 {
@@ -613,7 +659,7 @@ type GetVolumeRequest struct {
 
 func (x *GetVolumeRequest) Reset() {
 	*x = GetVolumeRequest{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +671,7 @@ func (x *GetVolumeRequest) String() string {
 func (*GetVolumeRequest) ProtoMessage() {}
 
 func (x *GetVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +684,7 @@ func (x *GetVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVolumeRequest.ProtoReflect.Descriptor instead.
 func (*GetVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetVolumeRequest) GetName() string {
@@ -682,7 +728,7 @@ type ClusterCommand struct {
 
 func (x *ClusterCommand) Reset() {
 	*x = ClusterCommand{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +740,7 @@ func (x *ClusterCommand) String() string {
 func (*ClusterCommand) ProtoMessage() {}
 
 func (x *ClusterCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +753,7 @@ func (x *ClusterCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterCommand.ProtoReflect.Descriptor instead.
 func (*ClusterCommand) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClusterCommand) GetSetQuota() *Quota {
@@ -777,7 +823,7 @@ type Downtimes struct {
 
 func (x *Downtimes) Reset() {
 	*x = Downtimes{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +835,7 @@ func (x *Downtimes) String() string {
 func (*Downtimes) ProtoMessage() {}
 
 func (x *Downtimes) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +848,7 @@ func (x *Downtimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downtimes.ProtoReflect.Descriptor instead.
 func (*Downtimes) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Downtimes) GetSeconds() []uint32 {
@@ -824,7 +870,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\tplacement\x18\x03 \x01(\v2\x15.blindfs.PlacementMapR\tplacement\x12\x1d\n" +
 	"\n" +
 	"meta_names\x18\n" +
-	" \x03(\tR\tmetaNames\"\xa6\x01\n" +
+	" \x03(\tR\tmetaNames\"4\n" +
+	"\x11GetClusterRequest\x12\x1f\n" +
+	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
+	"knownEpoch\"\xa6\x01\n" +
 	"\fPlacementMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\aservers\x18\x02 \x03(\v2\x16.blindfs.StorageServerR\aservers\x12/\n" +
@@ -897,33 +946,34 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_cluster_proto_goTypes = []any{
-	(*ClusterInfo)(nil),      // 0: blindfs.ClusterInfo
-	(*PlacementMap)(nil),     // 1: blindfs.PlacementMap
-	(*StorageServer)(nil),    // 2: blindfs.StorageServer
-	(*PlacementGroup)(nil),   // 3: blindfs.PlacementGroup
-	(*Session)(nil),          // 4: blindfs.Session
-	(*SessionRequest)(nil),   // 5: blindfs.SessionRequest
-	(*LiveSessions)(nil),     // 6: blindfs.LiveSessions
-	(*Volume)(nil),           // 7: blindfs.Volume
-	(*GetVolumeRequest)(nil), // 8: blindfs.GetVolumeRequest
-	(*ClusterCommand)(nil),   // 9: blindfs.ClusterCommand
-	(*Downtimes)(nil),        // 10: blindfs.Downtimes
-	(*Member)(nil),           // 11: blindfs.Member
-	(*Quota)(nil),            // 12: blindfs.Quota
-	(*MemberCommand)(nil),    // 13: blindfs.MemberCommand
+	(*ClusterInfo)(nil),       // 0: blindfs.ClusterInfo
+	(*GetClusterRequest)(nil), // 1: blindfs.GetClusterRequest
+	(*PlacementMap)(nil),      // 2: blindfs.PlacementMap
+	(*StorageServer)(nil),     // 3: blindfs.StorageServer
+	(*PlacementGroup)(nil),    // 4: blindfs.PlacementGroup
+	(*Session)(nil),           // 5: blindfs.Session
+	(*SessionRequest)(nil),    // 6: blindfs.SessionRequest
+	(*LiveSessions)(nil),      // 7: blindfs.LiveSessions
+	(*Volume)(nil),            // 8: blindfs.Volume
+	(*GetVolumeRequest)(nil),  // 9: blindfs.GetVolumeRequest
+	(*ClusterCommand)(nil),    // 10: blindfs.ClusterCommand
+	(*Downtimes)(nil),         // 11: blindfs.Downtimes
+	(*Member)(nil),            // 12: blindfs.Member
+	(*Quota)(nil),             // 13: blindfs.Quota
+	(*MemberCommand)(nil),     // 14: blindfs.MemberCommand
 }
 var file_cluster_proto_depIdxs = []int32{
-	1,  // 0: blindfs.ClusterInfo.placement:type_name -> blindfs.PlacementMap
-	2,  // 1: blindfs.PlacementMap.servers:type_name -> blindfs.StorageServer
-	3,  // 2: blindfs.PlacementMap.groups:type_name -> blindfs.PlacementGroup
-	11, // 3: blindfs.Volume.members:type_name -> blindfs.Member
-	12, // 4: blindfs.ClusterCommand.set_quota:type_name -> blindfs.Quota
-	7,  // 5: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
-	1,  // 6: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
-	10, // 7: blindfs.ClusterCommand.set_downtimes:type_name -> blindfs.Downtimes
-	13, // 8: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
+	2,  // 0: blindfs.ClusterInfo.placement:type_name -> blindfs.PlacementMap
+	3,  // 1: blindfs.PlacementMap.servers:type_name -> blindfs.StorageServer
+	4,  // 2: blindfs.PlacementMap.groups:type_name -> blindfs.PlacementGroup
+	12, // 3: blindfs.Volume.members:type_name -> blindfs.Member
+	13, // 4: blindfs.ClusterCommand.set_quota:type_name -> blindfs.Quota
+	8,  // 5: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
+	2,  // 6: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
+	11, // 7: blindfs.ClusterCommand.set_downtimes:type_name -> blindfs.Downtimes
+	14, // 8: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -939,14 +989,14 @@ func file_cluster_proto_init() {
 	file_quota_proto_init()
 	file_keyring_proto_init()
 	file_members_proto_init()
-	file_cluster_proto_msgTypes[9].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

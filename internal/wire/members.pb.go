@@ -964,9 +964,11 @@ type ReadAccessResponse struct {
 	// 0 for a volume without a record, in which only administrators of the cluster can write.
 	KeyEpoch uint32 `protobuf:"varint,6,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
 	// Empty if the session has ended, and absent if it was never opened.
-	SessionOwner  *string `protobuf:"bytes,7,opt,name=session_owner,json=sessionOwner,proto3,oneof" json:"session_owner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SessionOwner *string `protobuf:"bytes,7,opt,name=session_owner,json=sessionOwner,proto3,oneof" json:"session_owner,omitempty"`
+	// The owners of the live sessions whose IDs are near the request's. Their clients probably follow.
+	NearbySessionOwners map[uint64]string `protobuf:"bytes,8,rep,name=nearby_session_owners,json=nearbySessionOwners,proto3" json:"nearby_session_owners,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReadAccessResponse) Reset() {
@@ -1046,6 +1048,13 @@ func (x *ReadAccessResponse) GetSessionOwner() string {
 		return *x.SessionOwner
 	}
 	return ""
+}
+
+func (x *ReadAccessResponse) GetNearbySessionOwners() map[uint64]string {
+	if x != nil {
+		return x.NearbySessionOwners
+	}
+	return nil
 }
 
 // MemberCommand is a Raft command of the cluster group. Exactly one field is set.
@@ -1486,7 +1495,7 @@ const file_members_proto_rawDesc = "" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x16\n" +
 	"\x06volume\x18\x03 \x01(\x06R\x06volume\x12\x18\n" +
-	"\asession\x18\x04 \x01(\x04R\asession\"\x9e\x02\n" +
+	"\asession\x18\x04 \x01(\x04R\asession\"\xd0\x03\n" +
 	"\x12ReadAccessResponse\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.blindfs.AccessChangeR\achanges\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1494,7 +1503,11 @@ const file_members_proto_rawDesc = "" +
 	"\x04role\x18\x04 \x01(\x0e2\r.blindfs.RoleR\x04role\x12%\n" +
 	"\x0evolume_deleted\x18\x05 \x01(\bR\rvolumeDeleted\x12\x1b\n" +
 	"\tkey_epoch\x18\x06 \x01(\rR\bkeyEpoch\x12(\n" +
-	"\rsession_owner\x18\a \x01(\tH\x00R\fsessionOwner\x88\x01\x01B\x10\n" +
+	"\rsession_owner\x18\a \x01(\tH\x00R\fsessionOwner\x88\x01\x01\x12h\n" +
+	"\x15nearby_session_owners\x18\b \x03(\v24.blindfs.ReadAccessResponse.NearbySessionOwnersEntryR\x13nearbySessionOwners\x1aF\n" +
+	"\x18NearbySessionOwnersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x10\n" +
 	"\x0e_session_owner\"\xbe\x04\n" +
 	"\rMemberCommand\x12@\n" +
 	"\x11create_invitation\x18\x01 \x01(\v2\x13.blindfs.InvitationR\x10createInvitation\x12M\n" +
@@ -1531,7 +1544,7 @@ func file_members_proto_rawDescGZIP() []byte {
 	return file_members_proto_rawDescData
 }
 
-var file_members_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_members_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_members_proto_goTypes = []any{
 	(*Invitation)(nil),                 // 0: blindfs.Invitation
 	(*Device)(nil),                     // 1: blindfs.Device
@@ -1555,32 +1568,34 @@ var file_members_proto_goTypes = []any{
 	(*ListInodesRequest)(nil),          // 19: blindfs.ListInodesRequest
 	(*ListInodesResponse)(nil),         // 20: blindfs.ListInodesResponse
 	(*StageGrantsRequest_Grant)(nil),   // 21: blindfs.StageGrantsRequest.Grant
-	(*Member)(nil),                     // 22: blindfs.Member
-	(Role)(0),                          // 23: blindfs.Role
+	nil,                                // 22: blindfs.ReadAccessResponse.NearbySessionOwnersEntry
+	(*Member)(nil),                     // 23: blindfs.Member
+	(Role)(0),                          // 24: blindfs.Role
 }
 var file_members_proto_depIdxs = []int32{
 	1,  // 0: blindfs.Invitation.device:type_name -> blindfs.Device
 	1,  // 1: blindfs.RedeemInvitationRequest.device:type_name -> blindfs.Device
 	0,  // 2: blindfs.ListInvitationsResponse.invitations:type_name -> blindfs.Invitation
-	22, // 3: blindfs.AddMembersRequest.members:type_name -> blindfs.Member
-	22, // 4: blindfs.ListMembersResponse.members:type_name -> blindfs.Member
+	23, // 3: blindfs.AddMembersRequest.members:type_name -> blindfs.Member
+	23, // 4: blindfs.ListMembersResponse.members:type_name -> blindfs.Member
 	21, // 5: blindfs.StageGrantsRequest.grants:type_name -> blindfs.StageGrantsRequest.Grant
 	13, // 6: blindfs.ReadAccessResponse.changes:type_name -> blindfs.AccessChange
-	23, // 7: blindfs.ReadAccessResponse.role:type_name -> blindfs.Role
-	0,  // 8: blindfs.MemberCommand.create_invitation:type_name -> blindfs.Invitation
-	2,  // 9: blindfs.MemberCommand.redeem_invitation:type_name -> blindfs.RedeemInvitationRequest
-	4,  // 10: blindfs.MemberCommand.cancel_invitations:type_name -> blindfs.InvitationQuery
-	6,  // 11: blindfs.MemberCommand.add_members:type_name -> blindfs.AddMembersRequest
-	9,  // 12: blindfs.MemberCommand.stage_grants:type_name -> blindfs.StageGrantsRequest
-	10, // 13: blindfs.MemberCommand.start_epoch:type_name -> blindfs.StartEpochRequest
-	11, // 14: blindfs.MemberCommand.delete_volume:type_name -> blindfs.DeleteVolumeRequest
-	12, // 15: blindfs.MemberCommand.revoke_administrator:type_name -> blindfs.RevokeAdministratorRequest
-	13, // 16: blindfs.FollowAccessCommand.changes:type_name -> blindfs.AccessChange
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	24, // 7: blindfs.ReadAccessResponse.role:type_name -> blindfs.Role
+	22, // 8: blindfs.ReadAccessResponse.nearby_session_owners:type_name -> blindfs.ReadAccessResponse.NearbySessionOwnersEntry
+	0,  // 9: blindfs.MemberCommand.create_invitation:type_name -> blindfs.Invitation
+	2,  // 10: blindfs.MemberCommand.redeem_invitation:type_name -> blindfs.RedeemInvitationRequest
+	4,  // 11: blindfs.MemberCommand.cancel_invitations:type_name -> blindfs.InvitationQuery
+	6,  // 12: blindfs.MemberCommand.add_members:type_name -> blindfs.AddMembersRequest
+	9,  // 13: blindfs.MemberCommand.stage_grants:type_name -> blindfs.StageGrantsRequest
+	10, // 14: blindfs.MemberCommand.start_epoch:type_name -> blindfs.StartEpochRequest
+	11, // 15: blindfs.MemberCommand.delete_volume:type_name -> blindfs.DeleteVolumeRequest
+	12, // 16: blindfs.MemberCommand.revoke_administrator:type_name -> blindfs.RevokeAdministratorRequest
+	13, // 17: blindfs.FollowAccessCommand.changes:type_name -> blindfs.AccessChange
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_members_proto_init() }
@@ -1596,7 +1611,7 @@ func file_members_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_members_proto_rawDesc), len(file_members_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,7 +50,7 @@ func runGroup(t *testing.T, options cluster.Options, test func(*testGroup)) {
 		for _, member := range members {
 			g.startServer(member, members, options)
 		}
-		mustCall(g, alice, wire.GetCluster, &wire.Empty{})
+		mustCall(g, alice, wire.GetCluster, &wire.GetClusterRequest{})
 		test(g)
 	})
 }
@@ -239,7 +239,7 @@ func (g *testGroup) sendHeartbeatsFor(duration time.Duration, serverCount int) *
 		heartbeats.Wait()
 		time.Sleep(time.Second)
 	}
-	return mustCall(g, alice, wire.GetCluster, &wire.Empty{}).Placement
+	return mustCall(g, alice, wire.GetCluster, &wire.GetClusterRequest{}).Placement
 }
 
 func TestFirstPlacementWaitsForExpectedServers(t *testing.T) {

@@ -114,12 +114,15 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	s.group.RunAsLeader(s.runLeader)
 }
 
-func (s *service) getCluster(ctx context.Context, _ rpc.Peer, _ *wire.Empty) (*wire.ClusterInfo, error) {
+func (s *service) getCluster(ctx context.Context, _ rpc.Peer, request *wire.GetClusterRequest) (*wire.ClusterInfo, error) {
 	placementMap, err := s.readPlacement(ctx)
 	if err != nil {
 		return nil, err
 	}
-	info := &wire.ClusterInfo{ShardCount: s.config.ShardCount, Placement: placementMap}
+	info := &wire.ClusterInfo{ShardCount: s.config.ShardCount}
+	if placementMap.Epoch != request.KnownEpoch {
+		info.Placement = placementMap
+	}
 	for _, member := range s.node.GetMembers() {
 		info.MetaAddresses = append(info.MetaAddresses, member.Address)
 		info.MetaNames = append(info.MetaNames, member.Name)

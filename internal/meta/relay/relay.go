@@ -31,7 +31,8 @@ import (
 
 const (
 	// fetchTimeout and storeTimeout bound the delay that a metadata server without a route to storage
-	// causes before the client tries its own.
+	// causes before the client tries its own. They grow while the storage servers are congested, because
+	// the client would only repeat the work.
 	fetchTimeout = 200 * time.Millisecond
 	storeTimeout = 500 * time.Millisecond
 	// edgeCacheSize is the number of recently committed edge blocks that are kept for the next append.
@@ -105,7 +106,7 @@ func (r *Relay) Fetch(ctx context.Context, volume uint64, file []byte, current *
 	if len(missing) == 0 {
 		return blocks, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, max(fetchTimeout, r.storage.GetSlowThreshold()))
 	defer cancel()
 	var tasks []func() error
 	for start, end := 0, 1; start < len(missing); start, end = end, end+1 {
@@ -185,7 +186,7 @@ func (r *Relay) Store(request *wire.CommitRequest) error {
 	if r.budget == nil {
 		return errcode.New(errcode.Unavailable, "the relay is off")
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), storeTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), max(storeTimeout, r.storage.GetSlowThreshold()))
 	defer cancel()
 	var puts []*wire.PutRequest
 	var parents []*wire.Extent
