@@ -20,6 +20,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/blindfs/blindfs/internal/chain"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/rpc"
@@ -48,6 +50,7 @@ type Gate struct {
 	// leaseEnd is the time from startTime at which the lease ends, or 0 before the first.
 	leaseEnd atomic.Int64
 	version  atomic.Uint64
+	renewals singleflight.Group
 
 	roles                 sync.Map // membership -> wire.Role
 	keyEpochs             sync.Map // volume ID -> uint32
@@ -120,6 +123,15 @@ func (g *Gate) Authorize(ctx context.Context, caller rpc.Peer, requirement Requi
 	if isDecided, err := g.checkRequirement(caller, requirement, nil); isDecided {
 		return err
 	}
+	if g.hasLeaseEnded() {
+		// Every request misses the cache now. One read for each would overload the source for good.
+		if err := g.renewLease(ctx); err != nil {
+			return err
+		}
+		if isDecided, err := g.checkRequirement(caller, requirement, nil); isDecided {
+			return err
+		}
+	}
 	query := &wire.ReadAccessRequest{Volume: requirement.Volume, Session: requirement.Session}
 	if caller.IsMember {
 		query.Principal = caller.Name
@@ -130,6 +142,16 @@ func (g *Gate) Authorize(ctx context.Context, caller rpc.Peer, requirement Requi
 	}
 	_, err = g.checkRequirement(caller, requirement, answer)
 	return err
+}
+
+func (g *Gate) hasLeaseEnded() bool {
+	return time.Since(g.startTime) >= time.Duration(g.leaseEnd.Load())
+}
+
+// renewLease shares one read among concurrent callers.
+func (g *Gate) renewLease(ctx context.Context) error {
+	result := <-g.renewals.DoChan("", func() (any, error) { return g.readFacts(ctx, &wire.ReadAccessRequest{}) })
+	return result.Err
 }
 
 // checkRequirement decides from answer or, if that is nil, from the cache if it can.
@@ -169,8 +191,7 @@ func loadFact[Key comparable, Value any](facts *sync.Map, key Key, value *Value)
 // loadCached fills in the facts that decideRequest needs, and reports whether the cache has them all.
 func (g *Gate) loadCached(caller rpc.Peer, r Requirement, facts *wire.ReadAccessResponse) bool {
 	needsRole := caller.IsMember && r.Scope != ScopeAny
-	leaseEnd := time.Duration(g.leaseEnd.Load())
-	if leaseEnd == 0 || (needsRole || r.HasCiphertext) && time.Since(g.startTime) >= leaseEnd {
+	if g.leaseEnd.Load() == 0 || (needsRole || r.HasCiphertext) && g.hasLeaseEnded() {
 		return false
 	}
 	facts.Enrolled = true
@@ -252,6 +273,9 @@ func (g *Gate) recordAnswer(query *wire.ReadAccessRequest, answer *wire.ReadAcce
 	}
 	if answer.SessionOwner != nil {
 		g.storeFact(&g.sessionOwners, query.Session, *answer.SessionOwner)
+	}
+	for session, owner := range answer.NearbySessionOwners {
+		g.storeFact(&g.sessionOwners, session, owner)
 	}
 	g.leaseEnd.Store(max(g.leaseEnd.Load(), int64(leaseEnd)))
 	return true

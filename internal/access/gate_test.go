@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/rpc"
@@ -68,5 +70,26 @@ func BenchmarkCheckCommit(b *testing.B) {
 				b.Fatalf("request %d missed the cache or was denied: %v", index, err)
 			}
 		}
+	})
+}
+
+func TestRequestsShareOneReadAfterTheLeaseEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var readCount atomic.Int64
+		gate := newTestGate(func(ctx context.Context, query *wire.ReadAccessRequest) (*wire.ReadAccessResponse, error) {
+			readCount.Add(1)
+			time.Sleep(time.Second)
+			return answerAsWriter(ctx, query)
+		})
+		member, requirement := rpc.NewMemberPeer([]byte{1}), RequireRole(wire.Role_READER, 7)
+		require.NoError(t, gate.Authorize(t.Context(), member, requirement))
+		time.Sleep(LeaseTimeout)
+		readCount.Store(0)
+		var requests errgroup.Group
+		for range 1000 {
+			requests.Go(func() error { return gate.Authorize(t.Context(), member, requirement) })
+		}
+		require.NoError(t, requests.Wait())
+		require.EqualValues(t, 1, readCount.Load())
 	})
 }

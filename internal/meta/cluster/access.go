@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"encoding/binary"
 	"sync"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 
 const (
 	enforcementPollInterval = 20 * time.Millisecond
+	// nearbySessionCount is the size of the range of session IDs that one answer describes. It spares a
+	// storage server that starts one read for each client of the cluster.
+	nearbySessionCount = 64
 	// leaseMargin allows for clocks that run at different rates.
 	leaseMargin = access.LeaseTimeout / 10
 )
@@ -66,6 +70,12 @@ func readAccess(reader kv.Reader, query *wire.ReadAccessRequest) *wire.ReadAcces
 	}
 	if query.Session != 0 && query.Session <= highestSessionID.get(reader) {
 		answer.SessionOwner = new(string(reader.Get(encodeIDKey(prefixSession, query.Session))))
+		answer.NearbySessionOwners = map[uint64]string{}
+		first := query.Session - query.Session%nearbySessionCount
+		reader.Scan(encodeIDKey(prefixSession, first), encodeIDKey(prefixSession, first+nearbySessionCount), func(key, owner []byte) bool {
+			answer.NearbySessionOwners[binary.BigEndian.Uint64(key[1:])] = string(owner)
+			return true
+		})
 	}
 	return answer
 }
