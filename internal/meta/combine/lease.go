@@ -63,7 +63,8 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 		return err
 	}
 
-	granted := &lease{id: rand.Uint64() | 1, grantedAt: time.Now(), combiner: combiner}
+	granted := &lease{combiner: combiner}
+	q.startLease(granted)
 	grant := &wire.Grant{Lease: granted.id, Current: current}
 	for _, e := range batch {
 		if e != combiner {
@@ -71,20 +72,26 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 			granted.batchBytes += e.getSize()
 		}
 	}
-	granted.timer = time.AfterFunc(LeaseTimeout, func() {
-		q.coordinator.updateQueue(q.key, false, func(q *queue) {
-			// Other clients may have stopped with the combiner. Only live ones submit again.
-			if q.lease == granted && !granted.isCommitting {
-				q.answerAll(nil)
-			}
-		})
-	})
-	q.lease = granted
 	if combiner == q.standby {
 		q.standby = nil
 	}
 	combiner.answer(&wire.SubmitResponse{Grant: grant}, nil)
 	return nil
+}
+
+// startLease gives granted its ID and its timeout.
+func (q *queue) startLease(granted *lease) {
+	granted.id, granted.grantedAt = rand.Uint64()|1, time.Now()
+	granted.timer = time.AfterFunc(q.coordinator.getLeaseTimeout(), func() {
+		q.coordinator.updateQueue(q.key, false, func(q *queue) {
+			// Other clients may have stopped with the combiner. Only live ones submit again.
+			if q.lease == granted && !granted.isCommitting {
+				q.coordinator.expiredLeaseID.Store(granted.id)
+				q.answerAll(nil)
+			}
+		})
+	})
+	q.lease = granted
 }
 
 // selectCombiner returns the connected client of batch with the lowest round-trip time, or else the
