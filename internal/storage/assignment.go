@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/metaclient"
 	"github.com/blindfs/blindfs/internal/placement"
+	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/storage/fragment"
 	"github.com/blindfs/blindfs/internal/wire"
 )
@@ -125,7 +127,10 @@ func (s *Server) sendHeartbeat(ctx context.Context) error {
 		request.PlacementEpoch = current.Epoch
 	}
 	response, err := callMeta(ctx, s, format.ClusterGroup, wire.Heartbeat, request)
-	if code := errcode.GetCode(err); code == errcode.InvalidArgument || code == errcode.PermissionDenied {
+	// A refused handshake stops only a server that has never registered. Later it means that the addresses
+	// have passed to other machines, or that a certificate needs renewal, and either can be undone.
+	isFinal := !errors.Is(err, rpc.ErrRefused) || request.PlacementEpoch == 0
+	if code := errcode.GetCode(err); isFinal && (code == errcode.InvalidArgument || code == errcode.PermissionDenied) {
 		s.fail(fmt.Errorf("register storage server: %w", err))
 	}
 	if err != nil {

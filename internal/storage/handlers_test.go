@@ -183,3 +183,17 @@ func TestTrapGetsOnSlowDiskHoldBoundedMemory(t *testing.T) {
 		require.EqualValues(c, maxGetCount, concurrentCount)
 	})
 }
+
+func TestRegisteredServerOutlastsRefusedHandshakes(t *testing.T) {
+	runCluster(t, 3, nil, func(c *testCluster) {
+		c.waitUntilHealthy()
+		require.NoError(c, c.metaServer.Close())
+		stranger := rpc.NewServer(nil)
+		listener, err := c.net.NewHost("stranger", rpc.Peer{Role: rpc.RoleStorage, Name: "stranger"}).Listen(c.metaServer.Address())
+		require.NoError(c, err)
+		go stranger.Serve(listener) //nolint:errcheck // Close ends it.
+		defer stranger.Close()
+		time.Sleep(time.Minute)
+		require.Empty(c, c.servers["s0"].Failed())
+	})
+}
