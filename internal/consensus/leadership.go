@@ -7,11 +7,16 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/kv"
 )
 
 const (
-	// rebalanceTicks is how long a group's preferred leader must be a healthy follower before it takes over.
+	// rebalanceTicks is how long a server must be a healthy follower before it takes over from a leader
+	// that the group prefers less. Each further rank waits rankDelayTicks longer.
 	rebalanceTicks = 60
+	rankDelayTicks = 20
+	// electionWaitTimeout is how long AwaitLeader waits for an election.
+	electionWaitTimeout = 2 * electionTicks * tickInterval
 	// stalledWriteTicks is the age of a pending write at which a leader gives way to a faster follower.
 	stalledWriteTicks = 20
 	// probeWriteTicks is the time within which a preferred leader must sync a record before it takes
@@ -52,6 +57,18 @@ func (g *Group) CheckLeader() error {
 		return nil
 	}
 	return g.newNotLeaderError()
+}
+
+// AwaitLeader is like CheckLeader, but a follower first waits until a quorum has confirmed some leader.
+// During an election it holds requests, which their clients would otherwise repeat in a loop.
+func (g *Group) AwaitLeader(ctx context.Context) error {
+	if g.isLeader() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, electionWaitTimeout)
+	defer cancel()
+	_ = g.Read(ctx, func(kv.Reader) error { return nil }) // After a failure, the redirect is only less reliable.
+	return g.CheckLeader()
 }
 
 func (g *Group) isLeader() bool { return g.leadership.Load().isLeader }
@@ -99,6 +116,7 @@ func (g *Group) observeLeadership() {
 		return
 	}
 	g.leadership.Store(new(current))
+	g.healthyTickCount = 0
 	if previous.isLeader {
 		g.endLeaderTerm()
 		g.rejectProposals(g.commitIndex, g.newNotLeaderError())
@@ -124,17 +142,26 @@ func (g *Group) endLeaderTerm() {
 	}
 }
 
-// getRank returns this server's index in the group's order of preferred leaders. Consecutive groups
-// prefer different servers.
-func (g *Group) getRank() uint64 {
-	count := uint64(len(g.node.members))
-	return (g.node.self.id - 1 + count - uint64(g.index)%count) % count
+func (g *Group) getRank(member *peer) int {
+	return getLeaderRank(int(g.index), int(member.id-1), len(g.node.members))
+}
+
+// getLeaderRank returns a member's index in a group's order of preferred leaders. Consecutive groups
+// have different first choices, and groups with the same first choice have different second choices,
+// which spreads the groups of a failed server.
+func getLeaderRank(groupIndex, memberIndex, memberCount int) int {
+	distance := (memberIndex + memberCount - groupIndex%memberCount) % memberCount
+	if distance == 0 {
+		return 0
+	}
+	otherCount := memberCount - 1
+	return 1 + (distance-1+otherCount-groupIndex/memberCount%otherCount)%otherCount
 }
 
 // scheduleEarlyCampaign shortens the first election of a group that is known to have no leader.
 // The delay lets the other servers finish their surveys, and lets the preferred leader go first.
 func (g *Group) scheduleEarlyCampaign() {
-	g.earlyCampaignTick = g.tickCount + 2 + 3*g.getRank()
+	g.earlyCampaignTick = g.tickCount + 2 + 3*uint64(g.getRank(g.node.self))
 }
 
 func (g *Group) tickElection() {
@@ -150,11 +177,12 @@ func (g *Group) tickElection() {
 	if g.isLeader() && isDiskStalled {
 		g.transferToFastestFollower()
 	}
-	if g.isLeader() || isDiskStalled || !g.isCaughtUp() || g.getRank() != 0 {
+	rank := g.getRank(g.node.self)
+	if isDiskStalled || !g.isCaughtUp() || rank >= g.getRank(g.leadership.Load().leader) {
 		g.healthyTickCount = 0
 		return
 	}
-	switch g.healthyTickCount++; g.healthyTickCount {
+	switch g.healthyTickCount++; g.healthyTickCount - rank*rankDelayTicks {
 	case rebalanceTicks - probeWriteTicks:
 		g.writeRecord(nil) // An idle group has no other write that could show a slow disk.
 	case rebalanceTicks:

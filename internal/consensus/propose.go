@@ -58,6 +58,9 @@ func (r rejection) deliver() {
 // command afterwards. After Overloaded or TooLarge the command never applies; after NotLeader,
 // Unavailable or the end of ctx it still may.
 func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
+	if err := g.AwaitLeader(ctx); err != nil {
+		return nil, err
+	}
 	return awaitResult(ctx, func(done callback) { g.ProposeAsync(command, done) })
 }
 

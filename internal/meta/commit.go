@@ -12,7 +12,7 @@ import (
 )
 
 // handleCommit is the hot path. It runs on the connection's reader and replies from the goroutine that
-// applies the entry. Only a commit that carries its blocks has a goroutine of its own.
+// applies the entry. Only a commit that carries its blocks or reaches a follower has a goroutine of its own.
 func (s *Server) handleCommit(_ rpc.Peer, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
 	key, err := content.ValidateCommit(request)
 	if err == nil {
@@ -26,10 +26,20 @@ func (s *Server) handleCommit(_ rpc.Peer, request *wire.CommitRequest, reply fun
 		return
 	}
 	target := s.getFileShard(key.File)
-	if err := target.group.CheckLeader(); err != nil {
-		reply(nil, err)
+	if _, isLeader := target.group.Leadership(); isLeader {
+		s.admitCommit(target, key, request, reply)
 		return
 	}
+	s.commitTasks.Go(func() {
+		if err := target.group.AwaitLeader(context.Background()); err != nil {
+			reply(nil, err)
+			return
+		}
+		s.admitCommit(target, key, request, reply)
+	})
+}
+
+func (s *Server) admitCommit(target *shard, key content.FileKey, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
 	release, admitted := target.queues.Admit(key, request)
 	if !admitted {
 		reply(&wire.CommitResponse{Status: wire.CommitResponse_REDIRECTED}, nil)
@@ -42,7 +52,7 @@ func (s *Server) handleCommit(_ rpc.Peer, request *wire.CommitRequest, reply fun
 	if request.Relay == wire.RelayMode_RELAY_NONE {
 		target.proposeCommit(request, finish)
 	} else {
-		s.relayedCommits.Go(func() { s.relayCommit(target, request, finish) })
+		s.commitTasks.Go(func() { s.relayCommit(target, request, finish) })
 	}
 }
 
@@ -60,7 +70,7 @@ func (s *Server) handleSubmit(ctx context.Context, _ rpc.Peer, request *wire.Sub
 	if err != nil {
 		return nil, err
 	}
-	if err := target.group.CheckLeader(); err != nil {
+	if err := target.group.AwaitLeader(ctx); err != nil {
 		return nil, err
 	}
 	response, err := target.queues.Submit(ctx, request)

@@ -39,9 +39,9 @@ type Server struct {
 	node      *consensus.Node
 	gate      *access.Gate
 	// shards holds shard i at index i-1.
-	shards         []*shard
-	relay          *relay.Relay
-	relayedCommits sync.WaitGroup
+	shards      []*shard
+	relay       *relay.Relay
+	commitTasks sync.WaitGroup
 
 	failed     chan error
 	cancel     context.CancelFunc
@@ -202,7 +202,7 @@ func (s *Server) Close() error {
 	s.rpcServer.Close()
 	err := s.node.Close()
 	s.pool.Close()
-	s.relayedCommits.Wait()
+	s.commitTasks.Wait()
 	s.goroutines.Wait()
 	return err
 }

@@ -78,6 +78,9 @@ func (s *service) openSession(ctx context.Context, peer rpc.Peer, _ *wire.Empty)
 }
 
 func (s *service) renewSession(ctx context.Context, peer rpc.Peer, request *wire.SessionRequest) (*wire.Session, error) {
+	if err := s.group.AwaitLeader(ctx); err != nil {
+		return nil, err
+	}
 	current, err := s.getLeader()
 	if err != nil {
 		return nil, err

@@ -1,0 +1,67 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+)
+
+func TestLeaderRanksArePermutations(t *testing.T) {
+	for memberCount := 1; memberCount <= 9; memberCount += 2 {
+		for groupIndex := range 100 {
+			var ranks []int
+			for memberIndex := range memberCount {
+				ranks = append(ranks, getLeaderRank(groupIndex, memberIndex, memberCount))
+			}
+			slices.Sort(ranks)
+			for expected, rank := range ranks {
+				require.Equal(t, expected, rank)
+			}
+		}
+	}
+}
+
+func TestGroupsOfFailedServerAreSpread(t *testing.T) {
+	const groupCount = 20
+	runCluster(t, clusterOptions{serverCount: 5, groupCount: groupCount}, func(t *testing.T, c *testCluster) {
+		requireEqualShares := func(servers []*testServer) {
+			time.Sleep(15 * time.Second)
+			groupCounts := map[string]int{}
+			for group := range groupCount {
+				groupCounts[findLeader(servers, group).name]++
+			}
+			for _, s := range servers {
+				require.Equal(t, groupCount/len(servers), groupCounts[s.name], "group counts: %v", groupCounts)
+			}
+		}
+		requireEqualShares(c.servers)
+		c.crash(c.servers[0])
+		requireEqualShares(c.servers[1:])
+		c.start(c.servers[0])
+		requireEqualShares(c.servers)
+	})
+}
+
+func TestFollowerHoldsRequestsDuringElection(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 5}, func(t *testing.T, c *testCluster) {
+		leader := c.waitForLeader(c.servers, 0)
+		follower := c.listOthers(leader)[0].getGroup(0)
+		var redirect *errcode.Error
+		start := time.Now()
+		require.ErrorAs(t, follower.AwaitLeader(t.Context()), &redirect)
+		require.Equal(t, leader.name+":1", redirect.Redirect)
+		require.Less(t, time.Since(start), tickInterval)
+
+		c.crash(leader)
+		start = time.Now()
+		if err := follower.AwaitLeader(t.Context()); err != nil {
+			require.ErrorAs(t, err, &redirect)
+			require.NotEqual(t, leader.name+":1", redirect.Redirect)
+		}
+		require.Greater(t, time.Since(start), electionTicks*tickInterval/2)
+	})
+}
