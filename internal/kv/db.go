@@ -68,7 +68,8 @@ type DB struct {
 	writeLock          chan struct{}
 	writeBackRequested chan struct{}
 	background         sync.WaitGroup
-	lastID             atomic.Uint64 // numbers cache owners and restore files
+	pebbleCalls        sync.WaitGroup // see callPebble
+	lastID             atomic.Uint64  // numbers cache owners and restore files
 
 	storesMutex sync.Mutex
 	stores      map[uint32]*Store
@@ -118,7 +119,10 @@ func (db *DB) Persist() error {
 	var flushed <-chan struct{}
 	err := db.runExclusively(func() (err error) {
 		if err = db.writeBackStores(); err == nil {
-			flushed, err = db.pebble.AsyncFlush()
+			err = db.callPebble(func() (err error) {
+				flushed, err = db.pebble.AsyncFlush()
+				return err
+			})
 		}
 		return err
 	})
@@ -140,7 +144,8 @@ func (db *DB) Err() error {
 	return context.Cause(db.alive)
 }
 
-// Close persists the Stores and releases the DB. Snapshots must be closed first.
+// Close persists the Stores and releases the DB. Snapshots must be closed first. If the disk keeps
+// failing, the directory can stay locked until the process exits.
 func (db *DB) Close() (err error) {
 	db.closeOnce.Do(func() {
 		err = db.Persist()
@@ -153,7 +158,7 @@ func (db *DB) Close() (err error) {
 			store.mutex.Lock()
 			defer store.mutex.Unlock()
 		}
-		err = errors.Join(err, db.pebble.Close())
+		err = errors.Join(err, db.closePebble())
 	})
 	return err
 }

@@ -10,12 +10,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
 )
 
 func openTestDB(t testing.TB, fs vfs.FS, options Options) *DB {
@@ -165,6 +167,51 @@ func TestPersistReportsSyncError(t *testing.T) {
 	failing.Store(true)
 	require.ErrorIs(t, db.Persist(), errorfs.ErrInjected)
 	require.ErrorIs(t, writeRecords(db.Store(1), 2, 1), errorfs.ErrInjected)
+}
+
+// Pebble repeats a failed flush forever, and the calls that wait for it have no timeout.
+func TestFailedFlushEndsWaitingCalls(t *testing.T) {
+	for name, call := range map[string]func(*Store) error{
+		"ingestion": func(store *Store) error {
+			restorer, err := store.NewRestorer(2, 1)
+			if err != nil {
+				return err
+			}
+			return restorer.Commit()
+		},
+		"write stall": func(store *Store) (err error) {
+			for index := uint64(2); err == nil; index++ {
+				err = writeRecords(store, index, 2000) // Each batch exceeds all memtables together.
+			}
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var isRepaired atomic.Bool
+			defer isRepaired.Store(true)
+			db, err := Open(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if isRepaired.Load() || op.Kind != errorfs.OpFileSyncData || !strings.HasSuffix(op.Path, ".sst") || strings.Contains(op.Path, "restore") {
+					return nil
+				}
+				time.Sleep(100 * time.Millisecond)
+				return errorfs.ErrInjected
+			})), "state", smallOptions)
+			require.NoError(t, err)
+			require.NoError(t, writeRecords(db.Store(1), 1, 10))
+			require.NoError(t, db.runExclusively(db.writeBackStores))
+			require.ErrorIs(t, call(db.Store(1)), errorfs.ErrInjected)
+			require.ErrorIs(t, db.Close(), errorfs.ErrInjected)
+		})
+	}
+}
+
+func TestNewerVersionIsRefused(t *testing.T) {
+	db := openTestDB(t, vfs.NewMem(), smallOptions)
+	require.NoError(t, db.pebble.Set(appendKey(nil, 1, sectionApplied, nil), []byte{format.Version + 1}, pebble.NoSync))
+	err := writeRecords(db.Store(1), 1, 1)
+	require.ErrorIs(t, err, errcode.UnsupportedVersion)
+	require.ErrorContains(t, err, "version 2, expected 1")
 }
 
 func TestUpdateBlocksWhileBuffersAreFull(t *testing.T) {

@@ -3,6 +3,7 @@ package kv
 import (
 	"encoding/binary"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -43,10 +44,45 @@ func (p position) encode() []byte {
 }
 
 func decodePosition(record []byte) (position, error) {
-	if len(record) != 17 || record[0] != format.Version {
-		return position{}, errcode.New(errcode.UnsupportedVersion, "applied index record %x is not of version %d", record, format.Version)
+	if len(record) > 0 && record[0] != format.Version {
+		return position{}, errcode.New(errcode.UnsupportedVersion, "applied index record has version %d, expected %d", record[0], format.Version)
+	}
+	if len(record) != 17 {
+		return position{}, errcode.New(errcode.Corrupt, "applied index record has %d bytes, expected 17", len(record))
 	}
 	return position{binary.BigEndian.Uint64(record[1:]), binary.BigEndian.Uint64(record[9:])}, nil
+}
+
+// abandonedCallTimeout is how long Close waits for the calls that callPebble has abandoned.
+const abandonedCallTimeout = time.Second
+
+// callPebble runs a call that can wait for a flush, and abandons it when the DB fails. Pebble repeats a
+// failed flush forever, and neither a stalled write nor an ingestion can be canceled.
+func (db *DB) callPebble(call func() error) error {
+	result := make(chan error, 1)
+	db.pebbleCalls.Go(func() { result <- call() })
+	select {
+	case err := <-result:
+		return err
+	case <-db.alive.Done():
+		return db.Err()
+	}
+}
+
+// closePebble closes Pebble after the abandoned calls, in the background if they do not return in time.
+func (db *DB) closePebble() error {
+	idle, closed := make(chan struct{}), make(chan error, 1)
+	go func() {
+		db.pebbleCalls.Wait()
+		close(idle)
+		closed <- db.pebble.Close()
+	}()
+	select {
+	case <-idle:
+		return <-closed
+	case <-time.After(abandonedCallTimeout):
+		return errcode.New(errcode.Unavailable, "metadata database %s is still waiting for its disk", db.directory)
+	}
 }
 
 func newPebbleOptions(fs vfs.FS, memoryBytes int64, logger *slog.Logger, fail func(error)) *pebble.Options {

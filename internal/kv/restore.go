@@ -92,7 +92,12 @@ func (r *Restorer) Commit() error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		span := pebble.KeyRange{Start: appendKey(nil, s.group, sectionApplied, nil), End: appendKey(nil, s.group, sectionEnd, nil)}
-		if _, err := s.db.pebble.IngestAndExcise(context.Background(), r.paths, nil, nil, span); err != nil {
+		paths := r.paths
+		err := s.db.callPebble(func() error {
+			_, err := s.db.pebble.IngestAndExcise(context.Background(), paths, nil, nil, span)
+			return err
+		})
+		if err != nil {
 			s.db.fail(fmt.Errorf("restore group %d: %w", s.group, err)) // before a View can see the Store
 			return err
 		}

@@ -75,7 +75,6 @@ func (s *Store) writeBack() error {
 	}
 
 	batch := s.db.pebble.NewBatchWithSize(int(frozen.size))
-	defer batch.Close()
 	key := appendKey(nil, s.group, sectionApplied, nil)
 	err := batch.Set(key, applied.encode(), nil)
 	key = appendKey(key[:0], s.group, sectionData, nil)
@@ -90,7 +89,10 @@ func (s *Store) writeBack() error {
 		return err == nil
 	})
 	if err == nil {
-		err = batch.Commit(pebble.NoSync)
+		err = s.db.callPebble(func() error {
+			defer batch.Close()
+			return batch.Commit(pebble.NoSync)
+		})
 	}
 	if err != nil {
 		return err
