@@ -79,6 +79,26 @@ func (g *Group) replayRecord(record *wire.RaftLogRecord) {
 	}
 }
 
+// checkStoreAgainstLog detects, after the replay, that the database or the log has lost synced data.
+// Pebble reports neither missing files nor a damaged manifest: it opens an older state. The replica
+// then counts as empty and copies from its peers, and without peers it does not start.
+func (g *Group) checkStoreAgainstLog() error {
+	applied, _ := g.store.Applied()
+	var loss error
+	switch base := g.log.getBaseIndex(); {
+	case applied < base:
+		loss = errcode.New(errcode.Corrupt, "the database of group %d ends at entry %d, but its log starts after entry %d", g.index, applied, base)
+	case applied > 0 && g.term == 0:
+		loss = errcode.New(errcode.Corrupt, "the database of group %d ends at entry %d, but its log has no record", g.index, applied)
+	}
+	if loss == nil || len(g.node.peers) == 0 {
+		return loss
+	}
+	g.logger.Warn("the disk counts as empty", "cause", loss)
+	g.isEmpty = true
+	return nil
+}
+
 // writeRecords starts writing entries, which are in the in-memory log, and any new term or vote.
 func (g *Group) writeRecords(entries []*raftpb.Entry) {
 	for _, entry := range entries {

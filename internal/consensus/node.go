@@ -104,10 +104,16 @@ func (n *Node) openStorage() (err error) {
 	for index, stateMachine := range n.config.StateMachines {
 		n.groups = append(n.groups, newGroup(n, uint32(index), stateMachine))
 	}
+	if err := n.database.Err(); err != nil {
+		return err
+	}
 	if err := n.openLog(); err != nil {
 		return err
 	}
 	for _, g := range n.groups {
+		if err := g.checkStoreAgainstLog(); err != nil {
+			return err
+		}
 		g.adoptStorePosition(g.store.Applied())
 		g.restartRaft()
 	}

@@ -47,7 +47,7 @@ type voterState struct {
 	barrierIndex uint64
 	// voteFloor is zero unless a survey found a position that the log has not reached yet.
 	voteFloor position
-	// isEmpty is true from a start on an empty disk until hasRejoined.
+	// isEmpty is true from a start on an empty or incomplete disk until hasRejoined.
 	isEmpty bool
 	// learnerIDs holds each member's learner ID in this replica's Raft configuration, or zero.
 	learnerIDs []uint64
