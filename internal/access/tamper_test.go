@@ -86,6 +86,7 @@ func runModified(t *testing.T, test func(*testing.T, *simcluster.Cluster, *modif
 			forward(m, server, wire.Lookup, "")
 			forward(m, server, wire.Pin, "")
 			forward(m, server, wire.ResolveNames, "")
+			forward(m, server, wire.ListNameEpochs, "")
 			wire.StageGrants.Handle(server, func(context.Context, rpc.Peer, *wire.StageGrantsRequest) (*wire.Empty, error) {
 				m.stagedCount.Add(1)
 				return nil, errcode.Internal
@@ -238,6 +239,30 @@ func TestModifiedServerCannotAlterBlocksLengthsOrNames(t *testing.T) {
 		}
 		m.hook.Store(nil)
 		require.NoError(t, read("file"))
+	})
+}
+
+// The associated data of a block holds nothing that its storage server does not know.
+func TestStorageServerCannotSubstituteBlockUnderRetiredKey(t *testing.T) {
+	runModified(t, func(t *testing.T, cluster *simcluster.Cluster, m *modifiedServers) {
+		ctx, administrator := t.Context(), cluster.Dial("first", nil)
+		leaver, _ := cluster.AddMember(administrator, volumeName, "leaver", wire.Role_READER)
+		retained, err := leaver.OpenKeyring(ctx, volumeName)
+		require.NoError(t, err)
+		require.NoError(t, administrator.Revoke(ctx, volumeName, "leaver", ""))
+		file := createFile(t, openVolume(t, administrator), "file", []byte("data"))
+
+		var writeID atomic.Pointer[format.WriteID]
+		m.hook.Store(new(func(response any) {
+			switch typed := response.(type) {
+			case *wire.LookupResponse:
+				writeID.Store(new(format.WriteID(typed.State.EdgeWriteId)))
+			case *wire.GetResponse:
+				retained.Keys().File(file).SealBlock(typed.SealedBlocks, make([]byte, format.BlockSize), 0, *writeID.Load())
+			}
+		}))
+		_, err = readFile(t, openVolume(t, m.dial()), file)
+		require.ErrorIs(t, err, errcode.Corrupt)
 	})
 }
 

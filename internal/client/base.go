@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -96,8 +95,8 @@ func (f *file) fetchBase(ctx context.Context, mutations []mutation, current *blo
 	result := &base{state: current.state, indices: getBaseIndices(mutations, current.state)}
 	var extents []extent
 	for _, index := range result.indices {
-		if writeID := current.getWriteID(index); writeID != (format.WriteID{}) {
-			extents = append(extents, extent{first: index, end: index + 1, writeID: writeID})
+		if version := current.getVersion(index); version != (extent{}) {
+			extents = append(extents, version)
 		}
 	}
 	var err error
@@ -120,7 +119,7 @@ func (f *file) fetchBase(ctx context.Context, mutations []mutation, current *blo
 // hasVersions reports whether current names the same version of every block of the base.
 func (b *base) hasVersions(current *blockMap) bool {
 	return !slices.ContainsFunc(b.indices, func(index uint64) bool {
-		return b.blocks[index].writeID != current.getWriteID(index)
+		return b.blocks[index].writeID != current.getVersion(index).writeID
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/seal"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -13,6 +14,22 @@ import (
 type extent struct {
 	first, end uint64
 	writeID    format.WriteID
+	// keyEpoch is the epoch under which the blocks must open. A revoked member can seal under earlier ones.
+	keyEpoch uint32
+}
+
+// getPiece returns count blocks of the extent, from index first on.
+func (e extent) getPiece(first, count uint64) extent {
+	e.first, e.end = first, first+count
+	return e
+}
+
+// openBlock authenticates and decrypts the block of the extent that has the given index.
+func (e extent) openBlock(keys *fileKeys, destination, sealed []byte, index uint64) error {
+	if epoch := seal.GetEpoch(sealed); epoch != e.keyEpoch {
+		return errcode.New(errcode.Corrupt, "key epoch is %d, expected %d", epoch, e.keyEpoch)
+	}
+	return keys.OpenBlock(destination, sealed, index, e.writeID)
 }
 
 // blockMap is a file's state and the requested parts of its map, at one generation.
@@ -39,20 +56,20 @@ func (f *file) openMap(ctx context.Context, reply *wire.LookupResponse) (*blockM
 		if err := f.volume.loadKeys(ctx, received.KeyEpoch); err != nil {
 			return nil, err
 		}
-		result.extents[index], previousEnd = extent{first: first, end: end, writeID: writeID}, end
+		result.extents[index], previousEnd = extent{first: first, end: end, writeID: writeID, keyEpoch: received.KeyEpoch}, end
 	}
 	f.cacheRelayedBlocks(result, reply)
 	return result, nil
 }
 
-// getWriteID returns the version of a block that the lookup covered, or the zero ID for a hole.
-func (m *blockMap) getWriteID(index uint64) format.WriteID {
+// getVersion returns the extent of one block that the lookup covered, or the zero value for a hole.
+func (m *blockMap) getVersion(index uint64) extent {
 	if index == m.state.getEdgeIndex() {
-		return m.state.edgeWriteID
+		return extent{first: index, end: index + 1, writeID: m.state.edgeWriteID, keyEpoch: m.state.edgeKeyEpoch}
 	}
 	position := sort.Search(len(m.extents), func(position int) bool { return m.extents[position].end > index })
 	if position < len(m.extents) && m.extents[position].first <= index {
-		return m.extents[position].writeID
+		return m.extents[position].getPiece(index, 1)
 	}
-	return format.WriteID{}
+	return extent{}
 }

@@ -66,7 +66,7 @@ func findFragmentedRuns(current *blockMap) (runs [][]extent) {
 			}
 			// A write ID that spans a map page comes as two extents.
 			for index := first; index < first+count; index++ {
-				runs[last] = appendBlock(runs[last], index, whole.writeID)
+				runs[last] = appendBlock(runs[last], whole.getPiece(index, 1))
 			}
 		}
 	}

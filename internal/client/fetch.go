@@ -68,7 +68,7 @@ func (f *file) fetchBlocks(ctx context.Context, extents []extent, getDestination
 				windows, lastWindow = append(windows, nil), window
 			}
 			pieces := &windows[len(windows)-1]
-			*pieces = append(*pieces, extent{first: first, end: first + count, writeID: whole.writeID})
+			*pieces = append(*pieces, whole.getPiece(first, count))
 		}
 	}
 	return runParallel(ctx, windows, func(ctx context.Context, pieces []extent) error {
@@ -101,8 +101,7 @@ func (f *file) openBlocks(extents []extent, sealed []byte, getDestination func(i
 			if len(sealed) < format.SealedBlockSize {
 				return errcode.New(errcode.Corrupt, "reply ends before block %d", index)
 			}
-			// The keys cover the epoch in the map, so a newer epoch in a block is damage too.
-			if err := keys.OpenBlock(getDestination(index), sealed[:format.SealedBlockSize], index, piece.writeID); err != nil {
+			if err := piece.openBlock(keys, getDestination(index), sealed[:format.SealedBlockSize], index); err != nil {
 				return errcode.New(errcode.Corrupt, "block %d, write ID %v: %v", index, piece.writeID, err)
 			}
 			sealed = sealed[format.SealedBlockSize:]

@@ -27,6 +27,8 @@ type ContentInfo struct {
 type fileState struct {
 	ContentInfo
 	edgeWriteID format.WriteID
+	// edgeKeyEpoch is the epoch of the length, which is always sealed together with the edge block.
+	edgeKeyEpoch uint32
 }
 
 func (s *fileState) getEdgeIndex() uint64 { return s.BlockCount - 1 }
@@ -53,7 +55,7 @@ func (f *file) openState(ctx context.Context, sealed *wire.FileState) (*fileStat
 	if err != nil {
 		return nil, errcode.New(errcode.Corrupt, "state of file %v: %v", f.id, err)
 	}
-	state := &fileState{edgeWriteID: edgeWriteID, ContentInfo: ContentInfo{
+	state := &fileState{edgeWriteID: edgeWriteID, edgeKeyEpoch: seal.GetEpoch(sealed.SealedLength), ContentInfo: ContentInfo{
 		Generation:       sealed.Generation,
 		BlockCount:       sealed.BlockCount,
 		StoredBlockCount: sealed.StoredBlockCount,

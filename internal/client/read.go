@@ -51,7 +51,7 @@ func (f *file) read(ctx context.Context, buffer []byte, offset int64, pin *wire.
 	extents := current.extents
 	if edge := current.state.getEdgeIndex(); edge == last+1 {
 		// A reader that knows the length skips an empty edge block, which would reveal that it is empty.
-		extents = append(extents, extent{first: edge, end: edge + 1, writeID: current.state.edgeWriteID})
+		extents = append(extents, current.getVersion(edge))
 	}
 	if err := f.readExtents(ctx, extents, buffer, offset); err != nil {
 		return 0, err
@@ -94,7 +94,7 @@ func (f *file) getBlocks(ctx context.Context, extents []extent) (map[uint64]bloc
 			found, ok := cache.Get(f.getBlockKey(index))
 			if !ok || found.writeID != whole.writeID {
 				found = block{writeID: whole.writeID, plaintext: newPlaintext()}
-				missing = appendBlock(missing, index, whole.writeID)
+				missing = appendBlock(missing, whole.getPiece(index, 1))
 			}
 			blocks[index] = found
 		}
@@ -114,10 +114,10 @@ func (f *file) getBlocks(ctx context.Context, extents []extent) (map[uint64]bloc
 }
 
 // appendBlock adds a block to ascending extents, and extends the last one if it can.
-func appendBlock(extents []extent, index uint64, writeID format.WriteID) []extent {
-	if last := len(extents) - 1; last >= 0 && extents[last].end == index && extents[last].writeID == writeID {
-		extents[last].end++
+func appendBlock(extents []extent, added extent) []extent {
+	if last := len(extents) - 1; last >= 0 && extents[last].end == added.first && extents[last].writeID == added.writeID {
+		extents[last].end = added.end
 		return extents
 	}
-	return append(extents, extent{first: index, end: index + 1, writeID: writeID})
+	return append(extents, added)
 }

@@ -86,8 +86,9 @@ func (f *file) cacheRelayedBlocks(current *blockMap, reply *wire.LookupResponse)
 		client.relay.declined.start()
 	}
 	for _, sealed := range reply.Blocks {
-		opened := block{writeID: current.getWriteID(sealed.BlockIndex), plaintext: newPlaintext()}
-		if len(sealed.Data) == format.SealedBlockSize && keys.OpenBlock(opened.plaintext, sealed.Data, sealed.BlockIndex, opened.writeID) == nil {
+		version := current.getVersion(sealed.BlockIndex)
+		opened := block{writeID: version.writeID, plaintext: newPlaintext()}
+		if version.openBlock(keys, opened.plaintext, sealed.Data, sealed.BlockIndex) == nil {
 			client.blocks.Add(f.getBlockKey(sealed.BlockIndex), opened)
 		}
 	}

@@ -57,7 +57,7 @@ type upload struct {
 func (u *upload) assignExtents() {
 	var runs []extent
 	for _, index := range slices.Sorted(maps.Keys(u.blocks)) {
-		runs = appendBlock(runs, index, format.WriteID{})
+		runs = appendBlock(runs, extent{first: index, end: index + 1})
 	}
 	for _, run := range runs {
 		writeID := format.NewWriteID()
