@@ -101,6 +101,7 @@ func TestLoadNamesTheCause(t *testing.T) {
 		{`"5s"`, `"5"`, "missing unit"},
 		{`"5s"`, `5`, "missing unit"},
 		{`timeout = "5s"`, "version = 2", "version is 2, expected 1"},
+		{`timeout = "5s"`, "version = 2\nnewer_key = 1", "version is 2, expected 1"},
 		{`timeout = "5s"`, "cache_bytes = -1", "cache_bytes is -1"},
 		{"meta2:7000", "meta2", `meta_addresses has "meta2", expected host:port`},
 		{`"meta1:7000", "meta2:7000"`, "", "meta_addresses is missing"},

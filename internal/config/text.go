@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
 )
 
 const maxFileSize = 1 << 20
@@ -25,7 +26,10 @@ func ReadTOML(path string, target any) error {
 		return fmt.Errorf("load configuration: %w", err)
 	}
 	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+	var header struct{ Version int }
+	if toml.Unmarshal(text, &header) == nil && header.Version > format.Version {
+		err = fmt.Errorf("version is %d, expected %d", header.Version, format.Version) // It explains any unknown key.
+	} else if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		err = fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
 	} else if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {

@@ -77,6 +77,8 @@ func checkHead(path string, volume *wire.Volume) (isCurrent bool, err error) {
 	var version, count int
 	var hash []byte
 	switch _, err := fmt.Sscanf(string(head), headFormat, &version, &count, &hash); {
+	case version > format.Version:
+		return false, errcode.New(errcode.UnsupportedVersion, "keyring head %s has version %d, expected %d", path, version, format.Version)
 	case err != nil || version != format.Version || count < 1:
 		return false, errcode.New(errcode.Corrupt, "keyring head %s is malformed, expected version %d, a record count and a hash", path, format.Version)
 	case count > len(volume.Keyring):

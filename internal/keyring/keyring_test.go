@@ -311,6 +311,36 @@ func TestStoredHeadRefusesRollbackAndFork(t *testing.T) {
 	require.NoError(t, os.WriteFile(heads[0], nil, 0o600))
 	_, err = Open(volumeName, versions[2], o.administrator, trust)
 	require.ErrorContains(t, err, "malformed")
+	require.NoError(t, os.WriteFile(heads[0], []byte("2 another layout\n"), 0o600))
+	_, err = Open(volumeName, versions[2], o.administrator, trust)
+	require.ErrorIs(t, err, errcode.UnsupportedVersion)
+}
+
+// scrypt allocates 1 KiB << work factor before anything is authenticated.
+func TestExcessiveWorkFactorIsRefused(t *testing.T) {
+	recipient, err := age.NewScryptRecipient("passphrase")
+	require.NoError(t, err)
+	recipient.SetWorkFactor(1)
+	var file bytes.Buffer
+	writer, err := age.Encrypt(&file, recipient)
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+	altered := bytes.Replace(file.Bytes(), []byte(" 1\n"), []byte(" 21\n"), 1)
+	_, err = UnlockIdentity(altered, func() (string, error) { return "passphrase", nil })
+	require.ErrorContains(t, err, "work factor too large")
+}
+
+func TestNewerStatementsAreRefused(t *testing.T) {
+	o := newTestOrganization(t)
+	text, err := FormatInvitation(&wire.InvitationSecret{Version: format.Version + 1})
+	require.NoError(t, err)
+	_, err = ParseInvitation([]byte(text))
+	require.ErrorIs(t, err, errcode.UnsupportedVersion)
+
+	approval, err := chain.Sign(chain.KindApproval, &wire.Approval{Version: format.Version + 1}, o.administrator.signingKey)
+	require.NoError(t, err)
+	_, err = o.createVolume(t).open(o.administrator).VerifyMembers([]*wire.Member{{Approval: approval}})
+	require.ErrorIs(t, err, errcode.UnsupportedVersion)
 }
 
 func TestIdentityIsAnAgeFile(t *testing.T) {
@@ -377,7 +407,7 @@ func FuzzCheckHead(f *testing.F) {
 		path := filepath.Join(t.TempDir(), "head")
 		require.NoError(t, os.WriteFile(path, head, 0o600))
 		_, err := checkHead(path, volume)
-		require.ErrorIs(t, err, errcode.Corrupt)
+		require.Contains(t, []errcode.Code{errcode.Corrupt, errcode.UnsupportedVersion}, errcode.GetCode(err))
 	})
 }
 

@@ -11,6 +11,10 @@ import (
 	"github.com/blindfs/blindfs/internal/errcode"
 )
 
+// maxWorkFactor bounds scrypt's memory, which is 1 KiB << work factor, at 1 GiB. age writes 18, and by
+// default accepts 22.
+const maxWorkFactor = 20
+
 // MarshalProtected returns the identity file encrypted to passphrase, as "age --passphrase --armor" does.
 func (i *Identity) MarshalProtected(passphrase string) ([]byte, error) {
 	recipient, err := age.NewScryptRecipient(passphrase)
@@ -52,6 +56,7 @@ func UnlockIdentity(text []byte, getPassphrase func() (string, error)) (*Identit
 	if err != nil {
 		return nil, errcode.New(errcode.InvalidArgument, "unlock identity: %v", err)
 	}
+	key.SetMaxWorkFactor(maxWorkFactor)
 	reader, err := age.Decrypt(source, key)
 	if _, isWrong := errors.AsType[*age.NoIdentityMatchError](err); isWrong {
 		return nil, errcode.New(errcode.PermissionDenied, "the passphrase is incorrect")

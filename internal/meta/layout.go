@@ -25,6 +25,10 @@ func checkLayout(config *Config) error {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("read the layout of %s: %w", config.Directory, err)
 	}
+	var version int
+	if _, err := fmt.Sscanf(recorded, "format=%d", &version); err == nil && version != format.Version {
+		return errcode.New(errcode.UnsupportedVersion, "directory %s has version %d, expected %d", config.Directory, version, format.Version)
+	}
 	if configured := formatLayout(config); recorded != "" && recorded != configured {
 		return errcode.New(errcode.InvalidArgument, "directory %s was created with %s, but the configuration has %s", config.Directory, recorded, configured)
 	}

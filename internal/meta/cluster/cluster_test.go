@@ -199,6 +199,8 @@ func TestVolumesAreUniqueValidatedAndListed(t *testing.T) {
 		require.ErrorIs(g, createVolume(1, "c", 1), errcode.Exists)
 		require.ErrorIs(g, createVolume(9, "c", cluster.MaxVolumeSize), errcode.TooLarge)
 		require.ErrorIs(g, createVolume(0, "c", 1), errcode.InvalidArgument)
+		_, commitmentErr := call(g, alice, wire.CreateVolume, &wire.Volume{Id: 9, Name: "c", BlockSize: format.BlockSize, Keyring: [][]byte{{1}}, KeyCommitment: make([]byte, 65)})
+		require.ErrorContains(g, commitmentErr, "key_commitment has 65 bytes, limit 64")
 		for _, name := range []string{"", "a:b", "a/b", "a\nb", strings.Repeat("a", 256)} {
 			require.ErrorIs(g, createVolume(9, name, 1), errcode.InvalidArgument, name)
 		}
