@@ -13,9 +13,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2/maybe"
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/blindfs/blindfs/internal/atomicfile"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/keyring"
 )
@@ -120,7 +120,7 @@ func (f *File) Write(path string) error {
 	if err != nil {
 		return err
 	}
-	return maybe.WriteFile(path, text, 0o600)
+	return atomicfile.Write(path, text, 0o600)
 }
 
 func (f *File) listPaths() []*string {

@@ -6,9 +6,9 @@ import (
 	"runtime"
 	"strings"
 
-	"github.com/google/renameio/v2/maybe"
 	"golang.org/x/term"
 
+	"github.com/blindfs/blindfs/internal/atomicfile"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/keyring"
 )
@@ -51,7 +51,7 @@ func WriteIdentity(path string, identity *keyring.Identity, passphrase string) (
 			return err
 		}
 	}
-	return maybe.WriteFile(path, text, 0o600)
+	return atomicfile.Write(path, text, 0o600)
 }
 
 // ReadPassphrase returns the first line of the file at path or, if path is empty, prompts on the

@@ -11,9 +11,9 @@ import (
 	"path/filepath"
 	"reflect"
 
-	"github.com/google/renameio/v2/maybe"
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/blindfs/blindfs/internal/atomicfile"
 	"github.com/blindfs/blindfs/internal/config"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/pki"
@@ -41,7 +41,7 @@ func (b *bundle) listFiles(paths config.TLS) []bundleFile {
 
 func (b *bundle) writeFiles(paths config.TLS) error {
 	for _, file := range b.listFiles(paths) {
-		if err := maybe.WriteFile(file.path, []byte(*file.content), 0o600); err != nil {
+		if err := atomicfile.Write(file.path, []byte(*file.content), 0o600); err != nil {
 			return err
 		}
 	}

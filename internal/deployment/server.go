@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"github.com/google/renameio/v2/maybe"
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/blindfs/blindfs/internal/atomicfile"
 	"github.com/blindfs/blindfs/internal/config"
 	"github.com/blindfs/blindfs/internal/consensus"
 	"github.com/blindfs/blindfs/internal/errcode"
@@ -93,7 +93,7 @@ func (s *Server) write(path string) error {
 	if err != nil {
 		return err
 	}
-	return maybe.WriteFile(path, text, 0o644)
+	return atomicfile.Write(path, text, 0o644)
 }
 
 func (s *Server) validate() error {

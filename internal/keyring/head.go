@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2/maybe"
 
+	"github.com/blindfs/blindfs/internal/atomicfile"
 	"github.com/blindfs/blindfs/internal/chain"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
@@ -34,7 +34,7 @@ func StoreInvitedHead(directory string, invitation *wire.InvitationSecret) error
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	return maybe.WriteFile(path, fmt.Appendf(nil, headFormat, format.Version, invitation.HeadEpoch, invitation.HeadHash), 0o600)
+	return atomicfile.Write(path, fmt.Appendf(nil, headFormat, format.Version, invitation.HeadEpoch, invitation.HeadHash), 0o600)
 }
 
 // advanceHead checks that the verified chain of volume contains the head stored in directory, and
@@ -58,7 +58,7 @@ func advanceHead(directory string, volume *wire.Volume) error {
 	}
 	count := len(volume.Keyring)
 	head := fmt.Appendf(nil, headFormat, format.Version, count, chain.Hash(volume.Keyring[count-1]))
-	if err := maybe.WriteFile(path, head, 0o600); err != nil {
+	if err := atomicfile.Write(path, head, 0o600); err != nil {
 		return fmt.Errorf("store keyring head: %w", err)
 	}
 	return nil
