@@ -131,7 +131,7 @@ func listRules() []rule {
 		newRoleRule(wire.GetQuota, reader),
 		newRoleRule(wire.ReadLocks, reader),
 		newRule(wire.UpdateLocks, func(r *wire.UpdateLocksRequest) Requirement {
-			return RequireRole(reader, r.Volume).WithSession(r.Operation.GetSession())
+			return RequireRole(reader, r.Volume).WithSession(r.Operation.GetSession()).WithSealed(r.SealedLocks)
 		}),
 		newRoleRule(wire.GetInode, reader),
 		newRoleRule(wire.ResolveNames, reader),

@@ -88,6 +88,8 @@ func listSealed(request rpc.Message) [][]byte {
 		return [][]byte{r.SealedBlocks, r.Edge.GetSealedLength()}
 	case *wire.SubmitRequest:
 		return [][]byte{r.Queued.SealedOperation}
+	case *wire.UpdateLocksRequest:
+		return [][]byte{r.SealedLocks}
 	case *wire.ChangeNamespaceRequest:
 		return [][]byte{r.GetCreate().GetSealedName(), r.GetCreate().GetSealedAttributes()}
 	}
@@ -129,6 +131,10 @@ func TestTrapRetiredCiphertextReachesNoDisk(t *testing.T) {
 				},
 				func(v *client.Volume, file format.FileID) error {
 					_, err := v.Append(t.Context(), file, []byte("queued"))
+					return err
+				},
+				func(v *client.Volume, file format.FileID) error {
+					_, err := v.SetLock(t.Context(), file, client.Lock{Mode: client.ExclusiveLock, First: 7, Last: 99})
 					return err
 				},
 			}

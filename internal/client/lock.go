@@ -187,11 +187,18 @@ func (l *lockedFile) storeRecord(ctx context.Context, session uint64, locks lock
 	if op.id.Session != session {
 		return nil, errSessionReplaced
 	}
-	request := &wire.UpdateLocksRequest{Volume: uint64(f.volume.id), File: f.id[:], Operation: op.id, Release: isRelease, ObservedVersion: l.remote.version}
-	if len(locks) > 0 {
-		request.SealedLocks = f.getKeys().SealMessage(seal.PurposeLocks, plaintext, getLockContext(session, op.id.Sequence))
+	var reply *wire.UpdateLocksResponse
+	// Loading new keys has a timeout, after which a copy under the old keys may still have applied.
+	for isPending := true; isPending; isPending = errors.Is(err, errcode.Unavailable) && ctx.Err() == nil {
+		err = f.useKeys(ctx, func(keys *seal.FileKeys) (err error) {
+			request := &wire.UpdateLocksRequest{Volume: uint64(f.volume.id), File: f.id[:], Operation: op.id, Release: isRelease, ObservedVersion: l.remote.version}
+			if len(locks) > 0 {
+				request.SealedLocks = keys.SealMessage(seal.PurposeLocks, plaintext, getLockContext(session, op.id.Sequence))
+			}
+			reply, err = metaclient.Call(ctx, client.meta, f.shard, wire.UpdateLocks, request)
+			return err
+		})
 	}
-	reply, err := metaclient.Call(ctx, client.meta, f.shard, wire.UpdateLocks, request)
 	if errors.Is(err, errcode.SessionExpired) {
 		client.sessions.discard(session)
 	}
