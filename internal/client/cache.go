@@ -52,10 +52,10 @@ func trimCache[Key comparable, Value any](cache *lru.Cache[Key, Value]) {
 }
 
 // cacheCommit remembers what a commit wrote, so that the next mutation needs no lookup or fetch.
-func (f *file) cacheCommit(result *draft, extents []*wire.Extent, committed *wire.FileState) {
-	state := *result.base.state
-	if result.hasEdge {
-		state.Size, state.BlockCount = result.length, format.GetBlockCount(result.length)
+func (f *file) cacheCommit(d *draft, extents []*wire.Extent, committed *wire.FileState) {
+	state := *d.base.state
+	if d.hasEdge {
+		state.Size, state.BlockCount = d.length, format.GetBlockCount(d.length)
 		state.edgeWriteID = getLastWriteID(extents)
 	}
 	state.Generation, state.CommitTime = committed.GetGeneration(), time.Unix(0, committed.GetCommitTimeNs())
@@ -65,7 +65,7 @@ func (f *file) cacheCommit(result *draft, extents []*wire.Extent, committed *wir
 	for _, written := range extents {
 		end := written.FirstBlock + uint64(written.BlockCount)
 		for index := end - min(uint64(written.BlockCount), maxCachedBlocks); index < end; index++ {
-			if plaintext, ok := result.blocks[index]; ok {
+			if plaintext, ok := d.blocks[index]; ok {
 				plaintext = slices.Clone(plaintext) // It may alias the caller's data.
 				f.volume.client.blocks.Add(f.getBlockKey(index), block{writeID: format.WriteID(written.WriteId), plaintext: plaintext})
 			}

@@ -14,6 +14,35 @@ import (
 // or they were put under an old placement map. A new upload can succeed.
 var errUploadObsolete = errors.New("the blocks of the commit must be uploaded again")
 
+// commitDraft completes the request of an uploaded draft and sends it. If the operation has applied, the
+// response has its sealed result.
+func (t *transaction) commitDraft(ctx context.Context, keys *fileKeys, d *draft, request *wire.CommitRequest) (*wire.CommitResponse, error) {
+	request.Edge = t.buildEdgeChange(keys, d, request.Extents)
+	reply, err := t.operation.sendCommit(ctx, request)
+	if err == nil && reply.Status == wire.CommitResponse_COMMITTED {
+		t.file.cacheCommit(d, request.Extents, reply.State)
+		reply.SealedResult = request.SealedResult
+	}
+	return reply, err
+}
+
+// buildEdgeChange returns the edge change of a draft that is stored in extents, or nil if it has none.
+func (t *transaction) buildEdgeChange(keys *fileKeys, d *draft, extents []*wire.Extent) *wire.EdgeChange {
+	if !d.hasEdge {
+		return nil
+	}
+	edge := newEdgeChange(keys, d.length, extents)
+	if t.isCreation {
+		return edge
+	}
+	edge.CutBlockCount = d.cutBlockCount
+	// A truncate does not depend on the old length, so appends need not make it conflict.
+	if !d.isPureTruncate() {
+		edge.ExpectedWriteId = d.base.state.edgeWriteID[:]
+	}
+	return edge
+}
+
 func (f *file) newCommit(op *operation, readSet []*wire.BlockVersion) *wire.CommitRequest {
 	return &wire.CommitRequest{Volume: uint64(f.volume.id), File: f.id[:], Operation: op.id, ReadSet: readSet}
 }
@@ -58,5 +87,5 @@ func (o *operation) sendCommit(ctx context.Context, request *wire.CommitRequest)
 }
 
 func isApplied(reply *wire.CommitResponse) bool {
-	return reply.Status == wire.CommitResponse_COMMITTED || reply.Status == wire.CommitResponse_DUPLICATE
+	return reply != nil && (reply.Status == wire.CommitResponse_COMMITTED || reply.Status == wire.CommitResponse_DUPLICATE)
 }

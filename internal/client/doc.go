@@ -14,6 +14,14 @@
 // queued client at a time runs the same four steps for a whole batch (combine.go), and on a busy file
 // for the following batches too (standby.go).
 //
+// # The other files
+//
+//   - Reads: read.go resolves a block map (block_map.go) and fetches its blocks (fetch.go, cache.go).
+//     snapshot.go does so at a pinned generation.
+//   - At most once: operation.go, on slot_pool.go and session.go.
+//   - Directories and inodes: namespace*.go, name_hash.go and attributes*.go. Locks: lock*.go.
+//   - Keys: keys.go loads them, member.go changes who has them, and rekey.go retires old ones.
+//
 // # Invariants
 //
 //   - A base may be stale or mix generations. Only the commit check validates it, so cached data

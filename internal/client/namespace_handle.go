@@ -10,7 +10,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
-	"github.com/blindfs/blindfs/internal/metaclient"
 	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/wire"
 )
@@ -125,9 +124,7 @@ func (v *Volume) syncHolds(ctx context.Context) error {
 		for _, update := range updates {
 			request.Holds = append(request.Holds, &wire.UpdateHoldsRequest_Hold{File: update.file.id[:], Token: update.file.token, Release: update.release})
 		}
-		callCtx, cancel := v.client.withTimeout(ctx)
-		_, err := metaclient.Call(callCtx, v.client.meta, v.shard, wire.UpdateHolds, request)
-		cancel()
+		_, err := callGroup(ctx, v.client, v.shard, wire.UpdateHolds, request)
 		if errors.Is(err, errcode.SessionExpired) {
 			v.client.sessions.discard(session)
 		}

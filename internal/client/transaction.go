@@ -115,71 +115,45 @@ func (t *transaction) selectBase(ctx context.Context) (*base, error) {
 	return t.file.loadBase(ctx, t.mutations, nil)
 }
 
-// attemptCommit applies the client's mutations and then the queued ones of others to start, uploads the
-// result and commits it.
+// attemptCommit runs steps 2 to 4 of the package comment: it applies the client's mutations and then the
+// queued ones of others to start, uploads the draft and commits it.
 func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []mutation) (outcome, error) {
 	for {
-		keys, result := t.file.getKeys(), newDraft(start)
-		request, err := t.prepareCommit(keys, result, queued)
+		keys := t.file.getKeys()
+		d, request, err := t.buildDraft(keys, start, queued)
 		if err != nil {
 			return outcome{}, err
 		}
-		if err := t.uploadDraft(ctx, keys, result, request); err != nil {
+		if err := t.uploadDraft(ctx, keys, d, request); err != nil {
 			return outcome{}, err
 		}
-		request.Edge = t.describeEdge(keys, result, request.Extents)
-
-		reply, err := t.operation.sendCommit(ctx, request)
-		switch {
-		case errors.Is(err, errUploadObsolete):
-			t.interior = nil
-		case err != nil:
-			return outcome{}, err
-		case reply.Status == wire.CommitResponse_COMMITTED:
-			t.file.cacheCommit(result, request.Extents, reply.State)
-			return outcome{isApplied: true, sealedResult: request.SealedResult}, nil
-		default:
-			return outcome{isApplied: isApplied(reply), sealedResult: reply.SealedResult}, nil
+		reply, err := t.commitDraft(ctx, keys, d, request)
+		if !errors.Is(err, errUploadObsolete) {
+			return outcome{isApplied: isApplied(reply), sealedResult: reply.GetSealedResult()}, err
 		}
+		t.interior = nil
 	}
 }
 
-// prepareCommit fills the draft, and returns its commit without extents and edge. A queued mutation that
-// fails is left out; its own client then runs it and sees the error.
-func (t *transaction) prepareCommit(keys *fileKeys, result *draft, queued []mutation) (*wire.CommitRequest, error) {
-	request := t.file.newCommit(t.operation, result.base.getReadSet())
+// buildDraft also returns the draft's commit, without extents and edge. A queued mutation that fails is
+// left out; its own client then runs it and sees the error.
+func (t *transaction) buildDraft(keys *fileKeys, start *base, queued []mutation) (*draft, *wire.CommitRequest, error) {
+	d, request := newDraft(start), t.file.newCommit(t.operation, start.getReadSet())
 	for index, m := range t.mutations {
-		offset, err := result.apply(m)
+		offset, err := d.apply(m)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if index == 0 {
 			request.SealedResult = sealResult(keys, t.operation.id, m.kind, offset)
 		}
 	}
 	for _, m := range queued {
-		if offset, err := result.apply(m); err == nil {
+		if offset, err := d.apply(m); err == nil {
 			request.Combined = append(request.Combined, &wire.CombinedOperation{Operation: m.operation, SealedResult: sealResult(keys, m.operation, m.kind, offset)})
 		}
 	}
-	request.Create, request.Hole, request.Lease = t.isCreation, result.hole, t.lease.getID()
-	request.UseReserve = !t.isCreation && (result.isPureTruncate() || result.hole != nil)
-	return request, nil
-}
-
-// describeEdge returns the edge change of a draft that is stored in extents, or nil if it has none.
-func (t *transaction) describeEdge(keys *fileKeys, result *draft, extents []*wire.Extent) *wire.EdgeChange {
-	if !result.hasEdge {
-		return nil
-	}
-	edge := newEdgeChange(keys, result.length, extents)
-	if t.isCreation {
-		return edge
-	}
-	edge.CutBlockCount = result.cutBlockCount
-	// A truncate does not depend on the old length, so appends need not make it conflict.
-	if !result.isPureTruncate() {
-		edge.ExpectedWriteId = result.base.state.edgeWriteID[:]
-	}
-	return edge
+	request.Create, request.Hole, request.Lease = t.isCreation, d.hole, t.lease.getID()
+	request.UseReserve = !t.isCreation && (d.isPureTruncate() || d.hole != nil)
+	return d, request, nil
 }

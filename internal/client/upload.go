@@ -18,8 +18,8 @@ import (
 // uploadDraft sets a commit's extents. It makes the draft's blocks durable, or attaches them for the
 // relay to do so. The blocks strictly inside a write that is too large to be combined are uploaded
 // once, however often its boundary blocks conflict.
-func (t *transaction) uploadDraft(ctx context.Context, keys *fileKeys, result *draft, request *wire.CommitRequest) error {
-	transfer := upload{file: t.file, keys: keys, blocks: result.blocks, commit: request, lease: t.lease}
+func (t *transaction) uploadDraft(ctx context.Context, keys *fileKeys, d *draft, request *wire.CommitRequest) error {
+	transfer := upload{file: t.file, keys: keys, blocks: d.blocks, commit: request, lease: t.lease}
 	if t.interior != nil {
 		return transfer.putBoundary(ctx, t.interior)
 	}
@@ -28,7 +28,7 @@ func (t *transaction) uploadDraft(ctx context.Context, keys *fileKeys, result *d
 	if len(request.Combined) > 0 {
 		getRelayMode = t.file.volume.client.getBatchRelayMode
 	}
-	if request.Relay = getRelayMode(uint64(len(result.blocks))); request.Relay != wire.RelayMode_RELAY_NONE {
+	if request.Relay = getRelayMode(uint64(len(d.blocks))); request.Relay != wire.RelayMode_RELAY_NONE {
 		transfer.attachBlocks()
 		return nil
 	}

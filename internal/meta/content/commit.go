@@ -54,14 +54,6 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	return &wire.CommitResponse{Status: wire.CommitResponse_COMMITTED, State: e.record.State}, nil
 }
 
-// PrefetchCommit reads the record of a commit's file and the page of its first block.
-func (s Shard) PrefetchCommit(reader kv.Reader, request *wire.CommitRequest) {
-	if key, err := ValidateCommit(request); err == nil && len(request.Extents) > 0 {
-		f := s.loadFile(reader, key)
-		reader.Get(f.makePageKey(request.Extents[0].FirstBlock))
-	}
-}
-
 // openForCommit checks that the file exists or, for a creation, starts it at generation 0.
 func (e *editor) openForCommit(request *wire.CommitRequest) error {
 	if !request.Create {
@@ -75,6 +67,9 @@ func (e *editor) openForCommit(request *wire.CommitRequest) error {
 	return nil
 }
 
+// hasConflict is the commit check. A commit passes only if the edge block is the one that it expects, it
+// stays below the edge block unless it changes it, its read set is current, and no operation that it
+// combines has finished.
 func (f *file) hasConflict(request *wire.CommitRequest) bool {
 	state := f.record.State
 	if edge := request.Edge; edge != nil {
@@ -144,4 +139,12 @@ func (e *editor) applyCommit(request *wire.CommitRequest) {
 		e.batch.tx.Set(makeCreationKey(e.record.Creator, e.key), []byte{})
 	}
 	e.save()
+}
+
+// PrefetchCommit reads the record of a commit's file and the page of its first block.
+func (s Shard) PrefetchCommit(reader kv.Reader, request *wire.CommitRequest) {
+	if key, err := ValidateCommit(request); err == nil && len(request.Extents) > 0 {
+		f := s.loadFile(reader, key)
+		reader.Get(f.makePageKey(request.Extents[0].FirstBlock))
+	}
 }

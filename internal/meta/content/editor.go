@@ -64,6 +64,13 @@ func (e *editor) insertExtent(committed *wire.Extent, generation uint64, kind wi
 	}
 }
 
+// removeBlocks unmaps the blocks [first, end) at a generation.
+func (e *editor) removeBlocks(first, end, generation uint64) {
+	for start, count := range format.SplitRange(first, end-first, pageBlocks) {
+		e.replaceBlocks(start, start+count, extent{}, generation, wire.Change_CUT)
+	}
+}
+
 // replaceBlocks removes the blocks [first, end) of one page at a generation, and maps inserted,
 // which can be empty, instead.
 func (e *editor) replaceBlocks(first, end uint64, inserted extent, generation uint64, kind wire.Change_Kind) {

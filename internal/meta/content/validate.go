@@ -137,6 +137,21 @@ func validateOutcome(operation *wire.OperationID, sealedResult []byte) error {
 	return checkLimit("sealed_result size", len(sealedResult), MaxSealedSize)
 }
 
+// validateHole checks the hole of a commit, if it has one.
+func validateHole(request *wire.CommitRequest) error {
+	hole := request.Hole
+	if hole == nil {
+		return nil
+	}
+	if request.Create || request.Edge.GetCutBlockCount() > 0 {
+		return newInvalidError("a commit with a hole creates or cuts the file")
+	}
+	if err := new(rangeValidator).addRange(hole.FirstBlock, hole.BlockCount); err != nil {
+		return err
+	}
+	return checkLimit("hole block count", uint64(hole.BlockCount), MaxCommitBlocks)
+}
+
 // validateEdge checks the edge change of a commit whose last extent ends at extentsEnd.
 func validateEdge(request *wire.CommitRequest, extentsEnd uint64) error {
 	edge := request.Edge
