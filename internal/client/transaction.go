@@ -153,6 +153,9 @@ func (t *transaction) buildDraft(keys *fileKeys, start *base, queued []mutation)
 			request.Combined = append(request.Combined, &wire.CombinedOperation{Operation: m.operation, SealedResult: sealResult(keys, m.operation, m.kind, offset)})
 		}
 	}
+	if d.appliedCount == 0 {
+		return nil, nil, errcode.New(errcode.Conflict, "none of %d queued operations on file %v can be applied", len(queued), t.file.id)
+	}
 	request.Create, request.Hole, request.Lease = t.isCreation, d.hole, t.lease.getID()
 	request.UseReserve = !t.isCreation && (d.isPureTruncate() || d.hole != nil)
 	return d, request, nil

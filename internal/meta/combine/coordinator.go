@@ -184,7 +184,7 @@ func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest) (f
 	c.updateQueue(key, isDirectEdge, func(q *queue) {
 		switch held := q.lease; {
 		case held != nil && held.id == request.Lease && held.covers(request.Combined):
-			admitted, held.isCommitting = true, true
+			admitted, held.isCommitting, held.duration = true, true, time.Since(held.grantedAt)
 			c.setLeaseTimeout(min(c.getLeaseTimeout(), 4*time.Since(held.grantedAt)))
 			finish = func(response *wire.CommitResponse) {
 				// Waking a batch of waiters would delay the shard's apply loop.

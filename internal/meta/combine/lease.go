@@ -33,6 +33,9 @@ type lease struct {
 	batchBytes int64
 	// isCommitting is set once the commit is proposed. The proposal's end then ends the lease.
 	isCommitting bool
+	// duration is the time from the grant to the arrival of its commit. It leaves out the shard's own delay,
+	// which smaller batches would only make worse.
+	duration time.Duration
 }
 
 // covers reports whether the combined operations are a subsequence of the lease's batch.
@@ -152,7 +155,7 @@ func (q *queue) recordCommit(committed *lease) {
 	if len(committed.batch) == 0 {
 		return
 	}
-	q.batchDuration = q.committedAt.Sub(committed.grantedAt)
+	q.batchDuration = committed.duration
 	switch {
 	case q.batchDuration < fastLeaseDuration:
 		q.batchByteLimit = max(q.batchByteLimit, min(2*committed.batchBytes, maxBatchBytes))
