@@ -30,7 +30,8 @@ import (
 
 // FuzzClientRequests sends arbitrary bytes, and mutations of the requests of a real workload, to every
 // method that a client may call. The sender is a cluster administrator, so the gate shields no handler.
-// No server may panic or stop, all must replay their logs, and another volume must stay intact.
+// No server may panic or stop, the replicas must stay equal and replay their logs, and
+// another volume must stay intact.
 func FuzzClientRequests(f *testing.F) {
 	for seed := range uint64(3) {
 		f.Add(seed, []byte("\x08\x01\x12\x02\x08\x01")[:2*seed])
@@ -39,7 +40,7 @@ func FuzzClientRequests(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64, arbitrary []byte) {
 		synctest.Test(t, func(t *testing.T) {
 			m := &mutator{random: rand.New(rand.NewPCG(seed, 0))}
-			cluster := simcluster.Start(t, simcluster.Options{MetaCount: 1, StorageCount: 3, Observe: m.recordRequest})
+			cluster := simcluster.Start(t, simcluster.Options{MetaCount: 3, StorageCount: 3, Observe: m.recordRequest})
 			data := newRandomBytes(3 * format.BlockSize)
 			file := createFile(t, cluster.OpenVolume("owner"), "intact", data)
 			m.setRecording(true)
@@ -72,6 +73,7 @@ func FuzzClientRequests(f *testing.F) {
 			for _, node := range cluster.GetNodes() {
 				require.Empty(t, node.Failed(), node.Name)
 			}
+			cluster.RequireEqualReplicas(c.pool, 0, 30*time.Second)
 			cluster.CrashAll()
 			for _, node := range cluster.GetNodes() {
 				node.Start()
@@ -89,14 +91,19 @@ func FuzzClientRequests(f *testing.F) {
 func (c *caller) sendRaw(method clientMethod, encoded []byte) {
 	ctx, cancel := context.WithTimeout(c.Context(), 100*time.Millisecond)
 	defer cancel()
-	request, node := new(wire.Empty), c.cluster.Meta[0]
+	request, nodes := new(wire.Empty), c.cluster.Meta
 	request.ProtoReflect().SetUnknown(encoded)
 	if method.serverRole == rpc.RoleStorage {
-		node = c.cluster.Storage[len(encoded)%len(c.cluster.Storage)]
+		nodes = c.cluster.Storage[len(encoded)%len(c.cluster.Storage):]
 	}
-	_, err := rpc.NewMethod[wire.Empty, wire.Empty](method.id, method.name, method.serverRole).Call(ctx, c.pool, node.GetAddress(), request)
-	if err != nil {
-		assert.NotEqual(c, errcode.Internal, errcode.GetCode(err), "%s with request %x: %v", method.name, encoded[:min(len(encoded), 512)], err)
+	for _, node := range nodes {
+		_, err := rpc.NewMethod[wire.Empty, wire.Empty](method.id, method.name, method.serverRole).Call(ctx, c.pool, node.GetAddress(), request)
+		if err != nil {
+			assert.NotEqual(c, errcode.Internal, errcode.GetCode(err), "%s with request %x: %v", method.name, encoded[:min(len(encoded), 512)], err)
+		}
+		if errcode.GetCode(err) != errcode.NotLeader {
+			return
+		}
 	}
 }
 

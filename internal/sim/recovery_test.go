@@ -2,9 +2,7 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"path"
 	"testing"
 	"time"
 
@@ -12,7 +10,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/fsck"
-	"github.com/blindfs/blindfs/internal/kv"
 	"github.com/blindfs/blindfs/internal/metaclient"
 	"github.com/blindfs/blindfs/internal/simcluster"
 	"github.com/blindfs/blindfs/internal/wire"
@@ -71,70 +68,6 @@ func (s *simulation) checkStoredBlocks() {
 	require.NotZero(s.t, report.BlockCount)
 	require.Empty(s.t, report.Unreadable)
 	require.Empty(s.t, report.UnderReplicated)
-}
-
-// checkReplicasEqual stops the metadata servers at equal applied indices and compares their databases.
-func (s *simulation) checkReplicasEqual() {
-	var hosts []string
-	for _, node := range s.cluster.Meta {
-		hosts = append(hosts, node.Name)
-	}
-	waitUntil(s.t, recoveryTimeout, "the applied indices are equal", func(context.Context) error {
-		s.cluster.Net.Partition(hosts, hosts)
-		time.Sleep(2 * s.syncDelay)
-		err := s.compareAppliedIndices()
-		if err != nil {
-			s.cluster.Net.Heal()
-		}
-		return err
-	})
-	var expected map[string]string
-	for _, node := range s.cluster.Meta {
-		node.Stop()
-		if actual := s.readDatabase(node); expected == nil {
-			expected = actual
-		} else {
-			require.Equal(s.t, expected, actual, "I8: the databases of %s and %s differ", hosts[0], node.Name)
-		}
-	}
-	require.NotEmpty(s.t, expected)
-	s.cluster.Net.Heal()
-	for _, node := range s.cluster.Meta {
-		node.Start()
-	}
-}
-
-func (s *simulation) compareAppliedIndices() error {
-	expected := map[int]uint64{}
-	for _, node := range s.cluster.Meta {
-		status := s.getConsensusStatus(node)
-		if status == nil {
-			return errors.New(node.Name + " does not answer")
-		}
-		for group, state := range status.Groups {
-			if index := getOrInsert(expected, group, state.AppliedIndex); index != state.AppliedIndex {
-				return fmt.Errorf("%s has applied %d in group %d, expected %d", node.Name, state.AppliedIndex, group, index)
-			}
-		}
-	}
-	return nil
-}
-
-func (s *simulation) readDatabase(node *simcluster.Node) map[string]string {
-	database, err := kv.Open(node.CopyDisk(), path.Join(simcluster.DataDirectory, "state"), kv.Options{MemoryBytes: 1 << 20})
-	require.NoError(s.t, err)
-	defer database.Close()
-	values := map[string]string{}
-	for group := range uint32(1 + shardCount) {
-		require.NoError(s.t, database.Store(group).View(func(reader kv.Reader) error {
-			reader.Scan(nil, nil, func(key, value []byte) bool {
-				values[fmt.Sprintf("%d/%x", group, key)] = string(value)
-				return true
-			})
-			return nil
-		}))
-	}
-	return values
 }
 
 // checkNoOrphans deletes every file, after which the storage servers must free everything.

@@ -77,7 +77,7 @@ func (s *simulation) run(t *testing.T) {
 	s.background.Wait()
 	s.checkHealth()
 	s.finishWorkload()
-	s.checkReplicasEqual()
+	s.cluster.RequireEqualReplicas(s.pool, s.syncDelay, recoveryTimeout)
 	s.checkNoOrphans()
 }
 
