@@ -28,18 +28,33 @@ import (
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
-// FuzzClientRequests sends arbitrary bytes, and mutations of the requests of a real workload, to every
-// method that a client may call. The sender is a cluster administrator, so the gate shields no handler.
-// No server may panic or stop, the replicas must stay equal and replay their logs, and
-// another volume must stay intact.
+// FuzzClientRequests sends to every method that a client may call. The sender is a cluster administrator,
+// so the gate shields no handler.
 func FuzzClientRequests(f *testing.F) {
-	for seed := range uint64(3) {
+	fuzzRequests(f, rpc.Peer{Role: rpc.RoleClient, Name: "administrator"}, 3)
+}
+
+// FuzzStorageRequests sends as a registered storage server.
+func FuzzStorageRequests(f *testing.F) {
+	fuzzRequests(f, rpc.Peer{Role: rpc.RoleStorage, Name: "storage1"}, 1)
+}
+
+// FuzzMetaRequests sends as a metadata server that is no member. Raft trusts the messages of members.
+func FuzzMetaRequests(f *testing.F) {
+	fuzzRequests(f, rpc.Peer{Role: rpc.RoleMeta, Name: "replaced"}, 1)
+}
+
+// fuzzRequests sends arbitrary bytes, and mutations of the requests of a real workload, to every method
+// that sender may call. No server may panic or stop, the replicas must stay equal and replay their logs,
+// and another volume must stay intact.
+func fuzzRequests(f *testing.F, sender rpc.Peer, seedCount uint64) {
+	for seed := range seedCount {
 		f.Add(seed, []byte("\x08\x01\x12\x02\x08\x01")[:2*seed])
 	}
-	methods := listClientMethods(f)
+	methods := listMethods(f, sender.Role)
 	f.Fuzz(func(t *testing.T, seed uint64, arbitrary []byte) {
 		synctest.Test(t, func(t *testing.T) {
-			m := &mutator{random: rand.New(rand.NewPCG(seed, 0))}
+			m := &mutator{random: rand.New(rand.NewPCG(seed, 0)), role: sender.Role}
 			cluster := simcluster.Start(t, simcluster.Options{MetaCount: 3, StorageCount: 3, Observe: m.recordRequest})
 			data := newRandomBytes(3 * format.BlockSize)
 			file := createFile(t, cluster.OpenVolume("owner"), "intact", data)
@@ -47,12 +62,14 @@ func FuzzClientRequests(f *testing.F) {
 			runWorkload(t, cluster)
 			m.setRecording(false)
 
-			c := newCaller(t, cluster, cluster.NewClientConfig("fuzzer"))
+			administrator := newCaller(t, cluster, cluster.NewClientConfig("sessions"))
+			c := &caller{T: t, cluster: cluster, pool: rpc.NewPool(cluster.Net.NewHost("fuzzer", sender))}
+			defer c.pool.Close()
 			for _, method := range methods {
 				c.sendRaw(method, arbitrary)
 			}
 			openSession := func() {
-				session, err := metaclient.Call(t.Context(), c.meta, format.ClusterGroup, wire.OpenSession, &wire.Empty{})
+				session, err := metaclient.Call(t.Context(), administrator.meta, format.ClusterGroup, wire.OpenSession, &wire.Empty{})
 				require.NoError(t, err)
 				m.session = session.Id
 			}
@@ -73,7 +90,7 @@ func FuzzClientRequests(f *testing.F) {
 			for _, node := range cluster.GetNodes() {
 				require.Empty(t, node.Failed(), node.Name)
 			}
-			cluster.RequireEqualReplicas(c.pool, 0, 30*time.Second)
+			cluster.RequireEqualReplicas(administrator.pool, 0, 30*time.Second)
 			cluster.CrashAll()
 			for _, node := range cluster.GetNodes() {
 				node.Start()
@@ -88,7 +105,7 @@ func FuzzClientRequests(f *testing.F) {
 }
 
 // sendRaw sends encoded as it is, in the unknown fields of a wire.Empty. A panic in a handler gives Internal.
-func (c *caller) sendRaw(method clientMethod, encoded []byte) {
+func (c *caller) sendRaw(method declaredMethod, encoded []byte) {
 	ctx, cancel := context.WithTimeout(c.Context(), 100*time.Millisecond)
 	defer cancel()
 	request, nodes := new(wire.Empty), c.cluster.Meta
@@ -165,6 +182,7 @@ func runWorkload(t *testing.T, cluster *simcluster.Cluster) {
 // mutator derives requests from recorded ones.
 type mutator struct {
 	random            *rand.Rand
+	role              rpc.Role // of the callers that are recorded
 	session, sequence uint64
 
 	mutex       sync.Mutex
@@ -183,13 +201,16 @@ func (m *mutator) setRecording(isRecording bool) {
 func (m *mutator) recordRequest(_ *simcluster.Node, caller rpc.Peer, request rpc.Message) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if !m.isRecording || caller.Role != rpc.RoleClient {
+	if !m.isRecording || caller.Role != m.role {
 		return
 	}
 	if m.values == nil {
 		m.values = map[protoreflect.Name][]protoreflect.Value{}
 	}
 	recorded := proto.Clone(request.(proto.Message)).ProtoReflect()
+	if m.role != rpc.RoleClient && len(m.listRecorded(recorded.Type())) >= 8 {
+		return // Servers repeat their requests many times a second.
+	}
 	m.requests = append(m.requests, recorded)
 	if commit, ok := request.(*wire.CommitRequest); ok {
 		// The commit itself makes its read set stale, so without this copy its mutations would all conflict.

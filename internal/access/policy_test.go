@@ -210,29 +210,32 @@ func TestEveryMethodEnforcesRoleAndSession(t *testing.T) {
 	})
 }
 
-// clientMethod is the declaration of a method that clients may call.
-type clientMethod struct {
-	id          uint16
-	name        string
-	serverRole  rpc.Role
-	requestType protoreflect.MessageType
+// declaredMethod is the declaration of a method.
+type declaredMethod struct {
+	id           uint16
+	name         string
+	serverRole   rpc.Role
+	requestType  protoreflect.MessageType
+	responseType protoreflect.MessageType
 }
 
-// listClientMethods reads the source of package wire, so that no new method is overlooked.
-func listClientMethods(t testing.TB) (methods []clientMethod) {
+// listMethods returns the methods that callerRole may call. It reads the source of package wire, so that
+// no new method is overlooked.
+func listMethods(t testing.TB, callerRole rpc.Role) (methods []declaredMethod) {
 	paths, err := filepath.Glob("../wire/*.go")
 	require.NoError(t, err)
-	declaration := regexp.MustCompile(`rpc\.NewMethod\[(\w+), \w+\]\((\d+), "(\w+)", rpc\.Role(\w+),.*RoleClient`)
+	declaration := regexp.MustCompile(`rpc\.NewMethod\[(\w+), (\w+)\]\((\d+), "(\w+)", rpc\.Role(\w+),.*Role(?i)` + callerRole.String())
 	packageName := new(wire.Empty).ProtoReflect().Descriptor().FullName().Parent()
 	for _, path := range paths {
 		source, err := os.ReadFile(path)
 		require.NoError(t, err)
 		for _, match := range declaration.FindAllStringSubmatch(string(source), -1) {
 			requestType, typeErr := protoregistry.GlobalTypes.FindMessageByName(packageName.Append(protoreflect.Name(match[1])))
-			id, idErr := strconv.ParseUint(match[2], 10, 16)
-			serverRole, roleErr := rpc.ParseRole(strings.ToLower(match[4]))
-			require.NoError(t, errors.Join(typeErr, idErr, roleErr))
-			methods = append(methods, clientMethod{uint16(id), match[3], serverRole, requestType})
+			responseType, responseErr := protoregistry.GlobalTypes.FindMessageByName(packageName.Append(protoreflect.Name(match[2])))
+			id, idErr := strconv.ParseUint(match[3], 10, 16)
+			serverRole, roleErr := rpc.ParseRole(strings.ToLower(match[5]))
+			require.NoError(t, errors.Join(typeErr, responseErr, idErr, roleErr))
+			methods = append(methods, declaredMethod{uint16(id), match[4], serverRole, requestType, responseType})
 		}
 	}
 	return methods
@@ -240,7 +243,7 @@ func listClientMethods(t testing.TB) (methods []clientMethod) {
 
 func TestTableCoversEveryClientMethod(t *testing.T) {
 	declared, probed := map[string]bool{}, map[string]bool{}
-	for _, method := range listClientMethods(t) {
+	for _, method := range listMethods(t, rpc.RoleClient) {
 		declared[method.name] = true
 	}
 	for _, p := range listProbes(1) {

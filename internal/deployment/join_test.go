@@ -12,14 +12,14 @@ import (
 	"github.com/blindfs/blindfs/internal/errcode"
 )
 
-func createDeployment(t *testing.T) (directory string) {
+func createDeployment(t testing.TB) (directory string) {
 	directory = t.TempDir()
 	_, err := Create(directory, Plan{Meta: []NodePlan{{Address: "a:1"}}, Storage: []NodePlan{{Address: "a:2"}, {Address: "a:3"}, {Address: "a:4"}}})
 	require.NoError(t, err)
 	return directory
 }
 
-func issueBundle(t *testing.T, directory, name string) []byte {
+func issueBundle(t testing.TB, directory, name string) []byte {
 	text, err := IssueBundle(directory, name)
 	require.NoError(t, err)
 	return text

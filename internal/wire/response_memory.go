@@ -99,3 +99,8 @@ func (*ListGroupRequest) EstimateResponseMemory() int64 { return pageMemory }
 
 // EstimateResponseMemory implements rpc.ResponseEstimator.
 func (*ResolveFragmentsRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (r *ListNameEpochsRequest) EstimateResponseMemory() int64 {
+	return min(8*int64(r.KeyEpoch), pageMemory)
+}
