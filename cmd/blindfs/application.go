@@ -41,6 +41,16 @@ func (app *application) loadConfig() (*config.File, error) {
 	return file, nil
 }
 
+// loadClientConfig is loadConfig, and also loads the keys and certificates that the file names.
+func (app *application) loadClientConfig() (*config.File, client.Config, error) {
+	file, err := app.loadConfig()
+	if err != nil {
+		return nil, client.Config{}, err
+	}
+	clientConfig, err := file.ClientConfig()
+	return file, clientConfig, err
+}
+
 // connection is the client of one command.
 type connection struct {
 	*client.Client
@@ -62,14 +72,11 @@ func (app *application) withConnection(run func(*cobra.Command, *connection, []s
 }
 
 func (app *application) connect(ctx context.Context) (*connection, error) {
-	file, err := app.loadConfig()
+	file, clientConfig, err := app.loadClientConfig()
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{defaultVolume: file.Volume}
-	if c.config, err = file.ClientConfig(); err != nil {
-		return nil, err
-	}
+	c := &connection{config: clientConfig, defaultVolume: file.Volume}
 	if c.Client, err = client.Dial(ctx, c.config); err != nil {
 		return nil, err
 	}

@@ -78,11 +78,7 @@ call on them. Processes on several machines share the files if they have the sam
 		Example: "  blindfs chaos load --name run1 --history 0.jsonl --process-index 0 --process-count 2 --timeout 5m",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			file, err := app.loadConfig()
-			if err != nil {
-				return err
-			}
-			clientConfig, err := file.ClientConfig()
+			file, clientConfig, err := app.loadClientConfig()
 			if err != nil {
 				return err
 			}

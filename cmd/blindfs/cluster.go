@@ -15,7 +15,7 @@ import (
 func newClusterCommand(app *application) *cobra.Command {
 	return newParentCommand("cluster", "Set up a cluster on several machines, and change its servers",
 		newClusterInitCommand(), newIssueCommand(), newClusterJoinCommand(), newAddStorageCommand(), newAddOperatorCommand(), newReplaceMetaCommand(app), newForceRejoinCommand(app),
-		newRevokeAdministratorCommand(app))
+		newRenewCommand(app), newRevokeServerCommand(app), newRevokeAdministratorCommand(app))
 }
 
 func addLayoutFlags(command *cobra.Command, layout *deployment.Layout) {
@@ -128,15 +128,13 @@ func newForceRejoinCommand(app *application) *cobra.Command {
 		Short: "Make metadata servers stop waiting for others whose data is lost for good",
 		Long: `After all metadata servers have restarted, each waits for all the others before it votes. Force-rejoin
 makes the servers at the given addresses go on without the lost ones. Changes that only the lost
-servers had stored are lost.`,
-		Example: "  blindfs cluster force-rejoin --lost meta-3 a:7000 b:7000",
-		Args:    cobra.MinimumNArgs(1),
+servers had stored are lost. Give the address of every metadata server that runs. If a majority is
+lost, first start its replacements on empty data directories, and give their addresses too.`,
+		Example: `  blindfs cluster force-rejoin --lost meta-3 a:7000 b:7000
+  blindfs cluster force-rejoin --lost meta-2,meta-3 a:7000 b:7000 c:7000`,
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, addresses []string) error {
-			file, err := app.loadConfig()
-			if err != nil {
-				return err
-			}
-			clientConfig, err := file.ClientConfig()
+			_, clientConfig, err := app.loadClientConfig()
 			if err != nil {
 				return err
 			}

@@ -44,11 +44,7 @@ unreachable, calls block. With --timeout or a configured timeout, they fail with
 }
 
 func runMount(ctx context.Context, app *application, mountpoint string, options mount.Options) error {
-	file, err := app.loadConfig()
-	if err != nil {
-		return err
-	}
-	config, err := file.ClientConfig()
+	file, config, err := app.loadClientConfig()
 	if err != nil {
 		return err
 	}

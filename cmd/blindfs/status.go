@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/blindfs/blindfs/internal/pki"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -22,6 +23,7 @@ type statusReport struct {
 	Sessions                 uint64       `json:"sessions"`
 	Volumes                  uint64       `json:"volumes"`
 	Problems                 []string     `json:"problems"`
+	Warnings                 []string     `json:"warnings"`
 	Nodes                    []nodeReport `json:"nodes"`
 }
 
@@ -33,6 +35,8 @@ type nodeReport struct {
 	CaughtUp  bool     `json:"caught_up"`
 	Problem   string   `json:"problem,omitempty"`
 	LedGroups []uint32 `json:"led_groups,omitempty"`
+	// CertificateExpiry is absent if the node is down.
+	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
 	*storageReport
 }
 
@@ -84,11 +88,18 @@ func (c *connection) getStatus(ctx context.Context) (*statusReport, error) {
 		Healthy: status.Healthy, UnderReplicatedFragments: status.UnderReplicatedFragments,
 		GarbageBytes: status.GarbageBytes, StoredBytes: status.StoredBytes, MovingGroups: status.MovingGroups,
 		Sessions: status.SessionCount, Volumes: status.VolumeCount, Problems: append([]string{}, status.Problems...),
+		Warnings: append([]string{}, status.Warnings...),
+	}
+	if expiry := c.config.Credentials.GetCredentials().GetExpiry(); time.Until(expiry) < pki.RenewalPeriod {
+		report.Warnings = append(report.Warnings, "the certificate of this client expires at "+expiry.UTC().Format(time.RFC3339))
 	}
 	for _, node := range status.Nodes {
 		entry := nodeReport{
 			ID: node.Name, Role: node.Role, Address: node.Address, Up: node.Up, CaughtUp: node.CaughtUp,
 			Problem: node.Problem, LedGroups: node.LedGroups,
+		}
+		if node.CertificateExpiryUnixSeconds != 0 {
+			entry.CertificateExpiry = time.Unix(node.CertificateExpiryUnixSeconds, 0).UTC()
 		}
 		if usage := node.Usage; node.Role == "storage" {
 			entry.storageReport = &storageReport{
@@ -111,6 +122,9 @@ func printStatus(output io.Writer, report *statusReport) error {
 	}
 	for _, problem := range report.Problems {
 		fmt.Fprintf(table, "  %s\n", escapeText(problem))
+	}
+	for _, warning := range report.Warnings {
+		fmt.Fprintf(table, "Warning: %s\n", escapeText(warning))
 	}
 	fmt.Fprintf(table, "%s stored, %s of garbage, %d under-replicated fragments, %d volumes, %d sessions\n\n",
 		formatBytes(report.StoredBytes), formatBytes(report.GarbageBytes), report.UnderReplicatedFragments, report.Volumes, report.Sessions)

@@ -71,7 +71,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps answering with {{ $labels.error }}."
       - alert: BlindfsCertificateExpiring
-        expr: blindfs_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        expr: blindfs_certificate_expiry_timestamp_seconds - time() < 365 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+          summary: "The certificate of {{ $labels.instance }} expires within a year; run blindfs cluster renew."

@@ -14,7 +14,7 @@ tests:
       - {series: 'blindfs_raft_term{instance="a", group="1"}', values: 50x200}
       - {series: 'blindfs_storage_disk_bytes{instance="s"}', values: 80x200}
       - {series: 'blindfs_storage_capacity_bytes{instance="s"}', values: 100x200}
-      - {series: 'blindfs_certificate_expiry_timestamp_seconds{instance="s"}', values: 9000000x200}
+      - {series: 'blindfs_certificate_expiry_timestamp_seconds{instance="s"}', values: 90000000x200}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 3h, exp_samples: []}
   - name: every alert fires on its condition

@@ -92,6 +92,14 @@ func listRules() []rule {
 		newScopeRule(wire.ForceRejoin, ScopeRescue),
 		newScopeRule(wire.GetMetaStats, ScopeRescue),
 		newScopeRule(wire.GetStorageStats, ScopeRescue),
+		newScopeRule(wire.SyncStorageCredentials, ScopeRescue),
+		// Members only read the revocations.
+		newRule(wire.SyncMetaCredentials, func(r *wire.ServerCredentials) Requirement {
+			if r.SizeVT() == 0 {
+				return Requirement{Scope: ScopeEnrolled}
+			}
+			return Requirement{Scope: ScopeRescue}
+		}),
 
 		newScopeRule(wire.ReplaceMember, ScopeCluster),
 		newScopeRule(wire.GetStatus, ScopeCluster),
@@ -113,6 +121,7 @@ func listRules() []rule {
 		// The handlers restrict these to the caller's own sessions, volumes and invitation.
 		newScopeRule(wire.GetCluster, ScopeEnrolled),
 		newScopeRule(wire.GetCapacity, ScopeEnrolled),
+		newScopeRule(wire.RenewMemberCertificate, ScopeEnrolled),
 		newScopeRule(wire.OpenSession, ScopeEnrolled),
 		newScopeRule(wire.RenewSession, ScopeEnrolled),
 		newScopeRule(wire.GetVolume, ScopeEnrolled),

@@ -99,6 +99,8 @@ func listProbes(volume uint64) []probe {
 		newProbe(wire.GetStatus, clusterAdministrator, empty),
 		newProbe(wire.GetMetaStats, clusterAdministrator, empty),
 		newProbe(wire.GetStorageStats, clusterAdministrator, empty),
+		newProbe(wire.SyncStorageCredentials, clusterAdministrator, &wire.ServerCredentials{}),
+		newProbe(wire.SyncMetaCredentials, clusterAdministrator, &wire.ServerCredentials{Certificate: []byte{0}}),
 		newProbe(wire.DrainServer, clusterAdministrator, &wire.DrainServerRequest{}),
 		newProbe(wire.CreateVolume, clusterAdministrator, &wire.Volume{}),
 		newProbe(wire.SetQuota, clusterAdministrator, &wire.Quota{Volume: volume}),
@@ -158,6 +160,8 @@ func listProbes(volume uint64) []probe {
 		}),
 
 		newProbe(wire.GetCluster, outsider, &wire.GetClusterRequest{}),
+		newProbe(wire.SyncMetaCredentials, outsider, &wire.ServerCredentials{}),
+		newProbe(wire.RenewMemberCertificate, outsider, empty),
 		newProbe(wire.GetCapacity, outsider, empty),
 		newProbe(wire.OpenSession, outsider, empty),
 		newProbe(wire.ListVolumes, outsider, &wire.ListVolumesRequest{}),

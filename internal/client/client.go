@@ -13,6 +13,7 @@ import (
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/keyring"
 	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/pki"
 	"github.com/blindfs/blindfs/internal/replica"
 	"github.com/blindfs/blindfs/internal/rpc"
 )
@@ -31,6 +32,9 @@ type Config struct {
 	Network       rpc.Network
 	Identity      *keyring.Identity
 	Trust         keyring.Trust
+	// Credentials is the source of Network, which the client keeps up to date. It is nil on a network
+	// without certificates.
+	Credentials *pki.Store
 	// Timeout bounds how long a call may go without progress. Zero selects 30 s, and a negative
 	// value disables the bound.
 	Timeout time.Duration
@@ -90,6 +94,9 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		return nil, fmt.Errorf("connect to %v: %w", config.MetaAddresses, err)
 	}
 	c.shardCount = cluster.ShardCount
+	if config.Credentials != nil {
+		c.maintainCredentials(ctx, cluster.MetaAddresses)
+	}
 	return c, nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/keyring"
 	"github.com/blindfs/blindfs/internal/pki"
-	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -14,13 +13,14 @@ func (f *File) ClientConfig() (client.Config, error) {
 	if err != nil {
 		return client.Config{}, err
 	}
-	credentials, err := f.TLS.load(identity)
+	credentials, err := f.TLS.openStore(identity)
 	if err != nil {
 		return client.Config{}, err
 	}
 	return client.Config{
 		MetaAddresses: f.MetaAddresses,
-		Network:       rpc.NewTLSNetwork(credentials.TLSConfig()),
+		Network:       credentials.GetNetwork(),
+		Credentials:   credentials,
 		Identity:      identity,
 		Trust:         trust,
 		Timeout:       f.Timeout.Duration,
@@ -28,11 +28,12 @@ func (f *File) ClientConfig() (client.Config, error) {
 	}, nil
 }
 
-func (t TLS) load(identity *keyring.Identity) (*pki.Credentials, error) {
+func (t TLS) openStore(identity *keyring.Identity) (*pki.Store, error) {
+	files := pki.Files{AuthorityPath: t.Authority, CertificatePath: t.Certificate, KeyPath: t.Key}
 	if t.Key == "" && identity != nil {
-		return pki.LoadMemberCredentials(t.Authority, t.Certificate, identity.SigningKey())
+		files.Key = identity.SigningKey()
 	}
-	return pki.LoadCredentials(t.Authority, t.Certificate, t.Key)
+	return pki.OpenStore(files)
 }
 
 // FormatInvitation returns the text of a result of client.Invite, for the cluster that f configures.

@@ -2,9 +2,7 @@ package deployment
 
 import (
 	"context"
-	"crypto/tls"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/errcode"
@@ -13,76 +11,54 @@ import (
 	"github.com/blindfs/blindfs/internal/rpc"
 )
 
-// reloadInterval is the period at which a server reads its certificate and key again.
+// reloadInterval is the period at which a server reads its certificate and key again, and exchanges
+// revocations with the metadata servers.
 const reloadInterval = 5 * time.Second
 
-// credentialSource supplies each new connection with the newest valid certificate that a server's
-// files have held. Open connections are not affected by a renewal.
-type credentialSource struct {
-	server      *Server
-	initial     *tls.Config
-	certificate atomic.Pointer[tls.Certificate]
-}
-
-func newCredentialSource(server *Server) (*credentialSource, error) {
-	initial, err := server.loadTLSConfig()
+func (s *Server) openCredentials() (*pki.Store, error) {
+	store, err := pki.OpenStore(pki.Files{AuthorityPath: s.TLS.Authority, CertificatePath: s.TLS.Certificate, KeyPath: s.TLS.Key})
 	if err != nil {
 		return nil, err
 	}
-	source := &credentialSource{server: server, initial: initial}
-	source.certificate.Store(&initial.Certificates[0])
-	return source, nil
+	if peer := store.GetCredentials().Peer; peer != s.getPeer() {
+		return nil, errcode.New(errcode.InvalidArgument, "certificate %s belongs to %v, expected %v", s.TLS.Certificate, peer, s.getPeer())
+	}
+	return store, nil
 }
 
-// issueMemberCertificate reads the server's credentials at each call, so that it uses a renewed certificate.
-func (s *Server) issueMemberCertificate(publicKey []byte) ([][]byte, error) {
-	credentials, err := pki.LoadCredentials(s.TLS.Authority, s.TLS.Certificate, s.TLS.Key)
-	if err != nil {
-		return nil, err
-	}
-	return credentials.IssueMember(publicKey)
-}
-
-func (s *Server) loadTLSConfig() (*tls.Config, error) {
-	credentials, err := pki.LoadCredentials(s.TLS.Authority, s.TLS.Certificate, s.TLS.Key)
-	if err != nil {
-		return nil, err
-	}
-	if credentials.Peer != s.getPeer() {
-		return nil, errcode.New(errcode.InvalidArgument, "certificate %s belongs to %v, expected %v", s.TLS.Certificate, credentials.Peer, s.getPeer())
-	}
-	return credentials.TLSConfig(), nil
-}
-
-func (c *credentialSource) newNetwork() rpc.Network {
-	config := c.initial.Clone()
-	config.Certificates = nil
-	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil }
-	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil }
-	return rpc.NewTLSNetwork(config)
-}
-
-func (c *credentialSource) getExpiry() time.Time { return c.certificate.Load().Leaf.NotAfter }
-
-// reload keeps the current certificate if the files are invalid or come from another authority.
-func (c *credentialSource) reload() (hasChanged bool, err error) {
-	config, err := c.server.loadTLSConfig()
-	if err != nil {
-		return false, err
-	}
-	if !config.RootCAs.Equal(c.initial.RootCAs) {
-		return false, errcode.New(errcode.InvalidArgument, "%s holds another authority than the one that the server started with", c.server.TLS.Authority)
-	}
-	loaded := &config.Certificates[0]
-	return !c.certificate.Swap(loaded).Leaf.Equal(loaded.Leaf), nil
-}
-
-func (c *credentialSource) reloadPeriodically(ctx context.Context, logger *slog.Logger) {
+// reloadCredentials logs each change of the certificate, whether it came through the files or a request.
+func reloadCredentials(ctx context.Context, store *pki.Store, logger *slog.Logger) {
+	previous := store.GetCredentials().GetCertificate()
 	for range periodic.Ticks(ctx, reloadInterval) {
-		if hasChanged, err := c.reload(); err != nil {
+		if err := store.Reload(); err != nil {
 			logger.Warn("certificate was not reloaded", "error", err)
-		} else if hasChanged {
-			logger.Info("certificate reloaded", "expiry", c.getExpiry())
 		}
+		current := store.GetCredentials().GetCertificate()
+		if !current.Equal(previous) {
+			logger.Info("certificate reloaded", "expiry", current.NotAfter)
+		}
+		if err := store.CheckRevocation(current); err != nil {
+			logger.Error("this server must join again", "cause", err)
+		}
+		previous = current
+	}
+}
+
+// spreadRevocations brings a revocation to the servers that its command did not reach. It needs no quorum.
+func (s *Server) spreadRevocations(ctx context.Context, store *pki.Store, logger *slog.Logger) {
+	pool := rpc.NewPool(store.GetNetwork())
+	defer pool.Close()
+	var addresses []string
+	for _, member := range s.MetaServers {
+		addresses = append(addresses, member.Address)
+	}
+	exchange := func() {
+		if err := store.SyncWithMetaServers(ctx, pool, addresses); err != nil {
+			logger.Debug("revocations were not exchanged with every server", "error", err)
+		}
+	}
+	exchange()
+	for range periodic.Ticks(ctx, reloadInterval) {
+		exchange()
 	}
 }

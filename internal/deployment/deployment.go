@@ -67,7 +67,11 @@ func GetClientConfigPath(directory string) string { return filepath.Join(directo
 func GetNodeDirectory(directory, name string) string { return filepath.Join(directory, "nodes", name) }
 
 func getAuthorityPaths(directory string) (certificatePath, keyPath string) {
-	return filepath.Join(directory, "authority", "certificate.pem"), filepath.Join(directory, "authority", "key.pem")
+	return getAuthorityCertificatePath(directory), filepath.Join(directory, "authority", "key.pem")
+}
+
+func getAuthorityCertificatePath(directory string) string {
+	return filepath.Join(directory, "authority", "certificate.pem")
 }
 
 func getTLSPaths(directory string) config.TLS {

@@ -3,6 +3,7 @@ package deployment
 import (
 	"bytes"
 	"cmp"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"github.com/blindfs/blindfs/internal/config"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/pki"
+	"github.com/blindfs/blindfs/internal/wire"
 )
 
 // maxBundleSize exceeds the size that config.ReadTOML accepts, so that it reports a larger input.
@@ -27,6 +29,8 @@ type bundle struct {
 	Authority   string `toml:"authority,multiline"`
 	Certificate string `toml:"certificate,multiline"`
 	Key         string `toml:"key,multiline"`
+	// Revocations lets a new server refuse revoked ones from its start.
+	Revocations string `toml:"revocations,omitempty"`
 	Server      Server `toml:"server"`
 }
 
@@ -45,7 +49,12 @@ func (b *bundle) writeFiles(paths config.TLS) error {
 			return err
 		}
 	}
-	return nil
+	encoded, err := base64.StdEncoding.DecodeString(b.Revocations)
+	var credentials wire.ServerCredentials
+	if err = errors.Join(err, credentials.UnmarshalVTUnsafe(encoded)); err != nil {
+		return errcode.New(errcode.InvalidArgument, "revocations: %v", err)
+	}
+	return pki.SaveRevocations(paths.Authority, credentials.Revocations)
 }
 
 // IssueBundle returns the configuration of the named server with a new key and certificate.
@@ -67,7 +76,11 @@ func IssueBundle(directory, name string) ([]byte, error) {
 		return nil, err
 	}
 	server.DataDirectory, server.TLS = DataDirectoryName, getTLSPaths("")
-	b := &bundle{Server: *server}
+	revocations, err := pki.ReadRevocations(getAuthorityCertificatePath(directory))
+	if err != nil {
+		return nil, err
+	}
+	b := &bundle{Server: *server, Revocations: base64.StdEncoding.EncodeToString(wire.MustMarshal(&wire.ServerCredentials{Revocations: revocations}))}
 	for _, file := range b.listFiles(getTLSPaths(temporary)) {
 		content, err := os.ReadFile(file.path)
 		if err != nil {
@@ -149,7 +162,7 @@ func readBundle(directory string, input io.Reader) (*bundle, error) {
 	if err := b.writeFiles(b.Server.TLS); err != nil {
 		return nil, err
 	}
-	_, err = b.Server.loadTLSConfig()
+	_, err = b.Server.openCredentials()
 	return b, err
 }
 

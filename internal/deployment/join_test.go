@@ -66,9 +66,9 @@ func TestRenewalAppliesToNewConnections(t *testing.T) {
 	directory := createDeployment(t)
 	server, err := LoadServer(filepath.Join(GetNodeDirectory(directory, "meta-1"), ServerConfigName))
 	require.NoError(t, err)
-	source, err := newCredentialSource(server)
+	source, err := server.openCredentials()
 	require.NoError(t, err)
-	listener, err := source.newNetwork().Listen("127.0.0.1:0")
+	listener, err := source.GetNetwork().Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
 	getServedCertificate := func() []byte {
@@ -78,7 +78,7 @@ func TestRenewalAppliesToNewConnections(t *testing.T) {
 				conn.Close()
 			}
 		}()
-		conn, err := tls.Dial("tcp", listener.Address(), source.initial)
+		conn, err := tls.Dial("tcp", listener.Address(), source.GetCredentials().TLSConfig())
 		require.NoError(t, err)
 		defer conn.Close()
 		return conn.ConnectionState().PeerCertificates[0].Raw
@@ -86,14 +86,11 @@ func TestRenewalAppliesToNewConnections(t *testing.T) {
 	original := getServedCertificate()
 
 	require.NoError(t, os.WriteFile(server.TLS.Key, []byte("damaged"), 0o600))
-	_, err = source.reload()
-	require.ErrorIs(t, err, errcode.InvalidArgument)
+	require.ErrorIs(t, source.Reload(), errcode.InvalidArgument)
 	require.Equal(t, original, getServedCertificate())
 
 	_, err = Join(GetNodeDirectory(directory, "meta-1"), bytes.NewReader(issueBundle(t, directory, "meta-1")), Server{})
 	require.NoError(t, err)
-	hasChanged, err := source.reload()
-	require.NoError(t, err)
-	require.True(t, hasChanged)
+	require.NoError(t, source.Reload())
 	require.NotEqual(t, original, getServedCertificate())
 }

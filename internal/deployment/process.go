@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -29,22 +30,24 @@ type Process struct {
 
 // Start runs the server in this process. version is reported in its metrics.
 func (s *Server) Start(logger *slog.Logger, version string) (*Process, error) {
-	credentials, err := newCredentialSource(s)
+	credentials, err := s.openCredentials()
 	if err != nil {
 		return nil, err
 	}
 	process := &Process{}
 	var collector prometheus.Collector
 	if s.Role == RoleMeta {
-		metaConfig := s.getMetaConfig(credentials.newNetwork(), logger)
-		metaConfig.IssueCertificate = s.issueMemberCertificate
+		metaConfig := s.getMetaConfig(credentials.GetNetwork(), logger)
+		metaConfig.Credentials = credentials
 		server, err := meta.Start(metaConfig)
 		if err != nil {
 			return nil, err
 		}
 		process.node, collector = server, metrics.NewMetaCollector(server)
 	} else {
-		server, err := storage.Start(s.getStorageConfig(credentials.newNetwork(), logger))
+		storageConfig := s.getStorageConfig(credentials.GetNetwork(), logger)
+		storageConfig.Credentials = credentials
+		server, err := storage.Start(storageConfig)
 		if err != nil {
 			return nil, err
 		}
@@ -52,10 +55,12 @@ func (s *Server) Start(logger *slog.Logger, version string) (*Process, error) {
 	}
 	var ctx context.Context
 	ctx, process.cancel = context.WithCancel(context.Background())
-	process.tasks.Go(func() { credentials.reloadPeriodically(ctx, logger) })
+	process.tasks.Go(func() { reloadCredentials(ctx, credentials, logger) })
+	process.tasks.Go(func() { s.spreadRevocations(ctx, credentials, logger) })
 
+	getExpiry := func() time.Time { return credentials.GetCredentials().GetExpiry() }
 	metricsMux := http.NewServeMux()
-	metricsMux.Handle("GET /metrics", metrics.NewHandler(collector, metrics.NewProcessCollector(version, credentials.getExpiry)))
+	metricsMux.Handle("GET /metrics", metrics.NewHandler(collector, metrics.NewProcessCollector(version, getExpiry)))
 	if err := process.serveHTTP(ctx, s.MetricsAddress, metricsMux, logger); err != nil {
 		return nil, errors.Join(fmt.Errorf("serve metrics: %w", err), process.Close())
 	}

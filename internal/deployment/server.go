@@ -160,11 +160,11 @@ func (s *Server) getStorageConfig(network rpc.Network, logger *slog.Logger) stor
 
 // InitializeMeta prepares the data directory of a metadata server of a new cluster.
 func (s *Server) InitializeMeta() error {
-	credentials, err := newCredentialSource(s)
+	credentials, err := s.openCredentials()
 	if err != nil {
 		return err
 	}
-	return meta.Initialize(s.getMetaConfig(credentials.newNetwork(), nil))
+	return meta.Initialize(s.getMetaConfig(credentials.GetNetwork(), nil))
 }
 
 func (s *Server) getPeer() rpc.Peer {

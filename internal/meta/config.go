@@ -12,6 +12,7 @@ import (
 	"github.com/blindfs/blindfs/internal/consensus"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/meta/cluster"
+	"github.com/blindfs/blindfs/internal/pki"
 	"github.com/blindfs/blindfs/internal/rpc"
 )
 
@@ -62,8 +63,8 @@ type Config struct {
 	// nearby clients. The default, 2,000 for each CPU, suits a cluster on one machine. A negative value
 	// turns the relay off for all clients, for metadata servers with little bandwidth (journal/relay.md).
 	RelayRate int
-	// IssueCertificate is cluster.Config.IssueCertificate.
-	IssueCertificate func(publicKey []byte) (certificates [][]byte, err error)
+	// Credentials is the source of Network. It is nil on a network without certificates.
+	Credentials *pki.Store
 
 	Cluster cluster.Options
 }

@@ -154,7 +154,7 @@ func (s *Server) registerServices() {
 		PlacementGroupCount: config.PlacementGroupCount,
 		Pool:                s.pool,
 		Logger:              config.Logger,
-		IssueCertificate:    config.IssueCertificate,
+		IssueCertificate:    config.Credentials.IssueMember,
 		IsAccessApplied:     s.isAccessApplied,
 		Options:             config.Cluster,
 	})
@@ -167,6 +167,8 @@ func (s *Server) registerServices() {
 	wire.RestoreWindow.Handle(s.rpcServer, s.restoreWindow)
 	wire.RestoreEntries.Handle(s.rpcServer, s.restoreEntries)
 	wire.GetQuota.Handle(s.rpcServer, s.getQuota)
+	wire.SyncMetaCredentials.Handle(s.rpcServer, config.Credentials.HandleSync)
+	wire.RenewMemberCertificate.Handle(s.rpcServer, config.Credentials.HandleMemberRenewal)
 	wire.GetMetaStats.Handle(s.rpcServer, s.getRequestStats)
 	for _, replica := range s.shards {
 		replica.group.RunAsLeader(func(ctx context.Context) {

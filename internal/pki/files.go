@@ -12,6 +12,8 @@ import (
 	"os"
 	"slices"
 
+	"github.com/google/renameio/v2/maybe"
+
 	"github.com/blindfs/blindfs/internal/errcode"
 )
 
@@ -127,6 +129,15 @@ func writePEM(path, blockType string, mode fs.FileMode, blocks ...[]byte) error 
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil
+}
+
+// replacePEM replaces a file of public contents atomically.
+func replacePEM(path, blockType string, blocks [][]byte) error {
+	var text []byte
+	for _, contents := range blocks {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: contents})...)
+	}
+	return maybe.WriteFile(path, text, 0o644)
 }
 
 // readPEM parses the blocks of the given type, of which there must be at least one.

@@ -8,6 +8,9 @@
 // A client that the authority certifies administers the cluster. The certificates of members are issued
 // by the metadata servers, so the authority's key can stay offline. rpc.ParseChain accepts nothing
 // else from them.
+//
+// Renewals and revocations carry the authority's signature. So they travel over the cluster's own
+// connections, need no quorum, and cannot be forged by a server.
 package pki
 
 import (
@@ -17,6 +20,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -82,6 +86,32 @@ func (a *Authority) Issue(peer rpc.Peer) (*Credentials, error) {
 		return nil, err
 	}
 	return &Credentials{Peer: peer, keyPair: pair, authority: a.certificate}, nil
+}
+
+// HasIssued reports whether the authority itself has signed certificate.
+func (a *Authority) HasIssued(certificate *x509.Certificate) bool {
+	return certificate.CheckSignatureFrom(a.certificate) == nil
+}
+
+// Renew returns a new certificate with the subject and key of the given one, both in DER. The old one
+// must be the authority's, carry expectedName and pass checkRevocation.
+func (a *Authority) Renew(encoded []byte, expectedName string, checkRevocation func(*x509.Certificate) error) ([]byte, error) {
+	certificate, err := x509.ParseCertificate(encoded)
+	if err != nil {
+		return nil, errcode.New(errcode.InvalidArgument, "%v", err)
+	}
+	peer, err := rpc.ParseSubject(certificate.Subject)
+	key, isEd25519 := certificate.PublicKey.(ed25519.PublicKey)
+	if err != nil || !isEd25519 || peer.Name != expectedName || !a.HasIssued(certificate) {
+		return nil, errcode.New(errcode.PermissionDenied, "certificate %q is not one that the authority issued to %q", certificate.Subject, expectedName)
+	}
+	if err := checkRevocation(certificate); err != nil {
+		return nil, err
+	}
+	if certificate, err = createCertificate(newNodeTemplate(peer), nodeLifetime, key, &a.keyPair); err != nil {
+		return nil, err
+	}
+	return certificate.Raw, nil
 }
 
 func newNodeTemplate(peer rpc.Peer) *x509.Certificate {
@@ -153,12 +183,25 @@ func (c *Credentials) encodeChain() [][]byte {
 	return chain
 }
 
+// GetCertificate returns the node's own certificate.
+func (c *Credentials) GetCertificate() *x509.Certificate { return c.certificate }
+
+// GetExpiry returns the time at which the first certificate of the chain expires, the authority's included.
+func (c *Credentials) GetExpiry() time.Time {
+	chain := append([]*x509.Certificate{c.certificate, c.authority}, c.issuers...)
+	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+}
+
+func (c *Credentials) getTLSCertificate() *tls.Certificate {
+	return &tls.Certificate{Certificate: c.encodeChain(), PrivateKey: c.key, Leaf: c.certificate}
+}
+
 // TLSConfig returns the configuration for rpc.NewTLSNetwork. It trusts only the cluster's authority.
 func (c *Credentials) TLSConfig() *tls.Config {
 	roots := c.getRoots()
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{{Certificate: c.encodeChain(), PrivateKey: c.key, Leaf: c.certificate}},
+		Certificates: []tls.Certificate{*c.getTLSCertificate()},
 		RootCAs:      roots,
 		ClientCAs:    roots,
 		ClientAuth:   tls.RequireAndVerifyClientCert,

@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/errcode"
@@ -50,37 +51,59 @@ func NewMemberPeer(key []byte) Peer {
 // NewTLSNetwork returns a Network over TCP. Whatever config says, it uses TLS 1.3 and requires a
 // verified client certificate.
 func NewTLSNetwork(config *tls.Config) Network {
+	return NewCheckedTLSNetwork(config, func(*x509.Certificate) error { return nil })
+}
+
+// NewCheckedTLSNetwork is NewTLSNetwork, and also refuses a server whose verified certificate fails
+// checkServer, whichever side has dialled.
+func NewCheckedTLSNetwork(config *tls.Config, checkServer func(*x509.Certificate) error) *TLSNetwork {
 	config = config.Clone()
 	config.MinVersion = tls.VersionTLS13
 	config.ClientAuth = tls.RequireAndVerifyClientCert
 	config.SessionTicketsDisabled = true
 	config.DynamicRecordSizingDisabled = true
-	return tlsNetwork{config}
+	return &TLSNetwork{config: config, checkServer: checkServer}
 }
 
-type tlsNetwork struct{ config *tls.Config }
+// TLSNetwork is the Network over TCP.
+type TLSNetwork struct {
+	config      *tls.Config
+	checkServer func(*x509.Certificate) error
+	serverConns sync.Map // *tlsConn -> the *x509.Certificate of its peer
+}
 
-func (n tlsNetwork) Dial(ctx context.Context, address string) (Conn, error) {
+// RecheckConnections closes the open connections whose servers now fail the check.
+func (n *TLSNetwork) RecheckConnections() {
+	for conn, certificate := range n.serverConns.Range {
+		if n.checkServer(certificate.(*x509.Certificate)) != nil {
+			conn.(*tlsConn).Close()
+		}
+	}
+}
+
+// Dial implements Network.
+func (n *TLSNetwork) Dial(ctx context.Context, address string) (Conn, error) {
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return newTLSConn(conn, n.config, tls.Client)
+	return newTLSConn(conn, n, tls.Client)
 }
 
-func (n tlsNetwork) Listen(address string) (Listener, error) {
+// Listen implements Network.
+func (n *TLSNetwork) Listen(address string) (Listener, error) {
 	// Servers send no pings. TCP keepalive frees the connection of a vanished client after 30 s.
 	keepAlive := net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: 5 * time.Second, Count: 3}
 	listener, err := (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return tlsListener{listener, n.config}, nil
+	return tlsListener{listener, n}, nil
 }
 
 type tlsListener struct {
 	net.Listener
-	config *tls.Config
+	network *TLSNetwork
 }
 
 func (l tlsListener) Accept() (Conn, error) {
@@ -88,24 +111,25 @@ func (l tlsListener) Accept() (Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newTLSConn(conn, l.config, tls.Server)
+	return newTLSConn(conn, l.network, tls.Server)
 }
 
 func (l tlsListener) Address() string { return l.Addr().String() }
 
 type tlsConn struct {
 	*tls.Conn
-	socket *socket
+	socket  *socket
+	network *TLSNetwork
 }
 
-func newTLSConn(conn net.Conn, config *tls.Config, wrap func(net.Conn, *tls.Config) *tls.Conn) (Conn, error) {
+func newTLSConn(conn net.Conn, network *TLSNetwork, wrap func(net.Conn, *tls.Config) *tls.Conn) (Conn, error) {
 	raw, err := conn.(*net.TCPConn).SyscallConn()
 	if err != nil {
 		conn.Close()
 		return nil, err
 	}
 	socket := &socket{Conn: conn, raw: raw}
-	return &tlsConn{wrap(socket, config), socket}, nil
+	return &tlsConn{wrap(socket, network.config), socket, network}, nil
 }
 
 func (c *tlsConn) Handshake(ctx context.Context) (Peer, error) {
@@ -113,7 +137,14 @@ func (c *tlsConn) Handshake(ctx context.Context) (Peer, error) {
 		return Peer{}, classifyTLSError(err)
 	}
 	c.socket.buffered = true
-	return ParseChain(c.ConnectionState().VerifiedChains[0])
+	chain := c.ConnectionState().VerifiedChains[0]
+	peer, err := ParseChain(chain)
+	if err != nil || peer.Role == RoleClient {
+		return peer, err
+	}
+	// In this order, a concurrent RecheckConnections cannot miss the connection.
+	c.network.serverConns.Store(c, chain[0])
+	return peer, c.network.checkServer(chain[0])
 }
 
 // Read classifies errors, because in TLS 1.3 a client learns that its certificate was refused only
@@ -174,4 +205,7 @@ func (c *tlsConn) isAcknowledging(period time.Duration) bool {
 func (c *tlsConn) flush() error { return c.socket.flush() }
 
 // Close omits the close_notify alert, which can block. Frames have lengths, so truncation is detected.
-func (c *tlsConn) Close() error { return c.socket.Close() }
+func (c *tlsConn) Close() error {
+	c.network.serverConns.Delete(c)
+	return c.socket.Close()
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/pki"
 	"github.com/blindfs/blindfs/internal/rpc"
 )
 
@@ -25,7 +26,9 @@ type Config struct {
 	FS               vfs.FS
 	Directory        string
 	Network          rpc.Network
-	Logger           *slog.Logger
+	// Credentials is the source of Network. It is nil on a network without certificates.
+	Credentials *pki.Store
+	Logger      *slog.Logger
 	// WallClock supplies the times that are stored on disk. The default is time.Now.
 	WallClock func() time.Time
 

@@ -119,6 +119,7 @@ func Start(config Config) (*Server, error) {
 	wire.Get.HandleInline(s.rpcServer, s.handleGet)
 	wire.ReportDamage.Handle(s.rpcServer, s.handleReportDamage)
 	wire.GetStorageStatus.Handle(s.rpcServer, s.handleGetStatus)
+	wire.SyncStorageCredentials.Handle(s.rpcServer, config.Credentials.HandleSync)
 	wire.GetStorageStats.Handle(s.rpcServer, s.handleGetStats)
 	s.tasks.Go(func() {
 		if err := s.rpcServer.Serve(listener); err != nil {

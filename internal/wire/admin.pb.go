@@ -491,8 +491,10 @@ type ClusterStatus struct {
 	MovingGroups   uint32   `protobuf:"varint,8,opt,name=moving_groups,json=movingGroups,proto3" json:"moving_groups,omitempty"`
 	SessionCount   uint64   `protobuf:"varint,9,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
 	VolumeCount    uint64   `protobuf:"varint,10,opt,name=volume_count,json=volumeCount,proto3" json:"volume_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What needs attention but does not affect healthy.
+	Warnings      []string `protobuf:"bytes,11,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -595,6 +597,13 @@ func (x *ClusterStatus) GetVolumeCount() uint64 {
 	return 0
 }
 
+func (x *ClusterStatus) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -607,6 +616,8 @@ type NodeStatus struct {
 	Problem string `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
 	// Metadata servers only: the Raft groups that the server leads.
 	LedGroups []uint32 `protobuf:"varint,7,rep,packed,name=led_groups,json=ledGroups,proto3" json:"led_groups,omitempty"`
+	// 0 if unknown.
+	CertificateExpiryUnixSeconds int64 `protobuf:"varint,12,opt,name=certificate_expiry_unix_seconds,json=certificateExpiryUnixSeconds,proto3" json:"certificate_expiry_unix_seconds,omitempty"`
 	// The remaining fields are for storage servers only.
 	FailureDomain string `protobuf:"bytes,8,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	Draining      bool   `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
@@ -695,6 +706,13 @@ func (x *NodeStatus) GetLedGroups() []uint32 {
 		return x.LedGroups
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetCertificateExpiryUnixSeconds() int64 {
+	if x != nil {
+		return x.CertificateExpiryUnixSeconds
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetFailureDomain() string {
@@ -915,7 +933,7 @@ const file_admin_proto_rawDesc = "" +
 	"\rmissing_count\x18\x03 \x01(\x04R\fmissingCount\x12\x1e\n" +
 	"\n" +
 	"reconciled\x18\x04 \x01(\bR\n" +
-	"reconciled\"\x8c\x03\n" +
+	"reconciled\"\xa8\x03\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x12<\n" +
 	"\x1aunder_replicated_fragments\x18\x02 \x01(\x04R\x18underReplicatedFragments\x12#\n" +
@@ -927,7 +945,8 @@ const file_admin_proto_rawDesc = "" +
 	"\rmoving_groups\x18\b \x01(\rR\fmovingGroups\x12#\n" +
 	"\rsession_count\x18\t \x01(\x04R\fsessionCount\x12!\n" +
 	"\fvolume_count\x18\n" +
-	" \x01(\x04R\vvolumeCount\"\xc5\x02\n" +
+	" \x01(\x04R\vvolumeCount\x12\x1a\n" +
+	"\bwarnings\x18\v \x03(\tR\bwarnings\"\x8c\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -937,7 +956,8 @@ const file_admin_proto_rawDesc = "" +
 	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12\x18\n" +
 	"\aproblem\x18\x06 \x01(\tR\aproblem\x12\x1d\n" +
 	"\n" +
-	"led_groups\x18\a \x03(\rR\tledGroups\x12%\n" +
+	"led_groups\x18\a \x03(\rR\tledGroups\x12E\n" +
+	"\x1fcertificate_expiry_unix_seconds\x18\f \x01(\x03R\x1ccertificateExpiryUnixSeconds\x12%\n" +
 	"\x0efailure_domain\x18\b \x01(\tR\rfailureDomain\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x1f\n" +
 	"\vgroup_count\x18\n" +

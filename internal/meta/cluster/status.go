@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/consensus"
 	"github.com/blindfs/blindfs/internal/kv"
+	"github.com/blindfs/blindfs/internal/pki"
 	"github.com/blindfs/blindfs/internal/placement"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/wire"
@@ -43,11 +45,15 @@ func (s *service) getStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty) (*wi
 	heartbeats, _ := current.copyHeartbeats()
 	var calls sync.WaitGroup
 	for index, member := range members {
-		calls.Go(func() { metaNodes[index] = s.queryMetaServer(ctx, member) })
+		calls.Go(func() {
+			metaNodes[index] = s.queryMetaServer(ctx, member)
+			s.queryCertificate(ctx, wire.SyncMetaCredentials, metaNodes[index])
+		})
 	}
 	for index, server := range placementMap.Servers {
 		calls.Go(func() {
 			storageNodes[index], reports[index] = s.queryStorageServer(ctx, server, heartbeats[server.Name].usage)
+			s.queryCertificate(ctx, wire.SyncStorageCredentials, storageNodes[index])
 		})
 	}
 	calls.Wait()
@@ -121,6 +127,14 @@ func (s *service) queryStorageServer(ctx context.Context, server *wire.StorageSe
 	return node, report
 }
 
+// queryCertificate leaves the expiry unknown if the node does not answer.
+func (s *service) queryCertificate(ctx context.Context, method pki.SyncMethod, node *wire.NodeStatus) {
+	if node.Up {
+		response, _ := method.Call(ctx, s.config.Pool, node.Address, &wire.ServerCredentials{})
+		node.CertificateExpiryUnixSeconds = response.GetExpiryUnixSeconds()
+	}
+}
+
 // summarizeGroups counts under-replicated fragments and moves, and records which servers lag.
 // nodes and reports are indexed like the map's servers.
 func summarizeGroups(status *wire.ClusterStatus, placementMap *wire.PlacementMap, nodes []*wire.NodeStatus, reports []*wire.StorageStatus) {
@@ -179,6 +193,9 @@ func summarizeNodes(status *wire.ClusterStatus) {
 		node.CaughtUp = node.Problem == ""
 		if isDrained := node.Draining && node.GroupCount == 0; isDrained && !node.Up {
 			continue
+		}
+		if expiry := node.CertificateExpiryUnixSeconds; expiry != 0 && time.Until(time.Unix(expiry, 0)) < pki.RenewalPeriod {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("the certificate of %s expires at %s; run 'blindfs cluster renew'", node.Name, formatTime(expiry)))
 		}
 		status.StoredBytes += node.Usage.GetStoredBytes()
 		status.GarbageBytes += node.Usage.GetGarbageBytes()
