@@ -52,15 +52,16 @@ func (l *Log) Erase(number uint64, ranges []ByteRange) error {
 	return errors.Join(file.SyncData(), file.Close())
 }
 
-// eraseTail durably erases the bytes of file from offset on, and returns the file's size.
-func eraseTail(file vfs.File, offset int64) (int64, error) {
+// eraseTail durably erases the bytes of file from offset on, and returns the file's size. The file
+// may have space allocated past its end, up to allocatedSize.
+func eraseTail(file vfs.File, offset, allocatedSize int64) (int64, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return 0, err
 	}
 	// vfs.File has no Truncate method, but the operating system's files do. A negligible tail is
 	// overwritten instead, which spares the file system a journal commit.
-	if truncater, ok := file.(interface{ Truncate(int64) error }); ok && info.Size()-offset > offset/256 {
+	if truncater, ok := file.(interface{ Truncate(int64) error }); ok && max(info.Size(), allocatedSize)-offset > offset/256 {
 		if err := truncater.Truncate(offset); err != nil {
 			return 0, err
 		}

@@ -85,6 +85,10 @@ type Usage struct {
 	FileBytes int64
 	// SpareBytes is the size of the files that are kept for recycling.
 	SpareBytes int64
+	// ReserveFileBytes is the space that is allocated in unused reserve files.
+	ReserveFileBytes int64
+	// ReservedTailBytes is the room in the reserve file that records go to, if any.
+	ReservedTailBytes int64
 }
 
 // Log is an open log.
@@ -108,6 +112,10 @@ type Log struct {
 	usage       Usage
 	err         error
 	closed      bool
+
+	reserveFiles []reserveFile // by ascending size
+	// reservedTailEnd is the usable size of the tail's segment if that is a reserve file, and else 0.
+	reservedTailEnd int64
 }
 
 // Open opens or creates the log in options.Directory and drops its torn tail. New records go to a
@@ -134,7 +142,7 @@ func Open(options Options) (*Log, error) {
 	l.batchQueued.L, l.batchDone.L = &l.mutex, &l.mutex
 	if err = l.recoverSegments(); err == nil {
 		l.tail.Segment = max(l.tail.Segment, options.MinSegment)
-		err = l.startSegment(l.tail.Segment)
+		err = l.startSegment(l.tail.Segment, nil)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open log %s: %w", options.Directory, err), l.closeFiles())
@@ -223,7 +231,9 @@ func (l *Log) Err() error {
 func (l *Log) GetUsage() Usage {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.usage
+	usage := l.usage
+	usage.ReservedTailBytes = l.getReservedTailBytes()
+	return usage
 }
 
 // Close makes the pending records durable, seals the active segment and closes the files.
@@ -260,5 +270,5 @@ func (l *Log) newClosedError() error {
 }
 
 func (l *Log) advanceSegment() {
-	l.tail = Position{Segment: l.tail.Segment + 1}
+	l.tail, l.reservedTailEnd = Position{Segment: l.tail.Segment + 1}, 0
 }

@@ -8,10 +8,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/blindfs/blindfs/internal/diskspace"
 	"github.com/blindfs/blindfs/internal/errcode"
 )
 
-// recoverSegments lists the segments, seals those that a crash left unsealed, and deletes spares.
+// recoverSegments lists the segments, seals those that a crash left unsealed, deletes spares and
+// takes over the reserve files.
 // The caller syncs the directory.
 func (l *Log) recoverSegments() error {
 	fileSystem := l.options.FS
@@ -32,6 +34,11 @@ func (l *Log) recoverSegments() error {
 				return err
 			}
 			continue
+		}
+		if f, isReserve := parseReserveName(name); isReserve {
+			if err := l.prepareReserveFile(f); err != nil && !diskspace.IsExhausted(err) {
+				return err
+			}
 		}
 		if !isSegment {
 			continue

@@ -31,6 +31,8 @@ type Segment struct {
 
 	sealed bool
 	salt   uint32
+	// allocatedSize is set while the segment is active and its file was a reserve file.
+	allocatedSize int64
 }
 
 func (s Segment) getName() string {
@@ -102,10 +104,17 @@ func (l *Log) updateLastSegment(s Segment) {
 	*last = s
 }
 
-// startSegment creates the active segment, from a spare if there is one, and syncs the directory.
-func (l *Log) startSegment(number uint64) error {
+// startSegment creates the active segment, from reserve if it is set or else from a spare if there is one,
+// and syncs the directory.
+func (l *Log) startSegment(number uint64, reserve *reserveFile) error {
 	segment := Segment{Number: number, salt: rand.Uint32()}
-	if spare, ok := l.takeSpare(); ok {
+	if reserve != nil {
+		if err := l.options.FS.Rename(l.getReservePath(*reserve), l.getPath(segment)); err != nil {
+			return err
+		}
+		segment.FileSize, segment.allocatedSize = reserve.fileSize, reserve.allocatedSize
+		*reserve = reserveFile{}
+	} else if spare, ok := l.takeSpare(); ok {
 		if err := l.options.FS.Rename(l.getPath(spare)+spareSuffix, l.getPath(segment)); err != nil {
 			return err
 		}
@@ -141,7 +150,7 @@ func (l *Log) sealActiveSegment() error {
 
 // sealSegment erases what follows the records of segment, syncs its file and renames it.
 func (l *Log) sealSegment(segment Segment, file vfs.File) (Segment, error) {
-	fileSize, err := eraseTail(file, segment.Size)
+	fileSize, err := eraseTail(file, segment.Size, segment.allocatedSize)
 	if err != nil {
 		return Segment{}, err
 	}

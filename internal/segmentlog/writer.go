@@ -1,6 +1,7 @@
 package segmentlog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -26,6 +27,8 @@ type batch struct {
 	data      []byte
 	headers   []header
 	callbacks []callback
+	// reserveFile, if set, is the file of the segment that the batch starts. It is zeroed once used.
+	reserveFile *reserveFile
 }
 
 type callback struct {
@@ -101,7 +104,7 @@ func (l *Log) writeBatch(b *batch) error {
 		if err := l.sealActiveSegment(); err != nil {
 			return err
 		}
-		if err := l.startSegment(b.start.Segment); err != nil {
+		if err := l.startSegment(b.start.Segment, b.reserveFile); err != nil {
 			return err
 		}
 	}
@@ -122,7 +125,8 @@ func (l *Log) writeBatch(b *batch) error {
 	end := start + int64(length)
 	paddedEnd := roundUp(end, pageSize)
 	if fillSize := int64(min(maxZeroFillSize, l.options.SegmentSize/16)); end > segment.FileSize && int64(length) < fillSize/4 {
-		paddedEnd = max(paddedEnd, roundUp(min(end+fillSize, int64(l.options.SegmentSize)), pageSize))
+		fillLimit := cmp.Or(segment.allocatedSize/pageSize*pageSize, int64(l.options.SegmentSize))
+		paddedEnd = max(paddedEnd, roundUp(min(end+fillSize, fillLimit), pageSize))
 	}
 	padded := append(b.data, make([]byte, paddedEnd-end)...) //nolint:gocritic // b.data keeps its length
 	b.data = padded[:length]
@@ -154,9 +158,14 @@ func writeDurably(file vfs.File, data []byte, offset int64) error {
 // failBatches stops the log and fails first and every queued batch.
 func (l *Log) failBatches(first *batch, err error) {
 	l.mutex.Lock()
-	l.err = err
+	l.err, l.reservedTailEnd = err, 0
 	failed := append([]*batch{first}, l.queue...)
 	l.queue = nil
+	for _, b := range failed {
+		if b.reserveFile != nil && b.reserveFile.allocatedSize > 0 {
+			l.addReserveFile(*b.reserveFile)
+		}
+	}
 	l.mutex.Unlock()
 	for _, b := range failed {
 		l.finishBatch(b, err)

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/blindfs/blindfs/internal/disk"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/metaclient"
@@ -136,7 +137,9 @@ func (s *Server) sendHeartbeat(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.joinCluster(response.ClusterId); err != nil {
+	if err := s.joinCluster(response.ClusterId); disk.LacksDescriptors(err) {
+		return errcode.New(errcode.Unavailable, "storage server %q: %v", s.config.Name, err)
+	} else if err != nil {
 		s.fail(err)
 		return errcode.New(errcode.Unavailable, "storage server %q has stopped: %v", s.config.Name, err)
 	}

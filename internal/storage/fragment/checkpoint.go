@@ -3,35 +3,57 @@ package fragment
 import (
 	"context"
 	"errors"
+	"fmt"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/blindfs/blindfs/internal/diskspace"
 	"github.com/blindfs/blindfs/internal/format"
 )
 
-// Checkpoint makes every earlier change durable. The store calls it every few seconds.
+// Checkpoint makes every earlier change durable. The store calls it every few seconds. It fails with
+// ENOSPC instead of waiting for space.
 func (s *Store) Checkpoint() error { return s.persistChanges(isAlwaysNeeded) }
 
 // persistChanges is like publishChanges, and also makes the published changes durable.
 func (s *Store) persistChanges(isNeeded func(*generation) bool) error {
 	s.checkpointLock.acquire()
 	defer s.checkpointLock.release()
-	return s.useIndex(func() error {
+	return s.useIndex(func() (err error) {
+		// Each flush takes a new memtable, so none starts while an earlier one waits for space.
+		if err := s.waitForFlush(); err != nil {
+			return err
+		}
 		if err := s.commitGeneration(isNeeded); err != nil || s.isFlushed {
 			return err
 		}
-		flushed, err := s.index.AsyncFlush()
-		if err != nil {
+		if s.pendingFlush, err = s.index.AsyncFlush(); err != nil {
 			return err
 		}
-		select {
-		case <-flushed:
-			s.isFlushed = true
-			return nil
-		case <-s.stopped:
-			return s.err
-		}
+		s.isFlushed = true
+		return s.waitForFlush()
 	})
+}
+
+// waitForFlush waits for the pending flush, if any. The caller holds checkpointLock.
+func (s *Store) waitForFlush() error {
+	if s.pendingFlush == nil {
+		return nil
+	}
+	select {
+	case <-s.indexBlocked: // The notification predates this call.
+	default:
+	}
+	select {
+	case <-s.pendingFlush:
+		s.pendingFlush = nil
+		return nil
+	case <-s.indexBlocked:
+		return fmt.Errorf("write a checkpoint of the fragment index: %w", syscall.ENOSPC)
+	case <-s.stopped:
+		return s.err
+	}
 }
 
 func (s *Store) runCheckpointer(ctx context.Context) error {
@@ -41,7 +63,7 @@ func (s *Store) runCheckpointer(ctx context.Context) error {
 			return ctx.Err()
 		case <-s.checkpointNeeded:
 		}
-		if err := s.checkpointIfFull(); err != nil {
+		if err := s.checkpointUntilNotFull(); err != nil {
 			return err
 		}
 	}
@@ -57,6 +79,18 @@ func (s *Store) checkpointIfFull() error {
 		return nil
 	}
 	return s.Checkpoint()
+}
+
+// checkpointUntilNotFull is like checkpointIfFull, but waits for disk space.
+func (s *Store) checkpointUntilNotFull() error {
+	for {
+		if err := s.checkpointIfFull(); !diskspace.IsExhausted(err) {
+			return err
+		}
+		if err := sleep(s.ctx, spaceRefreshInterval); err != nil {
+			return err
+		}
+	}
 }
 
 func isAlwaysNeeded(*generation) bool { return true }

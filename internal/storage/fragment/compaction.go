@@ -18,16 +18,17 @@ const minCompactionWindow = 512 << 10
 // It waits for the log after each window of bytes, which bounds the delay that it adds to a put. The
 // window grows with the bytes put meanwhile, so that it keeps up with any rate of overwrites.
 type compactor struct {
-	store          *Store
-	buffer         []byte
-	movedBytes     int64
-	remainingBytes int64 // of the window
-	putBytes       int64 // space.putBytes at the start of the window
-	appendErr      error // set by log callbacks; read after a successful Sync
+	store            *Store
+	buffer           []byte
+	movedBytes       int64
+	remainingBytes   int64 // of the window
+	putBytes         int64 // space.putBytes at the start of the window
+	appendErr        error // set by log callbacks; read after a successful Sync
+	usesReserveFiles bool
 }
 
-func (s *Store) newCompactor() *compactor {
-	return &compactor{store: s, remainingBytes: minCompactionWindow, putBytes: s.getSpace().putBytes}
+func (s *Store) newCompactor(usesReserveFiles bool) *compactor {
+	return &compactor{store: s, usesReserveFiles: usesReserveFiles, remainingBytes: minCompactionWindow, putBytes: s.getSpace().putBytes}
 }
 
 // emptySegment leaves a sealed segment without live blocks.
@@ -99,7 +100,15 @@ func (c *compactor) moveRecord(ctx context.Context, key Key, source segmentlog.P
 	if err != nil || valid.IsEmpty() {
 		return err
 	}
-	h := recordHeader{kind: moveRecord, key: key, blocks: valid}
+	h, size := recordHeader{kind: moveRecord, key: key, blocks: valid}, getRecordSize(valid)
+	if !e.unconfirmed.IsEmpty() {
+		h.operation = e.operation
+	}
+	if c.usesReserveFiles {
+		if err := s.log.UseReserveFile(size); err != nil {
+			return err
+		}
+	}
 	_, err = s.log.Append(func(position segmentlog.Position, err error) {
 		// finishWindow reports either error.
 		if err == nil {
@@ -110,7 +119,6 @@ func (c *compactor) moveRecord(ctx context.Context, key Key, source segmentlog.P
 	if err != nil {
 		return err
 	}
-	size := getRecordSize(valid)
 	s.mutex.Lock()
 	s.chargeSpace(size)
 	s.mutex.Unlock()

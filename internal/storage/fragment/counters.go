@@ -144,7 +144,7 @@ func (s *Store) GetStats() Stats {
 	defer s.mutex.Unlock()
 	stats := Stats{
 		CapacityBytes: s.space.capacityBytes,
-		DiskBytes:     usage.FileBytes + usage.SpareBytes + s.space.indexBytes + s.space.ballastBytes,
+		DiskBytes:     usage.FileBytes + usage.SpareBytes + usage.ReserveFileBytes + s.space.indexBytes + s.space.ballastBytes,
 		GarbageBytes:  max(usage.RecordBytes-s.counters.usedBytes, 0),
 	}
 	for _, group := range s.counters.groups {

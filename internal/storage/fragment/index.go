@@ -93,7 +93,11 @@ func (s *Store) scanIndex(prefix, after []byte, visit func(key, value []byte) (b
 			return err
 		}
 		for valid := iterator.First(); valid; valid = iterator.Next() {
-			if more, err := visit(iterator.Key(), iterator.Value()); err != nil || !more {
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				break // Close returns the error.
+			}
+			if more, err := visit(iterator.Key(), value); err != nil || !more {
 				return errors.Join(err, iterator.Close())
 			}
 		}

@@ -2,10 +2,15 @@ package fragment
 
 import (
 	"cmp"
+	"errors"
+	"slices"
 
+	"github.com/blindfs/blindfs/internal/diskspace"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/segmentlog"
 )
+
+const maxReserveAttempts = 4
 
 // Put stores those blocks of r that are not live, as unconfirmed blocks. It thus also completes a
 // partial fragment and replaces damaged blocks. It copies sealedBlocks, and blocks only under
@@ -18,14 +23,23 @@ func (s *Store) Put(r Range, operation Operation, sealedBlocks []byte, useReserv
 		done(err)
 		return
 	}
-	key := r.Key()
-	blocks, err := s.admitPut(key, r.Blocks(), operation, useReserve)
+	if useReserve {
+		// The caller's buffer is valid only during this call.
+		sealedBlocks = slices.Clone(sealedBlocks)
+		done = s.retryInReserveFile(r, operation, sealedBlocks, done)
+	}
+	blocks, err := s.admitPut(r.Key(), r.Blocks(), operation, useReserve)
 	if err != nil || blocks.IsEmpty() {
 		done(err)
 		return
 	}
-	h := recordHeader{kind: putRecord, key: key, blocks: blocks, operation: operation}
-	_, err = s.log.Append(func(position segmentlog.Position, err error) {
+	s.appendPut(r, blocks, operation, sealedBlocks, done)
+}
+
+// appendPut writes the given blocks of r to the log.
+func (s *Store) appendPut(r Range, blocks Bitmap, operation Operation, sealedBlocks []byte, done func(error)) {
+	h := recordHeader{kind: putRecord, key: r.Key(), blocks: blocks, operation: operation}
+	_, err := s.log.Append(func(position segmentlog.Position, err error) {
 		if err != nil {
 			done(s.handleLogError(err))
 		} else {
@@ -35,6 +49,47 @@ func (s *Store) Put(r Range, operation Operation, sealedBlocks []byte, useReserv
 	if err != nil {
 		done(s.handleLogError(err))
 	}
+}
+
+// retryInReserveFile returns a callback that repeats a put that lacked space, and else calls done.
+func (s *Store) retryInReserveFile(r Range, operation Operation, sealedBlocks []byte, done func(error)) func(error) {
+	return func(err error) {
+		if !errors.Is(err, errcode.NoSpace) {
+			done(err)
+			return
+		}
+		go func() { done(s.useIndex(func() error { return s.putInReserveFile(r, operation, sealedBlocks) })) }()
+	}
+}
+
+// putInReserveFile does not wait for the cache, which only a checkpoint can empty. The size of the
+// reserve files bounds what it adds.
+func (s *Store) putInReserveFile(r Range, operation Operation, sealedBlocks []byte) error {
+	s.reserveLock.acquire()
+	defer s.reserveLock.release()
+	s.mutex.Lock()
+	blocks, err := s.findAbsentBlocks(r.Key(), r.Blocks(), operation)
+	s.mutex.Unlock()
+	if err != nil || blocks.IsEmpty() {
+		return err
+	}
+	result := make(chan error, 1)
+	// An attempt fails with the records before it, or if compaction takes the room first.
+	for range maxReserveAttempts {
+		if err := s.log.UseReserveFile(getRecordSize(blocks)); err != nil {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if diskspace.IsExhausted(err) {
+				return s.newNoSpaceError()
+			}
+			return cmp.Or(s.err, err)
+		}
+		s.appendPut(r, blocks, operation, sealedBlocks, func(err error) { result <- err })
+		if err = <-result; !errors.Is(err, errcode.NoSpace) {
+			break
+		}
+	}
+	return err
 }
 
 // admitPut returns the blocks that need to be written and charges their space. It also caches the
@@ -49,15 +104,9 @@ func (s *Store) admitPut(key Key, blocks Bitmap, operation Operation, useReserve
 	if err := s.waitForCache(); err != nil {
 		return Bitmap{}, err
 	}
-	e, err := s.loadEntry(key)
-	if err != nil {
-		return Bitmap{}, err
-	}
-	if !e.unconfirmed.IsEmpty() && e.operation != operation && e.operation != (Operation{}) && operation != (Operation{}) {
-		return Bitmap{}, errcode.New(errcode.InvalidArgument, "%v is put by operation %+v, expected operation %+v", key, operation, e.operation)
-	}
-	if blocks = blocks.AndNot(e.getLive()); blocks.IsEmpty() {
-		return blocks, nil
+	blocks, err := s.findAbsentBlocks(key, blocks, operation)
+	if err != nil || blocks.IsEmpty() {
+		return blocks, err
 	}
 	size := getRecordSize(blocks)
 	if !s.space.canAllocate(size, useReserve) {
@@ -66,6 +115,18 @@ func (s *Store) admitPut(key Key, blocks Bitmap, operation Operation, useReserve
 	s.space.putBytes += size
 	s.chargeSpace(size)
 	return blocks, nil
+}
+
+// findAbsentBlocks returns those of blocks that operation must write. The caller holds the mutex.
+func (s *Store) findAbsentBlocks(key Key, blocks Bitmap, operation Operation) (Bitmap, error) {
+	e, err := s.loadEntry(key)
+	if err != nil {
+		return Bitmap{}, err
+	}
+	if !e.unconfirmed.IsEmpty() && e.operation != operation && e.operation != (Operation{}) && operation != (Operation{}) {
+		return Bitmap{}, errcode.New(errcode.InvalidArgument, "%v is put by operation %+v, expected operation %+v", key, operation, e.operation)
+	}
+	return blocks.AndNot(e.getLive()), nil
 }
 
 // applyPut adds a durable put record to the index. The record's blocks replace any live copies, which

@@ -33,10 +33,9 @@ const (
 
 // reclaimer is the state that reclaimLock guards.
 type reclaimer struct {
-	putBytes            int64 // space.putBytes at the previous round
-	compactedIndexBytes int64 // the index size after its last manual compaction, until the next change
-	roundTime           time.Time
-	interval            time.Duration // from the start of the previous round to that of the next
+	putBytes  int64 // space.putBytes at the previous round
+	roundTime time.Time
+	interval  time.Duration // from the start of the previous round to that of the next
 }
 
 // planRound sets the interval until the next round, and returns the garbage that this one may leave and
@@ -70,15 +69,19 @@ func (c candidate) getFreeableBytes() int64 { return c.FileSize - c.usedBytes }
 
 // reclaimPolicy selects the segments of one round.
 type reclaimPolicy struct {
-	toleratedBytes int64 // of garbage
-	isExhaustive   bool  // compact any segment with garbage
+	toleratedBytes   int64 // of garbage
+	isExhaustive     bool  // compact any segment with garbage
+	maxMovedBytes    int64
+	usesReserveFiles bool // for the copies
 }
 
 // Compact frees all the space that can be freed now, and completes the pending erasures.
 func (s *Store) Compact(ctx context.Context) error {
 	for {
-		if isComplete, err := s.runReclaimRound(ctx, true); err != nil || isComplete {
+		if isComplete, err := s.runReclaimRound(ctx, true); err != nil {
 			return err
+		} else if isComplete {
+			return cmp.Or(s.compactIndex(ctx), s.measureIndex())
 		}
 	}
 }
@@ -114,6 +117,7 @@ func (s *Store) runReclaimRound(ctx context.Context, isExhaustive bool) (isCompl
 	toleratedBytes, recentBytes := s.reclaimer.planRound(s.counters.usedBytes, space.putBytes)
 	s.mutex.Unlock()
 	policy := reclaimPolicy{isExhaustive: isExhaustive}
+	policy.maxMovedBytes, policy.usesReserveFiles = space.getCompactionBudget(s.log.GetUsage())
 	if !isExhaustive && !space.isLow() {
 		policy.toleratedBytes = toleratedBytes
 	}
@@ -123,7 +127,7 @@ func (s *Store) runReclaimRound(ctx context.Context, isExhaustive bool) (isCompl
 		return false, err
 	}
 	// Removal and erasure go on when the disk is too full to copy anything.
-	isComplete, compactionErr := s.compactSegments(ctx, policy, space.getCompactionBudget())
+	isComplete, compactionErr := s.compactSegments(ctx, policy)
 	if compactionErr != nil && !diskspace.IsExhausted(compactionErr) {
 		return false, compactionErr
 	}
@@ -134,27 +138,25 @@ func (s *Store) runReclaimRound(ctx context.Context, isExhaustive bool) (isCompl
 		if err := s.log.ReleaseSpares(); err != nil {
 			return false, err
 		}
-		if err := s.compactIndex(ctx); err != nil {
-			return false, err
-		}
+		s.indexCompactionNeeded.notify()
 	}
 	return isComplete, cmp.Or(compactionErr, s.refreshSpace())
 }
 
-// compactSegments empties the segments that policy selects, until it has copied maxMovedBytes or run
-// for reclaimInterval.
-func (s *Store) compactSegments(ctx context.Context, policy reclaimPolicy, maxMovedBytes int64) (isComplete bool, err error) {
+// compactSegments empties the segments that policy selects, until it has copied policy.maxMovedBytes
+// or run for reclaimInterval.
+func (s *Store) compactSegments(ctx context.Context, policy reclaimPolicy) (isComplete bool, err error) {
 	if s.needsRotation(policy) {
-		if err := s.log.Rotate(); err != nil {
+		if err := s.rotateLog(policy); err != nil {
 			return false, err
 		}
 	}
-	c, deadline := s.newCompactor(), time.Now().Add(reclaimInterval)
+	c, deadline := s.newCompactor(policy.usesReserveFiles), time.Now().Add(reclaimInterval)
 	for _, victim := range s.selectVictims(policy) {
-		if victim.usedBytes > max(maxMovedBytes, 0) {
+		if victim.usedBytes > max(policy.maxMovedBytes, 0) {
 			continue // A partial copy frees nothing, and takes the space that truncates and the index need.
 		}
-		if c.movedBytes > 0 && c.movedBytes+victim.usedBytes > maxMovedBytes || time.Now().After(deadline) {
+		if c.movedBytes > 0 && c.movedBytes+victim.usedBytes > policy.maxMovedBytes || time.Now().After(deadline) {
 			return false, nil
 		}
 		if err := c.emptySegment(ctx, victim.Number); err != nil {
@@ -162,6 +164,17 @@ func (s *Store) compactSegments(ctx context.Context, policy reclaimPolicy, maxMo
 		}
 	}
 	return true, nil
+}
+
+// rotateLog seals the active segment, unless that is a reserve file whose unused space would be lost.
+func (s *Store) rotateLog(policy reclaimPolicy) error {
+	if !policy.usesReserveFiles {
+		return s.log.Rotate()
+	}
+	if err := s.log.UseReserveFile(0); err != nil {
+		return err
+	}
+	return s.log.Sync()
 }
 
 // removeGarbage removes the sealed segments without live blocks and erases the queued ranges.
@@ -173,15 +186,29 @@ func (s *Store) removeGarbage(ctx context.Context) error {
 			unused = append(unused, c.Number)
 		}
 	}
-	if err := s.Checkpoint(); err != nil {
+	// Freeing space must not need any, so removal goes on without the checkpoint.
+	checkpointErr := s.Checkpoint()
+	if checkpointErr != nil && !diskspace.IsExhausted(checkpointErr) {
+		return checkpointErr
+	}
+	if err := cmp.Or(s.removeSegments(unused, checkpointErr != nil), checkpointErr); err != nil {
 		return err
 	}
-	if len(unused) > 0 {
-		if err := s.log.Remove(unused...); err != nil {
-			return err
-		}
-	}
 	return s.eraseQueuedRanges(ctx, active.Number)
+}
+
+// removeSegments refills the reserve files first if the disk is full, since another program may take
+// whatever is freed. If not even a checkpoint fits, it fills them to their limit.
+func (s *Store) removeSegments(numbers []uint64, isIndexBlocked bool) error {
+	switch space := s.getSpace(); {
+	case len(numbers) == 0:
+		return nil
+	case isIndexBlocked:
+		return s.log.RemoveIntoReserve(space.getMaxReserveFileBytes(), numbers...)
+	case space.isExhausted():
+		return s.log.RemoveIntoReserve(s.getReserveFileTarget()/4*3-s.log.GetUsage().ReservedTailBytes, numbers...)
+	}
+	return s.log.Remove(numbers...)
 }
 
 // listCandidates returns the segments with their usage, and starts the garbage age of those that have
@@ -251,18 +278,32 @@ func (s *Store) selectVictims(policy reclaimPolicy) (victims []candidate) {
 	return victims
 }
 
+// runIndexCompactor is a task of its own, because a compaction waits for space on a full disk.
+func (s *Store) runIndexCompactor(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.indexCompactionNeeded:
+		}
+		if err := s.compactIndex(ctx); err != nil {
+			return err
+		}
+	}
+}
+
 // compactIndex rewrites an index that is large in relation to the data and consists mostly of deleted
 // entries. Pebble would otherwise keep them until new writes trigger a compaction.
 func (s *Store) compactIndex(ctx context.Context) error {
 	return s.useIndex(func() error {
 		stats, tableBytes := s.GetStats(), s.index.Metrics().Total().TablesSize
-		if tableBytes < max(stats.LiveBytes/16, 2*stats.FragmentCount*typicalIndexEntrySize, 64<<10) || tableBytes == s.reclaimer.compactedIndexBytes {
+		if tableBytes < max(stats.LiveBytes/16, 2*stats.FragmentCount*typicalIndexEntrySize, 64<<10) || tableBytes == s.compactedIndexBytes.Load() {
 			return nil
 		}
 		if err := s.index.Compact(ctx, []byte{0}, []byte{0xff}, false); err != nil {
 			return err
 		}
-		s.reclaimer.compactedIndexBytes = s.index.Metrics().Total().TablesSize
+		s.compactedIndexBytes.Store(s.index.Metrics().Total().TablesSize)
 		return nil
 	})
 }

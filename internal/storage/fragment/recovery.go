@@ -1,6 +1,7 @@
 package fragment
 
 import (
+	"cmp"
 	"maps"
 
 	"github.com/blindfs/blindfs/internal/errcode"
@@ -35,7 +36,7 @@ func (s *Store) recoverState() (err error) {
 	if err := s.markLostSegments(); err != nil {
 		return err
 	}
-	return s.refreshSpace()
+	return cmp.Or(s.measureIndex(), s.refreshSpace())
 }
 
 func (s *Store) loadCheckpoint() error {
@@ -86,13 +87,10 @@ func (s *Store) replayRecord(position segmentlog.Position, prefix []byte) error 
 		s.options.Logger.Warn("skipping a log record with a damaged header", "position", position)
 		return nil
 	}
-	if err := s.checkpointIfFull(); err != nil {
+	if err := s.checkpointUntilNotFull(); err != nil {
 		return err
 	}
-	if h.kind == moveRecord {
-		// The source of the move still exists. Without one, applyMove discards the copy.
-		return s.applyMove(h, segmentlog.Position{}, position)
-	}
+	// A move is replayed as a put, because a full disk may have had its source removed.
 	return s.applyPut(h, position)
 }
 
@@ -106,8 +104,8 @@ func (s *Store) markLostSegments() error {
 	if len(lost) == 0 {
 		return nil
 	}
-	s.options.Logger.Error("log segments are missing", "segment_count", len(lost))
-	if err := s.Checkpoint(); err != nil {
+	s.options.Logger.Warn("log segments are missing: they were lost, or removed from a full disk", "segment_count", len(lost))
+	if err := s.publishChanges(isAlwaysNeeded); err != nil {
 		return err
 	}
 	return s.visitEntries(nil, func(key Key, e *entry) error {
@@ -118,6 +116,6 @@ func (s *Store) markLostSegments() error {
 				}
 			}
 		}
-		return s.checkpointIfFull()
+		return s.checkpointUntilNotFull()
 	})
 }

@@ -12,21 +12,25 @@ import (
 
 	"github.com/blindfs/blindfs/internal/diskspace"
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/segmentlog"
 )
 
 const (
 	spaceRefreshInterval = time.Second
+	indexRetryDelay      = 100 * time.Millisecond
 	// targetSegmentCount bounds the per-segment memory and restart work on a large disk.
-	targetSegmentCount = 100_000
-	minBallastBytes    = 256 << 10
-	ballastName        = "ballast"
+	targetSegmentCount  = 100_000
+	minBallastBytes     = 256 << 10
+	minReserveFileBytes = 256 << 10
+	ballastName         = "ballast"
 )
 
 // space decides which writes fit. A put leaves reserveBytes free, and a put that uses the reserve
 // leaves half of that; the remainder is for compaction and the index.
 //
-// Another program can fill the file system regardless. For that case the store preallocates a small
-// ballast file and deletes it when the disk is full.
+// Another program can fill the file system regardless. For that case the log holds reserve files, in
+// which truncates and compaction go on. The index cannot write to those, so the store also preallocates
+// a small ballast file, and deletes it when the disk is full.
 type space struct {
 	capacityBytes int64
 	reserveBytes  int64
@@ -36,8 +40,6 @@ type space struct {
 	putBytes, chargedBytes int64
 	// measuredBytes were available when chargedBytes was measuredAt.
 	measuredBytes, measuredAt int64
-	// emergencyLimit is the value of putBytes up to which reserve puts may use the ballast's space.
-	emergencyLimit int64
 	// isDiskFull is set from a write's ENOSPC until the next measurement.
 	isDiskFull bool
 }
@@ -48,18 +50,22 @@ func (p *space) isLow() bool { return p.isDiskFull || p.getAvailableBytes() < 2*
 
 func (p *space) isExhausted() bool { return p.isDiskFull || p.getAvailableBytes() < p.reserveBytes/4 }
 
-// getCompactionBudget returns the bytes that one round may copy. No segment can be removed without space
-// for a checkpoint, and servers that share a file system all see the same last bytes.
-func (p *space) getCompactionBudget() int64 {
-	if p.isExhausted() {
-		return p.getAvailableBytes() / 8
+func (p *space) getMaxReserveFileBytes() int64 { return p.reserveBytes / 4 }
+
+// getCompactionBudget returns the bytes that one round may copy, and whether they go to reserve files.
+// It leaves a quarter of those to truncates. Servers that share a file system all see the same last
+// bytes, so each takes few of them.
+func (p *space) getCompactionBudget(usage segmentlog.Usage) (budget int64, usesReserveFiles bool) {
+	if !p.isExhausted() {
+		return p.getAvailableBytes() / 2, false
 	}
-	return p.getAvailableBytes() / 2
+	held, available := (usage.ReserveFileBytes+usage.ReservedTailBytes)/4*3, p.getAvailableBytes()/8
+	return max(held, available), held > available
 }
 
 func (p *space) canAllocate(size int64, useReserve bool) bool {
 	if useReserve {
-		return p.getAvailableBytes()-size >= p.reserveBytes/2 || p.putBytes+size <= p.emergencyLimit
+		return !p.isDiskFull && p.getAvailableBytes()-size >= p.reserveBytes/2
 	}
 	return !p.isDiskFull && p.getAvailableBytes()-size >= p.reserveBytes
 }
@@ -70,8 +76,7 @@ func (s *Store) getSpace() *space {
 	return new(s.space)
 }
 
-// IsDiskFull reports whether the reserve is nearly used up too. A checkpoint, and so a listing, can
-// then wait for space indefinitely.
+// IsDiskFull reports whether the reserve is nearly used up too. Checkpoints can then fail.
 func (s *Store) IsDiskFull() bool { return s.getSpace().isExhausted() }
 
 // chargeSpace accounts for a log record. The caller holds the mutex.
@@ -110,7 +115,8 @@ func (s *Store) noteDiskFull() {
 // waitForSpace reports whether an index write that lacked space should be repeated, after a delay.
 func (s *Store) waitForSpace() bool {
 	s.noteDiskFull()
-	return s.releaseBallast() == nil && sleep(s.ctx, spaceRefreshInterval) == nil
+	s.indexBlocked.notify()
+	return s.releaseBallast() == nil && sleep(s.ctx, indexRetryDelay) == nil
 }
 
 // chooseSizes derives the segment size and the reserve from the capacity.
@@ -129,24 +135,40 @@ func (s *Store) chooseSizes() error {
 	return nil
 }
 
-// refreshSpace measures the available space. Spare segments count as available.
+// refreshSpace measures the available space. Spare segments count as available, and reserve files do not.
 func (s *Store) refreshSpace() error {
-	return s.useIndex(func() error {
-		before, logUsage := s.getSpace(), s.log.GetUsage()
-		indexBytes := int64(s.index.Metrics().DiskSpaceUsage())
-		available := int64(math.MaxInt64 / 2)
-		if s.options.CapacityBytes > 0 {
-			available = s.options.CapacityBytes - logUsage.FileBytes - indexBytes - before.ballastBytes
-		}
-		if diskUsage, err := s.options.FS.GetDiskUsage(s.options.Directory); err == nil {
-			available = min(available, int64(diskUsage.AvailBytes)+logUsage.SpareBytes)
-		} else if !errors.Is(err, vfs.ErrUnsupported) {
+	before, logUsage := s.getSpace(), s.log.GetUsage()
+	available := int64(math.MaxInt64 / 2)
+	if s.options.CapacityBytes > 0 {
+		available = s.options.CapacityBytes - logUsage.FileBytes - logUsage.ReserveFileBytes - before.indexBytes - before.ballastBytes
+	}
+	if diskUsage, err := s.options.FS.GetDiskUsage(s.options.Directory); err == nil {
+		available = min(available, int64(diskUsage.AvailBytes)+logUsage.SpareBytes)
+	} else if !errors.Is(err, vfs.ErrUnsupported) {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.space.measuredBytes, s.space.measuredAt = available-logUsage.PendingBytes, before.chargedBytes
+	return nil
+}
+
+// runIndexMonitor is a task of its own, because Pebble's Metrics waits for a write to the manifest, and
+// that waits for space on a full disk.
+func (s *Store) runIndexMonitor(ctx context.Context) error {
+	for {
+		if err := cmp.Or(sleep(ctx, spaceRefreshInterval), s.measureIndex()); err != nil {
 			return err
 		}
+	}
+}
+
+func (s *Store) measureIndex() error {
+	return s.useIndex(func() error {
+		indexBytes := int64(s.index.Metrics().DiskSpaceUsage())
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.space.indexBytes = indexBytes
-		s.space.measuredBytes, s.space.measuredAt = available-logUsage.PendingBytes, before.chargedBytes
 		return nil
 	})
 }
@@ -170,14 +192,17 @@ func (s *Store) runSpaceMonitor(ctx context.Context) error {
 	}
 }
 
-// manageSpace keeps the ballast while there is space, and frees space when there is little.
+// manageSpace keeps the reserve files and the ballast while there is space, and frees space when there is little.
 func (s *Store) manageSpace() error {
 	space, logErr := s.getSpace(), s.log.Err()
 	if logErr != nil && !diskspace.IsExhausted(logErr) {
 		return logErr
 	}
-	if !space.isLow() && logErr == nil {
-		return s.growBallast(min(space.reserveBytes/4, max(minBallastBytes, s.GetStats().LiveBytes/64)))
+	if logErr == nil && space.canAllocate(0, false) {
+		ballastBytes := min(space.reserveBytes/8, max(minBallastBytes, s.GetStats().LiveBytes/512))
+		if err := cmp.Or(s.log.ResizeReserveFiles(s.getReserveFileTarget()), s.growBallast(ballastBytes)); err != nil || !space.isLow() {
+			return err
+		}
 	}
 	defer s.reclaimNeeded.notify()
 	if err := s.log.ReleaseSpares(); err != nil {
@@ -193,10 +218,17 @@ func (s *Store) manageSpace() error {
 			return err
 		}
 	}
+	if err := s.refreshSpace(); err != nil {
+		return err
+	}
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.space.isDiskFull = false
-	s.mutex.Unlock()
-	return s.refreshSpace()
+	return nil
+}
+
+func (s *Store) getReserveFileTarget() int64 {
+	return min(s.getSpace().getMaxReserveFileBytes(), max(minReserveFileBytes, s.GetStats().LiveBytes/64))
 }
 
 func (s *Store) growBallast(size int64) error {
@@ -213,7 +245,7 @@ func (s *Store) growBallast(size int64) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.space.ballastBytes, s.space.emergencyLimit = size, 0
+	s.space.ballastBytes = size
 	return nil
 }
 
@@ -223,8 +255,6 @@ func (s *Store) releaseBallast() error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.space.ballastBytes > 0 {
-		s.space.ballastBytes, s.space.emergencyLimit = 0, s.space.putBytes+s.space.ballastBytes/2
-	}
+	s.space.ballastBytes = 0
 	return nil
 }

@@ -9,7 +9,8 @@
 //   - A block is live, and its put acknowledged, only after its record is durable.
 //   - A crash rolls the index back to a checkpoint and then repeats the later puts. It can undo a
 //     confirmation or a deletion, but never loses a live block.
-//   - A segment is removed only after a durable checkpoint in which it has no live block.
+//   - A segment is removed only when it has no live block, and after a checkpoint unless the disk has no
+//     space for one. Open then finds the moved blocks in the log, and reports the deleted ones as damaged.
 //   - A read verifies every block that it returns.
 //   - Within a minute of an Erase change, no file holds a copy of its blocks. The same holds for a
 //     Delete change after Options.MaxGarbageAge.
@@ -25,11 +26,13 @@ import (
 	"hash/maphash"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/blindfs/blindfs/internal/disk"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/segmentlog"
 )
@@ -80,8 +83,15 @@ type Store struct {
 
 	checkpointLock, reclaimLock                                  semaphore
 	checkpointNeeded, reclaimNeeded, refreshNeeded, filterNeeded signal
-	isFlushed                                                    bool // guarded by checkpointLock
-	reclaimer                                                    reclaimer
+	indexCompactionNeeded, indexBlocked                          signal
+	// reserveLock serializes the puts that go to the log's reserve files.
+	reserveLock semaphore
+	// isFlushed and pendingFlush are guarded by checkpointLock.
+	isFlushed    bool
+	pendingFlush <-chan struct{}
+	reclaimer    reclaimer
+	// compactedIndexBytes is the index size after its last manual compaction.
+	compactedIndexBytes atomic.Int64
 
 	mutex       priorityMutex
 	err         error
@@ -110,21 +120,25 @@ func Open(options Options) (*Store, error) {
 	options.MaxGarbageAge = cmp.Or(options.MaxGarbageAge, defaultMaxGarbageAge)
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, defaultScrubInterval)
 	s := &Store{
-		options:          options,
-		failure:          make(chan error, 1),
-		stopped:          make(chan struct{}),
-		checkpointLock:   make(semaphore, 1),
-		reclaimLock:      make(semaphore, 1),
-		checkpointNeeded: make(signal, 1),
-		reclaimNeeded:    make(signal, 1),
-		refreshNeeded:    make(signal, 1),
-		filterNeeded:     make(signal, 1),
-		hashSeed:         maphash.MakeSeed(),
-		isFlushed:        true,
-		counters:         newCounters(),
+		options:               options,
+		failure:               make(chan error, 1),
+		stopped:               make(chan struct{}),
+		checkpointLock:        make(semaphore, 1),
+		reclaimLock:           make(semaphore, 1),
+		checkpointNeeded:      make(signal, 1),
+		reclaimNeeded:         make(signal, 1),
+		refreshNeeded:         make(signal, 1),
+		filterNeeded:          make(signal, 1),
+		indexCompactionNeeded: make(signal, 1),
+		indexBlocked:          make(signal, 1),
+		reserveLock:           make(semaphore, 1),
+		hashSeed:              maphash.MakeSeed(),
+		isFlushed:             true,
+		counters:              newCounters(),
 	}
 	s.cache.initialize(&s.mutex, options.CacheBytes/4*3)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.options.FS = disk.NewDescriptorRetryingFS(s.ctx, options.FS)
 	if err := s.recoverState(); err != nil {
 		s.cancel()
 		if s.log != nil {
@@ -139,6 +153,8 @@ func Open(options Options) (*Store, error) {
 	s.startTask(s.runCheckpointer)
 	s.startTask(s.runSpaceMonitor)
 	s.startTask(s.runReclaimer)
+	s.startTask(s.runIndexMonitor)
+	s.startTask(s.runIndexCompactor)
 	s.startTask(s.runScrubber)
 	s.startTask(s.runFilterBuilder)
 	return s, nil

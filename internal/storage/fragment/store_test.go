@@ -265,7 +265,7 @@ func TestDiskUseConvergesAfterOverwrites(t *testing.T) {
 		for _, data := range readLogFiles(t, s) {
 			fileBytes += int64(len(data))
 		}
-		require.InDelta(t, fileBytes, stats.DiskBytes-s.getSpace().ballastBytes, 256<<10)
+		require.InDelta(t, fileBytes, stats.DiskBytes-s.getSpace().ballastBytes-s.log.GetUsage().ReserveFileBytes, 256<<10)
 		for id := 0; id < 2000; id += 8 {
 			requireReadable(t, s, newRange(id, 0, 8))
 		}
