@@ -81,8 +81,8 @@ func Assign(placementMap *wire.PlacementMap) bool {
 // Advance ends the moves that are complete, and starts new ones while fewer than maxMoves are
 // copying. It reports whether it changed the map.
 //
-// Groups with a lost server go first, then those with a draining one. Moves that only improve the
-// spread over failure domains or the balance use half of maxMoves, so that they never delay repair.
+// Groups with a lost server have maxMoves of their own, so nothing delays repair. Moves that only improve
+// the spread over failure domains or the balance use half of maxMoves, and leave the rest to drains.
 func Advance(placementMap *wire.PlacementMap, getProgress ProgressFunc, maxMoves int) bool {
 	p := newPlanner(placementMap)
 	p.endMoves(getProgress)

@@ -151,6 +151,43 @@ func TestMovesAreBoundedAndWaitForEveryServer(t *testing.T) {
 	require.Equal(t, 8, countMoves(placementMap))
 }
 
+func TestDrainDoesNotDelayRepair(t *testing.T) {
+	placementMap := createMap(t, 9, 9, 64)
+	placementMap.Servers[0].Draining = true
+	advanceMap(placementMap, reportAll(placement.Copying), 4)
+	load := countLoads(placementMap)[1]
+	placementMap.Servers[1].Down, placementMap.Servers[1].Evicted = true, true
+	for range 3 {
+		advanceMap(placementMap, reportAll(placement.Copying), 4)
+		require.Equal(t, load-4, countLoads(placementMap)[1])
+	}
+}
+
+func TestDrainKeepsDomainsWhileServerRestarts(t *testing.T) {
+	placementMap := createMap(t, 6, 3, 16)
+	placementMap.Servers[0].Draining, placementMap.Servers[3].Down = true, true // Both are in domain 0.
+	require.Zero(t, settleMap(t, placementMap))
+	placementMap.Servers[3].Evicted = true
+	settleMap(t, placementMap)
+	require.Zero(t, countLoads(placementMap)[0])
+}
+
+// No rack has more than a third of the servers, so all can have the same load.
+func TestUnequalDomainsAreBalanced(t *testing.T) {
+	for seed := range uint64(2) {
+		random, placementMap := rand.New(rand.NewPCG(seed, 0)), createMap(t, 3, 3, 2048)
+		for len(placementMap.Servers) < 80 {
+			addServer(placementMap, min(random.IntN(10), random.IntN(10)))
+		}
+		settleMap(t, placementMap)
+		loads := countLoads(placementMap)
+		require.LessOrEqual(t, slices.Max(loads)-slices.Min(loads), 1, "seed %d", seed)
+		for _, group := range placementMap.Groups {
+			require.Equal(t, 3, countDomains(placementMap, group.Servers))
+		}
+	}
+}
+
 func TestDeadTargetIsReplacedAndStaysReadable(t *testing.T) {
 	placementMap := createMap(t, 5, 5, 1)
 	group := placementMap.Groups[0]

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -79,12 +80,16 @@ func (p *planner) endMoves(getProgress ProgressFunc) {
 
 // replaceLostServers starts with the groups that have the fewest copies left. It also changes moving
 // groups, since a move cannot end while one of its servers is down.
+//
+// Only repairs count toward maxMoves here: a drain's move can take an hour, and no repair may wait for it.
 func (p *planner) replaceLostServers(maxMoves int) {
+	repairing := maps.Clone(p.copying)
+	maps.DeleteFunc(repairing, func(index int, _ bool) bool { return !slices.ContainsFunc(p.Groups[index].PreviousServers, p.isLost) })
 	for lostCount := ReplicaCount; lostCount > 0; lostCount-- {
 		for index, group := range p.Groups {
 			lost := slices.DeleteFunc(slices.Clone(group.Servers), func(server uint32) bool { return !p.isLost(server) })
-			if len(lost) == lostCount && group.Epoch != p.Epoch && (p.copying[index] || len(p.copying) < maxMoves) {
-				p.replaceServer(index, lost[0])
+			if len(lost) == lostCount && group.Epoch != p.Epoch && (repairing[index] || len(repairing) < maxMoves) && p.replaceServer(index, lost[0]) {
+				repairing[index] = true
 			}
 		}
 	}
@@ -95,10 +100,25 @@ func (p *planner) replaceDrainingServers(getProgress ProgressFunc, maxMoves int)
 		position := slices.IndexFunc(group.Servers, func(server uint32) bool {
 			return p.Servers[server].Draining && (!IsMoving(group) || getProgress(server, uint32(index)) == Blocked)
 		})
-		if position >= 0 && !p.copying[index] && len(p.copying) < maxMoves {
+		if position >= 0 && !p.copying[index] && len(p.copying) < maxMoves && !p.mustWaitForDomain(index, group.Servers[position]) {
 			p.replaceServer(index, group.Servers[position])
 		}
 	}
+}
+
+// mustWaitForDomain reports whether replacing source now would put two copies in one failure domain,
+// although a server that is only briefly down could avoid that.
+func (p *planner) mustWaitForDomain(groupIndex int, source uint32) bool {
+	others := removeServer(p.Groups[groupIndex].Servers, source)
+	if target, found := p.selectTarget(groupIndex, others); !found || !p.sharesDomain(target, others) {
+		return false
+	}
+	for index, server := range p.Servers {
+		if server.Down && !server.Evicted && !server.Draining && !p.sharesDomain(uint32(index), others) {
+			return true
+		}
+	}
+	return false
 }
 
 // spreadDomains moves a server out of a failure domain that its group uses twice.
@@ -155,11 +175,13 @@ func (p *planner) unloadServer(source uint32) bool {
 	return bestGroup >= 0
 }
 
-// replaceServer moves a group off source, if any server can take it.
-func (p *planner) replaceServer(groupIndex int, source uint32) {
-	if target, found := p.selectTarget(groupIndex, removeServer(p.Groups[groupIndex].Servers, source)); found {
+// replaceServer moves a group off source, and reports whether any server could take it.
+func (p *planner) replaceServer(groupIndex int, source uint32) bool {
+	target, found := p.selectTarget(groupIndex, removeServer(p.Groups[groupIndex].Servers, source))
+	if found {
 		p.startMove(groupIndex, source, target)
 	}
+	return found
 }
 
 func (p *planner) startMove(groupIndex int, source, target uint32) {
