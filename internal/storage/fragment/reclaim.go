@@ -15,10 +15,14 @@ const (
 	reclaimInterval = 10 * time.Second
 	// garbageDivisor sets the garbage that is tolerated at rest, as a fraction of the live data.
 	garbageDivisor = 4
-	// Rounds run every busyReclaimInterval while the puts of one reclaimInterval exceed 1/busyDivisor
-	// of the live data. See journal/steady-garbage.md.
+	// minGarbageDivisor sets the garbage that is tolerated under any load. Less would multiply the copying.
+	minGarbageDivisor = 10
+	// Rounds run every busyReclaimInterval while the puts of one reclaimInterval exceed 1/busyDivisor of
+	// the used bytes, and every minReclaimInterval above 1/veryBusyDivisor. See journal/steady-garbage.md.
 	busyReclaimInterval = 2 * time.Second
 	busyDivisor         = 64
+	minReclaimInterval  = 500 * time.Millisecond
+	veryBusyDivisor     = 8
 	// minGainDivisor sets the least garbage, as a fraction of a segment, that justifies copying it.
 	minGainDivisor = 32
 	// A segment is small if it has less than SegmentSize / smallSegmentDivisor bytes. Small segments
@@ -33,28 +37,34 @@ const (
 
 // reclaimer is the state that reclaimLock guards.
 type reclaimer struct {
-	putBytes  int64 // space.putBytes at the previous round
-	roundTime time.Time
-	interval  time.Duration // from the start of the previous round to that of the next
+	putBytes    int64 // space.putBytes at the previous round
+	recentBytes int64 // put per reclaimInterval
+	roundTime   time.Time
+	interval    time.Duration // from the start of the previous round to that of the next
 }
 
 // planRound sets the interval until the next round, and returns the garbage that this one may leave and
 // the bytes put per reclaimInterval. It aims at a log of at most 1.5 times the live data.
 func (r *reclaimer) planRound(usedBytes, putBytes int64) (toleratedBytes, recentBytes int64) {
-	elapsed := max(time.Since(r.roundTime), busyReclaimInterval)
-	recentBytes = int64(float64(putBytes-r.putBytes) * max(reclaimInterval.Seconds()/elapsed.Seconds(), 1))
+	// recentBytes averages the rate over at least busyReclaimInterval.
+	elapsed := time.Since(r.roundTime)
+	period := max(elapsed, busyReclaimInterval)
+	r.recentBytes = int64(float64(r.recentBytes)*max(1-elapsed.Seconds()/period.Seconds(), 0) +
+		float64(putBytes-r.putBytes)*max(reclaimInterval.Seconds()/period.Seconds(), 1))
 	r.putBytes, r.roundTime, r.interval = putBytes, time.Now(), reclaimInterval
-	toleratedBytes = usedBytes / garbageDivisor
-	if recentBytes > toleratedBytes {
+	toleratedBytes, recentBytes = usedBytes/garbageDivisor, r.recentBytes
+	switch {
+	case recentBytes > usedBytes/8*3:
 		// At this rate the superseded blocks that await deletion put the aim out of reach. Recent blocks
 		// are the likeliest to be superseded, so waiting a round avoids copying them.
 		return toleratedBytes + recentBytes, recentBytes
-	}
-	if recentBytes > usedBytes/busyDivisor {
+	case recentBytes > usedBytes/veryBusyDivisor:
+		r.interval = minReclaimInterval
+	case recentBytes > usedBytes/busyDivisor:
 		r.interval = busyReclaimInterval
 	}
 	// Blocks that await deletion count as used here. They are about half of recentBytes.
-	return toleratedBytes - recentBytes/2, recentBytes
+	return max(toleratedBytes-recentBytes/2, usedBytes/minGarbageDivisor), recentBytes
 }
 
 // candidate is a segment with its usage.

@@ -15,7 +15,7 @@ import (
 
 // Uniform overwrites are the worst case for compaction. Deletions are delayed as on a server.
 func TestDiskUseStaysBoundedUnderSteadyOverwrites(t *testing.T) {
-	for _, overwritesPerTick := range []int{3, 12, 18} {
+	for overwritesPerTick, maxAmplification := range map[int]float64{3: 4, 12: 4, 18: 4, 33: 5} {
 		t.Run(fmt.Sprint(overwritesPerTick), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
@@ -57,7 +57,7 @@ func TestDiskUseStaysBoundedUnderSteadyOverwrites(t *testing.T) {
 				amplification := float64(after.chargedBytes-before.chargedBytes) / float64(after.putBytes-before.putBytes)
 				t.Logf("peak log size over live data %.2f, write amplification %.2f", ratio, amplification)
 				require.Less(t, ratio, 1.5)
-				require.Less(t, amplification, 4.0)
+				require.Less(t, amplification, maxAmplification)
 			})
 		})
 	}
