@@ -283,3 +283,29 @@ func TestTrapQueuedDeletionSparesLaterPutOfSameWriteID(t *testing.T) {
 		c.requireBlockCount(3)
 	})
 }
+
+// After a start, an orphan resolution confirms a block that a reconciliation has just listed as
+// unconfirmed. The block is superseded before the feed's cursor is set, so only the reconciliation's
+// deletion names it.
+func TestBlockSupersededBeforeFeedStartsIsDeleted(t *testing.T) {
+	runCluster(t, 3, nil, func(c *testCluster) {
+		file, server := c.createFile(0), c.servers["s0"]
+		put := c.newPut(file, 0, 1)
+		follower := server.followers[getShard(put.Range)-1]
+		require.NoError(c, follower.lock.Acquire(c.newContext(), 1))
+		c.putOn(put, "s0", "s1", "s2")
+		require.NoError(c, c.commitPut(put))
+		listed, err := server.store.GetInfo(c.parseRange("s0", put.Range).Key())
+		require.NoError(c, err)
+		_, err = server.findGarbage(c.Context(), []fragment.Info{listed}, fragment.Erase)
+		require.NoError(c, err)
+
+		c.writeBlocks(file, 0, 1)
+		follower.cursor = mustCall(c, follower.shard, wire.ReadChanges, &wire.ReadChangesRequest{Shard: follower.shard, Cursor: noCursor}).NewestIndex
+		follower.lock.Release(1)
+		garbage, err := server.findGarbage(c.Context(), []fragment.Info{listed}, fragment.Erase)
+		require.NoError(c, err)
+		require.NoError(c, server.scheduleDeletions(garbage))
+		c.requireBlockCount(2)
+	})
+}

@@ -50,7 +50,7 @@ func (p *space) isLow() bool { return p.isDiskFull || p.getAvailableBytes() < 2*
 
 func (p *space) isExhausted() bool { return p.isDiskFull || p.getAvailableBytes() < p.reserveBytes/4 }
 
-func (p *space) getMaxReserveFileBytes() int64 { return p.reserveBytes / 4 }
+func (p *space) getMaxReserveFileBytes() int64 { return p.reserveBytes / 8 }
 
 // getCompactionBudget returns the bytes that one round may copy, and whether they go to reserve files.
 // It leaves a quarter of those to truncates. Servers that share a file system all see the same last
