@@ -45,3 +45,12 @@ So the default is reversed: a truncate to the kernel's size is applied only with
 has to be seen. The first version missed that `open` with `O_TRUNC` also reads the attribute, with no truncate after it.
 
 Tracing stays, because it spares root's mounts the `EINTR` and the misplaced cases.
+
+## Other results of reading the kernel
+
+| Finding | Result |
+| --- | --- |
+| `SEEK_END` reads the kernel's size after a `GETATTR`, whose reply is dropped if an older one was applied meanwhile | It missed acknowledged appends when other threads called `stat`. The handler now raises the size itself. Nothing can lower it. |
+| `open` with `O_TRUNC` sets the size to 0 a second time, after waiting for the inode's lock | The first version of the set of sizes missed that, so a concurrent `O_APPEND` could be refused as `RWF_NOAPPEND`. |
+| `copy_file_range` is cut to the kernel's size before the request | The handler reads one more byte, and raises the size if there is one. A copy that starts at the stale size still sends nothing. |
+| A reader of a locked file trusted its clock to notice a lost session | It now asks the shard whenever it meets another client's generation. Asking after every read (reasoned) would double SQLite's round trips. |

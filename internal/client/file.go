@@ -43,6 +43,9 @@ type file struct {
 	lastState atomic.Pointer[fileState]
 	// isShared is set while other writers seem active, so cached blocks are probably stale.
 	isShared atomic.Bool
+	// changeCount counts the generations of other clients that this client has come across.
+	// checkedChangeCount is one more than its value before the last CheckLocks that asked the shard.
+	changeCount, checkedChangeCount atomic.Uint64
 }
 
 func (f *file) getBlockKey(index uint64) blockKey {
@@ -68,6 +71,9 @@ func (f *file) openState(ctx context.Context, sealed *wire.FileState) (*fileStat
 	})
 	if err != nil {
 		return nil, err
+	}
+	if previous := f.lastState.Load(); previous == nil || previous.Generation != state.Generation {
+		f.changeCount.Add(1)
 	}
 	if previous := f.lastState.Swap(state); previous != nil {
 		f.isShared.Store(previous.Generation != state.Generation)

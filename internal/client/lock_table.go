@@ -8,6 +8,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/wire"
 )
 
 // LockScope reports whether a call depends on a lock that the client holds on file.
@@ -134,7 +135,8 @@ func (l *lockedFile) newLostError() error {
 }
 
 // CheckLocks fails with LockLost if the client has lost a lock on a file. A reader calls it after
-// reading. It sends a request only if the file is locked and the session is overdue for renewal.
+// reading. It sends a request only if the file is locked, and the session is overdue for renewal or
+// another client has changed the file. The second condition covers a client whose clock has stopped.
 func (v *Volume) CheckLocks(ctx context.Context, id format.FileID) error {
 	t := &v.client.locks
 	t.mutex.Lock()
@@ -147,10 +149,39 @@ func (v *Volume) CheckLocks(ctx context.Context, id format.FileID) error {
 		return nil
 	}
 	session, err := v.client.sessions.getID(ctx)
-	if err == nil && session != observed.session {
+	if err != nil {
+		return err
+	}
+	if session != observed.session {
 		return observed.newLostError()
 	}
+	f := v.getFile(id)
+	changeCount := f.changeCount.Load()
+	if f.checkedChangeCount.Load() == changeCount+1 {
+		return nil
+	}
+	ctx, cancel := v.client.withTimeout(ctx)
+	defer cancel()
+	err = v.runLockStep(ctx, id, func(_ context.Context, locked *lockedFile) error { return locked.checkRecord(ctx) })
+	if err == nil {
+		f.checkedChangeCount.Store(changeCount + 1)
+	}
 	return err
+}
+
+// checkRecord fails with LockLost if the shard has dropped the held locks.
+func (l *lockedFile) checkRecord(ctx context.Context) error {
+	if len(l.held) == 0 {
+		return nil
+	}
+	if err := l.readTable(ctx); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(l.remote.records, func(record *wire.LockRecord) bool { return record.Session == l.session }) {
+		return nil
+	}
+	l.file.volume.client.sessions.discard(l.session)
+	return l.newLostError()
 }
 
 // trackAbort delays releases until finish is called.

@@ -87,6 +87,11 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 			n.kernelSize.recordReport(origin, out.Size)
 			out.SetTimeout(f.options.CacheTimeout)
 		}
+		if err == nil && in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+			// This is SEEK_END. It uses the kernel's size, which this reply does not set if an older one
+			// overtakes it. A damaged last block must not fail the call.
+			_ = f.raiseKernelSize(ctx, n, in.Fh(), in.Pid, info.Size)
+		}
 		return err
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 // A batch is also committed when it is old, so only package buffered can test that writes stay invisible.
 func TestWriteBack(t *testing.T) {
+	t.Parallel()
 	root := newFixture(t, "--write-back")
 	for name, acknowledge := range map[string]func(*fixture, *os.File){
 		"fsync":              func(f *fixture, file *os.File) { require.NoError(f, file.Sync()) },
@@ -52,6 +53,7 @@ func TestWriteBack(t *testing.T) {
 }
 
 func TestCacheTimeout(t *testing.T) {
+	t.Parallel()
 	root := newFixture(t, "--cache-timeout", "1h", "--write-back")
 	root.runCase("names are cached but data is not", func(f *fixture) {
 		f.writeFile(f.onA("file"), "old")

@@ -17,6 +17,7 @@ import (
 )
 
 func TestData(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t)
 	f.runCase("CutDataDoesNotReturn", testCutDataDoesNotReturn)
 	f.runCase("HandleModeIsNotPathAccess", testHandleModeIsNotPathAccess)

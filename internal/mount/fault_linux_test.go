@@ -24,6 +24,7 @@ import (
 )
 
 func TestFaults(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t)
 	f.runCase("SignalsDoNotFailAWrite", testSignalsDoNotFailAWrite)
 	f.runCase("BlockedCallerCanBeKilled", testBlockedCallerCanBeKilled)
@@ -159,6 +160,7 @@ func testLogIsFollowedThroughFailures(f *fixture) {
 }
 
 func TestLifecycle(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	t.Run("TerminationDetachesABusyMount", func(t *testing.T) {
 		mount := startMount(t, cluster)

@@ -20,7 +20,7 @@ const (
 
 func (f *fileSystem) openFile(id format.FileID, hold *client.Handle, flags, threadID uint32) fuse.OpenOut {
 	file := f.volume.OpenFile(id, flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY)
-	return fuse.OpenOut{Fh: f.handles.add(&openHandle{openerID: threadID, hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
+	return fuse.OpenOut{Fh: f.handles.add(&openHandle{openerID: threadID, endOpen: func() {}, hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
 }
 
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -38,7 +38,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 				f.Release(nil, &fuse.ReleaseIn{InHeader: in.InHeader, Fh: out.Fh})
 				return err
 			}
-			file.kernelSize.recordReport(newOrigin(in.Pid), 0)
+			f.handles.get(out.Fh).endOpen = file.kernelSize.beginTruncatingOpen(in.Pid)
 			file.announcement.skipNext()
 		}
 		return err
@@ -142,8 +142,14 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 			return err
 		}
 		defer f.copySlots.Release(1)
-		buffer := make([]byte, min(in.Len, copyChunkSize))
+		// The kernel ends a copy at its size of the source. One more byte shows whether that is stale.
+		buffer := make([]byte, min(in.Len, copyChunkSize)+1)
 		byteCount, err := f.handles.get(in.FhIn).file.ReadAt(ctx, buffer, int64(in.OffIn))
+		if err == nil && byteCount == len(buffer) {
+			if byteCount--; source.kernelSize.mayEqual(in.Pid, in.OffIn+uint64(byteCount)) {
+				err = f.refreshKernelSize(ctx, source, in.FhIn, in.Pid)
+			}
+		}
 		if err == nil {
 			err = f.volume.CheckLocks(ctx, source.id)
 		}
@@ -188,6 +194,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 }
 
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	f.handles.get(in.Fh).endOpen()
 	if err := f.handles.get(in.Fh).file.Close(); err != nil {
 		f.logger.Error("buffered writes were lost", "error", err)
 	}

@@ -34,6 +34,9 @@ type kernelSize struct {
 	// concurrent with it. The next event that is not concurrent either makes that the only value.
 	isReportCertain bool
 	reportedSize    uint64
+	// truncatingOpenCount is the number of opens with O_TRUNC that may not have returned. Each sets the
+	// size to 0 once more after its reply, as soon as no write is in progress.
+	truncatingOpenCount int
 	// lastThreadID caused the last event, at lastTime. otherTime is that of the last event of any other.
 	lastThreadID        uint32
 	lastTime, otherTime time.Time
@@ -49,6 +52,9 @@ func (s *kernelSize) recordEvent(origin requestOrigin) (isOrdered bool) {
 	if isOrdered && s.isReportCertain {
 		s.ranges = append(s.ranges[:0], sizeRange{s.reportedSize, s.reportedSize})
 	}
+	if s.truncatingOpenCount > 0 {
+		s.add(0)
+	}
 	s.isReportCertain = false
 	return isOrdered
 }
@@ -62,6 +68,10 @@ func (s *kernelSize) recordReport(origin requestOrigin, size uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isReportCertain, s.reportedSize = s.recordEvent(origin), size
+	s.add(size)
+}
+
+func (s *kernelSize) add(size uint64) {
 	if s.contains(size) {
 		return
 	}
@@ -80,6 +90,30 @@ func (s *kernelSize) recordChange(threadID uint32, end uint64) {
 		s.ranges[index] = sizeRange{max(r.low, end), max(r.high, end)}
 	}
 	s.ranges = slices.Compact(s.ranges)
+	if s.truncatingOpenCount > 0 {
+		s.add(0)
+	}
+}
+
+// beginTruncatingOpen precedes the reply to an open with O_TRUNC. The caller calls end at each request on
+// the new handle, since that proves that the open has returned.
+func (s *kernelSize) beginTruncatingOpen(threadID uint32) (end func()) {
+	s.recordReport(newOrigin(threadID), 0)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.truncatingOpenCount++
+	return sync.OnceFunc(func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.truncatingOpenCount--
+	})
+}
+
+// mayBeBelow reports whether the kernel's size can be less than size.
+func (s *kernelSize) mayBeBelow(size uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.ranges, func(r sizeRange) bool { return r.low < size })
 }
 
 // mayEqual reports whether the kernel can have derived size, in a request that has just arrived, from its own.

@@ -19,6 +19,7 @@ import (
 	"github.com/blindfs/blindfs/internal/devcluster"
 )
 
+// TestLocks is not parallel, because a process that another test forks would delay the last close of a file.
 func TestLocks(t *testing.T) {
 	f := newFixture(t)
 	f.runCase("ByteRangeLockPastTheEnd", testByteRangeLockPastTheEnd)

@@ -21,6 +21,7 @@ import (
 )
 
 func TestNamespace(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t)
 	f.runCase("EntriesAreNeverStale", testEntriesAreNeverStale)
 	f.runCase("OpenFileMoved", testOpenFileMoved)
@@ -284,6 +285,7 @@ func testStatfs(f *fixture) {
 }
 
 func TestOtherUsers(t *testing.T) {
+	t.Parallel()
 	if os.Geteuid() != 0 {
 		t.Skip("acting as another user needs root")
 	}

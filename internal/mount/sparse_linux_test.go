@@ -14,6 +14,7 @@ import (
 )
 
 func TestSparseFiles(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t)
 	f.runCase("Fallocate", testFallocate)
 	f.runCase("GetSkipsHoles", testGetSkipsHoles)

@@ -38,6 +38,7 @@ func (w *refusedWrite) hasMovedTo(offset uint64, data []byte) bool {
 // applyWrite applies a write at its offset or at the end of the file, as its caller asked.
 func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteIn, data []byte) error {
 	opened := f.handles.get(in.Fh)
+	opened.endOpen()
 	write := client.NewWrite(data, int64(in.Offset))
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		return opened.file.Apply(ctx, write) // The writeback of a mapped page.
@@ -80,7 +81,7 @@ func (f *fileSystem) applyAmbiguousWrite(ctx context.Context, file *node, opened
 		if byteCount == 0 {
 			continue // The file has been truncated since.
 		}
-		if err := f.raiseKernelSize(ctx, file, in.Pid); err != nil {
+		if err := f.refreshKernelSize(ctx, file, in.Fh, in.Pid); err != nil {
 			return err
 		}
 		if slices.Max(replaced) == 0 {
@@ -91,23 +92,31 @@ func (f *fileSystem) applyAmbiguousWrite(ctx context.Context, file *node, opened
 	}
 }
 
-// raiseKernelSize sets the kernel's size to that of the file, if that is larger. The only notification
-// that does so is one that stores data into the page cache.
-func (f *fileSystem) raiseKernelSize(ctx context.Context, file *node, threadID uint32) error {
+// refreshKernelSize sets the kernel's size to that of the file, if that is larger.
+func (f *fileSystem) refreshKernelSize(ctx context.Context, file *node, handleID uint64, threadID uint32) error {
 	info, err := f.volume.Stat(ctx, file.id)
-	if err != nil || info.Size == 0 {
+	if err != nil {
 		return err
 	}
+	return f.raiseKernelSize(ctx, file, handleID, threadID, info.Size)
+}
+
+// raiseKernelSize makes the kernel's size at least size. The only notification that does so is one that
+// stores data into the page cache.
+func (f *fileSystem) raiseKernelSize(ctx context.Context, file *node, handleID uint64, threadID uint32, size int64) error {
+	if !file.kernelSize.mayBeBelow(uint64(size)) {
+		return nil
+	}
 	lastByte := make([]byte, 1)
-	if _, err := f.volume.ReadAt(ctx, file.id, lastByte, info.Size-1); err != nil {
+	if _, err := f.handles.get(handleID).file.ReadAt(ctx, lastByte, size-1); err != nil {
 		return err
 	}
 	// A cached page has zeros past the old size, which must be neither read nor written back.
 	f.synchronizeFile(file, threadID)
 	defer f.synchronizeFile(file, threadID)
-	file.kernelSize.recordChange(threadID, uint64(info.Size))
-	if status := f.kernel.InodeNotifyStoreCache(file.nodeID, info.Size-1, lastByte); !status.Ok() {
-		return fmt.Errorf("raise the kernel's size to %d: %v", info.Size, status)
+	file.kernelSize.recordChange(threadID, uint64(size))
+	if status := f.kernel.InodeNotifyStoreCache(file.nodeID, size-1, lastByte); !status.Ok() {
+		return fmt.Errorf("raise the kernel's size to %d: %v", size, status)
 	}
 	return nil
 }

@@ -1,10 +1,11 @@
 package mount_test
 
 import (
-	"context"
 	"errors"
+	"io"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -34,6 +35,8 @@ func TestStaleKernelSize(t *testing.T) {
 			f.runCase(name+"DisjointRegions", testDisjointRegions)
 			f.runCase(name+"CopyTruncate", testCopyTruncate)
 			f.runCase(name+"AppendsRaceWithStatAndTruncate", testAppendsRaceWithStatAndTruncate)
+			f.runCase(name+"SeekToEndRacesWithStat", testSeekToEndRacesWithStat)
+			f.runCase(name+"CopiesReachTheEnd", testCopiesReachTheEnd)
 			f.runCase(name+"FailedAsynchronousWriteCutsNothing", testFailedAsynchronousWriteCutsNothing)
 			f.runCase(name+"TruncateToStaleSize", testTruncateToStaleSize)
 			f.runCase(name+"RandomOperationsMatchModel", testRandomOperationsMatchModel)
@@ -146,32 +149,59 @@ func testDisjointRegions(f *fixture) {
 	f.requireContents("file", repeatByte('a', recordCount*recordSize)+repeatByte('b', recordCount*recordSize))
 }
 
-// testAppendsRaceWithStatAndTruncate fails if the mount loses track of the kernel's size, and so
-// takes O_APPEND for RWF_NOAPPEND.
-func testAppendsRaceWithStatAndTruncate(f *fixture) {
-	a, b := f.openOnBothMounts("log")
-	ctx, stop := context.WithCancel(f.Context())
-	defer stop()
-	var others errgroup.Group
-	for _, call := range []func() error{
-		func() error { _, err := a.Stat(); return err },
-		func() error { _, err := os.Stat(a.Name()); return err },
-		func() error { _, err := a.WriteAt([]byte("x"), 100); return err },
-		func() error { return errors.Join(b.Truncate(5000), b.Truncate(10)) },
-	} {
-		others.Go(func() (err error) {
-			for err == nil && ctx.Err() == nil {
+// repeatCalls repeats each call concurrently until the test ends.
+func (f *fixture) repeatCalls(calls ...func() error) {
+	var callers errgroup.Group
+	for _, call := range calls {
+		callers.Go(func() (err error) {
+			for err == nil && f.Context().Err() == nil {
 				err = call()
 			}
 			return err
 		})
 	}
+	f.Cleanup(func() { require.NoError(f, callers.Wait()) })
+}
+
+// testAppendsRaceWithStatAndTruncate fails if the mount loses track of the kernel's size, and so
+// takes O_APPEND for RWF_NOAPPEND.
+func testAppendsRaceWithStatAndTruncate(f *fixture) {
+	a, b := f.openOnBothMounts("log")
 	log := f.openFile(a.Name(), os.O_WRONLY|os.O_APPEND)
+	f.repeatCalls(
+		func() error { _, err := a.Stat(); return err },
+		func() error { _, err := os.Stat(a.Name()); return err },
+		func() error { _, err := a.WriteAt([]byte("x"), 100); return err },
+		func() error { return os.WriteFile(a.Name(), nil, 0o644) },
+		func() error { return errors.Join(b.Truncate(5000), b.Truncate(10)) },
+	)
 	for index := range 50 {
 		require.NoError(f, writeWithFlags(log, formatRecord(0, index), 0, 0))
 	}
-	stop()
-	require.NoError(f, others.Wait())
+}
+
+func testSeekToEndRacesWithStat(f *fixture) {
+	a, b := f.openOnBothMounts("log")
+	f.repeatCalls(slices.Repeat([]func() error{func() error { _, err := a.Stat(); return err }}, 8)...)
+	for index := range 100 {
+		f.writeString(b, "b")
+		size, err := a.Seek(0, io.SeekEnd)
+		require.NoError(f, err)
+		require.EqualValues(f, index+1, size)
+	}
+}
+
+func testCopiesReachTheEnd(f *fixture) {
+	a, b := f.openOnBothMounts("source")
+	destination := f.openFile(f.onA("copy"), os.O_WRONLY|os.O_CREATE)
+	f.writeAt(a, "from A", 0)
+	f.writeAt(b, " and B", 6)
+	for byteCount := -1; byteCount != 0; {
+		var err error
+		byteCount, err = unix.CopyFileRange(int(a.Fd()), nil, int(destination.Fd()), nil, 1<<20, 0)
+		require.NoError(f, err)
+	}
+	f.requireContents("copy", "from A and B")
 }
 
 // pastLargestFile is an offset that the kernel accepts and the mount refuses.

@@ -100,6 +100,8 @@ func (t *nodeTable) forget(nodeID, lookupCount uint64) {
 type openHandle struct {
 	// openerID is the thread that opened a file.
 	openerID uint32
+	// endOpen is the result of kernelSize.beginTruncatingOpen, or does nothing. It is nil for a directory.
+	endOpen func()
 	// refusedWrite is the last write, if that was refused.
 	refusedWrite atomic.Pointer[refusedWrite]
 

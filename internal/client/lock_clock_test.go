@@ -1,0 +1,32 @@
+package client_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/simcluster"
+)
+
+// A virtual machine that is paused with its clocks resumes with a session that seems fresh.
+func TestReaderWithStoppedClockLearnsOfLostLock(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		paused, b, ctx := cluster.Dial("a", nil), cluster.OpenVolume("b"), t.Context()
+		a, err := paused.OpenVolume(ctx, simcluster.VolumeName)
+		require.NoError(t, err)
+		file, exclusive := createFile(t, a, []byte("old")), newByteLock(client.ExclusiveLock, 0)
+		require.True(t, tryLock(t, a, file, exclusive))
+		require.NoError(t, b.WriteAt(ctx, file, []byte("O"), 0))
+		require.Equal(t, "Old", string(readFile(t, a, file)))
+		require.NoError(t, a.CheckLocks(ctx, file))
+
+		client.StopSessionClock(paused)
+		require.NoError(t, waitForLock(ctx, b, file, exclusive))
+		require.NoError(t, b.WriteAt(ctx, file, []byte("new"), 0))
+		_, err = a.ReadAt(ctx, file, make([]byte, 3), 0)
+		require.NoError(t, err)
+		require.ErrorIs(t, a.CheckLocks(ctx, file), errcode.LockLost)
+	})
+}
