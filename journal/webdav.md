@@ -1,4 +1,4 @@
-# WebDAV on a library that assumes a local disk
+# WebDAV, first on a library and then directly on the SDK
 
 ## Problem
 
@@ -26,4 +26,24 @@ ignored (`fail_complex_cond_put`). A wrapper of the lock system now evaluates th
 | A secret in the URL | No: mount tables and process lists show it |
 | Digest authentication | Not built. It would spare Windows a registry setting, but there was no Windows to test it on. |
 | A stored password | No: another local user who takes the port while the server is down would learn a password that stays valid |
-| Properties in extended attributes | Not built. A listing would need a request per entry, and each `PUT` would have to carry them over. It costs 5 failed and 16 skipped litmus tests. |
+| Properties in extended attributes | Rejected at first, because a listing needs a request per entry and each `PUT` must carry them over. Built later; see below. |
+
+## Dropping the library
+
+With the adapter, litmus gave 74 passed, 7 failed and 23 skipped. Properties could have been added through the library's interface,
+but its lock handling could not be repaired from outside. From its source:
+
+- It refuses shared locks while it parses the request, and has no `lockdiscovery`.
+- It checks locks with depth 0, so deleting a directory ignores a locked file in it, and a lock outlives its deleted file.
+- A tagged `If` list replaces the path whose lock is checked, so the token of any other file passes.
+- A `MOVE` with an `If` header needs a lock on both paths, which breaks an editor that saves by renaming its locked file.
+
+Replacing `LOCK`, `UNLOCK` and `If` would have left only XML parsing and thin method bodies, behind an adapter that existed to undo
+their error mapping. So the methods now call the SDK, and `http.ServeContent` and `encoding/xml` remain. litmus passed 104 of 104 on
+the first run. `TestLocksFollowTheNamespace` has the last three cases.
+
+All properties of a resource are one extended attribute, because `PROPPATCH` must be atomic. A listing reads it only if the request
+names a stored property or asks for all.
+
+`If-Match` is still not atomic against other blindfs clients. That needs a link that is conditional on the replaced file's ID and
+generation, which the protocol lacks.

@@ -109,7 +109,7 @@ func (e *exchange) serveProppatch() error {
 // storeProperties replaces the dead properties, and sets modifyTime unless it is zero.
 func (e *exchange) storeProperties(properties []*element, modifyTime time.Time) (status int, err error) {
 	document := []byte((&element{name: xml.Name{Space: davNamespace, Local: "prop"}, children: properties}).formatXML())
-	if _, err := parseXML(document); err != nil || len(document) > maxPropertyBytes {
+	if root, _ := parseXML(document); root == nil || len(document) > maxPropertyBytes { // nil past maxNodeCount
 		return http.StatusInsufficientStorage, nil
 	}
 	if len(properties) == 0 {

@@ -33,10 +33,11 @@ func (d *aliasDetector) checkName(name string) error {
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(probe)
+	defer os.Remove(probe)
 	if err := os.Mkdir(filepath.Join(probe, first), 0o700); err != nil {
 		return err
 	}
+	defer os.Remove(filepath.Join(probe, first))
 	if _, err := os.Lstat(filepath.Join(probe, name)); err == nil {
 		return fmt.Errorf("the local file system takes name %q for %q", name, first)
 	}
