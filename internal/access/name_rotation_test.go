@@ -41,6 +41,19 @@ func TestRevokedMemberCannotTestGuessesOfLaterNames(t *testing.T) {
 	})
 }
 
+func TestClientWithRetiredKeysFindsLaterName(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		administrator := cluster.Dial("first", nil)
+		cluster.AddMember(administrator, volumeName, "leaver", wire.Role_READER)
+		stale := openVolume(t, administrator)
+		require.NoError(t, administrator.Revoke(t.Context(), volumeName, "leaver", ""))
+		expected := createFile(t, openVolume(t, administrator), "later", nil)
+		info, err := stale.Lookup(t.Context(), format.RootID, "later")
+		require.NoError(t, err)
+		require.Equal(t, expected, info.ID)
+	})
+}
+
 // Several clients, each of which hears of a revocation only through its own calls, share one directory.
 func TestDirectoryMatchesModelAcrossKeyEpochs(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {

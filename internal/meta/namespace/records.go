@@ -77,7 +77,7 @@ func (t treeReader) encodeKey(prefix byte, file format.FileID) []byte {
 func (t treeReader) encodeEntryKey(key *wire.EntryKey) []byte {
 	prefix := t.encodeKey(prefixEntry, format.FileID(key.Parent))
 	for hash := range slices.Chunk(key.RetiredHashes, wire.NameHashSize) {
-		if retired := append(prefix, hash...); t.reader.Get(retired) != nil {
+		if retired := slices.Concat(prefix, hash); t.reader.Get(retired) != nil {
 			return retired
 		}
 	}
