@@ -92,5 +92,6 @@ unchecked, member hash unchecked, and no purge of a deleted volume.
 ## Not done
 
 - The name key never changes, so a revoked member with a metadata disk can test guesses of names. Changing it means moving every entry.
+  That was wrong: [it now rotates](name-key-rotation.md) without moving any.
 - The root's approval of a volume creator, and a server's certificate, cannot be withdrawn.
 - Starting an epoch scans the volume's grants inside one Raft command of the cluster group. Its pause was not measured by itself.
