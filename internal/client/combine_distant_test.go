@@ -90,6 +90,8 @@ func TestCombinerStaysUntilItStops(t *testing.T) {
 				}
 			}}
 			simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+				// A commit that took no time could overtake the offer that is sent just before it.
+				cluster.Net.SetFaults(simnet.Faults{MinDelay: 200 * time.Microsecond, MaxDelay: 200 * time.Microsecond})
 				reader := cluster.OpenVolume("reader")
 				file := createFile(t, reader, nil)
 				volumes := make([]*client.Volume, 20)

@@ -105,7 +105,9 @@ func (q *queue) selectCombiner(batch []*entry) (nearest *entry) {
 			nearest = e
 		}
 	}
-	if nearest != nil && len(batch) > 1 && q.isStandbyFaster(nearest) {
+	// A client that is left alone with the file returns to direct commits only after a grant of its own.
+	isContended := len(batch) > 1 || q.batchLength > 1 && nearest != nil && !nearest.isSolo
+	if nearest != nil && isContended && q.isStandbyFaster(nearest) {
 		return q.standby
 	}
 	return nearest
@@ -151,8 +153,8 @@ func (q *queue) endLease(ended *lease, isCommitted bool) {
 
 // recordCommit adapts the queue to the speed of a lease that has committed.
 func (q *queue) recordCommit(committed *lease) {
-	q.committedAt = time.Now()
-	if len(committed.batch) == 0 {
+	q.committedAt, q.batchLength = time.Now(), len(committed.batch)
+	if q.batchLength == 0 {
 		return
 	}
 	q.batchDuration = committed.duration

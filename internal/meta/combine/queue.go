@@ -26,8 +26,9 @@ type queue struct {
 	lease   *lease
 	// standby is the last combiner's offer to take another batch, or nil. It is not in entries.
 	standby *entry
-	// batchByteLimit bounds the next batch, and batchDuration is the time that the last one took.
+	// batchByteLimit bounds the next batch. batchLength and batchDuration describe the last one.
 	batchByteLimit int64
+	batchLength    int
 	batchDuration  time.Duration
 	// committedAt is when a lease last ended with a commit.
 	committedAt time.Time
