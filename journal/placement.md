@@ -49,6 +49,16 @@ contribute it. A block that an unreachable holder may have does.
 The limit on concurrent moves counts only those in which some server is copying. If it counted open
 moves, a few that wait for a dead server would stop all repair.
 
+## Review
+
+A review against the design found two faults. Each has a test that failed before its fix.
+
+- A drain could fill all move slots, so the groups of a lost server waited for moves of 350 GB each. Repairs now have slots of their own.
+- A drain put two copies in one failure domain while the only other server of the drained one's domain was restarting. It now waits until that
+  server returns or is evicted. A repair does not wait, since a third copy matters more than its domain.
+
+Growing from 3 to 80 servers in ten unequal racks left loads within one group of each other, and every group in three racks, for 10 seeds.
+
 ## Failure detection
 
 The leader measures timeouts in service time: a tick counts only after a quorum has confirmed the

@@ -28,6 +28,10 @@ a block before the feed's cursor is set, so the skipped deletion was its only on
 resolved again. Seed 9 then passed 1,395 runs, and the code before either fix passed 1,418. That fits the explanation but does not
 prove it, because the failure was rare.
 
+A later review proved it. With tracing added to the commit that had the first fix, seed 9 failed 3 times in 696 runs. Each of the four leaked
+blocks had been confirmed by a question asked before a feed's cursor was set, and its deletion had then been skipped.
+`TestBlockSupersededBeforeFeedStartsIsDeleted` forces that order, and fails if spared blocks stay confirmed.
+
 Only reasoned about: reconciling the group again after each skip. Under steady overwrites every pass would cause another.
 
 ## The request fuzzer

@@ -40,6 +40,27 @@ The 99th percentile of latency was 64 ms before and 162 ms after. An earlier run
 loaded the machine, so these runs do not show what the change costs. The kernel's `write_bytes` was useless for write
 amplification: it varied from 200 to 1,700 MiB/s for about 36 MiB/s of puts.
 
+## The cliff at a quarter
+
+"The deletion delay puts 1.5 out of reach" above c = 1/4 was wrong: the delay alone costs 1.035 (1 + 0.55 c), which reaches 1.5 only at
+c = 0.8. The rest was the policy. Each cell is the peak log size and the write amplification, from the same test with 200 ticks. The
+variants never give up, and have a round interval and a least tolerance.
+
+| c | Before | 1 s, 1/10 | 0.5 s, 1/10 | 0.5 s, 1/16 |
+| --- | --- | --- | --- | --- |
+| 0.25 | 1.54, 3.2 | 1.45, 3.7 | 1.40, 3.5 | 1.40, 3.6 |
+| 0.33 | 2.36, 1.4 | 1.51, 3.9 | 1.45, 4.4 | 1.45, 4.5 |
+| 0.40 | 2.50, 1.3 | 1.58, 4.2 | 1.50, 4.3 | 1.50, 5.0 |
+| 0.50 | 2.68, 1.2 | 1.69, 3.9 | 1.59, 4.4 | 1.59, 6.2 |
+| 1.00 | 4.04, 1.1 | 2.14, 3.2 | 1.97, 3.6 | 1.99, 4.8 |
+
+The interval matters, because a round's copies and their sources exist together. A tolerance below a tenth only adds copying. I chose 0.5 s
+and 1/10, and moved the point of giving up to about c = 0.45: beyond it, three times the disk writes still miss the bound.
+
+On real processes at c = 0.3 (512 MiB, 2,700 writes/s, both builds at the same time, one run), `du` settled at 2.40 before and 1.43 after.
+The median latency was 9.8 and 11.5 ms. The machine had a load average above 100 and stalled both for 5 s, so the tails say nothing.
+I did not measure what the extra copying costs a saturated cluster whose c is between 0.25 and 0.45.
+
 ## Only reasoned about
 
 - A smaller tolerance at rest. It would cost write amplification on large disks, where c is tiny and the bound already held.

@@ -39,7 +39,7 @@ type Options struct {
 	DownTimeout time.Duration
 	// EvictionDelay is the further time after which its groups move to other servers. The default is 60 s.
 	EvictionDelay time.Duration
-	// MaxMoves is the number of groups that copy data at once. The default is 64.
+	// MaxMoves is the number of groups that copy data at once. Repairs have as many again. The default is 64.
 	MaxMoves int
 	// StatusTimeout is the time that GetStatus waits for a node. The default is 3 s.
 	StatusTimeout time.Duration
