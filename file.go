@@ -237,7 +237,13 @@ func (f *File) Chmod(mode fs.FileMode) error {
 }
 
 // Chown is like [Volume.Chown].
-func (f *File) Chown(uid, gid int) error { return f.setAttributes("chown", newOwnerChange(uid, gid)) }
+func (f *File) Chown(uid, gid int) error {
+	change, err := newOwnerChange(uid, gid)
+	if err != nil {
+		return &fs.PathError{Op: "chown", Path: f.path, Err: err}
+	}
+	return f.setAttributes("chown", change)
+}
 
 func (f *File) setAttributes(operation string, change client.AttributeChange) (err error) {
 	defer wrapPathError(f.ctx, operation, f.path, &err)
@@ -307,6 +313,9 @@ func (f *File) Seek(offset int64, whence int) (_ int64, err error) {
 
 // Close releases the file and its locks. Every write is already durable.
 func (f *File) Close() (err error) {
+	if f == nil { // as in package os, for a Close that is deferred before the error check
+		return fs.ErrInvalid
+	}
 	defer wrapPathError(f.ctx, "close", f.path, &err)
 	if f.isClosed.Swap(true) {
 		return errcode.Closed

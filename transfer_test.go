@@ -144,6 +144,8 @@ func TestFileMethodsOfPackageOS(t *testing.T) {
 	require.NoError(t, getError(io.Copy(file, io.LimitReader(strings.NewReader(data), chunkSize))))
 	require.NoError(t, errors.Join(file.Chmod(0o600), file.Chown(7, 8), file.Sync()))
 	require.ErrorIs(t, file.Lock(0, 0, 0), fs.ErrInvalid)
+	require.ErrorIs(t, volume.Chown(ctx, "/file", 1<<32, 0), fs.ErrInvalid)
+	require.ErrorIs(t, (*blindfs.File)(nil).Close(), fs.ErrInvalid)
 	require.NoError(t, file.Close())
 	require.ErrorIs(t, file.Sync(), fs.ErrClosed)
 	requireContents(t, volume, "/file", "a"+data)

@@ -3,6 +3,7 @@ package blindfs
 import (
 	"context"
 	"io/fs"
+	"math"
 	"os"
 	"time"
 
@@ -160,22 +161,33 @@ func (v *Volume) Chmod(ctx context.Context, path string, mode fs.FileMode) error
 
 // Chown sets the owner and group of the file at path. A negative value leaves that ID unchanged.
 func (v *Volume) Chown(ctx context.Context, path string, uid, gid int) error {
-	return v.setAttributes(ctx, "chown", path, followSymlink, newOwnerChange(uid, gid))
+	return v.changeOwner(ctx, "chown", path, followSymlink, uid, gid)
 }
 
 // Lchown is like Chown, but changes a symbolic link itself.
 func (v *Volume) Lchown(ctx context.Context, path string, uid, gid int) error {
-	return v.setAttributes(ctx, "lchown", path, keepSymlink, newOwnerChange(uid, gid))
+	return v.changeOwner(ctx, "lchown", path, keepSymlink, uid, gid)
 }
 
-func newOwnerChange(uid, gid int) (change client.AttributeChange) {
+func (v *Volume) changeOwner(ctx context.Context, operation, path string, policy symlinkPolicy, uid, gid int) error {
+	change, err := newOwnerChange(uid, gid)
+	if err != nil {
+		return &fs.PathError{Op: operation, Path: path, Err: err}
+	}
+	return v.setAttributes(ctx, operation, path, policy, change)
+}
+
+func newOwnerChange(uid, gid int) (change client.AttributeChange, err error) {
+	if int64(max(uid, gid)) > math.MaxUint32 {
+		return change, errcode.New(errcode.InvalidArgument, "uid %d or gid %d does not fit in 32 bits", uid, gid)
+	}
 	if uid >= 0 {
 		change.UID = new(uint32(uid))
 	}
 	if gid >= 0 {
 		change.GID = new(uint32(gid))
 	}
-	return change
+	return change, nil
 }
 
 // Chtimes sets the times of the file at path. A zero time leaves that time unchanged.

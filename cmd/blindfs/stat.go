@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"time"
@@ -13,22 +14,27 @@ import (
 
 // fileReport is the JSON form of a file, for stat and ls.
 type fileReport struct {
-	Name       string    `json:"name"`
-	Type       string    `json:"type"`
-	Size       int64     `json:"size"`
-	Generation uint64    `json:"generation"`
-	BlockCount uint64    `json:"block_count"`
-	Mode       string    `json:"mode"`
-	UID        uint32    `json:"uid"`
-	GID        uint32    `json:"gid"`
-	LinkCount  uint32    `json:"link_count"`
-	ModifyTime time.Time `json:"modify_time"`
-	ChangeTime time.Time `json:"change_time"`
-	Target     string    `json:"target,omitempty"`
+	Name       string      `json:"name"`
+	Type       string      `json:"type"`
+	Size       int64       `json:"size"`
+	Generation uint64      `json:"generation"`
+	BlockCount uint64      `json:"block_count"`
+	Mode       string      `json:"mode"`
+	UID        uint32      `json:"uid"`
+	GID        uint32      `json:"gid"`
+	LinkCount  uint32      `json:"link_count"`
+	ModifyTime anyYearTime `json:"modify_time"`
+	ChangeTime time.Time   `json:"change_time"`
+	Target     string      `json:"target,omitempty"`
 	// RawName and RawTarget are set if the string is not valid UTF-8.
 	RawName   []byte `json:"name_base64,omitempty"`
 	RawTarget []byte `json:"target_base64,omitempty"`
 }
+
+// anyYearTime is a time that a user can set. time.Time refuses to encode a year past 9999.
+type anyYearTime struct{ time.Time }
+
+func (t anyYearTime) MarshalJSON() ([]byte, error) { return json.Marshal(t.Format(time.RFC3339Nano)) }
 
 // describeFile returns the report on the file at path, whose attributes are info.
 func describeFile(ctx context.Context, volume *blindfs.Volume, path, name string, info fs.FileInfo) (report fileReport, err error) {
@@ -36,7 +42,7 @@ func describeFile(ctx context.Context, volume *blindfs.Volume, path, name string
 	report = fileReport{
 		Name: name, Type: "special", Size: info.Size(), Generation: attributes.Generation, BlockCount: attributes.BlockCount,
 		Mode: info.Mode().String(), UID: attributes.UID, GID: attributes.GID, LinkCount: attributes.LinkCount,
-		ModifyTime: info.ModTime(), ChangeTime: attributes.ChangeTime,
+		ModifyTime: anyYearTime{info.ModTime()}, ChangeTime: attributes.ChangeTime,
 	}
 	switch info.Mode().Type() {
 	case 0:
