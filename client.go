@@ -3,7 +3,6 @@ package blindfs
 import (
 	"cmp"
 	"context"
-	"io/fs"
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/config"
@@ -52,7 +51,7 @@ func (c *Client) Volume(ctx context.Context, name string) (*Volume, error) {
 	name = cmp.Or(name, c.defaultVolume)
 	tree, err := c.session.OpenVolume(ctx, name)
 	if err != nil {
-		return nil, &fs.PathError{Op: "open volume", Path: name, Err: addContextError(ctx, err)}
+		return nil, addContextError(ctx, err)
 	}
 	return &Volume{tree: tree}, nil
 }

@@ -15,7 +15,7 @@
 //
 // # Errors
 //
-// Errors are of type [*fs.PathError], or [*os.LinkError] for calls with two paths. Test them with
+// Errors of calls on a path or a file are of type [*fs.PathError], or [*os.LinkError]. Test them with
 // [errors.Is] against the errors of this package, of io/fs and of context. [os.IsNotExist] and
 // [os.IsExist] work for paths too. Calls retry through server failures
 // until the context ends or the configured timeout passes. A write, append, truncate or

@@ -25,7 +25,7 @@ func FuzzRequests(f *testing.F) {
 			s := &testServer{T: t, volume: volume, handler: NewHandler(volume, testPassword, slog.New(slog.DiscardHandler))}
 			s.requireStatus(http.StatusCreated, "MKCOL", "/d", "")
 			s.requireStatus(http.StatusCreated, "PUT", "/d/a", "contents")
-			for _, method := range strings.Fields("OPTIONS GET HEAD PROPFIND PROPPATCH COPY PUT MKCOL MOVE LOCK UNLOCK DELETE") {
+			for method := range strings.FieldsSeq("OPTIONS GET HEAD PROPFIND PROPPATCH COPY PUT MKCOL MOVE LOCK UNLOCK DELETE") {
 				request := s.newRequest(method, "/", strings.NewReader(body), "Depth", "0", "Destination", "/b", headers[int(headerIndex)%len(headers)], value)
 				request.URL.Path += path
 				response := httptest.NewRecorder()
