@@ -16,7 +16,7 @@ func newRenewCommand(app *application) *cobra.Command {
 		Short: "Renew the certificates of all running servers, and the caller's",
 		Long: `Renew certifies each server's present key again, over the cluster's own connections. No server restarts
 and no connection closes. Members' devices then renew their certificates by themselves. The exit code
-is not 0 if a server was not reached. The unit blindfs-renew.timer runs this command every week.`,
+is not 0 if a server was not reached. The unit blindfs-renew@.timer runs this command every week.`,
 		Example: "  blindfs cluster renew --dir cluster",
 		Args:    cobra.NoArgs,
 	}, "Renewed the certificates of %d of %d servers.\n", func(ctx context.Context, issuer *deployment.Issuer, _ []string) ([]deployment.Outcome, error) {

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"sync/atomic"
 
@@ -74,7 +73,7 @@ func (c *Client) FetchVolume(ctx context.Context, name string) (*wire.Volume, er
 	for {
 		volume, err := callCluster(ctx, c, wire.GetVolume, request)
 		if err != nil {
-			return nil, fmt.Errorf("open volume %q: %w", name, err)
+			return nil, err
 		}
 		records = append(records, volume.Keyring...)
 		if request.AfterEpoch = uint32(len(records)); len(volume.Keyring) == 0 || request.AfterEpoch >= min(volume.KeyEpoch, maxKeyEpochs) {

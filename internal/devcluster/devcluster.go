@@ -49,11 +49,11 @@ type Options struct {
 	Environment []string
 }
 
-// Node is an entry of cluster.json. PID is that of the node's most recent process.
+// Node is an entry of cluster.json. PID is that of the node's most recent process, and is absent after Down.
 type Node struct {
 	ID             string `json:"id"`
 	Role           string `json:"role"`
-	PID            int    `json:"pid"`
+	PID            int    `json:"pid,omitempty"`
 	Address        string `json:"address"`
 	DataDirectory  string `json:"data_dir"`
 	ProfileAddress string `json:"pprof_address"`

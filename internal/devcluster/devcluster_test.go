@@ -79,6 +79,7 @@ func TestReusedPIDIsNotSignalled(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte(edited), 0o644))
 
 	require.NoError(t, cluster.Down())
+	require.Zero(t, cluster.Nodes()[0].PID)
 	require.NoError(t, input.Close())
 	require.NoError(t, unrelated.Wait())
 }

@@ -55,7 +55,18 @@ func (c *Cluster) Pause(id string) error { return c.signal(id, signalPause) }
 func (c *Cluster) Resume(id string) error { return c.signal(id, signalResume) }
 
 // Down stops all nodes and keeps their data.
-func (c *Cluster) Down() error { return forEachNode(c.Nodes(), c.Stop) }
+func (c *Cluster) Down() error {
+	err := forEachNode(c.Nodes(), c.Stop)
+	// The system reuses PIDs, so a script must not find a stopped node's.
+	return errors.Join(err, c.update(func() error {
+		for index, node := range c.nodes {
+			if !c.IsRunning(node.ID) {
+				c.nodes[index].PID = 0
+			}
+		}
+		return nil
+	}))
+}
 
 // KillAll is Kill for all nodes at once.
 func (c *Cluster) KillAll() error { return forEachNode(c.Nodes(), c.Kill) }

@@ -12,8 +12,7 @@ import (
 	"os"
 	"slices"
 
-	"github.com/google/renameio/v2/maybe"
-
+	"github.com/blindfs/blindfs/internal/atomicfile"
 	"github.com/blindfs/blindfs/internal/errcode"
 )
 
@@ -137,7 +136,7 @@ func replacePEM(path, blockType string, blocks [][]byte) error {
 	for _, contents := range blocks {
 		text = append(text, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: contents})...)
 	}
-	return maybe.WriteFile(path, text, 0o644)
+	return atomicfile.Write(path, text, 0o644)
 }
 
 // readPEM parses the blocks of the given type, of which there must be at least one.
