@@ -5,7 +5,7 @@ commit at which they were taken; `docs/` has the current ones.
 
 | Area | Entries |
 | --- | --- |
-| The commit protocol | [Splitting truncate](truncate.md), [block maps](block-maps.md), [the outcome table](outcome-table.md), [contended files](combining.md), [defragmentation](defragmentation.md) |
+| The commit protocol | [Splitting truncate](truncate.md), [block maps](block-maps.md), [the outcome table](outcome-table.md), [contended files](combining.md), [distant combiners](distant-combiners.md), [a review of the client](client-review.md), [defragmentation](defragmentation.md) |
 | Keys and access | [The cipher and the keyring](cipher.md), [members and revocation](membership.md), [rotating the name key](name-key-rotation.md), [certificates](certificates.md) |
 | Metadata | [Rejoining after a restart](raft-rejoin.md), [the Raft pipeline](raft-pipeline.md), [the cache in front of Pebble](metadata-cache.md), [the namespace](namespace.md), [quotas](quotas.md) |
 | Storage | [Log layout](log-layout.md), [the fragment index](fragment-index.md), [the change feed](change-feed.md), [garbage collection and repair](storage-repair.md), [garbage under steady load](steady-garbage.md), [full disks](full-disks.md), [placement](placement.md), [backup](backup.md) |

@@ -84,7 +84,7 @@ rate, so it runs only after a window in which more than half of the commands mis
   messages per second when it is lightly loaded and under 4,000 at the peak. Spacing them might lower latency here.
 - **Group 0's leader** gets 3,300 session renewals/s, and one `ReadAccess` for each pair of a session and a storage server: 5,500/s at the start, and
   still 1,100/s after two minutes.
-- **200 distant clients on one log** made 533 appends/s at a p50 of 337 ms, where 20 had 79 ms. The run was 8 s long, and I did not find the cause.
+- **200 distant clients on one log** made 533 appends/s at a p50 of 337 ms, where 20 had 79 ms. The run was 8 s long, and I did not find the cause; [it was TCP slow start](distant-combiners.md).
 - **A failed server's shards are not spread** over the other servers.
 - **The change feed**, which all 80 servers read in full, was my first suspect. It takes 4.6% of the metadata servers' CPU time.
 - A storage server exits if a majority of the metadata addresses present another cluster's certificates. That cost one run, when I replaced a cluster in place.
