@@ -43,6 +43,8 @@ type file struct {
 	lastState atomic.Pointer[fileState]
 	// isShared is set while other writers seem active, so cached blocks are probably stale.
 	isShared atomic.Bool
+	// noSpaceTime is when a write last failed with NoSpace, or nil.
+	noSpaceTime atomic.Pointer[time.Time]
 	// changeCount counts the generations of other clients that this client has come across.
 	// checkedChangeCount is one more than its value before the last CheckLocks that asked the shard.
 	changeCount, checkedChangeCount atomic.Uint64

@@ -44,7 +44,19 @@ func (v *Volume) newTransaction(id format.FileID, mutations ...mutation) *transa
 }
 
 // run applies the mutations at most once, and returns the offset at which the first took effect.
-func (t *transaction) run(ctx context.Context) (int64, error) {
+func (t *transaction) run(ctx context.Context) (offset int64, err error) {
+	if len(t.mutations) == 1 && len(t.mutations[0].data) == 0 {
+		return t.runOperations(ctx) // It may free space.
+	}
+	err = t.file.paceWrite(ctx, func() (err error) {
+		offset, err = t.runOperations(ctx)
+		return err
+	})
+	return offset, err
+}
+
+// runOperations starts another operation only if a session ends before the previous one is sent.
+func (t *transaction) runOperations(ctx context.Context) (int64, error) {
 	for index := range t.mutations {
 		if err := t.mutations[index].validate(); err != nil {
 			return 0, err

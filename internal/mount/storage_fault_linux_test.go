@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -46,8 +47,11 @@ func TestFullDisk(t *testing.T) {
 
 	require.NoError(f, f.cluster.KillAll())
 	var restarts errgroup.Group
-	for _, node := range f.cluster.Nodes() {
-		restarts.Go(func() error { return f.cluster.Restart(f.Context(), node.ID) })
+	for index, node := range f.cluster.Nodes() {
+		restarts.Go(func() error {
+			time.Sleep(time.Duration(index) * 650 * time.Millisecond) // The servers then free space at different moments.
+			return f.cluster.Restart(f.Context(), node.ID)
+		})
 	}
 	require.NoError(f, restarts.Wait())
 	f.requireContents("file", expected[:5000])
