@@ -54,3 +54,7 @@ Tracing stays, because it spares root's mounts the `EINTR` and the misplaced cas
 | `open` with `O_TRUNC` sets the size to 0 a second time, after waiting for the inode's lock | The first version of the set of sizes missed that, so a concurrent `O_APPEND` could be refused as `RWF_NOAPPEND`. |
 | `copy_file_range` is cut to the kernel's size before the request | The handler reads one more byte, and raises the size if there is one. A copy that starts at the stale size still sends nothing. |
 | A reader of a locked file trusted its clock to notice a lost session | It now asks the shard whenever it meets another client's generation. Asking after every read (reasoned) would double SQLite's round trips. |
+| Linux 6.12.124 bypasses the page cache for `sendfile` on a file opened for direct I/O | Expecting the same of 7.3 was wrong: there `sendfile` returned 0 at the stale size. It stays a limit. |
+
+On two non-root mounts with callers that could not be traced, four SQLite writers committed all 160 rows in each of the modes `DELETE` and
+`TRUNCATE`. An `io_uring` write with `RWF_APPEND` got `EINTR` and then appended, and one with a null buffer cut nothing.
