@@ -12,6 +12,9 @@ import (
 	"os"
 	"slices"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"github.com/blindfs/blindfs/internal/atomicfile"
 	"github.com/blindfs/blindfs/internal/errcode"
 )
@@ -146,14 +149,14 @@ func readPEM[T any](path, blockType string, parse func([]byte) (T, error)) (valu
 		return nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxFileSize+1))
 	if err != nil {
 		return nil, err
 	}
 	if len(text) > maxFileSize {
 		return nil, errcode.New(errcode.TooLarge, "%s has more than %d bytes", path, maxFileSize)
 	}
-	for block, rest := pem.Decode(bytes.TrimPrefix(text, []byte("\ufeff"))); block != nil; block, rest = pem.Decode(rest) {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type != blockType {
 			continue
 		}

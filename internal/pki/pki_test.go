@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/pki"
@@ -46,6 +47,9 @@ func TestCredentialsSurviveWindowsTextEncoding(t *testing.T) {
 	p := saveCluster(t)
 	for _, path := range []string{p.authority, p.certificate, p.key} {
 		text := "\ufeff" + strings.ReplaceAll(string(readFile(t, path)), "\n", "\r\n") + "\r\n"
+		if path == p.certificate { // As Windows PowerShell's > writes it.
+			text, _ = unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM).NewEncoder().String(text)
+		}
 		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	}
 	credentials, err := pki.LoadCredentials(p.authority, p.certificate, p.key)
