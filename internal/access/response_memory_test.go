@@ -22,8 +22,9 @@ func TestEveryResponseWithAListHasAnEstimate(t *testing.T) {
 	isExempt := map[string]bool{
 		// These describe the cluster, so no client controls their size.
 		"GetCluster": true, "GetStatus": true, "GetConsensusStatus": true, "GetMetaStats": true, "GetStorageStats": true,
+		"SyncMetaCredentials": true, "SyncStorageCredentials": true,
 		// A certificate chain is small.
-		"CreateInvitation": true, "RedeemInvitation": true,
+		"CreateInvitation": true, "RedeemInvitation": true, "RenewMemberCertificate": true,
 		// A grant shares the memory of the file's queue, and a request waits for it for seconds.
 		"Submit": true,
 	}

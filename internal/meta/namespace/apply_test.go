@@ -176,11 +176,13 @@ func (s *testShard) checkInvariants(t *testing.T) {
 			}
 		}
 	}
-	var holdCount int64
-	for _, c := range expected {
-		holdCount += int64(c.holds)
+	holdCounts := map[format.VolumeID]int64{testVolume: 0}
+	for target, c := range expected {
+		holdCounts[target.volume] += int64(c.holds)
 	}
-	require.Equal(t, holdCount*session.RecordBytes, session.GetUsage(s, testVolume))
+	for volume, count := range holdCounts {
+		require.Equal(t, count*session.RecordBytes, session.GetUsage(s, uint64(volume)))
+	}
 	for target, c := range expected {
 		tree := treeReader{s, target.volume}
 		inode := tree.findInode(target.file)
