@@ -7,6 +7,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/config"
 	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/sdkclient"
 )
 
 // Size limits in bytes.
@@ -18,10 +19,9 @@ const (
 )
 
 // Client is a session with a cluster. One is enough for a process.
-type Client struct {
-	session       *client.Client
-	defaultVolume string
-}
+type Client sdkclient.Client
+
+func (c *Client) unwrap() *sdkclient.Client { return (*sdkclient.Client)(c) }
 
 // Connect reads the client.toml at configPath and connects to its cluster. An empty configPath
 // selects $BLINDFS_CONFIG, or else blindfs/client.toml in [os.UserConfigDir]. ctx bounds only this call.
@@ -38,18 +38,13 @@ func Connect(ctx context.Context, configPath string) (*Client, error) {
 	if err != nil {
 		return nil, addContextError(ctx, err)
 	}
-	return NewClient(session, file.Volume), nil
-}
-
-// NewClient wraps a session that a command of this module has dialled. Applications use [Connect].
-func NewClient(session *client.Client, defaultVolume string) *Client {
-	return &Client{session: session, defaultVolume: defaultVolume}
+	return (*Client)(sdkclient.New(session, file.Volume)), nil
 }
 
 // Volume verifies the keyring of a volume and opens it. An empty name selects the configured volume.
 func (c *Client) Volume(ctx context.Context, name string) (*Volume, error) {
-	name = cmp.Or(name, c.defaultVolume)
-	tree, err := c.session.OpenVolume(ctx, name)
+	name = cmp.Or(name, c.unwrap().DefaultVolume())
+	tree, err := c.unwrap().Session().OpenVolume(ctx, name)
 	if err != nil {
 		return nil, addContextError(ctx, err)
 	}
@@ -59,8 +54,8 @@ func (c *Client) Volume(ctx context.Context, name string) (*Volume, error) {
 // CreateVolume creates an empty volume with new keys. It needs the administrator's identity.
 func (c *Client) CreateVolume(ctx context.Context, name string) (err error) {
 	defer wrapPathError(ctx, "create volume", name, &err)
-	return c.session.CreateVolume(ctx, name)
+	return c.unwrap().Session().CreateVolume(ctx, name)
 }
 
 // Close ends the session. Its volumes, files and snapshots become unusable.
-func (c *Client) Close() error { return c.session.Close() }
+func (c *Client) Close() error { return c.unwrap().Session().Close() }

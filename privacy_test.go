@@ -12,6 +12,7 @@ import (
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/meta"
 	"github.com/blindfs/blindfs/internal/rpc"
+	"github.com/blindfs/blindfs/internal/sdkclient"
 	"github.com/blindfs/blindfs/internal/simcluster"
 	"github.com/blindfs/blindfs/internal/wire"
 )
@@ -37,7 +38,7 @@ func traceTransfer(t *testing.T, size int) []string {
 	}
 	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.Network = rpc.ObserveRequests(config.Network, observe) }}
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
-		volume, err := blindfs.NewClient(cluster.Dial("client", nil), simcluster.VolumeName).Volume(t.Context(), "")
+		volume, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), simcluster.VolumeName)).Volume(t.Context(), "")
 		require.NoError(t, err)
 		data := generateData(size)
 		for range 2 { // The second call overwrites the file.

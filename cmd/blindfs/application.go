@@ -17,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/metaclient"
 	"github.com/blindfs/blindfs/internal/rpc"
+	"github.com/blindfs/blindfs/internal/sdkclient"
 )
 
 // defaultTimeout is the client's default, for the administrative calls that bypass it.
@@ -80,7 +81,7 @@ func (app *application) connect(ctx context.Context) (*connection, error) {
 	if c.Client, err = client.Dial(ctx, c.config); err != nil {
 		return nil, err
 	}
-	c.sdk = blindfs.NewClient(c.Client, file.Volume)
+	c.sdk = (*blindfs.Client)(sdkclient.New(c.Client, file.Volume))
 	return c, nil
 }
 

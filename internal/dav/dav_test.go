@@ -21,6 +21,7 @@ import (
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/devcluster/devclustertest"
 	"github.com/blindfs/blindfs/internal/httpserver"
+	"github.com/blindfs/blindfs/internal/sdkclient"
 	"github.com/blindfs/blindfs/internal/simcluster"
 )
 
@@ -286,7 +287,7 @@ func TestLocksFollowTheNamespace(t *testing.T) {
 
 func TestSharedLocksExpire(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
-		s := newTestServer(t, blindfs.NewClient(cluster.Dial("client", nil), ""))
+		s := newTestServer(t, (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), "")))
 		shared := strings.Replace(lockInfo, "exclusive", "shared", 1)
 		first := s.acquireLock(http.StatusCreated, "/a", shared, "Timeout", "Second-5")
 		s.acquireLock(http.StatusOK, "/a", shared, "Timeout", "Second-5")
@@ -373,7 +374,7 @@ func FuzzParseIfHeader(f *testing.F) {
 
 func TestOutageIsNeverMissingData(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
-		s := newTestServer(t, blindfs.NewClient(cluster.Dial("client", nil), ""))
+		s := newTestServer(t, (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), "")))
 		require.NoError(t, s.volume.WriteFile(t.Context(), "/a", []byte("a"), 0o600))
 		// The first write describes the directory itself, and precedes the reading of its entries.
 		partial := hookRecorder{httptest.NewRecorder(), cluster.Meta[0].Crash}

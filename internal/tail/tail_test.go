@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/sdkclient"
 	"github.com/blindfs/blindfs/internal/simcluster"
 )
 
@@ -29,7 +30,7 @@ type fixture struct {
 func runFollower(t *testing.T, content string, test func(*fixture)) {
 	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
 		f := &fixture{T: t, cluster: cluster}
-		session := blindfs.NewClient(cluster.Dial("client", nil), "logs")
+		session := (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), "logs"))
 		require.NoError(t, session.CreateVolume(t.Context(), "logs"))
 		var err error
 		f.volume, err = session.Volume(t.Context(), "")
