@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,9 +38,9 @@ type PutOptions struct {
 // use Put.
 func (v *Volume) WriteFile(ctx context.Context, path string, data []byte, permissions fs.FileMode) (err error) {
 	defer wrapPathError(ctx, "write", path, &err)
-	size := int64(len(data))
-	if size >= MaxWriteSize {
-		return errcode.New(errcode.TooLarge, "data has %d bytes, expected fewer than %d; use Put", size, int64(MaxWriteSize))
+	replacement, err := buildReplacement(data)
+	if err != nil {
+		return err
 	}
 	for {
 		target, err := v.resolve(ctx, path, followSymlink)
@@ -51,14 +50,53 @@ func (v *Volume) WriteFile(ctx context.Context, path string, data []byte, permis
 		if !target.exists {
 			_, err = v.put(ctx, target, bytes.NewReader(data), PutOptions{NoReplace: true}, permissions)
 		} else if err = checkRegular(target.info.Mode); err == nil {
-			padded := slices.Concat(data, make([]byte, getPaddedSize(size)-size))
-			err = v.tree.Commit(ctx, target.info.ID, client.Batch{client.NewTruncate(0), client.NewWrite(padded, 0), client.NewTruncate(size)})
+			err = v.tree.Commit(ctx, target.info.ID, replacement)
 		}
 		if !errors.Is(err, errcode.Exists) && !errors.Is(err, errcode.FileDeleted) {
 			return err
 		}
 		// Another client created or removed the file after the lookup.
 	}
+}
+
+// WriteFileIfUnchanged is like WriteFile, but fails with [ErrModified] unless path still has the file and
+// generation of expected, which is from Stat. The generation is compared atomically with the write, across
+// clients. A concurrent rename or removal of path counts as later, as for a write to an open file.
+func (v *Volume) WriteFileIfUnchanged(ctx context.Context, path string, data []byte, expected fs.FileInfo) (err error) {
+	defer wrapPathError(ctx, "write", path, &err)
+	known, ok := expected.(*fileInfo)
+	if !ok {
+		return errcode.New(errcode.InvalidArgument, "expected has type %T, which is not from Stat", expected)
+	}
+	replacement, err := buildReplacement(data)
+	if err := cmp.Or(err, checkRegular(known.info.Mode)); err != nil {
+		return err
+	}
+	target, err := v.resolveExisting(ctx, path, followSymlink)
+	if err == nil && target.info.ID == known.info.ID {
+		err = v.tree.CommitIfGeneration(ctx, known.info.ID, replacement, known.info.Generation)
+	} else if err == nil {
+		err = errcode.New(errcode.Conflict, "path has file %v, expected %v", target.info.ID, known.info.ID)
+	}
+	if errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.FileDeleted) {
+		return errcode.New(errcode.Conflict, "file %v was removed", known.info.ID)
+	}
+	return err
+}
+
+// buildReplacement returns the changes that make data the whole contents of a file. They write the whole
+// edge block, so that servers cannot tell whether it is empty.
+func buildReplacement(data []byte) (client.Batch, error) {
+	size := int64(len(data))
+	if size >= MaxWriteSize {
+		return nil, errcode.New(errcode.TooLarge, "data has %d bytes, expected fewer than %d; use Put", size, int64(MaxWriteSize))
+	}
+	batch, edgeOffset, edgeBlock := client.Batch{client.NewTruncate(0)}, getPaddedSize(size)-format.BlockSize, make([]byte, format.BlockSize)
+	if edgeOffset > 0 {
+		batch = append(batch, client.NewWrite(data[:edgeOffset], 0))
+	}
+	copy(edgeBlock, data[edgeOffset:])
+	return append(batch, client.NewWrite(edgeBlock, edgeOffset), client.NewTruncate(size)), nil
 }
 
 // Put creates a file from reader, links it at path in one atomic step, and returns its size. If Put

@@ -45,5 +45,22 @@ the first run. `TestLocksFollowTheNamespace` has the last three cases.
 All properties of a resource are one extended attribute, because `PROPPATCH` must be atomic. A listing reads it only if the request
 names a stored property or asks for all.
 
-`If-Match` is still not atomic against other blindfs clients. That needs a link that is conditional on the replaced file's ID and
-generation, which the protocol lacks.
+## An atomic `If-Match`
+
+`PUT` checked the ETag, and then linked a new file. A write by another blindfs client between the two was lost. Only the last option
+was built.
+
+| Option | Decision |
+| --- | --- |
+| A link that is conditional on the replaced file's ID | No: it misses a write in place, as from a mount. |
+| A link that is also conditional on the generation | No: the generation is on another shard, so this is a two-phase commit, with a frozen file to recover after a crash. |
+| A commit in place, with the existing checks | No: they cover the edge and the boundary blocks, and miss a write in between. |
+| **A commit in place with `expected_generation`** | Chosen: one comparison in the commit check. |
+
+The name is checked before the commit and not with it. That loses nothing: a client that replaces the name meanwhile overwrites the file
+unconditionally, so the `PUT` counts as just before it. Conditional writers all commit in place, and so meet on one shard.
+
+The price is that the body is one atomic write, so it is held in memory and must be below 2 GiB. A larger one is refused, and not
+written without the guarantee. `DELETE` and `MOVE` change names only, so their conditions would still need the two-phase commit.
+
+`TestConditionalPutLosesNoUpdateOfAnotherClient` puts another client's write, or replacement, between each two requests of a `PUT`.

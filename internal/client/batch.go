@@ -58,6 +58,12 @@ type Batch []Change
 
 // Commit applies a batch in order, as one generation.
 func (v *Volume) Commit(ctx context.Context, id format.FileID, batch Batch) error {
+	return v.CommitIfGeneration(ctx, id, batch, 0)
+}
+
+// CommitIfGeneration is like Commit, but fails with Conflict unless expectedGeneration is 0 or the
+// file's current generation. expectedGeneration must be one that the file has had.
+func (v *Volume) CommitIfGeneration(ctx context.Context, id format.FileID, batch Batch, expectedGeneration uint64) error {
 	if len(batch) == 0 {
 		return nil
 	}
@@ -71,7 +77,9 @@ func (v *Volume) Commit(ctx context.Context, id format.FileID, batch Batch) erro
 		}
 		mutations[index] = change.mutation
 	}
-	_, err := v.newTransaction(id, mutations...).run(ctx)
+	t := v.newTransaction(id, mutations...)
+	t.expectedGeneration, t.isSolo = expectedGeneration, expectedGeneration != 0 // A combiner would not check it.
+	_, err := t.run(ctx)
 	return err
 }
 

@@ -21,6 +21,8 @@ type transaction struct {
 	// mutations has more than one element only for a Batch, and is empty only for a standby.
 	mutations  []mutation
 	isCreation bool
+	// expectedGeneration, if not 0, is the only generation that the mutations may follow.
+	expectedGeneration uint64
 
 	operation *operation
 	// interior is the uploaded part of a large write that does not depend on the base, or nil.
@@ -150,7 +152,12 @@ func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []m
 // buildDraft also returns the draft's commit, without extents and edge. A queued mutation that fails is
 // left out; its own client then runs it and sees the error.
 func (t *transaction) buildDraft(keys *fileKeys, start *base, queued []mutation) (*draft, *wire.CommitRequest, error) {
+	// An older base is only stale, and the shard decides.
+	if t.expectedGeneration != 0 && start.state.Generation > t.expectedGeneration {
+		return nil, nil, errcode.New(errcode.Conflict, "file %v has generation %d, expected %d", t.file.id, start.state.Generation, t.expectedGeneration)
+	}
 	d, request := newDraft(start), t.file.newCommit(t.operation, start.getReadSet())
+	request.ExpectedGeneration = t.expectedGeneration
 	for index, m := range t.mutations {
 		offset, err := d.apply(m)
 		if err != nil {

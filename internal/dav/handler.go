@@ -2,6 +2,7 @@
 //
 // It guarantees that:
 //   - A PUT, and a COPY or MOVE of a file onto a file, replace the destination atomically or not at all.
+//   - A conditional PUT never overwrites a generation that its conditions did not see, whichever client wrote it.
 //   - A GET reads one generation, which its ETag names.
 //   - Mutations of overlapping paths run one at a time, each together with its preconditions.
 //   - A failure of the cluster is never reported as a missing file or as a shorter listing.
@@ -34,8 +35,10 @@ type handler struct {
 	password  string
 	logger    *slog.Logger
 	transfers *semaphore.Weighted
-	locks     lockTable
-	mutations mutationTable
+	// bufferedBytes bounds the bodies of conditional PUTs, which are held in memory.
+	bufferedBytes *semaphore.Weighted
+	locks         lockTable
+	mutations     mutationTable
 }
 
 // exchange is one authenticated request and its response.
@@ -53,7 +56,10 @@ type exchange struct {
 // NewHandler returns a handler that serves volume to UserName with password, by Basic authentication.
 // Serve it with httpserver.Serve on a loopback address, which refuses DNS rebinding.
 func NewHandler(volume *blindfs.Volume, password string, logger *slog.Logger) http.Handler {
-	return &handler{volume: volume, password: password, logger: logger, transfers: semaphore.NewWeighted(maxTransferCount)}
+	return &handler{
+		volume: volume, password: password, logger: logger,
+		transfers: semaphore.NewWeighted(maxTransferCount), bufferedBytes: semaphore.NewWeighted(blindfs.MaxWriteSize),
+	}
 }
 
 func cleanPath(name string) string { return path.Clean("/" + name) }

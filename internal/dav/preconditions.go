@@ -62,6 +62,15 @@ func (e *exchange) listTokens() (tokens []string) {
 	return tokens
 }
 
+// hasVersionCondition reports whether a precondition depends on an ETag or a modification time.
+func (e *exchange) hasVersionCondition() bool {
+	hasHeader := func(name string) bool { return e.request.Header.Get(name) != "" }
+	hasTag := func(list conditionList) bool {
+		return slices.ContainsFunc(list.conditions, func(c condition) bool { return c.isTag })
+	}
+	return slices.ContainsFunc([]string{"If-Match", "If-None-Match", "If-Unmodified-Since"}, hasHeader) || slices.ContainsFunc(e.conditionLists, hasTag)
+}
+
 // checkPreconditions evaluates If, If-Match, If-None-Match and If-Unmodified-Since.
 func (e *exchange) checkPreconditions() error {
 	if err := e.checkIfHeader(); err != nil {

@@ -42,7 +42,7 @@ func getStatus(err error) int {
 		return http.StatusServiceUnavailable
 	case isMissing(err):
 		return http.StatusNotFound
-	case errors.Is(err, fs.ErrExist):
+	case errors.Is(err, fs.ErrExist), errors.Is(err, errcode.Conflict):
 		return http.StatusPreconditionFailed
 	case errors.Is(err, fs.ErrPermission):
 		return http.StatusForbidden

@@ -1,12 +1,20 @@
 package dav
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net/http"
 	"strconv"
 
 	"github.com/blindfs/blindfs"
+)
+
+const (
+	// maxConditionalBodyBytes is the most that one atomic write can hold.
+	maxConditionalBodyBytes = blindfs.MaxWriteSize - 1
+	// maxConditionalAttempts bounds the writes to a file that keeps changing while its conditions hold.
+	maxConditionalAttempts = 8
 )
 
 func (e *exchange) servePut() error {
@@ -18,10 +26,6 @@ func (e *exchange) servePut() error {
 		return err
 	}
 	defer end()
-	if err := e.transfers.Acquire(e.ctx, 1); err != nil {
-		return err
-	}
-	defer e.transfers.Release(1)
 
 	attributes, err := e.volume.ExtendedAttributes(e.ctx, e.path)
 	isCreated := isMissing(err)
@@ -31,11 +35,71 @@ func (e *exchange) servePut() error {
 	if err != nil {
 		return err
 	}
-	options := blindfs.PutOptions{ExtendedAttributes: selectUserAttributes(attributes), NoReplace: e.request.Header.Get("If-None-Match") == "*"}
-	if _, err := e.volume.Put(e.ctx, e.path, &bodyReader{exchange: e}, options); err != nil {
-		return translateCreationError(err)
+	if isConditional := e.hasVersionCondition(); isConditional && !isCreated {
+		err = e.overwriteIfUnchanged()
+	} else {
+		err = e.putNewFile(blindfs.PutOptions{ExtendedAttributes: selectUserAttributes(attributes), NoReplace: isConditional})
 	}
-	e.writeMutationStatus(isCreated)
+	if err == nil {
+		e.writeMutationStatus(isCreated)
+	}
+	return err
+}
+
+// putNewFile streams the body into a new file, which then takes the name.
+func (e *exchange) putNewFile(options blindfs.PutOptions) error {
+	if err := e.transfers.Acquire(e.ctx, 1); err != nil {
+		return err
+	}
+	defer e.transfers.Release(1)
+	_, err := e.volume.Put(e.ctx, e.path, &bodyReader{exchange: e}, options)
+	return translateCreationError(err)
+}
+
+// overwriteIfUnchanged writes the body in place, in one commit that follows the generation for which the
+// preconditions held. A link could not be conditional on that generation, which another shard holds.
+func (e *exchange) overwriteIfUnchanged() error {
+	reservedBytes := e.request.ContentLength
+	if reservedBytes <= 0 { // The length is unknown, or the body is empty.
+		reservedBytes = maxConditionalBodyBytes
+	}
+	if err := checkConditionalSize(reservedBytes); err != nil {
+		return err
+	}
+	if err := e.bufferedBytes.Acquire(e.ctx, reservedBytes); err != nil {
+		return err
+	}
+	defer e.bufferedBytes.Release(reservedBytes)
+	body := bytes.NewBuffer(make([]byte, 0, max(e.request.ContentLength, 0)+bytes.MinRead))
+	size, err := body.ReadFrom(io.LimitReader(&bodyReader{exchange: e}, maxConditionalBodyBytes+1))
+	if err != nil {
+		return err
+	}
+	if err := checkConditionalSize(size); err != nil {
+		return err
+	}
+	for attemptCount := 1; ; attemptCount++ {
+		// Stat comes first, so a change during the check fails the write.
+		info, err := e.volume.Stat(e.ctx, e.path)
+		if isMissing(err) {
+			return newStatusError(http.StatusPreconditionFailed, "%q was removed during the upload", e.path)
+		}
+		if err == nil {
+			err = e.checkPreconditions()
+		}
+		if err == nil {
+			err = e.volume.WriteFileIfUnchanged(e.ctx, e.path, body.Bytes(), info)
+		}
+		if !errors.Is(err, blindfs.ErrModified) || attemptCount == maxConditionalAttempts {
+			return err
+		}
+	}
+}
+
+func checkConditionalSize(size int64) error {
+	if size > maxConditionalBodyBytes {
+		return newStatusError(http.StatusRequestEntityTooLarge, "the body has at least %d bytes, expected at most %d for a conditional overwrite", size, maxConditionalBodyBytes)
+	}
 	return nil
 }
 

@@ -823,7 +823,8 @@ func (x *UnpinRequest) GetPin() *PinID {
 //  1. each read_set entry equals the current map;
 //  2. without `edge`, every extent lies below the current edge block;
 //  3. with `edge`, expected_write_id is empty or the current edge block's write ID;
-//  4. `hole` lies below the current edge block.
+//  4. `hole` lies below the current edge block;
+//  5. expected_generation is 0 or the current generation.
 //
 // It fails with StalePlacement or StaleKeyEpoch if an extent is fenced, FileDeleted if the file does
 // not exist, and SessionExpired if the session is over or cloned.
@@ -855,9 +856,11 @@ type CommitRequest struct {
 	// As in PutRequest.
 	UseReserve bool `protobuf:"varint,13,opt,name=use_reserve,json=useReserve,proto3" json:"use_reserve,omitempty"`
 	// Blocks that are removed before the extents are applied. It excludes create and a cut.
-	Hole          *BlockRange `protobuf:"bytes,15,opt,name=hole,proto3" json:"hole,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Hole *BlockRange `protobuf:"bytes,15,opt,name=hole,proto3" json:"hole,omitempty"`
+	// If not 0, the only generation that the commit may follow.
+	ExpectedGeneration uint64 `protobuf:"varint,21,opt,name=expected_generation,json=expectedGeneration,proto3" json:"expected_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -993,6 +996,13 @@ func (x *CommitRequest) GetHole() *BlockRange {
 		return x.Hole
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetExpectedGeneration() uint64 {
+	if x != nil {
+		return x.ExpectedGeneration
+	}
+	return 0
 }
 
 type EdgeChange struct {
@@ -1608,7 +1618,7 @@ const file_file_proto_rawDesc = "" +
 	"\fUnpinRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12 \n" +
-	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xb1\x04\n" +
+	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xe2\x04\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
@@ -1626,7 +1636,8 @@ const file_file_proto_rawDesc = "" +
 	"\rsealed_blocks\x18\f \x01(\fR\fsealedBlocks\x12\x1f\n" +
 	"\vuse_reserve\x18\r \x01(\bR\n" +
 	"useReserve\x12'\n" +
-	"\x04hole\x18\x0f \x01(\v2\x13.blindfs.BlockRangeR\x04hole\"\xa6\x01\n" +
+	"\x04hole\x18\x0f \x01(\v2\x13.blindfs.BlockRangeR\x04hole\x12/\n" +
+	"\x13expected_generation\x18\x15 \x01(\x04R\x12expectedGeneration\"\xa6\x01\n" +
 	"\n" +
 	"EdgeChange\x12*\n" +
 	"\x11expected_write_id\x18\x01 \x01(\fR\x0fexpectedWriteId\x12&\n" +

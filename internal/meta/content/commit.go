@@ -67,11 +67,14 @@ func (e *editor) openForCommit(request *wire.CommitRequest) error {
 	return nil
 }
 
-// hasConflict is the commit check. A commit passes only if the edge block is the one that it expects, it
-// stays below the edge block unless it changes it, its read set is current, and no operation that it
-// combines has finished.
+// hasConflict is the commit check. A commit passes only if the generation and the edge block are those that it
+// expects, it stays below the edge block unless it changes it, its read set is current, and no operation
+// that it combines has finished.
 func (f *file) hasConflict(request *wire.CommitRequest) bool {
 	state := f.record.State
+	if request.ExpectedGeneration != 0 && request.ExpectedGeneration != state.Generation {
+		return true
+	}
 	if edge := request.Edge; edge != nil {
 		if len(edge.ExpectedWriteId) > 0 && !bytes.Equal(edge.ExpectedWriteId, state.EdgeWriteId) {
 			return true
