@@ -192,14 +192,22 @@ func newOwnerChange(uid, gid int) (change client.AttributeChange, err error) {
 
 // Chtimes sets the times of the file at path. A zero time leaves that time unchanged.
 func (v *Volume) Chtimes(ctx context.Context, path string, accessTime, modifyTime time.Time) error {
-	var change client.AttributeChange
+	return v.setAttributes(ctx, "chtimes", path, followSymlink, newTimeChange(accessTime, modifyTime))
+}
+
+// Lchtimes is like Chtimes, but changes a symbolic link itself.
+func (v *Volume) Lchtimes(ctx context.Context, path string, accessTime, modifyTime time.Time) error {
+	return v.setAttributes(ctx, "lchtimes", path, keepSymlink, newTimeChange(accessTime, modifyTime))
+}
+
+func newTimeChange(accessTime, modifyTime time.Time) (change client.AttributeChange) {
 	if !accessTime.IsZero() {
 		change.AccessTime = &accessTime
 	}
 	if !modifyTime.IsZero() {
 		change.ModifyTime = &modifyTime
 	}
-	return v.setAttributes(ctx, "chtimes", path, followSymlink, change)
+	return change
 }
 
 func (v *Volume) setAttributes(ctx context.Context, operation, path string, policy symlinkPolicy, change client.AttributeChange) (err error) {

@@ -64,6 +64,8 @@ type fileSystem interface {
 	Remove(ctx context.Context, path string) error
 	Chmod(ctx context.Context, path string, mode fs.FileMode) error
 	Chtimes(ctx context.Context, path string, accessTime, modifyTime time.Time) error
+	// Lchtimes sets both times of a symbolic link. Neither is zero.
+	Lchtimes(ctx context.Context, path string, accessTime, modifyTime time.Time) error
 }
 
 // item is a file or directory to copy.
@@ -287,10 +289,23 @@ func (c *copier) copySymlink(ctx context.Context, link item) error {
 	if err != nil {
 		return err
 	}
-	if existing, err := c.destination.Readlink(ctx, link.destination); err == nil && existing == target {
-		return nil
+	if existing, err := c.destination.Readlink(ctx, link.destination); err != nil || existing != target {
+		if err := c.replace(ctx, link.destination, func() error { return c.createSymlink(ctx, target, link.destination) }); err != nil {
+			return err
+		}
 	}
-	return c.replace(ctx, link.destination, func() error { return c.destination.Symlink(ctx, target, link.destination) })
+	return c.destination.Lchtimes(ctx, link.destination, time.Now(), link.info.ModTime())
+}
+
+// createSymlink reads the link back, because Wine reports success without creating one.
+func (c *copier) createSymlink(ctx context.Context, target, destination string) error {
+	if err := c.destination.Symlink(ctx, target, destination); err != nil {
+		return err
+	}
+	if _, err := c.destination.Readlink(ctx, destination); err != nil {
+		return fmt.Errorf("symbolic link %s to %s was not created: %w", destination, target, err)
+	}
+	return nil
 }
 
 // replace calls create, after removing a file that is in its way.
