@@ -16,7 +16,6 @@ import (
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/fsck"
 	"github.com/blindfs/blindfs/internal/rpc"
-	"github.com/blindfs/blindfs/internal/seal"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -60,12 +59,12 @@ no good copy or metadata is damaged, and 4 if the client lacks the keys of a vol
 func (c *connection) checkCluster(ctx context.Context) (*fsckReport, error) {
 	report := &fsckReport{}
 	var openedVolumes []*wire.Volume
-	keys := map[uint64]*seal.Keys{} // nil for a volume that cannot be opened
+	volumes := map[uint64]*client.Volume{} // nil for a volume that cannot be opened
 	err := c.visitVolumes(ctx, func(volume *wire.Volume) error {
-		keys[volume.Id] = nil
-		switch opened, err := c.OpenKeyring(ctx, volume.Name); {
+		volumes[volume.Id] = nil
+		switch opened, err := c.OpenVolume(ctx, volume.Name); {
 		case err == nil:
-			keys[volume.Id], openedVolumes = opened.Keys(), append(openedVolumes, volume)
+			volumes[volume.Id], openedVolumes = opened, append(openedVolumes, volume)
 		case errors.Is(err, errcode.Unavailable):
 			return err
 		case !errors.Is(err, errcode.PermissionDenied) && !errors.Is(err, errcode.NotFound):
@@ -80,10 +79,12 @@ func (c *connection) checkCluster(ctx context.Context) (*fsckReport, error) {
 	pool := rpc.NewPool(c.config.Network)
 	defer pool.Close()
 	var lacksKeys atomic.Bool
-	authenticate := func(_ context.Context, blocks *wire.FragmentRange, sealed []byte) error {
-		volumeKeys, isListed := keys[blocks.Volume] // A volume that is not listed is newer than the check.
-		if volumeKeys != nil {
-			return authenticateBlocks(volumeKeys, blocks, sealed)
+	authenticate := func(ctx context.Context, blocks *wire.FragmentRange, sealed []byte) error {
+		volume, isListed := volumes[blocks.Volume] // A volume that is not listed is newer than the check.
+		if volume != nil {
+			if err := volume.AuthenticateBlocks(ctx, blocks, sealed); err == nil || errors.Is(err, errcode.Corrupt) {
+				return err
+			}
 		}
 		lacksKeys.CompareAndSwap(false, isListed)
 		return nil
@@ -94,31 +95,11 @@ func (c *connection) checkCluster(ctx context.Context) (*fsckReport, error) {
 	report.HasUnauthenticatedBlocks = lacksKeys.Load()
 
 	for _, record := range openedVolumes {
-		volume, err := c.OpenVolume(ctx, record.Name)
-		if err != nil {
-			return nil, err
-		}
-		if err := report.checkDirectory(ctx, volume, format.RootID, record.Name+":/"); err != nil {
+		if err := report.checkDirectory(ctx, volumes[record.Id], format.RootID, record.Name+":/"); err != nil {
 			return nil, err
 		}
 	}
 	return report, nil
-}
-
-func authenticateBlocks(keys *seal.Keys, blocks *wire.FragmentRange, sealed []byte) error {
-	file, fileErr := format.ParseID[format.FileID](blocks.File)
-	writeID, writeErr := format.ParseID[format.WriteID](blocks.WriteId)
-	if err := errors.Join(fileErr, writeErr); err != nil {
-		return err
-	}
-	fileKeys, plaintext, index := keys.File(file), make([]byte, format.BlockSize), blocks.FirstBlock
-	for block := range slices.Chunk(sealed, format.SealedBlockSize) {
-		if err := fileKeys.OpenBlock(plaintext, block, index, writeID); err != nil {
-			return err
-		}
-		index++
-	}
-	return nil
 }
 
 // checkDirectory lists a tree, which authenticates its names, attributes and lengths, and finds the

@@ -129,7 +129,7 @@ func (c *checker) readBlocks(ctx context.Context, address string, blocks *wire.F
 		return slices.Repeat([]error{err}, int(blocks.BlockCount))
 	}
 	readPart := func(offset, blockCount uint32) []error {
-		return c.readBlocks(ctx, address, &wire.FragmentRange{Volume: blocks.Volume, File: blocks.File, WriteId: blocks.WriteId,
+		return c.readBlocks(ctx, address, &wire.FragmentRange{Volume: blocks.Volume, File: blocks.File, WriteId: blocks.WriteId, KeyEpoch: blocks.KeyEpoch,
 			FirstBlock: blocks.FirstBlock + uint64(offset), BlockCount: blockCount})
 	}
 	half := blocks.BlockCount / 2

@@ -23,12 +23,14 @@ const (
 
 // FragmentRange is a range of blocks, within one window, that were sealed under one write ID.
 type FragmentRange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Volume        uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
-	File          []byte                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
-	WriteId       []byte                 `protobuf:"bytes,3,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
-	FirstBlock    uint64                 `protobuf:"varint,4,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
-	BlockCount    uint32                 `protobuf:"varint,5,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Volume     uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	File       []byte                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	WriteId    []byte                 `protobuf:"bytes,3,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	FirstBlock uint64                 `protobuf:"varint,4,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
+	BlockCount uint32                 `protobuf:"varint,5,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	// Set only by ListGroup: the key epoch of the range's extent.
+	KeyEpoch      uint32 `protobuf:"varint,6,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,6 +96,13 @@ func (x *FragmentRange) GetFirstBlock() uint64 {
 func (x *FragmentRange) GetBlockCount() uint32 {
 	if x != nil {
 		return x.BlockCount
+	}
+	return 0
+}
+
+func (x *FragmentRange) GetKeyEpoch() uint32 {
+	if x != nil {
+		return x.KeyEpoch
 	}
 	return 0
 }
@@ -318,7 +327,7 @@ var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
 	"\n" +
-	"\rstorage.proto\x12\ablindfs\x1a\fcommon.proto\"\x98\x01\n" +
+	"\rstorage.proto\x12\ablindfs\x1a\fcommon.proto\"\xb5\x01\n" +
 	"\rFragmentRange\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x19\n" +
@@ -326,7 +335,8 @@ const file_storage_proto_rawDesc = "" +
 	"\vfirst_block\x18\x04 \x01(\x04R\n" +
 	"firstBlock\x12\x1f\n" +
 	"\vblock_count\x18\x05 \x01(\rR\n" +
-	"blockCount\"\xdd\x01\n" +
+	"blockCount\x12\x1b\n" +
+	"\tkey_epoch\x18\x06 \x01(\rR\bkeyEpoch\"\xdd\x01\n" +
 	"\n" +
 	"PutRequest\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.blindfs.FragmentRangeR\x05range\x122\n" +

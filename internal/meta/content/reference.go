@@ -32,7 +32,7 @@ func (s Shard) ListGroup(reader kv.Reader, request *wire.ListGroupRequest) (*wir
 		response.GroupEpoch = min(response.GroupEpoch, decodeInteger(token))
 		lower = append(lower, token[8:]...)
 	}
-	var listed []change
+	var last change
 	extentCount := 0
 	reader.Scan(lower, upper, func(key, value []byte) bool {
 		if extentCount >= maxListExtents {
@@ -43,15 +43,16 @@ func (s Shard) ListGroup(reader kv.Reader, request *wire.ListGroupRequest) (*wir
 		page{firstBlock, value}.visitOverlap(0, format.MaxBlockCount, func(e extent) {
 			extentCount++
 			next := change{file: file, writeID: e.writeID, first: e.first, end: e.end}
-			if len(listed) == 0 || !listed[len(listed)-1].extend(next) {
-				listed = append(listed, next)
+			count := len(response.Ranges)
+			if count > 0 && response.Ranges[count-1].KeyEpoch == e.keyEpoch && last.extend(next) {
+				response.Ranges[count-1].BlockCount = uint32(last.end - last.first)
+				return
 			}
+			last, response.Ranges = next, append(response.Ranges, next.makeRange())
+			response.Ranges[count].KeyEpoch = e.keyEpoch
 		})
 		return true
 	})
-	for _, c := range listed {
-		response.Ranges = append(response.Ranges, c.makeRange())
-	}
 	return response, nil
 }
 
