@@ -60,7 +60,7 @@ func (e *exchange) putNewFile(options blindfs.PutOptions) error {
 // preconditions held. A link could not be conditional on that generation, which another shard holds.
 func (e *exchange) overwriteIfUnchanged() error {
 	reservedBytes := e.request.ContentLength
-	if reservedBytes <= 0 { // The length is unknown, or the body is empty.
+	if reservedBytes < 0 {
 		reservedBytes = maxConditionalBodyBytes
 	}
 	if err := checkConditionalSize(reservedBytes); err != nil {
