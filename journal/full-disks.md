@@ -27,6 +27,10 @@ My first version refilled the reserve files to four segments whenever the disk w
 visible space at first, and four servers on one small disk kept 107 MiB more than with the present limit of two. The store now fills them to that
 limit only while a checkpoint does not fit.
 
+A rename can need space too. On ext4 the test below failed in one of two slow runs, because sealing had to extend the directory. The log now
+grows its directory in advance, by creating and removing long names. In a large directory one hash bucket can still be full, so a rename tries
+eight names. Only injected errors have tested that.
+
 ## Result
 
 Three metadata and four storage servers shared a 1,500 MiB tmpfs with 180 MiB of files. Another program retried a write every millisecond. I

@@ -116,6 +116,8 @@ type Log struct {
 	reserveFiles []reserveFile // by ascending size
 	// reservedTailEnd is the usable size of the tail's segment if that is a reserve file, and else 0.
 	reservedTailEnd int64
+	// grownSegmentCount is the number of segments at which growDirectory acts again.
+	grownSegmentCount int
 }
 
 // Open opens or creates the log in options.Directory and drops its torn tail. New records go to a

@@ -39,8 +39,12 @@ func (l *Log) getReservePath(f reserveFile) string {
 	return l.options.FS.PathJoin(l.options.Directory, f.getName())
 }
 
-// ResizeReserveFiles keeps between half of size and twice size allocated in reserve files.
+// ResizeReserveFiles keeps between half of size and twice size allocated in reserve files. Calls must not
+// overlap.
 func (l *Log) ResizeReserveFiles(size int64) error {
+	if err := l.growDirectory(); err != nil {
+		return err
+	}
 	for l.GetUsage().ReserveFileBytes > 2*size {
 		l.mutex.Lock()
 		f, found := l.takeReserveFile(0)
@@ -62,6 +66,33 @@ func (l *Log) ResizeReserveFiles(size int64) error {
 			return err
 		}
 	}
+}
+
+// growDirectory leaves room for new names, because a rename that extends the directory fails on a full
+// disk. It creates and removes files with long names; ext4 does not shrink a directory.
+func (l *Log) growDirectory() (err error) {
+	const paddingFileCount, paddingNameFormat = 64, "%0200d" + spareSuffix
+	l.mutex.Lock()
+	segmentCount := len(l.segments)
+	l.mutex.Unlock()
+	if segmentCount < l.grownSegmentCount || l.directory.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	var paths []string
+	for len(paths) < paddingFileCount && err == nil {
+		path := l.options.FS.PathJoin(l.options.Directory, fmt.Sprintf(paddingNameFormat, len(paths)))
+		var file vfs.File
+		if file, err = l.options.FS.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+			paths, err = append(paths, path), file.Close()
+		}
+	}
+	for _, path := range paths {
+		err = errors.Join(err, l.options.FS.Remove(path))
+	}
+	if err == nil {
+		l.grownSegmentCount = segmentCount + paddingFileCount/2
+	}
+	return err
 }
 
 // prepareReserveFile allocates the file of f, erases its contents and makes it available. If that

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -41,6 +42,32 @@ func TestRemovedSegmentBecomesErasedReserveFileAndSurvivesCrash(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "record", string(payload))
 	require.Zero(t, reopened.GetUsage().ReserveFileBytes)
+}
+
+func TestRenameTriesOtherNamesOnFullDisk(t *testing.T) {
+	disk, renameCount := vfs.NewCrashableMem(), 0
+	options := Options{Directory: "log", SegmentSize: 64 << 10, FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRename {
+			if renameCount++; renameCount%3 != 0 {
+				return syscall.ENOSPC
+			}
+		}
+		return nil
+	}))}
+	log, err := Open(options)
+	require.NoError(t, err)
+	require.NoError(t, log.ResizeReserveFiles(64<<10))
+	require.NoError(t, log.UseReserveFile(100))
+	position, err := log.Append(nil, []byte("record"))
+	require.NoError(t, err)
+	require.NoError(t, log.Close())
+
+	log, err = Open(options)
+	require.NoError(t, err)
+	defer log.Close()
+	payload, err := log.ReadRecord(position)
+	require.NoError(t, err)
+	require.Equal(t, "record", string(payload))
 }
 
 func FuzzParseReserveName(f *testing.F) {

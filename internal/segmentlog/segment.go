@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/blindfs/blindfs/internal/diskspace"
 	"github.com/blindfs/blindfs/internal/errcode"
 )
 
@@ -17,6 +18,10 @@ const (
 	sealedNameFormat = "%016x-%08x-%08x.sealed"
 	spareSuffix      = ".spare"
 )
+
+// maxNameAttempts is the number of names that a rename tries on a full disk. A directory that is indexed by
+// hash may need a new block for one name and have room for another.
+const maxNameAttempts = 8
 
 // Segment describes a segment file.
 type Segment struct {
@@ -31,11 +36,16 @@ type Segment struct {
 
 	sealed bool
 	salt   uint32
+	// nameVariant, unless it is 0, is a digit at the end of the sealed name.
+	nameVariant int
 	// allocatedSize is set while the segment is active and its file was a reserve file.
 	allocatedSize int64
 }
 
 func (s Segment) getName() string {
+	if s.nameVariant > 0 {
+		return fmt.Sprintf(sealedNameFormat+"%d", s.Number, s.salt, s.Size, s.nameVariant)
+	}
 	if s.sealed {
 		return fmt.Sprintf(sealedNameFormat, s.Number, s.salt, s.Size)
 	}
@@ -49,6 +59,8 @@ func parseSegmentName(name string) (Segment, bool) {
 	if s.sealed = err == nil; !s.sealed {
 		s = Segment{}
 		_, err = fmt.Sscanf(name, activeNameFormat, &s.Number, &s.salt)
+	} else if variant := int(name[len(name)-1]) - '0'; variant > 0 && variant < maxNameAttempts {
+		s.nameVariant = variant
 	}
 	return s, err == nil && s.Size >= 0 && s.getName() == name
 }
@@ -109,7 +121,7 @@ func (l *Log) updateLastSegment(s Segment) {
 func (l *Log) startSegment(number uint64, reserve *reserveFile) error {
 	segment := Segment{Number: number, salt: rand.Uint32()}
 	if reserve != nil {
-		if err := l.options.FS.Rename(l.getReservePath(*reserve), l.getPath(segment)); err != nil {
+		if err := l.renameToSegment(l.getReservePath(*reserve), &segment); err != nil {
 			return err
 		}
 		segment.FileSize, segment.allocatedSize = reserve.fileSize, reserve.allocatedSize
@@ -155,7 +167,22 @@ func (l *Log) sealSegment(segment Segment, file vfs.File) (Segment, error) {
 		return Segment{}, err
 	}
 	sealed := Segment{Number: segment.Number, Size: segment.Size, FileSize: fileSize, sealed: true, salt: segment.salt}
-	return sealed, l.options.FS.Rename(l.getPath(segment), l.getPath(sealed))
+	err = l.renameToSegment(l.getPath(segment), &sealed)
+	return sealed, err
+}
+
+// renameToSegment makes path the file of s, and changes the name of s if the directory has no room for it.
+func (l *Log) renameToSegment(path string, s *Segment) error {
+	for attempt := 1; ; attempt++ {
+		if err := l.options.FS.Rename(path, l.getPath(*s)); !diskspace.IsExhausted(err) || attempt == maxNameAttempts {
+			return err
+		}
+		if s.sealed {
+			s.nameVariant = attempt
+		} else {
+			s.salt = rand.Uint32()
+		}
+	}
 }
 
 // Remove durably removes sealed segments. A crash during the call keeps any subset of them.

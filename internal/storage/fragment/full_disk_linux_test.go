@@ -110,7 +110,7 @@ func TestTruncatesAndDeletionsFreeSpaceWhileAnotherProgramTakesAll(t *testing.T)
 			for id := range fragmentCount {
 				mustApply(t, s, Erase, newRange(id, 2, 14))
 			}
-			waitUntil(func() bool { return disk.takenBytes.Load()-takenBytes > 12<<20 })
+			waitUntil(func() bool { return disk.takenBytes.Load()-takenBytes > 12<<20 && s.GetStats().GarbageBytes < 256<<10 })
 			putEdges(200) // They exceed the reserve files that the store had at first.
 
 			releaseSpace()
