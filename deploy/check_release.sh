@@ -13,7 +13,7 @@ git -C clone checkout -q FETCH_HEAD
 clone/deploy/release.sh "linux/$(go env GOARCH)" darwin/arm64 windows/amd64
 dpkg-deb --extract clone/dist/*.deb package
 # The release's flags let this reuse its build cache.
-CGO_ENABLED=0 GOBIN=$work_directory/installed go -C clone install -trimpath ./cmd/blindfs
+CGO_ENABLED=0 GOBIN=$work_directory/installed go -C clone install -trimpath -buildvcs=true ./cmd/blindfs
 commit=$(git -C clone rev-parse HEAD)
 rm -rf clone
 
