@@ -126,7 +126,7 @@ func describeMessage(message protoreflect.Message) string {
 			switch {
 			case field.Name() == "round_trip_us":
 				continue
-			case slices.Contains([]protoreflect.Name{"volume", "nonce", "lease", "session"}, field.Name()):
+			case slices.Contains([]protoreflect.Name{"volume", "nonce", "lease", "standby_lease", "session"}, field.Name()):
 				text = "random"
 			case field.Kind() == protoreflect.BytesKind:
 				text = fmt.Sprint(len(value.Bytes()), " bytes")
