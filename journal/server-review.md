@@ -59,5 +59,6 @@ The 11 other fuzz targets of these packages, 3 of them new, ran for 12 s each wi
 
 - The request limits count encoded bytes. Directory pages and relayed blocks are built before the limit on unsent responses applies, and
   a queued operation keeps its whole request, unknown fields included. A certified client can so make a server use gigabytes.
+  [Request limits](request-limits.md) closed this.
 - The test harnesses of `storage` and `meta` resemble `simcluster`. They stay, because they use private state and `simcluster` imports
   those packages.
