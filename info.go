@@ -13,7 +13,7 @@ type Attributes struct {
 	// ID identifies the file within its volume. Hard links share it.
 	ID                  [16]byte
 	UID, GID, LinkCount uint32
-	// Generation increases with every change of the contents.
+	// Generation increases with every change of the contents, and not when they are rekeyed or defragmented.
 	Generation uint64
 	// BlockCount is the size that servers see, in blocks of 4 KiB and including holes.
 	BlockCount uint64
@@ -51,7 +51,7 @@ func (f *fileInfo) Sys() any {
 		UID:              f.info.UID,
 		GID:              f.info.GID,
 		LinkCount:        f.info.LinkCount,
-		Generation:       f.info.Generation,
+		Generation:       f.info.PlaintextGeneration,
 		BlockCount:       f.info.BlockCount,
 		StoredBlockCount: f.info.StoredBlockCount,
 		AccessTime:       f.info.AccessTime,

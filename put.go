@@ -74,7 +74,7 @@ func (v *Volume) WriteFileIfUnchanged(ctx context.Context, path string, data []b
 	}
 	target, err := v.resolveExisting(ctx, path, followSymlink)
 	if err == nil && target.info.ID == known.info.ID {
-		err = v.tree.CommitIfGeneration(ctx, known.info.ID, replacement, known.info.Generation)
+		err = v.tree.CommitIfGeneration(ctx, known.info.ID, replacement, known.info.PlaintextGeneration)
 	} else if err == nil {
 		err = errcode.New(errcode.Conflict, "path has file %v, expected %v", target.info.ID, known.info.ID)
 	}

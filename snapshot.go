@@ -33,7 +33,7 @@ func (f *File) Pin() (_ *Snapshot, err error) {
 func (s *Snapshot) Size() int64 { return s.pinned.Info().Size }
 
 // Generation returns the pinned generation.
-func (s *Snapshot) Generation() uint64 { return s.pinned.Info().Generation }
+func (s *Snapshot) Generation() uint64 { return s.pinned.Info().GetPlaintextGeneration() }
 
 // ReadAt implements [io.ReaderAt].
 func (s *Snapshot) ReadAt(buffer []byte, offset int64) (_ int, err error) {

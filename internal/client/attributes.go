@@ -29,9 +29,11 @@ type Info struct {
 	// Size is the length of a regular file or of a symbolic link's target, and 0 otherwise.
 	Size int64
 	// Generation increases with every change to a file's contents or a directory's entries.
-	Generation       uint64
-	BlockCount       uint64
-	StoredBlockCount uint64
+	Generation uint64
+	// PlaintextGeneration is the last generation that did more than reseal the contents.
+	PlaintextGeneration uint64
+	BlockCount          uint64
+	StoredBlockCount    uint64
 	// AccessTime is the creation time unless it was set. Reads do not change it.
 	AccessTime time.Time
 	ModifyTime time.Time
@@ -133,26 +135,27 @@ func (v *Volume) openChangedInfo(ctx context.Context, id format.FileID, view *wi
 func (o openedInode) buildInfo(contents ContentInfo) Info {
 	inode, attributes := o.view.Inode, o.attributes
 	info := Info{
-		ID:               o.id,
-		Mode:             fs.FileMode(attributes.Mode),
-		UID:              attributes.Uid,
-		GID:              attributes.Gid,
-		LinkCount:        inode.LinkCount,
-		Size:             contents.Size,
-		Generation:       contents.Generation,
-		BlockCount:       contents.BlockCount,
-		StoredBlockCount: contents.StoredBlockCount,
-		AccessTime:       time.Unix(0, inode.CreateTimeNs),
-		ModifyTime:       contents.CommitTime,
-		ChangeTime:       time.Unix(0, inode.ChangeTimeNs),
-		Target:           string(attributes.Target),
-		Device:           attributes.Device,
+		ID:                  o.id,
+		Mode:                fs.FileMode(attributes.Mode),
+		UID:                 attributes.Uid,
+		GID:                 attributes.Gid,
+		LinkCount:           inode.LinkCount,
+		Size:                contents.Size,
+		Generation:          contents.Generation,
+		PlaintextGeneration: contents.GetPlaintextGeneration(),
+		BlockCount:          contents.BlockCount,
+		StoredBlockCount:    contents.StoredBlockCount,
+		AccessTime:          time.Unix(0, inode.CreateTimeNs),
+		ModifyTime:          contents.CommitTime,
+		ChangeTime:          time.Unix(0, inode.ChangeTimeNs),
+		Target:              string(attributes.Target),
+		Device:              attributes.Device,
 	}
 	if inode.Type == wire.Inode_DIRECTORY && inode.LinkCount > 0 {
 		copy(info.Parent[:], inode.Parent)
 		info.LinkCount = 2 + inode.SubdirectoryCount
 	}
-	if inode.Type == wire.Inode_FILE && contents.Generation-contents.resealCount == 1 {
+	if inode.Type == wire.Inode_FILE && contents.GetPlaintextGeneration() == 1 {
 		info.ModifyTime = time.Unix(0, inode.CreateTimeNs) // The contents may be those of a spare file.
 	}
 	if contents.CommitTime.After(info.ChangeTime) {

@@ -62,7 +62,7 @@ func (v *Volume) Commit(ctx context.Context, id format.FileID, batch Batch) erro
 }
 
 // CommitIfGeneration is like Commit, but fails with Conflict unless expectedGeneration is 0 or the
-// file's current generation. expectedGeneration must be one that the file has had.
+// file's plaintext generation. expectedGeneration must be one that the file has had.
 func (v *Volume) CommitIfGeneration(ctx context.Context, id format.FileID, batch Batch, expectedGeneration uint64) error {
 	if len(batch) == 0 {
 		return nil

@@ -23,6 +23,9 @@ type ContentInfo struct {
 	resealCount uint64
 }
 
+// GetPlaintextGeneration returns the last generation that did more than reseal the contents.
+func (c ContentInfo) GetPlaintextGeneration() uint64 { return c.Generation - c.resealCount }
+
 // fileState is an authenticated wire.FileState.
 type fileState struct {
 	ContentInfo

@@ -21,7 +21,7 @@ type transaction struct {
 	// mutations has more than one element only for a Batch, and is empty only for a standby.
 	mutations  []mutation
 	isCreation bool
-	// expectedGeneration, if not 0, is the only generation that the mutations may follow.
+	// expectedGeneration, if not 0, is the only plaintext generation that the mutations may follow.
 	expectedGeneration uint64
 
 	operation *operation
@@ -153,8 +153,8 @@ func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []m
 // left out; its own client then runs it and sees the error.
 func (t *transaction) buildDraft(keys *fileKeys, start *base, queued []mutation) (*draft, *wire.CommitRequest, error) {
 	// An older base is only stale, and the shard decides.
-	if t.expectedGeneration != 0 && start.state.Generation > t.expectedGeneration {
-		return nil, nil, errcode.New(errcode.Conflict, "file %v has generation %d, expected %d", t.file.id, start.state.Generation, t.expectedGeneration)
+	if generation := start.state.GetPlaintextGeneration(); t.expectedGeneration != 0 && generation > t.expectedGeneration {
+		return nil, nil, errcode.New(errcode.Conflict, "file %v has generation %d, expected %d", t.file.id, generation, t.expectedGeneration)
 	}
 	d, request := newDraft(start), t.file.newCommit(t.operation, start.getReadSet())
 	request.ExpectedGeneration = t.expectedGeneration

@@ -79,3 +79,21 @@ func TestConditionalPutSizes(t *testing.T) {
 	s.requireResponse(http.StatusRequestEntityTooLarge, request)
 	s.requireContent("/a", "x")
 }
+
+func TestTagSurvivesDefragmentation(t *testing.T) {
+	s := startServer(t)
+	file, err := s.volume.Create(t.Context(), "/a")
+	require.NoError(t, err)
+	defer file.Close()
+	for range 32 {
+		_, err := file.Append(make([]byte, 4096))
+		require.NoError(t, err)
+	}
+	tag := s.getTag("/a")
+	removedCount, err := s.volume.Defragment(t.Context(), "/a")
+	require.NoError(t, err)
+	require.Positive(t, removedCount)
+	require.Equal(t, tag, s.getTag("/a"))
+	s.requireStatus(http.StatusNoContent, "PUT", "/a", "new", "If-Match", tag)
+	s.requireStatus(http.StatusPreconditionFailed, "PUT", "/a", "", "If-Match", tag)
+}

@@ -824,7 +824,7 @@ func (x *UnpinRequest) GetPin() *PinID {
 //  2. without `edge`, every extent lies below the current edge block;
 //  3. with `edge`, expected_write_id is empty or the current edge block's write ID;
 //  4. `hole` lies below the current edge block;
-//  5. expected_generation is 0 or the current generation.
+//  5. expected_generation is 0 or the current generation minus reseal_count.
 //
 // It fails with StalePlacement or StaleKeyEpoch if an extent is fenced, FileDeleted if the file does
 // not exist, and SessionExpired if the session is over or cloned.
@@ -857,7 +857,7 @@ type CommitRequest struct {
 	UseReserve bool `protobuf:"varint,13,opt,name=use_reserve,json=useReserve,proto3" json:"use_reserve,omitempty"`
 	// Blocks that are removed before the extents are applied. It excludes create and a cut.
 	Hole *BlockRange `protobuf:"bytes,15,opt,name=hole,proto3" json:"hole,omitempty"`
-	// If not 0, the only generation that the commit may follow.
+	// If not 0, the generation that must be the last one to have changed the plaintext.
 	ExpectedGeneration uint64 `protobuf:"varint,21,opt,name=expected_generation,json=expectedGeneration,proto3" json:"expected_generation,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

@@ -72,7 +72,7 @@ func (e *editor) openForCommit(request *wire.CommitRequest) error {
 // that it combines has finished.
 func (f *file) hasConflict(request *wire.CommitRequest) bool {
 	state := f.record.State
-	if request.ExpectedGeneration != 0 && request.ExpectedGeneration != state.Generation {
+	if request.ExpectedGeneration != 0 && request.ExpectedGeneration != state.Generation-state.ResealCount {
 		return true
 	}
 	if edge := request.Edge; edge != nil {
