@@ -293,6 +293,8 @@ func (c *copier) copySymlink(ctx context.Context, link item) error {
 		if err := c.replace(ctx, link.destination, func() error { return c.createSymlink(ctx, target, link.destination) }); err != nil {
 			return err
 		}
+	} else if info, err := c.destination.Lstat(ctx, link.destination); err == nil && info.ModTime().Equal(link.info.ModTime()) {
+		return nil
 	}
 	return c.destination.Lchtimes(ctx, link.destination, time.Now(), link.info.ModTime())
 }
