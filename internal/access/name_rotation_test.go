@@ -105,3 +105,24 @@ func TestDirectoryMatchesModelAcrossKeyEpochs(t *testing.T) {
 		}
 	})
 }
+
+func TestListingReturnsReaddedNameAtMostOnce(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, administrator := t.Context(), cluster.Dial("first", nil)
+		volume := openVolume(t, administrator)
+		file := createFile(t, volume, "file", nil)
+		for index := range 520 {
+			_, err := volume.Link(ctx, file, format.RootID, fmt.Sprint(index), false)
+			require.NoError(t, err)
+		}
+		require.NoError(t, administrator.RotateKey(ctx, volumeName))
+		first, cursor, err := volume.ReadDirectory(ctx, format.RootID, nil)
+		require.NoError(t, err)
+		require.NotNil(t, cursor)
+		require.NoError(t, volume.Unlink(ctx, format.RootID, first[0].Name))
+		createFile(t, volume, first[0].Name, nil)
+		second, _, err := volume.ReadDirectory(ctx, format.RootID, cursor)
+		require.NoError(t, err)
+		require.Equal(t, 521, len(first)+len(second))
+	})
+}

@@ -170,7 +170,7 @@ func (v *Volume) predictChild(ctx context.Context, name entryName) (format.FileI
 
 // ReadDirectory returns a page of entries, in no meaningful order. cursor is nil for the first page
 // and next for each later one; next is nil after the last. A page can be empty. A listing holds every
-// entry that exists throughout it exactly once.
+// entry that exists throughout it exactly once, and no name twice.
 func (v *Volume) ReadDirectory(ctx context.Context, id format.FileID, cursor []byte) (entries []Entry, next []byte, err error) {
 	ctx, cancel := v.client.withTimeout(ctx)
 	defer cancel()

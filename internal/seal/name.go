@@ -3,7 +3,6 @@ package seal
 import (
 	"crypto/hmac"
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"math"
 
@@ -21,12 +20,12 @@ const (
 )
 
 // HashName returns the lookup key of name in directory f, for an entry that was added in an epoch from 1
-// to f.Epoch(): the epoch, and a truncated HMAC under a key of that epoch.
+// to f.Epoch(): the prefix of that epoch, and a truncated HMAC under a key of it.
 func (f *FileKeys) HashName(name string, epoch uint32) []byte {
 	key := f.keys.epochKeys[epoch-1].Derive("blindfs/v1/directory-key", f.scope[:])
 	mac := hmac.New(sha256.New, key[:])
 	mac.Write([]byte(name))
-	return mac.Sum(binary.BigEndian.AppendUint32(nil, epoch))[:nameHashSize]
+	return mac.Sum(format.AppendNameEpoch(nil, epoch))[:nameHashSize]
 }
 
 // SealName seals the name that directory f gives to child. The caller has checked that name has at

@@ -289,7 +289,7 @@ func (x *VersionedValue) GetSealed() []byte {
 type EntryKey struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Parent []byte                 `protobuf:"bytes,1,opt,name=parent,proto3" json:"parent,omitempty"`
-	// The hash under the request's key epoch. It starts with that epoch, as 4 big-endian bytes.
+	// The hash under the request's key epoch. It starts with format.AppendNameEpoch.
 	NameHash []byte `protobuf:"bytes,2,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
 	// Concatenated hashes of the same name under retired epochs. If an entry has one of them, the key
 	// denotes that entry. A change has at most one, which a lookup has found.
@@ -786,7 +786,7 @@ func (x *ListNameEpochsResponse) GetEpochs() []uint32 {
 }
 
 // ListDirectoryRequest reads a page of entries in the order of their name hashes. A listing holds
-// every entry that exists throughout it exactly once.
+// every entry that exists throughout it exactly once, and no name twice.
 type ListDirectoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Volume        uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`

@@ -3,7 +3,6 @@ package namespace
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/errcode"
@@ -43,13 +42,14 @@ func (t treeReader) scanNameEpochs(directory format.FileID, keyEpoch uint32) (ep
 		return nil, errcode.New(errcode.Unavailable, "request has key epoch %d, but the shard has only reached epoch %d", keyEpoch, fence)
 	}
 	prefix := slices.Clip(t.encodeKey(prefixEntry, directory))
-	for next, found := uint32(1), true; found; next++ {
+	for next, found := keyEpoch-1, keyEpoch > 1; found; next-- {
 		found = false
-		t.reader.Scan(binary.BigEndian.AppendUint32(prefix, next), binary.BigEndian.AppendUint32(prefix, keyEpoch), func(key, _ []byte) bool {
-			next, found = binary.BigEndian.Uint32(key[len(prefix):]), true
-			epochs = append(epochs, next)
+		t.reader.Scan(format.AppendNameEpoch(prefix, next), format.AppendNameEpoch(prefix, 0), func(key, _ []byte) bool {
+			next = format.GetNameEpoch(key[len(prefix):])
+			epochs, found = append(epochs, next), next > 1
 			return false
 		})
 	}
+	slices.Reverse(epochs)
 	return epochs, nil
 }

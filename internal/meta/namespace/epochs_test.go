@@ -2,7 +2,6 @@ package namespace
 
 import (
 	"bytes"
-	"encoding/binary"
 	"testing"
 	"time"
 
@@ -18,7 +17,7 @@ func TestNameEpochsAreListedOnlyAtTheFence(t *testing.T) {
 	s := newTestShard()
 	for index, epoch := range []uint32{4, 1, 4, 2, 5} {
 		key := makeKey(1, byte(index))
-		binary.BigEndian.PutUint32(key.NameHash, epoch)
+		copy(key.NameHash, format.AppendNameEpoch(nil, epoch))
 		require.NoError(t, s.applyChange(makeCreate(2+index, wire.Inode_FILE, key)))
 	}
 	batch := content.Shard{Index: 1, ShardCount: testShardCount, PlacementGroupCount: 1}.NewBatch(s, time.Unix(1, 0))
