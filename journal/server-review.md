@@ -30,7 +30,7 @@ prove it, because the failure was rare.
 
 A later review proved it. With tracing added to the commit that had the first fix, seed 9 failed 3 times in 696 runs. Each of the four leaked
 blocks had been confirmed by a question asked before a feed's cursor was set, and its deletion had then been skipped.
-`TestBlockSupersededBeforeFeedStartsIsDeleted` forces that order, and fails if spared blocks stay confirmed.
+`TestBlockSupersededBeforeFeedStartsIsDeleted` forces that order, and fails if spared blocks stay confirmed. With the second fix, seed 9 passed 709 more runs.
 
 Only reasoned about: reconciling the group again after each skip. Under steady overwrites every pass would cause another.
 
