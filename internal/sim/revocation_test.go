@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -11,17 +12,18 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/metaclient"
 	"github.com/blindfs/blindfs/internal/simcluster"
 	"github.com/blindfs/blindfs/internal/simnet"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
-// Half of the clients keep loading the newest keyring, so they can be an epoch ahead of the shard. The
-// others learn of an epoch only from a refusal.
+// A third of the clients poll for the newest keyring, so they can be an epoch ahead of the shard. The
+// others learn of an epoch only from a refusal, and half of those only look names up.
 func TestNamesAreLinearizableDuringRevocations(t *testing.T) {
-	const clientCount, revocationCount = 4, 12
+	const clientCount, revocationCount = 6, 12
 	for seed := range uint64(3) {
 		simcluster.Run(t, simcluster.Options{Seed: seed}, func(t *testing.T, cluster *simcluster.Cluster) {
 			ctx, s, administrator := t.Context(), &simulation{}, cluster.Dial("administrator", nil)
@@ -33,26 +35,31 @@ func TestNamesAreLinearizableDuringRevocations(t *testing.T) {
 			var workers sync.WaitGroup
 			for index := range uint64(clientCount) {
 				session := cluster.Dial(fmt.Sprint("client", index), nil)
-				w := &worker{simulation: s, random: rand.New(rand.NewPCG(seed, index))}
+				volume, err := session.OpenVolume(ctx, simcluster.VolumeName)
+				require.NoError(t, err)
+				w := &worker{simulation: s, volume: volume, random: rand.New(rand.NewPCG(seed, index))}
+				makeCall := func() error { return w.makeNameCall(ctx) }
+				switch index % 3 {
+				case 0:
+					var epoch uint32
+					makeCall = func() error {
+						current, err := metaclient.Call(ctx, session.Meta(), format.ClusterGroup, wire.GetVolume, &wire.GetVolumeRequest{Name: simcluster.VolumeName})
+						if err == nil && current.KeyEpoch > epoch {
+							epoch = current.KeyEpoch
+							w.volume, err = session.OpenVolume(ctx, simcluster.VolumeName)
+						}
+						if err != nil {
+							return err
+						}
+						return w.makeNameCall(ctx)
+					}
+				case 1:
+					makeCall = func() error { return s.lookUpName(ctx, volume, w.random.IntN(nameCount)) }
+				}
 				workers.Go(func() {
-					for !isDone.Load() && !t.Failed() {
-						var err error
-						if w.volume == nil || index%2 == 0 {
-							if w.volume, err = session.OpenVolume(ctx, simcluster.VolumeName); !assert.NoError(t, err) {
-								return
-							}
-						}
-						if err := w.makeNameCall(ctx); errcode.GetCode(err) != errcode.FileDeleted {
-							assert.NoError(t, err)
-						}
-						if w.random.IntN(4) == 0 {
-							entries, _, err := w.volume.ReadDirectory(ctx, format.RootID, nil)
-							assert.NoError(t, err)
-							isListed := map[string]bool{}
-							for _, entry := range entries {
-								assert.False(t, isListed[entry.Name], "seed %d: the directory has %q twice", seed, entry.Name)
-								isListed[entry.Name] = true
-							}
+					for !isDone.Load() && assert.NoError(t, makeCall(), "seed %d", seed) {
+						if index%3 == 2 {
+							assert.NoError(t, checkNamesAreUnique(ctx, volume), "seed %d", seed)
 						}
 					}
 				})
@@ -62,8 +69,19 @@ func TestNamesAreLinearizableDuringRevocations(t *testing.T) {
 			}
 			isDone.Store(true)
 			workers.Wait()
-			t.Logf("seed %d: %d calls", seed, len(s.names.operations))
 			require.NoError(t, s.names.check(), "seed %d", seed)
 		})
 	}
+}
+
+func checkNamesAreUnique(ctx context.Context, volume *client.Volume) error {
+	entries, _, err := volume.ReadDirectory(ctx, format.RootID, nil)
+	isListed := map[string]bool{}
+	for _, entry := range entries {
+		if isListed[entry.Name] {
+			return fmt.Errorf("the directory has %q twice", entry.Name)
+		}
+		isListed[entry.Name] = true
+	}
+	return err
 }
