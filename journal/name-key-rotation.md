@@ -42,8 +42,30 @@ The round trips are counted from the code, not measured.
 `volume rekey` does not move entries to the new hash. A move changes an entry's position in a listing, which would then return it
 twice. So the epochs of a directory go away only with their entries, and the member can still tell which of the old names remain.
 
-A name that is removed and added again can have two positions. A listing that runs meanwhile may return it twice, which POSIX
-permits. A backup that reports a changed tree may hold both entries; after a restore the older one hides the newer until it is removed.
+After 1,000 rotations, in a simulated cluster of one metadata server (CPU time only, three runs of 200 missing names, on an AMD EPYC
+with a load average of 80):
+
+| Directory has entries of | First lookup of a name | Repeated |
+| --- | --- | --- |
+| 1 epoch | 64 to 74 µs | 27 to 33 µs |
+| 1,000 epochs | 6.3 to 8.3 ms | 39 to 55 µs |
+
+Opening the volume took 5 to 9 ms. So the cost follows the epochs of the directory, and not those of the volume.
+
+## A name listed twice
+
+At first the hashes sorted by ascending epoch. A name that was removed and added again then moved ahead of a running listing, which
+returned it twice. A backup of a changing tree kept both entries, and after a restore the older one hid the newer. A review
+reproduced both. Only the last option was built.
+
+| Option | Why not |
+| --- | --- |
+| The backup drops duplicates | It has no keys, so it cannot tell that two hashes are of one name. |
+| The backup lists a directory again until it is unchanged | A busy directory never is. |
+| The server visits the epochs in descending order | Scans only go forward, so each page needs a seek per epoch. |
+| **The prefix is the inverted epoch** | Chosen. A name only ever gets a later epoch, so it only moves behind the cursor. |
+
+Such a name can now be missing from the listing, which is a state that it really had meanwhile.
 
 ## Tests
 
@@ -51,3 +73,8 @@ One test scans all disks for the retired hashes of later names, and one compares
 Two bugs were planted. A change that carries its candidate hashes failed the scan. Removing the check of a stale miss **passed** the
 600 random steps, so that case has a test of its own now, which fails without the check. No test reaches the second chunk of
 `findRetiredHash`, which takes 4,097 epochs in one directory.
+
+`TestNamesAreLinearizableDuringRevocations` checks six concurrent clients with Porcupine, and has found no fault in the rule. Its first
+version was too weak. Without the check of a stale miss it passed 4 of 4 runs, because every client soon made a change and so reloaded
+its keys. Without the check that the fence has been reached it passed 3 of 4, with clients that reopened the volume before each call and
+so kept no cache. With clients that only look up, and others that reopen only for a new epoch, each bug fails 6 of 6 runs.

@@ -64,3 +64,6 @@ The price is that the body is one atomic write, so it is held in memory and must
 written without the guarantee. `DELETE` and `MOVE` change names only, so their conditions would still need the two-phase commit.
 
 `TestConditionalPutLosesNoUpdateOfAnotherClient` puts another client's write, or replacement, between each two requests of a `PUT`.
+Without the shard's comparison it fails, and so it does with the old link.
+
+The ETag and the condition use the last generation that changed the plaintext, so a rekey or a defragmentation fails no `If-Match`.
