@@ -3,8 +3,8 @@ package acceptance
 import (
 	"bytes"
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
