@@ -33,6 +33,7 @@ type Outcome struct {
 // target is a server that an Issuer calls.
 type target struct {
 	name, address string
+	role          rpc.Role
 	method        pki.SyncMethod
 }
 
@@ -81,7 +82,7 @@ func (i *Issuer) RenewCertificates(ctx context.Context) ([]Outcome, error) {
 		if err != nil {
 			return err
 		}
-		renewed, err := i.authority.Renew(current, t.name, i.credentials.CheckRevocation)
+		renewed, err := i.authority.Renew(current, rpc.Peer{Role: t.role, Name: t.name}, i.credentials.CheckRevocation)
 		if err == nil {
 			_, err = i.syncServer(ctx, t, renewed)
 		}
@@ -91,7 +92,7 @@ func (i *Issuer) RenewCertificates(ctx context.Context) ([]Outcome, error) {
 		return nil, err
 	}
 	own := i.credentials.GetCredentials()
-	renewed, err := i.authority.Renew(own.GetCertificate().Raw, own.Peer.Name, i.credentials.CheckRevocation)
+	renewed, err := i.authority.Renew(own.GetCertificate().Raw, own.Peer, i.credentials.CheckRevocation)
 	if err != nil {
 		return outcomes, err
 	}
@@ -132,7 +133,7 @@ func (i *Issuer) listTargets(ctx context.Context) (targets []target, err error) 
 		return nil, err
 	}
 	for index, name := range cluster.MetaNames {
-		targets = append(targets, target{name, cluster.MetaAddresses[index], wire.SyncMetaCredentials})
+		targets = append(targets, target{name, cluster.MetaAddresses[index], rpc.RoleMeta, wire.SyncMetaCredentials})
 	}
 	holdsGroups := map[int]bool{}
 	for _, group := range cluster.Placement.GetGroups() {
@@ -142,7 +143,7 @@ func (i *Issuer) listTargets(ctx context.Context) (targets []target, err error) 
 	}
 	for index, server := range cluster.Placement.GetServers() {
 		if isRetired := server.Address == "" || server.Draining && !holdsGroups[index]; !isRetired {
-			targets = append(targets, target{server.Name, server.Address, wire.SyncStorageCredentials})
+			targets = append(targets, target{server.Name, server.Address, rpc.RoleStorage, wire.SyncStorageCredentials})
 		}
 	}
 	return targets, nil

@@ -94,16 +94,16 @@ func (a *Authority) HasIssued(certificate *x509.Certificate) bool {
 }
 
 // Renew returns a new certificate with the subject and key of the given one, both in DER. The old one
-// must be the authority's, carry expectedName and pass checkRevocation.
-func (a *Authority) Renew(encoded []byte, expectedName string, checkRevocation func(*x509.Certificate) error) ([]byte, error) {
+// must be the authority's, belong to expected and pass checkRevocation.
+func (a *Authority) Renew(encoded []byte, expected rpc.Peer, checkRevocation func(*x509.Certificate) error) ([]byte, error) {
 	certificate, err := x509.ParseCertificate(encoded)
 	if err != nil {
 		return nil, errcode.New(errcode.InvalidArgument, "%v", err)
 	}
 	peer, err := rpc.ParseSubject(certificate.Subject)
 	key, isEd25519 := certificate.PublicKey.(ed25519.PublicKey)
-	if err != nil || !isEd25519 || peer.Name != expectedName || !a.HasIssued(certificate) {
-		return nil, errcode.New(errcode.PermissionDenied, "certificate %q is not one that the authority issued to %q", certificate.Subject, expectedName)
+	if err != nil || !isEd25519 || peer != expected || !a.HasIssued(certificate) {
+		return nil, errcode.New(errcode.PermissionDenied, "certificate %q is not one that the authority issued to %s %q", certificate.Subject, expected.Role, expected.Name)
 	}
 	if err := checkRevocation(certificate); err != nil {
 		return nil, err

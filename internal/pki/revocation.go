@@ -50,8 +50,9 @@ func (s revocationSet) merge(authority *x509.Certificate, revocations []*wire.Re
 			union = revocationSet{}
 			maps.Copy(union, s)
 		}
-		// The request's fields alias its buffer.
-		union[strings.Clone(name)] = wire.DecodeStored[wire.Revocation](wire.MustMarshal(revocation))
+		// The request's fields alias its buffer, and the signature does not cover unknown ones.
+		name = strings.Clone(name)
+		union[name] = &wire.Revocation{ServerName: name, IssuedBeforeUnixSeconds: revocation.IssuedBeforeUnixSeconds, Signature: slices.Clone(revocation.Signature)}
 	}
 	return union, nil
 }

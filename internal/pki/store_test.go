@@ -3,6 +3,7 @@ package pki
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,7 +54,7 @@ func TestRevocationCoversOnlyEarlierCertificatesOfOneServer(t *testing.T) {
 		require.NoError(t, store.CheckRevocation(second))
 		require.NoError(t, store.CheckRevocation(client.GetCredentials().certificate))
 		require.NoError(t, store.CheckRevocation(store.GetCredentials().certificate))
-		_, err := authority.Renew(revoked.Raw, "s1", store.CheckRevocation)
+		_, err := authority.Renew(revoked.Raw, peer, store.CheckRevocation)
 		require.ErrorContains(t, err, "revoked")
 
 		require.NoError(t, store.AddRevocations([]*wire.Revocation{authority.Revoke("s1"), revocation}))
@@ -63,6 +64,26 @@ func TestRevocationCoversOnlyEarlierCertificatesOfOneServer(t *testing.T) {
 	})
 }
 
+// Servers refuse an administrator's request with an unknown field, so one such revocation would block all later ones.
+func TestRevocationKeepsOnlySignedFields(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority := createAuthority(t)
+		store := createStore(t, authority, rpc.Peer{Role: rpc.RoleClient, Name: "administrator"})
+		signed := wire.MustMarshal(authority.Revoke("s1"))
+		padded := wire.DecodeStored[wire.Revocation](append(slices.Clone(signed), "\x7a\x07unknown"...))
+		require.NoError(t, store.AddRevocations([]*wire.Revocation{padded}))
+		require.Equal(t, signed, wire.MustMarshal(store.ListRevocations()[0]))
+	})
+}
+
+// A server names itself to the issuer, and can return any certificate that it has seen.
+func TestRenewalChecksRole(t *testing.T) {
+	authority := createAuthority(t)
+	store := createStore(t, authority, rpc.Peer{Role: rpc.RoleClient, Name: "s1"})
+	_, err := authority.Renew(store.GetCredentials().certificate.Raw, rpc.Peer{Role: rpc.RoleStorage, Name: "s1"}, store.CheckRevocation)
+	require.ErrorIs(t, err, errcode.PermissionDenied)
+}
+
 func TestInstallCertificate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		authority, peer := createAuthority(t), rpc.Peer{Role: rpc.RoleMeta, Name: "m1"}
@@ -70,15 +91,15 @@ func TestInstallCertificate(t *testing.T) {
 		original := store.GetCredentials()
 		time.Sleep(nodeLifetime - time.Hour)
 		foreign := createStore(t, createAuthority(t), peer).GetCredentials().certificate.Raw
-		_, err := authority.Renew(foreign, "m1", store.CheckRevocation)
+		_, err := authority.Renew(foreign, peer, store.CheckRevocation)
 		require.ErrorIs(t, err, errcode.PermissionDenied)
-		_, err = authority.Renew(original.certificate.Raw, "m2", store.CheckRevocation)
+		_, err = authority.Renew(original.certificate.Raw, rpc.Peer{Role: rpc.RoleMeta, Name: "m2"}, store.CheckRevocation)
 		require.ErrorIs(t, err, errcode.PermissionDenied)
 		for _, invalid := range [][]byte{foreign, createStore(t, authority, peer).GetCredentials().certificate.Raw, {0}} {
 			require.ErrorIs(t, store.InstallCertificate([][]byte{invalid}), errcode.InvalidArgument)
 		}
 
-		renewed, err := authority.Renew(original.certificate.Raw, "m1", store.CheckRevocation)
+		renewed, err := authority.Renew(original.certificate.Raw, peer, store.CheckRevocation)
 		require.NoError(t, err)
 		require.NoError(t, store.InstallCertificate([][]byte{renewed}))
 		require.NoError(t, store.InstallCertificate([][]byte{original.certificate.Raw}), "an older certificate is ignored")
