@@ -7,7 +7,7 @@ server had started 6 s before the others, the write still failed after 2 minutes
 
 A put goes to three servers and needs two. The first server to free its space accepts its copy of every refused write, and is full again
 before the second has room. Those copies are collected after 10 s or more, again at different moments. With the restarts 650 ms apart, 3 of 4
-runs timed out and the fourth took 121 s. Sampled every 3 s, the logs were almost always at their limit. The test now always staggers them.
+runs timed out and the fourth took 121 s. Sampled every 3 s, the logs were almost always at their limit. The test now runs with and without that interval.
 
 ## Options
 

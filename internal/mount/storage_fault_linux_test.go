@@ -21,6 +21,14 @@ import (
 
 func TestFullDisk(t *testing.T) {
 	t.Parallel()
+	// Servers that restart at different moments also free space at different moments.
+	for _, restartInterval := range []time.Duration{0, 650 * time.Millisecond} {
+		t.Run(restartInterval.String(), func(t *testing.T) { testFullDisk(t, restartInterval) })
+	}
+}
+
+func testFullDisk(t *testing.T, restartInterval time.Duration) {
+	t.Parallel()
 	const recordSize = 200000
 	f := newFixtureWithOptions(t, devcluster.Options{StorageCount: 3, Layout: deployment.Layout{CapacityBytes: 16 << 20}})
 	f.writeFile(f.onA("file"), repeatByte('a', 10000))
@@ -49,7 +57,7 @@ func TestFullDisk(t *testing.T) {
 	var restarts errgroup.Group
 	for index, node := range f.cluster.Nodes() {
 		restarts.Go(func() error {
-			time.Sleep(time.Duration(index) * 650 * time.Millisecond) // The servers then free space at different moments.
+			time.Sleep(time.Duration(index) * restartInterval)
 			return f.cluster.Restart(f.Context(), node.ID)
 		})
 	}
