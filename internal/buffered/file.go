@@ -60,6 +60,16 @@ func (f *File) Apply(ctx context.Context, change client.Change) error {
 	return f.buffer.add(ctx, change)
 }
 
+// HasPendingExtension reports whether the batch that is being filled has a client.NewExtension.
+func (f *File) HasPendingExtension() bool {
+	if f.buffer == nil {
+		return false
+	}
+	f.buffer.mutex.Lock()
+	defer f.buffer.mutex.Unlock()
+	return f.buffer.pending.batch.HasExtension()
+}
+
 // Sync returns once every change that was made through f is durable.
 func (f *File) Sync(ctx context.Context) error {
 	if f.buffer == nil {

@@ -150,7 +150,7 @@ func (b *writeBuffer) startCommit(ctx context.Context) error {
 	go func() {
 		defer b.access.Release(exclusive)
 		defer b.volume.bufferedBlocks.Release(pending.blockCount)
-		b.finishCommit(b.volume.Commit(b.volume.lifetime, b.id, pending.batch))
+		b.finishCommit(b.volume.CommitIntoHoles(b.volume.lifetime, b.id, pending.batch))
 	}()
 	return nil
 }

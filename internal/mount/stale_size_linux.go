@@ -45,8 +45,8 @@ func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteI
 	}
 	isAppend := in.Flags&syscall.O_APPEND != 0 // in.Flags follows fcntl(F_SETFL).
 	mayBeAtEnd, refused := file.kernelSize.mayEqual(in.Pid, in.Offset), opened.refusedWrite.Swap(nil)
-	// Tracing would cost more than a buffered write, and a batch cannot refuse one of its writes.
-	if !f.options.WriteBack {
+	// Tracing slows a buffered write, so write-back skips it if the offset fits the descriptor's flag.
+	if !f.options.WriteBack || isAppend != mayBeAtEnd {
 		switch flags, isKnown := readWriteFlags(in.Pid); {
 		case isKnown:
 			isAppend = flags&unix.RWF_APPEND != 0 || isAppend && flags&unix.RWF_NOAPPEND == 0
@@ -70,11 +70,11 @@ func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteI
 func (f *fileSystem) applyAmbiguousWrite(ctx context.Context, file *node, opened *openHandle, in *fuse.WriteIn, data []byte) error {
 	offset := int64(in.Offset)
 	for {
-		if err := opened.file.Apply(ctx, client.NewExtension(data, offset)); !errors.Is(err, errcode.Conflict) {
+		if err := f.applyExtension(ctx, file, opened, data, offset); !errors.Is(err, errBelowSize) {
 			return err
 		}
 		replaced := make([]byte, len(data))
-		byteCount, err := f.volume.ReadAt(ctx, file.id, replaced, offset)
+		byteCount, err := opened.file.ReadAt(ctx, replaced, offset)
 		if err != nil {
 			return err
 		}
@@ -90,6 +90,28 @@ func (f *fileSystem) applyAmbiguousWrite(ctx context.Context, file *node, opened
 		opened.refusedWrite.Store(newRefusedWrite(in.Offset, data))
 		return errnoError(syscall.EINTR)
 	}
+}
+
+// errBelowSize is the refusal of applyExtension.
+var errBelowSize = errors.New("the offset is below the size of the file")
+
+// applyExtension applies a write, unless the file is longer than offset. Under write-back, only the first
+// extension of a batch is checked at once. The others are checked by the commit, which then fails as a whole.
+func (f *fileSystem) applyExtension(ctx context.Context, file *node, opened *openHandle, data []byte, offset int64) error {
+	if f.options.WriteBack && !opened.file.HasPendingExtension() {
+		info, err := f.volume.Stat(ctx, file.id)
+		if err != nil {
+			return err
+		}
+		if info.Size > offset {
+			return errBelowSize
+		}
+	}
+	err := opened.file.Apply(ctx, client.NewExtension(data, offset))
+	if !f.options.WriteBack && errors.Is(err, errcode.Conflict) { // Under write-back, this is an earlier batch's error.
+		return errBelowSize
+	}
+	return err
 }
 
 // refreshKernelSize sets the kernel's size to that of the file, if that is larger.

@@ -44,6 +44,62 @@ func TestStaleKernelSize(t *testing.T) {
 	}
 }
 
+func TestStaleKernelSizeWithWriteBack(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	rootB := startMount(t, cluster).path
+	for name, cloneFlags := range map[string]uintptr{"SameNamespace": 0, "OwnNamespace": syscall.CLONE_NEWPID} {
+		t.Run(name, func(t *testing.T) {
+			if cloneFlags != 0 && os.Geteuid() != 0 {
+				t.Skip("a new PID namespace needs root")
+			}
+			f := &fixture{T: t, cluster: cluster, rootA: startMountWithCloneFlags(t, cluster, cloneFlags, "--write-back").path, rootB: rootB}
+			f.runCase(name+"AppendFlag", testAppendFlag)
+			f.runCase(name+"AsynchronousAppendFlag", testAsynchronousAppendFlag)
+			f.runCase(name+"NoAppendFlag", testNoAppendFlag)
+			f.runCase(name+"OverwriteAtStaleSize", testOverwriteAtStaleSize)
+			f.runCase(name+"DisjointRegions", testDisjointRegions)
+			f.runCase(name+"BufferedAppendFlag", testBufferedAppendFlag)
+			f.runCase(name+"BufferedOverwrites", testBufferedOverwrites)
+			f.runCase(name+"BufferedWritesIntoHole", testBufferedWritesIntoHole)
+			f.runCase(name+"AppendsRaceWithStatAndTruncate", testAppendsRaceWithStatAndTruncate)
+		})
+	}
+}
+
+// testBufferedAppendFlag lets B append while A holds an append in its buffer.
+func testBufferedAppendFlag(f *fixture) {
+	a, b := f.openOnBothMounts("file")
+	require.NoError(f, writeWithFlags(a, "a", 0, unix.RWF_APPEND))
+	require.NoError(f, retryOnce(func() error { return writeWithFlags(b, "b", 0, unix.RWF_APPEND) }))
+	if err := a.Close(); err != nil {
+		require.ErrorIs(f, err, syscall.EIO)
+		f.requireContents("file", "b")
+		return
+	}
+	require.Contains(f, []string{"ab", "ba"}, readFile(f.T, b.Name()))
+}
+
+// testBufferedOverwrites reaches the stale size with the second write of a batch, as a database can.
+func testBufferedOverwrites(f *fixture) {
+	f.writeFile(f.onB("file"), "bb")
+	a, b := f.openOnBothMounts("file")
+	f.writeAt(b, "bb", 2)
+	f.writeAt(a, "a", 0)
+	f.writeAt(a, "a", 2)
+	require.NoError(f, a.Sync())
+	f.requireContents("file", "abab")
+}
+
+func testBufferedWritesIntoHole(f *fixture) {
+	a, b := f.openOnBothMounts("file")
+	require.NoError(f, writeWithFlags(a, "aa", 0, 0))
+	require.NoError(f, writeWithFlags(b, "b", 5, 0))
+	require.NoError(f, writeWithFlags(a, "aa", 2, 0))
+	require.NoError(f, a.Sync())
+	f.requireContents("file", "aaaa\x00b")
+}
+
 // writeWithFlags is pwritev2(2). Unlike package os, it does not retry on EINTR.
 func writeWithFlags(file *os.File, data string, offset int64, flags int) error {
 	_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte(data)}, offset, flags)
@@ -89,6 +145,7 @@ func testAppendFlag(f *fixture) {
 	a, b := f.openOnBothMounts("file")
 	for range 20 {
 		require.NoError(f, retryOnce(func() error { return writeWithFlags(a, "a", 0, unix.RWF_APPEND) }))
+		require.NoError(f, a.Sync())
 		require.NoError(f, retryOnce(func() error { return writeWithFlags(b, "b", 0, unix.RWF_APPEND) }))
 	}
 	f.requireContents("file", strings.Repeat("ab", 20))
@@ -114,16 +171,19 @@ func testAsynchronousAppendFlag(f *fixture) {
 	a, b := f.openOnBothMounts("file")
 	f.writeString(b, "from B")
 	require.NoError(f, retryOnce(func() error { return f.submitWrite(a, unsafe.StringData("x"), 0, unix.RWF_APPEND) }))
+	require.NoError(f, a.Sync())
 	f.requireContents("file", "from Bx")
 }
 
 func testNoAppendFlag(f *fixture) {
 	f.writeFile(f.onB("file"), "from B")
 	expected := "fxym B"
-	if err := writeWithFlags(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND), "xy", 1, unix.RWF_NOAPPEND); err != nil {
+	file := f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND)
+	if err := writeWithFlags(file, "xy", 1, unix.RWF_NOAPPEND); err != nil {
 		require.ErrorIs(f, err, syscall.EOPNOTSUPP)
 		expected = "from B"
 	}
+	require.NoError(f, file.Sync())
 	f.requireContents("file", expected)
 }
 
@@ -132,10 +192,12 @@ func testOverwriteAtStaleSize(f *fixture) {
 	f.writeString(b, "from B")
 	require.NoError(f, retryOnce(func() error { return writeWithFlags(a, "F", 0, 0) }))
 	require.NoError(f, writeWithFlags(a, "R", 1, 0))
+	require.NoError(f, a.Sync())
 
 	// The same data at the next stale size is no retry.
 	f.writeString(b, ", twice")
 	require.NoError(f, retryOnce(func() error { return writeWithFlags(a, "F", 6, 0) }))
+	require.NoError(f, a.Sync())
 	f.requireContents("file", "FRom BF twice")
 }
 
@@ -146,6 +208,7 @@ func testDisjointRegions(f *fixture) {
 		require.NoError(f, writeWithFlags(b, repeatByte('b', recordSize), (recordCount+index)*recordSize, 0))
 		require.NoError(f, writeWithFlags(a, repeatByte('a', recordSize), index*recordSize, 0))
 	}
+	require.NoError(f, a.Sync())
 	f.requireContents("file", repeatByte('a', recordCount*recordSize)+repeatByte('b', recordCount*recordSize))
 }
 
