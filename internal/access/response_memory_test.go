@@ -25,6 +25,8 @@ func TestEveryResponseWithAListHasAnEstimate(t *testing.T) {
 		"SyncMetaCredentials": true, "SyncStorageCredentials": true,
 		// A certificate chain is small.
 		"CreateInvitation": true, "RedeemInvitation": true, "RenewMemberCertificate": true,
+		// It reports at most 16 fragmented pages.
+		"Commit": true,
 		// A grant shares the memory of the file's queue, and a request waits for it for seconds.
 		"Submit": true,
 	}

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,8 @@ const (
 	// append to it and read it. The role rotates. See package history for why it is limited.
 	writersPerEdgeFile = 4
 	stripeSize         = format.StripeBlocks * format.BlockSize
+	// fragmentedBlockCount is the size of a file whose page becomes fragmented after 8 single-block writes.
+	fragmentedBlockCount = 17
 )
 
 // LoadOptions configures one process's share of a load.
@@ -48,6 +51,7 @@ func RunLoad(ctx context.Context, config client.Config, recorder *history.Record
 		return errcode.New(errcode.InvalidArgument, "load %q has %d clients in process %d of %d, expected a name, at least 1 client and an index below the count",
 			options.Name, options.ClientCount, options.ProcessIndex, options.ProcessCount)
 	}
+	config.DefragmentDelay = burstInterval // Merges then race with the next writes.
 	group, ctx := errgroup.WithContext(ctx)
 	for localIndex := range options.ClientCount {
 		group.Go(func() error {
@@ -96,7 +100,8 @@ type worker struct {
 	volume   *client.Volume
 	random   *rand.Rand
 
-	edge, log, private openFile
+	edge, log, private, fragmented openFile
+	fragmentedWriteCount           int64
 }
 
 type openFile struct {
@@ -104,7 +109,7 @@ type openFile struct {
 	*history.File
 }
 
-// runBurst races on the edge file, and then uses the shared log or the client's private file. Results
+// runBurst races on the edge file, and then uses the shared log or a private file. Results
 // and errors are in the record, so it ignores them.
 func (w *worker) runBurst(ctx context.Context) {
 	now := time.Now().UnixNano()
@@ -120,7 +125,24 @@ func (w *worker) runBurst(ctx context.Context) {
 		_, _ = w.log.Append(ctx, w.newPayload(100))
 	case choice == 1 && w.ensureOpen(ctx, &w.private, w.name):
 		w.callPrivateFile(ctx)
+	case choice == 2 && w.ensureOpen(ctx, &w.fragmented, w.name+"-fragmented"):
+		w.callFragmentedFile(ctx)
 	}
+}
+
+// callFragmentedFile fills a file, and then writes every other block, so that the client keeps merging
+// its extents in the background.
+func (w *worker) callFragmentedFile(ctx context.Context) {
+	if w.fragmentedWriteCount == 0 {
+		_ = w.fragmented.WriteAt(ctx, bytes.Repeat(w.newPayload(1), fragmentedBlockCount*format.BlockSize/8), 0)
+	}
+	var position int64
+	for range 3 {
+		w.fragmentedWriteCount++
+		position = (2*w.fragmentedWriteCount+1)%(fragmentedBlockCount-1)*format.BlockSize + 100
+		_ = w.fragmented.WriteAt(ctx, w.newPayload(100), position)
+	}
+	_, _ = w.fragmented.ReadAt(ctx, make([]byte, 3*format.BlockSize), position)
 }
 
 // callEdgeFile keeps the size near the first block boundary, so that the edge crosses it both ways.

@@ -59,7 +59,7 @@ func (f *file) cacheCommit(d *draft, extents []*wire.Extent, committed *wire.Fil
 		state.edgeWriteID = getLastWriteID(extents)
 	}
 	state.Generation, state.CommitTime = committed.GetGeneration(), time.Unix(0, committed.GetCommitTimeNs())
-	state.StoredBlockCount = committed.GetStoredBlockCount()
+	state.StoredBlockCount, state.resealCount = committed.GetStoredBlockCount(), 0
 	f.lastState.Store(&state)
 
 	for _, written := range extents {

@@ -40,7 +40,10 @@ type Config struct {
 	Timeout time.Duration
 	// CacheBytes bounds the cache of decrypted blocks. Zero selects 32 MiB.
 	CacheBytes int64
-	Logger     *slog.Logger
+	// DefragmentDelay is how long a fragmented page must go unwritten before the client merges its
+	// extents. Zero selects 1 minute, and a negative value disables background defragmentation.
+	DefragmentDelay time.Duration
+	Logger          *slog.Logger
 	// WallClock reveals that the machine was suspended. The default is time.Now.
 	WallClock func() time.Time
 }
@@ -57,6 +60,7 @@ type Client struct {
 	locks      lockTable
 	blocks     *blockCache
 	relay      relayPolicy
+	merges     mergeQueue
 	// commitDuration is the time that the last commit request took.
 	commitDuration atomic.Int64
 
@@ -71,6 +75,7 @@ type Client struct {
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
 	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
+	config.DefragmentDelay = cmp.Or(config.DefragmentDelay, defaultDefragmentDelay)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.WallClock == nil {
 		config.WallClock = time.Now

@@ -21,6 +21,7 @@ func (t *transaction) commitDraft(ctx context.Context, keys *fileKeys, d *draft,
 	reply, err := t.operation.sendCommit(ctx, request)
 	if err == nil && reply.Status == wire.CommitResponse_COMMITTED {
 		t.file.cacheCommit(d, request.Extents, reply.State)
+		t.file.scheduleMerge(reply)
 		reply.SealedResult = request.SealedResult
 	}
 	return reply, err

@@ -81,7 +81,7 @@ func (f *file) openState(ctx context.Context, sealed *wire.FileState) (*fileStat
 		f.changeCount.Add(1)
 	}
 	if previous := f.lastState.Swap(state); previous != nil {
-		f.isShared.Store(previous.Generation != state.Generation)
+		f.isShared.Store(previous.GetPlaintextGeneration() != state.GetPlaintextGeneration())
 	}
 	return state, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -41,6 +42,9 @@ func (f *file) resealBlocks(ctx context.Context, state *fileState, extents []ext
 		if errors.Is(err, errUploadObsolete) || err == nil && !isApplied(reply) {
 			return errcode.New(errcode.Conflict, "reseal blocks from %d of file %v", extents[0].first, f.id)
 		}
+		if err == nil && reply.Status == wire.CommitResponse_COMMITTED {
+			f.updateCachedBlocks(request.Extents, blocks)
+		}
 		return err
 	})
 	if err == nil {
@@ -49,6 +53,19 @@ func (f *file) resealBlocks(ctx context.Context, state *fileState, extents []ext
 		_, err = op.abandon(ctx, err)
 	}
 	return err
+}
+
+// updateCachedBlocks replaces the cached versions of resealed blocks, on which the client's next write
+// would conflict.
+func (f *file) updateCachedBlocks(extents []*wire.Extent, blocks map[uint64][]byte) {
+	cache := f.volume.client.blocks
+	for _, written := range extents {
+		for index := written.FirstBlock; index < written.FirstBlock+uint64(written.BlockCount); index++ {
+			if key := f.getBlockKey(index); cache.Contains(key) {
+				cache.Add(key, block{writeID: format.WriteID(written.WriteId), plaintext: blocks[index]})
+			}
+		}
+	}
 }
 
 func countBlocks(extents []extent) (blockCount int64) {

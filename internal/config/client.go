@@ -18,13 +18,14 @@ func (f *File) ClientConfig() (client.Config, error) {
 		return client.Config{}, err
 	}
 	return client.Config{
-		MetaAddresses: f.MetaAddresses,
-		Network:       credentials.GetNetwork(),
-		Credentials:   credentials,
-		Identity:      identity,
-		Trust:         trust,
-		Timeout:       f.Timeout.Duration,
-		CacheBytes:    f.CacheBytes,
+		MetaAddresses:   f.MetaAddresses,
+		Network:         credentials.GetNetwork(),
+		Credentials:     credentials,
+		Identity:        identity,
+		Trust:           trust,
+		Timeout:         f.Timeout.Duration,
+		CacheBytes:      f.CacheBytes,
+		DefragmentDelay: f.DefragmentDelay.Duration,
 	}, nil
 }
 

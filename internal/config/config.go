@@ -31,13 +31,14 @@ const (
 
 // File is the content of client.toml.
 type File struct {
-	Version       int      `toml:"version"`
-	MetaAddresses []string `toml:"meta_addresses" comment:"Metadata servers, as host:port. One that is reachable is enough."`
-	Volume        string   `toml:"volume,omitempty" comment:"The volume of paths that name none."`
-	Timeout       Duration `toml:"timeout,omitempty" comment:"How long a call retries before it fails. A negative value means no limit."`
-	CacheBytes    int64    `toml:"cache_bytes,omitempty" comment:"The size of the in-memory block cache."`
-	Keys          Keys     `toml:"keys,omitempty" comment:"Paths are relative to this file."`
-	TLS           TLS      `toml:"tls"`
+	Version         int      `toml:"version"`
+	MetaAddresses   []string `toml:"meta_addresses" comment:"Metadata servers, as host:port. One that is reachable is enough."`
+	Volume          string   `toml:"volume,omitempty" comment:"The volume of paths that name none."`
+	Timeout         Duration `toml:"timeout,omitempty" comment:"How long a call retries before it fails. A negative value means no limit."`
+	CacheBytes      int64    `toml:"cache_bytes,omitempty" comment:"The size of the in-memory block cache."`
+	DefragmentDelay Duration `toml:"defragment_delay,omitempty" comment:"How long a fragmented range must go unwritten before this client merges it. A negative value means never."`
+	Keys            Keys     `toml:"keys,omitempty" comment:"Paths are relative to this file."`
+	TLS             TLS      `toml:"tls"`
 }
 
 // TLS names the PEM files that authenticate the client and the servers to each other. A member has no

@@ -72,6 +72,7 @@ func (s *simulation) run(t *testing.T) {
 	s.t, s.startTime = t, time.Now()
 	s.startCluster()
 	s.startWorkload()
+	s.startFragmenters()
 	s.injectFaults()
 	s.logEvent("heal")
 	s.background.Wait()

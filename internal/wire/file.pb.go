@@ -580,8 +580,10 @@ type LookupResponse struct {
 	Blocks []*SealedBlock `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// The client should use the storage servers directly for a while.
 	RelayDeclined bool `protobuf:"varint,4,opt,name=relay_declined,json=relayDeclined,proto3" json:"relay_declined,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The generation that wrote the newest of extents.
+	NewestExtentGeneration uint64 `protobuf:"varint,5,opt,name=newest_extent_generation,json=newestExtentGeneration,proto3" json:"newest_extent_generation,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *LookupResponse) Reset() {
@@ -640,6 +642,13 @@ func (x *LookupResponse) GetRelayDeclined() bool {
 		return x.RelayDeclined
 	}
 	return false
+}
+
+func (x *LookupResponse) GetNewestExtentGeneration() uint64 {
+	if x != nil {
+		return x.NewestExtentGeneration
+	}
+	return 0
 }
 
 // PinID is the session and sequence of the operation that created a pin.
@@ -1135,9 +1144,11 @@ type CommitResponse struct {
 	// As in LookupResponse.
 	RelayDeclined bool `protobuf:"varint,4,opt,name=relay_declined,json=relayDeclined,proto3" json:"relay_declined,omitempty"`
 	// For COMMITTED, the new state.
-	State         *FileState `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	State *FileState `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	// For COMMITTED, up to 16 of the map pages that the commit wrote and left with too many extents.
+	FragmentedPages []*BlockRange `protobuf:"bytes,6,rep,name=fragmented_pages,json=fragmentedPages,proto3" json:"fragmented_pages,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
@@ -1194,6 +1205,13 @@ func (x *CommitResponse) GetRelayDeclined() bool {
 func (x *CommitResponse) GetState() *FileState {
 	if x != nil {
 		return x.State
+	}
+	return nil
+}
+
+func (x *CommitResponse) GetFragmentedPages() []*BlockRange {
+	if x != nil {
+		return x.FragmentedPages
 	}
 	return nil
 }
@@ -1601,12 +1619,13 @@ const file_file_proto_rawDesc = "" +
 	"\vSealedBlock\x12\x1f\n" +
 	"\vblock_index\x18\x01 \x01(\x04R\n" +
 	"blockIndex\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xba\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xf4\x01\n" +
 	"\x0eLookupResponse\x12(\n" +
 	"\x05state\x18\x01 \x01(\v2\x12.blindfs.FileStateR\x05state\x12)\n" +
 	"\aextents\x18\x02 \x03(\v2\x0f.blindfs.ExtentR\aextents\x12,\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x14.blindfs.SealedBlockR\x06blocks\x12%\n" +
-	"\x0erelay_declined\x18\x04 \x01(\bR\rrelayDeclined\"=\n" +
+	"\x0erelay_declined\x18\x04 \x01(\bR\rrelayDeclined\x128\n" +
+	"\x18newest_extent_generation\x18\x05 \x01(\x04R\x16newestExtentGeneration\"=\n" +
 	"\x05PinID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x06R\bsequence\"l\n" +
@@ -1647,12 +1666,13 @@ const file_file_proto_rawDesc = "" +
 	"\rsealed_length\x18\x04 \x01(\fR\fsealedLength\"l\n" +
 	"\x11CombinedOperation\x122\n" +
 	"\toperation\x18\x01 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12#\n" +
-	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"\xb3\x02\n" +
+	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"\xf3\x02\n" +
 	"\x0eCommitResponse\x126\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1e.blindfs.CommitResponse.StatusR\x06status\x12#\n" +
 	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\x12%\n" +
 	"\x0erelay_declined\x18\x04 \x01(\bR\rrelayDeclined\x12(\n" +
-	"\x05state\x18\x05 \x01(\v2\x12.blindfs.FileStateR\x05state\"m\n" +
+	"\x05state\x18\x05 \x01(\v2\x12.blindfs.FileStateR\x05state\x12>\n" +
+	"\x10fragmented_pages\x18\x06 \x03(\v2\x13.blindfs.BlockRangeR\x0ffragmentedPages\"m\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\r\n" +
@@ -1751,18 +1771,19 @@ var file_file_proto_depIdxs = []int32{
 	21, // 16: blindfs.CombinedOperation.operation:type_name -> blindfs.OperationID
 	1,  // 17: blindfs.CommitResponse.status:type_name -> blindfs.CommitResponse.Status
 	2,  // 18: blindfs.CommitResponse.state:type_name -> blindfs.FileState
-	17, // 19: blindfs.SubmitRequest.queued:type_name -> blindfs.QueuedOperation
-	4,  // 20: blindfs.SubmitRequest.range:type_name -> blindfs.BlockRange
-	0,  // 21: blindfs.SubmitRequest.relay:type_name -> blindfs.RelayMode
-	21, // 22: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
-	19, // 23: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
-	17, // 24: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
-	8,  // 25: blindfs.Grant.current:type_name -> blindfs.LookupResponse
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	4,  // 19: blindfs.CommitResponse.fragmented_pages:type_name -> blindfs.BlockRange
+	17, // 20: blindfs.SubmitRequest.queued:type_name -> blindfs.QueuedOperation
+	4,  // 21: blindfs.SubmitRequest.range:type_name -> blindfs.BlockRange
+	0,  // 22: blindfs.SubmitRequest.relay:type_name -> blindfs.RelayMode
+	21, // 23: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
+	19, // 24: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
+	17, // 25: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
+	8,  // 26: blindfs.Grant.current:type_name -> blindfs.LookupResponse
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_file_proto_init() }

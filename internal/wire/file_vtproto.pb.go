@@ -411,6 +411,11 @@ func (m *LookupResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NewestExtentGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestExtentGeneration))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.RelayDeclined {
 		i--
 		if m.RelayDeclined {
@@ -926,6 +931,18 @@ func (m *CommitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FragmentedPages) > 0 {
+		for iNdEx := len(m.FragmentedPages) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FragmentedPages[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if m.State != nil {
 		size, err := m.State.MarshalToSizedBufferVT(dAtA[:i])
@@ -1460,6 +1477,9 @@ func (m *LookupResponse) SizeVT() (n int) {
 	if m.RelayDeclined {
 		n += 2
 	}
+	if m.NewestExtentGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestExtentGeneration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1656,6 +1676,12 @@ func (m *CommitResponse) SizeVT() (n int) {
 	if m.State != nil {
 		l = m.State.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.FragmentedPages) > 0 {
+		for _, e := range m.FragmentedPages {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2828,6 +2854,25 @@ func (m *LookupResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RelayDeclined = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestExtentGeneration", wireType)
+			}
+			m.NewestExtentGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestExtentGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4059,6 +4104,40 @@ func (m *CommitResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.State = &FileState{}
 			}
 			if err := m.State.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FragmentedPages", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FragmentedPages = append(m.FragmentedPages, &BlockRange{})
+			if err := m.FragmentedPages[len(m.FragmentedPages)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

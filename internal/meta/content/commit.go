@@ -51,7 +51,7 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	for _, combined := range request.Combined {
 		session.Record(b.tx, combined.Operation, combined.SealedResult)
 	}
-	return &wire.CommitResponse{Status: wire.CommitResponse_COMMITTED, State: e.record.State}, nil
+	return &wire.CommitResponse{Status: wire.CommitResponse_COMMITTED, State: e.record.State, FragmentedPages: e.fragmentedPages}, nil
 }
 
 // openForCommit checks that the file exists or, for a creation, starts it at generation 0.

@@ -8,12 +8,21 @@ import (
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
+const (
+	// maxPageExtents is the most extents that a page can have without being reported as fragmented.
+	// Merging more rewrites at most 4 blocks for each that it removes. See journal/defragmentation.md.
+	maxPageExtents = pageBlocks / 4
+	// maxReportedPages bounds the fragmented pages in the response to one commit.
+	maxReportedPages = 16
+)
+
 // editor changes one file. Pages are written at once, and the file's record by save.
 type editor struct {
 	file
 	batch *Batch
 	// pinnedGenerations is loaded on first use.
 	pinnedGenerations []uint64
+	fragmentedPages   []*wire.BlockRange
 }
 
 func (b *Batch) editFile(key FileKey) editor {
@@ -78,7 +87,18 @@ func (e *editor) replaceBlocks(first, end uint64, inserted extent, generation ui
 	stored := page{getPageStart(first), e.reader.Get(key)}
 	unmasked := e.applyMasks(stored)
 	unmasked.visitOverlap(first, end, func(removed extent) { e.retireExtent(removed, generation, kind) })
-	e.storePage(key, stored, unmasked.replace(first, end, inserted))
+	updated := unmasked.replace(first, end, inserted)
+	e.storePage(key, stored, updated)
+	if updated.getCount() > maxPageExtents {
+		e.reportFragmented(updated.firstBlock)
+	}
+}
+
+// reportFragmented adds the page at firstBlock to the commit's response, unless it was just added.
+func (e *editor) reportFragmented(firstBlock uint64) {
+	if count := len(e.fragmentedPages); count == 0 || count < maxReportedPages && e.fragmentedPages[count-1].FirstBlock != firstBlock {
+		e.fragmentedPages = append(e.fragmentedPages, &wire.BlockRange{FirstBlock: firstBlock, BlockCount: pageBlocks})
+	}
 }
 
 // applyMasks retires the masked blocks of a page and returns the rest, which the caller must store.

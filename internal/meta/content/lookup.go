@@ -39,12 +39,13 @@ func (s Shard) Lookup(reader kv.Reader, request *wire.LookupRequest) (*wire.Look
 func (f *file) readMap(state *wire.FileState, ranges []*wire.BlockRange) *wire.LookupResponse {
 	isPast := state.Generation < f.record.State.Generation
 	var visible []extent
+	var newestGeneration uint64
 	collect := func(e extent, died uint64) {
 		if died == 0 {
 			e = f.clipMasked(e, state.Generation)
 		}
 		if !e.isEmpty() && e.born <= state.Generation && (died == 0 || died > state.Generation) {
-			visible = append(visible, e)
+			visible, newestGeneration = append(visible, e), max(newestGeneration, e.born)
 		}
 	}
 	for _, blocks := range ranges {
@@ -55,7 +56,7 @@ func (f *file) readMap(state *wire.FileState, ranges []*wire.BlockRange) *wire.L
 	if isPast {
 		slices.SortFunc(visible, func(a, b extent) int { return cmp.Compare(a.first, b.first) })
 	}
-	return &wire.LookupResponse{State: state, Extents: mergeExtents(visible)}
+	return &wire.LookupResponse{State: state, Extents: mergeExtents(visible), NewestExtentGeneration: newestGeneration}
 }
 
 // mergeExtents joins the ascending extents that page boundaries have split.

@@ -1,0 +1,140 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+const (
+	defaultDefragmentDelay = time.Minute
+	// maxQueuedPages covers 4 GiB of file data. A full queue drops its oldest page.
+	maxQueuedPages = 16384
+	// mergeBlocksPerSecond limits a client to 4 MiB/s of reads, and as much of writes.
+	mergeBlocksPerSecond = 1024
+	// mergePauseFactor is the least ratio of the pause after a merge to its duration, so merges slow
+	// down on a slow link and in an overloaded cluster.
+	mergePauseFactor = 9
+	maxMergeAttempts = 3
+)
+
+// pageKey identifies a page of a block map.
+type pageKey struct {
+	volume     *Volume
+	file       format.FileID
+	firstBlock uint64
+	blockCount uint32
+}
+
+// fragmentedPage is a page that a commit of this client left with too many extents.
+type fragmentedPage struct {
+	pageKey
+	// generation is that of the commit. A client that writes the page later takes over the merge.
+	generation   uint64
+	dueTime      time.Time
+	failureCount int
+}
+
+// mergeQueue holds fragmented pages in the order of their due times. The zero value is empty.
+type mergeQueue struct {
+	mutex sync.Mutex
+	// pages is nil unless a task is draining it.
+	pages *simplelru.LRU[pageKey, fragmentedPage]
+}
+
+// push adds page or replaces an older entry for it, and reports whether the queue needs a task.
+func (q *mergeQueue) push(page fragmentedPage) (needsTask bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if needsTask = q.pages == nil; needsTask {
+		q.pages, _ = simplelru.NewLRU[pageKey, fragmentedPage](maxQueuedPages, nil) // It fails only for a size below 1.
+	}
+	if queued, found := q.pages.Peek(page.pageKey); !found || queued.generation < page.generation {
+		q.pages.Add(page.pageKey, page)
+	}
+	return needsTask
+}
+
+// popDue removes the first page if it is due, and otherwise returns the time until it is. If the queue
+// is empty, the task must end.
+func (q *mergeQueue) popDue() (page fragmentedPage, delay time.Duration, isEmpty bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	_, page, found := q.pages.GetOldest()
+	if !found {
+		q.pages = nil
+	} else if delay = time.Until(page.dueTime); delay <= 0 {
+		q.pages.RemoveOldest()
+	}
+	return page, delay, !found
+}
+
+// scheduleMerge queues the pages that the response to a commit reports as fragmented.
+func (f *file) scheduleMerge(committed *wire.CommitResponse) {
+	for _, blocks := range committed.FragmentedPages {
+		key := pageKey{volume: f.volume, file: f.id, firstBlock: blocks.FirstBlock, blockCount: min(blocks.BlockCount, format.FragmentBlocks)}
+		f.volume.client.queuePage(fragmentedPage{pageKey: key, generation: committed.State.GetGeneration()})
+	}
+}
+
+func (c *Client) queuePage(page fragmentedPage) {
+	page.dueTime = time.Now().Add(c.config.DefragmentDelay)
+	if c.config.DefragmentDelay > 0 && c.merges.push(page) {
+		c.startTask(c.mergeQueuedPages)
+	}
+}
+
+// mergeQueuedPages merges one page at a time, until the queue is empty or ctx ends.
+func (c *Client) mergeQueuedPages(ctx context.Context) {
+	// A merge changes no plaintext, so it depends on no lock.
+	ctx = WithLockScope(ctx, func(format.FileID, Lock) bool { return false })
+	for ctx.Err() == nil {
+		page, delay, isEmpty := c.merges.popDue()
+		if isEmpty {
+			return
+		}
+		if delay <= 0 {
+			start := time.Now()
+			blockCount, err := page.merge(ctx)
+			delay = max(mergePauseFactor*min(time.Since(start), defaultTimeout), time.Duration(blockCount)*time.Second/mergeBlocksPerSecond)
+			if err != nil && ctx.Err() == nil && !errors.Is(err, errcode.FileDeleted) {
+				c.retryPage(page, err)
+			}
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (c *Client) retryPage(page fragmentedPage, cause error) {
+	if page.failureCount++; page.failureCount < maxMergeAttempts {
+		c.queuePage(page)
+	} else {
+		c.config.Logger.Warn("defragmentation failed", "file", page.file, "first_block", page.firstBlock, "error", cause)
+	}
+}
+
+// merge rewrites the fragmented runs of the page, unless it has been written since p.generation. So of
+// all the clients that wrote a page, only the last one merges it. It returns the blocks that it tried.
+func (p fragmentedPage) merge(ctx context.Context) (blockCount int64, err error) {
+	f := p.volume.getFile(p.file)
+	current, err := f.lookUp(ctx, &wire.LookupRequest{Ranges: []*wire.BlockRange{{FirstBlock: p.firstBlock, BlockCount: p.blockCount}}})
+	if err != nil || current.newestGeneration > p.generation {
+		return 0, err
+	}
+	extents := slices.Concat(findFragmentedRuns(current)...)
+	if len(extents) == 0 {
+		return 0, nil
+	}
+	return countBlocks(extents), f.resealBlocks(ctx, current.state, extents)
+}
