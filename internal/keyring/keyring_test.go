@@ -403,11 +403,16 @@ func FuzzCheckHead(f *testing.F) {
 	volume := newTestOrganization(f).createVersions(f, 2)[1].record
 	f.Add([]byte("1 2 abcd\n"))
 	f.Add([]byte("1 -1 abcd\n"))
+	f.Add([]byte("2 2 abcd\n"))
 	f.Fuzz(func(t *testing.T, head []byte) {
 		path := filepath.Join(t.TempDir(), "head")
 		require.NoError(t, os.WriteFile(path, head, 0o600))
 		_, err := checkHead(path, volume)
-		require.Contains(t, []errcode.Code{errcode.Corrupt, errcode.UnsupportedVersion}, errcode.GetCode(err))
+		expected, version := errcode.Corrupt, 0
+		if _, _ = fmt.Sscanf(string(head), "%d", &version); version > format.Version {
+			expected = errcode.UnsupportedVersion
+		}
+		require.ErrorIs(t, err, expected)
 	})
 }
 
