@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/disk"
-	"github.com/blindfs/blindfs/internal/diskspace"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/kv"
 	"github.com/blindfs/blindfs/internal/segmentlog"
@@ -68,7 +67,7 @@ func Start(config Config) (*Node, error) {
 	// The fixed bits keep an incarnation apart from voter IDs and from Raft's reserved IDs.
 	n.sender = &wire.RaftSender{Incarnation: rand.Uint64()>>2 | 1<<62, Address: n.self.configuredAddress}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	n.config.FS = diskspace.NewRetryingFS(config.FS, n.waitForSpace)
+	n.config.FS = disk.NewSpaceRetryingFS(config.FS, n.waitForSpace)
 	n.closeOnce = sync.OnceValue(n.close)
 	if err := n.openStorage(); err != nil {
 		_ = n.Close()

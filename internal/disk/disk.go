@@ -1,5 +1,5 @@
-// Package disk holds what the servers' stores share: file operations that are durable when they
-// return, and Pebble's logger.
+// Package disk holds what the servers' stores share: file operations that are durable when they return,
+// file systems that wait for disk space or for a file descriptor, and Pebble's logger.
 package disk
 
 import (

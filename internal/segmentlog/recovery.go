@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/blindfs/blindfs/internal/diskspace"
+	"github.com/blindfs/blindfs/internal/disk"
 	"github.com/blindfs/blindfs/internal/errcode"
 )
 
@@ -36,7 +36,7 @@ func (l *Log) recoverSegments() error {
 			continue
 		}
 		if f, isReserve := parseReserveName(name); isReserve {
-			if err := l.prepareReserveFile(f); err != nil && !diskspace.IsExhausted(err) {
+			if err := l.prepareReserveFile(f); err != nil && !disk.LacksSpace(err) {
 				return err
 			}
 		}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/blindfs/blindfs/internal/diskspace"
+	"github.com/blindfs/blindfs/internal/disk"
 )
 
 const (
@@ -146,7 +146,7 @@ func (l *Log) takeReserveFile(size int64) (reserveFile, bool) {
 func (l *Log) UseReserveFile(size int64) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if err := l.checkWritable(); err != nil && !diskspace.IsExhausted(err) {
+	if err := l.checkWritable(); err != nil && !disk.LacksSpace(err) {
 		return err
 	}
 	if l.getReservedTailBytes() >= max(size, 1) {
@@ -189,7 +189,7 @@ func (l *Log) RemoveIntoReserve(maxReserveBytes int64, numbers ...uint64) error 
 		if err := l.directory.Sync(); err != nil {
 			return err
 		}
-		if err := l.prepareReserveFile(f); err != nil && !diskspace.IsExhausted(err) {
+		if err := l.prepareReserveFile(f); err != nil && !disk.LacksSpace(err) {
 			return err
 		}
 	}

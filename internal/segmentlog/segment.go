@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/blindfs/blindfs/internal/diskspace"
+	"github.com/blindfs/blindfs/internal/disk"
 	"github.com/blindfs/blindfs/internal/errcode"
 )
 
@@ -174,7 +174,7 @@ func (l *Log) sealSegment(segment Segment, file vfs.File) (Segment, error) {
 // renameToSegment makes path the file of s, and changes the name of s if the directory has no room for it.
 func (l *Log) renameToSegment(path string, s *Segment) error {
 	for attempt := 1; ; attempt++ {
-		if err := l.options.FS.Rename(path, l.getPath(*s)); !diskspace.IsExhausted(err) || attempt == maxNameAttempts {
+		if err := l.options.FS.Rename(path, l.getPath(*s)); !disk.LacksSpace(err) || attempt == maxNameAttempts {
 			return err
 		}
 		if s.sealed {

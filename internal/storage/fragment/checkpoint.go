@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/blindfs/blindfs/internal/diskspace"
+	"github.com/blindfs/blindfs/internal/disk"
 	"github.com/blindfs/blindfs/internal/format"
 )
 
@@ -84,7 +84,7 @@ func (s *Store) checkpointIfFull() error {
 // checkpointUntilNotFull is like checkpointIfFull, but waits for disk space.
 func (s *Store) checkpointUntilNotFull() error {
 	for {
-		if err := s.checkpointIfFull(); !diskspace.IsExhausted(err) {
+		if err := s.checkpointIfFull(); !disk.LacksSpace(err) {
 			return err
 		}
 		if err := sleep(s.ctx, spaceRefreshInterval); err != nil {

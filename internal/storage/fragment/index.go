@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/blindfs/blindfs/internal/disk"
-	"github.com/blindfs/blindfs/internal/diskspace"
 	"github.com/blindfs/blindfs/internal/kv"
 )
 
@@ -31,7 +30,7 @@ func encodeIndexKey(table byte, key Key) []byte {
 
 func (s *Store) openIndex() (*pebble.DB, error) {
 	options := &pebble.Options{
-		FS:                 diskspace.NewRetryingFS(s.options.FS, s.waitForSpace),
+		FS:                 disk.NewSpaceRetryingFS(s.options.FS, s.waitForSpace),
 		Logger:             disk.PebbleLogger{Logger: s.options.Logger, Name: "fragment index"},
 		FormatMajorVersion: pebble.FormatColumnarBlocks,
 		DisableWAL:         true,

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/blindfs/blindfs/internal/diskspace"
+	"github.com/blindfs/blindfs/internal/disk"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/segmentlog"
 )
@@ -79,7 +79,7 @@ func (s *Store) putInReserveFile(r Range, operation Operation, sealedBlocks []by
 		if err := s.log.UseReserveFile(getRecordSize(blocks)); err != nil {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			if diskspace.IsExhausted(err) {
+			if disk.LacksSpace(err) {
 				return s.newNoSpaceError()
 			}
 			return cmp.Or(s.err, err)

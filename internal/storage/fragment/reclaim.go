@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/diskspace"
+	"github.com/blindfs/blindfs/internal/disk"
 	"github.com/blindfs/blindfs/internal/segmentlog"
 )
 
@@ -107,7 +107,7 @@ func (s *Store) runReclaimer(ctx context.Context) error {
 		timeout = s.reclaimer.interval - time.Since(start)
 		s.reclaimLock.release()
 		switch {
-		case diskspace.IsExhausted(err):
+		case disk.LacksSpace(err):
 			s.noteDiskFull()
 		case err != nil:
 			return err
@@ -138,7 +138,7 @@ func (s *Store) runReclaimRound(ctx context.Context, isExhaustive bool) (isCompl
 	}
 	// Removal and erasure go on when the disk is too full to copy anything.
 	isComplete, compactionErr := s.compactSegments(ctx, policy)
-	if compactionErr != nil && !diskspace.IsExhausted(compactionErr) {
+	if compactionErr != nil && !disk.LacksSpace(compactionErr) {
 		return false, compactionErr
 	}
 	if err := s.removeGarbage(ctx); err != nil {
@@ -198,7 +198,7 @@ func (s *Store) removeGarbage(ctx context.Context) error {
 	}
 	// Freeing space must not need any, so removal goes on without the checkpoint.
 	checkpointErr := s.Checkpoint()
-	if checkpointErr != nil && !diskspace.IsExhausted(checkpointErr) {
+	if checkpointErr != nil && !disk.LacksSpace(checkpointErr) {
 		return checkpointErr
 	}
 	if err := cmp.Or(s.removeSegments(unused, checkpointErr != nil), checkpointErr); err != nil {

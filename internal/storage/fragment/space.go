@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/blindfs/blindfs/internal/diskspace"
+	"github.com/blindfs/blindfs/internal/disk"
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/segmentlog"
 )
@@ -96,7 +96,7 @@ func (s *Store) newNoSpaceError() error {
 // handleLogError returns the error for a put whose record has failed with err.
 func (s *Store) handleLogError(err error) error {
 	switch {
-	case diskspace.IsExhausted(err):
+	case disk.LacksSpace(err):
 		s.noteDiskFull()
 		return errcode.New(errcode.NoSpace, "%v", err)
 	case errors.Is(err, errcode.Closed):
@@ -180,7 +180,7 @@ func (s *Store) runSpaceMonitor(ctx context.Context) error {
 		}
 		if !time.Now().Before(nextCheck) {
 			nextCheck = time.Now().Add(spaceRefreshInterval)
-			if err := s.manageSpace(); diskspace.IsExhausted(err) {
+			if err := s.manageSpace(); disk.LacksSpace(err) {
 				s.noteDiskFull()
 			} else if err != nil {
 				return err
@@ -195,7 +195,7 @@ func (s *Store) runSpaceMonitor(ctx context.Context) error {
 // manageSpace keeps the reserve files and the ballast while there is space, and frees space when there is little.
 func (s *Store) manageSpace() error {
 	space, logErr := s.getSpace(), s.log.Err()
-	if logErr != nil && !diskspace.IsExhausted(logErr) {
+	if logErr != nil && !disk.LacksSpace(logErr) {
 		return logErr
 	}
 	if logErr == nil && space.canAllocate(0, false) {
