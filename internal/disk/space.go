@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,7 +17,13 @@ func LacksSpace(err error) bool {
 // repeats the operation if that returns true. Pebble repeats a failed flush without a delay, and Raft cannot
 // skip a record. A sync is never repeated, because a failed one may have dropped the data.
 func NewSpaceRetryingFS(fs vfs.FS, waitForSpace func() bool) vfs.FS {
-	return &spaceRetryingFS{fs, waitForSpace} // Pebble compares file systems, and a function is not comparable.
+	return &spaceRetryingFS{fs, waitForSpace, ""} // Pebble compares file systems, and a function is not comparable.
+}
+
+// NewManifestRetryingFS returns a file system that repeats a write to Pebble's manifest, or to the marker
+// that names it, for as long as it lacks space. Pebble cannot continue after such a write has failed.
+func NewManifestRetryingFS(fs vfs.FS, waitForSpace func()) vfs.FS {
+	return &spaceRetryingFS{fs, func() bool { waitForSpace(); return true }, "MANIFEST"}
 }
 
 // retrier waits for space, and reports whether to repeat the operation.
@@ -30,29 +37,41 @@ func (r retrier) runOperation(operation func() error) error {
 	}
 }
 
-func (r retrier) openFile(open func() (vfs.File, error)) (file vfs.File, err error) {
-	if err := r.runOperation(func() error { file, err = open(); return err }); err != nil {
-		return nil, err
-	}
-	return spaceRetryingFile{file, r}, nil
-}
-
 type spaceRetryingFS struct {
 	vfs.FS
 	retrier
+	// nameSubstring selects the files whose operations are repeated.
+	nameSubstring string
+}
+
+func (f spaceRetryingFS) isSelected(name string) bool {
+	return strings.Contains(f.PathBase(name), f.nameSubstring)
+}
+
+func (f spaceRetryingFS) openFile(name string, open func() (vfs.File, error)) (file vfs.File, err error) {
+	if !f.isSelected(name) {
+		return open()
+	}
+	if err := f.runOperation(func() error { file, err = open(); return err }); err != nil {
+		return nil, err
+	}
+	return spaceRetryingFile{file, f.retrier}, nil
 }
 
 func (f spaceRetryingFS) Unwrap() vfs.FS { return f.FS }
 
 func (f spaceRetryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.openFile(func() (vfs.File, error) { return f.FS.Create(name, category) })
+	return f.openFile(name, func() (vfs.File, error) { return f.FS.Create(name, category) })
 }
 
 func (f spaceRetryingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return f.openFile(func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, options...) })
+	return f.openFile(name, func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, options...) })
 }
 
 func (f spaceRetryingFS) Rename(oldName, newName string) error {
+	if !f.isSelected(newName) {
+		return f.FS.Rename(oldName, newName)
+	}
 	return f.runOperation(func() error { return f.FS.Rename(oldName, newName) })
 }
 

@@ -59,6 +59,32 @@ func TestCrashAfterRemovalWithoutCheckpointKeepsMovedBlocks(t *testing.T) {
 	}
 }
 
+// Pebble panics if a write to its manifest fails, so the write must outlast Close.
+func TestCloseWhileManifestWriteLacksSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFull atomic.Bool
+		disk := vfs.NewCrashableMem()
+		s := openStore(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if isFull.Load() && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "MANIFEST") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		stored := newRange(1, 0, 8)
+		mustPut(t, s, stored)
+		isFull.Store(true)
+		require.ErrorIs(t, s.Checkpoint(), syscall.ENOSPC)
+		time.Sleep(2 * spaceRefreshInterval) // The index monitor now waits for the manifest too.
+
+		require.ErrorIs(t, s.Close(), syscall.ENOSPC)
+		requireReadable(t, openStore(t, disk.CrashClone(vfs.CrashCloneCfg{})), stored)
+
+		isFull.Store(false)
+		time.Sleep(time.Second)
+		requireReadable(t, openStore(t, disk), stored) // The shutdown has released the directory's lock.
+	})
+}
+
 func TestStoreWaitsForFileDescriptors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var isExhausted atomic.Bool

@@ -30,7 +30,7 @@ func encodeIndexKey(table byte, key Key) []byte {
 
 func (s *Store) openIndex() (*pebble.DB, error) {
 	options := &pebble.Options{
-		FS:                 disk.NewSpaceRetryingFS(s.options.FS, s.waitForSpace),
+		FS:                 disk.NewManifestRetryingFS(disk.NewSpaceRetryingFS(s.options.FS, s.waitForSpace), s.waitForManifestSpace),
 		Logger:             disk.PebbleLogger{Logger: s.options.Logger, Name: "fragment index"},
 		FormatMajorVersion: pebble.FormatColumnarBlocks,
 		DisableWAL:         true,

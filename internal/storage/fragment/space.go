@@ -119,6 +119,12 @@ func (s *Store) waitForSpace() bool {
 	return s.releaseBallast() == nil && sleep(s.ctx, indexRetryDelay) == nil
 }
 
+// waitForManifestSpace delays a write to the index's manifest after waitForSpace has returned false.
+func (s *Store) waitForManifestSpace() {
+	s.manifestBlocked.notify()
+	time.Sleep(indexRetryDelay)
+}
+
 // chooseSizes derives the segment size and the reserve from the capacity.
 func (s *Store) chooseSizes() error {
 	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)

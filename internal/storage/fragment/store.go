@@ -27,6 +27,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -42,6 +43,8 @@ const (
 	defaultMaxGarbageAge = 7 * 24 * time.Hour
 	defaultScrubInterval = 14 * 24 * time.Hour
 	maxSpareBytes        = 1 << 30
+	// maxCloseRetries is the number of failed manifest writes after which Close stops waiting.
+	maxCloseRetries = 10
 )
 
 // Options configures a Store. Only FS and Directory are required.
@@ -83,7 +86,7 @@ type Store struct {
 
 	checkpointLock, reclaimLock                                  semaphore
 	checkpointNeeded, reclaimNeeded, refreshNeeded, filterNeeded signal
-	indexCompactionNeeded, indexBlocked                          signal
+	indexCompactionNeeded, indexBlocked, manifestBlocked         signal
 	// reserveLock serializes the puts that go to the log's reserve files.
 	reserveLock semaphore
 	// isFlushed and pendingFlush are guarded by checkpointLock.
@@ -131,6 +134,7 @@ func Open(options Options) (*Store, error) {
 		filterNeeded:          make(signal, 1),
 		indexCompactionNeeded: make(signal, 1),
 		indexBlocked:          make(signal, 1),
+		manifestBlocked:       make(signal, 1),
 		reserveLock:           make(semaphore, 1),
 		hashSeed:              maphash.MakeSeed(),
 		isFlushed:             true,
@@ -149,7 +153,7 @@ func Open(options Options) (*Store, error) {
 		}
 		return nil, fmt.Errorf("open fragment store %s: %w", options.Directory, err)
 	}
-	s.closeOnce = sync.OnceValue(s.shutDown)
+	s.closeOnce = sync.OnceValue(s.close)
 	s.startTask(s.runCheckpointer)
 	s.startTask(s.runSpaceMonitor)
 	s.startTask(s.runReclaimer)
@@ -198,43 +202,34 @@ func (s *Store) stop(err error) bool {
 }
 
 // Close completes the pending puts, writes a checkpoint and stops every goroutine.
+//
+// A write to the index's manifest cannot be canceled. If one lacks space, Close fails with ENOSPC and the
+// shutdown continues in the background. Ending the process then is as safe as a crash.
 func (s *Store) Close() error { return s.closeOnce() }
+
+func (s *Store) close() error {
+	result := make(chan error, 1)
+	go func() { result <- s.shutDown() }()
+	for range maxCloseRetries {
+		select {
+		case err := <-result:
+			return err
+		case <-s.manifestBlocked:
+		}
+	}
+	s.markClosed()
+	return fmt.Errorf("close fragment store %s: write the index's manifest: %w", s.options.Directory, syscall.ENOSPC)
+}
+
+func (s *Store) markClosed() {
+	s.stop(errcode.New(errcode.Closed, "fragment store %s", s.options.Directory))
+}
 
 func (s *Store) shutDown() error {
 	s.cancel()
 	s.tasks.Wait()
 	err := errors.Join(s.log.Close(), s.Checkpoint())
-	s.stop(errcode.New(errcode.Closed, "fragment store %s", s.options.Directory))
+	s.markClosed()
 	s.indexUses.Wait()
 	return errors.Join(err, s.index.Close())
-}
-
-// semaphore is a mutex that may be held during I/O, which a sync.Mutex in a synctest bubble may not.
-type semaphore chan struct{}
-
-func (s semaphore) acquire() { s <- struct{}{} }
-func (s semaphore) release() { <-s }
-
-// signal wakes a background task.
-type signal chan struct{}
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// wait returns after a notification, the timeout or the end of ctx. A nil signal only sleeps.
-func (s signal) wait(ctx context.Context, timeout time.Duration) error {
-	select {
-	case <-s:
-	case <-time.After(timeout):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	return signal(nil).wait(ctx, duration)
 }
