@@ -24,6 +24,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/chain"
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/wire"
 )
@@ -80,16 +81,9 @@ func NewGate(server *rpc.Server, source Source, logger *slog.Logger) *Gate {
 
 // Run renews the lease until ctx ends.
 func (g *Gate) Run(ctx context.Context) {
-	ticker := time.NewTicker(refreshInterval)
-	defer ticker.Stop()
-	for {
+	for range periodic.ImmediateTicks(ctx, refreshInterval) {
 		if _, err := g.readFacts(ctx, &wire.ReadAccessRequest{}); err != nil {
 			g.logger.Debug("access log refresh failed", "error", err)
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/meta/content"
 	"github.com/blindfs/blindfs/internal/meta/namespace"
 	"github.com/blindfs/blindfs/internal/meta/session"
+	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/wire"
 )
@@ -30,18 +31,13 @@ type stepFunc func(ctx context.Context) (more bool, err error)
 
 // runSteps repeats step until ctx ends. A failed step is retried after the poll interval.
 func (s *Server) runSteps(ctx context.Context, group uint32, name string, step stepFunc) {
-	ticker := time.NewTicker(s.config.PollInterval)
-	defer ticker.Stop()
-	for ctx.Err() == nil {
-		more, err := step(ctx)
+	for range periodic.ImmediateTicks(ctx, s.config.PollInterval) {
+		var err error
+		for more := true; more && err == nil && ctx.Err() == nil; {
+			more, err = step(ctx)
+		}
 		if err != nil && ctx.Err() == nil && !errors.Is(err, errcode.NotLeader) {
 			s.config.Logger.Warn("background step failed", "group", group, "task", name, "error", err)
-		}
-		if err != nil || !more {
-			select {
-			case <-ticker.C:
-			case <-ctx.Done():
-			}
 		}
 	}
 }

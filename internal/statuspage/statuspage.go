@@ -16,6 +16,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/wire"
 )
@@ -55,14 +56,8 @@ func New(pool *rpc.Pool, meta *metaclient.Client) *Page { return &Page{pool: poo
 
 // Run samples the cluster until ctx ends.
 func (p *Page) Run(ctx context.Context) {
-	ticker := time.NewTicker(sampleInterval)
-	defer ticker.Stop()
-	for ctx.Err() == nil {
+	for range periodic.ImmediateTicks(ctx, sampleInterval) {
 		p.sampleCluster(ctx)
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-		}
 	}
 }
 

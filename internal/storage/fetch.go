@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/placement"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/storage/fragment"
@@ -101,7 +102,7 @@ func selectFetchError(first, second error) error {
 // fetchRange copies r from a peer. It returns DataMissing only if every peer lacks one of its blocks.
 func (s *Server) fetchRange(ctx context.Context, r fragment.Range) error {
 	if s.activePuts.Load() > busyPutCount {
-		if err := sleep(ctx, busyDelay); err != nil {
+		if err := periodic.Sleep(ctx, busyDelay); err != nil {
 			return err
 		}
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/blindfs/blindfs/internal/meta"
 	"github.com/blindfs/blindfs/internal/meta/cluster"
 	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/replica"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/simnet"
@@ -89,7 +90,7 @@ func runCluster(t *testing.T, serverCount int, configure func(*testCluster), tes
 		defer renewals.Wait()
 		defer cancel()
 		renewals.Go(func() {
-			for sleep(ctx, 3*time.Second) == nil {
+			for periodic.Sleep(ctx, 3*time.Second) == nil {
 				_, _ = metaclient.Call(ctx, c.meta, format.ClusterGroup, wire.RenewSession, &wire.SessionRequest{Id: c.session})
 			}
 		})

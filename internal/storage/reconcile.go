@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/storage/fragment"
 	"github.com/blindfs/blindfs/internal/wire"
 )
@@ -110,7 +111,7 @@ func (s *Server) listFencedPage(ctx context.Context, request *wire.ListGroupRequ
 		if err != nil || response.GroupEpoch >= fenceEpoch {
 			return response, err
 		}
-		if sleep(ctx, s.config.PollInterval/4) != nil {
+		if periodic.Sleep(ctx, s.config.PollInterval/4) != nil {
 			return nil, errcode.New(errcode.Unavailable, "shard %d enforces epoch %d for group %d, expected %d", request.Shard, response.GroupEpoch, request.Group, fenceEpoch)
 		}
 	}

@@ -34,6 +34,7 @@ import (
 	"github.com/blindfs/blindfs/internal/access"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/storage/fragment"
 	"github.com/blindfs/blindfs/internal/wire"
@@ -159,18 +160,13 @@ func (s *Server) startConvergence() {
 // startTask runs task now and then at every interval. It logs the first of consecutive failures.
 func (s *Server) startTask(name string, interval time.Duration, task func(context.Context) error) {
 	s.tasks.Go(func() {
-		ticker := time.NewTicker(interval)
-		defer ticker.Stop()
-		for wasFailing := false; s.ctx.Err() == nil; {
+		wasFailing := false
+		for range periodic.ImmediateTicks(s.ctx, interval) {
 			err := task(s.ctx)
 			if err != nil && !wasFailing && s.ctx.Err() == nil {
 				s.config.Logger.Warn("background task failed and will be retried", "task", name, "error", err)
 			}
 			wasFailing = err != nil
-			select {
-			case <-s.ctx.Done():
-			case <-ticker.C:
-			}
 		}
 	})
 }
@@ -222,13 +218,4 @@ func callMeta[Request, Response any](ctx context.Context, s *Server, group uint3
 	ctx, cancel := context.WithTimeout(ctx, s.config.CallTimeout)
 	defer cancel()
 	return metaclient.Call(ctx, s.meta, group, method, request)
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/storage/fragment"
 	"github.com/blindfs/blindfs/internal/wire"
@@ -106,7 +107,7 @@ func (s *Server) measureBacklog(ctx context.Context) (missingCounts map[uint32]u
 func (s *Server) countMissing(ctx context.Context) (map[uint32]uint64, error) {
 	queued := s.missing.peek(time.Now().Add(s.config.FetchDelay), s.config.MaxMissingRanges)
 	if len(queued) > 0 {
-		if err := sleep(ctx, thirdCopyDelay); err != nil {
+		if err := periodic.Sleep(ctx, thirdCopyDelay); err != nil {
 			return nil, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/kv"
+	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -47,19 +48,12 @@ func (s *service) runLeader(ctx context.Context) {
 	s.leader.Store(current)
 	defer s.leader.CompareAndSwap(current, nil)
 
-	ticker := time.NewTicker(s.config.TickInterval)
-	defer ticker.Stop()
-	for previous := time.Now(); ; {
-		now := time.Now()
+	previous := time.Now()
+	for now := range periodic.ImmediateTicks(ctx, s.config.TickInterval) {
 		if err := s.runTick(ctx, current, min(now.Sub(previous), 2*s.config.TickInterval)); err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("cluster leader tick failed", "error", err)
 		}
 		previous = now
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
 	}
 }
 

@@ -3,11 +3,11 @@ package namespace
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/blindfs/blindfs/internal/kv"
 	"github.com/blindfs/blindfs/internal/meta/content"
 	"github.com/blindfs/blindfs/internal/meta/session"
+	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -29,12 +29,7 @@ type cleaner struct {
 
 func (s *service) runCleaner(ctx context.Context, shard uint32) {
 	c := &cleaner{service: s, shard: shard}
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(s.GracePeriod / passesPerGracePeriod):
-		}
+	for periodic.Sleep(ctx, s.GracePeriod/passesPerGracePeriod) == nil {
 		err := errors.Join(c.releaseExpiredHolds(ctx), c.reclaimOrphans(ctx), c.trimTombstones(ctx))
 		if err != nil && ctx.Err() == nil {
 			s.Logger.Debug("namespace cleanup failed", "shard", shard, "error", err)

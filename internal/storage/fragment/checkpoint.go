@@ -10,6 +10,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/disk"
 	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/periodic"
 )
 
 // Checkpoint makes every earlier change durable. The store calls it every few seconds. It fails with
@@ -87,7 +88,7 @@ func (s *Store) checkpointUntilNotFull() error {
 		if err := s.checkpointIfFull(); !disk.LacksSpace(err) {
 			return err
 		}
-		if err := sleep(s.ctx, spaceRefreshInterval); err != nil {
+		if err := periodic.Sleep(s.ctx, spaceRefreshInterval); err != nil {
 			return err
 		}
 	}

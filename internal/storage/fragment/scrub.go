@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/periodic"
 )
 
 const (
@@ -27,7 +28,7 @@ func (s *Store) Scrub(ctx context.Context) error {
 
 func (s *Store) runScrubber(ctx context.Context) error {
 	for {
-		if err := sleep(ctx, min(s.options.ScrubInterval/4, maxScrubDelay)); err != nil {
+		if err := periodic.Sleep(ctx, min(s.options.ScrubInterval/4, maxScrubDelay)); err != nil {
 			return err
 		}
 		if err := s.runScrubPass(ctx); err != nil {
@@ -53,7 +54,7 @@ func (s *Store) runScrubPass(ctx context.Context) error {
 			return ctx.Err()
 		}
 		rate := max(minScrubRate, 2*float64(s.GetStats().LiveBytes)/s.options.ScrubInterval.Seconds())
-		if err := sleep(ctx, time.Duration(float64(stepBytes)/rate*float64(time.Second))-time.Since(stepStart)); err != nil {
+		if err := periodic.Sleep(ctx, time.Duration(float64(stepBytes)/rate*float64(time.Second))-time.Since(stepStart)); err != nil {
 			return err
 		}
 		stepBytes, stepStart = 0, time.Now()

@@ -21,7 +21,7 @@ func (s signal) notify() {
 	}
 }
 
-// wait returns after a notification, the timeout or the end of ctx. A nil signal only sleeps.
+// wait returns after a notification, the timeout or the end of ctx.
 func (s signal) wait(ctx context.Context, timeout time.Duration) error {
 	select {
 	case <-s:
@@ -29,8 +29,4 @@ func (s signal) wait(ctx context.Context, timeout time.Duration) error {
 	case <-ctx.Done():
 	}
 	return ctx.Err()
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	return signal(nil).wait(ctx, duration)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/disk"
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/segmentlog"
 )
 
@@ -116,7 +117,7 @@ func (s *Store) noteDiskFull() {
 func (s *Store) waitForSpace() bool {
 	s.noteDiskFull()
 	s.indexBlocked.notify()
-	return s.releaseBallast() == nil && sleep(s.ctx, indexRetryDelay) == nil
+	return s.releaseBallast() == nil && periodic.Sleep(s.ctx, indexRetryDelay) == nil
 }
 
 // waitForManifestSpace delays a write to the index's manifest after waitForSpace has returned false.
@@ -163,7 +164,7 @@ func (s *Store) refreshSpace() error {
 // that waits for space on a full disk.
 func (s *Store) runIndexMonitor(ctx context.Context) error {
 	for {
-		if err := cmp.Or(sleep(ctx, spaceRefreshInterval), s.measureIndex()); err != nil {
+		if err := cmp.Or(periodic.Sleep(ctx, spaceRefreshInterval), s.measureIndex()); err != nil {
 			return err
 		}
 	}
