@@ -7,8 +7,6 @@ import (
 	"github.com/blindfs/blindfs/internal/kv"
 	"github.com/blindfs/blindfs/internal/meta/cluster"
 	"github.com/blindfs/blindfs/internal/meta/content"
-	"github.com/blindfs/blindfs/internal/meta/namespace"
-	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -45,64 +43,4 @@ func (l *shardLeader) followAccess(ctx context.Context) (bool, error) {
 		change.Principals = nil
 	}
 	return true, l.proposeStep(ctx, kindFollowAccess, &wire.FollowAccessCommand{Changes: changes})
-}
-
-// purgeVolumes deletes the files and the tree of the next deleted volume, once its fence keeps new
-// ones from appearing. A new leader starts that volume again.
-func (l *shardLeader) purgeVolumes(ctx context.Context) (bool, error) {
-	changes, err := l.listAccessChanges(content.PurgeCursor)
-	if err != nil || len(changes) == 0 {
-		return false, err
-	}
-	var command *wire.PurgeVolumeCommand
-	for _, change := range changes {
-		if command = (&wire.PurgeVolumeCommand{Version: change.Version}); change.Deleted {
-			command.Volume = change.Volume
-			break
-		}
-	}
-	if fenced, err := readLocal(l.group, content.FenceCursor.Get); err != nil || fenced < command.Version {
-		return false, err
-	}
-	if err := l.deleteVolumeFiles(ctx, format.VolumeID(command.Volume)); err != nil {
-		return false, err
-	}
-	for {
-		if command, err = proposeCommand[wire.PurgeVolumeCommand](ctx, l.shard, kindPurgeVolume, command); err != nil || command == nil {
-			return true, err
-		}
-	}
-}
-
-func (l *shardLeader) deleteVolumeFiles(ctx context.Context, volume format.VolumeID) error {
-	for after := (content.FileKey{Volume: volume}); ; {
-		keys, err := readLocal(l.group, func(reader kv.Reader) []content.FileKey { return content.ListFiles(reader, after, maxStepFiles) })
-		if err != nil || len(keys) == 0 {
-			return err
-		}
-		command := new(wire.DeleteFilesCommand)
-		for _, after = range keys {
-			command.FileKeys = append(command.FileKeys, after.Encode())
-		}
-		if err := l.proposeStep(ctx, kindDeleteFiles, command); err != nil {
-			return err
-		}
-	}
-}
-
-// applyPurgeVolume returns the command of the next step, or nil after the last.
-func applyPurgeVolume(tx kv.Writer, command *wire.PurgeVolumeCommand) *wire.PurgeVolumeCommand {
-	if cursor := namespace.PurgeVolume(tx, command.Volume, command.Cursor); cursor != nil {
-		return &wire.PurgeVolumeCommand{Version: command.Version, Volume: command.Volume, Cursor: cursor}
-	}
-	content.PurgeCursor.Advance(tx, command.Version)
-	return nil
-}
-
-func (s *Server) expectMemberNames() {
-	names := map[string]string{}
-	for _, member := range s.node.GetMembers() {
-		names[member.Address] = member.Name
-	}
-	s.pool.ExpectServerNames(rpc.RoleMeta, 1, names)
 }

@@ -5,6 +5,9 @@ import (
 	"errors"
 
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/kv"
+	"github.com/blindfs/blindfs/internal/meta/cluster"
 	"github.com/blindfs/blindfs/internal/meta/content"
 	"github.com/blindfs/blindfs/internal/meta/relay"
 	"github.com/blindfs/blindfs/internal/rpc"
@@ -39,6 +42,7 @@ func (s *Server) handleCommit(_ rpc.Peer, request *wire.CommitRequest, reply fun
 	})
 }
 
+// admitCommit redirects a commit that would overtake the file's queue, and passes any other on.
 func (s *Server) admitCommit(target *shard, key content.FileKey, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
 	release, admitted := target.queues.Admit(key, request)
 	if !admitted {
@@ -56,6 +60,25 @@ func (s *Server) admitCommit(target *shard, key content.FileKey, request *wire.C
 	}
 }
 
+// relayCommit proposes a commit once the blocks that it carries are durable.
+func (s *Server) relayCommit(target *shard, request *wire.CommitRequest, finish func(*wire.CommitResponse, error)) {
+	isDeclined := !s.relay.Charge(request.Relay, len(request.Combined) > 0)
+	if err := s.relay.Store(request); errors.Is(err, errcode.Unavailable) {
+		finish(&wire.CommitResponse{Status: wire.CommitResponse_NOT_RELAYED, RelayDeclined: true}, nil)
+		return
+	} else if err != nil {
+		finish(nil, err)
+		return
+	}
+	target.proposeCommit(request, func(response *wire.CommitResponse, err error) {
+		if response != nil {
+			response.RelayDeclined = isDeclined
+		}
+		finish(response, err)
+	})
+}
+
+// proposeCommit calls finish once a quorum has logged the commit and shardMachine.Apply has checked it.
 func (s *shard) proposeCommit(request *wire.CommitRequest, finish func(*wire.CommitResponse, error)) {
 	command, err := s.encodeCommit(request)
 	if err != nil {
@@ -65,35 +88,31 @@ func (s *shard) proposeCommit(request *wire.CommitRequest, finish func(*wire.Com
 	s.group.ProposeAsync(command, func(result any, err error) { finish(convertResult[wire.CommitResponse](result, err)) })
 }
 
-func (s *Server) handleSubmit(ctx context.Context, _ rpc.Peer, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
-	target, err := s.parseFileShard(request.Volume, request.File)
+// encodeCommit returns the command of a commit. If the commit can grow a file of a volume with a
+// quota, the command carries this shard's part of it: what the local replicas of the other shards
+// leave. Every replica then decides alike, and exactly as far as this shard's files are concerned.
+func (s *shard) encodeCommit(request *wire.CommitRequest) ([]byte, error) {
+	if request.Edge == nil {
+		return encodeCommand(kindCommit, request)
+	}
+	limit, err := readLocal(s.node.Group(format.ClusterGroup), func(reader kv.Reader) uint64 { return cluster.GetQuota(reader, request.Volume) })
 	if err != nil {
 		return nil, err
 	}
-	if err := target.group.AwaitLeader(ctx); err != nil {
-		return nil, err
+	if limit == 0 {
+		return encodeCommand(kindCommit, request)
 	}
-	response, err := target.queues.Submit(ctx, request)
-	if errors.Is(err, errcode.FileDeleted) {
-		// Queues read the local state, which on a new or deposed leader can predate the file.
-		_, err = serveRead(ctx, target, &wire.LookupRequest{Volume: request.Volume, File: request.File}, target.Lookup)
-		return &wire.SubmitResponse{}, err
+	for index := uint32(1); index <= s.ShardCount; index++ {
+		if index == s.Index {
+			continue
+		}
+		used, err := readLocal(s.node.Group(index), func(reader kv.Reader) uint64 {
+			return content.GetUsedBlocks(reader, format.VolumeID(request.Volume))
+		})
+		if err != nil {
+			return nil, err
+		}
+		limit -= min(limit, used)
 	}
-	if grant := response.GetGrant(); grant != nil {
-		lookup := &wire.LookupRequest{Volume: request.Volume, File: request.File, Relay: request.Relay}
-		current := s.addBlocks(ctx, lookup, grant.Current, true, len(grant.Batch) > 0)
-		return &wire.SubmitResponse{Grant: &wire.Grant{Lease: grant.Lease, Batch: grant.Batch, Current: current}}, nil
-	}
-	return response, err
-}
-
-func (s *Server) updateLease(_ context.Context, _ rpc.Peer, request *wire.LeaseRequest) (*wire.Empty, error) {
-	target, err := s.parseFileShard(request.Volume, request.File)
-	if err != nil {
-		return nil, err
-	}
-	if err := target.group.CheckLeader(); err != nil {
-		return nil, err
-	}
-	return &wire.Empty{}, target.queues.UpdateLease(request)
+	return encodeCommand(kindLimitedCommit, &wire.LimitedCommitCommand{Commit: request, ShardLimitBlocks: limit})
 }

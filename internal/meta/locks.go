@@ -15,7 +15,7 @@ import (
 // maxLockWait bounds how long a server holds a ReadLocks request. Clients do not send cancellations.
 const maxLockWait = 2 * time.Second
 
-func (s *Server) updateLocks(_ rpc.Peer, request *wire.UpdateLocksRequest, reply func(*wire.UpdateLocksResponse, error)) {
+func (s *Server) handleUpdateLocks(_ rpc.Peer, request *wire.UpdateLocksRequest, reply func(*wire.UpdateLocksResponse, error)) {
 	key, err := lock.Validate(request)
 	if err != nil {
 		reply(nil, err)
@@ -36,7 +36,7 @@ func (s *Server) updateLocks(_ rpc.Peer, request *wire.UpdateLocksRequest, reply
 	})
 }
 
-func (s *Server) readLocks(ctx context.Context, _ rpc.Peer, request *wire.ReadLocksRequest) (table *wire.LockTable, err error) {
+func (s *Server) handleReadLocks(ctx context.Context, _ rpc.Peer, request *wire.ReadLocksRequest) (table *wire.LockTable, err error) {
 	key, err := content.NewFileKey(request.Volume, request.File)
 	if err != nil {
 		return nil, err

@@ -23,6 +23,6 @@ func (s *Server) GetClusterStatus(ctx context.Context) (*wire.ClusterStatus, err
 	return wire.GetStatus.Call(ctx, s.pool, s.address, &wire.Empty{})
 }
 
-func (s *Server) getRequestStats(context.Context, rpc.Peer, *wire.Empty) (*wire.RequestStats, error) {
+func (s *Server) handleGetStats(context.Context, rpc.Peer, *wire.Empty) (*wire.RequestStats, error) {
 	return wire.NewRequestStats(s.rpcServer), nil
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
-func (s *Server) restoreWindow(ctx context.Context, _ rpc.Peer, request *wire.RestoreWindowRequest) (*wire.Empty, error) {
+func (s *Server) handleRestoreWindow(ctx context.Context, _ rpc.Peer, request *wire.RestoreWindowRequest) (*wire.Empty, error) {
 	key, err := content.ValidateRestore(request)
 	if err != nil {
 		return nil, err
@@ -20,7 +20,7 @@ func (s *Server) restoreWindow(ctx context.Context, _ rpc.Peer, request *wire.Re
 	return s.proposeRestore(ctx, request.Id, s.getFileShard(key.File), kindRestoreWindow, request)
 }
 
-func (s *Server) restoreEntries(ctx context.Context, _ rpc.Peer, request *wire.RestoreEntriesRequest) (*wire.Empty, error) {
+func (s *Server) handleRestoreEntries(ctx context.Context, _ rpc.Peer, request *wire.RestoreEntriesRequest) (*wire.Empty, error) {
 	if err := namespace.ValidateRestore(request); err != nil {
 		return nil, err
 	}

@@ -8,6 +8,9 @@
 // Groups never call each other. A shard's leader reads the other groups in this server's own
 // replicas, which can lag, and proposes only what follows from facts that stay true: a session has
 // expired, a placement epoch was reached, a tombstone exists.
+//
+// handlers.go lists the requests, and leader.go the background tasks. A write passes through commit.go
+// from top to bottom, and is then applied by machine.go.
 package meta
 
 import (
@@ -26,6 +29,7 @@ import (
 	"github.com/blindfs/blindfs/internal/meta/content"
 	"github.com/blindfs/blindfs/internal/meta/namespace"
 	"github.com/blindfs/blindfs/internal/meta/relay"
+	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/wire"
 )
@@ -164,12 +168,6 @@ func (s *Server) registerServices() {
 		GracePeriod: config.UnlinkGracePeriod,
 	})
 	s.registerHandlers()
-	wire.RestoreWindow.Handle(s.rpcServer, s.restoreWindow)
-	wire.RestoreEntries.Handle(s.rpcServer, s.restoreEntries)
-	wire.GetQuota.Handle(s.rpcServer, s.getQuota)
-	wire.SyncMetaCredentials.Handle(s.rpcServer, config.Credentials.HandleSync)
-	wire.RenewMemberCertificate.Handle(s.rpcServer, config.Credentials.HandleMemberRenewal)
-	wire.GetMetaStats.Handle(s.rpcServer, s.getRequestStats)
 	for _, replica := range s.shards {
 		replica.group.RunAsLeader(func(ctx context.Context) {
 			defer replica.queues.Reset()
@@ -179,6 +177,26 @@ func (s *Server) registerServices() {
 	s.node.Group(format.ClusterGroup).RunAsLeader(func(ctx context.Context) {
 		s.runSteps(ctx, format.ClusterGroup, "end cloned sessions", s.endClonedSessions)
 	})
+}
+
+// followPlacement keeps the relay's placement map as new as this server's replica of it, and the
+// pool's server names as new as the membership.
+func (s *Server) followPlacement(ctx context.Context) {
+	for range periodic.Ticks(ctx, s.config.PollInterval) {
+		s.expectMemberNames()
+		_ = s.node.Group(format.ClusterGroup).ReadLocal(func(reader kv.Reader) error {
+			s.relay.NotePlacementEpoch(cluster.GetPlacementEpoch(reader))
+			return nil
+		})
+	}
+}
+
+func (s *Server) expectMemberNames() {
+	names := map[string]string{}
+	for _, member := range s.node.GetMembers() {
+		names[member.Address] = member.Name
+	}
+	s.pool.ExpectServerNames(rpc.RoleMeta, 1, names)
 }
 
 // reportFailure keeps the first error that is not nil.

@@ -1,0 +1,43 @@
+package meta
+
+import (
+	"context"
+	"errors"
+
+	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/rpc"
+	"github.com/blindfs/blindfs/internal/wire"
+)
+
+func (s *Server) handleSubmit(ctx context.Context, _ rpc.Peer, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
+	target, err := s.parseFileShard(request.Volume, request.File)
+	if err != nil {
+		return nil, err
+	}
+	if err := target.group.AwaitLeader(ctx); err != nil {
+		return nil, err
+	}
+	response, err := target.queues.Submit(ctx, request)
+	if errors.Is(err, errcode.FileDeleted) {
+		// Queues read the local state, which on a new or deposed leader can predate the file.
+		_, err = serveRead(ctx, target, &wire.LookupRequest{Volume: request.Volume, File: request.File}, target.Lookup)
+		return &wire.SubmitResponse{}, err
+	}
+	if grant := response.GetGrant(); grant != nil {
+		lookup := &wire.LookupRequest{Volume: request.Volume, File: request.File, Relay: request.Relay}
+		current := s.addBlocks(ctx, lookup, grant.Current, true, len(grant.Batch) > 0)
+		return &wire.SubmitResponse{Grant: &wire.Grant{Lease: grant.Lease, Batch: grant.Batch, Current: current}}, nil
+	}
+	return response, err
+}
+
+func (s *Server) handleUpdateLease(_ context.Context, _ rpc.Peer, request *wire.LeaseRequest) (*wire.Empty, error) {
+	target, err := s.parseFileShard(request.Volume, request.File)
+	if err != nil {
+		return nil, err
+	}
+	if err := target.group.CheckLeader(); err != nil {
+		return nil, err
+	}
+	return &wire.Empty{}, target.queues.UpdateLease(request)
+}
