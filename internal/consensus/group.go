@@ -50,6 +50,8 @@ type Group struct {
 	candidateIncarnations []uint64
 	// contacts describes the last message from each member.
 	contacts []contact
+	// probes describes the last entries that were sent to each member.
+	probes []appendProbe
 
 	writeState
 	proposalState
@@ -75,6 +77,7 @@ func newGroup(n *Node, index uint32, stateMachine StateMachine) *Group {
 		chunks:                make(chan receivedChunk),
 		candidateIncarnations: make([]uint64, len(n.members)),
 		contacts:              make([]contact, len(n.members)),
+		probes:                make([]appendProbe, len(n.members)),
 	}
 	g.learnerIDs = make([]uint64, len(n.members))
 	g.isEmpty = !n.membership.isInitialized
@@ -213,6 +216,10 @@ func (g *Group) dispatchMessage(m *raftpb.Message) {
 		}
 	case raftpb.MsgSnap:
 		g.startSnapshot(m.GetTo())
+	case raftpb.MsgApp:
+		if g.admitAppend(m) {
+			g.send(encodeMessage(g.index, m))
+		}
 	default:
 		g.send(encodeMessage(g.index, m))
 	}

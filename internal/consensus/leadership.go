@@ -1,7 +1,10 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -11,8 +14,8 @@ import (
 )
 
 const (
-	// rebalanceTicks is how long a server must be a healthy follower before it takes over from a leader
-	// that the group prefers less. Each further rank waits rankDelayTicks longer.
+	// rebalanceTicks is how long a group's preferred leader must be a healthy follower before it takes
+	// over. Another server takes over from one of a worse rank after rankDelayTicks per rank.
 	rebalanceTicks = 60
 	rankDelayTicks = 20
 	// electionWaitTimeout is how long AwaitLeader waits for an election.
@@ -41,7 +44,9 @@ type electionState struct {
 	leaderTermStarted chan struct{}
 	// earlyCampaignTick, if not zero, is when to start campaigning without an election timeout.
 	earlyCampaignTick uint64
-	// healthyTickCount is the number of consecutive ticks as a caught-up follower with a working disk.
+	// isLagging is set while this replica is not caught up or its disk is stalled. Other groups read it.
+	isLagging atomic.Bool
+	// healthyTickCount is the number of consecutive ticks as a follower on a server where no replica lags.
 	healthyTickCount int
 }
 
@@ -178,19 +183,28 @@ func (g *Group) tickElection() {
 		g.transferToFastestFollower()
 	}
 	rank := g.getRank(g.node.self)
-	if isDiskStalled || !g.isCaughtUp() || rank >= g.getRank(g.leadership.Load().leader) {
+	isLagging := isDiskStalled || !g.isCaughtUp()
+	g.isLagging.Store(isLagging)
+	if isLagging || rank >= g.getRank(g.leadership.Load().leader) || g.node.hasLaggingGroup() {
 		g.healthyTickCount = 0
 		return
 	}
-	switch g.healthyTickCount++; g.healthyTickCount - rank*rankDelayTicks {
-	case rebalanceTicks - probeWriteTicks:
+	takeoverTicks := cmp.Or(rank*rankDelayTicks, rebalanceTicks)
+	switch g.healthyTickCount++; g.healthyTickCount {
+	case takeoverTicks - probeWriteTicks:
 		g.writeRecord(nil) // An idle group has no other write that could show a slow disk.
-	case rebalanceTicks:
+	case takeoverTicks:
 		g.healthyTickCount = 0
 		if g.getWriteAge() < probeWriteTicks {
 			g.raft.TransferLeader(g.node.self.id)
 		}
 	}
+}
+
+// hasLaggingGroup keeps a server that is still catching up from leading, because a shard's leader
+// also reads its replica of the cluster group, and competes with the other replicas for the disk.
+func (n *Node) hasLaggingGroup() bool {
+	return slices.ContainsFunc(n.groups, func(g *Group) bool { return g.isLagging.Load() })
 }
 
 // transferToFastestFollower hands the group to the voter that has synced the most, unless that is the leader.

@@ -1,0 +1,32 @@
+package consensus
+
+import "go.etcd.io/raft/v3/raftpb"
+
+const maxProbeIntervalTicks = 16
+
+// appendProbe is the last message with entries that a leader sent to one follower.
+type appendProbe struct {
+	to, term, previousIndex uint64
+	sendTick, intervalTicks uint64
+}
+
+// admitAppend reports whether to send an append message. Until a follower confirms its position, Raft
+// repeats up to maxAppendBytes of entries after every heartbeat response, and every batch of reads
+// causes one. Those copies would fill the connection, so that the confirmation is delayed further and
+// the other groups' messages are dropped (journal/overload.md).
+func (g *Group) admitAppend(m *raftpb.Message) bool {
+	to := g.findPeer(m.GetTo())
+	if to == nil || len(m.Entries) == 0 {
+		return true
+	}
+	last := &g.probes[to.id-1]
+	next := appendProbe{to: m.GetTo(), term: m.GetTerm(), previousIndex: m.GetIndex(), sendTick: g.tickCount, intervalTicks: 1}
+	if next.to == last.to && next.term == last.term && next.previousIndex == last.previousIndex {
+		if g.tickCount-last.sendTick < last.intervalTicks {
+			return false
+		}
+		next.intervalTicks = min(2*last.intervalTicks, maxProbeIntervalTicks)
+	}
+	*last = next
+	return true
+}
