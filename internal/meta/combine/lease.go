@@ -19,6 +19,8 @@ const (
 	// batch of one that was slower than slowLeaseDuration.
 	fastLeaseDuration = LeaseTimeout / 4
 	slowLeaseDuration = LeaseTimeout / 2
+	// congestedStepCount times the proposal's duration is left out of those durations.
+	congestedStepCount = 3
 )
 
 // lease is the right of one client to commit a batch without competition.
@@ -158,10 +160,13 @@ func (q *queue) recordCommit(committed *lease) {
 		return
 	}
 	q.batchDuration = committed.duration
-	switch {
-	case q.batchDuration < fastLeaseDuration:
+	proposalDuration := q.committedAt.Sub(committed.grantedAt) - committed.duration
+	// An overloaded leader delays the grant and the commit as much as the proposal, whatever their size.
+	// Smaller batches would only lower the throughput.
+	switch transferDuration := q.batchDuration - congestedStepCount*proposalDuration; {
+	case transferDuration < fastLeaseDuration:
 		q.batchByteLimit = max(q.batchByteLimit, min(2*committed.batchBytes, maxBatchBytes))
-	case q.batchDuration > slowLeaseDuration:
+	case transferDuration > slowLeaseDuration:
 		q.batchByteLimit = max(committed.batchBytes/2, minBatchBytes)
 	}
 }
