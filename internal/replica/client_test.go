@@ -395,3 +395,19 @@ func TestCongestedServersGetOneCopyOfEachPut(t *testing.T) {
 		require.Equal(t, initialCount+10, c.getCounts(countPuts)[0])
 	})
 }
+
+func TestDownServerGetsOnlyPutsThatNeedIt(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.moveGroup([]uint32{0, 1, 2}, nil)
+		c.withLock(func() { c.placement.Servers[1].Down = true })
+		_, err := c.putBlock(t, 0) // It learns of the new map.
+		require.NoError(t, err)
+		require.Equal(t, []int{1, 0, 1, 0, 0}, c.getCounts(countFragments))
+
+		c.net.Pause("s0")
+		start := time.Now()
+		_, err = c.putBlock(t, 1)
+		require.NoError(t, err)
+		require.Less(t, time.Since(start), 250*time.Millisecond)
+	})
+}

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -76,8 +77,11 @@ type putTarget struct {
 // run returns StalePlacement if the put must start again under a newer map, and Unavailable if ctx ends.
 func (p *quorumPut) run(ctx context.Context) error {
 	p.request.PlacementEpoch = p.location.epoch
+	deferredIndex := p.findOnlyDownServer()
 	for index := range p.targets {
-		p.send(ctx, index)
+		if index != deferredIndex {
+			p.send(ctx, index)
+		}
 	}
 	backoff := newBackoff()
 	timer := time.NewTimer(pollInterval)
@@ -117,6 +121,17 @@ func (p *quorumPut) run(ctx context.Context) error {
 		}
 		p.resend(ctx)
 	}
+}
+
+// findOnlyDownServer returns the index of the server that the map marks as down, or -1 unless there is
+// exactly one. It is asked only if the others are late, so that a server with a stalled disk can drain its queue.
+func (p *quorumPut) findOnlyDownServer() int {
+	isDown := func(server *wire.StorageServer) bool { return server.Down }
+	index := slices.IndexFunc(p.location.current, isDown)
+	if slices.ContainsFunc(p.location.current[index+1:], isDown) {
+		return -1
+	}
+	return index
 }
 
 func (p *quorumPut) send(ctx context.Context, index int) {
@@ -159,6 +174,8 @@ func (p *quorumPut) resend(ctx context.Context) {
 	for index, target := range targets {
 		switch {
 		case target.confirmed:
+		case target.sendTime.IsZero():
+			p.send(ctx, index)
 		case target.err == nil:
 			delay := max(target.resendDelay, initialResendDelay, p.client.GetSlowThreshold())
 			if p.client.getStatus(p.location.current[index].Address).AcknowledgedTime.Sub(target.sendTime) >= delay {
@@ -177,7 +194,7 @@ func (p *quorumPut) resend(ctx context.Context) {
 func (p *quorumPut) recordTimeout(targets [replicaCount]putTarget) {
 	workingCount, age := 0, time.Duration(0)
 	for index, target := range targets {
-		if status := p.client.getStatus(p.location.current[index].Address); target.err == nil && status.AcknowledgedTime.After(target.sendTime) {
+		if status := p.client.getStatus(p.location.current[index].Address); target.err == nil && !target.sendTime.IsZero() && status.AcknowledgedTime.After(target.sendTime) {
 			workingCount, age = workingCount+1, max(age, time.Since(target.sendTime))
 		} else if target.confirmed {
 			workingCount++
