@@ -1,4 +1,5 @@
-// Package atomicfile writes the small local files that hold keys and configuration.
+// Package atomicfile writes the small local files that hold keys and configuration. Except on Windows,
+// a crash leaves a file with its old or its new content.
 package atomicfile
 
 import (

@@ -35,35 +35,6 @@ func (w *refusedWrite) hasMovedTo(offset uint64, data []byte) bool {
 	return w != nil && w.offset < offset && *w == *newRefusedWrite(w.offset, data)
 }
 
-// applyWrite applies a write at its offset or at the end of the file, as its caller asked.
-func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteIn, data []byte) error {
-	opened := f.handles.get(in.Fh)
-	opened.endOpen()
-	write := client.NewWrite(data, int64(in.Offset))
-	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
-		return opened.file.Apply(ctx, write) // The writeback of a mapped page.
-	}
-	isAppend := in.Flags&syscall.O_APPEND != 0 // in.Flags follows fcntl(F_SETFL).
-	mayBeAtEnd, refused := file.kernelSize.mayEqual(in.Pid, in.Offset), opened.refusedWrite.Swap(nil)
-	// Tracing slows a buffered write, so write-back skips it if the offset fits the descriptor's flag.
-	if !f.options.WriteBack || isAppend != mayBeAtEnd {
-		switch flags, isKnown := readWriteFlags(in.Pid); {
-		case isKnown:
-			isAppend = flags&unix.RWF_APPEND != 0 || isAppend && flags&unix.RWF_NOAPPEND == 0
-		case isAppend && !mayBeAtEnd:
-			return errnoError(syscall.EOPNOTSUPP) // This is RWF_NOAPPEND, and the answer of Linux before 6.9.
-		case !isAppend && mayBeAtEnd && refused.hasMovedTo(in.Offset, data):
-			isAppend = true
-		case !isAppend && mayBeAtEnd:
-			return f.applyAmbiguousWrite(ctx, file, opened, in, data)
-		}
-	}
-	if isAppend {
-		write = client.NewAppend(data)
-	}
-	return opened.file.Apply(ctx, write)
-}
-
 // applyAmbiguousWrite applies a write at the kernel's size, which may or may not have RWF_APPEND, unless it
 // would replace data. It then corrects the kernel's size and fails with EINTR. A retry tells which it is:
 // only an append moves to the new size.

@@ -287,33 +287,3 @@ func (s *Store) selectVictims(policy reclaimPolicy) (victims []candidate) {
 	}
 	return victims
 }
-
-// runIndexCompactor is a task of its own, because a compaction waits for space on a full disk.
-func (s *Store) runIndexCompactor(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-s.indexCompactionNeeded:
-		}
-		if err := s.compactIndex(ctx); err != nil {
-			return err
-		}
-	}
-}
-
-// compactIndex rewrites an index that is large in relation to the data and consists mostly of deleted
-// entries. Pebble would otherwise keep them until new writes trigger a compaction.
-func (s *Store) compactIndex(ctx context.Context) error {
-	return s.useIndex(func() error {
-		stats, tableBytes := s.GetStats(), s.index.Metrics().Total().TablesSize
-		if tableBytes < max(stats.LiveBytes/16, 2*stats.FragmentCount*typicalIndexEntrySize, 64<<10) || tableBytes == s.compactedIndexBytes.Load() {
-			return nil
-		}
-		if err := s.index.Compact(ctx, []byte{0}, []byte{0xff}, false); err != nil {
-			return err
-		}
-		s.compactedIndexBytes.Store(s.index.Metrics().Total().TablesSize)
-		return nil
-	})
-}

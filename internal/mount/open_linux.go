@@ -12,12 +12,6 @@ import (
 	"github.com/blindfs/blindfs/internal/format"
 )
 
-const (
-	// copyChunkSize is the most that one copy_file_range(2) copies.
-	copyChunkSize       = 16 << 20
-	maxConcurrentCopies = 8
-)
-
 func (f *fileSystem) openFile(id format.FileID, hold *client.Handle, flags, threadID uint32) fuse.OpenOut {
 	file := f.volume.OpenFile(id, flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY)
 	return fuse.OpenOut{Fh: f.handles.add(&openHandle{openerID: threadID, endOpen: func() {}, hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
@@ -89,96 +83,6 @@ func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *
 			out.OpenOut = f.openFile(info.ID, hold, in.Flags, in.Pid)
 		}
 		return info, err
-	})
-}
-
-func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (result fuse.ReadResult, status fuse.Status) {
-	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
-		byteCount, err := f.handles.get(in.Fh).file.ReadAt(ctx, buffer[:in.Size], int64(in.Offset))
-		if err == nil {
-			err = f.volume.CheckLocks(ctx, file.id)
-		}
-		if err == nil && in.ReadFlags&fuse.READ_LOCKOWNER == 0 && byteCount < int(in.Size) {
-			// A short read into the page cache can lower the kernel's size.
-			file.kernelSize.recordReport(requestOrigin{}, in.Offset+uint64(byteCount))
-		}
-		// go-fuse replaces the status of any reply that has a result, so an error would read as EOF.
-		if err == nil {
-			result = fuse.ReadResultData(buffer[:byteCount])
-		}
-		return err
-	})
-	return result, status
-}
-
-func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	status := f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
-		var end uint64
-		defer func() { file.recordWrite(in.Pid, end) }()
-		if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
-			if err := f.clearSetID(ctx, file); err != nil {
-				return err
-			}
-		}
-		err := f.applyWrite(ctx, file, in, data)
-		if err == nil && in.Flags&syscall.O_DSYNC != 0 { // O_SYNC includes the bit of O_DSYNC.
-			err = f.handles.get(in.Fh).file.Sync(ctx)
-		}
-		if err == nil && in.WriteFlags&fuse.WRITE_CACHE == 0 {
-			end = in.Offset + uint64(len(data))
-		}
-		return err
-	})
-	return uint32(len(data)), status
-}
-
-// CopyFileRange copies through this client. The kernel's fallback would commit every 64 KiB.
-func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileRangeIn) (copiedBytes uint32, status fuse.Status) {
-	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, source *node) error {
-		var end uint64
-		destination := f.nodes.get(in.NodeIdOut)
-		defer func() { destination.recordWrite(in.Pid, end) }()
-		if err := f.copySlots.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer f.copySlots.Release(1)
-		// The kernel ends a copy at its size of the source. One more byte shows whether that is stale.
-		buffer := make([]byte, min(in.Len, copyChunkSize)+1)
-		byteCount, err := f.handles.get(in.FhIn).file.ReadAt(ctx, buffer, int64(in.OffIn))
-		if err == nil && byteCount == len(buffer) {
-			if byteCount--; source.kernelSize.mayEqual(in.Pid, in.OffIn+uint64(byteCount)) {
-				err = f.refreshKernelSize(ctx, source, in.FhIn, in.Pid)
-			}
-		}
-		if err == nil {
-			err = f.volume.CheckLocks(ctx, source.id)
-		}
-		ctx = client.WithLockScope(ctx, newLockScope(destination, in.Pid))
-		if err == nil && in.Uid != 0 {
-			err = f.clearSetID(ctx, destination)
-		}
-		if err != nil || byteCount == 0 {
-			return err
-		}
-		if err = f.handles.get(in.FhOut).file.Apply(ctx, client.NewWrite(buffer[:byteCount], int64(in.OffOut))); err == nil {
-			copiedBytes = uint32(byteCount)
-			end = in.OffOut + uint64(byteCount)
-		}
-		return err
-	})
-	return copiedBytes, status
-}
-
-// Fsync answers ENOSYS if writes are durable anyway. The kernel then lets every fsync succeed by itself.
-func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	if !f.options.WriteBack {
-		return fuse.ENOSYS
-	}
-	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
-		if err := f.handles.get(in.Fh).file.Sync(ctx); err != nil {
-			return err
-		}
-		return f.volume.Sync(ctx, file.id) // The descriptor may be read-only.
 	})
 }
 

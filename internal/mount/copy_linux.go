@@ -1,0 +1,52 @@
+package mount
+
+import (
+	"context"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/blindfs/blindfs/internal/client"
+)
+
+const (
+	// copyChunkSize is the most that one copy_file_range(2) copies.
+	copyChunkSize       = 16 << 20
+	maxConcurrentCopies = 8
+)
+
+// CopyFileRange copies through this client. The kernel's fallback would commit every 64 KiB.
+func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileRangeIn) (copiedBytes uint32, status fuse.Status) {
+	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, source *node) error {
+		var end uint64
+		destination := f.nodes.get(in.NodeIdOut)
+		defer func() { destination.recordWrite(in.Pid, end) }()
+		if err := f.copySlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer f.copySlots.Release(1)
+		// The kernel ends a copy at its size of the source. One more byte shows whether that is stale.
+		buffer := make([]byte, min(in.Len, copyChunkSize)+1)
+		byteCount, err := f.handles.get(in.FhIn).file.ReadAt(ctx, buffer, int64(in.OffIn))
+		if err == nil && byteCount == len(buffer) {
+			if byteCount--; source.kernelSize.mayEqual(in.Pid, in.OffIn+uint64(byteCount)) {
+				err = f.refreshKernelSize(ctx, source, in.FhIn, in.Pid)
+			}
+		}
+		if err == nil {
+			err = f.volume.CheckLocks(ctx, source.id)
+		}
+		ctx = client.WithLockScope(ctx, newLockScope(destination, in.Pid))
+		if err == nil && in.Uid != 0 {
+			err = f.clearSetID(ctx, destination)
+		}
+		if err != nil || byteCount == 0 {
+			return err
+		}
+		if err = f.handles.get(in.FhOut).file.Apply(ctx, client.NewWrite(buffer[:byteCount], int64(in.OffOut))); err == nil {
+			copiedBytes = uint32(byteCount)
+			end = in.OffOut + uint64(byteCount)
+		}
+		return err
+	})
+	return copiedBytes, status
+}

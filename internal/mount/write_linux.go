@@ -1,0 +1,74 @@
+package mount
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/client"
+)
+
+func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	status := f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
+		var end uint64
+		defer func() { file.recordWrite(in.Pid, end) }()
+		if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+			if err := f.clearSetID(ctx, file); err != nil {
+				return err
+			}
+		}
+		err := f.applyWrite(ctx, file, in, data)
+		if err == nil && in.Flags&syscall.O_DSYNC != 0 { // O_SYNC includes the bit of O_DSYNC.
+			err = f.handles.get(in.Fh).file.Sync(ctx)
+		}
+		if err == nil && in.WriteFlags&fuse.WRITE_CACHE == 0 {
+			end = in.Offset + uint64(len(data))
+		}
+		return err
+	})
+	return uint32(len(data)), status
+}
+
+// applyWrite applies a write at its offset or at the end of the file, as its caller asked.
+func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteIn, data []byte) error {
+	opened := f.handles.get(in.Fh)
+	opened.endOpen()
+	write := client.NewWrite(data, int64(in.Offset))
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		return opened.file.Apply(ctx, write) // The writeback of a mapped page.
+	}
+	isAppend := in.Flags&syscall.O_APPEND != 0 // in.Flags follows fcntl(F_SETFL).
+	mayBeAtEnd, refused := file.kernelSize.mayEqual(in.Pid, in.Offset), opened.refusedWrite.Swap(nil)
+	// Tracing slows a buffered write, so write-back skips it if the offset fits the descriptor's flag.
+	if !f.options.WriteBack || isAppend != mayBeAtEnd {
+		switch flags, isKnown := readWriteFlags(in.Pid); {
+		case isKnown:
+			isAppend = flags&unix.RWF_APPEND != 0 || isAppend && flags&unix.RWF_NOAPPEND == 0
+		case isAppend && !mayBeAtEnd:
+			return errnoError(syscall.EOPNOTSUPP) // This is RWF_NOAPPEND, and the answer of Linux before 6.9.
+		case !isAppend && mayBeAtEnd && refused.hasMovedTo(in.Offset, data):
+			isAppend = true
+		case !isAppend && mayBeAtEnd:
+			return f.applyAmbiguousWrite(ctx, file, opened, in, data)
+		}
+	}
+	if isAppend {
+		write = client.NewAppend(data)
+	}
+	return opened.file.Apply(ctx, write)
+}
+
+// Fsync answers ENOSYS if writes are durable anyway. The kernel then lets every fsync succeed by itself.
+func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	if !f.options.WriteBack {
+		return fuse.ENOSYS
+	}
+	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
+		if err := f.handles.get(in.Fh).file.Sync(ctx); err != nil {
+			return err
+		}
+		return f.volume.Sync(ctx, file.id) // The descriptor may be read-only.
+	})
+}
