@@ -36,12 +36,12 @@ type pendingWrite struct {
 
 func (n *Node) openLog() (err error) {
 	n.log, err = segmentlog.Open(segmentlog.Options{
-		FS:               n.config.FS,
-		Directory:        n.config.FS.PathJoin(n.config.Directory, logDirectoryName),
-		SegmentSize:      n.config.LogSegmentBytes,
-		MaxSpareSegments: segmentsPerCheckpoint + 1,
-		ReserveBytes:     n.getLogReserveBytes(),
-		OnBatchDone:      n.flushPeers,
+		FS:                 n.config.FS,
+		Directory:          n.config.FS.PathJoin(n.config.Directory, logDirectoryName),
+		SegmentSize:        n.config.LogSegmentBytes,
+		MaxSpareSegments:   segmentsPerCheckpoint + 1,
+		PreallocationBytes: n.getLogReserveBytes(),
+		OnBatchDone:        n.flushPeers,
 		// Append must never block, because it is called with a group locked and from the log's own
 		// callbacks. Each group bounds its share instead; see isWriteQueueFull.
 		MaxPendingBytes: math.MaxInt32,

@@ -65,9 +65,9 @@ type Options struct {
 	MaxPendingBytes int
 	// MaxSpareSegments is the number of removed segment files that are kept for recycling.
 	MaxSpareSegments int
-	// ReserveBytes, if set, keeps disk space allocated for at least half this many bytes of further
+	// PreallocationBytes, if set, keeps disk space allocated for at least half this many bytes of further
 	// records, which no other program can then take. It must not exceed SegmentSize.
-	ReserveBytes int64
+	PreallocationBytes int64
 	// MinSegment is the least number of a new segment. A caller that stores positions sets it, so that
 	// they are not reused if segment files are lost.
 	MinSegment uint64
@@ -96,7 +96,7 @@ type Log struct {
 	options   Options
 	directory vfs.File
 	stopped   chan struct{} // closed when the writer goroutine has returned
-	// renewalPosition is where the writer goroutine allocates the reserve again.
+	// renewalPosition is where the writer goroutine preallocates again.
 	renewalPosition Position
 
 	mutex       sync.Mutex // never held during I/O

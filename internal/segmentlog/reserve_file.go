@@ -21,7 +21,7 @@ const (
 )
 
 // reserveFile holds disk space for a future segment, and no data. It becomes that segment by a rename,
-// so no other program can take the space. Unlike Options.ReserveBytes, only UseReserveFile draws on it.
+// so no other program can take the space. Unlike Options.PreallocationBytes, only UseReserveFile draws on it.
 type reserveFile struct {
 	id            uint64
 	allocatedSize int64

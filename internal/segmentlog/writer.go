@@ -111,7 +111,7 @@ func (l *Log) writeBatch(b *batch) error {
 	if len(b.data) == 0 {
 		return nil
 	}
-	l.renewReserve(b.start)
+	l.renewPreallocation(b.start)
 	segment := l.getActiveSegment()
 	offset := 0
 	for _, h := range b.headers {

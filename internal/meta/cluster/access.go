@@ -80,11 +80,11 @@ func readAccess(reader kv.Reader, query *wire.ReadAccessRequest) *wire.ReadAcces
 	return answer
 }
 
-func (s *service) readAccess(ctx context.Context, _ rpc.Peer, query *wire.ReadAccessRequest) (*wire.ReadAccessResponse, error) {
+func (s *service) handleReadAccess(ctx context.Context, _ rpc.Peer, query *wire.ReadAccessRequest) (*wire.ReadAccessResponse, error) {
 	return NewAccessSource(s.group)(ctx, query)
 }
 
-func (s *service) revokeAdministrator(ctx context.Context, peer rpc.Peer, request *wire.RevokeAdministratorRequest) (*wire.Empty, error) {
+func (s *service) handleRevokeAdministrator(ctx context.Context, peer rpc.Peer, request *wire.RevokeAdministratorRequest) (*wire.Empty, error) {
 	if err := validateName("administrator name", request.Name); err != nil {
 		return nil, err
 	}

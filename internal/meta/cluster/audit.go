@@ -92,7 +92,7 @@ func (w *auditWriter) appendEntry(entry *wire.AuditEntry) {
 	w.Writer.Set(encodeIDKey(prefixAuditEntry, entry.Sequence), wire.MustMarshal(entry))
 }
 
-func (s *service) readAudit(ctx context.Context, _ rpc.Peer, request *wire.ReadAuditRequest) (*wire.ReadAuditResponse, error) {
+func (s *service) handleReadAudit(ctx context.Context, _ rpc.Peer, request *wire.ReadAuditRequest) (*wire.ReadAuditResponse, error) {
 	response := &wire.ReadAuditResponse{}
 	return response, s.group.Read(ctx, func(reader kv.Reader) error {
 		start := append(binary.BigEndian.AppendUint64(nil, request.AfterSequence), 0)

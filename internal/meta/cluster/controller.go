@@ -28,7 +28,7 @@ type heartbeat struct {
 	usage         *wire.StorageUsage
 }
 
-func (s *service) recordHeartbeat(ctx context.Context, peer rpc.Peer, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
+func (s *service) handleHeartbeat(ctx context.Context, peer rpc.Peer, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
 	failureDomain := cmp.Or(request.FailureDomain, request.Name)
 	if err := cmp.Or(validateName("server name", request.Name), validateName("server address", request.Address), validateName("failure domain", failureDomain)); err != nil {
 		return nil, err
@@ -202,7 +202,7 @@ func (current *leader) detectFailures(placementMap *wire.PlacementMap, heartbeat
 	return changed
 }
 
-func (s *service) drainServer(ctx context.Context, _ rpc.Peer, request *wire.DrainServerRequest) (*wire.Empty, error) {
+func (s *service) handleDrainServer(ctx context.Context, _ rpc.Peer, request *wire.DrainServerRequest) (*wire.Empty, error) {
 	if err := validateName("server name", request.Name); err != nil {
 		return nil, err
 	}

@@ -27,7 +27,7 @@ func applyStageGrants(tx kv.Writer, request *wire.StageGrantsRequest) error {
 	return nil
 }
 
-func (s *service) stageGrants(ctx context.Context, peer rpc.Peer, request *wire.StageGrantsRequest) (*wire.Empty, error) {
+func (s *service) handleStageGrants(ctx context.Context, peer rpc.Peer, request *wire.StageGrantsRequest) (*wire.Empty, error) {
 	if len(request.Grants) > wire.MaxMembersPerRequest {
 		return nil, errcode.New(errcode.TooLarge, "request has %d grants, limit %d", len(request.Grants), wire.MaxMembersPerRequest)
 	}
@@ -140,7 +140,7 @@ func applyStartEpoch(tx kv.Writer, request *wire.StartEpochRequest) error {
 	return nil
 }
 
-func (s *service) startEpoch(ctx context.Context, peer rpc.Peer, request *wire.StartEpochRequest) (*wire.Empty, error) {
+func (s *service) handleStartEpoch(ctx context.Context, peer rpc.Peer, request *wire.StartEpochRequest) (*wire.Empty, error) {
 	change, err := parseEpochChange(request)
 	if err != nil {
 		return nil, err

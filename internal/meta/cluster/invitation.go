@@ -108,7 +108,7 @@ func (s *service) issueCertificate(key []byte) (*wire.CertificateChain, error) {
 	return &wire.CertificateChain{Certificates: certificates}, err
 }
 
-func (s *service) createInvitation(ctx context.Context, peer rpc.Peer, request *wire.Invitation) (*wire.CertificateChain, error) {
+func (s *service) handleCreateInvitation(ctx context.Context, peer rpc.Peer, request *wire.Invitation) (*wire.CertificateChain, error) {
 	if err := verifySignature(chain.KindOffer, request.Volume, request.Offer); err != nil {
 		return nil, err
 	}
@@ -121,7 +121,7 @@ func (s *service) createInvitation(ctx context.Context, peer rpc.Peer, request *
 	return s.issueCertificate(offer.DeviceKey)
 }
 
-func (s *service) redeemInvitation(ctx context.Context, peer rpc.Peer, request *wire.RedeemInvitationRequest) (*wire.CertificateChain, error) {
+func (s *service) handleRedeemInvitation(ctx context.Context, peer rpc.Peer, request *wire.RedeemInvitationRequest) (*wire.CertificateChain, error) {
 	joining := request.Device
 	if err := cmp.Or(chain.ValidateName("member name", request.MemberName), chain.ValidateName("device name", joining.GetName())); err != nil {
 		return nil, err
@@ -152,14 +152,14 @@ func (s *service) redeemInvitation(ctx context.Context, peer rpc.Peer, request *
 	return s.issueCertificate(joining.Key)
 }
 
-func (s *service) cancelInvitations(ctx context.Context, peer rpc.Peer, query *wire.InvitationQuery) (*wire.Empty, error) {
+func (s *service) handleCancelInvitations(ctx context.Context, peer rpc.Peer, query *wire.InvitationQuery) (*wire.Empty, error) {
 	if err := chain.ValidateName("member name", query.MemberName); err != nil {
 		return nil, err
 	}
 	return &wire.Empty{}, s.proposeMemberCommand(ctx, peer, &wire.MemberCommand{CancelInvitations: &wire.InvitationQuery{Volume: query.Volume, MemberName: query.MemberName}})
 }
 
-func (s *service) listInvitations(ctx context.Context, _ rpc.Peer, query *wire.InvitationQuery) (*wire.ListInvitationsResponse, error) {
+func (s *service) handleListInvitations(ctx context.Context, _ rpc.Peer, query *wire.InvitationQuery) (*wire.ListInvitationsResponse, error) {
 	if err := validateToken("page_token", query.PageToken); err != nil {
 		return nil, err
 	}

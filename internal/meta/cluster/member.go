@@ -194,7 +194,7 @@ func (s *service) proposeMemberCommand(ctx context.Context, peer rpc.Peer, comma
 	return s.proposeCommand(ctx, &wire.ClusterCommand{Member: command, Caller: peer.Name}).err
 }
 
-func (s *service) addMembers(ctx context.Context, peer rpc.Peer, request *wire.AddMembersRequest) (*wire.Empty, error) {
+func (s *service) handleAddMembers(ctx context.Context, peer rpc.Peer, request *wire.AddMembersRequest) (*wire.Empty, error) {
 	devices, err := parseMembers(request.Volume, request.Members)
 	for _, d := range devices {
 		err = cmp.Or(err, verifySignature(chain.KindApproval, request.Volume, d.member.Approval))
@@ -212,7 +212,7 @@ func (s *service) addMembers(ctx context.Context, peer rpc.Peer, request *wire.A
 	return &wire.Empty{}, nil
 }
 
-func (s *service) listMembers(ctx context.Context, _ rpc.Peer, request *wire.ListMembersRequest) (*wire.ListMembersResponse, error) {
+func (s *service) handleListMembers(ctx context.Context, _ rpc.Peer, request *wire.ListMembersRequest) (*wire.ListMembersResponse, error) {
 	if err := validateToken("page_token", request.PageToken); err != nil {
 		return nil, err
 	}

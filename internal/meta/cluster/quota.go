@@ -26,7 +26,7 @@ func applySetQuota(tx kv.Writer, quota *wire.Quota) error {
 	return nil
 }
 
-func (s *service) setQuota(ctx context.Context, peer rpc.Peer, quota *wire.Quota) (*wire.Empty, error) {
+func (s *service) handleSetQuota(ctx context.Context, peer rpc.Peer, quota *wire.Quota) (*wire.Empty, error) {
 	if err := s.proposeCommand(ctx, &wire.ClusterCommand{SetQuota: quota}).err; err != nil {
 		return nil, err
 	}

@@ -36,7 +36,7 @@ func CheckRestoring(reader kv.Reader, id *wire.RestoreID) error {
 	return nil
 }
 
-func (s *service) restoreVolume(ctx context.Context, peer rpc.Peer, request *wire.RestoreRequest) (*wire.RestoreResponse, error) {
+func (s *service) handleRestoreVolume(ctx context.Context, peer rpc.Peer, request *wire.RestoreRequest) (*wire.RestoreResponse, error) {
 	request.Caller = peer.Name
 	encoded, err := request.MarshalVT()
 	if err != nil {

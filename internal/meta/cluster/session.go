@@ -69,7 +69,7 @@ func applyEndSessions(tx kv.Writer, ids []uint64) {
 	}
 }
 
-func (s *service) openSession(ctx context.Context, peer rpc.Peer, _ *wire.Empty) (*wire.Session, error) {
+func (s *service) handleOpenSession(ctx context.Context, peer rpc.Peer, _ *wire.Empty) (*wire.Session, error) {
 	result := s.proposeCommand(ctx, &wire.ClusterCommand{OpenSession: &peer.Name})
 	if result.err != nil {
 		return nil, result.err
@@ -77,7 +77,7 @@ func (s *service) openSession(ctx context.Context, peer rpc.Peer, _ *wire.Empty)
 	return s.readSession(ctx, peer, result.sessionID)
 }
 
-func (s *service) renewSession(ctx context.Context, peer rpc.Peer, request *wire.SessionRequest) (*wire.Session, error) {
+func (s *service) handleRenewSession(ctx context.Context, peer rpc.Peer, request *wire.SessionRequest) (*wire.Session, error) {
 	if err := s.group.AwaitLeader(ctx); err != nil {
 		return nil, err
 	}
@@ -103,7 +103,7 @@ func (s *service) renewSession(ctx context.Context, peer rpc.Peer, request *wire
 	return session, nil
 }
 
-func (s *service) closeSession(ctx context.Context, peer rpc.Peer, request *wire.SessionRequest) (*wire.Empty, error) {
+func (s *service) handleCloseSession(ctx context.Context, peer rpc.Peer, request *wire.SessionRequest) (*wire.Empty, error) {
 	_, err := s.readSession(ctx, peer, request.Id)
 	switch errcode.GetCode(err) {
 	case 0:

@@ -16,9 +16,9 @@ import (
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
-// getStatus asks every node instead of trusting heartbeats, so that a server that was killed or
+// handleGetStatus asks every node instead of trusting heartbeats, so that a server that was killed or
 // wiped just before the call is not reported as healthy.
-func (s *service) getStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty) (*wire.ClusterStatus, error) {
+func (s *service) handleGetStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty) (*wire.ClusterStatus, error) {
 	current, err := s.getLeader()
 	if err != nil {
 		return nil, err
@@ -68,9 +68,9 @@ func (s *service) getStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty) (*wi
 	return status, nil
 }
 
-// getCapacity is the part of the status that members may see: the capacity and disk use of all servers.
-func (s *service) getCapacity(ctx context.Context, peer rpc.Peer, request *wire.Empty) (*wire.StorageUsage, error) {
-	status, err := s.getStatus(ctx, peer, request)
+// handleGetCapacity is the part of the status that members may see: the capacity and disk use of all servers.
+func (s *service) handleGetCapacity(ctx context.Context, peer rpc.Peer, request *wire.Empty) (*wire.StorageUsage, error) {
+	status, err := s.handleGetStatus(ctx, peer, request)
 	total := &wire.StorageUsage{}
 	for _, node := range status.GetNodes() {
 		total.CapacityBytes += node.Usage.GetCapacityBytes()

@@ -159,15 +159,15 @@ func retireVolumeID(tx kv.Writer, id uint64) {
 	appendAccessChange(tx, &wire.AccessChange{Volume: id, Deleted: true})
 }
 
-func (s *service) createVolume(ctx context.Context, peer rpc.Peer, volume *wire.Volume) (*wire.Empty, error) {
+func (s *service) handleCreateVolume(ctx context.Context, peer rpc.Peer, volume *wire.Volume) (*wire.Empty, error) {
 	if err := validateVolume(volume); err != nil {
 		return nil, err
 	}
 	return &wire.Empty{}, s.proposeCommand(ctx, &wire.ClusterCommand{CreateVolume: volume, Caller: peer.Name}).err
 }
 
-// deleteVolume checks the role itself, because a resent request finds the volume and its members deleted.
-func (s *service) deleteVolume(ctx context.Context, peer rpc.Peer, request *wire.DeleteVolumeRequest) (*wire.Empty, error) {
+// handleDeleteVolume checks the role itself, because a resent request finds the volume and its members deleted.
+func (s *service) handleDeleteVolume(ctx context.Context, peer rpc.Peer, request *wire.DeleteVolumeRequest) (*wire.Empty, error) {
 	var isDeleted bool
 	err := s.group.Read(ctx, func(reader kv.Reader) error {
 		name := reader.Get(encodeIDKey(prefixVolumeName, request.Volume))
@@ -183,8 +183,8 @@ func (s *service) deleteVolume(ctx context.Context, peer rpc.Peer, request *wire
 	return s.proposeAndEnforce(ctx, peer, &wire.MemberCommand{DeleteVolume: request})
 }
 
-// getVolume does not tell a device whether a volume exists unless it is a member.
-func (s *service) getVolume(ctx context.Context, peer rpc.Peer, request *wire.GetVolumeRequest) (volume *wire.Volume, err error) {
+// handleGetVolume does not tell a device whether a volume exists unless it is a member.
+func (s *service) handleGetVolume(ctx context.Context, peer rpc.Peer, request *wire.GetVolumeRequest) (volume *wire.Volume, err error) {
 	if err := cmp.Or(validateName("volume name", request.Name), validateToken("device_key", request.DeviceKey)); err != nil {
 		return nil, err
 	}
@@ -205,7 +205,7 @@ func (s *service) getVolume(ctx context.Context, peer rpc.Peer, request *wire.Ge
 	return volume, err
 }
 
-func (s *service) listVolumes(ctx context.Context, peer rpc.Peer, request *wire.ListVolumesRequest) (*wire.ListVolumesResponse, error) {
+func (s *service) handleListVolumes(ctx context.Context, peer rpc.Peer, request *wire.ListVolumesRequest) (*wire.ListVolumesResponse, error) {
 	if len(request.After) > MaxNameSize {
 		return nil, errcode.New(errcode.InvalidArgument, "after has %d bytes, limit %d", len(request.After), MaxNameSize)
 	}

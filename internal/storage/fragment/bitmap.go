@@ -79,8 +79,8 @@ func (b Bitmap) Runs() iter.Seq2[int, int] {
 	}
 }
 
-// indices yields the index of each set bit.
-func (b Bitmap) indices() iter.Seq[int] {
+// iterateIndices yields the index of each set bit.
+func (b Bitmap) iterateIndices() iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for word, value := range b {
 			for ; value != 0; value &= value - 1 {
@@ -94,7 +94,7 @@ func (b Bitmap) indices() iter.Seq[int] {
 
 // findFirst returns the index of the first set bit, or FragmentBlocks.
 func (b Bitmap) findFirst() int {
-	for index := range b.indices() {
+	for index := range b.iterateIndices() {
 		return index
 	}
 	return format.FragmentBlocks

@@ -93,7 +93,7 @@ func (s *Store) readLocation(key Key, l location, destination []byte, firstIndex
 		valid = valid.Or(run)
 	}
 	// One bad sector fails a whole run, and a fault can be transient.
-	for index := range l.live.AndNot(valid).indices() {
+	for index := range l.live.AndNot(valid).iterateIndices() {
 		block, err := s.readRun(key, l, index, 1, getBlock(destination, index-firstIndex))
 		if err != nil {
 			return Bitmap{}, err

@@ -45,7 +45,7 @@ func (h recordHeader) encode(sealedBlocks []byte, firstIndex int) [][]byte {
 	data = binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
 	keyChecksum := crc32.Checksum(data[1:1+keySize], castagnoli)
 	parts := append(make([][]byte, 0, 1+2*blockCount), data)
-	for index := range h.blocks.indices() {
+	for index := range h.blocks.iterateIndices() {
 		block := getBlock(sealedBlocks, index-firstIndex)
 		data = binary.LittleEndian.AppendUint32(data, computeBlockChecksum(keyChecksum, index, block))
 		parts = append(parts, data[len(data)-checksumSize:], block)
@@ -68,7 +68,7 @@ func decodeRecordHeader(data []byte) (recordHeader, bool) {
 }
 
 // decodeSlots copies the valid blocks of slots, which start with the block at firstIndex, to the same
-// indices of destination, and returns them.
+// iterateIndices of destination, and returns them.
 func decodeSlots(key Key, firstIndex int, slots, destination []byte) (valid Bitmap) {
 	keyChecksum := crc32.Checksum(appendKey(make([]byte, 0, keySize), key), castagnoli)
 	for offset := range len(slots) / slotSize {

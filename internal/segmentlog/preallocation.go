@@ -7,22 +7,22 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// renewReserve allocates Options.ReserveBytes after tail, and in a spare for the next segment. If that
+// renewPreallocation allocates Options.PreallocationBytes after tail, and in a spare for the next segment. If that
 // fails, the log goes on with the space that it has, and the next batch tries again.
-func (l *Log) renewReserve(tail Position) {
-	size := l.options.ReserveBytes
+func (l *Log) renewPreallocation(tail Position) {
+	size := l.options.PreallocationBytes
 	if size == 0 || tail.Compare(l.renewalPosition) < 0 {
 		return
 	}
 	offset := int64(tail.Offset)
 	length := max(min(size, int64(l.options.SegmentSize)-offset), 1)
-	if err := errors.Join(l.active.file.Preallocate(offset, length), l.reserveSpare()); err == nil || errors.Is(err, errors.ErrUnsupported) {
+	if err := errors.Join(l.active.file.Preallocate(offset, length), l.preallocateSpare()); err == nil || errors.Is(err, errors.ErrUnsupported) {
 		l.renewalPosition = Position{Segment: tail.Segment, Offset: uint32(offset + size/2)}
 	}
 }
 
-// reserveSpare creates a spare if there is none, and allocates the reserve in the next one to be used.
-func (l *Log) reserveSpare() error {
+// preallocateSpare creates a spare if there is none, and preallocates the next one to be used.
+func (l *Log) preallocateSpare() error {
 	l.mutex.Lock()
 	spare, exists := Segment{salt: rand.Uint32()}, len(l.spares) > 0
 	if exists {
@@ -38,5 +38,5 @@ func (l *Log) reserveSpare() error {
 		l.spares = append(l.spares, spare)
 		l.mutex.Unlock()
 	}
-	return errors.Join(file.Preallocate(0, l.options.ReserveBytes), file.Close())
+	return errors.Join(file.Preallocate(0, l.options.PreallocationBytes), file.Close())
 }
