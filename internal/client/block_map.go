@@ -37,8 +37,6 @@ type blockMap struct {
 	state *fileState
 	// extents is ascending and disjoint.
 	extents []extent
-	// newestGeneration is the generation that wrote the newest of extents.
-	newestGeneration uint64
 }
 
 // openMap validates a lookup reply, loads the keys that its extents need, and caches its blocks.
@@ -47,7 +45,7 @@ func (f *file) openMap(ctx context.Context, reply *wire.LookupResponse) (*blockM
 	if err != nil {
 		return nil, err
 	}
-	result := &blockMap{state: state, extents: make([]extent, len(reply.Extents)), newestGeneration: reply.NewestExtentGeneration}
+	result := &blockMap{state: state, extents: make([]extent, len(reply.Extents))}
 	var previousEnd uint64
 	for index, received := range reply.Extents {
 		writeID, err := format.ParseID[format.WriteID](received.WriteId)

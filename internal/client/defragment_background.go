@@ -11,6 +11,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -109,10 +110,7 @@ func (c *Client) mergeQueuedPages(ctx context.Context) {
 				c.retryPage(page, err)
 			}
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
+		_ = periodic.Sleep(ctx, delay)
 	}
 }
 
@@ -128,8 +126,15 @@ func (c *Client) retryPage(page fragmentedPage, cause error) {
 // all the clients that wrote a page, only the last one merges it. It returns the blocks that it tried.
 func (p fragmentedPage) merge(ctx context.Context) (blockCount int64, err error) {
 	f := p.volume.getFile(p.file)
-	current, err := f.lookUp(ctx, &wire.LookupRequest{Ranges: []*wire.BlockRange{{FirstBlock: p.firstBlock, BlockCount: p.blockCount}}})
-	if err != nil || current.newestGeneration > p.generation {
+	// Unlike lookUp, this asks the relay for no blocks.
+	reply, err := callGroup(ctx, p.volume.client, f.shard, wire.Lookup, &wire.LookupRequest{
+		Volume: uint64(p.volume.id), File: p.file[:], Ranges: []*wire.BlockRange{{FirstBlock: p.firstBlock, BlockCount: p.blockCount}},
+	})
+	if err != nil || reply.NewestExtentGeneration > p.generation {
+		return 0, err
+	}
+	current, err := f.openMap(ctx, reply)
+	if err != nil {
 		return 0, err
 	}
 	extents := slices.Concat(findFragmentedRuns(current)...)

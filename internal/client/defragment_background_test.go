@@ -48,7 +48,7 @@ func writeOddBlocks(t *testing.T, volume *client.Volume, file format.FileID, mod
 func TestLastWriterMergesEachPageOfALogOnce(t *testing.T) {
 	runCountingCommits(t, func(t *testing.T, cluster *simcluster.Cluster, counts *commitCounts) {
 		const pageCount = 3
-		volumes := make([]*client.Volume, 20)
+		volumes := make([]*client.Volume, 40)
 		for index := range volumes {
 			volumes[index] = cluster.OpenVolume(fmt.Sprint("appender", index))
 		}
@@ -56,6 +56,7 @@ func TestLastWriterMergesEachPageOfALogOnce(t *testing.T) {
 		for index := 0; index*3000 < len(model); index++ {
 			_, err := volumes[index%len(volumes)].Append(t.Context(), file, model[index*3000:min((index+1)*3000, len(model))])
 			require.NoError(t, err)
+			time.Sleep(2 * time.Second) // The first writers of a page become due while it is still being filled.
 		}
 		before, err := volumes[0].Stat(t.Context(), file)
 		require.NoError(t, err)
@@ -65,7 +66,7 @@ func TestLastWriterMergesEachPageOfALogOnce(t *testing.T) {
 		reader := cluster.OpenVolume("reader")
 		after, err := reader.Stat(t.Context(), file)
 		require.NoError(t, err)
-		require.Equal(t, before.Generation+pageCount, after.Generation)
+		require.Equal(t, before.Generation+1, after.Generation, "the merge of the last page")
 		after.Generation = before.Generation
 		require.Equal(t, before, after)
 		require.True(t, bytes.Equal(model, readFile(t, reader, file)))

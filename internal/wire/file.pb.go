@@ -580,7 +580,7 @@ type LookupResponse struct {
 	Blocks []*SealedBlock `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// The client should use the storage servers directly for a while.
 	RelayDeclined bool `protobuf:"varint,4,opt,name=relay_declined,json=relayDeclined,proto3" json:"relay_declined,omitempty"`
-	// The generation that wrote the newest of extents.
+	// The generation that wrote the newest of extents. It is set only for RELAY_NONE.
 	NewestExtentGeneration uint64 `protobuf:"varint,5,opt,name=newest_extent_generation,json=newestExtentGeneration,proto3" json:"newest_extent_generation,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
