@@ -250,9 +250,15 @@ func TestWaitingCallSlowsPingsUntilTheNextCall(t *testing.T) {
 		f.handleUntilCanceled()
 		f.start(testMethod, 1, 0)
 		pingTimes := map[time.Time]bool{}
-		for range 200 {
+		time.Sleep(time.Millisecond) // Each sample then follows a tick.
+		for step := range 200 {
 			time.Sleep(100 * time.Millisecond)
 			pingTimes[f.getStatus().AcknowledgedTime] = true
+			maxAge := 1200 * time.Millisecond
+			if step < 8 {
+				maxAge = 400 * time.Millisecond // The pings have hardly backed off yet.
+			}
+			require.Less(t, time.Since(f.getStatus().AcknowledgedTime), maxAge, "step %d", step)
 		}
 		require.Less(t, len(pingTimes), 28, "pings in 20 s")
 
