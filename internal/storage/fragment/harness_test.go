@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -102,6 +103,9 @@ func readLogFiles(t testing.TB, s *Store) map[string][]byte {
 	for _, name := range names {
 		path := s.options.FS.PathJoin(s.getPath("log"), name)
 		file, err := s.options.FS.Open(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return readLogFiles(t, s) // A background task has renamed the file since the listing.
+		}
 		require.NoError(t, err)
 		files[path], err = io.ReadAll(file)
 		require.NoError(t, errors.Join(err, file.Close()))
