@@ -51,5 +51,5 @@ truncated one file 20 times and deleted four of the other five. These are single
 | A failed open in a flush or a compaction is a background error. | One `EMFILE` stopped the server. Opens now wait for a descriptor. |
 | `Iterator.Value` drops its error. | A scan could have decoded a nil value first. It uses `ValueAndErr`; no test provokes that. |
 | `AsyncFlush` starts a new memtable at each call. | No flush starts while an earlier one waits for space. |
-| A failed manifest write is fatal. | A storage server that was stopped while that write waited for space panicked. The write now outlasts `Close` ([the design review](design-review.md)). |
+| A failed manifest write is fatal. | A storage or metadata server that was stopped while that write waited for space panicked. The write now outlasts `Close` ([the design review](design-review.md)). |
 | `Preallocate` keeps the file's size, and may do nothing. | A reserve file's name records its size. |

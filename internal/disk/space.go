@@ -20,10 +20,10 @@ func NewSpaceRetryingFS(fs vfs.FS, waitForSpace func() bool) vfs.FS {
 	return &spaceRetryingFS{fs, waitForSpace, ""} // Pebble compares file systems, and a function is not comparable.
 }
 
-// NewManifestRetryingFS returns a file system that repeats a write to Pebble's manifest, or to the marker
-// that names it, for as long as it lacks space. Pebble cannot continue after such a write has failed.
-func NewManifestRetryingFS(fs vfs.FS, waitForSpace func()) vfs.FS {
-	return &spaceRetryingFS{fs, func() bool { waitForSpace(); return true }, "MANIFEST"}
+// NewManifestRetryingFS is NewSpaceRetryingFS for only Pebble's manifest and the marker that names it.
+// An open Pebble database panics if such a write fails.
+func NewManifestRetryingFS(fs vfs.FS, waitForSpace func() bool) vfs.FS {
+	return &spaceRetryingFS{fs, waitForSpace, "MANIFEST"}
 }
 
 // retrier waits for space, and reports whether to repeat the operation.

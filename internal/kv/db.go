@@ -35,6 +35,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/blindfs/blindfs/internal/disk"
 	"github.com/blindfs/blindfs/internal/errcode"
 )
 
@@ -74,7 +75,9 @@ type DB struct {
 	storesMutex sync.Mutex
 	stores      map[uint32]*Store
 
-	closeOnce sync.Once
+	isOpen          atomic.Bool
+	manifestBlocked chan struct{} // see waitForManifestSpace
+	closeOnce       sync.Once
 }
 
 // Open opens the database in directory, and creates it if it does not exist.
@@ -87,11 +90,12 @@ func Open(fs vfs.FS, directory string, options Options) (*DB, error) {
 		maxDirtyBytes:      memoryBytes / 8,
 		writeLock:          make(chan struct{}, 1),
 		writeBackRequested: make(chan struct{}, 1),
+		manifestBlocked:    make(chan struct{}),
 		stores:             map[uint32]*Store{},
 	}
 	db.alive, db.fail = context.WithCancelCause(context.Background())
 	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	db.pebbleOptions = newPebbleOptions(fs, memoryBytes/4, logger, db.fail)
+	db.pebbleOptions = newPebbleOptions(disk.NewManifestRetryingFS(fs, db.waitForManifestSpace), memoryBytes/4, logger, db.fail)
 
 	var err error
 	if db.pebble, err = pebble.Open(directory, db.pebbleOptions); err != nil {
@@ -100,6 +104,7 @@ func Open(fs vfs.FS, directory string, options Options) (*DB, error) {
 	if err := db.resetRestoreDirectory(); err != nil {
 		return nil, errors.Join(err, db.pebble.Close())
 	}
+	db.isOpen.Store(true)
 	db.background.Go(func() { db.runWriteBacks(cmp.Or(options.WriteBackInterval, 2*time.Second)) })
 	return db, nil
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -204,6 +205,27 @@ func TestFailedFlushEndsWaitingCalls(t *testing.T) {
 			require.ErrorIs(t, db.Close(), errorfs.ErrInjected)
 		})
 	}
+}
+
+// Pebble panics if a write to its manifest fails, so the write must outlast Close.
+func TestCloseWhileManifestWriteLacksSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFull atomic.Bool
+		disk := vfs.NewMem()
+		db := openTestDB(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if isFull.Load() && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "MANIFEST") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})), smallOptions)
+		require.NoError(t, writeRecords(db.Store(1), 1, 10))
+		isFull.Store(true)
+		require.ErrorIs(t, db.Close(), syscall.ENOSPC)
+
+		isFull.Store(false)
+		time.Sleep(time.Second) // The shutdown releases the directory's lock.
+		require.Len(t, readState(t, openTestDB(t, disk, smallOptions).Store(1)), 10)
+	})
 }
 
 func TestNewerVersionIsRefused(t *testing.T) {

@@ -2,7 +2,9 @@ package kv
 
 import (
 	"encoding/binary"
+	"fmt"
 	"log/slog"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -56,6 +58,8 @@ func decodePosition(record []byte) (position, error) {
 // abandonedCallTimeout is how long Close waits for the calls that callPebble has abandoned.
 const abandonedCallTimeout = time.Second
 
+const manifestRetryInterval = 100 * time.Millisecond
+
 // callPebble runs a call that can wait for a flush, and abandons it when the DB fails. Pebble repeats a
 // failed flush forever, and neither a stalled write nor an ingestion can be canceled.
 func (db *DB) callPebble(call func() error) error {
@@ -79,10 +83,28 @@ func (db *DB) closePebble() error {
 	}()
 	select {
 	case <-idle:
-		return <-closed
+		select {
+		case err := <-closed:
+			return err
+		case <-db.manifestBlocked:
+		}
 	case <-time.After(abandonedCallTimeout):
-		return errcode.New(errcode.Unavailable, "metadata database %s is still waiting for its disk", db.directory)
 	}
+	return errcode.New(errcode.Unavailable, "metadata database %s is still waiting for its disk", db.directory)
+}
+
+// waitForManifestSpace fails the DB instead of the write to Pebble's manifest, which is repeated in the
+// background until it succeeds or the process exits.
+func (db *DB) waitForManifestSpace() bool {
+	if !db.isOpen.Load() {
+		return false
+	}
+	db.fail(fmt.Errorf("write the manifest of metadata database %s: %w", db.directory, syscall.ENOSPC))
+	select {
+	case db.manifestBlocked <- struct{}{}:
+	case <-time.After(manifestRetryInterval):
+	}
+	return true
 }
 
 func newPebbleOptions(fs vfs.FS, memoryBytes int64, logger *slog.Logger, fail func(error)) *pebble.Options {

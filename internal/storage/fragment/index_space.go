@@ -16,9 +16,10 @@ func (s *Store) waitForSpace() bool {
 }
 
 // waitForManifestSpace delays a write to the index's manifest after waitForSpace has returned false.
-func (s *Store) waitForManifestSpace() {
+func (s *Store) waitForManifestSpace() bool {
 	s.manifestBlocked.notify()
 	time.Sleep(indexRetryDelay)
+	return true
 }
 
 // runIndexMonitor is a task of its own, because Pebble's Metrics waits for a write to the manifest, and
