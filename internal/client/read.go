@@ -15,37 +15,44 @@ const maxLookupBytes = 32 << 20
 // ReadAt reads from one generation of a file, the current one at some instant during the call. It
 // returns fewer than len(buffer) bytes, with a nil error, only at the end of the file.
 func (v *Volume) ReadAt(ctx context.Context, id format.FileID, buffer []byte, offset int64) (int, error) {
+	byteCount, _, err := v.ReadWithInfo(ctx, id, buffer, offset)
+	return byteCount, err
+}
+
+// ReadWithInfo is like ReadAt, and also describes the generation that it read, if it read any bytes.
+func (v *Volume) ReadWithInfo(ctx context.Context, id format.FileID, buffer []byte, offset int64) (int, ContentInfo, error) {
 	if len(buffer) <= maxLookupBytes {
-		byteCount, err := v.getFile(id).read(ctx, buffer, offset, nil)
+		byteCount, info, err := v.getFile(id).read(ctx, buffer, offset, nil)
 		if !errors.Is(err, errcode.DataMissing) {
-			return byteCount, err
+			return byteCount, info, err
 		}
 		// The version was probably superseded and collected after the lookup.
 	}
 	snapshot, err := v.Pin(ctx, id)
 	if err != nil {
-		return 0, err
+		return 0, ContentInfo{}, err
 	}
 	defer snapshot.Close()
-	return snapshot.ReadAt(ctx, buffer, offset)
+	byteCount, err := snapshot.ReadAt(ctx, buffer, offset)
+	return byteCount, snapshot.Info(), err
 }
 
 // read fills buffer through one lookup.
-func (f *file) read(ctx context.Context, buffer []byte, offset int64, pin *wire.PinID) (int, error) {
+func (f *file) read(ctx context.Context, buffer []byte, offset int64, pin *wire.PinID) (int, ContentInfo, error) {
 	if offset < 0 {
-		return 0, errcode.New(errcode.InvalidArgument, "offset %d is negative", offset)
+		return 0, ContentInfo{}, errcode.New(errcode.InvalidArgument, "offset %d is negative", offset)
 	}
 	if len(buffer) == 0 || offset >= format.MaxFileSize {
-		return 0, nil
+		return 0, ContentInfo{}, nil
 	}
 	buffer = buffer[:min(int64(len(buffer)), format.MaxFileSize-offset)]
 	first, last := getTouchedBlocks(offset, len(buffer))
 	current, err := f.lookUp(ctx, &wire.LookupRequest{Ranges: []*wire.BlockRange{{FirstBlock: first, BlockCount: uint32(last - first + 1)}}, Pin: pin})
 	if err != nil {
-		return 0, err
+		return 0, ContentInfo{}, err
 	}
 	if first >= current.state.BlockCount {
-		return 0, nil
+		return 0, ContentInfo{}, nil
 	}
 	buffer = buffer[:min(int64(len(buffer)), getBlockOffset(current.state.BlockCount)-offset)]
 	extents := current.extents
@@ -54,9 +61,9 @@ func (f *file) read(ctx context.Context, buffer []byte, offset int64, pin *wire.
 		extents = append(extents, current.getVersion(edge))
 	}
 	if err := f.readExtents(ctx, extents, buffer, offset); err != nil {
-		return 0, err
+		return 0, ContentInfo{}, err
 	}
-	return int(max(0, min(int64(len(buffer)), current.state.Size-offset))), nil
+	return int(max(0, min(int64(len(buffer)), current.state.Size-offset))), current.state.ContentInfo, nil
 }
 
 // readExtents fills buffer, which starts at offset in the file, from extents and with zeros elsewhere.
