@@ -27,12 +27,17 @@ func (v *Volume) OpenFile(id format.FileID, isWritable bool) *File {
 
 // ReadAt is client.Volume.ReadAt, with the buffered changes applied.
 func (f *File) ReadAt(ctx context.Context, window []byte, offset int64) (int, error) {
+	return f.ReadWithTolerance(ctx, window, offset, Tolerance{})
+}
+
+// ReadWithTolerance is like ReadAt, but a sequential read can be as stale as tolerance allows.
+func (f *File) ReadWithTolerance(ctx context.Context, window []byte, offset int64, tolerance Tolerance) (int, error) {
 	pending, release, err := f.volume.holdPending(ctx, f.id)
 	if err != nil {
 		return 0, err
 	}
 	defer release()
-	byteCount, err := f.readAhead.readAt(ctx, window, offset)
+	byteCount, err := f.readAhead.readAt(ctx, window, offset, tolerance)
 	if err != nil || len(pending.batch) == 0 {
 		return byteCount, err
 	}

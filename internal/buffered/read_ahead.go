@@ -16,21 +16,42 @@ const (
 	// minSequentialChunks is how much is read in sequence before read-ahead starts. The distance that it
 	// reads ahead then grows with the sequence, up to maxChunksAhead.
 	minSequentialChunks = 2
-	maxChunksAhead      = 16
+	maxChunksAhead      = 32
 	// maxPrefetchedChunks bounds the chunks of all files.
 	maxPrefetchedChunks = 64
 	// chunkLifetime is how long the chunks of a file outlive its last read.
 	chunkLifetime = 5 * time.Second
+	// maxCheckAge bounds Tolerance.MaxAge. One round trip in this time costs a reader little.
+	maxCheckAge = time.Second
 )
 
 var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
-// chunk is an aligned part of a file. data and err are set once fetched is closed.
+// Tolerance lets a read of prefetched data reuse an earlier read's check of the generation, which saves
+// its round trip. It can then miss other clients' changes. The zero value keeps a read linearizable.
+type Tolerance struct {
+	// MaxAge is the age of the oldest check that may be reused.
+	MaxAge time.Duration
+	// Epoch must equal that of the read that made the check. The caller raises it after each change that
+	// it makes, and whenever else it must see all changes, such as after taking a lock.
+	Epoch uint64
+}
+
+// check is a linearizable lookup of a file's state.
+type check struct {
+	client.ContentInfo
+	// startTime, epoch and commitCount precede the lookup.
+	startTime          time.Time
+	epoch, commitCount uint64
+}
+
+// chunk is an aligned part of a file. data and generation are set once fetched is closed.
 type chunk struct {
-	data    *[chunkSize]byte
-	err     error
-	fetched chan struct{}
-	discard context.CancelFunc
+	data *[chunkSize]byte
+	// generation is the plaintext generation of data, or 0 if the fetch failed.
+	generation uint64
+	fetched    chan struct{}
+	discard    context.CancelFunc
 }
 
 // readAhead prefetches for the sequential reads of one File. Its decisions depend on block indices alone,
@@ -43,16 +64,16 @@ type readAhead struct {
 
 	// startBlock and lastBlock delimit the current sequence of reads.
 	startBlock, lastBlock uint64
-	// chunks are consecutive, from chunk index firstChunk. All were requested after info was read.
+	// chunks are consecutive, from chunk index firstChunk.
 	chunks     []*chunk
 	firstChunk uint64
-	info       client.ContentInfo
+	lastCheck  check
 	expiry     *time.Timer
 }
 
-func (r *readAhead) readAt(ctx context.Context, window []byte, offset int64) (int, error) {
+func (r *readAhead) readAt(ctx context.Context, window []byte, offset int64, tolerance Tolerance) (int, error) {
 	if offset >= 0 && offset < format.MaxFileSize && len(window) > 0 && r.isBusy.CompareAndSwap(false, true) {
-		byteCount, isServed := r.readChunks(ctx, window, offset)
+		byteCount, isServed := r.readChunks(ctx, window, offset, tolerance)
 		r.endRead()
 		if isServed {
 			return byteCount, nil
@@ -62,7 +83,7 @@ func (r *readAhead) readAt(ctx context.Context, window []byte, offset int64) (in
 }
 
 // readChunks fills window from the chunks if it can. The direct read that follows otherwise reports any error.
-func (r *readAhead) readChunks(ctx context.Context, window []byte, offset int64) (byteCount int, isServed bool) {
+func (r *readAhead) readChunks(ctx context.Context, window []byte, offset int64, tolerance Tolerance) (byteCount int, isServed bool) {
 	first, last := uint64(offset)/format.BlockSize, (uint64(offset)+uint64(len(window))-1)/format.BlockSize
 	if first != r.lastBlock && first != r.lastBlock+1 {
 		r.restart(first)
@@ -72,36 +93,49 @@ func (r *readAhead) readChunks(ctx context.Context, window []byte, offset int64)
 	if sequentialChunks < minSequentialChunks {
 		return 0, false
 	}
-	if !r.prefetch(ctx, first/chunkBlocks, last/chunkBlocks+min(sequentialChunks, maxChunksAhead)) || !r.validate(ctx, last) {
+	isServed = r.checkGeneration(ctx, last, tolerance)
+	if isServed {
+		r.prefetch(first/chunkBlocks, last/chunkBlocks+min(sequentialChunks, maxChunksAhead))
+		isServed = r.waitForChunks(ctx, last)
+	}
+	if !isServed {
 		r.restart(first)
 		return 0, false
 	}
-	window = window[:min(max(r.info.Size-offset, 0), int64(len(window)))]
+	window = window[:min(max(r.lastCheck.Size-offset, 0), int64(len(window)))]
 	for index, skipped := 0, offset%chunkSize; byteCount < len(window); index, skipped = index+1, 0 {
 		byteCount += copy(window[byteCount:], r.chunks[index].data[skipped:])
 	}
 	return byteCount, true
 }
 
-// prefetch moves the chunks to the indices first to last, as far as the file and the memory reach. It
-// reports whether there is any.
-func (r *readAhead) prefetch(ctx context.Context, first, last uint64) bool {
-	r.discardChunks(first)
-	if len(r.chunks) == 0 {
-		var err error
-		if r.info, err = r.volume.StatContent(ctx, r.id); err != nil {
-			return false
-		}
+// checkGeneration renews lastCheck unless tolerance allows it for a read up to lastBlock, and reports
+// whether that succeeded. The end of the file is always checked.
+func (r *readAhead) checkGeneration(ctx context.Context, lastBlock uint64, tolerance Tolerance) bool {
+	next := check{startTime: time.Now(), epoch: tolerance.Epoch, commitCount: r.volume.commitCount.Load()}
+	last := &r.lastCheck
+	isRecent := next.startTime.Sub(last.startTime) < min(tolerance.MaxAge, maxCheckAge)
+	if isRecent && next.epoch == last.epoch && next.commitCount == last.commitCount && len(r.chunks) > 0 && lastBlock+1 < last.BlockCount {
+		return true
+	}
+	var err error
+	next.ContentInfo, err = r.volume.StatContent(ctx, r.id)
+	r.lastCheck = next
+	return err == nil
+}
+
+// prefetch moves the chunks to the indices first to last, as far as the file and the memory reach.
+func (r *readAhead) prefetch(first, last uint64) {
+	if r.discardChunks(first); len(r.chunks) == 0 {
 		r.firstChunk = first
 	}
-	last = min(last, (r.info.BlockCount-1)/chunkBlocks)
+	last = min(last, (r.lastCheck.BlockCount-1)/chunkBlocks)
 	for r.firstChunk+uint64(len(r.chunks)) <= last && r.volume.prefetchedChunks.TryAcquire(1) {
 		r.chunks = append(r.chunks, r.startFetch(r.firstChunk+uint64(len(r.chunks))))
 	}
 	if r.expiry == nil {
 		r.expiry = time.AfterFunc(chunkLifetime, r.expire)
 	}
-	return len(r.chunks) > 0
 }
 
 func (r *readAhead) startFetch(index uint64) *chunk {
@@ -109,7 +143,9 @@ func (r *readAhead) startFetch(index uint64) *chunk {
 	ctx, discard := context.WithCancel(context.Background())
 	c := &chunk{data: chunkPool.Get().(*[chunkSize]byte), fetched: make(chan struct{}), discard: discard}
 	go func() {
-		_, c.err = r.volume.ReadAt(ctx, r.id, c.data[:], int64(index*chunkSize))
+		if _, info, err := r.volume.ReadWithInfo(ctx, r.id, c.data[:], int64(index*chunkSize)); err == nil {
+			c.generation = info.GetPlaintextGeneration()
+		}
 		close(c.fetched)
 		<-ctx.Done()
 		chunkPool.Put(c.data)
@@ -118,25 +154,23 @@ func (r *readAhead) startFetch(index uint64) *chunk {
 	return c
 }
 
-// validate reports whether the chunks hold the current contents up to lastBlock. They do if the file has
-// the same generation after their fetch as before it.
-func (r *readAhead) validate(ctx context.Context, lastBlock uint64) bool {
-	chunkCount := min(lastBlock, r.info.BlockCount-1)/chunkBlocks - r.firstChunk + 1
-	if chunkCount > uint64(len(r.chunks)) {
+// waitForChunks reports whether the chunks hold the generation of lastCheck, up to lastBlock.
+func (r *readAhead) waitForChunks(ctx context.Context, lastBlock uint64) bool {
+	lastChunk := min(lastBlock, r.lastCheck.BlockCount-1) / chunkBlocks
+	if lastChunk < r.firstChunk || lastChunk >= r.firstChunk+uint64(len(r.chunks)) {
 		return false
 	}
-	for _, c := range r.chunks[:chunkCount] {
+	for _, c := range r.chunks[:lastChunk-r.firstChunk+1] {
 		select {
 		case <-c.fetched:
 		case <-ctx.Done():
 			return false
 		}
-		if c.err != nil {
+		if c.generation != r.lastCheck.GetPlaintextGeneration() {
 			return false
 		}
 	}
-	current, err := r.volume.StatContent(ctx, r.id)
-	return err == nil && current.Generation == r.info.Generation
+	return true
 }
 
 // discardChunks discards the chunks below the index end.

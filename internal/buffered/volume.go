@@ -3,8 +3,8 @@
 //
 // # Read-ahead
 //
-// Prefetched data is returned only after a linearizable lookup, made during the read, has found the
-// generation that preceded the prefetch. Reads therefore stay linearizable.
+// Prefetched data is returned only after a linearizable lookup, made during the read, has found its
+// generation. Reads therefore stay linearizable, unless the caller passes a Tolerance.
 //
 // # Write-back
 //

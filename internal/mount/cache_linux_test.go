@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"testing"
 
@@ -67,6 +68,25 @@ func TestCacheTimeout(t *testing.T) {
 
 		_, err := os.OpenFile(f.onB("later"), os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o644)
 		require.ErrorIs(f, err, os.ErrExist)
+	})
+	root.runCase("read-ahead hides no change of the mount or before a lock", func(f *fixture) {
+		const mebibyte = 1 << 20
+		f.writeFile(f.onA("file"), repeatByte('a', 8*mebibyte))
+		reader, writer := f.openFile(f.onB("file"), os.O_RDWR), f.openFile(f.onA("file"), os.O_RDWR)
+		lock := f.openFile(f.onB("lock"), os.O_CREATE)
+		readNext := func() string {
+			window := make([]byte, mebibyte)
+			_, err := io.ReadFull(reader, window)
+			require.NoError(f, err)
+			return string(window[:1])
+		}
+		require.Equal(f, "aaa", readNext()+readNext()+readNext())
+		f.writeAt(writer, "b", 3*mebibyte)
+		require.NoError(f, unix.Flock(int(lock.Fd()), unix.LOCK_SH))
+		require.Equal(f, "baaa", readNext()+readNext()+readNext()+readNext())
+		require.NoError(f, os.Truncate(f.onB("file"), 0))
+		_, err := reader.Read(make([]byte, 1))
+		require.ErrorIs(f, err, io.EOF)
 	})
 	root.runCase("a new directory hides none of its own entries", func(f *fixture) {
 		require.NoError(f, os.Mkdir(f.onB("new"), 0o755))

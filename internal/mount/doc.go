@@ -36,9 +36,10 @@ type Options struct {
 	// off because a crash loses the buffered writes and other mounts do not see them. It is meant for
 	// distant clients and bulk copies (journal/mount-speed.md).
 	WriteBack bool
-	// CacheTimeout lets the kernel reuse names and attributes, which saves a round trip per path
-	// component. It is 0 because they then show other mounts' changes that much later. It is meant for
-	// trees that one mount works in (journal/mount-speed.md).
+	// CacheTimeout lets the kernel reuse names and attributes, and sequential reads their check for
+	// changes. That saves a round trip per path component and per read. It is 0 because they then show
+	// other mounts' changes that much later. It is meant for trees that one mount works in
+	// (journal/mount-speed.md).
 	CacheTimeout time.Duration
 	// Debug logs every request, with file names and some data, to standard error.
 	Debug bool

@@ -4,15 +4,22 @@ import (
 	"context"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/blindfs/blindfs/internal/buffered"
 )
 
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (result fuse.ReadResult, status fuse.Status) {
 	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
-		byteCount, err := f.handles.get(in.Fh).file.ReadAt(ctx, buffer[:in.Size], int64(in.Offset))
+		var tolerance buffered.Tolerance
+		isDirect := in.ReadFlags&fuse.READ_LOCKOWNER != 0
+		if isDirect { // The page cache would keep stale data for longer.
+			tolerance = buffered.Tolerance{MaxAge: f.options.CacheTimeout, Epoch: f.activity.changeCount.Load()}
+		}
+		byteCount, err := f.handles.get(in.Fh).file.ReadWithTolerance(ctx, buffer[:in.Size], int64(in.Offset), tolerance)
 		if err == nil {
 			err = f.volume.CheckLocks(ctx, file.id)
 		}
-		if err == nil && in.ReadFlags&fuse.READ_LOCKOWNER == 0 && byteCount < int(in.Size) {
+		if err == nil && !isDirect && byteCount < int(in.Size) {
 			// A short read into the page cache can lower the kernel's size.
 			file.kernelSize.recordReport(requestOrigin{}, in.Offset+uint64(byteCount))
 		}
