@@ -66,7 +66,9 @@ func (f *file) cacheCommit(d *draft, extents []*wire.Extent, committed *wire.Fil
 		end := written.FirstBlock + uint64(written.BlockCount)
 		for index := end - min(uint64(written.BlockCount), maxCachedBlocks); index < end; index++ {
 			if plaintext, ok := d.blocks[index]; ok {
-				plaintext = slices.Clone(plaintext) // It may alias the caller's data.
+				if d.aliasesData {
+					plaintext = slices.Clone(plaintext)
+				}
 				f.volume.client.blocks.Add(f.getBlockKey(index), block{writeID: format.WriteID(written.WriteId), plaintext: plaintext})
 			}
 		}

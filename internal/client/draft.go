@@ -15,6 +15,8 @@ type draft struct {
 	// blocks holds the plaintext of each block to write. It can alias a mutation's data, so a block
 	// is replaced and never modified.
 	blocks map[uint64][]byte
+	// aliasesData is set if any block does.
+	aliasesData bool
 	// cutBlockCount is the lowest block count that a truncate set, or 0.
 	cutBlockCount uint64
 	// hasEdge is set if the commit must write the edge block and reseal the length.
@@ -73,7 +75,7 @@ func (d *draft) write(data []byte, offset int64) error {
 	}
 	d.blocks[first], d.blocks[last] = firstBlock, lastBlock
 	for index := first + 1; index < last; index++ {
-		d.blocks[index] = data[getBlockOffset(index)-offset:][:format.BlockSize]
+		d.blocks[index], d.aliasesData = data[getBlockOffset(index)-offset:][:format.BlockSize], true
 	}
 	if last >= getBlockIndex(d.length) {
 		d.length, d.hasEdge = max(d.length, end), true
