@@ -40,6 +40,9 @@ func (s *Store) openIndex() (*pebble.DB, error) {
 		// be interrupted when the store fails.
 		MemTableStopWritesThreshold: 1 << 10,
 		L0StopWritesThreshold:       1 << 20,
+		// Keys are random, so each compaction of level 0 rewrites the whole level below it. A busy store
+		// flushes twice a second, and Pebble's default would compact after every second flush.
+		L0CompactionThreshold: 16,
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.fail,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(info.Details) },
