@@ -10,7 +10,7 @@ const (
 
 // cache holds recent index entries in generations, newest first. Changes go to the newest one, so a
 // fragment that is put, confirmed and deleted within one generation never reaches Pebble. A commit
-// starts a new generation and writes the previous one, which stays as a read cache.
+// starts a new generation and writes the previous one, whose entries stay as a read cache.
 type cache struct {
 	generations       [generationCount]*generation
 	maxGenerationSize int
@@ -20,15 +20,21 @@ type cache struct {
 func (c *cache) initialize(mutex sync.Locker, sizeBytes int64) {
 	c.rotated.L = mutex
 	c.maxGenerationSize = int(max(sizeBytes/generationCount/cachedEntrySize, 16))
-	for range generationCount {
-		c.rotate()
+	for index := range c.generations {
+		c.generations[index] = newGeneration(1, map[keyHash]*cachedEntry{})
 	}
 }
 
-// rotate starts a new generation and drops the oldest.
+// rotate starts a new generation. It takes over the entries of the newest one if those leave enough room,
+// so that frequent commits do not empty the cache. Otherwise the oldest generation is dropped.
 func (c *cache) rotate() {
-	copy(c.generations[1:], c.generations[:])
-	c.generations[0] = newGeneration()
+	newest := c.generations[0]
+	entries := newest.entries
+	if len(entries) >= c.maxGenerationSize/2 {
+		copy(c.generations[1:], c.generations[:])
+		entries = map[keyHash]*cachedEntry{}
+	}
+	c.generations[0] = newGeneration(newest.number+1, entries)
 	c.rotated.Broadcast()
 }
 

@@ -67,15 +67,8 @@ func (s *Store) runScrubPass(ctx context.Context) error {
 }
 
 func (s *Store) loadScrubCursor() (cursor []byte, err error) {
-	s.mutex.Lock()
-	for _, g := range slices.Backward(s.cache.generations[:]) {
-		if cached, ok := g.values[scrubCursorKey]; ok {
-			cursor = cached
-		}
-	}
-	s.mutex.Unlock()
-	if cursor != nil {
-		return cursor, nil
+	if err := s.publishChanges(func(g *generation) bool { return g.values[scrubCursorKey] != nil }); err != nil {
+		return nil, err
 	}
 	err = s.readIndex([]byte(scrubCursorKey), func(stored []byte) error {
 		cursor = slices.Clone(stored)
