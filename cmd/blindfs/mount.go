@@ -38,6 +38,7 @@ unreachable, calls block. With --timeout or a configured timeout, they fail with
 	command.Flags().BoolVar(&options.AllowOther, "allow-other", false, "let other users access the mount, subject to file modes")
 	command.Flags().BoolVar(&options.WriteBack, "write-back", false, "buffer writes in memory until fsync, close or unlock")
 	command.Flags().DurationVar(&options.CacheTimeout, "cache-timeout", 0, "reuse names, attributes and prefetched data for this `duration`, which delays other mounts' changes to them")
+	command.Flags().BoolVar(&options.PrefetchPaths, "prefetch-paths", false, "resolve a whole path in one round trip, by reading it from the calling process")
 	command.Flags().BoolVar(&options.Debug, "debug", false, "log every FUSE request, with file names and the start of the data")
 	command.Flags().StringVar(&profileAddress, "pprof", "", "serve Go profiles on this loopback `address`")
 	return command

@@ -128,6 +128,21 @@ func (v *Volume) Lookup(ctx context.Context, parent format.FileID, name string) 
 	return v.overlayInfo(ctx, func() (client.Info, error) { return v.Volume.Lookup(ctx, parent, name) })
 }
 
+// ResolveFrom is client.Volume.ResolveFrom.
+func (v *Volume) ResolveFrom(ctx context.Context, directory format.FileID, names []string) (infos []client.Info, resolveErr error) {
+	last, err := v.overlayInfo(ctx, func() (client.Info, error) {
+		if infos, resolveErr = v.Volume.ResolveFrom(ctx, directory, names); len(infos) == 0 {
+			return client.Info{}, resolveErr
+		}
+		return infos[len(infos)-1], nil // No other can be a regular file.
+	})
+	if err != nil {
+		return nil, err
+	}
+	infos[len(infos)-1] = last
+	return infos, resolveErr
+}
+
 // overlayInfo applies the buffered changes of a file to the Info that fetch returns.
 func (v *Volume) overlayInfo(ctx context.Context, fetch func() (client.Info, error)) (client.Info, error) {
 	precedingCommit := v.commitCount.Load()

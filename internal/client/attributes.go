@@ -34,6 +34,9 @@ type Info struct {
 	PlaintextGeneration uint64
 	BlockCount          uint64
 	StoredBlockCount    uint64
+	// ChangeIndex increases with every change to the inode, apart from a file's contents. For a directory,
+	// that includes its entries and the attributes that are set on its subdirectories.
+	ChangeIndex uint64
 	// AccessTime is the creation time unless it was set. Reads do not change it.
 	AccessTime time.Time
 	ModifyTime time.Time
@@ -145,6 +148,7 @@ func (o openedInode) buildInfo(contents ContentInfo) Info {
 		PlaintextGeneration: contents.GetPlaintextGeneration(),
 		BlockCount:          contents.BlockCount,
 		StoredBlockCount:    contents.StoredBlockCount,
+		ChangeIndex:         inode.ChangeIndex,
 		AccessTime:          time.Unix(0, inode.CreateTimeNs),
 		ModifyTime:          contents.CommitTime,
 		ChangeTime:          time.Unix(0, inode.ChangeTimeNs),

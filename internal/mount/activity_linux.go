@@ -19,6 +19,9 @@ const (
 	opcodeLookup      = 1
 	opcodeGetAttr     = 3
 	opcodeRead        = 15
+	opcodeGetXAttr    = 22
+	opcodeReadDir     = 28
+	opcodeAccess      = 34
 	opcodeReadDirPlus = 44
 )
 
@@ -28,12 +31,13 @@ type activityMonitor struct {
 	changeCount, readCount atomic.Uint64
 }
 
-func (m *activityMonitor) recordRequest(opcode uint32) {
+func (m *activityMonitor) recordRequest(opcode uint32, target *node) {
 	switch opcode {
-	case opcodeLookup, opcodeGetAttr, opcodeRead, opcodeReadDirPlus:
+	case opcodeLookup, opcodeGetAttr, opcodeRead, opcodeGetXAttr, opcodeReadDir, opcodeAccess, opcodeReadDirPlus:
 		m.readCount.Add(1)
 	default:
 		m.changeCount.Add(1)
+		target.changes.recordLocalChange()
 	}
 }
 

@@ -81,7 +81,7 @@ func encodeAttributes(info client.Info) fuse.Attr {
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
 		origin := newOrigin(in.Pid)
-		info, err := f.volume.Stat(ctx, n.id)
+		info, err := f.statNode(ctx, in.Pid, n)
 		if err == nil {
 			n.recordAttributes(info, &out.Attr)
 			n.kernelSize.recordReport(origin, out.Size)

@@ -19,6 +19,7 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, source *node) error {
 		var end uint64
 		destination := f.nodes.get(in.NodeIdOut)
+		defer destination.changes.recordLocalChange()
 		defer func() { destination.recordWrite(in.Pid, end) }()
 		if err := f.copySlots.Acquire(ctx, 1); err != nil {
 			return err

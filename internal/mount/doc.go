@@ -5,7 +5,8 @@
 //
 // The kernel caches no entry, attribute or data: timeouts are zero and files are opened for direct
 // I/O. Each request is one linearizable call of package client, so all mounts agree. The exception is
-// mmap, which needs the page cache. Options.WriteBack and Options.CacheTimeout each relax this.
+// mmap, which needs the page cache. Options.WriteBack and Options.CacheTimeout each relax this. A LOOKUP
+// may be answered from an earlier reply of the same system call: see entryCache and pathWalk.
 //
 // The kernel's idea of a file's size may be stale, so a write with O_APPEND ignores its offset and
 // becomes an atomic append. stale_size_linux.go corrects the other requests that depend on that size.
@@ -41,6 +42,10 @@ type Options struct {
 	// other mounts' changes that much later. It is meant for trees that one mount works in
 	// (journal/mount-speed.md).
 	CacheTimeout time.Duration
+	// PrefetchPaths reads the caller's path from its memory and resolves all components in one round trip.
+	// It is off because the mount cannot prove that two requests belong to one system call. It is meant for
+	// deep trees that several mounts change (journal/path-lookups.md).
+	PrefetchPaths bool
 	// Debug logs every request, with file names and some data, to standard error.
 	Debug bool
 	// Logger receives the cause of each EIO.

@@ -43,21 +43,6 @@ func (f *fileSystem) addEntry(origin requestOrigin, name string, info client.Inf
 	out.SetAttrTimeout(timeout)
 }
 
-func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if timeout := f.nodes.get(header.NodeId).getAbsenceTimeout(name); timeout > 0 {
-		out.SetEntryTimeout(timeout)
-		return fuse.OK
-	}
-	status := f.handleEntry(interrupt, header, name, out, func(ctx context.Context, parent *node) (client.Info, error) {
-		return f.volume.Lookup(ctx, parent.id, name)
-	})
-	if status == fuse.ENOENT && f.options.CacheTimeout > 0 {
-		out.SetEntryTimeout(f.options.CacheTimeout) // An entry without a node ID is a cached ENOENT.
-		return fuse.OK
-	}
-	return status
-}
-
 func (f *fileSystem) Forget(nodeID, lookupCount uint64) { f.nodes.forget(nodeID, lookupCount) }
 
 // describeInode returns a child of parent that caller owns. The kernel has applied the umask.
@@ -128,6 +113,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	}
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, parent *node) error {
 		newParent := f.nodes.get(in.Newdir)
+		defer newParent.changes.recordLocalChange()
 		parent.allowName(oldName)
 		newParent.allowName(newName)
 		return f.volume.Rename(ctx, parent.id, oldName, newParent.id, newName, flags)

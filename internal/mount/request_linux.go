@@ -62,9 +62,9 @@ func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, ha
 		cancel()
 	})
 	defer watchdog.Stop()
-	defer f.activity.recordRequest(header.Opcode)
 
 	target := f.nodes.get(header.NodeId)
+	defer f.activity.recordRequest(header.Opcode, target)
 	err := handler(client.WithLockScope(ctx, newLockScope(target, callerID)), target)
 	if err == nil {
 		return fuse.OK

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs/internal/buffered"
@@ -46,6 +47,10 @@ type fileSystem struct {
 	// lifetime ends when the mount stops serving.
 	lifetime context.Context
 
+	// entries and walks are nil unless the options let the mount use them.
+	entries *entryCache
+	walks   *walkTable
+
 	nodes     *nodeTable
 	handles   handleTable
 	copySlots *semaphore.Weighted
@@ -74,6 +79,9 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	if options.CacheTimeout < 0 {
 		return nil, errcode.New(errcode.InvalidArgument, "cache timeout %v is negative", options.CacheTimeout)
 	}
+	if options.CacheTimeout > 0 && options.PrefetchPaths {
+		return nil, errcode.New(errcode.InvalidArgument, "path prefetching needs a cache timeout of 0, not %v", options.CacheTimeout)
+	}
 	volume.EnableSpareFiles()
 	root, err := volume.Stat(ctx, format.RootID)
 	if err != nil {
@@ -87,6 +95,12 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		nodes:         newNodeTable(root),
 		copySlots:     semaphore.NewWeighted(maxConcurrentCopies),
 		lockWaitSlots: semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize() / 2)),
+	}
+	if needsPermissionChecks(options) && options.CacheTimeout == 0 {
+		f.entries, _ = lru.New[entryKey, cachedEntry](maxCachedEntries)
+	}
+	if options.PrefetchPaths {
+		f.walks, _ = lru.New[uint32, *pathWalk](maxWalks)
 	}
 	s := &Server{volume: f.volume, mountpoint: mountpoint, logger: f.logger, stopped: make(chan struct{})}
 	if s.fuse, err = fuse.NewServer(f, mountpoint, buildMountOptions(options)); err != nil {
@@ -140,12 +154,14 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 		// CAP_ASYNC_DIO must stay off: it would send the parts of a large append concurrently.
 		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_HANDLE_KILLPRIV_V2,
 	}
-	// The kernel's permission checks cost a GETATTR per path component, and root passes them anyway.
-	if options.AllowOther || os.Geteuid() != 0 {
+	if needsPermissionChecks(options) {
 		mountOptions.Options = []string{"default_permissions"}
 	}
 	return mountOptions
 }
+
+// needsPermissionChecks is false if the only user is root, who would pass the kernel's checks anyway.
+func needsPermissionChecks(options Options) bool { return options.AllowOther || os.Geteuid() != 0 }
 
 // Serve blocks until the volume is unmounted from outside, or until ctx ends and it has unmounted the
 // volume. If files are still open then, it detaches the mount, and requests on them fail.

@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -21,6 +22,7 @@ type node struct {
 	// lookupCount is guarded by nodeTable.mutex.
 	lookupCount  uint64
 	lastSeen     atomic.Pointer[nodeAttributes]
+	changes      changeRecord
 	kernelSize   kernelSize
 	announcement truncateAnnouncement
 	lockUses     lockUses
@@ -31,19 +33,21 @@ type node struct {
 }
 
 // nodeAttributes are those that the kernel was last given, usually within the current system call.
-// They decide only what a new inode inherits, whether to clear the setuid bit, the entry "..", and the
-// reply to a truncate.
+// They decide only what a new inode inherits, whether to clear the setuid bit, the entry "..", the
+// reply to a truncate, and whether a fetched entry is outdated.
 type nodeAttributes struct {
-	mode    fs.FileMode
-	gid     uint32
-	parent  format.FileID
-	encoded fuse.Attr
+	mode       fs.FileMode
+	gid        uint32
+	parent     format.FileID
+	encoded    fuse.Attr
+	recordTime time.Time
 }
 
 // recordAttributes fills out from info, which describes n.
 func (n *node) recordAttributes(info client.Info, out *fuse.Attr) {
 	*out = encodeAttributes(info)
-	n.lastSeen.Store(&nodeAttributes{mode: info.Mode, gid: info.GID, parent: info.Parent, encoded: *out})
+	n.lastSeen.Store(&nodeAttributes{mode: info.Mode, gid: info.GID, parent: info.Parent, encoded: *out, recordTime: time.Now()})
+	n.changes.raiseIndex(info.ChangeIndex)
 }
 
 // nodeTable maps the kernel's node IDs to file IDs. The kernel's inode cache bounds its size.
@@ -65,6 +69,13 @@ func (t *nodeTable) get(nodeID uint64) *node {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.byNodeID[nodeID]
+}
+
+// find returns the node of a file, or nil if the kernel does not know it.
+func (t *nodeTable) find(id format.FileID) *node {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.byFileID[id]
 }
 
 // add fills out with an entry, and counts the kernel's reference to its node.

@@ -90,7 +90,7 @@ type Inode struct {
 	Attributes   *VersionedValue `protobuf:"bytes,6,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	CreateTimeNs int64           `protobuf:"varint,7,opt,name=create_time_ns,json=createTimeNs,proto3" json:"create_time_ns,omitempty"`
 	ChangeTimeNs int64           `protobuf:"varint,8,opt,name=change_time_ns,json=changeTimeNs,proto3" json:"change_time_ns,omitempty"`
-	// The index of the Raft entry that set change_time_ns.
+	// The index of the last Raft entry that set change_time_ns, or the attributes of a subdirectory.
 	ChangeIndex uint64 `protobuf:"varint,9,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
 	// The remaining fields are for directories.
 	Parent            []byte `protobuf:"bytes,10,opt,name=parent,proto3" json:"parent,omitempty"`

@@ -186,5 +186,12 @@ func (t treeWriter) setAttributes(set *wire.ChangeNamespaceRequest_SetAttributes
 		inode.Attributes = value
 	}
 	t.storeChangedInode(file, inode)
+	if !set.Extended && inode.Type == wire.Inode_DIRECTORY && inode.LinkCount > 0 {
+		// Mounts validate a cached subdirectory, with its mode and owner, by the index of its parent.
+		parentID := format.FileID(inode.Parent)
+		parent := t.findInode(parentID)
+		parent.ChangeIndex = t.entry.Index
+		storeInode(t.tx, address{t.volume, parentID}, parent)
+	}
 	return &wire.InodeView{File: set.File, Inode: inode}, nil
 }

@@ -1,0 +1,64 @@
+package mount
+
+import (
+	"bytes"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// pathCall is a system call that has one or two paths.
+type pathCall struct {
+	systemCall
+	paths [2]string
+}
+
+// getPathArguments returns the indexes of the arguments of a system call that are paths to resolve.
+func getPathArguments(number uint64) []int {
+	switch number {
+	case unix.SYS_EXECVE, unix.SYS_CHDIR, unix.SYS_TRUNCATE, unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR:
+		return []int{0}
+	case unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_STATX, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_READLINKAT,
+		unix.SYS_MKDIRAT, unix.SYS_UNLINKAT, unix.SYS_FCHMODAT, unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT:
+		return []int{1}
+	case unix.SYS_SYMLINKAT:
+		return []int{2}
+	case unix.SYS_RENAMEAT2, unix.SYS_LINKAT:
+		return []int{1, 3}
+	}
+	return getArchitecturePathArguments(number)
+}
+
+// readPathCall returns the call in which a thread is blocked, if it has a path and this process may trace
+// the thread.
+func readPathCall(threadID uint32) (call pathCall, ok bool) {
+	if call.systemCall, ok = readSystemCall(threadID); !ok {
+		return call, false
+	}
+	arguments := getPathArguments(call.number)
+	for index, argument := range arguments {
+		if call.paths[index], ok = readPath(threadID, uintptr(call.arguments[argument])); !ok {
+			return call, false
+		}
+	}
+	return call, len(arguments) > 0
+}
+
+// readPath returns a C string of a thread. It touches no page after the string's last one.
+func readPath(threadID uint32, address uintptr) (path string, ok bool) {
+	var buffer [unix.PathMax]byte
+	for size := 0; size < len(buffer); {
+		start := address + uintptr(size)
+		part := buffer[size:min(len(buffer), size+os.Getpagesize()-int(start%uintptr(os.Getpagesize())))]
+		local := unix.Iovec{Base: &part[0]}
+		local.SetLen(len(part))
+		if _, err := unix.ProcessVMReadv(int(threadID), []unix.Iovec{local}, []unix.RemoteIovec{{Base: start, Len: len(part)}}, 0); err != nil {
+			break
+		}
+		if end := bytes.IndexByte(part, 0); end >= 0 {
+			return string(buffer[:size+end]), true
+		}
+		size += len(part)
+	}
+	return "", false
+}

@@ -1,0 +1,19 @@
+package mount
+
+import "golang.org/x/sys/unix"
+
+// getArchitecturePathArguments is getPathArguments for the calls that not every architecture has.
+func getArchitecturePathArguments(number uint64) []int {
+	switch number {
+	case unix.SYS_OPEN, unix.SYS_CREAT, unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_ACCESS, unix.SYS_READLINK, unix.SYS_MKDIR, unix.SYS_RMDIR,
+		unix.SYS_UNLINK, unix.SYS_CHMOD, unix.SYS_CHOWN, unix.SYS_LCHOWN:
+		return []int{0}
+	case unix.SYS_NEWFSTATAT, unix.SYS_SYMLINK:
+		return []int{1}
+	case unix.SYS_RENAME, unix.SYS_LINK:
+		return []int{0, 1}
+	case unix.SYS_RENAMEAT:
+		return []int{1, 3}
+	}
+	return nil
+}
