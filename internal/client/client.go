@@ -50,17 +50,18 @@ type Config struct {
 
 // Client is one session with a cluster, with its own connections and cache.
 type Client struct {
-	config     Config
-	pool       *rpc.Pool
-	meta       *metaclient.Client
-	storage    *replica.Client
-	shardCount uint32
-	sessions   *sessionKeeper
-	slots      *slotPool
-	locks      lockTable
-	blocks     *blockCache
-	relay      relayPolicy
-	merges     mergeQueue
+	config       Config
+	pool         *rpc.Pool
+	meta         *metaclient.Client
+	storage      *replica.Client
+	shardCount   uint32
+	sessions     *sessionKeeper
+	slots        *slotPool
+	locks        lockTable
+	blocks       *blockCache
+	relay        relayPolicy
+	merges       mergeQueue
+	uploadWindow uploadWindow
 	// commitDuration is the time that the last commit request took.
 	commitDuration atomic.Int64
 

@@ -20,11 +20,15 @@ const transferConcurrency = 8
 
 // runParallel calls task for each item, with bounded concurrency, and returns the first error.
 func runParallel[Item any](ctx context.Context, items []Item, task func(context.Context, Item) error) error {
+	return runWithConcurrency(ctx, transferConcurrency, items, task)
+}
+
+func runWithConcurrency[Item any](ctx context.Context, concurrency int, items []Item, task func(context.Context, Item) error) error {
 	if len(items) == 1 {
 		return task(ctx, items[0])
 	}
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(transferConcurrency)
+	group.SetLimit(concurrency)
 	for _, item := range items {
 		group.Go(func() error {
 			if err := groupContext.Err(); err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/meta"
 	"github.com/blindfs/blindfs/internal/simcluster"
@@ -57,4 +58,33 @@ func TestRoundTripsOfADistantClient(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUploadWindowWidensOnlyOnAFastLink(t *testing.T) {
+	const roundTrip, fragmentSize = 30 * time.Millisecond, format.FragmentBlocks * format.BlockSize
+	t.Parallel()
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		link := simnet.Faults{MinDelay: roundTrip / 2, MaxDelay: roundTrip / 2}
+		cluster.Net.SetHostFaults("laptop", link)
+		laptop := cluster.OpenVolume("laptop")
+		file := createFile(t, laptop, make([]byte, 2*fragmentSize))
+		var batch client.Batch // 32 small fragments, which are too many blocks for the relay.
+		for index := range int64(32) {
+			batch = append(batch, client.NewWrite(make([]byte, 3*format.BlockSize), (256+4*index)*format.BlockSize))
+		}
+		require.NoError(t, laptop.Commit(t.Context(), file, batch))
+		countRoundTripsAfterPut := func(bytesPerSecond int64) int {
+			limited := link
+			limited.BytesPerSecond = bytesPerSecond
+			cluster.Net.SetHostFaults("laptop", limited)
+			require.NoError(t, laptop.WriteAt(t.Context(), file, make([]byte, fragmentSize), 0))
+			cluster.Net.SetHostFaults("laptop", link)
+			time.Sleep(time.Second)
+			start := time.Now()
+			require.NoError(t, laptop.Commit(t.Context(), file, batch))
+			return int(time.Since(start).Round(roundTrip) / roundTrip)
+		}
+		require.Equal(t, 1+1, countRoundTripsAfterPut(0))
+		require.Equal(t, 4+1, countRoundTripsAfterPut(fragmentSize))
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -88,8 +89,11 @@ func (u *upload) putBlocks(ctx context.Context) error {
 		}
 	}
 	var mutex sync.Mutex
-	return runParallel(ctx, fragments, func(ctx context.Context, next fragment) error {
+	window := &u.file.volume.client.uploadWindow
+	return runWithConcurrency(ctx, window.getConcurrency(), fragments, func(ctx context.Context, next fragment) error {
+		start := time.Now()
 		epoch, err := u.putFragment(ctx, next.blocks)
+		window.recordPut(next.blocks, time.Since(start), u.file.volume.client.meta.GetShortestRoundTrip())
 		if err != nil {
 			return fmt.Errorf("store blocks [%d, %d) of file %v: %w", next.blocks.first, next.blocks.end, u.file.id, err)
 		}
