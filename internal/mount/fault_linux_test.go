@@ -28,6 +28,7 @@ func TestFaults(t *testing.T) {
 	f := newFixture(t)
 	f.runCase("SignalsDoNotFailAWrite", testSignalsDoNotFailAWrite)
 	f.runCase("BlockedCallerCanBeKilled", testBlockedCallerCanBeKilled)
+	f.runCase("WritesToOneFileRunInParallel", testWritesToOneFileRunInParallel)
 	f.runCase("ReadDoesNotOvertakeEdgeBlock", testReadDoesNotOvertakeEdgeBlock)
 	f.runCase("LogIsFollowedThroughFailures", testLogIsFollowedThroughFailures)
 }
@@ -82,14 +83,33 @@ func testSignalsDoNotFailAWrite(f *fixture) {
 }
 
 func testBlockedCallerCanBeKilled(f *fixture) {
-	writer := exec.Command("sh", "-c", "echo record")
-	writer.Stdout = f.openFile(f.onA("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	log := f.openFile(f.onA("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND)
 	f.pauseNodes(f.cluster.StorageNodes())
+	f.killWriter(f.startBlockedWriter(log))
+}
+
+// No signal ends the wait for the kernel's inode lock, so the second writer exits only if it has passed that.
+func testWritesToOneFileRunInParallel(f *fixture) {
+	f.writeFile(f.onA("file"), repeatByte('a', 100))
+	resume := f.pauseNodes(f.cluster.StorageNodes())
+	first := f.startBlockedWriter(f.openFile(f.onA("file"), os.O_WRONLY))
+	f.killWriter(f.startBlockedWriter(f.openFile(f.onA("file"), os.O_WRONLY)))
+	resume()
+	require.NoError(f, first.Wait())
+}
+
+func (f *fixture) startBlockedWriter(output *os.File) *exec.Cmd {
+	writer := exec.Command("sh", "-c", "echo record")
+	writer.Stdout = output
 	require.NoError(f, writer.Start())
 	waitUntil(f.T, "the writer is blocked", func() bool {
 		return strings.HasPrefix(readFile(f.T, fmt.Sprintf("/proc/%d/syscall", writer.Process.Pid)), fmt.Sprint(unix.SYS_WRITE, " "))
 	})
 	time.Sleep(100 * time.Millisecond) // The kernel cancels a request by itself until the mount has read it.
+	return writer
+}
+
+func (f *fixture) killWriter(writer *exec.Cmd) {
 	require.NoError(f, writer.Process.Signal(syscall.SIGTERM))
 	result := make(chan error, 1)
 	go func() { result <- writer.Wait() }()
