@@ -231,18 +231,30 @@ func TestHandlerPanicFailsOnlyItsCall(t *testing.T) {
 }
 
 func TestSlowCallIsNotTakenForSilence(t *testing.T) {
-	runSimulated(t, func(t *testing.T, f *fixture) {
-		f.net.SetFaults(simnet.Faults{MinDelay: 25 * time.Millisecond})
-		f.handleUntilCanceled()
-		done := f.start(testMethod, 1, 0)
-		for range 600 {
-			time.Sleep(100 * time.Millisecond)
-			require.False(t, f.getStatus().Unresponsive)
-		}
-		require.Empty(t, done)
-		require.InDelta(t, 50*time.Millisecond, f.getStatus().RoundTrip, float64(time.Millisecond))
-		require.Less(t, time.Since(f.getStatus().AcknowledgedTime), 1200*time.Millisecond)
-	})
+	// A delay that begins after the first ping counts as congestion, which adds 16 times 50 ms to the interval.
+	for name, test := range map[string]struct {
+		isDelayNew bool
+		maxAge     time.Duration
+	}{"distant": {false, 1100 * time.Millisecond}, "congested": {true, 1900 * time.Millisecond}} {
+		t.Run(name, func(t *testing.T) {
+			runSimulated(t, func(t *testing.T, f *fixture) {
+				f.net.SetFaults(simnet.Faults{MinDelay: 25 * time.Millisecond})
+				if !test.isDelayNew {
+					f.pool = newPool(t, f.net.NewHost("client", clientPeer))
+				}
+				f.handleUntilCanceled()
+				done := f.start(testMethod, 1, 0)
+				time.Sleep(time.Millisecond) // Each sample then follows a tick.
+				for step := range 600 {
+					time.Sleep(100 * time.Millisecond)
+					require.False(t, f.getStatus().Unresponsive)
+					require.Less(t, time.Since(f.getStatus().AcknowledgedTime), test.maxAge, "step %d", step)
+				}
+				require.Empty(t, done)
+				require.InDelta(t, 50*time.Millisecond, f.getStatus().RoundTrip, float64(time.Millisecond))
+			})
+		})
+	}
 }
 
 func TestWaitingCallSlowsPingsUntilTheNextCall(t *testing.T) {
@@ -254,7 +266,7 @@ func TestWaitingCallSlowsPingsUntilTheNextCall(t *testing.T) {
 		for step := range 200 {
 			time.Sleep(100 * time.Millisecond)
 			pingTimes[f.getStatus().AcknowledgedTime] = true
-			maxAge := 1200 * time.Millisecond
+			maxAge := time.Second
 			if step < 8 {
 				maxAge = 400 * time.Millisecond // The pings have hardly backed off yet.
 			}
