@@ -17,6 +17,9 @@ const (
 	// clientHandshakeTimeout outlasts the queue of a server that all clients dial at once. A shorter one
 	// would waste the server's work on handshakes that their clients have abandoned.
 	clientHandshakeTimeout = 20 * time.Second
+	// redialHandshakeTimeout applies instead after a failure, and doubles each time it expires. Of thousands
+	// of handshakes with a restarting server a few hang, and must end before that server leads again.
+	redialHandshakeTimeout = 2 * time.Second
 	minRedialDelay         = 10 * time.Millisecond
 	maxRedialDelay         = 250 * time.Millisecond
 	// idleRedialFactor multiplies the backoff while no call needs the connection. It spreads the
@@ -46,7 +49,10 @@ type clientConn struct {
 	serverName string
 	// redialDelay is the backoff that applies if the server never answers on this connection.
 	redialDelay time.Duration
-	failure     atomic.Pointer[connFailure]
+	// handshakeTimeout limits this connection's handshake, and nextHandshakeTimeout its successor's.
+	handshakeTimeout     time.Duration
+	nextHandshakeTimeout atomic.Int64
+	failure              atomic.Pointer[connFailure]
 	liveness
 
 	mutex      sync.Mutex
@@ -66,7 +72,10 @@ func newClientConn(pool *Pool, target endpoint, previous *clientConn) *clientCon
 	c := &clientConn{pool: pool, target: target, redialDelay: minRedialDelay, calls: map[uint64]pendingCall{}}
 	c.startTime = time.Now()
 	c.sender.initialize(&pool.queuedBytes)
+	c.handshakeTimeout = clientHandshakeTimeout
+	c.nextHandshakeTimeout.Store(int64(redialHandshakeTimeout))
 	if previous != nil {
+		c.handshakeTimeout = time.Duration(previous.nextHandshakeTimeout.Load())
 		c.redialDelay = min(max(2*previous.failure.Load().redialDelay, minRedialDelay), maxRedialDelay)
 		c.unresponsive.Store(true)
 	}
@@ -105,9 +114,12 @@ func (c *clientConn) dial() (Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(c.pool.ctx, clientHandshakeTimeout)
+	ctx, cancel := context.WithTimeout(c.pool.ctx, c.handshakeTimeout)
 	defer cancel()
 	peer, err := conn.Handshake(ctx)
+	if ctx.Err() != nil {
+		c.nextHandshakeTimeout.Store(int64(min(2*c.handshakeTimeout, clientHandshakeTimeout)))
+	}
 	if err == nil && peer.Role != c.target.role {
 		err = errcode.New(errcode.PermissionDenied, "server %q has role %s, expected %s", peer.Name, peer.Role, c.target.role)
 	}

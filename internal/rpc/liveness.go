@@ -123,7 +123,7 @@ func (c *clientConn) runTick() {
 		call.complete(errcode.New(errcode.Unavailable, "%s to %s timed out", call.method.name, c.target.address))
 	}
 	switch {
-	case conn == nil: // dialTimeout and clientHandshakeTimeout apply.
+	case conn == nil: // dialTimeout and c.handshakeTimeout apply.
 	case silentTicks >= failureTicks+roundTripTicks+congestionTicks && !isPeerKernelAlive(conn, silentTicks, congestionTicks):
 		c.fail(errcode.New(errcode.Unavailable, "server %s was silent for %v", c.target.address, time.Duration(silentTicks)*tickInterval))
 	case needsPing:
