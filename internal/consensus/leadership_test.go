@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -63,5 +64,29 @@ func TestFollowerHoldsRequestsDuringElection(t *testing.T) {
 			require.NotEqual(t, leader.name+":1", redirect.Redirect)
 		}
 		require.Greater(t, time.Since(start), electionTicks*tickInterval/2)
+	})
+}
+
+func TestServerWithLaggingGroupDoesNotTakeOver(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 3, groupCount: 2}, func(t *testing.T, c *testCluster) {
+		preferred := c.servers[0]
+		c.crash(preferred)
+		c.waitForLeader(c.listOthers(preferred), 0)
+		c.start(preferred)
+		c.waitUntilCaughtUp(preferred)
+		// A replica lags until it has applied its barrier.
+		setBarrierIndex := func(index uint64) {
+			g := preferred.getGroup(1)
+			require.True(t, g.lock())
+			defer g.unlock()
+			g.barrierIndex = index
+		}
+		setBarrierIndex(math.MaxUint64)
+		time.Sleep(20 * time.Second)
+		require.False(t, preferred.getGroup(0).isLagging.Load())
+		require.NotEqual(t, preferred.name, findLeader(c.servers, 0).name)
+
+		setBarrierIndex(0)
+		c.waitUntil("the preferred server leads", func() bool { return findLeader(c.servers, 0) == preferred })
 	})
 }
