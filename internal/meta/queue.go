@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/meta/combine"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/wire"
 )
@@ -25,6 +26,9 @@ func (s *Server) handleSubmit(ctx context.Context, _ rpc.Peer, request *wire.Sub
 	}
 	if grant := response.GetGrant(); grant != nil {
 		lookup := &wire.LookupRequest{Volume: request.Volume, File: request.File, Relay: request.Relay}
+		// The lease is running, and its holder cannot renew it before it has the grant.
+		ctx, cancel := context.WithTimeout(ctx, combine.LeaseTimeout/2)
+		defer cancel()
 		current := s.addBlocks(ctx, lookup, grant.Current, true, len(grant.Batch) > 0)
 		return &wire.SubmitResponse{Grant: &wire.Grant{Lease: grant.Lease, Batch: grant.Batch, Current: current}}, nil
 	}

@@ -12,8 +12,8 @@
 //     queue or lease costs a resubmission and nothing else. All state is in memory.
 //   - While a file has queued operations, direct commits that could conflict with them are
 //     redirected to the queue. Batches are taken in FIFO order, so no client starves.
-//   - A lease that is not renewed ends after LeaseTimeout. While combiners turn out to be alive but late,
-//     as on an overloaded leader, the timeout doubles, or no batch would ever commit.
+//   - A lease that is not renewed ends after LeaseTimeout and one round trip of another client. So an
+//     overloaded leader does not take its own delay for a crash of the combiner (recall.go).
 //   - The queued bytes are bounded.
 package combine
 
@@ -35,8 +35,7 @@ import (
 
 const (
 	// LeaseTimeout is how long a crashed combiner delays the other writers of its file.
-	LeaseTimeout    = time.Second
-	maxLeaseTimeout = 8 * time.Second
+	LeaseTimeout = time.Second
 	// progressInterval is how long a Submit call waits before it reports that it is still queued.
 	progressInterval = 8 * time.Second
 	// maxOperationBytes bounds one sealed operation.
@@ -58,9 +57,6 @@ type Coordinator struct {
 	replica Replica
 
 	queuedBytes atomic.Int64
-	// leaseExtension is added to LeaseTimeout, and expiredLeaseID names the last lease that timed out.
-	leaseExtension atomic.Int64
-	expiredLeaseID atomic.Uint64
 	// mutex guards queues. It is taken after a queue's mutex.
 	mutex  sync.Mutex
 	queues map[content.FileKey]*queue
@@ -69,21 +65,6 @@ type Coordinator struct {
 // NewCoordinator returns a Coordinator without queues.
 func NewCoordinator(shard content.Shard, replica Replica) *Coordinator {
 	return &Coordinator{shard: shard, replica: replica, queues: map[content.FileKey]*queue{}}
-}
-
-func (c *Coordinator) getLeaseTimeout() time.Duration {
-	return LeaseTimeout + time.Duration(c.leaseExtension.Load())
-}
-
-func (c *Coordinator) setLeaseTimeout(timeout time.Duration) {
-	c.leaseExtension.Store(int64(min(max(timeout, LeaseTimeout), maxLeaseTimeout) - LeaseTimeout))
-}
-
-// noteLeaseUse doubles the timeout if the lease with the given ID expired while its holder was alive.
-func (c *Coordinator) noteLeaseUse(id uint64) {
-	if id != 0 && c.expiredLeaseID.CompareAndSwap(id, 0) {
-		c.setLeaseTimeout(2 * c.getLeaseTimeout())
-	}
 }
 
 // updateQueue runs change on the queue of a file, under the queue's mutex. Unless create is set, it does
@@ -115,7 +96,7 @@ func (c *Coordinator) getQueue(key content.FileKey, create bool) *queue {
 	defer c.mutex.Unlock()
 	q := c.queues[key]
 	if q == nil && create {
-		q = &queue{coordinator: c, key: key, batchByteLimit: minBatchBytes}
+		q = &queue{coordinator: c, key: key, batchByteLimit: minBatchBytes, recall: make(chan struct{})}
 		c.queues[key] = q
 	}
 	return q
@@ -129,7 +110,12 @@ func (c *Coordinator) Submit(ctx context.Context, request *wire.SubmitRequest) (
 		return nil, err
 	}
 	var e *entry
-	c.updateQueue(key, true, func(q *queue) { e, err = q.addEntry(request) })
+	var recall chan struct{}
+	c.updateQueue(key, true, func(q *queue) {
+		if e, err = q.addEntry(request); request.StandbyLease == 0 {
+			recall = q.recall
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -141,9 +127,12 @@ func (c *Coordinator) Submit(ctx context.Context, request *wire.SubmitRequest) (
 
 	timer := time.NewTimer(progressInterval)
 	defer timer.Stop()
+	var observedRecall chan struct{}
 	select {
 	case <-e.answered:
 		return e.response, e.err
+	case <-recall:
+		observedRecall = recall
 	case <-timer.C:
 	case <-ctx.Done():
 	}
@@ -154,7 +143,7 @@ func (c *Coordinator) Submit(ctx context.Context, request *wire.SubmitRequest) (
 		} else if e == q.standby {
 			q.declineStandby()
 		} else {
-			response.InProgress = q.isProgressing()
+			e.recall, response.InProgress = observedRecall, q.isProgressing()
 		}
 	})
 	return response, err
@@ -179,13 +168,12 @@ func validateSubmit(request *wire.SubmitRequest) (content.FileKey, error) {
 func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest) (finish func(*wire.CommitResponse), admitted bool) {
 	// Only a lease entitles a client to finish the operations of other sessions.
 	finish, admitted = func(*wire.CommitResponse) {}, len(request.Combined) == 0
-	c.noteLeaseUse(request.Lease)
 	isDirectEdge := request.Edge != nil && !request.Create
 	c.updateQueue(key, isDirectEdge, func(q *queue) {
 		switch held := q.lease; {
 		case held != nil && held.id == request.Lease && held.covers(request.Combined):
 			admitted, held.isCommitting, held.duration = true, true, time.Since(held.grantedAt)
-			c.setLeaseTimeout(min(c.getLeaseTimeout(), 4*time.Since(held.grantedAt)))
+			q.clearOverdue()
 			finish = func(response *wire.CommitResponse) {
 				// Waking a batch of waiters would delay the shard's apply loop.
 				go c.updateQueue(key, false, func(q *queue) { q.endLease(held, response.GetStatus() == wire.CommitResponse_COMMITTED) })
@@ -211,14 +199,14 @@ func (c *Coordinator) UpdateLease(request *wire.LeaseRequest) error {
 	if err != nil {
 		return err
 	}
-	c.noteLeaseUse(request.Lease)
 	c.updateQueue(key, false, func(q *queue) {
 		switch held := q.lease; {
 		case held == nil || held.id != request.Lease:
 		case request.Release:
 			q.endLease(held, false)
 		default:
-			held.timer.Reset(c.getLeaseTimeout())
+			held.timer.Reset(LeaseTimeout)
+			q.clearOverdue()
 		}
 	})
 	return nil

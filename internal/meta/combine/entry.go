@@ -20,6 +20,8 @@ type entry struct {
 	isSolo bool
 	// waiterCount is the number of Submit calls that wait for the answer.
 	waiterCount int
+	// recall is the queue's recall channel that ended the last Submit call, if any.
+	recall chan struct{}
 
 	answered   chan struct{}
 	isAnswered bool

@@ -12,7 +12,7 @@ import (
 // Limits of one batch. A combiner cannot renew its lease before the whole grant has arrived, so the limit in
 // bytes starts at minBatchBytes, which takes a link of 1.5 Mbit/s, and follows the durations of the leases.
 const (
-	maxBatchOperations = 512
+	maxBatchOperations = 1024
 	minBatchBytes      = 128 << 10
 	maxBatchBytes      = 4 << 20
 	// The limit becomes twice the batch of a lease that was faster than fastLeaseDuration, and half the
@@ -87,12 +87,10 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 // startLease gives granted its ID and its timeout.
 func (q *queue) startLease(granted *lease) {
 	granted.id, granted.grantedAt = rand.Uint64()|1, time.Now()
-	granted.timer = time.AfterFunc(q.coordinator.getLeaseTimeout(), func() {
+	granted.timer = time.AfterFunc(LeaseTimeout, func() {
 		q.coordinator.updateQueue(q.key, false, func(q *queue) {
-			// Other clients may have stopped with the combiner. Only live ones submit again.
 			if q.lease == granted && !granted.isCommitting {
-				q.coordinator.expiredLeaseID.Store(granted.id)
-				q.answerAll(nil)
+				q.recallWaiters()
 			}
 		})
 	})
@@ -139,6 +137,7 @@ func (q *queue) endLease(ended *lease, isCommitted bool) {
 	}
 	ended.timer.Stop()
 	q.lease = nil
+	q.clearOverdue()
 	q.removeEntry(ended.combiner, nil, nil)
 	if isCommitted {
 		q.recordCommit(ended)

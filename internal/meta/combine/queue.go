@@ -35,6 +35,12 @@ type queue struct {
 	// directCommitCount is the number of admitted commits to the edge that have not yet applied. A
 	// lease that was granted before they do would start from a stale state.
 	directCommitCount int
+
+	// recall is closed while isLeaseOverdue is set, which ends the waiting Submit calls.
+	recall         chan struct{}
+	isLeaseOverdue bool
+	// recallTimer is not nil from a recall until a client has submitted again.
+	recallTimer *time.Timer
 }
 
 func (q *queue) isIdle() bool {
@@ -52,11 +58,13 @@ func (q *queue) addEntry(request *wire.SubmitRequest) (*entry, error) {
 		return q.addStandby(request), nil
 	}
 	e := newEntry(request)
+	q.observeSubmission(e)
 	if old := q.entries[e.getSlot()]; old != nil {
 		oldID, newID := old.request.Queued.Operation, request.Queued.Operation
 		switch {
 		case old.hasOperation(newID):
 			old.waiterCount++
+			q.dispatchBatch()
 			return old, nil
 		case oldID.Sequence > newID.Sequence:
 			return nil, errcode.New(errcode.SessionExpired, "slot %d holds sequence %d, above %d", newID.Slot, oldID.Sequence, newID.Sequence)
@@ -112,7 +120,7 @@ func hasOverlap(a, b blockRange) bool {
 // dispatchBatch answers the finished entries at the head of the queue and grants the next lease, if the
 // file is free.
 func (q *queue) dispatchBatch() {
-	if q.lease != nil || q.directCommitCount > 0 || len(q.waiting) == 0 {
+	if q.lease != nil || q.directCommitCount > 0 || q.recallTimer != nil || len(q.waiting) == 0 {
 		return
 	}
 	err := q.coordinator.replica.ReadLocal(func(reader kv.Reader) error {
@@ -164,6 +172,8 @@ func (q *queue) answerAll(err error) {
 		q.lease.timer.Stop()
 	}
 	q.lease, q.waiting, q.batchByteLimit = nil, nil, minBatchBytes
+	q.clearOverdue()
+	q.stopRecallTimer()
 	q.declineStandby()
 	for _, e := range q.entries {
 		q.removeEntry(e, &wire.SubmitResponse{}, err)
