@@ -32,6 +32,7 @@ import (
 	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/wire"
+	"github.com/blindfs/blindfs/internal/workers"
 )
 
 // Server is a running metadata server.
@@ -45,7 +46,7 @@ type Server struct {
 	// shards holds shard i at index i-1.
 	shards      []*shard
 	relay       *relay.Relay
-	commitTasks sync.WaitGroup
+	commitTasks workers.Group
 
 	failed     chan error
 	cancel     context.CancelFunc
@@ -222,7 +223,7 @@ func (s *Server) Close() error {
 	s.rpcServer.Close()
 	err := s.node.Close()
 	s.pool.Close()
-	s.commitTasks.Wait()
+	s.commitTasks.Close()
 	s.goroutines.Wait()
 	return err
 }

@@ -101,7 +101,7 @@ func (m *Method[Request, Response]) Send(pool *Pool, address string, request *Re
 // connection, or when handle returns.
 func (m *Method[Request, Response]) Handle(server *Server, handle func(ctx context.Context, caller Peer, request *Request) (*Response, error)) {
 	m.register(server, false, func(call *serverCall, request Message) {
-		server.goroutines.Go(func() {
+		server.handlerTasks.Go(func() {
 			defer call.recoverPanic()
 			ctx, cancel := call.newContext()
 			defer cancel()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/workers"
 )
 
 const (
@@ -26,6 +27,7 @@ type Server struct {
 	ctx          context.Context
 	cancel       context.CancelFunc
 	goroutines   sync.WaitGroup
+	handlerTasks workers.Group
 	handlers     atomic.Pointer[map[uint16]*handler]
 	connCount    atomic.Int64
 	accounts     *accountTable
@@ -108,6 +110,7 @@ func (s *Server) Close() {
 	s.cancel()
 	s.mutex.Unlock()
 	s.goroutines.Wait()
+	s.handlerTasks.Close()
 }
 
 func (s *Server) acceptConn(conn Conn, observer Observer) {
