@@ -18,8 +18,9 @@ const recordOverheadReserve = 1024
 // The other methods are called by one goroutine at a time.
 type socket struct {
 	net.Conn
-	raw      syscall.RawConn
-	buffered bool
+	raw       syscall.RawConn
+	buffered  bool
+	transfers transferState
 
 	mutex   sync.Mutex
 	records *buffer
@@ -28,6 +29,8 @@ type socket struct {
 	blocked       *buffer
 	blockedOffset int
 }
+
+func (s *socket) Read(destination []byte) (int, error) { return s.readBlocking(destination) }
 
 // reserve makes room for the records of plaintextSize bytes.
 func (s *socket) reserve(plaintextSize int) {
@@ -65,7 +68,7 @@ func (s *socket) tryFlush() (complete bool, err error) {
 	records := s.records
 	s.records = nil
 	s.mutex.Unlock()
-	written, err := writeNonblocking(s.raw, records.data)
+	written, err := s.writeNonblocking(records.data)
 	if err != nil || written == len(records.data) {
 		records.release()
 		return err == nil, err

@@ -2,13 +2,10 @@
 
 package rpc
 
-import (
-	"math"
-	"syscall"
-)
+import "math"
 
 // writeNonblocking writes nothing on systems whose sockets use completion-based I/O. All data then
 // takes the blocking path, in the background.
-func writeNonblocking(syscall.RawConn, []byte) (written int, err error) { return 0, nil }
+func (*socket) writeNonblocking([]byte) (written int, err error) { return 0, nil }
 
 func getDescriptorLimit() uint64 { return math.MaxUint64 }

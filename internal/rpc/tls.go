@@ -129,6 +129,7 @@ func newTLSConn(conn net.Conn, network *TLSNetwork, wrap func(net.Conn, *tls.Con
 		return nil, err
 	}
 	socket := &socket{Conn: conn, raw: raw}
+	socket.transfers.initialize()
 	return &tlsConn{wrap(socket, network.config), socket, network}, nil
 }
 
