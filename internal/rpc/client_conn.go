@@ -59,6 +59,7 @@ type clientConn struct {
 	conn       Conn
 	calls      map[uint64]pendingCall
 	lastCallID uint64
+	batch      requestBatch
 }
 
 type connFailure struct {
@@ -160,6 +161,7 @@ func (c *clientConn) fail(err error) {
 	c.unresponsive.Store(true)
 	conn, calls := c.conn, c.calls
 	c.calls = nil
+	c.batch.reset()
 	if c.timer != nil {
 		c.timer.Stop()
 	}
@@ -225,6 +227,7 @@ func (c *clientConn) readResponses() error {
 		case err != nil:
 		case h.kind == kindResponse || h.kind == kindError:
 			err = c.readResponse(reader, h)
+			c.flushCompleteBatch()
 		case h.kind == kindPong && h.payloadSize == 0:
 			c.recordPong(h.callID)
 		default:

@@ -23,6 +23,7 @@
 //     The elements of a client's request are counted before it is decoded, and the memory of a large
 //     response is reserved before its handler runs.
 //   - The connections of one identity share one account, which cannot exhaust a limit of the server.
+//   - Frames are written in batches under load, but those of a lone call never wait.
 //   - A request is sent at most once; retrying is the caller's job. Overloaded means that it was not
 //     executed, and Unavailable that it may have been.
 //   - A call may take any time, but a server that answers no ping loses its connection.

@@ -174,7 +174,8 @@ func (c *clientConn) getTimestamp() uint64 { return uint64(time.Since(c.startTim
 
 func (c *clientConn) sendPing() {
 	if c.sender.queuedBytes.Load() < 2*maxClientQueuedBytes {
-		_ = c.sender.send(header{kind: kindPing, callID: c.getTimestamp()}, nil, 0) // No payload can fail to encode.
+		_ = c.sender.enqueue(header{kind: kindPing, callID: c.getTimestamp()}, nil) // No payload can fail to encode.
+		c.sender.flush(0)
 	}
 }
 

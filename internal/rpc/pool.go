@@ -19,6 +19,7 @@ type Pool struct {
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
 	queuedBytes atomic.Int64
+	isBatching  [RoleClient + 1]atomic.Bool
 
 	mutex sync.RWMutex
 	// conns is nil after Close.
@@ -112,10 +113,15 @@ func (p *Pool) startCall(address string, call pendingCall, request Message, time
 		return nil, 0, err
 	}
 	h.callID = callID
-	if err := conn.sender.send(h, request, callCount); err != nil {
+	if err := conn.sender.enqueue(h, request); err != nil {
 		if _, ok := conn.takeCall(callID); ok || callID == oneWayCallID {
 			return nil, 0, err
 		}
+	}
+	if p.isBatching[call.method.serverRole].Load() {
+		conn.addToBatch(h.payloadSize)
+	} else {
+		conn.sender.flush(callCount)
 	}
 	return conn, callID, nil
 }

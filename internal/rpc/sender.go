@@ -21,10 +21,6 @@ const (
 	// coalesceCallCount is the number of calls in flight from which more frames are expected to follow
 	// at once, so that a goroutine handoff saves more system calls than it costs.
 	coalesceCallCount = 8
-	// The same holds after burstWriteCount writes that each began within burstInterval of the end of
-	// the last. This covers a server that answers each pipelined request before it reads the next.
-	burstWriteCount = 12
-	burstInterval   = 20 * time.Microsecond
 )
 
 // nonblockingWriter is a Conn that can be written without waiting for the peer.
@@ -39,7 +35,7 @@ type nonblockingWriter interface {
 type counter interface{ Add(delta int64) int64 }
 
 // sender is the send queue of a connection. At most one goroutine is the writer at a time: the one
-// that queued a frame, if that cannot block, or else a temporary one. Its owner bounds the queue.
+// that called flush, if that cannot block, or else a temporary one. Its owner bounds the queue.
 //
 // A write error closes only the sender. The reader then fails too and has the better explanation, such
 // as a TLS alert, which closing the connection would discard.
@@ -52,10 +48,6 @@ type sender struct {
 	// conn and nonblocking are set once, by start.
 	conn        Conn
 	nonblocking nonblockingWriter
-
-	// writeEndTime and burstLength belong to the writer.
-	writeEndTime time.Time
-	burstLength  int
 
 	mutex   sync.Mutex
 	queue   []*buffer
@@ -80,9 +72,9 @@ func (s *sender) start(conn Conn) {
 	go s.drainQueue()
 }
 
-// send encodes and queues a frame; a closed sender drops it. callCount is the number of calls in
-// flight on the connection. The only error is a failure to encode payload.
-func (s *sender) send(h header, payload Message, callCount int) error {
+// enqueue encodes and queues a frame for the next flush; a closed sender drops it. The only error is a
+// failure to encode payload.
+func (s *sender) enqueue(h header, payload Message) error {
 	frameSize := headerSize + h.payloadSize
 	var own *buffer
 	if frameSize > coalesceSize {
@@ -93,49 +85,43 @@ func (s *sender) send(h header, payload Message, callCount int) error {
 			return err
 		}
 	}
-	isWriter, err := s.enqueue(h, payload, own)
-	switch {
-	case !isWriter:
-	case own == nil && s.nonblocking != nil && !s.predictBurst(callCount):
-		s.writeInline()
-	default:
-		go s.drainQueue()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.closed {
+		return nil
+	}
+	if own != nil {
+		s.pushLocked(own)
+		return nil
+	}
+	if len(s.queue) == 0 || s.queue[len(s.queue)-1].getFreeSize() < frameSize {
+		s.pushLocked(getBuffer(coalesceSize))
+	}
+	tail := s.queue[len(s.queue)-1]
+	end := len(tail.data) + frameSize
+	err := encodeFrame(tail.data[len(tail.data):end], h, payload)
+	if err == nil {
+		tail.data = tail.data[:end]
 	}
 	return err
 }
 
-// predictBurst reports whether more frames are likely to follow at once. Only the writer calls it.
-func (s *sender) predictBurst(callCount int) bool {
-	s.burstLength++
-	if time.Since(s.writeEndTime) > burstInterval {
-		s.burstLength = 0
-	}
-	return callCount >= coalesceCallCount || s.burstLength >= burstWriteCount
-}
-
-// enqueue queues own, or encodes the frame into a shared buffer if own is nil. It reports whether the
-// caller became the writer.
-func (s *sender) enqueue(h header, payload Message, own *buffer) (isWriter bool, err error) {
+// flush makes sure that the queue is written, without blocking. callCount is the number of calls in
+// flight whose frames may follow at once.
+func (s *sender) flush(callCount int) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.closed {
-		return false, nil
+	if s.writing || len(s.queue) == 0 {
+		s.mutex.Unlock()
+		return
 	}
-	if own != nil {
-		s.pushLocked(own)
+	s.writing = true
+	isSmall := cap(s.queue[0].data) <= coalesceSize
+	s.mutex.Unlock()
+	if isSmall && s.nonblocking != nil && callCount < coalesceCallCount {
+		s.writeInline()
 	} else {
-		frameSize := headerSize + h.payloadSize
-		if len(s.queue) == 0 || s.queue[len(s.queue)-1].getFreeSize() < frameSize {
-			s.pushLocked(getBuffer(coalesceSize))
-		}
-		tail := s.queue[len(s.queue)-1]
-		end := len(tail.data) + frameSize
-		if err = encodeFrame(tail.data[len(tail.data):end], h, payload); err == nil {
-			tail.data = tail.data[:end]
-		}
+		go s.drainQueue()
 	}
-	isWriter, s.writing = !s.writing, true
-	return isWriter, err
 }
 
 func (s *sender) pushLocked(b *buffer) {
@@ -173,7 +159,6 @@ func (s *sender) writeInline() {
 		return
 	}
 	complete, err := s.nonblocking.tryWrite(b.data)
-	s.writeEndTime = time.Now()
 	s.releaseBuffer(b)
 	if err != nil {
 		s.close()
@@ -206,7 +191,6 @@ func (s *sender) drainQueue() {
 				break
 			}
 		}
-		s.writeEndTime = time.Now()
 		s.releaseBuffer(b)
 	}
 }

@@ -26,6 +26,8 @@ type serverConn struct {
 	sender   sender
 	usage    usage
 	account  *account
+	// isReaderFlushing is set if the reader flushes before it waits for more requests.
+	isReaderFlushing bool
 
 	// sent is set by each frame sent and cleared by each read.
 	sent atomic.Bool
@@ -49,6 +51,7 @@ func serveConn(server *Server, conn Conn, peer Peer, observer Observer) error {
 	c.sender.initialize(&account.queuedBytes)
 	defer c.sender.close()
 	c.sender.start(conn)
+	c.batchInlineResponses()
 	return c.readRequests()
 }
 
@@ -97,7 +100,9 @@ func (c *serverConn) readRequest(reader *frameReader, h header) error {
 		call.finish()
 		return err
 	}
+	call.isDispatching.Store(true)
 	call.dispatch(payload)
+	call.isDispatching.Store(false)
 	return nil
 }
 
@@ -143,19 +148,22 @@ func (c *serverConn) checkSendQueue() error {
 	return nil
 }
 
-func (c *serverConn) send(h header, payload Message) error {
+func (c *serverConn) enqueue(h header, payload Message) error {
 	c.sent.Store(true)
-	return c.sender.send(h, payload, int(c.usage.calls.Load())+1)
+	return c.sender.enqueue(h, payload)
 }
+
+func (c *serverConn) flush() { c.sender.flush(int(c.usage.calls.Load()) + 1) }
 
 // sendControlFrame sends a pong or an error even if the queue is full. A client that provokes more of
 // them without reading is disconnected.
 func (c *serverConn) sendControlFrame(h header, payload Message) {
 	queuedBytes := c.sender.queuedBytes.Load()
 	isPastShare := queuedBytes >= guaranteedQueuedBytes && !c.account.queuedBytes.IsWithin(maxServerResponseBytes)
-	if queuedBytes >= 2*maxConnResponseBytes || isPastShare || c.send(h, payload) != nil {
+	if queuedBytes >= 2*maxConnResponseBytes || isPastShare || c.enqueue(h, payload) != nil {
 		c.sender.abort()
 	}
+	c.flush()
 }
 
 func (c *serverConn) sendError(callID uint64, err error) {
@@ -174,6 +182,8 @@ type serverCall struct {
 	header    header
 	startTime time.Time
 	finished  atomic.Bool
+	// isDispatching is set while the connection's reader runs the handler.
+	isDispatching atomic.Bool
 	// memory is the call's part of account.requestMemory, and reservedBytes of account.reservations.
 	memory, reservedBytes int64
 	// payloadBuffer holds the request if it is borrowed.
@@ -256,5 +266,9 @@ func (call *serverCall) sendResponse(response Message) error {
 		return errcode.New(errcode.Unavailable, "%s response of %d bytes was dropped because the send queue is full", call.handler.name, size)
 	}
 	call.handler.counters.responseBytes.Add(uint64(size))
-	return call.conn.send(header{payloadSize: size, kind: kindResponse, callID: call.header.callID}, response)
+	err := call.conn.enqueue(header{payloadSize: size, kind: kindResponse, callID: call.header.callID}, response)
+	if !call.canLeaveFlushToReader() {
+		call.conn.flush()
+	}
+	return err
 }

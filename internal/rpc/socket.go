@@ -21,6 +21,8 @@ type socket struct {
 	raw       syscall.RawConn
 	buffered  bool
 	transfers transferState
+	// beforeRead may be nil. The reader owns it.
+	beforeRead func()
 
 	mutex   sync.Mutex
 	records *buffer
@@ -30,7 +32,12 @@ type socket struct {
 	blockedOffset int
 }
 
-func (s *socket) Read(destination []byte) (int, error) { return s.readBlocking(destination) }
+func (s *socket) Read(destination []byte) (int, error) {
+	if s.beforeRead != nil {
+		s.beforeRead()
+	}
+	return s.readBlocking(destination)
+}
 
 // reserve makes room for the records of plaintextSize bytes.
 func (s *socket) reserve(plaintextSize int) {

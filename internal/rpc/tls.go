@@ -203,6 +203,8 @@ func (c *tlsConn) isAcknowledging(period time.Duration) bool {
 	return isAcknowledging(c.socket.raw, period)
 }
 
+func (c *tlsConn) setBeforeRefill(hook func()) { c.socket.beforeRead = hook }
+
 func (c *tlsConn) flush() error { return c.socket.flush() }
 
 // Close omits the close_notify alert, which can block. Frames have lengths, so truncation is detected.

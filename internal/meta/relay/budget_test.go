@@ -6,12 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
 func TestBudgetShedsNearbyThenDistantClientsButNoBatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := New(nil, nil, 10)
+		r := New(rpc.NewPool(nil), nil, 10)
 		countServed := func(mode wire.RelayMode, isBatch bool) (servedCount int) {
 			for range 2 * distantRequestsPerSecond {
 				if r.Charge(mode, isBatch) {
@@ -23,6 +24,6 @@ func TestBudgetShedsNearbyThenDistantClientsButNoBatch(t *testing.T) {
 		require.Equal(t, 10, countServed(wire.RelayMode_RELAY_NEARBY, false))
 		require.Equal(t, distantRequestsPerSecond, countServed(wire.RelayMode_RELAY_DISTANT, false))
 		require.Equal(t, 2*distantRequestsPerSecond, countServed(wire.RelayMode_RELAY_NEARBY, true))
-		require.False(t, New(nil, nil, -1).Charge(wire.RelayMode_RELAY_DISTANT, true))
+		require.False(t, New(rpc.NewPool(nil), nil, -1).Charge(wire.RelayMode_RELAY_DISTANT, true))
 	})
 }

@@ -61,6 +61,7 @@ type Relay struct {
 // New returns a Relay that serves nearby clients up to requestsPerSecond. If that is negative, it
 // serves nobody.
 func New(pool *rpc.Pool, metaAddresses []string, requestsPerSecond int) *Relay {
+	pool.EnableBatching(rpc.RoleStorage)
 	r := &Relay{meta: metaclient.New(pool, metaAddresses)}
 	r.storage = replica.New(pool, r.meta)
 	r.edges, _ = lru.New[blockKey, []byte](edgeCacheSize) // It fails only for a size below 1.
