@@ -48,7 +48,7 @@ func (f *file) getCachedBase(mutations []mutation) *base {
 		if index > state.getEdgeIndex() {
 			continue
 		}
-		found, ok := f.volume.client.blocks.Get(f.getBlockKey(index))
+		found, ok := f.volume.client.blocks.useBlock(f.getBlockKey(index))
 		if !ok || index == state.getEdgeIndex() && found.writeID != state.edgeWriteID {
 			return nil
 		}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -26,11 +27,45 @@ type blockKey struct {
 	index  uint64
 }
 
-// blockCache holds the version of each block that this client saw last, which may be stale.
-type blockCache = lru.Cache[blockKey, block]
+// blockCache holds the version of each block that this client saw last, which may be stale. It prefers
+// blocks that several operations have used, so one-time accesses do not evict those that small writes need.
+// An operation accesses a block several times, and only useBlock counts.
+type blockCache struct {
+	capacity int
+	// mutex guards the blocks, which are replaced in place.
+	mutex  sync.Mutex
+	blocks *lru.TwoQueueCache[blockKey, *block]
+}
 
 func newBlockCache(capacityBytes int64) *blockCache {
-	return newCache[blockKey, block](int(capacityBytes / format.BlockSize))
+	capacity := max(int(capacityBytes/format.BlockSize), 1)
+	// With as many evicted keys as blocks, any working set that fits replaces the previous one.
+	blocks, _ := lru.New2QParams[blockKey, *block](capacity, lru.Default2QRecentRatio, 1) // The parameters are valid.
+	return &blockCache{capacity: capacity, blocks: blocks}
+}
+
+// useBlock is like peekBlock, and counts as a repeated use. An operation calls it before it adds the block.
+func (c *blockCache) useBlock(key blockKey) (block, bool) { return c.copyBlock(c.blocks.Get(key)) }
+
+func (c *blockCache) peekBlock(key blockKey) (block, bool) { return c.copyBlock(c.blocks.Peek(key)) }
+
+func (c *blockCache) copyBlock(cached *block, isCached bool) (block, bool) {
+	if !isCached {
+		return block{}, false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return *cached, true
+}
+
+func (c *blockCache) setBlock(key blockKey, version block) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if cached, ok := c.blocks.Peek(key); ok {
+		*cached = version
+	} else {
+		c.blocks.Add(key, new(version))
+	}
 }
 
 func newCache[Key comparable, Value any](entryCount int) *lru.Cache[Key, Value] {
@@ -38,16 +73,14 @@ func newCache[Key comparable, Value any](entryCount int) *lru.Cache[Key, Value] 
 	return cache
 }
 
-// TrimCaches frees all but the most recently used blocks and files, for a client that has become idle.
+// TrimCaches frees all but the most used blocks and files, for a client that has become idle.
 func (v *Volume) TrimCaches() {
-	trimCache(v.client.blocks)
-	trimCache(v.files)
-}
-
-func trimCache[Key comparable, Value any](cache *lru.Cache[Key, Value]) {
 	const keptEntryCount = 1024
-	for cache.Len() > keptEntryCount {
-		cache.RemoveOldest()
+	cache := v.client.blocks
+	cache.blocks.Resize(min(keptEntryCount, cache.capacity))
+	cache.blocks.Resize(cache.capacity)
+	for v.files.Len() > keptEntryCount {
+		v.files.RemoveOldest()
 	}
 }
 
@@ -69,7 +102,7 @@ func (f *file) cacheCommit(d *draft, extents []*wire.Extent, committed *wire.Fil
 				if d.aliasesData {
 					plaintext = slices.Clone(plaintext)
 				}
-				f.volume.client.blocks.Add(f.getBlockKey(index), block{writeID: format.WriteID(written.WriteId), plaintext: plaintext})
+				f.volume.client.blocks.setBlock(f.getBlockKey(index), block{writeID: format.WriteID(written.WriteId), plaintext: plaintext})
 			}
 		}
 	}

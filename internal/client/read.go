@@ -98,7 +98,7 @@ func (f *file) getBlocks(ctx context.Context, extents []extent) (map[uint64]bloc
 	var missing []extent
 	for _, whole := range extents {
 		for index := whole.first; index < whole.end; index++ {
-			found, ok := cache.Get(f.getBlockKey(index))
+			found, ok := cache.peekBlock(f.getBlockKey(index))
 			if !ok || found.writeID != whole.writeID {
 				found = block{writeID: whole.writeID, plaintext: newPlaintext()}
 				missing = appendBlock(missing, whole.getPiece(index, 1))
@@ -114,7 +114,7 @@ func (f *file) getBlocks(ctx context.Context, extents []extent) (map[uint64]bloc
 	}
 	for _, fetched := range missing {
 		for index := fetched.first; index < fetched.end; index++ {
-			cache.Add(f.getBlockKey(index), blocks[index])
+			cache.setBlock(f.getBlockKey(index), blocks[index])
 		}
 	}
 	return blocks, nil

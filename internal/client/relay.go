@@ -51,6 +51,7 @@ func (c *Client) getBatchRelayMode(blockCount uint64) wire.RelayMode {
 }
 
 // requestBlocks asks for the blocks of a lookup's ranges to come with its reply, unless they are cached.
+// It also records the use of the cached ones.
 func (f *file) requestBlocks(request *wire.LookupRequest) {
 	ranges := request.Ranges
 	if state := f.lastState.Load(); state != nil && len(ranges) == 1 && ranges[0].BlockCount > maxCachedBlocks && ranges[0].FirstBlock < state.BlockCount {
@@ -66,12 +67,10 @@ func (f *file) requestBlocks(request *wire.LookupRequest) {
 		return
 	}
 	client := f.volume.client
-	if request.Relay = client.getRelayMode(blockCount); request.Relay == wire.RelayMode_RELAY_NONE {
-		return
-	}
+	request.Relay = client.getRelayMode(blockCount)
 	for _, blocks := range ranges {
 		for index := range uint64(blocks.BlockCount) {
-			if found, ok := client.blocks.Get(f.getBlockKey(blocks.FirstBlock + index)); ok {
+			if found, ok := client.blocks.useBlock(f.getBlockKey(blocks.FirstBlock + index)); ok && request.Relay != wire.RelayMode_RELAY_NONE {
 				request.Cached = append(request.Cached, &wire.BlockVersion{BlockIndex: blocks.FirstBlock + index, WriteId: found.writeID[:]})
 			}
 		}
@@ -89,7 +88,7 @@ func (f *file) cacheRelayedBlocks(current *blockMap, reply *wire.LookupResponse)
 		version := current.getVersion(sealed.BlockIndex)
 		opened := block{writeID: version.writeID, plaintext: newPlaintext()}
 		if version.openBlock(keys, opened.plaintext, sealed.Data, sealed.BlockIndex) == nil {
-			client.blocks.Add(f.getBlockKey(sealed.BlockIndex), opened)
+			client.blocks.setBlock(f.getBlockKey(sealed.BlockIndex), opened)
 		}
 	}
 }

@@ -61,8 +61,8 @@ func (f *file) updateCachedBlocks(extents []*wire.Extent, blocks map[uint64][]by
 	cache := f.volume.client.blocks
 	for _, written := range extents {
 		for index := written.FirstBlock; index < written.FirstBlock+uint64(written.BlockCount); index++ {
-			if key := f.getBlockKey(index); cache.Contains(key) {
-				cache.Add(key, block{writeID: format.WriteID(written.WriteId), plaintext: blocks[index]})
+			if _, ok := cache.peekBlock(f.getBlockKey(index)); ok {
+				cache.setBlock(f.getBlockKey(index), block{writeID: format.WriteID(written.WriteId), plaintext: blocks[index]})
 			}
 		}
 	}

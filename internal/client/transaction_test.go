@@ -12,7 +12,7 @@ import (
 func TestPathOfAnAppendDependsOnItsBlockCount(t *testing.T) {
 	f := &file{volume: &Volume{client: &Client{blocks: newBlockCache(format.BlockSize)}}}
 	f.lastState.Store(&fileState{ContentInfo: ContentInfo{BlockCount: 1}})
-	f.volume.client.blocks.Add(f.getBlockKey(0), block{plaintext: newPlaintext()})
+	f.volume.client.blocks.setBlock(f.getBlockKey(0), block{plaintext: newPlaintext()})
 	data := make([]byte, maxOptimisticAppendSize+format.BlockSize)
 	for size, expected := range map[int]bool{
 		maxOptimisticAppendSize - format.BlockSize: true,
