@@ -132,14 +132,15 @@ func (s *Store) runReclaimRound(ctx context.Context, isExhaustive bool) (isCompl
 		policy.toleratedBytes = toleratedBytes
 	}
 
-	// Spares that a whole round has not used are surplus, and they hold deleted blocks.
-	if err := s.log.ReleaseSpares(); err != nil {
-		return false, err
-	}
 	// Removal and erasure go on when the disk is too full to copy anything.
 	isComplete, compactionErr := s.compactSegments(ctx, policy)
 	if compactionErr != nil && !disk.LacksSpace(compactionErr) {
 		return false, compactionErr
+	}
+	// Spares that neither the puts of a whole round nor its copies have used are surplus, and they hold
+	// deleted blocks.
+	if err := s.log.ReleaseSpares(); err != nil {
+		return false, err
 	}
 	if err := s.removeGarbage(ctx); err != nil {
 		return false, err
