@@ -78,7 +78,7 @@ func (s *Store) writeBack() error {
 	key := appendKey(nil, s.group, sectionApplied, nil)
 	err := batch.Set(key, applied.encode(), nil)
 	key = appendKey(key[:0], s.group, sectionData, nil)
-	frozen.ordered.Scan(func(_ string, r *record) bool {
+	for _, r := range frozen.listSorted() {
 		key = append(key[:prefixSize], r.key...)
 		s.db.cache.put(s.cacheOwner, key[prefixSize:], r.value)
 		if err == nil && r.value == nil {
@@ -86,8 +86,7 @@ func (s *Store) writeBack() error {
 		} else if err == nil {
 			err = batch.Set(key, r.value, nil)
 		}
-		return err == nil
-	})
+	}
 	if err == nil {
 		err = s.db.callPebble(func() error {
 			defer batch.Close()
