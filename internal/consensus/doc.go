@@ -5,7 +5,8 @@
 // Concurrency. No goroutine owns a group. Whichever goroutine has an event (a proposal, a read, a
 // message, a tick or a finished sync) locks the group, steps Raft and handles its output. Nothing
 // waits for the disk, the network or the state machine under that lock. Each group has one
-// goroutine that applies committed entries and installs snapshots.
+// goroutine that applies committed entries and installs snapshots. A leader sends at once only to as many
+// followers as make a quorum, and to the others in batches (deferral.go).
 //
 // Durability. An entry enters the in-memory log at once and is sent while it is being synced. Votes
 // and acknowledgements, the leader's own included, wait for every earlier write of their group. A

@@ -59,6 +59,7 @@ type Group struct {
 	electionState
 	voterState
 	lagState
+	deferralState
 
 	// prefetchWindow belongs to runApply.
 	prefetchWindow prefetchWindow
@@ -78,6 +79,7 @@ func newGroup(n *Node, index uint32, stateMachine StateMachine) *Group {
 		candidateIncarnations: make([]uint64, len(n.members)),
 		contacts:              make([]contact, len(n.members)),
 		probes:                make([]appendProbe, len(n.members)),
+		deferralState:         newDeferralState(n),
 	}
 	g.learnerIDs = make([]uint64, len(n.members))
 	g.isEmpty = !n.membership.isInitialized
@@ -232,7 +234,7 @@ func (g *Group) send(m *wire.RaftMessage) {
 	if m.To == g.getRaftID() {
 		g.step(decodeMessage(m))
 	} else if to := g.findPeer(m.To); to != nil && !g.isBelowVoteFloor(m) {
-		to.enqueue(m)
+		g.sendOrDefer(to, m)
 	}
 }
 
@@ -264,6 +266,9 @@ func (g *Group) receive(from *peer, incarnation uint64, m *wire.RaftMessage) {
 	g.contacts[from.id-1] = contact{raftID: m.From, tickCount: g.tickCount}
 	if m.From == from.id {
 		g.setLearner(from, raft.None)
+		if getType(m) == raftpb.MsgAppResp && !m.Reject && m.Index > g.commitIndex {
+			g.promoteFollower(from)
+		}
 	}
 	g.step(decodeMessage(m))
 }
@@ -290,6 +295,9 @@ func (g *Group) tick() {
 	g.drainRaft()
 	g.isTransferring = false
 	g.tickReads()
+	if g.isLeader() {
+		g.demoteSilentFollowers()
+	}
 	g.tickElection()
 	g.sampleLag()
 	g.compactLog()

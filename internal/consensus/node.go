@@ -38,6 +38,8 @@ type Node struct {
 	space      spaceState
 	// segmentWritten wakes the checkpoint goroutine.
 	segmentWritten signal
+	// messageDeferred wakes runDeferredSends.
+	messageDeferred signal
 
 	ctx        context.Context // ends when the node closes or fails
 	cancel     context.CancelFunc
@@ -55,11 +57,12 @@ func Start(config Config) (*Node, error) {
 		return nil, errcode.New(errcode.InvalidArgument, "StateMachines is empty")
 	}
 	n := &Node{
-		config:         config,
-		logger:         config.Logger,
-		rejoin:         rejoinState{wake: newSignal()},
-		segmentWritten: newSignal(),
-		failed:         make(chan error, 1),
+		config:          config,
+		logger:          config.Logger,
+		rejoin:          rejoinState{wake: newSignal()},
+		segmentWritten:  newSignal(),
+		messageDeferred: newSignal(),
+		failed:          make(chan error, 1),
 	}
 	if err := n.loadMembership(); err != nil {
 		return nil, err
@@ -86,6 +89,7 @@ func Start(config Config) (*Node, error) {
 		n.goroutines.Go(g.runApply)
 	}
 	n.goroutines.Go(n.runTicks)
+	n.goroutines.Go(n.runDeferredSends)
 	n.goroutines.Go(n.runCheckpoints)
 	n.goroutines.Go(n.runRejoin)
 	n.goroutines.Go(n.runSpaceMonitor)

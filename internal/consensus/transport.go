@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/wire"
@@ -33,17 +31,8 @@ func (p *peer) getAddress() string { return *p.address.Load() }
 func (p *peer) enqueue(m *wire.RaftMessage) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if count := len(p.messages); count > 0 && supersedes(m, p.messages[count-1]) {
-		p.messages = p.messages[:count-1]
-	}
 	p.messages = append(p.messages, m)
 	p.hasMessages.Store(true)
-}
-
-// supersedes reports whether earlier only announces a commit index that later announces too.
-func supersedes(later, earlier *wire.RaftMessage) bool {
-	return getType(later) == raftpb.MsgApp && getType(earlier) == raftpb.MsgApp && len(earlier.Entries) == 0 &&
-		later.Group == earlier.Group && later.To == earlier.To
 }
 
 // flushPeers sends the queued messages without blocking. Raft recovers from any that are lost.
