@@ -81,7 +81,7 @@ that one goroutine collects requests, sleeps 250 µs and answers them all. 3 run
 | **From 8 calls, or after 12 such writes** | 108 | 77 | 36 | 32 | 84 |
 
 Time alone is about 10% worse for short bursts, where it pays for both an inline write and a handoff. The
-call count alone misses pipelining. The last rule is shipped. It is not free: at 1x12 it gave 25,000
+call count alone misses pipelining. The last rule was shipped, until [batched responses](wakeups.md) replaced its count of writes. It is not free: at 1x12 it gave 25,000
 calls/s against 33,000 for the call count alone.
 
 Not solved: a group commit that answers many connections with one call each makes their system calls one
