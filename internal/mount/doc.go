@@ -40,7 +40,7 @@ type Options struct {
 	// CacheTimeout lets the kernel reuse names and attributes, and sequential reads their check for
 	// changes. That saves a round trip per path component and per read. It is 0 because they then show
 	// other mounts' changes that much later. It is meant for trees that one mount works in
-	// (journal/mount-speed.md).
+	// (journal/mount-speed.md, journal/mount-data-path.md).
 	CacheTimeout time.Duration
 	// PrefetchPaths reads the caller's path from its memory and resolves all components in one round trip.
 	// It is off because the mount cannot prove that two requests belong to one system call. It is meant for
