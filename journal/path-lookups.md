@@ -5,8 +5,8 @@
 [The first round](mount-speed.md) left a round trip for every path component, and a second one with `default_permissions`, which every user
 but root has. `git status` took 32 times as long as on CephFS at 30 ms. Lookups must stay linearizable, without a lease (I5).
 
-The table counts round trips at depth 4: elapsed time through a proxy with 100 ms, the lowest of three calls, rounded. For root, each was
-the only one of its FUSE request, because entries come with their contents and holds, releases and flushes do not wait. So any gain had to come from
+The table counts round trips at depth 4: elapsed time through a proxy with 100 ms, the lowest of three calls, rounded. No FUSE request
+took more than one, because an entry comes with its file's state, and holds, releases and flushes do not wait. So any gain had to come from
 answering a request without the network.
 
 | Call | Root | Root, `--prefetch-paths` | Permission checks, before | With the entry cache | With both |
@@ -79,6 +79,25 @@ No real program is known to do that, but a default may give no wrong answer, so 
 | Check the starting directory through `/proc` at each request | It stops this program, but not one whose other thread calls `dup2` during the call. |
 | Count the thread's system calls with a `raw_syscalls` tracepoint | Exact, but only for root, and it slows every system call of the machine. |
 | A hardware breakpoint at the call's return address | It takes a debugger's register, and traps on every call from that address. |
+
+## Programs
+
+[The manual](../docs/mount-performance.md#path-lookups) has the times at 30 ms. Before the entry cache, `--allow-other` took 49.8 s for
+`cp -r` in, 35.9 s for `ls -lR`, 230 s for `git clone` and 46.5 s for `git status`, which is 1.3 to 1.5 times as long.
+
+With the option, a `stat` or `open` takes one round trip, and
+`git status` makes about three such calls per file. So it stays far slower than on CephFS, and only `--cache-timeout` removes the rest.
+
+On a LAN, 4 busy cores ran the servers, the mounts and a tree of 358 files, in alternating order. A timeout ended the last run.
+
+| Seconds | Root | Root, `--prefetch-paths` | Permission checks, before | With the entry cache |
+| --- | --- | --- | --- | --- |
+| `cp -r` in | 7.5, 7.0, 6.6 | 3.9, 2.0 | 6.1, 7.4, 7.2 | 7.4, 6.5, 4.7 |
+| `ls -lR`, again | 2.9, 2.9, 3.2 | 1.0, 0.8 | 3.9, 4.1, 3.9 | 2.6, 2.7, 2.5 |
+| `git clone` | 14.3, 15.1, 13.0 | 10.7, 9.2 | 16.8, 19.3, 13.2 | 13.3, 14.8, 12.1 |
+| `git status` | 2.2, 4.3, 2.2 | 1.0, 1.3 | 3.7, 3.5, 2.5 | 2.9, 3.0, 2.0 |
+
+The cost elsewhere was not timed. It is a mutex and a clock read per request, and one more inode write per `chmod` of a directory.
 
 ## Do the tests detect bugs?
 
