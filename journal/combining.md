@@ -23,6 +23,23 @@ For two clients compare-and-swap has the same throughput, but the longest wait e
 of the run: the winner has the new edge block in its cache and needs one round trip, the loser needs two, and so **the
 loser never wins**. There is no client count at which it is the better design, so it is gone and has no switch.
 
+## Both designs at 30 ms
+
+Commit `383164a` has compare-and-swap again, as `PROTOTYPE=cas`, beside combining with its [standby](distant-combiners.md). To be fair to it, the
+lookup carries the edge block, so a retry takes two round trips. An append gives up after 5 s, so that a run ends. The link is that of
+[the coordinator's runs](coordinator.md#method) without a limit on bandwidth. Three alternating runs of 5 s on 6 shared vCPUs, all read back.
+
+| Clients | Compare-and-swap, appends/s | Appends that gave up, with the warm-up's | Combining, appends/s | Longest wait, ms |
+| --- | --- | --- | --- | --- |
+| 2 | 27 / 26 / 26 | 1 / 1 / 1 | 26 / 26 / 27 | 104 / 105 / 122 |
+| 20 | 26 / 27 / 27 | 15 / 18 / 17 | 208 / 204 / 206 | 136 / 179 / 135 |
+| 200 | 25 / 22 / 21 | 304 / 296 / 295 | 2,004 / 1,274 / 1,621 | 162 / 500 / 202 |
+| 2,000 | 13 / 7 / 4 | 3,903 / 3,961 / 3,970 | 5,770 / 4,369 / 6,713 | 623 / 769 / 398 |
+
+Compare-and-swap cannot exceed one append per round trip, or 33/s. With 2,000 clients it sent over 1,100 metadata requests per append, against 1, and the
+shared CPUs probably lowered its rate further. Its one advantage is the median with few clients, 35 ms against 74 for two, and that is the winner's alone: even with two
+clients, an append starved for 5 s in every run. No combined append failed.
+
 ## Decisions inside combining
 
 - **The combiner commits under its own queued operation ID.** My first protocol let a combiner keep its lease for further

@@ -9,8 +9,8 @@ scheduler as about half of all CPU time.
 ## Options
 
 1. **The client fans out** (the baseline). Needed anyway for large writes.
-2. **A storage replica coordinates and forwards the commit; reads take the newest stored version speculatively.** Not
-   built. Integrity must hold against storage servers, so commits, replies and the other replicas' receipts would each need
+2. **A storage replica coordinates and forwards the commit; reads take the newest stored version speculatively.** Only
+   reasoned about at first, and [built later](#the-rival-built-later). Integrity must hold against storage servers, so commits, replies and the other replicas' receipts would each need
    end-to-end authentication, and roles would have to be delegated. The speculative read needs an index by block, where
    storage has one by write ID, and a small write into a 1 MiB fragment makes "newest" a scan. A read would still need a
    second request to validate the version.
@@ -53,6 +53,13 @@ because the commit check validates the base anyway. The leader keeps the last 4,
 busy log needs no storage read.
 
 Runs on separate machines later lowered the budget there, and gave distant clients one too: see [scale](scale.md).
+
+## The rival, built later
+
+Option 2 has two halves, which were prototyped and measured beside the other options, on a LAN and over TCP at 30 ms. Together they equal the relay at
+30 ms (166-171 mutations/s against 170-173), and are 2-8% slower on one machine. [The coordinator](coordinator.md) alone gains only for large writes
+from a slow link. [The speculative read](speculative-read.md) beats the client's own lookup, if its index is free. The relay's cost showed too: it
+nearly doubles the metadata servers' TCP segments outside Raft, and multiplies them by 2.6 with an MTU of 1,500.
 
 ## A feedback loop that I built in
 

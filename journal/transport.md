@@ -42,6 +42,23 @@ We chose framing. It uses less CPU in every shape, and it wins most where the cu
 stream matches or beats its throughput at 1x256, but a stream would still need our own call IDs, deadlines
 and liveness, and its send blocks on flow control.
 
+## Against gRPC at 30 ms
+
+`experiments/transport` of commit `383164a`, with `internal/rpc` itself, on [a link](coordinator.md#method) that delays
+and limits real packets. One new connection per variant, and ranges of 3 alternating runs on 6 shared vCPUs.
+The last row leaves the windows to gRPC's own estimate.
+
+| | Connect and call, ms | 1x1, p50 ms | 1x64, calls/s | 1 MiB at 1x4, MiB/s | The same at 1 Gbit/s |
+|-|-|-|-|-|-|
+| framing | 95-116 | 31.5-31.9 | 1,418 | 5.6 | 62-75 |
+| gRPC stream | 128-133 | 31.7-31.8 | 1,420-1,433 | 5.6 | 43-73 |
+| gRPC unary | 127-136 | 31.7-32.9 | 1,404-1,421 | 5.6 | 47-70 |
+| gRPC unary, default windows | 126-139 | 31.7-32.0 | 1,413-1,419 | 5.6 | 58-81 |
+
+All but the last column are at 50 Mbit/s, which every variant fills. Framing gains only one round trip per
+connection, three against four. gRPC's default windows did not limit bulk transfers.
+So the choice rests on the CPU time above.
+
 ## Each optimization by itself
 
 3 runs each. The reference is the first version, which wrote inline below 8 calls in flight. Cells are CPU.
