@@ -162,6 +162,15 @@ func listRules() []rule {
 		}),
 
 		newRoleRule(wire.UpdateLease, writer),
+		newScopeRule(wire.GetForwardingKey, ScopeEnrolled),
+		newRoleRule(wire.GetNewest, reader),
+		newRule(wire.Coordinate, func(r *wire.CoordinateRequest) Requirement {
+			var commit wire.CommitRequest
+			if commit.UnmarshalVTUnsafe(r.Signed.GetCommit()) != nil {
+				return Requirement{}
+			}
+			return getCommitRequirement(&commit).WithSealed(r.SealedBlocks)
+		}),
 		newRule(wire.Put, getPutRequirement),
 		newRule(wire.Commit, getCommitRequirement),
 		newRule(wire.Submit, func(r *wire.SubmitRequest) Requirement {

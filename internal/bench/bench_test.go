@@ -108,7 +108,7 @@ func (v *faultyVolume) ReadAt(ctx context.Context, file format.FileID, buffer []
 }
 
 func (v *faultyVolume) WriteAt(ctx context.Context, file format.FileID, data []byte, offset int64) error {
-	if v.writeAt != nil && len(data) <= format.BlockSize && v.isFaultDue() {
+	if v.writeAt != nil && len(data) <= pageSize && v.isFaultDue() {
 		return v.writeAt(v.memoryVolume, file, data, offset)
 	}
 	return v.memoryVolume.WriteAt(ctx, file, data, offset)
@@ -325,11 +325,11 @@ func TestLargeFileWithConcurrentWriters(t *testing.T) {
 
 func TestLargeFileModelDoesNotGrowWithWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		volume, file := newMemoryVolume(1), newLargeFile(1, 2*format.BlockSize)
+		volume, file := newMemoryVolume(1), newLargeFile(1, 2*pageSize)
 		require.NoError(t, file.create(t.Context(), volume, format.RootID, "file"))
 		for index := range 5000 {
-			buffer := make([]byte, 1+volume.chooseBelow(format.BlockSize))
-			require.NoError(t, file.write(t.Context(), volume, pattern(index+2), buffer, volume.chooseBelow(format.BlockSize)))
+			buffer := make([]byte, 1+volume.chooseBelow(pageSize))
+			require.NoError(t, file.write(t.Context(), volume, pattern(index+2), buffer, volume.chooseBelow(pageSize)))
 		}
 		require.Less(t, len(file.blocks[0])+len(file.blocks[1]), 100)
 		_, err := file.verify(t.Context(), volume)

@@ -128,7 +128,7 @@ func (f *largeFile) appendVersions(result []version, blockIndex int64) []version
 	if versions, ok := f.blocks[blockIndex]; ok {
 		return append(result, versions...)
 	}
-	start, end := blockIndex*format.BlockSize, (blockIndex+1)*format.BlockSize
+	start, end := blockIndex*pageSize, (blockIndex+1)*pageSize
 	if start < f.prefillSize {
 		result = append(result, version{start: start, end: min(end, f.prefillSize), pattern: f.prefill})
 	}
@@ -140,7 +140,7 @@ func (f *largeFile) appendVersions(result []version, blockIndex int64) []version
 
 // clip returns the part of v in a block.
 func (v version) clip(blockIndex int64) version {
-	v.start, v.end = max(v.start, blockIndex*format.BlockSize), min(v.end, (blockIndex+1)*format.BlockSize)
+	v.start, v.end = max(v.start, blockIndex*pageSize), min(v.end, (blockIndex+1)*pageSize)
 	return v
 }
 
@@ -149,7 +149,7 @@ func (f *largeFile) beginWrite(start, end int64, p pattern) version {
 	defer f.mutex.Unlock()
 	f.clock++
 	write := version{start: start, end: end, pattern: p, started: f.clock, acknowledged: never}
-	for index := start / format.BlockSize; start < end && index*format.BlockSize < end; index++ {
+	for index := start / pageSize; start < end && index*pageSize < end; index++ {
 		versions, ok := f.blocks[index]
 		if !ok {
 			versions = f.appendVersions(nil, index)
@@ -175,7 +175,7 @@ func (f *largeFile) endWrite(write version, size int64, err error) {
 	f.clock++
 	f.size = size
 	var scratch [16]version
-	for index := write.start / format.BlockSize; write.start < write.end && index*format.BlockSize < write.end; index++ {
+	for index := write.start / pageSize; write.start < write.end && index*pageSize < write.end; index++ {
 		kept := scratch[:0]
 		for _, v := range f.blocks[index] {
 			if v.started == write.started {
@@ -202,7 +202,7 @@ func (f *largeFile) beginRead(start, end int64) *activeRead {
 	read := &activeRead{start: start, end: end, versions: make([]version, 0, 8)}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for index := start / format.BlockSize; index*format.BlockSize < end; index++ {
+	for index := start / pageSize; index*pageSize < end; index++ {
 		read.versions = f.appendVersions(read.versions, index)
 	}
 	f.reads = append(f.reads, read)

@@ -184,7 +184,7 @@ func (l *sharedLog) readFull(ctx context.Context, volume Volume, buffer []byte, 
 
 // makeUnaligned returns offset, plus one if it is a multiple of the block size.
 func makeUnaligned(offset int64) int64 {
-	if offset%format.BlockSize == 0 {
+	if offset%pageSize == 0 {
 		return offset + 1
 	}
 	return offset

@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
-
-	"github.com/blindfs/blindfs/internal/format"
 )
 
 const (
@@ -131,9 +129,9 @@ func (r *run) createLargeFiles(ctx context.Context, fileCount int, size int64) e
 
 func prepareLargeFiles(ctx context.Context, r *run) error {
 	fileCount := max(filesPerClient*r.ClientCount, sharedFileRatio)
-	blockCount := max(r.DataSize/int64(fileCount), minFileSize) / format.BlockSize
+	blockCount := max(r.DataSize/int64(fileCount), minFileSize) / pageSize
 	// The last block is partly filled, so some writes hit the edge block.
-	if err := r.createLargeFiles(ctx, fileCount, blockCount*format.BlockSize-format.BlockSize/4); err != nil {
+	if err := r.createLargeFiles(ctx, fileCount, blockCount*pageSize-pageSize/4); err != nil {
 		return err
 	}
 	for index := sharedFileRatio - 1; index < fileCount; index += sharedFileRatio {
@@ -202,15 +200,15 @@ func prepareSmallFiles(ctx context.Context, r *run) error {
 // chooseBlockOffset returns the start of a Zipf-distributed block. The popular blocks are scattered,
 // differently in each file, and are the same for all clients.
 func (w *worker) chooseBlockOffset(file *largeFile) int64 {
-	blockCount := format.GetBlockCount(file.prefillSize)
+	blockCount := uint64(file.prefillSize)/pageSize + 1
 	scattered := w.blockRanks.Uint64() * (scatterStride % blockCount) % blockCount
-	return int64((scattered+uint64(file.prefill>>1))%blockCount) * format.BlockSize
+	return int64((scattered+uint64(file.prefill>>1))%blockCount) * pageSize
 }
 
 // chooseSmallRange returns 1 to 4,096 bytes at an unaligned offset within file.
 func (w *worker) chooseSmallRange(file *largeFile) (buffer []byte, offset int64) {
-	size := w.chooseBetween(1, format.BlockSize)
-	offset = w.chooseBlockOffset(file) + int64(w.chooseBetween(1, format.BlockSize-1))
+	size := w.chooseBetween(1, pageSize)
+	offset = w.chooseBlockOffset(file) + int64(w.chooseBetween(1, pageSize-1))
 	return w.getBuffer(size), makeUnaligned(min(offset, file.prefillSize-int64(size)-1))
 }
 
@@ -224,8 +222,8 @@ func (w *worker) writeSmall(ctx context.Context) (int, error) {
 
 func (w *worker) writePages(ctx context.Context) (int, error) {
 	file := w.chooseOwnFile()
-	buffer := w.getBuffer(w.chooseBetween(1, 4) * format.BlockSize)
-	lastOffset := (file.prefillSize - int64(len(buffer))) / format.BlockSize * format.BlockSize
+	buffer := w.getBuffer(w.chooseBetween(1, 4) * pageSize)
+	lastOffset := (file.prefillSize - int64(len(buffer))) / pageSize * pageSize
 	return len(buffer), file.write(ctx, w.volume, w.newPattern(), buffer, min(w.chooseBlockOffset(file), lastOffset))
 }
 
@@ -241,8 +239,8 @@ func (w *worker) readSmall(ctx context.Context) (int, error) {
 
 func (w *worker) readRandomBlock(ctx context.Context) (int, error) {
 	file := w.run.files[w.random.IntN(len(w.run.files))]
-	offset := w.random.Int64N(file.prefillSize/format.BlockSize) * format.BlockSize
-	return format.BlockSize, file.read(ctx, w.volume, w.getBuffer(format.BlockSize), offset)
+	offset := w.random.Int64N(file.prefillSize/pageSize) * pageSize
+	return pageSize, file.read(ctx, w.volume, w.getBuffer(pageSize), offset)
 }
 
 func (w *worker) appendRecord(ctx context.Context) (int, error) {
@@ -296,3 +294,6 @@ func (w *worker) readNextChunk(ctx context.Context) (int, error) {
 func (w *worker) createSmallFile(ctx context.Context) (int, error) {
 	return w.smallFiles.create(ctx, w.volume, w.getBuffer(maxSmallFileSize))
 }
+
+// pageSize is the unit of the workloads, which must not grow with the block size.
+const pageSize = 4096

@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/pki"
 	"github.com/blindfs/blindfs/internal/replica"
 	"github.com/blindfs/blindfs/internal/rpc"
+	"github.com/blindfs/blindfs/internal/wire"
 )
 
 const (
@@ -50,17 +51,18 @@ type Config struct {
 
 // Client is one session with a cluster, with its own connections and cache.
 type Client struct {
-	config     Config
-	pool       *rpc.Pool
-	meta       *metaclient.Client
-	storage    *replica.Client
-	shardCount uint32
-	sessions   *sessionKeeper
-	slots      *slotPool
-	locks      lockTable
-	blocks     *blockCache
-	relay      relayPolicy
-	merges     mergeQueue
+	config        Config
+	pool          *rpc.Pool
+	meta          *metaclient.Client
+	storage       *replica.Client
+	shardCount    uint32
+	sessions      *sessionKeeper
+	slots         *slotPool
+	locks         lockTable
+	blocks        *blockCache
+	relay         relayPolicy
+	merges        mergeQueue
+	forwardingKey *wire.ForwardingKey
 	// commitDuration is the time that the last commit request took.
 	commitDuration atomic.Int64
 
@@ -97,6 +99,12 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		c.Close()
 		return nil, fmt.Errorf("connect to %v: %w", config.MetaAddresses, err)
+	}
+	if usesCoordinator {
+		if c.forwardingKey, err = callCluster(ctx, c, wire.GetForwardingKey, &wire.Empty{}); err != nil {
+			c.Close()
+			return nil, err
+		}
 	}
 	c.shardCount = cluster.ShardCount
 	if config.Credentials != nil {

@@ -18,7 +18,11 @@ var errUploadObsolete = errors.New("the blocks of the commit must be uploaded ag
 // response has its sealed result.
 func (t *transaction) commitDraft(ctx context.Context, keys *fileKeys, d *draft, request *wire.CommitRequest) (*wire.CommitResponse, error) {
 	request.Edge = t.buildEdgeChange(keys, d, request.Extents)
-	reply, err := t.operation.sendCommit(ctx, request)
+	send := t.operation.sendCommit
+	if request.Relay == wire.RelayMode_RELAY_NONE && len(request.SealedBlocks) > 0 {
+		send = t.coordinateCommit
+	}
+	reply, err := send(ctx, request)
 	if err == nil && reply.Status == wire.CommitResponse_COMMITTED {
 		t.file.cacheCommit(d, request.Extents, reply.State)
 		t.file.scheduleMerge(reply)

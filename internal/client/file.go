@@ -90,6 +90,10 @@ func (f *file) openState(ctx context.Context, sealed *wire.FileState) (*fileStat
 func (f *file) lookUp(ctx context.Context, request *wire.LookupRequest) (*blockMap, error) {
 	request.Volume, request.File = uint64(f.volume.id), f.id[:]
 	f.requestBlocks(request)
+	if usesCompareAndSwap && request.AllowStale && len(request.Ranges) == 0 {
+		request.Relay = f.volume.client.getRelayMode(1) // The edge block comes with the state.
+	}
+	defer f.startParallelFetch(ctx, request)()
 	reply, err := callGroup(ctx, f.volume.client, f.shard, wire.Lookup, request)
 	if err != nil {
 		return nil, err

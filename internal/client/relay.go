@@ -32,7 +32,7 @@ func (p *relayPause) isActive() bool {
 
 // getRelayMode returns how to ask for a transfer of blockCount blocks.
 func (c *Client) getRelayMode(blockCount uint64) wire.RelayMode {
-	if c.relay.declined.isActive() {
+	if usesFanOut || c.relay.declined.isActive() {
 		return wire.RelayMode_RELAY_NONE
 	}
 	return c.getBatchRelayMode(blockCount)

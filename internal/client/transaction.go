@@ -28,7 +28,8 @@ type transaction struct {
 	// interior is the uploaded part of a large write that does not depend on the base, or nil.
 	interior *wire.Extent
 	// isSolo asks the queue for a lease without other clients' mutations.
-	isSolo bool
+	isSolo               bool
+	hasCoordinatorFailed bool
 	// lease is set while this client is the file's combiner.
 	lease *lease
 	// standbyDeadline is when a standby stops offering to combine further batches.
@@ -98,6 +99,9 @@ func (t *transaction) applyWithRetries(ctx context.Context) (sealedResult []byte
 
 // apply commits directly, or through the file's queue if it meets or expects another writer.
 func (t *transaction) apply(ctx context.Context) (sealedResult []byte, err error) {
+	if usesCompareAndSwap && !t.isCreation {
+		return t.applyWithBackoff(ctx)
+	}
 	start, err := t.selectBase(ctx)
 	if err != nil {
 		return nil, err
@@ -120,6 +124,9 @@ func (t *transaction) selectBase(ctx context.Context) (*base, error) {
 	if !isShared && (first.kind != kindAppend || len(first.data) < maxOptimisticAppendSize) {
 		if cached := t.file.getCachedBase(t.mutations); cached != nil {
 			return cached, nil
+		}
+		if speculative := t.getSpeculativeBase(ctx); speculative != nil {
+			return speculative, nil
 		}
 	}
 	// A submission returns the file's state as a lookup does, and nobody can overtake it.

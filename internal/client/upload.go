@@ -24,6 +24,10 @@ func (t *transaction) uploadDraft(ctx context.Context, keys *fileKeys, d *draft,
 		return transfer.putBoundary(ctx, t.interior)
 	}
 	transfer.assignExtents()
+	if t.canCoordinate(request, len(d.blocks)) {
+		transfer.attachBlocks()
+		return nil
+	}
 	getRelayMode := t.file.volume.client.getRelayMode
 	if len(request.Combined) > 0 {
 		getRelayMode = t.file.volume.client.getBatchRelayMode

@@ -21,8 +21,6 @@ const Version = 1
 
 // Block geometry and size limits.
 const (
-	// BlockSize is the plaintext size of a block.
-	BlockSize = 4096
 	// SealOverhead is the size of the key epoch, nonce and tag that sealing adds.
 	SealOverhead = 4 + 24 + 16
 	// SealedBlockSize is the stored size of a block.

@@ -10,6 +10,8 @@ import (
 
 func (s *Server) registerHandlers() {
 	wire.Commit.HandleInline(s.rpcServer, s.handleCommit)
+	wire.Forward.HandleInline(s.rpcServer, s.handleForward)
+	wire.GetForwardingKey.Handle(s.rpcServer, s.handleGetForwardingKey)
 	wire.Submit.Handle(s.rpcServer, s.handleSubmit)
 	wire.UpdateLease.Handle(s.rpcServer, s.handleUpdateLease)
 	wire.Lookup.Handle(s.rpcServer, s.handleLookup)

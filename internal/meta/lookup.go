@@ -30,7 +30,7 @@ func (s *Server) handleLookup(ctx context.Context, _ rpc.Peer, request *wire.Loo
 			return nil, err
 		}
 	}
-	return s.addBlocks(ctx, request, current, !request.AllowStale && endsBeforeEdge(request.Ranges, current.State), false), nil
+	return s.addBlocks(ctx, request, current, len(request.Ranges) == 0 || !request.AllowStale && endsBeforeEdge(request.Ranges, current.State), false), nil
 }
 
 func endsBeforeEdge(ranges []*wire.BlockRange, state *wire.FileState) bool {

@@ -43,9 +43,10 @@ type Server struct {
 	node      *consensus.Node
 	gate      *access.Gate
 	// shards holds shard i at index i-1.
-	shards      []*shard
-	relay       *relay.Relay
-	commitTasks sync.WaitGroup
+	shards         []*shard
+	relay          *relay.Relay
+	forwardingKeys sync.Map
+	commitTasks    sync.WaitGroup
 
 	failed     chan error
 	cancel     context.CancelFunc

@@ -209,3 +209,8 @@ func (c *Client) setLeader(group uint32, address string) {
 	defer c.mutex.Unlock()
 	c.leaders[group] = address
 }
+
+// GetLeader and SetLeader let a coordinator batch by server.
+func (c *Client) GetLeader(group uint32) string { return c.getLeader(group) }
+
+func (c *Client) SetLeader(group uint32, address string) { c.setLeader(group, address) }

@@ -77,6 +77,9 @@ func (s *Server) storePut(current *assignment, request *wire.PutRequest, reply f
 	s.store.Put(r, operation, request.SealedBlocks, request.UseReserve, func(err error) {
 		s.activePuts.Add(-1)
 		cohort.finishPut()
+		if err == nil {
+			s.newest.recordPut(r)
+		}
 		reply(&wire.Empty{}, err)
 	})
 }

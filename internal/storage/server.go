@@ -67,6 +67,10 @@ type Server struct {
 	deletions deletionQueue
 	peers     peerHistory
 
+	forwardingKey atomic.Pointer[wire.ForwardingKey]
+	forwarders    sync.Map
+	newest        newestIndex
+
 	activePuts    atomic.Int64
 	stalls        stallDetector
 	deferredBytes *semaphore.Weighted
@@ -117,6 +121,10 @@ func Start(config Config) (*Server, error) {
 	s.tasks.Go(func() { gate.Run(s.ctx) })
 	wire.RefreshStorageAccess.Handle(s.rpcServer, gate.HandleRefresh)
 	wire.Put.HandleBorrowed(s.rpcServer, s.handlePut)
+	wire.Coordinate.HandleInline(s.rpcServer, s.handleCoordinate)
+	wire.Replicate.HandleBorrowed(s.rpcServer, s.handleReplicate)
+	wire.GetNewest.HandleInline(s.rpcServer, s.handleGetNewest)
+	s.tasks.Go(s.fetchForwardingKey)
 	wire.Get.HandleInline(s.rpcServer, s.handleGet)
 	wire.ReportDamage.Handle(s.rpcServer, s.handleReportDamage)
 	wire.GetStorageStatus.Handle(s.rpcServer, s.handleGetStatus)

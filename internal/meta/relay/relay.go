@@ -235,3 +235,9 @@ func runTasks(tasks []func() error) error {
 	}
 	return err
 }
+
+// GetPlacement returns the cached placement map.
+func (r *Relay) GetPlacement() (*wire.PlacementMap, error) {
+	cluster, err := r.meta.GetCluster(context.Background())
+	return cluster.GetPlacement(), err
+}
