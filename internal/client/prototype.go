@@ -54,7 +54,7 @@ func (f *file) selectReplica(addresses []string) string {
 }
 
 func (t *transaction) canCoordinate(request *wire.CommitRequest, blockCount int) bool {
-	if !usesCoordinator || len(request.Combined) > 0 || blockCount == 0 || blockCount > format.MaxRelayBlocks || t.hasCoordinatorFailed {
+	if !usesCoordinator || len(request.Combined) > 0 || blockCount == 0 || blockCount > format.StripeBlocks || t.hasCoordinatorFailed {
 		return false
 	}
 	last := request.Extents[len(request.Extents)-1]
