@@ -105,3 +105,35 @@ func BenchmarkLargestCommit(b *testing.B) {
 		f.commit(request)
 	}
 }
+
+// BenchmarkSpreadCommits applies about 10,000 commits a second of 9,000 sessions to 20,000 files, so that
+// most keys are new to the write buffer. Its result is apply-ns/op, which leaves out the pauses.
+func BenchmarkSpreadCommits(b *testing.B) {
+	const sessionCount, fileCount, blockCount, entryCommits = 9000, 20_000, 4 * pageBlocks, 12
+	f := newDiskFixture(b)
+	keys := make([]FileKey, fileCount)
+	for i := range keys {
+		keys[i] = f.createFile(blockCount + 1)
+	}
+	var applyTime time.Duration
+	b.ResetTimer()
+	for _, count := range format.SplitRange(0, uint64(b.N), entryCommits) {
+		time.Sleep(time.Millisecond)
+		requests := make([]*wire.CommitRequest, count)
+		for i := range requests {
+			block := rand.Uint64N(blockCount)
+			requests[i] = f.newWrite(keys[rand.N(fileCount)], block, block+1)
+			requests[i].Operation.Session = 1 + rand.Uint64N(sessionCount)
+		}
+		start := time.Now()
+		f.update(func(batch *Batch) {
+			for _, request := range requests {
+				if response, err := batch.Commit(request); response.GetStatus() != wire.CommitResponse_COMMITTED {
+					b.Fatalf("commit: response %v, error %v", response, err)
+				}
+			}
+		})
+		applyTime += time.Since(start)
+	}
+	b.ReportMetric(float64(applyTime)/float64(b.N), "apply-ns/op")
+}
