@@ -52,6 +52,9 @@ func (g *Group) sendOrDefer(to *peer, m *wire.RaftMessage) {
 			return
 		}
 	case raftpb.MsgHeartbeat:
+		if earlier := f.deferredHeartbeat; earlier != nil && earlier.To != m.To {
+			f.sendDeferred() // The peer has a voter ID and a learner ID, and answers only one.
+		}
 		f.deferredHeartbeat = m // It confirms the reads of the one that it replaces.
 		if isInQuorum {
 			f.sendDeferred()
