@@ -43,6 +43,9 @@ I expected late applying to pay, because the commit check is five times slower w
 local reads staler. One uncommitted entry gains up to 4% more, but adds half a round to each commit, which is 1 ms on separate machines
 ([the Raft pipeline](raft-pipeline.md)). Neither is kept.
 
+The first version had a liveness bug, which a review found. A peer that also has a learner ID gets two heartbeats in a round, and the learner's
+replaced the voter's. With a stale learner ID, a follower below its vote floor then never caught up in that term.
+
 Only reasoned about: attaching deferred appends to any other message for that peer. Servers acknowledge each other's entries all the time, so
 each append would leave at once, and cause a sync and an acknowledgement that carries the next one.
 
