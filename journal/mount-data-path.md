@@ -34,6 +34,7 @@ and reply were 15% of the mount's part. So W1, W2 and W6 are the latency and CPU
 | | at 30 ms | 28 | 239 | |
 | Read 32 MiB ahead instead of 16 | the same, at 30 ms | 181 | 248 | yes |
 | Stale lookups for the prefetch | read on a LAN, MB/s | 732, 672, 629 | 776, 695, 674 | no |
+| No copy from the chunk to the reply, as an upper bound | the same | 754, 905, 696 | 781, 877, 761 | not built |
 | Keep `/proc/THREAD/syscall` open | 20,000 buffered writes of 100 bytes, s | 2.12, 1.93, 2.11 | 1.94, 1.99, 1.73 | no |
 | Never read it, as an upper bound | the same | | 1.78, 1.68, 1.61 | no |
 | | W2, CPU ms per write in the mount and load generator | 0.28, 0.21 | 0.21, 0.20 | |
