@@ -75,3 +75,14 @@ kernel's second request: three round trips, or 11 MiB/s at 30 ms. These were onl
 They already worked: at 30 ms, 1, 16 and 64 jobs wrote 14, 231 and 938 times per second, and 16 jobs on 64 KiB 147 times. A test now fails without
 `FOPEN_PARALLEL_DIRECT_WRITES`. A `libaio` or `io_uring` queue of depth 16 got 16 writes per second. That needs `FUSE_ASYNC_DIO`, which would
 send the parts of a large append concurrently.
+
+## Idle memory
+
+A mount that had been idle for 22 s held 152 MiB in one run and 84 MiB in the next. The heap had grown after the forced collection: background
+defragmentation starts a minute after a write, and memory was released only once per burst of requests. It is now released whenever a mount without
+requests has allocated 4 MiB since the last time. Resident MiB every 10 s after W2, one run each:
+
+| | 10 s | 20-50 s | 60 s | 70 s | 80 s | 90 s | 100-120 s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 367 | 66 | 77 | 130 | 134 | 135 | 135 |
+| After | 309 | 64 | 74 | 115 | 117 | 81 | 64 |
