@@ -67,3 +67,22 @@ Only reasoned about:
 - **A put call with many blocks.** Batched frames already share the write, the TLS record and the wakeup.
 - **TLS session resumption.** Handshakes were 13% of the storage servers' CPU time on separate machines, at 60 per second and server. But no connection is
   closed for being idle, so these should be the first contacts of 9,000 clients with 40 servers, which have no session to resume.
+
+## Why 9 CPUs stay idle
+
+The closed loop leaves 8 to 10 of 32 CPUs idle. I guessed that the server that leads two of the four shards was saturated at its 6 threads.
+It was not: it uses 3.5 to 4.3 CPUs. Quiet, with the changes to Raft and storage of the same day; the first run was also the machine's first.
+
+| Shards | Setting | Mutations/s | p99 ms | Client CPU µs |
+| --- | --- | --- | --- | --- |
+| 4 | | 17,596 / 22,476 / 21,206 | 77 / 53 / 58 | 359 / 324 / 326 |
+| 3 | | 21,799 / 25,562 / 20,897 | 59 / 51 / 56 | 329 / 302 / 332 |
+| 6 | | 21,276 / 23,521 / 24,762 | 56 / 56 / 57 | 324 / 316 / 293 |
+| 4 | 10 threads per metadata server | 21,048 / 25,703 / 23,488 | 63 / 53 / 52 | 319 / 282 / 311 |
+| 4 | `GOMAXPROCS=12` for the clients | 22,103 / 27,224 / 26,919 | 54 / 47 / 48 | 288 / 252 / 265 |
+| 3 | The same | 21,677 / 22,775 / 25,656 | 55 / 52 / 48 | 289 / 290 / 279 |
+| 3 | `SCHED_BATCH` | 21,780 / 23,763 / 26,324 | 53 / 52 / 48 | 332 / 316 / 300 |
+
+Only the limit on the clients' threads stands out. It concerns the load generator, so no default changed. The kernel's `schedstat` shows
+about 23 threads waiting in run queues on average, 13 of them the clients', while those CPUs idle. So the guest's scheduler leaves work
+queued beside idle CPUs, or the load comes in bursts. I did not find out which.
