@@ -70,6 +70,7 @@ More than half of what remains of applying is lookups in hash maps and in the ca
 | Change | Result |
 | --- | --- |
 | Write Raft messages without the peer's mutex, for which groups wait while locked | Mutex waits in a 4 s trace fell from 304 to 143 ms. CPU time and p99 stayed within the noise (p99 79 and 64 ms against 65 and 40). |
+| Another default than 4 shards, with which one of three servers leads half of them | Within the noise. Thousands of mutations/s on 32 vCPUs: 17.6 (cold) / 22.5 / 21.2 with 4 shards, 21.8 / 25.6 / 20.9 with 3, and 21.3 / 23.5 / 24.8 with 6. With 12 threads for the clients: 22.1 / 27.2 / 26.9 with 4, and 21.7 / 22.8 / 25.7 with 3. The busiest server uses 3.5-4.3 of its 6 threads. |
 | Write back every 10 s instead of 2 s | 6% less CPU time in `BenchmarkSpreadCommits`, the same time to apply, and larger bursts. |
 | Huge pages (`MADV_COLLAPSE`) for three of six storage servers, against the other three in the same run | About 12% less user time, but 3% in total. Go offers no setting for it. |
 
