@@ -51,3 +51,16 @@ size and write amplification in `TestDiskUseStaysBoundedUnderSteadyOverwrites`, 
 What it gains in one row it pays for in disk use. Presumably age says little here, because copies and new puts share segments.
 A second log for the copies would separate old blocks from new. It was not built. The Zipf rows have four times as many blocks per
 segment, so they cannot be compared with the uniform ones.
+
+## On 32 vCPUs
+
+`mixed` with 512 clients and 5 GiB of files, on a VM that ran nothing else, one run each. The host took CPU time away from both runs, at
+different moments, so the rates cannot be compared.
+
+| Storage over metadata CPU time | 0-10 s | 10-20 s | 20-30 s |
+| --- | --- | --- | --- |
+| Without the three changes | 0.52 | 0.97 | 0.96 |
+| With them | 0.54 | 0.72 | 0.66 |
+
+With the changes, a run of 80 s on the default 2 GiB made 7,700 to 12,100 commits/s with no trend, but the host took about a third of
+its CPU time. Compaction still adds a quarter to a third to the storage servers' share.

@@ -87,6 +87,17 @@ that nobody needs. It was removed.
 An ablation on a real cluster on an idle machine was lost to a mistake: the CPU counters were read
 after the load had ended.
 
+A second attempt ran on a whole cluster: `mixed` with 512 clients on 32 vCPUs, runs of 4 s. These are the runs in which the host took
+5 to 7 CPUs away; others lost more.
+
+| Variant | Mutations/s | Storage, µs per mutation |
+|-|-|-|
+| As shipped | 16,863, 16,717 | 245, 254 |
+| Syncs at least 1 ms apart above 2,000 records/s | 17,783, 15,876 | 246, 258 |
+| 1 MiB of zeros ahead instead of 256 KiB | 16,328, 16,018, 16,103 | 252, 250, 247 |
+
+Neither helps. The servers already flushed only about 2,000 times a second for 50,000 puts, and more zeros added a third to the disk writes.
+
 ## Steady state
 
 One server, 256 MiB of live data, 20,000 puts/s for 180 s, sampled every 20 s. From 40 s on, disk use
