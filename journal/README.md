@@ -1,7 +1,8 @@
 # Journal
 
 One file per decision: the problem, the options with their numbers, what failed, and the choice. Figures here belong to the
-commit at which they were taken; `docs/` has the current ones.
+commit at which they were taken; `docs/` has the current ones. I1 to I9 are the
+[invariants](../docs/architecture.md#invariants), and P1 to P5 the [promises](../docs/reliability.md).
 
 | Area | Entries |
 | --- | --- |

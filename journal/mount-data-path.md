@@ -2,7 +2,7 @@
 
 ## Problem
 
-After [the first round](mount-speed.md), the worst rows against CephFS that move file data were W4 at 30 ms (0.04x writing, 0.45x with
+After [the first measurements](mount-speed.md), the worst rows against CephFS that move file data were W4 at 30 ms (0.04x writing, 0.45x with
 `--write-back`, 0.21x reading), W4 writing on a LAN (0.26x) and SQLite (0.47x). Parallel writes to one file had never been measured.
 
 The experiments below ran on 6 CPUs of a busy VM, with one mount and the servers' data on tmpfs. They compare variants with each other only.

@@ -41,7 +41,7 @@ The first was a surprise. The size of the caller's buffer, not of the file, had 
 ## Path lookups: the gap that remains
 
 `stat a/b/c` is four round trips, and CephFS answers it from its cache. This is why the default loses every row that walks a tree.
-None of these alternatives was built in this round ([path lookups](path-lookups.md) continues it):
+None of these alternatives was built for the measurements above ([path lookups](path-lookups.md) has the later work):
 
 - **Leases.** A mutation would wait for a partitioned holder forever, or stop waiting by a clock, which I5 forbids.
 - **Answer inner components from hints, and validate them with the last.** FUSE does not say which component is the last. `mkdir`

@@ -2,7 +2,7 @@
 
 ## Problem
 
-[The first round](posix.md) left two ways to lose another mount's acknowledged data, whenever the mount could not read its caller's system
+[The first POSIX fixes](posix.md) left two ways to lose another mount's acknowledged data, whenever the mount could not read its caller's system
 call. That is every caller of a non-root mount under Yama, and all asynchronous I/O.
 
 - `RWF_APPEND` arrives as a plain write at the kernel's size of the inode.

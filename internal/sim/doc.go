@@ -13,6 +13,8 @@
 //
 // # What each run checks
 //
+// I1 to I9 are the invariants in docs/architecture.md.
+//
 //   - Linearizability, durability and I2: the recorded calls, with a final read of every file, fit the
 //     model of a byte array. A call with an unknown outcome may apply once or never.
 //   - I1: all puts of one block under one write ID carry the same ciphertext.
