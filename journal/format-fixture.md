@@ -1,0 +1,29 @@
+# The fixture of format 1
+
+## Problem
+
+What the first release stores must open in every later one. Unit tests write and read with the same code, so they pass when both
+sides change together. That had happened twice: the name hash changed, every test passed, and older data directories gave "not found".
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Test vectors for each record | The seals and the keyring have them. They miss Pebble's keys, the Raft commands and file names. |
+| Build the old release in the test | It needs the history and the old dependencies, forever. |
+| Disks of the simulated cluster | They have no configuration, certificate or identity files, which users store too. |
+| An archive of a real `dev up` directory | 1.3 MB, because ciphertext does not compress and has four copies with the backup. |
+
+## What the archive needed
+
+- **Both a clean stop and a kill.** The first key epoch is in Pebble's tables. The second ends with `SIGKILL`, so the test also replays
+  Raft commands and storage records, whose meaning is part of the format.
+- **No expiry.** Certificates last ten years, and the test would have failed in 2037. Issuing new ones in the test would not check the
+  stored ones, so the writer signs each again with only its end date changed.
+- **Fixed addresses.** They are part of the metadata servers' state. The cluster has a loopback address of its own, which only Linux
+  routes, and a file lock keeps two runs on one machine apart.
+- **Expected bytes that do not come from blindfs.** A table of changes is applied to a slice.
+
+The archive has no lock, pin, quota, certificate revocation, Raft snapshot in transfer, compacted segment or unfinished cut.
