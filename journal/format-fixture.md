@@ -3,7 +3,8 @@
 ## Problem
 
 What the first release stores must open in every later one. Unit tests write and read with the same code, so they pass when both
-sides change together. That had happened twice: the name hash changed, every test passed, and older data directories gave "not found".
+sides change together. That had happened: the name hash changed along with its test vector, and builds from before and after
+gave "not found" for each other's files.
 
 ## Options
 
