@@ -100,7 +100,7 @@ func buildReplacement(data []byte) (client.Batch, error) {
 }
 
 // Put creates a file from reader, links it at path in one atomic step, and returns its size. If Put
-// fails or the process dies, path is unchanged. Open handles and other hard links keep a replaced
+// fails or the process crashes, path is unchanged. Open handles and other hard links keep a replaced
 // file. Put buffers at most 40 MiB. If reader is an [*os.File], its holes are kept.
 func (v *Volume) Put(ctx context.Context, path string, reader io.Reader, options PutOptions) (_ int64, err error) {
 	defer wrapPathError(ctx, "put", path, &err)

@@ -64,7 +64,7 @@ func New(volume *client.Volume, isWriteBack bool) *Volume {
 	return v
 }
 
-// Close commits the changes of the Files that are still open, and gives up when ctx ends.
+// Close commits the changes of the Files that are still open, and stops when ctx ends.
 func (v *Volume) Close(ctx context.Context) error {
 	defer v.endLifetime()
 	return v.SyncAll(ctx)

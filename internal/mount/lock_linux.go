@@ -185,7 +185,7 @@ func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*c
 	case errcode.GetCode(err) == errcode.LockLost:
 		err = fmt.Errorf("%w: %w", errnoError(syscall.EIO), err) // SQLite would retry after ENOLCK.
 	case conflict != nil && change.IsFlock:
-		// flock(2) gives up a lock to convert it, so two upgrades cannot wait for each other.
+		// flock(2) releases a lock to convert it, so two upgrades cannot wait for each other.
 		f.releaseLocks(file, use)
 	case conflict == nil && change.Mode != client.Unlocked:
 		f.synchronizeFile(file, in.Pid)

@@ -134,7 +134,7 @@ func (w *worker) open(file testFile) *history.File {
 }
 
 func (w *worker) makeCall(ctx context.Context, file testFile) error {
-	if w.random.IntN(8) == 0 { // The application gives up, perhaps in the middle of the protocol.
+	if w.random.IntN(8) == 0 { // The application cancels the call, perhaps in the middle of the protocol.
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, drawDuration(w.random, 10*w.syncDelay))
 		defer cancel()

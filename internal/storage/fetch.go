@@ -63,7 +63,7 @@ func (history *peerHistory) listPeers(current *assignment, group uint32) []uint3
 	return slices.Concat(preferred, others)
 }
 
-// fetchAll fetches sets concurrently and returns an error, or nil, for each. It gives up on the
+// fetchAll fetches sets concurrently and returns an error, or nil, for each. It abandons the
 // rest once the disk is full.
 func (s *Server) fetchAll(ctx context.Context, sets []blockSet) []error {
 	ctx, cancel := context.WithCancelCause(ctx)
