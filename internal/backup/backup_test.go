@@ -119,6 +119,7 @@ func (f *fixture) readTree(volume *client.Volume) map[string]node {
 	visit = func(path string, id format.FileID) {
 		info, err := volume.Stat(f.ctx, id)
 		require.NoError(f.t, err)
+		info.ChangeIndex = 0 // It is a position in one cluster's Raft log.
 		n := node{Info: info}
 		n.extendedAttributes, err = volume.GetExtendedAttributes(f.ctx, id)
 		require.NoError(f.t, err)
