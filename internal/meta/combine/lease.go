@@ -159,10 +159,10 @@ func (q *queue) recordCommit(committed *lease) {
 		return
 	}
 	q.batchDuration = committed.duration
-	proposalDuration := q.committedAt.Sub(committed.grantedAt) - committed.duration
+	q.proposalDuration = q.committedAt.Sub(committed.grantedAt) - committed.duration
 	// An overloaded leader delays the grant and the commit as much as the proposal, whatever their size.
 	// Smaller batches would only lower the throughput.
-	switch transferDuration := q.batchDuration - congestedStepCount*proposalDuration; {
+	switch transferDuration := q.batchDuration - congestedStepCount*q.proposalDuration; {
 	case transferDuration < fastLeaseDuration:
 		q.batchByteLimit = max(q.batchByteLimit, min(2*committed.batchBytes, maxBatchBytes))
 	case transferDuration > slowLeaseDuration:

@@ -26,10 +26,10 @@ type queue struct {
 	lease   *lease
 	// standby is the last combiner's offer to take another batch, or nil. It is not in entries.
 	standby *entry
-	// batchByteLimit bounds the next batch. batchLength and batchDuration describe the last one.
-	batchByteLimit int64
-	batchLength    int
-	batchDuration  time.Duration
+	// batchByteLimit bounds the next batch. batchLength, batchDuration and proposalDuration describe the last one.
+	batchByteLimit                  int64
+	batchLength                     int
+	batchDuration, proposalDuration time.Duration
 	// committedAt is when a lease last ended with a commit.
 	committedAt time.Time
 	// directCommitCount is the number of admitted commits to the edge that have not yet applied. A

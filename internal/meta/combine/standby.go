@@ -33,7 +33,11 @@ func (q *queue) addStandby(request *wire.SubmitRequest) *entry {
 // isStandbyFaster reports whether there is a standby, and rival is not much nearer. The duration of the last
 // batch counts too, because the standby reports its shortest round trip, and its link may have become slow.
 func (q *queue) isStandbyFaster(rival *entry) bool {
-	return q.standby != nil && rival.getRoundTrip() >= max(q.standby.getRoundTrip()/2, q.batchDuration/maxSlowStartRoundTrips)
+	if q.standby == nil || rival.getRoundTrip() < q.standby.getRoundTrip()/2 {
+		return false
+	}
+	// Clients report the round trip to their nearest server. To a busy leader it is as long as a proposal.
+	return q.batchDuration <= maxSlowStartRoundTrips*max(rival.getRoundTrip(), q.proposalDuration)
 }
 
 // scheduleStandbyTimeout declines the current offer, if any, unless it gets a batch within standbyTimeout.
