@@ -1,7 +1,7 @@
 # 80 storage servers and 9,000 clients
 
-[Scale](../docs/scale.md) has the current figures and the hardware. Two clusters of that size ran side by side, one for the 30-minute run
-and one for short runs. Most comparisons are one or two runs, not three.
+[Scale](../docs/scale.md) has the current figures and the hardware. They are from [the second 30-minute run](#the-second-30-minute-run); the sections before that one describe the first.
+For it, two clusters with 2-core storage machines ran side by side, one for the long run and one for short runs. Most comparisons are one or two runs, not three.
 
 ## The relay's budget
 
@@ -53,7 +53,7 @@ Now the ping interval and both silence limits grow by 16 times the pings' queuei
 The first row is one pair of consecutive runs. The other rows compare the two series, between which other commits landed too; 80 servers fell from 28,387 to 26,068 without
 this change. The cost is that a server that dies while congested is noticed up to 3 s later, as is one whose round trip exceeds 100 ms.
 
-**The 30-minute run was not repeated with this change.** It also predates prefetching, and gave distant clients a budget of 200 instead of 2,000. Its rate of
+**The first 30-minute run lacked this change.** It also predates prefetching, and gave distant clients a budget of 200 instead of 2,000. Its rate of
 20,000/s was chosen before the peak was known.
 
 ## Connections used up the file descriptors
@@ -85,6 +85,40 @@ rate, so it runs only after a window in which more than half of the commands mis
 - **Group 0's leader** gets 3,300 session renewals/s, and one `ReadAccess` for each pair of a session and a storage server: 5,500/s at the start, and
   still 1,100/s after two minutes.
 - **200 distant clients on one log** made 533 appends/s at a p50 of 337 ms, where 20 had 79 ms. The run was 8 s long, and I did not find the cause; [it was TCP slow start](distant-combiners.md).
-- **A failed server's shards are not spread** over the other servers.
 - **The change feed**, which all 80 servers read in full, was my first suspect. It takes 4.6% of the metadata servers' CPU time.
 - A storage server exits if a majority of the metadata addresses present another cluster's certificates. That cost one run, when I replaced a cluster in place.
+
+## The second 30-minute run
+
+Commit `544a81b`, with the [fixes for overload](overload.md) and the speed work, on one cluster with 4-core storage machines. The two runs differ in all of these at once.
+
+| | First | Second |
+| --- | --- | --- |
+| Offered: `mixed` and the log | 20,000 and 2,000/s | 30,000 and 1,000/s |
+| Errors | 13,842 | 0 |
+| Longest `mixed` operation after the leader's kill | 261 s | 2.3 s |
+| p99 of a small write, whole run | 189 s | 223 ms |
+| Metadata CPU per mutation | 0.56 ms | 0.42 ms |
+
+**Shards.** I tried 19, because 20 groups divide evenly among four survivors. The servers' counters showed about 35,000 mutations/s in a closed loop, against 37,000 with 9 in an open one. The processes' 12 s
+windows began up to 22 s apart, so the sum of their rates, 47,000, means nothing. I kept 9, and the survivor with three shards served 10,000 commits/s.
+
+**The rate.** 40,000/s built a backlog. At 32,000 with 2,000 appends/s, `mixed` held and the log collapsed. At 28,000 the log made about 1,800/s with a second of queueing. I chose 30,000 and 1,000, and
+judged from the leader's request rate that the log was keeping up. It was not: it was 78 s behind by the third minute.
+
+**The log has two stable states.** Sampling the byte counters of the log process's connections showed a new combiner for nearly every batch, each taking 400 to 1,000 ms to receive 1 to 3 MB
+in slow start. Later, at the same load, appends took 100 ms. The standby rule explains both. A standby yields if its batch took over 32 of a rival's round trips, and a rival that has never
+combined reports its ping to the *nearest* metadata server, a few ms. So one slow batch replaces the combiner, which makes the next batch slow. The rival's round trip now counts as at least the
+proposal's duration, 60 ms there. **This has a unit test and no measurement**: I had planned one for the last minutes of the cluster, and gave them to `fsck`, which then did not finish either.
+Raising the batch limit to 1,024 operations had not helped, since the count was not the limit here.
+
+**The returning leader.** All 9,000 clients had reconnected within 2 s, no handshake was pending after that, and the listen queue never overflowed. It took its first group only after 72 s, though, so this
+run does not test the [shorter handshake timeout](overload.md#the-restarted-leaders-45-s).
+
+Seen and not changed:
+
+- **A minute's absence needs snapshots.** The 256 MiB of retained log did not cover 60 s. The 2 GB database took 69 s, one 256 KiB chunk per round trip and shard, and at least two shards needed a second snapshot.
+  At that rate 1 TB takes ten hours, so the retained log should live on disk and the chunks should be pipelined.
+- **The kill cost 2.3 s** for the slowest operation, backlog included. Group 0 was elected after 0.6 s, and moved to its second choice 1.2 s later.
+- **`fsck` reads 32 ranges at once**, which makes 47 MB/s of single-block extents at these round trips.
+- **`status` once counted 57,000 under-replicated fragments**, about one server's share, in a single sample while the leader was returning. I did not find out why.
