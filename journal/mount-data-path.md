@@ -86,3 +86,11 @@ requests has allocated 4 MiB since the last time. Resident MiB every 10 s after 
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | Before | 367 | 66 | 77 | 130 | 134 | 135 | 135 |
 | After | 309 | 64 | 74 | 115 | 117 | 81 | 64 |
+
+That was on 6 CPUs, and was not enough. On 32 CPUs, with later commits and a heavier load, the final measurement stayed at 166 and 185 MiB.
+
+## Two artifacts of the final comparison
+
+Copying the large file out took 2.2-3.7 s for CephFS, the CLI and the default mount alike, although W4 read at 920 MiB/s. I suspected the
+destination on the servers' disk. To `/dev/null` it took 1.5, 0.28 and 0.63 s, so the manual reports that. The SDK's W4 wrote 245 MiB/s as the last
+workload on its cluster, and 508 MiB/s as the first, which is the position it has in the other columns. The cause of that was not found.
