@@ -54,3 +54,16 @@ None of this was built.
    timer and a wakeup per block, where waiting only merged the system calls.
 2. Callbacks instead of a goroutine per relayed request. Stack growth alone is 3% of a metadata server.
 3. Read leases, so that reads need no Raft round. They would make safety depend on clocks, so they need a design first.
+
+## The later changes together
+
+[Wakeups](wakeups.md), [the metadata servers](metadata-speed.md) and the caches were measured one at a time. This is their sum, with the request
+limits and fault handling that landed in between: `mixed`, 512 clients, 20 s, alternating on a quiet VM. The host took most CPU time away in the first pair.
+
+| Commit | Mutations/s | Clients, µs per mutation | Metadata | Storage |
+| --- | --- | --- | --- | --- |
+| `f18a2b5` | 15,564 / 22,235 / 22,302 | 326 / 277 / 274 | 550 / 465 / 452 | 358 / 294 / 284 |
+| `2414728` | 18,544 / 22,910 / 25,409 | 334 / 297 / 281 | 444 / 382 / 369 | 253 / 207 / 203 |
+
+The servers need a fifth to a quarter less CPU time, but the rate rose by only 3 to 19%, and the clients got slightly more expensive. So CPU time
+per mutation is no longer the whole limit. The idle CPUs of [wakeups](wakeups.md#why-9-cpus-stay-idle) are the next thing to explain.
