@@ -129,3 +129,35 @@ included, with the history on a disk that kept its writes. `chaos check` passed 
 
 These runs say nothing about a failover under overload, which [the scale run](scale.md) failed, nor about partitions or slow disks on
 real machines.
+
+## Repeat after the speed work
+
+A third checker, which wrote none of the product, read the speed changes and then repeated the checks with every default on.
+
+### Review
+
+| Change | What could break | Finding |
+| --- | --- | --- |
+| Deferred Raft messages | Order, merged appends, read confirmations | **One bug**, below |
+| Raw socket calls; batched requests and responses; reused goroutines | A lost wakeup or flush, a closed descriptor | None. Descriptors are used only inside `syscall.RawConn`, and the reader flushes before each wait. |
+| Unordered write buffer | A scan that misses a key | None. It relies on the existing rule that nothing is written during a scan. |
+| Fragment index cache; 2Q block cache; cached blocks without a copy | A stale or aliased entry | None |
+| Lease recall | A queue that never dispatches again | None. Safety still rests on the commit check. |
+| The mount's entry cache and read-ahead | A name or block from before the call | None by default. `--cache-timeout` and `--prefetch-paths` state their exceptions. |
+| Background merges | A merge that undoes a write | None |
+
+**A heartbeat replaced another that was for a different Raft ID.** A leader heartbeats a rejoining server under its voter ID and then
+its learner ID, and a deferred heartbeat replaced the one before it. A server keeps learner IDs across terms. So a follower that had
+rejoined by a survey and missed the election got only heartbeats for its dead incarnation. Below its vote floor it does not campaign
+either, so it stayed behind for the whole term. No answer was wrong. The test sets that state directly, and failed 5 of 5 times before
+the fix in `79fe242`.
+
+### Changed fault tests
+
+| Change | Check | Verdict |
+| --- | --- | --- |
+| Fragmenting load in the simulation and in chaos | It only adds calls. With a merge planted that has no read set, 8 of the 16 quick seeds were not linearizable. | Stricter |
+| `Sync` in five of the mount's stale-size cases | Without write-back the mount answers `ENOSYS`, so it flushes nothing. Three cases fail if the append flags are ignored, and the other two if an ambiguous write appends. | As strict |
+| The test of the growing lease timeout was removed with that mechanism | Its successors run real clients, and allow a paused combiner 1.1 s instead of 8 s. | Stricter |
+| `TestSlowCallIsNotTakenForSilence` | Its verdict, never unresponsive, is unchanged. The age of the last answered ping was below 1.2 s at the last sample, and is now below 1.1 s, or 1.9 s under congestion, at all 600. | Looser at one sample, stricter at the others |
+| A test's listing of the fragment log is repeated if a file was renamed | No file is skipped. | As strict |
