@@ -161,3 +161,26 @@ the fix in `79fe242`.
 | The test of the growing lease timeout was removed with that mechanism | Its successors run real clients, and allow a paused combiner 1.1 s instead of 8 s. | Stricter |
 | `TestSlowCallIsNotTakenForSilence` | Its verdict, never unresponsive, is unchanged. The age of the last answered ping was below 1.2 s at the last sample, and is now below 1.1 s, or 1.9 s under congestion, at all 600. | Looser at one sample, stricter at the others |
 | A test's listing of the fragment log is repeated if a file was renamed | No file is skipped. | As strict |
+
+### Runs
+
+All ran on `2414728`, and every run that was started on it is listed. [Reliability](../docs/reliability.md) has the figures.
+
+| Run | Result |
+| --- | --- |
+| Chaos seeds 201-206, beside `mixed` at 1,000/s | Passed: 1,090,381 calls, 387 faults, no error |
+| Separate machines: 64 clients on one machine | Passed: 417,774 calls, no error |
+| The same faults; 64 clients on another, of which 4 are killed every 7 s and 4 paused for 3 s and 20 s in turn | Passed: 392,614 calls. It ran with `--allow-errors --max-delay 60s`, and a separate count showed that only the paused process had errors (2) or a call above 9.3 s. |
+| `mixed` beside those | 885,001 operations, no error or wrong answer |
+| A third power loss of all servers. The 6 clients were killed before the restart, so they resent nothing. | Passed: 470 calls, and 6 that never returned |
+| Scan of all 12 servers' data and logs for a stored marker, file names, keys and a file's length | Clean. The control found the volume name on the metadata servers. |
+| Nonce audit | None repeated in 10,011,764 seals |
+| Simulation seeds 100,001-110,000 | **One failed**, below |
+
+Each recorded load stayed on one machine, so the check allowed no clock skew.
+
+The scan matched the file's length as 8 big-endian bytes on two servers. My pattern was weak: `00 00 00 00 04 00 00 7b`. Both matches were at
+the start of a table of offsets in a Pebble file, and the same seven bytes occurred 174 to 803 times per server, with up to 87 different last bytes.
+
+A partition between the clients and one metadata server, which kept its quorum, stalled calls for its whole 8 s. No server forwards
+to a leader. That is now a documented fault.
