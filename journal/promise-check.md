@@ -184,3 +184,20 @@ the start of a table of offsets in a Pebble file, and the same seven bytes occur
 
 A partition between the clients and one metadata server, which kept its quorum, stalled calls for its whole 8 s. No server forwards
 to a leader. That is now a documented fault.
+
+### Seed 106507
+
+A client with a timeout of 2 s failed its last append with "meta1 does not lead group 1". It failed again in 2 of about 1,500 replays. I first suspected the
+new lease recall. A trace of the client's requests showed otherwise:
+
+| Time | Event |
+| --- | --- |
+| 11.6 s | Half of the client's frames start to be delayed by up to 3 s. |
+| 12.83 s | meta2 crashes and restarts, and all faults end. It leads group 1 again at 13.43 s. |
+| 14.04 s | The append goes to meta2 on the connection to its earlier process. The other two servers keep redirecting there. |
+| 15.76 s | That connection's reset arrives. The simulated network delivers a reset after the last frame in transit. |
+| 16.03 s | The call times out before it has tried meta2 again. |
+
+So the fault outlasts the healing, and a client needs at least 3 s of silence to end a connection by itself. I take this for an error of the
+test, which demands progress while delayed frames are still in transit. The test is unchanged. A replacement would have to deliver
+those frames when it heals the network, and be checked by someone else.
