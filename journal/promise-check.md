@@ -201,3 +201,8 @@ new lease recall. A trace of the client's requests showed otherwise:
 So the fault outlasts the healing, and a client needs at least 3 s of silence to end a connection by itself. I take this for an error of the
 test, which demands progress while delayed frames are still in transit. The test is unchanged. A replacement would have to deliver
 those frames when it heals the network, and be checked by someone else.
+
+### A later change
+
+`4b245ca` changed only which client gets a log's next lease, on which safety does not depend. With it, chaos seed 207 passed (183,471 calls,
+73 faults, no error, longest call 1.7 s), and so did simulation seeds 120,001-120,500. The separate machines did not run it.
