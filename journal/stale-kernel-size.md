@@ -58,3 +58,12 @@ Tracing stays, because it spares root's mounts the `EINTR` and the misplaced cas
 
 On two non-root mounts with callers that could not be traced, four SQLite writers committed all 160 rows in each of the modes `DELETE` and
 `TRUNCATE`. An `io_uring` write with `RWF_APPEND` got `EINTR` and then appended, and one with a null buffer cut nothing.
+
+## A write that ends after a truncate
+
+On two CPUs, a plain `O_APPEND` from an untraceable caller got `EOPNOTSUPP`: in 13 of 224 runs of the race test with `--write-back`, and 1 of 224
+without. A trace showed the mount answering a write that ended at 101, then an open with `O_TRUNC`, and then an append arriving at offset 101.
+The writer's thread had raised the kernel's size after the opener's had set it to 0. The tracker assumed that replies take effect in their order.
+
+The ends of writes that race a report of a smaller size are now kept apart, and excuse only an `O_APPEND`. With that, 640 runs passed. Adding them to
+the possible sizes would also catch an `RWF_APPEND` in this race, but by reading, ordinary overwrites after a truncate could then get `EINTR`.

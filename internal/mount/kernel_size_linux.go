@@ -25,6 +25,14 @@ func newOrigin(threadID uint32) requestOrigin { return requestOrigin{threadID, t
 
 type sizeRange struct{ low, high uint64 }
 
+// extend returns the smallest range that covers both. A range whose high is 0 counts as empty.
+func (r sizeRange) extend(other sizeRange) sizeRange {
+	if r.high == 0 {
+		return other
+	}
+	return sizeRange{min(r.low, other.low), max(r.high, other.high)}
+}
+
 // kernelSize holds every value that the kernel's size of an inode can have. There can be several,
 // because the kernel drops the attributes in a reply if the inode changed during the request.
 type kernelSize struct {
@@ -37,6 +45,10 @@ type kernelSize struct {
 	// truncatingOpenCount is the number of opens with O_TRUNC that may not have returned. Each sets the
 	// size to 0 once more after its reply, as soon as no write is in progress.
 	truncatingOpenCount int
+	// writeEnds spans the ends of the writes since the size was last certain. The kernel can apply one after a
+	// later report of a smaller size, and lateEnds spans those. They are not in ranges, where every overwrite
+	// after a truncate would become ambiguous.
+	writeEnds, lateEnds sizeRange
 	// lastThreadID caused the last event, at lastTime. otherTime is that of the last event of any other.
 	lastThreadID        uint32
 	lastTime, otherTime time.Time
@@ -51,6 +63,7 @@ func (s *kernelSize) recordEvent(origin requestOrigin) (isOrdered bool) {
 	isOrdered = origin.arrival.After(s.otherTime.Add(replyDelay))
 	if isOrdered && s.isReportCertain {
 		s.ranges = append(s.ranges[:0], sizeRange{s.reportedSize, s.reportedSize})
+		s.writeEnds, s.lateEnds = sizeRange{}, sizeRange{}
 	}
 	if s.truncatingOpenCount > 0 {
 		s.add(0)
@@ -69,6 +82,9 @@ func (s *kernelSize) recordReport(origin requestOrigin, size uint64) {
 	defer s.mutex.Unlock()
 	s.isReportCertain, s.reportedSize = s.recordEvent(origin), size
 	s.add(size)
+	if !s.isReportCertain && s.writeEnds.high > size {
+		s.lateEnds = s.lateEnds.extend(s.writeEnds)
+	}
 }
 
 func (s *kernelSize) add(size uint64) {
@@ -90,6 +106,9 @@ func (s *kernelSize) recordChange(threadID uint32, end uint64) {
 		s.ranges[index] = sizeRange{max(r.low, end), max(r.high, end)}
 	}
 	s.ranges = slices.Compact(s.ranges)
+	if end > 0 {
+		s.writeEnds = s.writeEnds.extend(sizeRange{end, end})
+	}
 	if s.truncatingOpenCount > 0 {
 		s.add(0)
 	}
@@ -122,4 +141,11 @@ func (s *kernelSize) mayEqual(threadID uint32, size uint64) bool {
 	defer s.mutex.Unlock()
 	s.recordEvent(newOrigin(threadID))
 	return s.contains(size)
+}
+
+// mayBeLateEnd reports whether a write that raced a report of a smaller size can have set the kernel's to size.
+func (s *kernelSize) mayBeLateEnd(size uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return size > 0 && s.lateEnds.low <= size && size <= s.lateEnds.high
 }

@@ -46,7 +46,7 @@ func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteI
 		switch flags, isKnown := readWriteFlags(in.Pid); {
 		case isKnown:
 			isAppend = flags&unix.RWF_APPEND != 0 || isAppend && flags&unix.RWF_NOAPPEND == 0
-		case isAppend && !mayBeAtEnd:
+		case isAppend && !mayBeAtEnd && !file.kernelSize.mayBeLateEnd(in.Offset):
 			return errnoError(syscall.EOPNOTSUPP) // This is RWF_NOAPPEND, and the answer of Linux before 6.9.
 		case !isAppend && mayBeAtEnd && refused.hasMovedTo(in.Offset, data):
 			isAppend = true
