@@ -23,6 +23,7 @@ import (
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
 	"github.com/blindfs/blindfs/internal/metaclient"
+	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/replica"
 	"github.com/blindfs/blindfs/internal/rpc"
 	"github.com/blindfs/blindfs/internal/wire"
@@ -138,10 +139,8 @@ func (d *demo) runLoad(ctx context.Context) (*bench.Result, error) {
 
 func (d *demo) injectFaults(ctx context.Context) error {
 	for _, inject := range []func(context.Context) error{d.killClient, d.killStorageServer, d.killMetaLeader} {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(demoDuration / 6):
+		if err := periodic.Sleep(ctx, demoDuration/6); err != nil {
+			return err
 		}
 		if err := inject(ctx); err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/periodic"
 )
 
 // noSpaceDelay is the least time from a write that found no space to the next write of its file.
@@ -17,10 +18,8 @@ const noSpaceDelay = time.Second
 // paceWrite calls write, at least noSpaceDelay after the last call that failed with NoSpace.
 func (f *file) paceWrite(ctx context.Context, write func() error) error {
 	if refusalTime := f.noSpaceTime.Load(); refusalTime != nil && time.Since(*refusalTime) < noSpaceDelay {
-		select {
-		case <-time.After(noSpaceDelay - time.Since(*refusalTime)):
-		case <-ctx.Done():
-			return errcode.New(errcode.Unavailable, "wait to write to file %v again: %v", f.id, ctx.Err())
+		if err := periodic.Sleep(ctx, noSpaceDelay-time.Since(*refusalTime)); err != nil {
+			return errcode.New(errcode.Unavailable, "wait to write to file %v again: %v", f.id, err)
 		}
 	}
 	err := write()

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/wire"
 )
 
@@ -49,21 +50,11 @@ func (n *Node) getLogReserveBytes() int64 {
 
 // waitForSpace reports whether a write that lacked space should be repeated, after a delay.
 func (n *Node) waitForSpace() bool {
-	if !n.space.canWait.Load() {
-		return false
-	}
-	select {
-	case <-time.After(spaceRetryInterval):
-		return true
-	case <-n.ctx.Done():
-		return false
-	}
+	return n.space.canWait.Load() && periodic.Sleep(n.ctx, spaceRetryInterval) == nil
 }
 
 func (n *Node) runSpaceMonitor() {
-	ticker := time.NewTicker(spaceCheckInterval)
-	defer ticker.Stop()
-	for {
+	for range periodic.ImmediateTicks(n.ctx, spaceCheckInterval) {
 		usage, err := n.config.FS.GetDiskUsage(n.config.Directory)
 		if errors.Is(err, vfs.ErrUnsupported) {
 			return
@@ -76,11 +67,6 @@ func (n *Node) runSpaceMonitor() {
 		}
 		lowCount, sufficientCount := n.countServersBySpace()
 		n.space.isQuorumLow.Store(lowCount > 0 && sufficientCount <= len(n.members)/2 && lowCount+sufficientCount > len(n.members)/2)
-		select {
-		case <-ticker.C:
-		case <-n.ctx.Done():
-			return
-		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/errcode"
 	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/periodic"
 	"github.com/blindfs/blindfs/internal/placement"
 	"github.com/blindfs/blindfs/internal/retry"
 	"github.com/blindfs/blindfs/internal/rpc"
@@ -164,9 +165,7 @@ func (c *checker) sendGet(ctx context.Context, address string, request *wire.Get
 		if !retry.IsTransient(err) {
 			return response, err
 		}
-		select {
-		case <-time.After(retryInterval):
-		case <-ctx.Done():
+		if periodic.Sleep(ctx, retryInterval) != nil {
 			c.timedOutAddresses.Store(address, nil)
 			return nil, err
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/periodic"
 )
 
 // maxAttemptTimeout bounds how long a request that its caller has abandoned occupies a connection.
@@ -52,10 +53,5 @@ func (b *Backoff) NextDelay() time.Duration {
 
 // Wait sleeps for the next delay. It returns false if ctx ends first.
 func (b *Backoff) Wait(ctx context.Context) bool {
-	select {
-	case <-time.After(b.NextDelay()):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
+	return periodic.Sleep(ctx, b.NextDelay()) == nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/periodic"
 )
 
 const (
@@ -120,10 +121,8 @@ func readAt(source io.ReaderAt, buffer []byte, offset int64) (int, error) {
 // Follow polls until ctx ends. It keeps polling while the name is missing or the cluster unavailable.
 func (f *Follower) Follow(ctx context.Context, interval time.Duration) error {
 	for hasReported := false; ; {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(interval):
+		if err := periodic.Sleep(ctx, interval); err != nil {
+			return err
 		}
 		err := f.poll(ctx)
 		isTransient := errors.Is(err, fs.ErrNotExist) || errors.Is(err, errcode.FileDeleted) || errors.Is(err, errcode.Unavailable) ||
