@@ -8,7 +8,7 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 // Errors to test with errors.Is. They add to fs.ErrNotExist, fs.ErrExist, fs.ErrPermission,

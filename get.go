@@ -8,8 +8,8 @@ import (
 	"sync"
 
 	"github.com/blindfs/blindfs/internal/client"
-	"github.com/blindfs/blindfs/internal/errcode"
-	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // Get and Put keep up to transferConcurrency chunks in flight. A chunk is a stripe, so that

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/blindfs/blindfs/internal/client"
-	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 // LockMode says what a lock excludes.

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
 )
 
 func TestMain(m *testing.M) { os.Exit(devclustertest.RunWithCluster(m)) }

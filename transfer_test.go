@@ -20,7 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
 )
 
 const chunkSize = 4 << 20

@@ -45,7 +45,7 @@ XChaCha20-Poly1305, although it is not the fastest.
 
 AES-GCM-SIV and AEGIS were not measured; neither is in the standard library or `x/crypto`.
 
-The shipped `SealBlock` takes 3.4 µs and `OpenBlock` 3.0-3.2 µs, without allocating (`go test -bench . ./internal/seal`). The
+The shipped `SealBlock` takes 3.4 µs and `OpenBlock` 3.0-3.2 µs, without allocating (`go test -bench . ./internal/client/seal`). The
 associated data is built in a pooled buffer, because a stack buffer would escape through the `cipher.AEAD` interface. Deriving a
 file's key takes 1.1 µs. The overhead is 44 bytes per block, or 1.1%.
 
@@ -63,5 +63,5 @@ These choices were reasoned about, and only the result was measured.
 - **Ed25519 is not post-quantum.** Recorded ciphertext can be decrypted years later, so encryption needs the hybrid now. A signature
   has to be forged while a client still accepts that key.
 
-Opening a volume with one epoch and a stored head takes 0.44 ms (`go test -bench Open ./internal/keyring`), so 2,000 clients in one
+Opening a volume with one epoch and a stored head takes 0.44 ms (`go test -bench Open ./internal/client/keyring`), so 2,000 clients in one
 process start with under a second of CPU time.

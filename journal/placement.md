@@ -15,7 +15,7 @@ lose an acknowledged fragment, and each moved group costs a full copy of its dat
 
 The planner gives a group to the least loaded server of a new failure domain, and balances by taking
 from the most loaded. Ties are broken pseudo-randomly, so that a server has many peers to repair from.
-Figures from `go test -v -run Layouts ./internal/placement`:
+Figures from `go test -v -run Layouts ./internal/protocol/placement`:
 
 | Servers, domains, groups | Groups a server | Peers of one server | Adding one: moves / groups gained | Losing one: moves / groups lost |
 | --- | --- | --- | --- | --- |

@@ -26,7 +26,7 @@ The alternatives in this section were only reasoned about.
 
 ## Measurements
 
-`go test -run '^$' -bench Cluster ./internal/consensus`: three processes on one 32-vCPU EPYC VM, TLS, `fdatasync` on one shared virtual
+`go test -run '^$' -bench Cluster ./internal/server/consensus`: three processes on one 32-vCPU EPYC VM, TLS, `fdatasync` on one shared virtual
 disk, 128-byte commands with skewed keys, one server leading all 8 loaded groups. The state machine does one `Set` per command. Other
 jobs kept the VM busy, so only large ratios mean anything.
 

@@ -29,7 +29,7 @@ Decoding was the known fault, but the smallest: such a lookup ends quickly, so f
 
 **One account per certificate.** A limit per connection bounds nothing, because connections are free. A fixed limit per client does not
 fit either: the benchmark runs thousands of clients under one certificate, and a customer may. So a client may have three times what
-remains free (`internal/fairshare`). That needs no count of the clients, and two atomic additions. Both alternatives were only reasoned
+remains free (`internal/base/fairshare`). That needs no count of the clients, and two atomic additions. Both alternatives were only reasoned
 about. With a ratio of 1 in place of 3, a server with 20,000 descriptors would refuse the 9,000th connection of one certificate.
 
 **Requests count what they decode to.** The element count used reflection, and so ran only above 128 KiB. It now uses a table by field
@@ -37,7 +37,7 @@ number, and runs on every client request. The same pass refuses unknown and dupl
 message aliases its whole payload, so a queued operation of 100 bytes could keep 8 MiB. The cost: a newer client cannot send a new field
 to an older server.
 
-**Large responses wait for a reservation.** A request type estimates its response (`internal/wire/response_memory.go`), and the transport
+**Large responses wait for a reservation.** A request type estimates its response (`internal/protocol/wire/response_memory.go`), and the transport
 acquires that from the client's semaphore and then the server's. Refusing was rejected by arithmetic: at 6 MiB for a page, the 129th
 concurrent listing of one certificate would fail, though most pages are tiny. A test requires an estimate for each response with a
 list. Within minutes it flagged four methods that were added at the same time; one needed an estimate.

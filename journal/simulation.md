@@ -7,7 +7,7 @@ overlapping faults, and a real-process run yields one schedule per minute and ca
 
 ## Design
 
-`internal/sim` runs the production code in a `testing/synctest` bubble, on `simnet` and Pebble's crashable `MemFS`. Its package comment
+`internal/verify/simulation` runs the production code in a `testing/synctest` bubble, on `simnet` and Pebble's crashable `MemFS`. Its package comment
 says how each invariant is checked. A seed chooses 3 or 5 metadata servers, 3 or 4 storage servers, 3 to 5 clients, the relay's budget, and
 2 to 9 draws from 20 kinds of fault. Faults overlap for 12 s of virtual time. A seed makes about 200 calls and costs about 0.9 CPU seconds.
 

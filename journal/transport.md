@@ -44,7 +44,7 @@ and liveness, and its send blocks on flow control.
 
 ## Against gRPC at 30 ms
 
-`experiments/transport` of commit `383164a`, with `internal/rpc` itself, on [a link](coordinator.md#method) that delays
+`experiments/transport` of commit `383164a`, with `internal/protocol/rpc` itself, on [a link](coordinator.md#method) that delays
 and limits real packets. One new connection per variant, and ranges of 3 alternating runs on 6 shared vCPUs.
 The last row leaves the windows to gRPC's own estimate.
 

@@ -30,7 +30,7 @@ enough for it to hand the processor to another thread. [An earlier test](transpo
 the write, and the read wakes `sysmon` just as well. By itself, shared, a lone write went from 7,328 and 6,085 µs of CPU to 5,238 and 4,690, and
 its p50 from 3.27 and 2.74 ms to 2.67 and 2.32. The cost is one use of `unsafe`, on Linux only.
 
-**Reused goroutines** (`internal/workers`). Stack growth was 3.3% of a metadata server's profile, and starting goroutines 1.1%. Growing the stack
+**Reused goroutines** (`internal/base/workers`). Stack growth was 3.3% of a metadata server's profile, and starting goroutines 1.1%. Growing the stack
 in one step left 1.7% for growth. Reuse leaves 0.1% and 0.2% and costs 0.4% itself, so it replaced the other after the table was
 measured. Its gain is too small to see in a rate.
 

@@ -1,6 +1,6 @@
 /*
  * One Raft group whose servers restart with a current, old or empty disk, under the rejoin rule of
- * internal/consensus. Run it with check.sh.
+ * internal/server/consensus. Run it with check.sh.
  *
  * A restarted server neither votes nor acknowledges until it completes one of:
  *

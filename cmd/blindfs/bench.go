@@ -15,10 +15,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs/internal/bench"
 	"github.com/blindfs/blindfs/internal/client"
-	"github.com/blindfs/blindfs/internal/config"
-	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/client/config"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/verify/bench"
 )
 
 func newBenchCommand(app *application) *cobra.Command {

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 func newCatCommand(app *application) *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs/internal/deployment"
+	"github.com/blindfs/blindfs/internal/admin/deployment"
 )
 
 func newRenewCommand(app *application) *cobra.Command {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs/internal/deployment"
-	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/admin/deployment"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 const joinExample = "  blindfs cluster issue --dir cluster storage-1 | ssh a sudo -u blindfs blindfs cluster join --dir /var/lib/blindfs/storage-1"

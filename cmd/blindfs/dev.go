@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs/internal/devcluster"
+	"github.com/blindfs/blindfs/internal/admin/devcluster"
 )
 
 func newDevCommand() *cobra.Command {

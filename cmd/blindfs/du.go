@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/format"
-	"github.com/blindfs/blindfs/internal/transfer"
+	"github.com/blindfs/blindfs/internal/frontend/transfer"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // usageReport is the total of the regular files at or below a path.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs/internal/transfer"
+	"github.com/blindfs/blindfs/internal/frontend/transfer"
 )
 
 // lister prints the listings of one ls command.

@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 // Exit codes. They are part of the command-line contract.

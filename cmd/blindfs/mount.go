@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/blindfs/blindfs/internal/client"
-	"github.com/blindfs/blindfs/internal/mount"
+	"github.com/blindfs/blindfs/internal/frontend/mount"
 )
 
 func newMountCommand(app *application) *cobra.Command {

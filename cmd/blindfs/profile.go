@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"net"
 
-	"github.com/blindfs/blindfs/internal/deployment"
-	"github.com/blindfs/blindfs/internal/httpserver"
+	"github.com/blindfs/blindfs/internal/admin/deployment"
+	"github.com/blindfs/blindfs/internal/base/httpserver"
 )
 
 // serveProfiles serves /debug/pprof on a loopback address until ctx ends.

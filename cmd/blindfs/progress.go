@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/transfer"
+	"github.com/blindfs/blindfs/internal/frontend/transfer"
 )
 
 // showProgress keeps a line about the copy current if output is a terminal, until stop is called.

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/transfer"
+	"github.com/blindfs/blindfs/internal/frontend/transfer"
 )
 
 const transferHelp = `Modes, modification times, links and holes are kept. A file is copied into the destination if that

@@ -20,9 +20,9 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/config"
-	"github.com/blindfs/blindfs/internal/devcluster"
-	"github.com/blindfs/blindfs/internal/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/admin/devcluster"
+	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/client/config"
 )
 
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"blindfs": main}) }

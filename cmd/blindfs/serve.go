@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs/internal/dav"
-	"github.com/blindfs/blindfs/internal/errcode"
-	"github.com/blindfs/blindfs/internal/httpserver"
+	"github.com/blindfs/blindfs/internal/base/httpserver"
+	"github.com/blindfs/blindfs/internal/frontend/dav"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 func newServeCommand(app *application) *cobra.Command {

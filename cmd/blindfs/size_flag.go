@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // sizeFlag is a byte count or offset from 0 to format.MaxFileSize, with an optional binary unit.

@@ -8,10 +8,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/blindfs/blindfs/internal/errcode"
-	"github.com/blindfs/blindfs/internal/httpserver"
-	"github.com/blindfs/blindfs/internal/rpc"
-	"github.com/blindfs/blindfs/internal/statuspage"
+	"github.com/blindfs/blindfs/internal/admin/statuspage"
+	"github.com/blindfs/blindfs/internal/base/httpserver"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 )
 
 func newStatusPageCommand(app *application) *cobra.Command {

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs/internal/deployment"
+	"github.com/blindfs/blindfs/internal/admin/deployment"
 )
 
 func newStorageCommand(app *application) *cobra.Command {

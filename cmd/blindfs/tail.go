@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs/internal/errcode"
-	"github.com/blindfs/blindfs/internal/tail"
+	"github.com/blindfs/blindfs/internal/frontend/tail"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 func newTailCommand(app *application) *cobra.Command {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/blindfs/blindfs/internal/wire"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // base is the part of a file that mutations are applied to: its state, and the blocks that they may

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // writeCachedBlock accesses the cache as a small write does, and reports whether the block was cached.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/periodic"
-	"github.com/blindfs/blindfs/internal/pki"
-	"github.com/blindfs/blindfs/internal/wire"
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/pki"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // credentialsInterval is the period at which a client reads the revocations and checks its own expiry.

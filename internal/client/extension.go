@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/blindfs/blindfs/internal/errcode"
-	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // HasExtension reports whether b has a change from NewExtension.

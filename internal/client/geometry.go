@@ -1,6 +1,6 @@
 package client
 
-import "github.com/blindfs/blindfs/internal/format"
+import "github.com/blindfs/blindfs/internal/protocol/format"
 
 func newPlaintext() []byte { return make([]byte, format.BlockSize) }
 

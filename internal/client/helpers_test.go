@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client"
-	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 func createFile(t *testing.T, volume *client.Volume, data []byte) format.FileID {

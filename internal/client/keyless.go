@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/blindfs/blindfs/internal/replica"
+	"github.com/blindfs/blindfs/internal/protocol/replica"
 )
 
 // The methods in this file serve tools that copy ciphertext, and so need a session but no volume's keys.

@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/metaclient"
-	"github.com/blindfs/blindfs/internal/wire"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/blindfs/blindfs/internal/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 // LockMode says what a lock excludes. Its values are part of the format.

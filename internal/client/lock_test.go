@@ -12,13 +12,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/client"
-	"github.com/blindfs/blindfs/internal/errcode"
-	"github.com/blindfs/blindfs/internal/format"
-	"github.com/blindfs/blindfs/internal/meta"
-	"github.com/blindfs/blindfs/internal/rpc"
-	"github.com/blindfs/blindfs/internal/simcluster"
-	"github.com/blindfs/blindfs/internal/simnet"
-	"github.com/blindfs/blindfs/internal/wire"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 func newByteLock(mode client.LockMode, offset int64) client.Lock {

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client"
-	"github.com/blindfs/blindfs/internal/errcode"
-	"github.com/blindfs/blindfs/internal/format"
-	"github.com/blindfs/blindfs/internal/simcluster"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 // drawPosition returns an offset or size that is usually within two bytes of a block boundary, and

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/errcode"
-	"github.com/blindfs/blindfs/internal/format"
-	"github.com/blindfs/blindfs/internal/periodic"
-	"github.com/blindfs/blindfs/internal/wire"
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // An unlinked inode outlives a grace period anyway, so only a file that stays open for holdDelay

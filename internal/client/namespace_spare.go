@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // maxSpareFiles bounds the spare files of a volume, including those being committed.

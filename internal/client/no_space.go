@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/errcode"
-	"github.com/blindfs/blindfs/internal/periodic"
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 // noSpaceDelay is the least time from a write that found no space to the next write of its file.

@@ -7,10 +7,10 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/blindfs/blindfs/internal/errcode"
-	"github.com/blindfs/blindfs/internal/metaclient"
-	"github.com/blindfs/blindfs/internal/rpc"
-	"github.com/blindfs/blindfs/internal/wire"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // operation is one at-most-once mutation of a shard. It ends with finish or abandon.

@@ -3,9 +3,9 @@ package client
 import (
 	"context"
 
-	"github.com/blindfs/blindfs/internal/errcode"
-	"github.com/blindfs/blindfs/internal/format"
-	"github.com/blindfs/blindfs/internal/wire"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // SeekTarget is what Seek looks for.

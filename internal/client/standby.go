@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/wire"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // Servers see whether an append is committed directly or queued.

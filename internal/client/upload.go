@@ -12,8 +12,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/blindfs/blindfs/internal/format"
-	"github.com/blindfs/blindfs/internal/wire"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // uploadDraft sets a commit's extents. It makes the draft's blocks durable, or attaches them for the

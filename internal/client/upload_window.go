@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 const (

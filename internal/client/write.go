@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/blindfs/blindfs/internal/format"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // WriteAt atomically writes data at offset. A gap after the old end of the file reads as zeros.

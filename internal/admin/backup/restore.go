@@ -1,0 +1,163 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/retry"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+const (
+	// putConcurrency is the number of a window's extents that are in flight.
+	putConcurrency = 8
+	// orphanTimeout bounds the wait for the end of an earlier attempt's session and the removal of its fragments.
+	orphanTimeout = 5 * time.Minute
+)
+
+type importer struct {
+	client *client.Client
+	id     *wire.RestoreID
+	// uncertainCount is the number of unmapped windows that an earlier attempt may still have begun.
+	// Windows begin in stream order, so the ones in flight are the first unmapped ones.
+	uncertainCount int
+}
+
+// Restore creates the volume of a backup. After a failure, a call with the same backup resumes.
+func Restore(ctx context.Context, c *client.Client, input io.Reader) (Summary, error) {
+	stream, err := newStreamReader(input)
+	if err != nil {
+		return Summary{}, err
+	}
+	r := &importer{client: c, id: stream.header.Id}
+	reply, err := call(ctx, c, format.ClusterGroup, wire.RestoreVolume, &wire.RestoreRequest{Id: r.id, Begin: stream.header.VolumeName})
+	if err != nil {
+		return Summary{}, err
+	}
+	if reply.Resumed {
+		r.uncertainCount = concurrency
+	}
+
+	var trailer *wire.BackupTrailer
+	tasks, taskContext := errgroup.WithContext(ctx)
+	tasks.SetLimit(concurrency)
+	summary, err := stream.visitRecords(func(record *wire.BackupRecord) error {
+		trailer = record.GetTrailer()
+		return r.restoreRecord(taskContext, tasks, record)
+	})
+	if err := cmp.Or(tasks.Wait(), err); err != nil {
+		return Summary{}, err
+	}
+	_, err = call(ctx, c, format.ClusterGroup, wire.RestoreVolume, &wire.RestoreRequest{Id: r.id, Publish: trailer})
+	return summary, err
+}
+
+// Abandon deletes what an unfinished restore of a backup has stored. It reads only the header.
+func Abandon(ctx context.Context, c *client.Client, input io.Reader) error {
+	stream, err := newStreamReader(input)
+	if err == nil {
+		_, err = call(ctx, c, format.ClusterGroup, wire.RestoreVolume, &wire.RestoreRequest{Id: stream.header.Id, Abandon: true})
+	}
+	return err
+}
+
+func (r *importer) restoreRecord(ctx context.Context, tasks *errgroup.Group, record *wire.BackupRecord) (err error) {
+	switch content := record.Content.(type) {
+	case *wire.BackupRecord_Window:
+		if r.uncertainCount > 0 {
+			if isMapped, err := r.settleWindow(ctx, content.Window); err != nil || isMapped {
+				return err
+			}
+			r.uncertainCount--
+		}
+		tasks.Go(func() error { return r.restoreWindow(ctx, content.Window) })
+		return ctx.Err()
+	case *wire.BackupRecord_Entries:
+		shard := format.GetVolumeShard(format.VolumeID(r.id.Volume), r.client.ShardCount())
+		_, err = call(ctx, r.client, shard, wire.RestoreEntries, &wire.RestoreEntriesRequest{Id: r.id, Entries: content.Entries.Entries})
+	case *wire.BackupRecord_Keyring:
+		_, err = call(ctx, r.client, format.ClusterGroup, wire.RestoreVolume, &wire.RestoreRequest{Id: r.id, Stage: content.Keyring})
+	}
+	return err
+}
+
+func (r *importer) getShard(window *wire.BackupWindow) uint32 {
+	return format.GetFileShard(format.FileID(window.File), r.client.ShardCount())
+}
+
+// settleWindow waits until a window is mapped, or no storage server has its blocks. Blocks that an
+// earlier attempt put but did not map are garbage, and their deletion must precede a new put.
+func (r *importer) settleWindow(ctx context.Context, window *wire.BackupWindow) (isMapped bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, orphanTimeout)
+	defer cancel()
+	lookup := &wire.LookupRequest{Volume: r.id.Volume, File: window.File, Ranges: []*wire.BlockRange{{FirstBlock: window.Extents[0].FirstBlock, BlockCount: 1}}}
+	backoff := retry.Backoff{Initial: 100 * time.Millisecond, Max: time.Second}
+	for remaining := window.Extents; len(remaining) > 0; {
+		reply, err := call(ctx, r.client, r.getShard(window), wire.Lookup, lookup)
+		if len(reply.GetExtents()) > 0 || err != nil && !errors.Is(err, errcode.FileDeleted) {
+			return err == nil, err
+		}
+		request := &wire.GetRequest{Ranges: []*wire.FragmentRange{newFragmentRange(r.id.Volume, window.File, remaining[0])}}
+		if err := r.client.Storage().Get(ctx, request, func([]byte) error { return nil }); errors.Is(err, errcode.DataMissing) {
+			remaining = remaining[1:]
+		} else if !backoff.Wait(ctx) {
+			return false, errcode.New(errcode.Unavailable, "blocks of file %x from an earlier restore remain after %v; is it still running?", window.File, orphanTimeout)
+		}
+	}
+	return false, nil
+}
+
+func (r *importer) restoreWindow(ctx context.Context, window *wire.BackupWindow) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	shard := r.getShard(window)
+	err := r.client.RunOperation(ctx, shard, func(ctx context.Context, operation *wire.OperationID) error {
+		for {
+			extents, err := r.putWindow(ctx, window, operation)
+			if err != nil {
+				return err
+			}
+			request := &wire.RestoreWindowRequest{Id: r.id, Operation: operation, Window: &wire.BackupWindow{File: window.File, State: window.State, Extents: extents}}
+			if _, err := metaclient.Call(ctx, r.client.Meta(), shard, wire.RestoreWindow, request); !errors.Is(err, errcode.StalePlacement) {
+				return err
+			}
+			if _, err := r.client.Meta().RefreshCluster(ctx); err != nil {
+				return err
+			}
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("restore file %x from block %d: %w", window.File, window.Extents[0].FirstBlock, err)
+	}
+	return nil
+}
+
+// putWindow makes a window's blocks durable, and returns its extents with their placement epochs.
+func (r *importer) putWindow(ctx context.Context, window *wire.BackupWindow, operation *wire.OperationID) ([]*wire.Extent, error) {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(putConcurrency)
+	var extents []*wire.Extent
+	sealed := window.SealedBlocks
+	for _, exported := range window.Extents {
+		extent := &wire.Extent{FirstBlock: exported.FirstBlock, BlockCount: exported.BlockCount, WriteId: exported.WriteId, KeyEpoch: exported.KeyEpoch}
+		size := int(extent.BlockCount) * format.SealedBlockSize
+		request := &wire.PutRequest{Range: newFragmentRange(r.id.Volume, window.File, extent), Operation: operation, SealedBlocks: sealed[:size]}
+		extents, sealed = append(extents, extent), sealed[size:]
+		tasks.Go(func() (err error) {
+			extent.PlacementEpoch, err = r.client.Storage().Put(ctx, request)
+			return err
+		})
+	}
+	return extents, tasks.Wait()
+}

@@ -1,0 +1,243 @@
+// Package deployment generates the files that a cluster is set up from, and starts a server from
+// its server.toml. A deployment is this directory:
+//
+//	client.toml, admin/   the administrator's configuration, identity and certificate
+//	authority/            the certificate authority, needed only to issue certificates
+//	nodes/NAME/           one server's server.toml and certificate, and by default its data/
+//
+// A node's directory is self-contained and holds no key to file contents, so it can be copied to
+// the node's machine. Its configuration lies outside data/, which may therefore be lost or replaced.
+package deployment
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/client/config"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/pki"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/server/meta"
+)
+
+// Names within a node's directory.
+const (
+	ServerConfigName  = "server.toml"
+	DataDirectoryName = "data"
+)
+
+const (
+	replicaCount      = 3
+	administratorName = "admin"
+)
+
+// Plan describes a new cluster. Its servers are named meta-1, meta-2, ... and storage-1, storage-2, ...
+type Plan struct {
+	Meta, Storage []NodePlan
+	Layout        Layout
+}
+
+// NodePlan describes one server.
+type NodePlan struct {
+	Address, ProfileAddress, FailureDomain string
+}
+
+// Layout holds the optional settings of a new cluster. A zero value selects the default.
+type Layout struct {
+	ShardCount, PlacementGroupCount uint32
+	// CapacityBytes limits the disk use of each storage server.
+	CapacityBytes int64
+	// CacheBytes is the cache memory of each server.
+	CacheBytes                    int64
+	SessionTimeout, EvictionDelay time.Duration
+}
+
+// GetClientConfigPath returns the path of the administrator's client.toml.
+func GetClientConfigPath(directory string) string { return filepath.Join(directory, "client.toml") }
+
+// GetNodeDirectory returns the directory of the named server.
+func GetNodeDirectory(directory, name string) string { return filepath.Join(directory, "nodes", name) }
+
+func getAuthorityPaths(directory string) (certificatePath, keyPath string) {
+	return getAuthorityCertificatePath(directory), filepath.Join(directory, "authority", "key.pem")
+}
+
+func getAuthorityCertificatePath(directory string) string {
+	return filepath.Join(directory, "authority", "certificate.pem")
+}
+
+func getTLSPaths(directory string) config.TLS {
+	return config.TLS{
+		Authority:   filepath.Join(directory, "authority.pem"),
+		Certificate: filepath.Join(directory, "certificate.pem"),
+		Key:         filepath.Join(directory, "key.pem"),
+	}
+}
+
+// UseHostsAsFailureDomains puts the storage servers on one host in one failure domain, provided
+// that there are enough hosts for all copies of a block.
+func (plan *Plan) UseHostsAsFailureDomains() {
+	hosts, nodes := map[string]bool{}, slices.Clone(plan.Storage)
+	for index, node := range nodes {
+		nodes[index].FailureDomain, _, _ = net.SplitHostPort(node.Address)
+		hosts[nodes[index].FailureDomain] = true
+	}
+	if len(hosts) >= replicaCount {
+		plan.Storage = nodes
+	}
+}
+
+func (plan *Plan) validate() error {
+	switch layout := plan.Layout; {
+	case len(plan.Meta)%2 == 0:
+		return errcode.New(errcode.InvalidArgument, "the cluster has %d metadata servers, expected an odd number", len(plan.Meta))
+	case len(plan.Storage) < replicaCount:
+		return errcode.New(errcode.InvalidArgument, "the cluster has %d storage servers, expected at least %d", len(plan.Storage), replicaCount)
+	case layout.ShardCount > meta.MaxShardCount:
+		return errcode.New(errcode.TooLarge, "shard count is %d, expected at most %d", layout.ShardCount, meta.MaxShardCount)
+	case layout.PlacementGroupCount > meta.MaxPlacementGroupCount:
+		return errcode.New(errcode.TooLarge, "placement group count is %d, expected at most %d", layout.PlacementGroupCount, meta.MaxPlacementGroupCount)
+	case layout.SessionTimeout < 0 || layout.EvictionDelay < 0:
+		return errcode.New(errcode.InvalidArgument, "session timeout is %v and eviction delay is %v, expected at least 0", layout.SessionTimeout, layout.EvictionDelay)
+	}
+	isUsed := map[string]bool{}
+	for _, node := range slices.Concat(plan.Meta, plan.Storage) {
+		if err := ValidateAddress(node.Address); err != nil {
+			return err
+		}
+		if isUsed[node.Address] {
+			return errcode.New(errcode.InvalidArgument, "address %s is given to two servers", node.Address)
+		}
+		isUsed[node.Address] = true
+	}
+	return nil
+}
+
+// Create writes a new deployment to directory and returns its servers, the metadata servers first.
+// It overwrites nothing, and initializes no data directory.
+func Create(directory string, plan Plan) (servers []*Server, err error) {
+	if err := plan.validate(); err != nil {
+		return nil, err
+	}
+	if directory, err = filepath.Abs(directory); err != nil {
+		return nil, err
+	}
+	for _, name := range []string{"client.toml", administratorName, "authority", "nodes"} {
+		if _, err := os.Lstat(filepath.Join(directory, name)); err == nil {
+			return nil, errcode.New(errcode.Exists, "%s; a new cluster needs a directory without it", filepath.Join(directory, name))
+		}
+	}
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(filepath.Join(directory, "authority"), 0o700); err != nil {
+		return nil, err
+	}
+	if err := authority.Save(getAuthorityPaths(directory)); err != nil {
+		return nil, err
+	}
+
+	var members []Member
+	for index, node := range plan.Meta {
+		members = append(members, Member{Name: formatName(RoleMeta, index), Address: node.Address})
+	}
+	layout := plan.Layout
+	metaTemplate := Server{Role: RoleMeta, MetaServers: members, CacheBytes: layout.CacheBytes, Cluster: &Cluster{
+		ShardCount:          cmp.Or(layout.ShardCount, meta.DefaultShardCount),
+		PlacementGroupCount: cmp.Or(layout.PlacementGroupCount, meta.DefaultPlacementGroupCount),
+		StorageServerCount:  len(plan.Storage),
+		SessionTimeout:      config.Duration{Duration: layout.SessionTimeout},
+		EvictionDelay:       config.Duration{Duration: layout.EvictionDelay},
+	}}
+	storageTemplate := Server{Role: RoleStorage, MetaServers: members, CapacityBytes: layout.CapacityBytes, CacheBytes: layout.CacheBytes}
+	for index, node := range slices.Concat(plan.Meta, plan.Storage) {
+		template := metaTemplate
+		if index >= len(plan.Meta) {
+			template, index = storageTemplate, index-len(plan.Meta)
+		}
+		server, err := createNode(directory, authority, template, index, node)
+		if err != nil {
+			return nil, err
+		}
+		servers = append(servers, server)
+	}
+	return servers, createAdministrator(directory, authority, members)
+}
+
+// AddStorage writes the directory of another storage server, modelled on the last one.
+func AddStorage(directory string, node NodePlan) (*Server, error) {
+	if err := ValidateAddress(node.Address); err != nil {
+		return nil, err
+	}
+	authority, err := pki.LoadAuthority(getAuthorityPaths(directory))
+	if err != nil {
+		return nil, err
+	}
+	var template Server
+	for index := 0; ; index++ {
+		existing, err := LoadServer(filepath.Join(GetNodeDirectory(directory, formatName(RoleStorage, index)), ServerConfigName))
+		if errors.Is(err, fs.ErrNotExist) && index > 0 {
+			return createNode(directory, authority, template, index, node)
+		} else if err != nil {
+			return nil, err
+		}
+		template = Server{Role: RoleStorage, MetaServers: existing.MetaServers, CapacityBytes: existing.CapacityBytes, CacheBytes: existing.CacheBytes}
+		if host, _, _ := net.SplitHostPort(node.Address); existing.FailureDomain != "" {
+			node.FailureDomain = cmp.Or(node.FailureDomain, host)
+		}
+	}
+}
+
+func formatName(role string, index int) string { return fmt.Sprintf("%s-%d", role, index+1) }
+
+func createNode(directory string, authority *pki.Authority, server Server, index int, node NodePlan) (*Server, error) {
+	server.Version, server.Name = format.Version, formatName(server.Role, index)
+	server.Address, server.ProfileAddress, server.FailureDomain = node.Address, node.ProfileAddress, node.FailureDomain
+	server.DataDirectory, server.TLS = DataDirectoryName, getTLSPaths("")
+	nodeDirectory := GetNodeDirectory(directory, server.Name)
+	if err := issueCredentials(authority, server.getPeer(), nodeDirectory); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(nodeDirectory, ServerConfigName)
+	if err := server.write(path); err != nil {
+		return nil, err
+	}
+	return LoadServer(path)
+}
+
+func createAdministrator(directory string, authority *pki.Authority, members []Member) (err error) {
+	keyDirectory := filepath.Join(directory, administratorName)
+	if err := issueCredentials(authority, rpc.Peer{Role: rpc.RoleClient, Name: administratorName}, keyDirectory); err != nil {
+		return err
+	}
+	file := config.File{Volume: config.DefaultVolume, TLS: getTLSPaths(keyDirectory)}
+	if file.Keys, err = config.CreateKeys(keyDirectory); err != nil {
+		return err
+	}
+	file.Keys.HeadDirectory = filepath.Join(keyDirectory, "keyring-heads")
+	for _, member := range members {
+		file.MetaAddresses = append(file.MetaAddresses, member.Address)
+	}
+	return file.Write(GetClientConfigPath(directory))
+}
+
+func issueCredentials(authority *pki.Authority, peer rpc.Peer, directory string) error {
+	credentials, err := authority.Issue(peer)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	paths := getTLSPaths(directory)
+	return credentials.Save(paths.Authority, paths.Certificate, paths.Key)
+}

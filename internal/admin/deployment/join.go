@@ -1,0 +1,185 @@
+package deployment
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/blindfs/blindfs/internal/base/atomicfile"
+	"github.com/blindfs/blindfs/internal/client/config"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/pki"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// maxBundleSize exceeds the size that config.ReadTOML accepts, so that it reports a larger input.
+const maxBundleSize = 4 << 20
+
+// bundle is everything that one server needs. It holds the server's private key, but not the authority's.
+type bundle struct {
+	Authority   string `toml:"authority,multiline"`
+	Certificate string `toml:"certificate,multiline"`
+	Key         string `toml:"key,multiline"`
+	// Revocations lets a new server refuse revoked ones from its start.
+	Revocations string `toml:"revocations,omitempty"`
+	Server      Server `toml:"server"`
+}
+
+type bundleFile struct {
+	path    string
+	content *string
+}
+
+func (b *bundle) listFiles(paths config.TLS) []bundleFile {
+	return []bundleFile{{paths.Authority, &b.Authority}, {paths.Key, &b.Key}, {paths.Certificate, &b.Certificate}}
+}
+
+func (b *bundle) writeFiles(paths config.TLS) error {
+	for _, file := range b.listFiles(paths) {
+		if err := atomicfile.Write(file.path, []byte(*file.content), 0o600); err != nil {
+			return err
+		}
+	}
+	encoded, err := base64.StdEncoding.DecodeString(b.Revocations)
+	var credentials wire.ServerCredentials
+	if err = errors.Join(err, credentials.UnmarshalVTUnsafe(encoded)); err != nil {
+		return errcode.New(errcode.InvalidArgument, "revocations: %v", err)
+	}
+	return pki.SaveRevocations(paths.Authority, credentials.Revocations)
+}
+
+// IssueBundle returns the configuration of the named server with a new key and certificate.
+func IssueBundle(directory, name string) ([]byte, error) {
+	authority, err := pki.LoadAuthority(getAuthorityPaths(directory))
+	if err != nil {
+		return nil, err
+	}
+	server, err := LoadServer(filepath.Join(GetNodeDirectory(directory, name), ServerConfigName))
+	if err != nil {
+		return nil, err
+	}
+	temporary, err := os.MkdirTemp(filepath.Join(directory, "authority"), "issue-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(temporary)
+	if err := issueCredentials(authority, server.getPeer(), temporary); err != nil {
+		return nil, err
+	}
+	server.DataDirectory, server.TLS = DataDirectoryName, getTLSPaths("")
+	revocations, err := pki.ReadRevocations(getAuthorityCertificatePath(directory))
+	if err != nil {
+		return nil, err
+	}
+	b := &bundle{Server: *server, Revocations: base64.StdEncoding.EncodeToString(wire.MustMarshal(&wire.ServerCredentials{Revocations: revocations}))}
+	for _, file := range b.listFiles(getTLSPaths(temporary)) {
+		content, err := os.ReadFile(file.path)
+		if err != nil {
+			return nil, err
+		}
+		*file.content = string(content)
+	}
+	return toml.Marshal(b)
+}
+
+// Join installs a bundle in a server's directory, and returns the server. A new directory gets the
+// bundle's configuration with overrides applied. An existing one keeps its own, and only its key and
+// certificate are replaced, provided that they are the same server's in the same cluster.
+func Join(directory string, input io.Reader, overrides Server) (*Server, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	b, err := readBundle(directory, input)
+	if err != nil {
+		return nil, fmt.Errorf("read the output of 'blindfs cluster issue': %w", err)
+	}
+	path := filepath.Join(directory, ServerConfigName)
+	existing, err := LoadServer(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		b.Server.TLS = getTLSPaths("")
+		if err := b.Server.Override(overrides); err != nil {
+			return nil, err
+		}
+		if err := b.writeFiles(getTLSPaths(directory)); err != nil {
+			return nil, err
+		}
+		if err := b.Server.write(path); err != nil {
+			return nil, err
+		}
+		return LoadServer(path)
+	} else if err != nil {
+		return nil, err
+	}
+
+	authority, err := os.ReadFile(existing.TLS.Authority)
+	switch {
+	case err != nil:
+		return nil, err
+	case existing.getPeer() != b.Server.getPeer():
+		return nil, errcode.New(errcode.Exists, "%s belongs to server %q, but the input is for %q", directory, existing.Name, b.Server.Name)
+	case !bytes.Equal(bytes.Join(bytes.Fields(authority), nil), bytes.Join(bytes.Fields([]byte(b.Authority)), nil)):
+		return nil, errcode.New(errcode.Exists, "%s belongs to another cluster than the input", directory)
+	case !existing.matches(overrides):
+		return nil, errcode.New(errcode.Exists, "%s has other settings than the flags; edit it instead", path)
+	}
+	return existing, b.writeFiles(existing.TLS)
+}
+
+// readBundle decodes a bundle, and checks its credentials in a temporary subdirectory.
+func readBundle(directory string, input io.Reader) (*bundle, error) {
+	text, err := io.ReadAll(io.LimitReader(input, maxBundleSize))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) == 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "the input is empty")
+	}
+	temporary, err := os.MkdirTemp(directory, "join-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(temporary)
+	path, b := filepath.Join(temporary, "input"), &bundle{}
+	if err := os.WriteFile(path, text, 0o600); err != nil {
+		return nil, err
+	}
+	if err := config.ReadTOML(path, b); err != nil {
+		return nil, err
+	}
+	b.Server.TLS = getTLSPaths(temporary)
+	if err := b.Server.validate(); err != nil {
+		return nil, errcode.New(errcode.InvalidArgument, "%v", err)
+	}
+	if err := b.writeFiles(b.Server.TLS); err != nil {
+		return nil, err
+	}
+	_, err = b.Server.openCredentials()
+	return b, err
+}
+
+// Override replaces the settings that can differ between machines by those of overrides that are set.
+func (s *Server) Override(overrides Server) error {
+	s.DataDirectory = cmp.Or(overrides.DataDirectory, s.DataDirectory)
+	s.Address = cmp.Or(overrides.Address, s.Address)
+	s.ListenAddress = cmp.Or(overrides.ListenAddress, s.ListenAddress)
+	s.ProfileAddress = cmp.Or(overrides.ProfileAddress, s.ProfileAddress)
+	s.MetricsAddress = cmp.Or(overrides.MetricsAddress, s.MetricsAddress)
+	s.FailureDomain = cmp.Or(overrides.FailureDomain, s.FailureDomain)
+	s.CacheBytes = cmp.Or(overrides.CacheBytes, s.CacheBytes)
+	s.CapacityBytes = cmp.Or(overrides.CapacityBytes, s.CapacityBytes)
+	return errors.Join(ValidateAddress(s.Address), ValidateProfileAddress(s.ProfileAddress))
+}
+
+func (s *Server) matches(overrides Server) bool {
+	changed := *s
+	return changed.Override(overrides) == nil && reflect.DeepEqual(&changed, s)
+}

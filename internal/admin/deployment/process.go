@@ -1,0 +1,100 @@
+package deployment
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/blindfs/blindfs/internal/base/httpserver"
+	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/server/metrics"
+	"github.com/blindfs/blindfs/internal/server/storage"
+)
+
+// Process is a running server with its HTTP endpoints.
+type Process struct {
+	node interface {
+		Failed() <-chan error
+		Close() error
+	}
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+}
+
+// Start runs the server in this process. version is reported in its metrics.
+func (s *Server) Start(logger *slog.Logger, version string) (*Process, error) {
+	credentials, err := s.openCredentials()
+	if err != nil {
+		return nil, err
+	}
+	process := &Process{}
+	var collector prometheus.Collector
+	if s.Role == RoleMeta {
+		metaConfig := s.getMetaConfig(credentials.GetNetwork(), logger)
+		metaConfig.Credentials = credentials
+		server, err := meta.Start(metaConfig)
+		if err != nil {
+			return nil, err
+		}
+		process.node, collector = server, metrics.NewMetaCollector(server)
+	} else {
+		storageConfig := s.getStorageConfig(credentials.GetNetwork(), logger)
+		storageConfig.Credentials = credentials
+		server, err := storage.Start(storageConfig)
+		if err != nil {
+			return nil, err
+		}
+		process.node, collector = server, metrics.NewStorageCollector(server)
+	}
+	var ctx context.Context
+	ctx, process.cancel = context.WithCancel(context.Background())
+	process.tasks.Go(func() { reloadCredentials(ctx, credentials, logger) })
+	process.tasks.Go(func() { s.spreadRevocations(ctx, credentials, logger) })
+
+	getExpiry := func() time.Time { return credentials.GetCredentials().GetExpiry() }
+	metricsMux := http.NewServeMux()
+	metricsMux.Handle("GET /metrics", metrics.NewHandler(collector, metrics.NewProcessCollector(version, getExpiry)))
+	if err := process.serveHTTP(ctx, s.MetricsAddress, metricsMux, logger); err != nil {
+		return nil, errors.Join(fmt.Errorf("serve metrics: %w", err), process.Close())
+	}
+	profileMux := httpserver.NewProfileMux()
+	profileMux.Handle("/metrics", metricsMux)
+	if err := process.serveHTTP(ctx, s.ProfileAddress, profileMux, logger); err != nil {
+		logger.Warn("profiles are not served", "error", err)
+	}
+	return process, nil
+}
+
+// serveHTTP serves handler until ctx ends, unless address is empty.
+func (p *Process) serveHTTP(ctx context.Context, address string, handler http.Handler, logger *slog.Logger) error {
+	if address == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	p.tasks.Go(func() {
+		if err := httpserver.Serve(ctx, listener, handler); err != nil {
+			logger.Error("HTTP server failed", "address", address, "error", err)
+		}
+	})
+	return nil
+}
+
+// Failed delivers the error that made the server stop working.
+func (p *Process) Failed() <-chan error { return p.node.Failed() }
+
+// Close stops the server.
+func (p *Process) Close() error {
+	p.cancel()
+	p.tasks.Wait()
+	return p.node.Close()
+}

@@ -1,0 +1,61 @@
+package deployment
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/blindfs/blindfs/internal/client/config"
+	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/pki"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+)
+
+// AddAdministrator writes, at path, the configuration of a new administrator of the cluster who may
+// create volumes. If path exists, it returns that configuration.
+func AddAdministrator(directory, path, name string, recovery *keyring.Identity) (*config.File, error) {
+	if name == administratorName || name == keyring.RecoveryName {
+		return nil, errcode.New(errcode.InvalidArgument, "administrator name %q is taken; a new name allows the old keys to be revoked", name)
+	}
+	if existing, err := config.Load(path); !errors.Is(err, fs.ErrNotExist) {
+		return existing, err
+	}
+	authority, err := pki.LoadAuthority(getAuthorityPaths(directory))
+	if err != nil {
+		return nil, err
+	}
+	server, err := LoadServer(filepath.Join(GetNodeDirectory(directory, formatName(RoleMeta, 0)), ServerConfigName))
+	if err != nil {
+		return nil, err
+	}
+	file, err := config.NewFile(path, nil, recovery.VerifyingKey())
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range server.MetaServers {
+		file.MetaAddresses = append(file.MetaAddresses, member.Address)
+	}
+	identity, err := config.CreateIdentity(file.Keys.Identity, "")
+	if err != nil {
+		return nil, err
+	}
+	trust, err := keyring.ApproveCreator(recovery, name, identity)
+	if err != nil {
+		return nil, err
+	}
+	keyDirectory := filepath.Dir(file.Keys.Identity)
+	file.TLS = getTLSPaths(keyDirectory)
+	file.Keys.CreatorApproval = base64.StdEncoding.EncodeToString(trust.CreatorApproval)
+	file.Keys.RecoveryRecipient = filepath.Join(keyDirectory, "recovery-recipient.txt")
+	if err := os.WriteFile(file.Keys.RecoveryRecipient, fmt.Appendln(nil, trust.Recovery), 0o600); err != nil {
+		return nil, err
+	}
+	if err := issueCredentials(authority, rpc.Peer{Role: rpc.RoleClient, Name: name}, keyDirectory); err != nil {
+		return nil, err
+	}
+	return file, file.Write(path)
+}

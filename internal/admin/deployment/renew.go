@@ -1,0 +1,150 @@
+package deployment
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/pki"
+	"github.com/blindfs/blindfs/internal/protocol/placement"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// Issuer renews and revokes the certificates of a running cluster, with the authority's key.
+type Issuer struct {
+	directory     string
+	authority     *pki.Authority
+	credentials   *pki.Store
+	pool          *rpc.Pool
+	metaAddresses []string
+}
+
+// Outcome is the result of a change on one server.
+type Outcome struct {
+	ServerName string
+	Err        error
+}
+
+// target is a server that an Issuer calls.
+type target struct {
+	name, address string
+	role          rpc.Role
+	method        pki.SyncMethod
+}
+
+// OpenIssuer loads the authority of a deployment. credentials are those of an administrator of its cluster.
+func OpenIssuer(directory string, credentials *pki.Store, metaAddresses []string) (*Issuer, error) {
+	authority, err := pki.LoadAuthority(getAuthorityPaths(directory))
+	if err != nil {
+		return nil, err
+	}
+	if !authority.HasIssued(credentials.GetCredentials().GetCertificate()) {
+		return nil, errcode.New(errcode.InvalidArgument, "the configuration's certificate was not issued by the authority in %s, expected an administrator of that cluster", directory)
+	}
+	revocations, err := pki.ReadRevocations(getAuthorityCertificatePath(directory))
+	if err == nil {
+		err = credentials.AddRevocations(revocations)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Issuer{directory, authority, credentials, rpc.NewPool(credentials.GetNetwork()), metaAddresses}, nil
+}
+
+// Close closes the connections.
+func (i *Issuer) Close() { i.pool.Close() }
+
+// RevokeServer voids all certificates that the named server has, and tells every other server.
+func (i *Issuer) RevokeServer(ctx context.Context, name string) ([]Outcome, error) {
+	server, err := LoadServer(filepath.Join(GetNodeDirectory(i.directory, name), ServerConfigName))
+	if err != nil {
+		return nil, fmt.Errorf("find server %q: %w", name, err)
+	}
+	revocations := []*wire.Revocation{i.authority.Revoke(server.Name)}
+	if err := errors.Join(pki.SaveRevocations(getAuthorityCertificatePath(i.directory), revocations), i.credentials.AddRevocations(revocations)); err != nil {
+		return nil, err
+	}
+	return i.updateServers(ctx, server.Name, func(t target) error {
+		_, err := i.syncServer(ctx, t, nil)
+		return err
+	})
+}
+
+// RenewCertificates gives every server, and the administrator, a new certificate for its present key.
+func (i *Issuer) RenewCertificates(ctx context.Context) ([]Outcome, error) {
+	outcomes, err := i.updateServers(ctx, "", func(t target) error {
+		current, err := i.syncServer(ctx, t, nil)
+		if err != nil {
+			return err
+		}
+		renewed, err := i.authority.Renew(current, rpc.Peer{Role: t.role, Name: t.name}, i.credentials.CheckRevocation)
+		if err == nil {
+			_, err = i.syncServer(ctx, t, renewed)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	own := i.credentials.GetCredentials()
+	renewed, err := i.authority.Renew(own.GetCertificate().Raw, own.Peer, i.credentials.CheckRevocation)
+	if err != nil {
+		return outcomes, err
+	}
+	return outcomes, i.credentials.InstallCertificate([][]byte{renewed})
+}
+
+func (i *Issuer) syncServer(ctx context.Context, t target, certificate []byte) (current []byte, err error) {
+	return i.credentials.SyncWithServer(ctx, i.pool, t.method, t.address, &wire.ServerCredentials{Revocations: i.credentials.ListRevocations(), Certificate: certificate})
+}
+
+// updateServers calls update in parallel for every server but the excluded and the retired ones.
+func (i *Issuer) updateServers(ctx context.Context, excludedName string, update func(target) error) ([]Outcome, error) {
+	// This works without a quorum, which a stolen key can prevent. A server that it misses is reported below.
+	_ = i.credentials.SyncWithMetaServers(ctx, i.pool, i.metaAddresses)
+	if err := pki.SaveRevocations(getAuthorityCertificatePath(i.directory), i.credentials.ListRevocations()); err != nil {
+		return nil, err
+	}
+	targets, err := i.listTargets(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("list the servers: %w", err)
+	}
+	outcomes := make([]Outcome, 0, len(targets))
+	var calls sync.WaitGroup
+	for _, t := range targets {
+		if t.name != excludedName {
+			outcomes = append(outcomes, Outcome{ServerName: t.name})
+			outcome := &outcomes[len(outcomes)-1]
+			calls.Go(func() { outcome.Err = update(t) })
+		}
+	}
+	calls.Wait()
+	return outcomes, nil
+}
+
+func (i *Issuer) listTargets(ctx context.Context) (targets []target, err error) {
+	cluster, err := metaclient.New(i.pool, i.metaAddresses).GetCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for index, name := range cluster.MetaNames {
+		targets = append(targets, target{name, cluster.MetaAddresses[index], rpc.RoleMeta, wire.SyncMetaCredentials})
+	}
+	holdsGroups := map[int]bool{}
+	for _, group := range cluster.Placement.GetGroups() {
+		for _, index := range placement.ListHolders(group) {
+			holdsGroups[int(index)] = true
+		}
+	}
+	for index, server := range cluster.Placement.GetServers() {
+		if isRetired := server.Address == "" || server.Draining && !holdsGroups[index]; !isRetired {
+			targets = append(targets, target{server.Name, server.Address, rpc.RoleStorage, wire.SyncStorageCredentials})
+		}
+	}
+	return targets, nil
+}

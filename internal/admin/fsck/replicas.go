@@ -1,0 +1,173 @@
+package fsck
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/placement"
+	"github.com/blindfs/blindfs/internal/protocol/retry"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+const retryInterval = 100 * time.Millisecond
+
+// errAuthentication marks a copy that its server returned and Options.Authenticate rejected.
+var errAuthentication = errors.New("authentication failed")
+
+// blockState is what the servers of a group hold of one block.
+type blockState struct {
+	copyCount int
+	causes    []string
+}
+
+func isUnderReplicated(state blockState) bool {
+	return state.copyCount < placement.ReplicaCount
+}
+
+func (c *checker) checkRange(ctx context.Context, shard, group uint32, blocks *wire.FragmentRange) error {
+	cluster, err := c.meta.GetCluster(ctx)
+	if err != nil {
+		return err
+	}
+	states := c.readReplicas(ctx, cluster.Placement, group, blocks)
+	var referenced []byte
+	if slices.ContainsFunc(states, isUnderReplicated) {
+		// The group may have moved, or a third copy may have been in flight.
+		if cluster, err = c.refreshCluster(ctx); err != nil {
+			return err
+		}
+		states = c.readReplicas(ctx, cluster.Placement, group, blocks)
+		request := &wire.ResolveFragmentsRequest{Shard: shard, Fragments: []*wire.ResolveFragmentsRequest_Fragment{{Range: blocks}}}
+		response, err := callShard(ctx, c, shard, wire.ResolveFragments, request)
+		if err != nil {
+			return err
+		}
+		if len(response.Resolutions) != 1 || len(response.Resolutions[0].Referenced) != (len(states)+7)/8 {
+			return errcode.New(errcode.Internal, "shard %d returned a malformed resolution of %d blocks", shard, len(states))
+		}
+		referenced = response.Resolutions[0].Referenced
+	}
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.report.BlockCount += uint64(blocks.BlockCount)
+	for index, state := range states {
+		if isUnderReplicated(state) && referenced[index/8]&(1<<(index%8)) != 0 {
+			c.report.add(Problem{Volume: format.VolumeID(blocks.Volume), File: fmt.Sprintf("%x", blocks.File),
+				FirstBlock: blocks.FirstBlock + uint64(index), BlockCount: 1, CopyCount: state.copyCount, Cause: strings.Join(state.causes, "; ")})
+		}
+	}
+	return nil
+}
+
+// add counts a problem of one block, and lists it as a new run or as the end of the last one.
+func (report *Report) add(problem Problem) {
+	count, problems := &report.UnderReplicatedBlockCount, &report.UnderReplicated
+	if problem.CopyCount == 0 {
+		count, problems = &report.UnreadableBlockCount, &report.Unreadable
+	}
+	*count++
+	if len(*problems) > 0 {
+		last := &(*problems)[len(*problems)-1]
+		successor := *last
+		successor.FirstBlock, successor.BlockCount = last.FirstBlock+uint64(last.BlockCount), 1
+		if successor == problem {
+			last.BlockCount++
+			return
+		}
+	}
+	if len(*problems) < MaxProblems {
+		*problems = append(*problems, problem)
+	}
+}
+
+// readReplicas returns the state of each block of a range.
+func (c *checker) readReplicas(ctx context.Context, placementMap *wire.PlacementMap, group uint32, blocks *wire.FragmentRange) []blockState {
+	states := make([]blockState, blocks.BlockCount)
+	var rejectedAddresses []string
+	for _, index := range placement.ListHolders(placementMap.Groups[group]) {
+		server := placementMap.Servers[index]
+		errs := c.readBlocks(ctx, server.Address, blocks)
+		for block, err := range errs {
+			switch {
+			case err == nil:
+				states[block].copyCount++
+			case errors.Is(err, errAuthentication):
+				states[block].causes = append(states[block].causes, fmt.Sprintf("%s: %v", server.Name, errAuthentication))
+			default:
+				states[block].causes = append(states[block].causes, fmt.Sprintf("%s: %v", server.Name, errcode.GetCode(err)))
+			}
+		}
+		if slices.ContainsFunc(errs, func(err error) bool { return errors.Is(err, errAuthentication) }) {
+			rejectedAddresses = append(rejectedAddresses, server.Address)
+		}
+	}
+	if slices.ContainsFunc(states, func(state blockState) bool { return state.copyCount > 0 }) {
+		for _, address := range rejectedAddresses {
+			reportContext, cancel := context.WithTimeout(ctx, c.CallTimeout)
+			// The next check finds the block again if the report fails.
+			_, _ = wire.ReportDamage.Call(reportContext, c.pool, address, &wire.ReportDamageRequest{Range: blocks})
+			cancel()
+		}
+	}
+	return states
+}
+
+// readBlocks returns an error, or nil, for each block of a range on one server. It bisects a range
+// that fails, so that one bad block does not count against the others.
+func (c *checker) readBlocks(ctx context.Context, address string, blocks *wire.FragmentRange) []error {
+	err := c.readRange(ctx, address, blocks)
+	isDamage := errors.Is(err, errAuthentication) || errors.Is(err, errcode.DataMissing) || errors.Is(err, errcode.Corrupt)
+	if !isDamage || blocks.BlockCount == 1 {
+		return slices.Repeat([]error{err}, int(blocks.BlockCount))
+	}
+	readPart := func(offset, blockCount uint32) []error {
+		return c.readBlocks(ctx, address, &wire.FragmentRange{Volume: blocks.Volume, File: blocks.File, WriteId: blocks.WriteId, KeyEpoch: blocks.KeyEpoch,
+			FirstBlock: blocks.FirstBlock + uint64(offset), BlockCount: blockCount})
+	}
+	half := blocks.BlockCount / 2
+	return append(readPart(0, half), readPart(half, blocks.BlockCount-half)...)
+}
+
+func (c *checker) readRange(ctx context.Context, address string, blocks *wire.FragmentRange) error {
+	response, err := c.sendGet(ctx, address, &wire.GetRequest{Ranges: []*wire.FragmentRange{blocks}})
+	if err != nil {
+		return err
+	}
+	if expected := int(blocks.BlockCount) * format.SealedBlockSize; len(response.SealedBlocks) != expected {
+		return errcode.New(errcode.Corrupt, "server returned %d bytes, expected %d", len(response.SealedBlocks), expected)
+	}
+	if c.Authenticate != nil && c.Authenticate(ctx, blocks, response.SealedBlocks) != nil {
+		return errAuthentication
+	}
+	return nil
+}
+
+// sendGet retries transient failures for CallTimeout. A server that has failed for that long is
+// skipped until it answers pings again, so that it costs one timeout and not one per range.
+func (c *checker) sendGet(ctx context.Context, address string, request *wire.GetRequest) (*wire.GetResponse, error) {
+	_, hasTimedOut := c.timedOutAddresses.Load(address)
+	if address == "" || (hasTimedOut && c.pool.GetServerStatus(address, rpc.RoleStorage).Unresponsive) {
+		return nil, errcode.New(errcode.Unavailable, "storage server at %q does not answer", address)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.CallTimeout)
+	defer cancel()
+	for {
+		response, err := wire.Get.Call(ctx, c.pool, address, request)
+		if !retry.IsTransient(err) {
+			return response, err
+		}
+		if periodic.Sleep(ctx, retryInterval) != nil {
+			c.timedOutAddresses.Store(address, nil)
+			return nil, err
+		}
+	}
+}

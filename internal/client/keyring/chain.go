@@ -1,0 +1,90 @@
+package keyring
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/blindfs/blindfs/internal/protocol/chain"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// administrators is the set of device keys that may sign for a volume.
+type administrators map[string]bool
+
+// verify returns an approval or offer if an administrator signed it for volume.
+func (a administrators) verify(kind chain.Kind, signed []byte, volume uint64) (*wire.Approval, error) {
+	approval, err := chain.DecodeApproval(signed)
+	switch {
+	case err != nil:
+		return nil, err
+	case !a[string(approval.Signer)] || !chain.IsSignedBy(kind, signed, approval.Signer):
+		return nil, errcode.New(errcode.Corrupt, "the approval of member %q is not signed by an administrator under the configured root key", approval.MemberName)
+	case approval.VolumeId != volume:
+		return nil, errcode.New(errcode.Corrupt, "the approval of member %q is for volume %016x, expected %016x", approval.MemberName, approval.VolumeId, volume)
+	}
+	return approval, nil
+}
+
+// delegate adds the administrators that were approved during epoch, oldest first.
+func (a administrators) delegate(delegations [][]byte, volume uint64, epoch uint32) error {
+	if epoch == 0 {
+		volume = 0 // The creator's approval is for the organization.
+	}
+	for _, signed := range delegations {
+		approval, err := a.verify(chain.KindApproval, signed, volume)
+		if err != nil {
+			return err
+		}
+		if approval.Role != wire.Role_ADMIN || approval.Epoch != epoch {
+			return errcode.New(errcode.Corrupt, "the delegation to member %q has role %s and epoch %d, expected admin and %d",
+				approval.MemberName, chain.FormatRole(approval.Role), approval.Epoch, epoch)
+		}
+		a[string(approval.DeviceKey)] = true
+	}
+	return nil
+}
+
+// verifyChain returns the records and the current administrators of volume, if it is the volume
+// called name and all authority in it descends from root.
+//
+// It checks the signatures of the last record and of those that change the administrators. The hash
+// chain covers the others, so a signature is not needed for each epoch.
+func verifyChain(name string, volume *wire.Volume, root VerifyingKey) ([]*wire.KeyringRecord, administrators, error) {
+	if count := len(volume.GetKeyring()); count == 0 || uint32(count) != volume.KeyEpoch {
+		return nil, nil, errcode.New(errcode.Corrupt, "keyring has %d records for key epoch %d", count, volume.GetKeyEpoch())
+	}
+	var records []*wire.KeyringRecord
+	var previousHash []byte
+	signers := administrators{string(root[:]): true}
+	for index, signed := range volume.Keyring {
+		epoch := uint32(index) + 1
+		record, err := chain.DecodeRecord(signed)
+		if err == nil {
+			err = signers.delegate(record.Delegations, volume.Id, epoch-1)
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("keyring record %d: %w", epoch, err)
+		}
+		needsSignature := epoch == volume.KeyEpoch || len(record.Delegations)+len(record.RemovedAdministrators) > 0
+		switch {
+		case !signers[string(record.Signer)] || needsSignature && !chain.IsSignedBy(chain.KindRecord, signed, record.Signer):
+			return nil, nil, errcode.New(errcode.Corrupt, "keyring record %d is not signed by an administrator under the configured root key %v", epoch, root)
+		case record.VolumeName != name || volume.Name != name || record.VolumeId != volume.Id || record.BlockSize != volume.BlockSize:
+			return nil, nil, errcode.New(errcode.Corrupt, "server returned name %q, ID %x and block size %d, but keyring record %d has %q, %x and %d",
+				volume.Name, volume.Id, volume.BlockSize, epoch, record.VolumeName, record.VolumeId, record.BlockSize)
+		case record.BlockSize != format.BlockSize:
+			return nil, nil, errcode.New(errcode.UnsupportedVersion, "block size is %d, expected %d", record.BlockSize, format.BlockSize)
+		case record.Epoch != epoch || !bytes.Equal(record.PreviousHash, previousHash):
+			return nil, nil, errcode.New(errcode.Corrupt, "keyring record %d, of epoch %d, does not continue the hash chain", epoch, record.Epoch)
+		}
+		for _, key := range record.RemovedAdministrators {
+			if !bytes.Equal(key, root[:]) {
+				delete(signers, string(key))
+			}
+		}
+		records, previousHash = append(records, record), chain.Hash(signed)
+	}
+	return records, signers, signers.delegate(volume.Delegations, volume.Id, volume.KeyEpoch)
+}

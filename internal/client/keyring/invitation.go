@@ -1,0 +1,117 @@
+package keyring
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/base32"
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/blindfs/blindfs/internal/protocol/chain"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// The text of an invitation is the prefix, base32 of an InvitationSecret and its checksum, and the suffix.
+// It has no character that a shell, a mail program or a chat program interprets.
+const (
+	invitationPrefix = "blindfs:invitation:"
+	invitationSuffix = ":end"
+	checksumSize     = 8
+)
+
+var invitationEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
+
+// Invite returns the servers' record of a new invitation, and its secret without the fields that
+// describe the cluster.
+func (k *Keyring) Invite(memberName string, role wire.Role, expiry time.Time) (*wire.Invitation, *wire.InvitationSecret, error) {
+	if err := k.CheckAdministrator(); err != nil {
+		return nil, nil, err
+	}
+	if memberName == RecoveryName {
+		return nil, nil, errcode.New(errcode.InvalidArgument, "member name %q is reserved for the recovery identity", memberName)
+	}
+	publicKey, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	offer := &wire.Approval{MemberName: memberName, Role: role, DeviceKey: publicKey, ExpiryUnixSeconds: expiry.Unix()}
+	signed, err := signApproval(chain.KindOffer, offer, k.volume.Id, k.Epoch(), k.identity)
+	return &wire.Invitation{Volume: k.volume.Id, Offer: signed}, &wire.InvitationSecret{
+		Version:           format.Version,
+		Seed:              key.Seed(),
+		RootKey:           k.root[:],
+		VolumeId:          k.volume.Id,
+		VolumeName:        k.volume.Name,
+		MemberName:        memberName,
+		HeadEpoch:         k.Epoch(),
+		HeadHash:          chain.Hash(k.volume.Keyring[k.Epoch()-1]),
+		ExpiryUnixSeconds: expiry.Unix(),
+	}, err
+}
+
+// Applicant is an open invitation.
+type Applicant struct {
+	// Device has only a member name and a role until HasJoined is set. Its other fields come from a
+	// server, so only a comparison of fingerprints authenticates them.
+	Device
+	HasJoined bool
+	Expiry    time.Time
+}
+
+// VerifyInvitation authenticates the member name and role of an invitation. It fails if the inviter is
+// no longer an administrator.
+func (k *Keyring) VerifyInvitation(invitation *wire.Invitation) (Applicant, error) {
+	offer, err := k.administrators.verify(chain.KindOffer, invitation.Offer, k.volume.Id)
+	if err != nil {
+		return Applicant{}, fmt.Errorf("invitation to volume %q: %w", k.volume.Name, err)
+	}
+	applicant := Applicant{Device: Device{MemberName: offer.MemberName, Role: offer.Role}, Expiry: time.Unix(offer.ExpiryUnixSeconds, 0)}
+	if joined := invitation.Device; len(joined.GetKey()) == ed25519.PublicKeySize && chain.ValidateName("device name", joined.Name) == nil {
+		applicant.HasJoined, applicant.Name, applicant.Key = true, joined.Name, VerifyingKey(joined.Key)
+		applicant.recipient, applicant.recipientHash = joined.Recipient, chain.Hash([]byte(joined.Recipient))
+	}
+	return applicant, nil
+}
+
+// FormatInvitation returns an invitation as one word.
+func FormatInvitation(secret *wire.InvitationSecret) (string, error) {
+	body, err := secret.MarshalVT()
+	return invitationPrefix + invitationEncoding.EncodeToString(append(body, chain.Hash(body)[:checksumSize]...)) + invitationSuffix, err
+}
+
+// ParseInvitation finds the invitation in UTF-8 text. It ignores surrounding text, case, white space,
+// invisible characters and the quotation marks of mail replies. Its errors never quote text.
+func ParseInvitation(text []byte) (*wire.InvitationSecret, error) {
+	compact := strings.Map(func(r rune) rune {
+		if unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) || r == '>' {
+			return -1
+		}
+		return unicode.ToLower(r)
+	}, string(text))
+	_, rest, hasPrefix := strings.Cut(compact, invitationPrefix)
+	encoded, rest, hasSuffix := strings.Cut(rest, invitationSuffix)
+	switch {
+	case !hasPrefix:
+		return nil, errcode.New(errcode.InvalidArgument, "the input has no invitation, expected text that starts with %q", invitationPrefix)
+	case !hasSuffix:
+		return nil, errcode.New(errcode.InvalidArgument, "the invitation is truncated, expected it to end with %q", invitationSuffix)
+	case strings.Count(rest, invitationPrefix) != strings.Count(rest, invitationPrefix+encoded+invitationSuffix):
+		return nil, errcode.New(errcode.InvalidArgument, "the input has several different invitations, expected one")
+	}
+	decoded, err := invitationEncoding.DecodeString(encoded)
+	body := decoded[:max(0, len(decoded)-checksumSize)]
+	secret := new(wire.InvitationSecret)
+	switch {
+	case err != nil || !bytes.Equal(decoded[len(body):], chain.Hash(body)[:checksumSize]) || secret.UnmarshalVTUnsafe(body) != nil:
+		return nil, errcode.New(errcode.InvalidArgument, "the invitation is damaged: its checksum does not match")
+	case secret.Version != format.Version:
+		return nil, errcode.New(errcode.UnsupportedVersion, "the invitation has version %d, expected %d", secret.Version, format.Version)
+	case len(secret.Seed) != ed25519.SeedSize || len(secret.RootKey) != ed25519.PublicKeySize:
+		return nil, errcode.New(errcode.InvalidArgument, "the invitation has a seed of %d bytes and a root key of %d, expected %d each", len(secret.Seed), len(secret.RootKey), ed25519.SeedSize)
+	}
+	return secret, nil
+}

@@ -1,0 +1,204 @@
+// Package keyring creates and verifies the signed statements that hold the keys and members of a
+// volume. Only client code may import it.
+//
+// All authority descends from the organization's root key, the signing key of the offline recovery
+// identity. The root approves the devices that may create volumes, and a volume's administrators
+// approve further members and administrators.
+//
+// The keyring is a hash chain with one record per key epoch. A record binds the volume's ID and name,
+// a commitment to the epoch key, the changes to the administrators, and a hash of all members. It holds
+// the previous epoch key sealed under its own. Grants and approvals lie outside the chain, so opening a
+// volume takes one public-key decryption and no time per member.
+//
+// Invariants:
+//   - Anyone can encrypt to an age recipient, so a decrypted key is used only if it matches its commitment.
+//   - A key is wrapped only to a recipient whose approval is in the newest record's member hash, or was
+//     signed by an administrator since. A server can neither add a recipient nor restore a revoked one.
+//   - The root key and the recovery recipient come from local configuration or an invitation alone.
+//   - A client records the newest record that it has seen, and refuses a chain that lacks it.
+package keyring
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/client/seal"
+	"github.com/blindfs/blindfs/internal/protocol/chain"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// The member names of a new organization.
+const (
+	AdministratorName = "admin"
+	RecoveryName      = "recovery"
+)
+
+// firstDeviceName names the devices that were not enrolled by an invitation.
+const firstDeviceName = "primary"
+
+// Trust is what a client knows without asking a server.
+type Trust struct {
+	// Root is the verifying key of the recovery identity.
+	Root VerifyingKey
+	// Recovery is the recipient of the recovery identity. Only Create needs it.
+	Recovery *Recipient
+	// CreatorApproval is the root's approval of this client's identity. Only Create needs it.
+	CreatorApproval []byte
+	// HeadDirectory stores the newest verified record hash of each volume. If it is empty, as for
+	// a simulated client without a disk, rollback is not detected.
+	HeadDirectory string
+}
+
+// NewOrganization returns a random recovery identity, which belongs offline, and a random
+// administrator with its Trust.
+func NewOrganization() (administrator, recovery *Identity, trust Trust, err error) {
+	if administrator, err = GenerateIdentity(); err != nil {
+		return nil, nil, Trust{}, err
+	}
+	if recovery, err = GenerateIdentity(); err != nil {
+		return nil, nil, Trust{}, err
+	}
+	trust, err = ApproveCreator(recovery, AdministratorName, administrator)
+	return administrator, recovery, trust, err
+}
+
+// ApproveCreator returns the Trust with which administrator can create volumes, as the member called name.
+func ApproveCreator(recovery *Identity, name string, administrator *Identity) (Trust, error) {
+	signed, err := signApproval(chain.KindApproval, NewDevice(name, wire.Role_ADMIN, administrator).newApproval(), 0, 0, recovery)
+	return Trust{Root: recovery.VerifyingKey(), Recovery: recovery.Recipient(), CreatorApproval: signed}, err
+}
+
+// Create returns a volume with a random ID and a random key for epoch 1. Its administrators are
+// creator and the recovery identity.
+func Create(name string, creator *Identity, trust Trust) (*wire.Volume, error) {
+	if err := checkCredentials(creator, trust); err != nil {
+		return nil, fmt.Errorf("create volume %q: %w", name, err)
+	}
+	approval, err := administrators{string(trust.Root[:]): true}.verify(chain.KindApproval, trust.CreatorApproval, 0)
+	if err != nil || !bytes.Equal(approval.DeviceKey, creator.getDeviceKey()) {
+		return nil, errcode.New(errcode.PermissionDenied, "create volume %q: root key %v has not approved this device to create volumes", name, trust.Root)
+	}
+	if trust.Recovery == nil {
+		return nil, errcode.New(errcode.InvalidArgument, "create volume %q: no recovery recipient is configured", name)
+	}
+	k := &Keyring{identity: creator, volume: &wire.Volume{Name: name, BlockSize: format.BlockSize}, epochKeys: []seal.Key{seal.NewKey()}}
+	for k.volume.Id == 0 {
+		var id [8]byte
+		rand.Read(id[:])
+		k.volume.Id = binary.BigEndian.Uint64(id[:])
+	}
+	devices := []Device{
+		NewDevice(approval.MemberName, wire.Role_ADMIN, creator),
+		{MemberName: RecoveryName, Name: firstDeviceName, Role: wire.Role_ADMIN, Key: trust.Root, recipient: trust.Recovery.String(), recipientHash: trust.Recovery.hash[:]},
+	}
+	for index := range devices {
+		member, err := k.newMember(devices[index])
+		if err != nil {
+			return nil, err
+		}
+		k.volume.Members, devices[index].approval = append(k.volume.Members, member), member.Approval
+	}
+	record := k.newRecord(k.epochKeys[0], devices)
+	record.Delegations = [][]byte{trust.CreatorApproval}
+	signed, err := chain.Sign(chain.KindRecord, record, creator.signingKey)
+	k.volume.KeyEpoch, k.volume.KeyCommitment, k.volume.Keyring = 1, record.KeyCommitment, [][]byte{signed}
+	k.volume.Grant = k.volume.Members[0].Grant
+	return k.volume, err
+}
+
+// Keyring is the verified keyring of a volume in one epoch, with its keys. It is immutable.
+type Keyring struct {
+	volume         *wire.Volume
+	identity       *Identity
+	root           VerifyingKey
+	newest         *wire.KeyringRecord
+	administrators administrators
+	epochKeys      []seal.Key
+}
+
+// Open verifies that volume, as a server returned it, is the volume called name, and decrypts its keys.
+func Open(name string, volume *wire.Volume, identity *Identity, trust Trust) (*Keyring, error) {
+	k := &Keyring{volume: volume, identity: identity, root: trust.Root}
+	if err := k.open(name, trust); err != nil {
+		return nil, fmt.Errorf("volume %q: %w", name, err)
+	}
+	return k, nil
+}
+
+func (k *Keyring) open(name string, trust Trust) error {
+	if err := checkCredentials(k.identity, trust); err != nil {
+		return err
+	}
+	records, signers, err := verifyChain(name, k.volume, trust.Root)
+	if err != nil {
+		return err
+	}
+	if trust.HeadDirectory != "" {
+		if err := advanceHead(trust.HeadDirectory, k.volume); err != nil {
+			return err
+		}
+	}
+	k.newest, k.administrators, k.epochKeys = records[len(records)-1], signers, make([]seal.Key, len(records))
+	for index, record := range slices.Backward(records) {
+		if record == k.newest {
+			k.epochKeys[index], err = unwrapKey(k.volume.Grant, record.Epoch, k.identity)
+		} else {
+			k.epochKeys[index], err = openPreviousKey(records[index+1], k.epochKeys[index+1])
+		}
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(computeCommitment(k.epochKeys[index]), record.KeyCommitment) {
+			return errcode.New(errcode.Corrupt, "key of epoch %d does not match its commitment", record.Epoch)
+		}
+	}
+	return nil
+}
+
+// VolumeID returns the ID of the volume.
+func (k *Keyring) VolumeID() uint64 { return k.volume.Id }
+
+// Epoch returns the newest key epoch.
+func (k *Keyring) Epoch() uint32 { return k.volume.KeyEpoch }
+
+// Keys returns the keys of all epochs.
+func (k *Keyring) Keys() *seal.Keys {
+	return seal.NewKeys(format.VolumeID(k.volume.Id), k.epochKeys...)
+}
+
+// CheckAdministrator fails unless the keyring's identity may change the members.
+func (k *Keyring) CheckAdministrator() error {
+	if !k.administrators[string(k.identity.getDeviceKey())] {
+		return errcode.New(errcode.PermissionDenied, "this device is not an administrator of volume %q", k.volume.Name)
+	}
+	return nil
+}
+
+// newRecord returns the record of the next epoch, without the fields that link it to this one.
+func (k *Keyring) newRecord(key seal.Key, devices []Device) *wire.KeyringRecord {
+	return &wire.KeyringRecord{
+		Version:       format.Version,
+		VolumeId:      k.volume.Id,
+		VolumeName:    k.volume.Name,
+		BlockSize:     k.volume.BlockSize,
+		Epoch:         k.Epoch() + 1,
+		KeyCommitment: computeCommitment(key),
+		Signer:        k.identity.getDeviceKey(),
+		MemberHash:    hashDevices(devices),
+	}
+}
+
+func checkCredentials(identity *Identity, trust Trust) error {
+	if identity == nil {
+		return errcode.New(errcode.InvalidArgument, "no identity is configured")
+	}
+	if trust.Root == (VerifyingKey{}) {
+		return errcode.New(errcode.InvalidArgument, "no root key is configured")
+	}
+	return nil
+}

@@ -1,0 +1,120 @@
+package keyring
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/chain"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// Device is one identity of a member, with its role in a volume.
+type Device struct {
+	MemberName, Name string
+	Role             wire.Role
+	Key              VerifyingKey
+
+	recipientHash []byte
+	// recipient is empty if it was not requested.
+	recipient string
+	// approval is nil for a device that is not approved yet.
+	approval []byte
+}
+
+// NewDevice describes an identity that the caller holds.
+func NewDevice(memberName string, role wire.Role, identity *Identity) Device {
+	return Device{
+		MemberName: memberName, Name: firstDeviceName, Role: role, Key: identity.VerifyingKey(),
+		recipient: identity.recipient.String(), recipientHash: identity.recipient.hash[:],
+	}
+}
+
+// Fingerprint returns the fingerprint of the device's public keys.
+func (d Device) Fingerprint() Fingerprint { return computeFingerprint(d.Key[:], d.recipientHash) }
+
+func (d Device) newApproval() *wire.Approval {
+	return &wire.Approval{MemberName: d.MemberName, DeviceName: d.Name, Role: d.Role, DeviceKey: d.Key[:], RecipientHash: d.recipientHash}
+}
+
+// parseRecipient returns the recipient that the device's fingerprint and approval name.
+func (d Device) parseRecipient() (*Recipient, error) {
+	recipient, err := ParseRecipient([]byte(d.recipient))
+	if err != nil || !bytes.Equal(recipient.hash[:], d.recipientHash) {
+		return nil, errcode.New(errcode.Corrupt, "the recipient of member %q is not that of device %v", d.MemberName, d.Fingerprint())
+	}
+	return recipient, nil
+}
+
+func signApproval(kind chain.Kind, approval *wire.Approval, volume uint64, epoch uint32, signer *Identity) ([]byte, error) {
+	if err := chain.ValidateName("member name", approval.MemberName); err != nil {
+		return nil, err
+	}
+	approval.Version, approval.VolumeId, approval.Epoch, approval.Signer = format.Version, volume, epoch, signer.getDeviceKey()
+	return chain.Sign(kind, approval, signer.signingKey)
+}
+
+func hashDevices(devices []Device) []byte {
+	approvals := make([][]byte, len(devices))
+	for index, device := range slices.SortedFunc(slices.Values(devices), compareDevices) {
+		approvals[index] = device.approval
+	}
+	return chain.HashMembers(approvals)
+}
+
+func compareDevices(a, b Device) int { return bytes.Compare(a.Key[:], b.Key[:]) }
+
+// Approve signs the device's role and wraps the current key to it. The caller has confirmed the
+// device's fingerprint.
+func (k *Keyring) Approve(device Device) (*wire.Member, error) {
+	if err := k.CheckAdministrator(); err != nil {
+		return nil, err
+	}
+	return k.newMember(device)
+}
+
+func (k *Keyring) newMember(device Device) (*wire.Member, error) {
+	recipient, err := device.parseRecipient()
+	if err != nil {
+		return nil, err
+	}
+	member := &wire.Member{Recipient: recipient.String()}
+	if member.Approval, err = signApproval(chain.KindApproval, device.newApproval(), k.volume.Id, k.Epoch(), k.identity); err != nil {
+		return nil, err
+	}
+	member.Grant, err = wrapKey(k.epochKeys[len(k.epochKeys)-1], recipient)
+	return member, err
+}
+
+// VerifyMembers authenticates a server's complete list of the devices in this epoch. Those approved
+// before it must match the newest record's member hash, and each of the others needs a signature. The
+// list must have been read before the keyring, which then knows all its signers.
+func (k *Keyring) VerifyMembers(members []*wire.Member) ([]Device, error) {
+	devices := make([]Device, len(members))
+	var recorded []Device
+	for index, member := range members {
+		approval, err := chain.DecodeApproval(member.Approval)
+		if err == nil && approval.Epoch >= k.Epoch() {
+			_, err = k.administrators.verify(chain.KindApproval, member.Approval, k.volume.Id)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("members of volume %q: %w", k.volume.Name, err)
+		}
+		devices[index] = Device{
+			MemberName: approval.MemberName, Name: approval.DeviceName, Role: approval.Role, Key: VerifyingKey(approval.DeviceKey),
+			recipientHash: approval.RecipientHash, recipient: member.Recipient, approval: member.Approval,
+		}
+		if index > 0 && compareDevices(devices[index-1], devices[index]) >= 0 {
+			return nil, errcode.New(errcode.Corrupt, "members of volume %q: device %v is out of order or repeated", k.volume.Name, devices[index].Fingerprint())
+		}
+		if approval.Epoch < k.Epoch() {
+			recorded = append(recorded, devices[index])
+		}
+	}
+	if !bytes.Equal(hashDevices(recorded), k.newest.MemberHash) {
+		return nil, errcode.New(errcode.Corrupt, "members of volume %q: the server's list differs from the one that keyring record %d signs", k.volume.Name, k.Epoch())
+	}
+	return devices, nil
+}

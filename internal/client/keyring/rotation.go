@@ -1,0 +1,76 @@
+package keyring
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/client/seal"
+	"github.com/blindfs/blindfs/internal/protocol/chain"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// Rotation is the random key of a coming epoch. It must not outlive the epoch in which it was made, or
+// be used for another change of roles, because devices to which it was wrapped may then be revoked.
+type Rotation struct{ key seal.Key }
+
+// NewRotation returns a Rotation with a new key.
+func NewRotation() Rotation { return Rotation{seal.NewKey()} }
+
+// Commitment returns the public commitment to the key.
+func (r Rotation) Commitment() []byte { return computeCommitment(r.key) }
+
+// Wrap returns the grant of the key to device.
+func (r Rotation) Wrap(device Device) ([]byte, error) {
+	recipient, err := device.parseRecipient()
+	if err != nil {
+		return nil, err
+	}
+	return wrapKey(r.key, recipient)
+}
+
+// Rotate returns the request that starts the next epoch, and the devices that need a grant in it.
+// devices is a result of VerifyMembers. getRole returns each one's new role, or NONE to revoke it.
+func (k *Keyring) Rotate(rotation Rotation, devices []Device, getRole func(Device) wire.Role) (*wire.StartEpochRequest, []Device, error) {
+	if err := k.CheckAdministrator(); err != nil {
+		return nil, nil, err
+	}
+	request := &wire.StartEpochRequest{Volume: k.volume.Id}
+	delegations, removed := slices.Clone(k.volume.Delegations), maps.Clone(k.administrators)
+	var remaining []Device
+	for _, device := range devices {
+		switch role := getRole(device); {
+		case role == device.Role:
+		case device.Key == k.root:
+			return nil, nil, errcode.New(errcode.InvalidArgument, "the recovery identity stays an administrator of every volume")
+		case device.Key == k.identity.VerifyingKey():
+			return nil, nil, errcode.New(errcode.InvalidArgument, "a device cannot change its own role, because it chooses the new key; ask another administrator")
+		case role == wire.Role_NONE:
+			request.RemovedDevices = append(request.RemovedDevices, device.Key[:])
+			continue
+		default:
+			var err error
+			device.Role = role
+			if device.approval, err = signApproval(chain.KindApproval, device.newApproval(), k.volume.Id, k.Epoch(), k.identity); err != nil {
+				return nil, nil, err
+			}
+			if request.Approvals = append(request.Approvals, device.approval); role == wire.Role_ADMIN {
+				delegations = append(delegations, device.approval)
+			}
+		}
+		if remaining = append(remaining, device); device.Role == wire.Role_ADMIN {
+			delete(removed, string(device.Key[:]))
+		}
+	}
+
+	record := k.newRecord(rotation.key, remaining)
+	record.PreviousHash, record.Delegations = chain.Hash(k.volume.Keyring[k.Epoch()-1]), delegations
+	record.SealedPreviousKey = sealPreviousKey(record, rotation.key, k.epochKeys[k.Epoch()-1])
+	// This also removes an administrator that a server has hidden from the list.
+	for _, key := range slices.Sorted(maps.Keys(removed)) {
+		record.RemovedAdministrators = append(record.RemovedAdministrators, []byte(key))
+	}
+	var err error
+	request.Record, err = chain.Sign(chain.KindRecord, record, k.identity.signingKey)
+	return request, remaining, err
+}

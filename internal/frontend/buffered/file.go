@@ -1,0 +1,94 @@
+package buffered
+
+import (
+	"context"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// File is an open regular file. It is safe for concurrent use until Close.
+type File struct {
+	volume *Volume
+	id     format.FileID
+	// buffer is nil if changes are written through.
+	buffer    *writeBuffer
+	readAhead readAhead
+}
+
+// OpenFile sends no request. The caller closes the File.
+func (v *Volume) OpenFile(id format.FileID, isWritable bool) *File {
+	f := &File{volume: v, id: id, readAhead: readAhead{volume: v, id: id}}
+	if v.isWriteBack && isWritable {
+		f.buffer = v.acquireBuffer(id)
+	}
+	return f
+}
+
+// ReadAt is client.Volume.ReadAt, with the buffered changes applied.
+func (f *File) ReadAt(ctx context.Context, window []byte, offset int64) (int, error) {
+	return f.ReadWithTolerance(ctx, window, offset, Tolerance{})
+}
+
+// ReadWithTolerance is like ReadAt, but a sequential read can be as stale as tolerance allows.
+func (f *File) ReadWithTolerance(ctx context.Context, window []byte, offset int64, tolerance Tolerance) (int, error) {
+	pending, release, err := f.volume.holdPending(ctx, f.id)
+	if err != nil {
+		return 0, err
+	}
+	defer release()
+	byteCount, err := f.readAhead.readAt(ctx, window, offset, tolerance)
+	if err != nil || len(pending.batch) == 0 {
+		return byteCount, err
+	}
+	clear(window[byteCount:])
+	// This is the size as far as it lies within the window, which only an append looks beyond.
+	size := offset + int64(byteCount)
+	if pending.batch.HasAppend() {
+		info, err := f.volume.StatContent(ctx, f.id)
+		if err != nil {
+			return 0, err
+		}
+		if byteCount == 0 {
+			size = min(size, info.Size)
+		}
+	}
+	size = pending.batch.Overlay(window, offset, size)
+	return int(min(max(size-offset, 0), int64(len(window)))), nil
+}
+
+// Apply buffers or commits a change. It does not keep the change's data.
+func (f *File) Apply(ctx context.Context, change client.Change) error {
+	if f.buffer == nil {
+		return f.volume.Commit(ctx, f.id, client.Batch{change})
+	}
+	return f.buffer.add(ctx, change)
+}
+
+// HasPendingExtension reports whether the batch that is being filled has a client.NewExtension.
+func (f *File) HasPendingExtension() bool {
+	if f.buffer == nil {
+		return false
+	}
+	f.buffer.mutex.Lock()
+	defer f.buffer.mutex.Unlock()
+	return f.buffer.pending.batch.HasExtension()
+}
+
+// Sync returns once every change that was made through f is durable.
+func (f *File) Sync(ctx context.Context) error {
+	if f.buffer == nil {
+		return nil
+	}
+	return f.buffer.sync(ctx)
+}
+
+// Close is Sync, and releases the File.
+func (f *File) Close() error {
+	f.readAhead.expire()
+	if f.buffer == nil {
+		return nil
+	}
+	defer f.volume.releaseBuffer(f.buffer)
+	return f.buffer.sync(f.volume.lifetime)
+}

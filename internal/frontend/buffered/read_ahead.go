@@ -1,0 +1,204 @@
+package buffered
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+const (
+	chunkBlocks = format.FragmentBlocks
+	chunkSize   = chunkBlocks * format.BlockSize
+	// minSequentialChunks is how much is read in sequence before read-ahead starts. The distance that it
+	// reads ahead then grows with the sequence, up to maxChunksAhead.
+	minSequentialChunks = 2
+	maxChunksAhead      = 32
+	// maxPrefetchedChunks bounds the chunks of all files.
+	maxPrefetchedChunks = 64
+	// chunkLifetime is how long the chunks of a file outlive its last read.
+	chunkLifetime = 5 * time.Second
+	// maxCheckAge bounds Tolerance.MaxAge. One round trip in this time costs a reader little.
+	maxCheckAge = time.Second
+)
+
+var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
+
+// Tolerance lets a read of prefetched data reuse an earlier read's check of the generation, which saves
+// its round trip. It can then miss other clients' changes. The zero value keeps a read linearizable.
+type Tolerance struct {
+	// MaxAge is the age of the oldest check that may be reused.
+	MaxAge time.Duration
+	// Epoch must equal that of the read that made the check. The caller raises it after each change that
+	// it makes, and whenever else it must see all changes, such as after taking a lock.
+	Epoch uint64
+}
+
+// check is a linearizable lookup of a file's state.
+type check struct {
+	client.ContentInfo
+	// startTime, epoch and commitCount precede the lookup.
+	startTime          time.Time
+	epoch, commitCount uint64
+}
+
+// chunk is an aligned part of a file. data and generation are set once fetched is closed.
+type chunk struct {
+	data *[chunkSize]byte
+	// generation is the plaintext generation of data, or 0 if the fetch failed.
+	generation uint64
+	fetched    chan struct{}
+	discard    context.CancelFunc
+}
+
+// readAhead prefetches for the sequential reads of one File. Its decisions depend on block indices alone,
+// since servers can observe them.
+type readAhead struct {
+	volume *Volume
+	id     format.FileID
+	// isBusy gives one call at a time the other fields. Concurrent reads bypass the read-ahead.
+	isBusy atomic.Bool
+
+	// startBlock and lastBlock delimit the current sequence of reads.
+	startBlock, lastBlock uint64
+	// chunks are consecutive, from chunk index firstChunk.
+	chunks     []*chunk
+	firstChunk uint64
+	lastCheck  check
+	expiry     *time.Timer
+}
+
+func (r *readAhead) readAt(ctx context.Context, window []byte, offset int64, tolerance Tolerance) (int, error) {
+	if offset >= 0 && offset < format.MaxFileSize && len(window) > 0 && r.isBusy.CompareAndSwap(false, true) {
+		byteCount, isServed := r.readChunks(ctx, window, offset, tolerance)
+		r.endRead()
+		if isServed {
+			return byteCount, nil
+		}
+	}
+	return r.volume.ReadAt(ctx, r.id, window, offset)
+}
+
+// readChunks fills window from the chunks if it can. The direct read that follows otherwise reports any error.
+func (r *readAhead) readChunks(ctx context.Context, window []byte, offset int64, tolerance Tolerance) (byteCount int, isServed bool) {
+	first, last := uint64(offset)/format.BlockSize, (uint64(offset)+uint64(len(window))-1)/format.BlockSize
+	if first != r.lastBlock && first != r.lastBlock+1 {
+		r.restart(first)
+	}
+	r.lastBlock = last
+	sequentialChunks := (first - r.startBlock) / chunkBlocks
+	if sequentialChunks < minSequentialChunks {
+		return 0, false
+	}
+	isServed = r.checkGeneration(ctx, last, tolerance)
+	if isServed {
+		r.prefetch(first/chunkBlocks, last/chunkBlocks+min(sequentialChunks, maxChunksAhead))
+		isServed = r.waitForChunks(ctx, last)
+	}
+	if !isServed {
+		r.restart(first)
+		return 0, false
+	}
+	window = window[:min(max(r.lastCheck.Size-offset, 0), int64(len(window)))]
+	for index, skipped := 0, offset%chunkSize; byteCount < len(window); index, skipped = index+1, 0 {
+		byteCount += copy(window[byteCount:], r.chunks[index].data[skipped:])
+	}
+	return byteCount, true
+}
+
+// checkGeneration renews lastCheck unless tolerance allows it for a read up to lastBlock, and reports
+// whether that succeeded. The end of the file is always checked.
+func (r *readAhead) checkGeneration(ctx context.Context, lastBlock uint64, tolerance Tolerance) bool {
+	next := check{startTime: time.Now(), epoch: tolerance.Epoch, commitCount: r.volume.commitCount.Load()}
+	last := &r.lastCheck
+	isRecent := next.startTime.Sub(last.startTime) < min(tolerance.MaxAge, maxCheckAge)
+	if isRecent && next.epoch == last.epoch && next.commitCount == last.commitCount && len(r.chunks) > 0 && lastBlock+1 < last.BlockCount {
+		return true
+	}
+	var err error
+	next.ContentInfo, err = r.volume.StatContent(ctx, r.id)
+	r.lastCheck = next
+	return err == nil
+}
+
+// prefetch moves the chunks to the indices first to last, as far as the file and the memory reach.
+func (r *readAhead) prefetch(first, last uint64) {
+	if r.discardChunks(first); len(r.chunks) == 0 {
+		r.firstChunk = first
+	}
+	last = min(last, (r.lastCheck.BlockCount-1)/chunkBlocks)
+	for r.firstChunk+uint64(len(r.chunks)) <= last && r.volume.prefetchedChunks.TryAcquire(1) {
+		r.chunks = append(r.chunks, r.startFetch(r.firstChunk+uint64(len(r.chunks))))
+	}
+	if r.expiry == nil {
+		r.expiry = time.AfterFunc(chunkLifetime, r.expire)
+	}
+}
+
+func (r *readAhead) startFetch(index uint64) *chunk {
+	// Only discard may end this context, because the data returns to the pool then.
+	ctx, discard := context.WithCancel(context.Background())
+	c := &chunk{data: chunkPool.Get().(*[chunkSize]byte), fetched: make(chan struct{}), discard: discard}
+	go func() {
+		if _, info, err := r.volume.ReadWithInfo(ctx, r.id, c.data[:], int64(index*chunkSize)); err == nil {
+			c.generation = info.GetPlaintextGeneration()
+		}
+		close(c.fetched)
+		<-ctx.Done()
+		chunkPool.Put(c.data)
+		r.volume.prefetchedChunks.Release(1)
+	}()
+	return c
+}
+
+// waitForChunks reports whether the chunks hold the generation of lastCheck, up to lastBlock.
+func (r *readAhead) waitForChunks(ctx context.Context, lastBlock uint64) bool {
+	lastChunk := min(lastBlock, r.lastCheck.BlockCount-1) / chunkBlocks
+	if lastChunk < r.firstChunk || lastChunk >= r.firstChunk+uint64(len(r.chunks)) {
+		return false
+	}
+	for _, c := range r.chunks[:lastChunk-r.firstChunk+1] {
+		select {
+		case <-c.fetched:
+		case <-ctx.Done():
+			return false
+		}
+		if c.generation != r.lastCheck.GetPlaintextGeneration() {
+			return false
+		}
+	}
+	return true
+}
+
+// discardChunks discards the chunks below the index end.
+func (r *readAhead) discardChunks(end uint64) {
+	for ; len(r.chunks) > 0 && r.firstChunk < end; r.firstChunk++ {
+		r.chunks[0].discard()
+		r.chunks[0], r.chunks = nil, r.chunks[1:]
+	}
+}
+
+// restart begins a new sequence at block.
+func (r *readAhead) restart(block uint64) {
+	r.discardChunks(r.firstChunk + uint64(len(r.chunks)))
+	r.startBlock, r.lastBlock = block, block
+}
+
+// endRead clears isBusy and restarts the expiry timer.
+func (r *readAhead) endRead() {
+	if len(r.chunks) > 0 {
+		r.expiry.Reset(chunkLifetime)
+	}
+	r.isBusy.Store(false)
+}
+
+// expire discards the chunks. It does nothing during a read, which restarts the timer.
+func (r *readAhead) expire() {
+	if r.isBusy.CompareAndSwap(false, true) {
+		r.restart(r.lastBlock)
+		r.isBusy.Store(false)
+	}
+}

@@ -1,0 +1,198 @@
+// Package buffered adds read-ahead and optional write-back to a client.Volume, for the mount. All
+// buffers are bounded and in memory.
+//
+// # Read-ahead
+//
+// Prefetched data is returned only after a linearizable lookup, made during the read, has found its
+// generation. Reads therefore stay linearizable, unless the caller passes a Tolerance.
+//
+// # Write-back
+//
+// The changes of all open Files of one inode form one sequence. It is committed in order, in batches
+// that are atomic, so other clients see a prefix of it. Reads and stats through this Volume see all of
+// it. Sync commits the rest. A batch is committed earlier only if it reaches a size limit or
+// maxBatchAge.
+//
+// After a failed commit, the rest of the sequence is discarded, and every later change and Sync of the
+// Files that were open for writing fails with the same error.
+package buffered
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// Volume is a client.Volume whose attributes include the buffered changes. Contents are read and
+// changed through a File. Any other method that depends on contents must be preceded by Sync.
+type Volume struct {
+	*client.Volume
+	isWriteBack bool
+	// lifetime is the context of commits, which must not end with the call that started them.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+
+	prefetchedChunks *semaphore.Weighted
+	bufferedBlocks   *semaphore.Weighted
+
+	mutex   sync.Mutex
+	buffers map[format.FileID]*writeBuffer
+	// commitCount numbers the commits as they end, and lastCommits has the highest number among the
+	// files with the same first byte of their ID.
+	commitCount atomic.Uint64
+	lastCommits [256]uint64
+}
+
+// New returns a Volume that writes through unless isWriteBack is set. The caller closes it.
+func New(volume *client.Volume, isWriteBack bool) *Volume {
+	v := &Volume{
+		Volume:           volume,
+		isWriteBack:      isWriteBack,
+		prefetchedChunks: semaphore.NewWeighted(maxPrefetchedChunks),
+		bufferedBlocks:   semaphore.NewWeighted(maxBufferedBlocks),
+		buffers:          map[format.FileID]*writeBuffer{},
+	}
+	v.lifetime, v.endLifetime = context.WithCancel(context.Background())
+	return v
+}
+
+// Close commits the changes of the Files that are still open, and stops when ctx ends.
+func (v *Volume) Close(ctx context.Context) error {
+	defer v.endLifetime()
+	return v.SyncAll(ctx)
+}
+
+// SyncAll commits the buffered changes of every file.
+func (v *Volume) SyncAll(ctx context.Context) (err error) {
+	v.startAllCommits()
+	for _, buffer := range v.listBuffers() {
+		err = errors.Join(err, buffer.sync(ctx))
+	}
+	return err
+}
+
+// Sync commits the buffered changes of a file.
+func (v *Volume) Sync(ctx context.Context, id format.FileID) error {
+	if buffer := v.findBuffer(id); buffer != nil {
+		return buffer.sync(ctx)
+	}
+	return nil
+}
+
+// IsBuffering reports whether a file may have buffered changes, which ReadDirectory does not show.
+func (v *Volume) IsBuffering(id format.FileID) bool { return v.findBuffer(id) != nil }
+
+// Truncate is client.Volume.Truncate, ordered after the buffered changes.
+func (v *Volume) Truncate(ctx context.Context, id format.FileID, length int64) error {
+	if err := v.Sync(ctx, id); err != nil {
+		return err
+	}
+	return v.Volume.Truncate(ctx, id, length)
+}
+
+// Link is client.Volume.Link. It commits the buffered changes first, so that a temporary file gets its
+// name only when it is complete.
+func (v *Volume) Link(ctx context.Context, id, parent format.FileID, name string, replace bool) (client.Info, error) {
+	if err := v.Sync(ctx, id); err != nil {
+		return client.Info{}, err
+	}
+	return v.Volume.Link(ctx, id, parent, name, replace)
+}
+
+// SetAttributes is client.Volume.SetAttributes. A later commit would replace the modification time, so
+// the buffered changes are committed before that is set.
+func (v *Volume) SetAttributes(ctx context.Context, id format.FileID, change client.AttributeChange) (client.Info, error) {
+	if change.ModifyTime != nil {
+		if err := v.Sync(ctx, id); err != nil {
+			return client.Info{}, err
+		}
+	}
+	return v.overlayInfo(ctx, func() (client.Info, error) { return v.Volume.SetAttributes(ctx, id, change) })
+}
+
+// Stat is client.Volume.Stat.
+func (v *Volume) Stat(ctx context.Context, id format.FileID) (client.Info, error) {
+	return v.overlayInfo(ctx, func() (client.Info, error) { return v.Volume.Stat(ctx, id) })
+}
+
+// Lookup is client.Volume.Lookup.
+func (v *Volume) Lookup(ctx context.Context, parent format.FileID, name string) (client.Info, error) {
+	return v.overlayInfo(ctx, func() (client.Info, error) { return v.Volume.Lookup(ctx, parent, name) })
+}
+
+// ResolveFrom is client.Volume.ResolveFrom.
+func (v *Volume) ResolveFrom(ctx context.Context, directory format.FileID, names []string) (infos []client.Info, resolveErr error) {
+	last, err := v.overlayInfo(ctx, func() (client.Info, error) {
+		if infos, resolveErr = v.Volume.ResolveFrom(ctx, directory, names); len(infos) == 0 {
+			return client.Info{}, resolveErr
+		}
+		return infos[len(infos)-1], nil // No other can be a regular file.
+	})
+	if err != nil {
+		return nil, err
+	}
+	infos[len(infos)-1] = last
+	return infos, resolveErr
+}
+
+// overlayInfo applies the buffered changes of a file to the Info that fetch returns.
+func (v *Volume) overlayInfo(ctx context.Context, fetch func() (client.Info, error)) (client.Info, error) {
+	precedingCommit := v.commitCount.Load()
+	info, err := fetch()
+	if err != nil || !v.isWriteBack || !info.Mode.IsRegular() {
+		return info, err
+	}
+	id := info.ID
+	pending, release, err := v.holdPending(ctx, id)
+	if err != nil {
+		return client.Info{}, err
+	}
+	defer release()
+	if v.getLastCommit(id) > precedingCommit {
+		// info may lack a batch that has left the buffer.
+		if info, err = v.Volume.Stat(ctx, id); err != nil {
+			return client.Info{}, err
+		}
+	}
+	if len(pending.batch) > 0 {
+		info.Size = pending.batch.Overlay(nil, 0, info.Size)
+		info.StoredBlockCount = format.GetBlockCount(info.Size)
+		info.ModifyTime, info.ChangeTime = pending.changeTime, pending.changeTime
+	}
+	return info, nil
+}
+
+func (v *Volume) findBuffer(id format.FileID) *writeBuffer {
+	if !v.isWriteBack {
+		return nil
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.buffers[id]
+}
+
+func (v *Volume) listBuffers() []*writeBuffer {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return slices.Collect(maps.Values(v.buffers))
+}
+
+func (v *Volume) startAllCommits() {
+	for _, buffer := range v.listBuffers() {
+		buffer.timer.Reset(0)
+	}
+}
+
+func (v *Volume) getLastCommit(id format.FileID) uint64 {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.lastCommits[id[0]]
+}

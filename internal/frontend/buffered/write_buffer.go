@@ -1,0 +1,187 @@
+package buffered
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// The limits count blocks, so that the end of a batch does not depend on offsets within blocks.
+const (
+	// maxBatchBlocks bounds one commit. A file fills its next batch while one is being committed.
+	maxBatchBlocks = 32 << 20 / format.BlockSize
+	// maxBufferedBlocks bounds the batches of all files.
+	maxBufferedBlocks = 4 * maxBatchBlocks
+	// maxBatchAge is how long a change waits for Sync before it is committed anyway.
+	maxBatchAge = 5 * time.Second
+	// exclusive is the weight with which a commit holds writeBuffer.access.
+	exclusive = math.MaxInt32
+)
+
+// pendingChanges is a batch whose commit has not started.
+type pendingChanges struct {
+	batch      client.Batch
+	blockCount int64
+	changeTime time.Time
+}
+
+// writeBuffer holds the uncommitted changes of one inode.
+type writeBuffer struct {
+	volume *Volume
+	id     format.FileID
+	// fileCount is the number of writable Files. Volume.mutex guards it.
+	fileCount int
+	// access is held exclusively by a commit, and shared by reads, which could not tell whether a
+	// concurrent commit has applied.
+	access *semaphore.Weighted
+	timer  *time.Timer
+
+	mutex   sync.Mutex
+	pending pendingChanges
+	// err is the failure of a commit.
+	err error
+}
+
+func (v *Volume) acquireBuffer(id format.FileID) *writeBuffer {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	b := v.buffers[id]
+	// A File that is opened after a failure has lost nothing.
+	if b == nil || b.getError() != nil {
+		b = &writeBuffer{volume: v, id: id, access: semaphore.NewWeighted(exclusive)}
+		b.timer = time.AfterFunc(math.MaxInt64, func() { _ = b.startCommit(v.lifetime) })
+		v.buffers[id] = b
+	}
+	b.fileCount++
+	return b
+}
+
+func (v *Volume) releaseBuffer(b *writeBuffer) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if b.fileCount--; b.fileCount > 0 {
+		return
+	}
+	b.timer.Stop()
+	if v.buffers[b.id] == b {
+		delete(v.buffers, b.id)
+	}
+}
+
+// holdPending returns the changes of a file that the servers lack. None is committed before release.
+func (v *Volume) holdPending(ctx context.Context, id format.FileID) (pending pendingChanges, release func(), err error) {
+	b := v.findBuffer(id)
+	if b == nil {
+		return pendingChanges{}, func() {}, nil
+	}
+	if err := b.access.Acquire(ctx, 1); err != nil {
+		return pendingChanges{}, nil, err
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.pending, func() { b.access.Release(1) }, nil
+}
+
+// add waits for memory, and for room in the batch.
+func (b *writeBuffer) add(ctx context.Context, change client.Change) error {
+	if err := change.Validate(); err != nil {
+		return err
+	}
+	memory, blockCount := b.volume.bufferedBlocks, min(change.GetBlockCount(), maxBatchBlocks)
+	if !memory.TryAcquire(blockCount) {
+		b.volume.startAllCommits()
+		if err := memory.Acquire(ctx, blockCount); err != nil {
+			return err
+		}
+	}
+	change = change.Clone()
+	for {
+		isAdded, err := b.tryAdd(change, blockCount)
+		if isAdded {
+			return nil
+		}
+		if err == nil {
+			err = b.startCommit(ctx)
+		}
+		if err != nil {
+			memory.Release(blockCount)
+			return err
+		}
+	}
+}
+
+func (b *writeBuffer) tryAdd(change client.Change, blockCount int64) (isAdded bool, err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.err != nil || len(b.pending.batch) == client.MaxBatchLength || b.pending.blockCount+blockCount > maxBatchBlocks {
+		return false, b.err
+	}
+	if len(b.pending.batch) == 0 {
+		b.timer.Reset(maxBatchAge)
+	}
+	b.pending = pendingChanges{append(b.pending.batch, change), b.pending.blockCount + blockCount, time.Now()}
+	return true, nil
+}
+
+// takePending empties the batch. The caller releases its memory.
+func (b *writeBuffer) takePending() (pending pendingChanges) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	pending, b.pending = b.pending, pendingChanges{}
+	return pending
+}
+
+// startCommit waits for the previous commit, and commits the pending changes in the background.
+func (b *writeBuffer) startCommit(ctx context.Context) error {
+	if err := b.access.Acquire(ctx, exclusive); err != nil {
+		return err
+	}
+	pending := b.takePending()
+	if len(pending.batch) == 0 {
+		b.access.Release(exclusive)
+		return nil
+	}
+	go func() {
+		defer b.access.Release(exclusive)
+		defer b.volume.bufferedBlocks.Release(pending.blockCount)
+		b.finishCommit(b.volume.CommitIntoHoles(b.volume.lifetime, b.id, pending.batch))
+	}()
+	return nil
+}
+
+func (b *writeBuffer) finishCommit(err error) {
+	v := b.volume
+	v.mutex.Lock()
+	v.lastCommits[b.id[0]] = v.commitCount.Add(1)
+	v.mutex.Unlock()
+	if err == nil {
+		return
+	}
+	b.mutex.Lock()
+	b.err = err
+	b.mutex.Unlock()
+	v.bufferedBlocks.Release(b.takePending().blockCount)
+}
+
+func (b *writeBuffer) sync(ctx context.Context) error {
+	if err := b.startCommit(ctx); err != nil {
+		return err
+	}
+	if err := b.access.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	b.access.Release(1)
+	return b.getError()
+}
+
+func (b *writeBuffer) getError() error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.err
+}

@@ -1,0 +1,250 @@
+package dav
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+
+	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+func (e *exchange) serveMkcol() error {
+	if byteCount, _ := e.request.Body.Read(make([]byte, 1)); byteCount > 0 {
+		return newStatusError(http.StatusUnsupportedMediaType, "MKCOL has a body, expected none")
+	}
+	end, err := e.beginMutation(scope{root: e.path})
+	if err != nil {
+		return err
+	}
+	defer end()
+	if err := e.checkParentLocks(e.path); err != nil {
+		return err
+	}
+	if err := e.volume.Mkdir(e.ctx, e.path, 0o755); errors.Is(err, fs.ErrExist) {
+		return newStatusError(http.StatusMethodNotAllowed, "%v", err)
+	} else if err != nil {
+		return translateCreationError(err)
+	}
+	e.response.WriteHeader(http.StatusCreated)
+	return nil
+}
+
+func (e *exchange) serveDelete() error {
+	if depth := e.request.Header.Get("Depth"); depth != "" && !strings.EqualFold(depth, "infinity") {
+		if info, err := e.volume.Lstat(e.ctx, e.path); err != nil {
+			return err
+		} else if info.IsDir() {
+			return newStatusError(http.StatusBadRequest, "Depth is %q, expected infinity for a directory", depth)
+		}
+	}
+	end, err := e.beginMutation(scope{e.path, true})
+	if err != nil {
+		return err
+	}
+	defer end()
+	if err := e.checkParentLocks(e.path); err != nil {
+		return err
+	}
+	if _, err := e.volume.Lstat(e.ctx, e.path); err != nil {
+		return err
+	}
+	if err := e.volume.RemoveAll(e.ctx, e.path); err != nil {
+		return err
+	}
+	e.locks.removeWithin(e.path)
+	e.response.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// parseDepth returns whether the Depth header is infinity, which is its default, rather than 0.
+func (e *exchange) parseDepth() (isRecursive bool, err error) {
+	depth := strings.ToLower(e.request.Header.Get("Depth"))
+	if depth != "" && depth != "0" && depth != "infinity" {
+		return false, newStatusError(http.StatusBadRequest, "Depth is %q, expected 0 or infinity", depth)
+	}
+	return depth != "0", nil
+}
+
+// parseDestination sets e.destination, and returns whether the request may overwrite it.
+func (e *exchange) parseDestination() (mayOverwrite bool, err error) {
+	text, overwrite := e.request.Header.Get("Destination"), strings.ToUpper(e.request.Header.Get("Overwrite"))
+	destination, err := url.Parse(text)
+	switch {
+	case err != nil || !strings.HasPrefix(destination.Path, "/") || strings.ContainsAny(text, "?#"):
+		return false, newStatusError(http.StatusBadRequest, "Destination is %q, expected a URL with a path and neither query nor fragment", text)
+	case destination.Host != "" && !strings.EqualFold(destination.Host, e.request.Host):
+		return false, newStatusError(http.StatusBadGateway, "the host of Destination is %q, expected %q", destination.Host, e.request.Host)
+	case overwrite != "" && overwrite != "T" && overwrite != "F":
+		return false, newStatusError(http.StatusBadRequest, "Overwrite is %q, expected T or F", overwrite)
+	}
+	e.destination = cleanPath(destination.Path)
+	return overwrite != "F", nil
+}
+
+func (e *exchange) serveCopyOrMove() error {
+	mayOverwrite, err := e.parseDestination()
+	if err != nil {
+		return err
+	}
+	isRecursive, err := e.parseDepth()
+	if err != nil {
+		return err
+	}
+	isMove, changed := e.request.Method == "MOVE", []scope{{e.destination, true}}
+	if isMove {
+		changed = append(changed, scope{e.path, true})
+	}
+	end, err := e.beginMutation(changed...)
+	if err != nil {
+		return err
+	}
+	defer end()
+	for _, s := range changed {
+		if err := e.checkParentLocks(s.root); err != nil {
+			return err
+		}
+	}
+	source, err := e.volume.Stat(e.ctx, e.path)
+	if err != nil {
+		return err
+	}
+	isCreated, err := e.prepareDestination(source, mayOverwrite)
+	switch {
+	case err != nil:
+		return err
+	case !isMove:
+		if err := e.transfers.Acquire(e.ctx, 1); err != nil {
+			return err
+		}
+		defer e.transfers.Release(1)
+		err = e.copyTree(e.path, e.destination, source, isRecursive, mayOverwrite)
+	case mayOverwrite:
+		err = e.volume.Rename(e.ctx, e.path, e.destination)
+	default:
+		err = e.volume.RenameNoReplace(e.ctx, e.path, e.destination)
+	}
+	if err != nil {
+		return translateCreationError(err)
+	}
+	if isMove {
+		e.locks.removeWithin(e.path)
+	}
+	e.writeMutationStatus(isCreated)
+	return nil
+}
+
+// prepareDestination refuses a destination that overlaps source, and removes one that cannot be
+// replaced atomically.
+func (e *exchange) prepareDestination(source fs.FileInfo, mayOverwrite bool) (isVacant bool, err error) {
+	if err := e.checkOutside(e.destination, source); err != nil {
+		return false, err
+	}
+	existing, err := e.volume.Stat(e.ctx, e.destination)
+	if isMissing(err) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	if err := e.checkOutside(e.path, existing); err != nil {
+		return false, err
+	}
+	if !mayOverwrite {
+		return false, newStatusError(http.StatusPreconditionFailed, "%q exists and Overwrite is F", e.destination)
+	}
+	if source.IsDir() || existing.IsDir() {
+		if err = e.volume.RemoveAll(e.ctx, e.destination); err == nil {
+			e.locks.removeBelow(e.destination)
+		}
+	}
+	return false, err
+}
+
+// checkOutside fails if name is the file that excluded describes, or lies below it. It compares IDs,
+// because symbolic links give a directory several paths.
+func (e *exchange) checkOutside(name string, excluded fs.FileInfo) error {
+	// The first walk starts at what name resolves to, and the others at the directories on its path.
+	visited := map[format.FileID]bool{}
+	for start := name; ; start = path.Dir(start) {
+		for ancestor := start; ; ancestor += "/.." {
+			info, err := e.volume.Stat(e.ctx, ancestor)
+			if isMissing(err) || err == nil && visited[getAttributes(info).ID] {
+				break
+			} else if err != nil {
+				return err
+			}
+			if blindfs.SameFile(info, excluded) {
+				return newStatusError(http.StatusForbidden, "source and destination overlap at %q", name)
+			}
+			visited[getAttributes(info).ID] = true
+		}
+		if start == "/" {
+			return nil
+		}
+	}
+}
+
+// copyTree copies files, directories and symbolic links, with their dead properties.
+func (e *exchange) copyTree(source, destination string, info fs.FileInfo, isRecursive, mayOverwrite bool) error {
+	if info.Mode().Type() == fs.ModeSymlink {
+		target, err := e.volume.Readlink(e.ctx, source)
+		if err != nil {
+			return err
+		}
+		return e.volume.Symlink(e.ctx, target, destination)
+	}
+	attributes, err := e.volume.ExtendedAttributes(e.ctx, source)
+	if err != nil {
+		return err
+	}
+	options := blindfs.PutOptions{Mode: info.Mode().Perm(), ExtendedAttributes: selectUserAttributes(attributes), NoReplace: !mayOverwrite}
+	if !info.IsDir() {
+		return e.copyFile(source, destination, options)
+	}
+	if err := e.volume.Mkdir(e.ctx, destination, options.Mode); err != nil {
+		return err
+	}
+	for name, value := range options.ExtendedAttributes {
+		if err := e.volume.SetExtendedAttribute(e.ctx, destination, name, value); err != nil {
+			return err
+		}
+	}
+	if !isRecursive {
+		return nil
+	}
+	children, err := e.readDirectory(source)
+	for _, child := range children {
+		if err == nil && child.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) == 0 {
+			err = e.copyTree(path.Join(source, child.Name()), path.Join(destination, child.Name()), child, true, mayOverwrite)
+		}
+	}
+	return err
+}
+
+func (e *exchange) copyFile(source, destination string, options blindfs.PutOptions) error {
+	file, err := e.volume.Open(e.ctx, source)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	snapshot, err := file.Pin()
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	_, err = e.volume.Put(e.ctx, destination, io.NewSectionReader(&download{snapshot: snapshot}, 0, snapshot.Size()), options)
+	return err
+}
+
+func (e *exchange) readDirectory(name string) ([]fs.FileInfo, error) {
+	entries, err := e.volume.ReadDir(e.ctx, name)
+	infos := make([]fs.FileInfo, len(entries))
+	for index := 0; err == nil && index < len(entries); index++ {
+		infos[index], err = entries[index].Info()
+	}
+	return infos, err
+}

@@ -1,0 +1,209 @@
+package mount
+
+import (
+	"context"
+	"encoding/binary"
+	"io/fs"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+const (
+	// preferredIOSize is st_blksize. Programs size their buffers by it, and each write is a commit
+	// (journal/mount.md).
+	preferredIOSize = 1 << 20
+	// statBlockSize is the unit of st_blocks.
+	statBlockSize = 512
+)
+
+// modeBits pairs the parts of an fs.FileMode with those of st_mode, except for the nine permission
+// bits. A part is present if the bits under its mask equal it.
+var modeBits = [...]struct {
+	mode, modeMask fs.FileMode
+	unix, unixMask uint32
+}{
+	{0, fs.ModeType, syscall.S_IFREG, syscall.S_IFMT},
+	{fs.ModeDir, fs.ModeType, syscall.S_IFDIR, syscall.S_IFMT},
+	{fs.ModeSymlink, fs.ModeType, syscall.S_IFLNK, syscall.S_IFMT},
+	{fs.ModeNamedPipe, fs.ModeType, syscall.S_IFIFO, syscall.S_IFMT},
+	{fs.ModeSocket, fs.ModeType, syscall.S_IFSOCK, syscall.S_IFMT},
+	{fs.ModeDevice, fs.ModeType, syscall.S_IFBLK, syscall.S_IFMT},
+	{fs.ModeDevice | fs.ModeCharDevice, fs.ModeType, syscall.S_IFCHR, syscall.S_IFMT},
+	{fs.ModeSetuid, fs.ModeSetuid, syscall.S_ISUID, syscall.S_ISUID},
+	{fs.ModeSetgid, fs.ModeSetgid, syscall.S_ISGID, syscall.S_ISGID},
+	{fs.ModeSticky, fs.ModeSticky, syscall.S_ISVTX, syscall.S_ISVTX},
+}
+
+func encodeMode(mode fs.FileMode) uint32 {
+	unixMode := uint32(mode.Perm())
+	for _, bits := range modeBits {
+		if mode&bits.modeMask == bits.mode {
+			unixMode |= bits.unix
+		}
+	}
+	return unixMode
+}
+
+func decodeMode(unixMode uint32) fs.FileMode {
+	mode := fs.FileMode(unixMode).Perm()
+	for _, bits := range modeBits {
+		if unixMode&bits.unixMask == bits.unix {
+			mode |= bits.mode
+		}
+	}
+	return mode
+}
+
+// getInodeNumber returns st_ino, which is the same on every mount.
+func getInodeNumber(id format.FileID) uint64 {
+	return binary.BigEndian.Uint64(id[:8]) ^ binary.BigEndian.Uint64(id[8:])
+}
+
+func encodeAttributes(info client.Info) fuse.Attr {
+	attributes := fuse.Attr{
+		Ino:     getInodeNumber(info.ID),
+		Size:    uint64(info.Size),
+		Blocks:  min(uint64(info.Size+format.BlockSize-1)/format.BlockSize, info.StoredBlockCount) * (format.BlockSize / statBlockSize),
+		Mode:    encodeMode(info.Mode),
+		Nlink:   info.LinkCount,
+		Owner:   fuse.Owner{Uid: info.UID, Gid: info.GID},
+		Rdev:    uint32(info.Device),
+		Blksize: preferredIOSize,
+	}
+	attributes.SetTimes(&info.AccessTime, &info.ModifyTime, &info.ChangeTime)
+	return attributes
+}
+
+func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
+		origin := newOrigin(in.Pid)
+		info, err := f.statNode(ctx, in.Pid, n)
+		if err == nil {
+			n.recordAttributes(info, &out.Attr)
+			n.kernelSize.recordReport(origin, out.Size)
+			out.SetTimeout(f.options.CacheTimeout)
+		}
+		if err == nil && in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+			// This is SEEK_END. It uses the kernel's size, which this reply does not set if an older one
+			// overtakes it. A damaged last block must not fail the call.
+			_ = f.raiseKernelSize(ctx, n, in.Fh(), in.Pid, info.Size)
+		}
+		return err
+	})
+}
+
+func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, n *node) (err error) {
+		origin, isAnnounced := newOrigin(in.Pid), n.announcement.take(in.Pid)
+		defer func() {
+			if err == nil {
+				n.kernelSize.recordReport(origin, out.Size)
+			}
+		}()
+		if in.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
+			if err := f.clearSetID(ctx, n); err != nil {
+				return err
+			}
+		}
+		change := decodeChange(in)
+		if size, ok := in.GetSize(); ok {
+			if err := f.truncate(ctx, n, in, isAnnounced); err != nil {
+				return err
+			}
+			if change == (client.AttributeChange{}) {
+				// These attributes expire on arrival, so the kernel uses only the size.
+				out.Attr = n.lastSeen.Load().encoded
+				out.Size = size
+				return nil
+			}
+		}
+		var info client.Info
+		if change != (client.AttributeChange{}) {
+			info, err = f.volume.SetAttributes(ctx, n.id, change)
+		} else {
+			info, err = f.volume.Stat(ctx, n.id)
+		}
+		if err == nil {
+			n.recordAttributes(info, &out.Attr)
+		}
+		return err
+	})
+}
+
+// truncate buffers only ftruncate(2), because no fsync or close follows a truncate(2).
+func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, isAnnounced bool) error {
+	if isRollback, err := f.isWriteRollback(ctx, n, in, isAnnounced); isRollback {
+		return err
+	}
+	if handle, ok := in.GetFh(); ok {
+		return f.handles.get(handle).file.Apply(ctx, client.NewTruncate(int64(in.Size)))
+	}
+	return f.volume.Truncate(ctx, n.id, int64(in.Size))
+}
+
+func decodeChange(in *fuse.SetAttrIn) (change client.AttributeChange) {
+	if mode, ok := in.GetMode(); ok {
+		change.Mode = new(decodeMode(mode))
+	}
+	if uid, ok := in.GetUID(); ok {
+		change.UID = &uid
+	}
+	if gid, ok := in.GetGID(); ok {
+		change.GID = &gid
+	}
+	if accessTime, ok := in.GetATime(); ok {
+		change.AccessTime = &accessTime
+	}
+	// The commit of a truncate sets the time itself.
+	const truncateNow = fuse.FATTR_SIZE | fuse.FATTR_MTIME_NOW
+	if modifyTime, ok := in.GetMTime(); ok && in.Valid&truncateNow != truncateNow {
+		change.ModifyTime = &modifyTime
+	}
+	return change
+}
+
+// clearSetID removes the setuid and setgid bits, as a write, truncate or chown must. Doing so here
+// saves the kernel a GETATTR and a GETXATTR before each of them.
+func (f *fileSystem) clearSetID(ctx context.Context, n *node) error {
+	if mode := n.lastSeen.Load().mode; mode == removeSetID(mode) {
+		return nil
+	}
+	info, err := f.volume.Stat(ctx, n.id)
+	if err == nil {
+		info, err = f.volume.SetAttributes(ctx, n.id, client.AttributeChange{Mode: new(removeSetID(info.Mode))})
+	}
+	if err == nil {
+		n.recordAttributes(info, new(fuse.Attr))
+	}
+	return err
+}
+
+// removeSetID keeps the setgid bit of a file that its group cannot execute, as Linux does.
+func removeSetID(mode fs.FileMode) fs.FileMode {
+	if mode&syscall.S_IXGRP != 0 {
+		mode &^= fs.ModeSetgid
+	}
+	return mode &^ fs.ModeSetuid
+}
+
+// Access is sent only without default_permissions, when the caller is root. Root may do everything
+// except execute a file that has no execute bit.
+func (f *fileSystem) Access(interrupt <-chan struct{}, in *fuse.AccessIn) fuse.Status {
+	if in.Mask&fuse.X_OK == 0 {
+		return fuse.OK
+	}
+	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
+		if n.lastSeen.Load().mode.IsDir() {
+			return nil
+		}
+		info, err := f.volume.Stat(ctx, n.id)
+		if err == nil && info.Mode&0o111 == 0 {
+			return errnoError(syscall.EACCES)
+		}
+		return err
+	})
+}

@@ -1,0 +1,53 @@
+// Package mount serves a volume through FUSE on Linux. docs/mount.md and docs/posix.md describe it
+// for users.
+//
+// # Coherence
+//
+// The kernel caches no entry, attribute or data: timeouts are zero and files are opened for direct
+// I/O. Each request is one linearizable call of package client, so all mounts agree. The exception is
+// mmap, which needs the page cache. Options.WriteBack and Options.CacheTimeout each relax this. A LOOKUP
+// may be answered from an earlier reply of the same system call: see entryCache and pathWalk.
+//
+// The kernel's idea of a file's size may be stale, so a write with O_APPEND ignores its offset and
+// becomes an atomic append. stale_size_linux.go corrects the other requests that depend on that size.
+//
+// # Interrupts
+//
+// A signal never fails a request. The Go runtime signals its own threads, and a program that retried
+// an interrupted append could apply it twice. A request is abandoned only if its caller is being
+// killed, and so cannot observe the result. The exception is the wait for a lock, which changes nothing.
+package mount
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+)
+
+// Options configures Mount.
+type Options struct {
+	// VolumeName is the source that the mount table shows.
+	VolumeName string
+	// Meta reports the capacity of the cluster for statfs.
+	Meta *metaclient.Client
+	// AllowOther lets other users access the mount, subject to file modes.
+	AllowOther bool
+	// WriteBack buffers writes until fsync, close or unlock, which saves a round trip per write. It is
+	// off because a crash loses the buffered writes and other mounts do not see them. It is meant for
+	// distant clients and bulk copies (journal/mount-speed.md).
+	WriteBack bool
+	// CacheTimeout lets the kernel reuse names and attributes, and sequential reads their check for
+	// changes. That saves a round trip per path component and per read. It is 0 because they then show
+	// other mounts' changes that much later. It is meant for trees that one mount works in
+	// (journal/mount-speed.md, journal/mount-data-path.md).
+	CacheTimeout time.Duration
+	// PrefetchPaths reads the caller's path from its memory and resolves all components in one round trip.
+	// It is off because the mount cannot prove that two requests belong to one system call. It is meant for
+	// deep trees that several mounts change (journal/path-lookups.md).
+	PrefetchPaths bool
+	// Debug logs every request, with file names and some data, to standard error.
+	Debug bool
+	// Logger receives the cause of each EIO.
+	Logger *slog.Logger
+}

@@ -1,0 +1,202 @@
+package mount_test
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/admin/devcluster"
+	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+)
+
+// hangTimeout only keeps a broken test from hanging. No assertion depends on it.
+const hangTimeout = 2 * time.Minute
+
+func TestMain(m *testing.M) { os.Exit(devclustertest.Run(m)) }
+
+func startCluster(t *testing.T) *devcluster.Cluster {
+	return startClusterWithOptions(t, devcluster.Options{})
+}
+
+// startClusterWithOptions skips the test if FUSE is missing, or fails it in CI.
+func startClusterWithOptions(t *testing.T, options devcluster.Options) *devcluster.Cluster {
+	err := unix.Access("/dev/fuse", unix.R_OK|unix.W_OK)
+	if err == nil && os.Geteuid() != 0 {
+		_, err = exec.LookPath("fusermount3")
+	}
+	if err != nil {
+		report := t.Skipf
+		if os.Getenv("CI") == "true" {
+			report = t.Fatalf
+		}
+		report("FUSE is not available: mount tests need /dev/fuse, and root or fusermount3: %v", err)
+	}
+	return devclustertest.Start(t, options)
+}
+
+// mountProcess is a running `blindfs mount`. A process that faults on a page of its own mount can
+// deadlock, so mounts do not run inside the test.
+type mountProcess struct {
+	path    string
+	command *exec.Cmd
+	// exited is closed once exitError is set.
+	exited    chan struct{}
+	exitError error
+}
+
+func startMount(t *testing.T, cluster *devcluster.Cluster, flags ...string) *mountProcess {
+	return startMountWithCloneFlags(t, cluster, 0, flags...)
+}
+
+func startMountWithCloneFlags(t *testing.T, cluster *devcluster.Cluster, cloneFlags uintptr, flags ...string) *mountProcess {
+	path, err := os.MkdirTemp("", "blindfs-mount-") //nolint:usetesting // Other users cannot traverse t.TempDir.
+	require.NoError(t, err)
+	m := &mountProcess{path: path, exited: make(chan struct{})}
+	var output bytes.Buffer
+	m.command = exec.Command(devclustertest.GetExecutable(t), append([]string{"mount", "--config", cluster.ConfigPath(), path}, flags...)...)
+	m.command.Stderr = &output
+	m.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM, Cloneflags: cloneFlags}
+	require.NoError(t, m.command.Start())
+	go func() {
+		defer close(m.exited)
+		m.exitError = m.command.Wait()
+	}()
+	t.Cleanup(func() {
+		err := m.stop()
+		if err != nil || t.Failed() {
+			t.Logf("output of the mount:\n%s", &output)
+		}
+		require.NoError(t, err)
+		require.NoError(t, os.Remove(path))
+	})
+	waitUntil(t, "the volume is mounted", func() bool {
+		select {
+		case <-m.exited:
+			t.Fatalf("mount exited: %v", m.exitError)
+		default:
+		}
+		return m.isMounted(t)
+	})
+	return m
+}
+
+func (m *mountProcess) isMounted(t *testing.T) bool {
+	return strings.Contains(readFile(t, "/proc/self/mounts"), " "+m.path+" fuse.blindfs ")
+}
+
+func (m *mountProcess) stop() error {
+	_ = m.command.Process.Signal(syscall.SIGTERM)
+	<-m.exited
+	return m.exitError
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(hangTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "timeout while waiting until %s", description)
+	}
+}
+
+// fixture is one directory as two mounts see it.
+type fixture struct {
+	*testing.T
+	cluster *devcluster.Cluster
+	// directory is the path within the volume, and rootA and rootB are the mountpoints.
+	directory, rootA, rootB string
+}
+
+// newFixture starts a cluster and mounts it twice, with flags for mount B.
+func newFixture(t *testing.T, flags ...string) *fixture {
+	return newFixtureWithOptions(t, devcluster.Options{}, flags...)
+}
+
+func newFixtureWithOptions(t *testing.T, options devcluster.Options, flags ...string) *fixture {
+	cluster := startClusterWithOptions(t, options)
+	return &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: startMount(t, cluster, flags...).path}
+}
+
+// runCase runs a subtest in a new directory.
+func (f *fixture) runCase(name string, test func(*fixture)) {
+	f.Run(name, func(t *testing.T) {
+		child := &fixture{T: t, cluster: f.cluster, directory: name, rootA: f.rootA, rootB: f.rootB}
+		require.NoError(t, os.Mkdir(child.onA(""), 0o755))
+		test(child)
+	})
+}
+
+func (f *fixture) onA(name string) string { return filepath.Join(f.rootA, f.directory, name) }
+func (f *fixture) onB(name string) string { return filepath.Join(f.rootB, f.directory, name) }
+
+func (f *fixture) openFile(path string, flag int) *os.File {
+	f.Helper()
+	file, err := os.OpenFile(path, flag, 0o644)
+	require.NoError(f, err)
+	f.Cleanup(func() { file.Close() })
+	return file
+}
+
+func (f *fixture) writeFile(path, contents string) {
+	f.Helper()
+	require.NoError(f, os.WriteFile(path, []byte(contents), 0o644))
+}
+
+func (f *fixture) writeString(file *os.File, data string) {
+	f.Helper()
+	_, err := file.WriteString(data)
+	require.NoError(f, err)
+}
+
+func (f *fixture) writeAt(file *os.File, data string, offset int64) {
+	f.Helper()
+	_, err := file.WriteAt([]byte(data), offset)
+	require.NoError(f, err)
+}
+
+func (f *fixture) statPath(path string) (stat unix.Stat_t) {
+	f.Helper()
+	require.NoError(f, unix.Lstat(path, &stat))
+	return stat
+}
+
+func (f *fixture) listNames(path string) (names []string) {
+	f.Helper()
+	entries, err := os.ReadDir(path)
+	require.NoError(f, err)
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names
+}
+
+// requireContents checks a file through both mounts and through a new client.
+func (f *fixture) requireContents(name, expected string) {
+	f.Helper()
+	client, err := blindfs.Connect(f.Context(), f.cluster.ConfigPath())
+	require.NoError(f, err)
+	defer client.Close()
+	volume, err := client.Volume(f.Context(), "")
+	require.NoError(f, err)
+	fresh, err := volume.ReadFile(f.Context(), filepath.Join(f.directory, name))
+	require.NoError(f, err)
+	for reader, actual := range map[string]string{"mount A": readFile(f.T, f.onA(name)), "mount B": readFile(f.T, f.onB(name)), "new client": string(fresh)} {
+		require.True(f, actual == expected, "%s read %d bytes %.40q, expected %d bytes %.40q", reader, len(actual), actual, len(expected), expected)
+	}
+}
+
+func readFile(t *testing.T, path string) string {
+	t.Helper()
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return string(contents)
+}
+
+func repeatByte(value byte, count int) string { return string(bytes.Repeat([]byte{value}, count)) }

@@ -1,0 +1,255 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+const (
+	// releaseDelay is how long a refused lock waits for a RELEASE that may be on its way. The kernel
+	// does not make close(2) wait for that request.
+	releaseDelay = 10 * time.Millisecond
+	// closeTimeout bounds how long a close waits for its locks to be released, which then continues
+	// in the background. No signal ends the closes of an exiting process.
+	closeTimeout = 10 * time.Second
+)
+
+// sharedMemorySuffix ends the name of the file that SQLite maps in WAL mode. Its users also store into
+// the mapping under shared locks, so two mounts would lose commits. Each of them keeps a lock on the
+// file, and any lock on it therefore excludes other mounts.
+const sharedMemorySuffix = "-shm"
+
+// lockTypes is indexed by client.LockMode.
+var lockTypes = []uint32{syscall.F_UNLCK, syscall.F_RDLCK, syscall.F_WRLCK}
+
+// lockUse records that an owner has requested a lock through a file handle.
+//
+// The kernel sends no unlock on close. A process's locks end with its FLUSH of any handle of the file.
+// An owner that outlasts the RELEASE of its handle is that open file description itself.
+type lockUse struct {
+	owner, handle uint64
+	isFlock       bool
+}
+
+// lockUses holds the uses of one node. The zero value is empty.
+type lockUses struct {
+	mutex sync.Mutex
+	// isFlushed tells for each use whether some descriptor of its handle has been closed.
+	isFlushed map[lockUse]bool
+}
+
+func (u *lockUses) add(use lockUse) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.isFlushed == nil {
+		u.isFlushed = map[lockUse]bool{}
+	}
+	u.isFlushed[use] = false
+}
+
+// remove forgets and returns the uses that end with the FLUSH or RELEASE of handle.
+func (u *lockUses) remove(handle uint64, isEnded func(lockUse) bool) (ended []lockUse) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for use := range u.isFlushed {
+		if isEnded(use) {
+			delete(u.isFlushed, use)
+			ended = append(ended, use)
+		} else if use.handle == handle {
+			u.isFlushed[use] = true
+		}
+	}
+	return ended
+}
+
+// mayBeReleased reports whether the handle of owner may have been closed for the last time.
+func (u *lockUses) mayBeReleased(owner uint64) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for use, isFlushed := range u.isFlushed {
+		if use.owner == owner && !isFlushed {
+			return false
+		}
+	}
+	return owner != 0
+}
+
+func decodeLock(file *node, in *fuse.LkIn) client.Lock {
+	return client.Lock{
+		Mode:      client.LockMode(slices.Index(lockTypes, in.Lk.Typ)),
+		IsFlock:   in.LkFlags&fuse.LK_FLOCK != 0,
+		First:     int64(in.Lk.Start),
+		Last:      int64(in.Lk.End),
+		Owner:     in.Owner,
+		ProcessID: in.Lk.Pid,
+
+		ExcludesOtherClients: file.isSharedMemory.Load(),
+	}
+}
+
+func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
+		conflict, err := f.volume.TestLock(ctx, file.id, decodeLock(file, in))
+		out.Lk = fuse.FileLock{Typ: syscall.F_UNLCK}
+		if conflict != nil {
+			out.Lk = fuse.FileLock{Start: uint64(conflict.First), End: uint64(conflict.Last), Typ: lockTypes[conflict.Mode], Pid: conflict.ProcessID}
+		}
+		return err
+	})
+}
+
+func (f *fileSystem) SetLk(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
+		conflict, err := f.tryLock(ctx, file, in)
+		if conflict != nil && file.lockUses.mayBeReleased(conflict.Owner) {
+			time.Sleep(releaseDelay)
+			conflict, err = f.tryLock(ctx, file, in)
+		}
+		if conflict != nil {
+			return errnoError(syscall.EAGAIN)
+		}
+		return err
+	})
+}
+
+func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
+		for {
+			conflict, err := f.tryLock(ctx, file, in)
+			if conflict == nil {
+				return err
+			}
+			if err := f.waitForLock(ctx, interrupt, conflict); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// waitForLock is the only wait that any signal ends. It is safe to restart, since it changes nothing.
+func (f *fileSystem) waitForLock(ctx context.Context, interrupt <-chan struct{}, conflict *client.LockConflict) error {
+	if !f.lockWaitSlots.TryAcquire(1) {
+		return errnoError(syscall.ENOLCK)
+	}
+	defer f.lockWaitSlots.Release(1)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-interrupt:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	if conflict.Wait(ctx) != nil {
+		return errnoError(syscall.EINTR)
+	}
+	return nil
+}
+
+func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*client.LockConflict, error) {
+	change := decodeLock(file, in)
+	if change.IsFlock && change.Mode != client.Unlocked {
+		change.ProcessID = f.findFlockHolder(in)
+	}
+	use := lockUse{owner: in.Owner, handle: in.Fh, isFlock: change.IsFlock}
+	if change.Mode != client.ExclusiveLock {
+		// This can release bytes, so buffered writes come first, to any file that the lock may guard.
+		// Their handles report a failed commit.
+		f.synchronizeFile(file, in.Pid)
+		if err := f.volume.SyncAll(ctx); ctx.Err() != nil {
+			return nil, cmp.Or(err, ctx.Err())
+		}
+	}
+	if change.Mode != client.Unlocked {
+		// The lock can be granted although the request fails. Another thread can also close the file
+		// before the lock is granted, which forgets the use.
+		file.lockUses.add(use)
+		defer file.lockUses.add(use)
+	}
+	conflict, err := f.volume.SetLock(ctx, file.id, change)
+	switch {
+	case errcode.GetCode(err) == errcode.TooLarge:
+		err = errnoError(syscall.ENOLCK)
+	case errcode.GetCode(err) == errcode.LockLost:
+		err = fmt.Errorf("%w: %w", errnoError(syscall.EIO), err) // SQLite would retry after ENOLCK.
+	case conflict != nil && change.IsFlock:
+		// flock(2) releases a lock to convert it, so two upgrades cannot wait for each other.
+		f.releaseLocks(file, use)
+	case conflict == nil && change.Mode != client.Unlocked:
+		f.synchronizeFile(file, in.Pid)
+	}
+	return conflict, err
+}
+
+// synchronizeFile makes the kernel write back and drop the file's cached pages, so that mappings are
+// coherent across mounts that lock. It fails only if the kernel has no such pages.
+func (f *fileSystem) synchronizeFile(file *node, threadID uint32) {
+	file.kernelSize.recordChange(threadID, 0)
+	f.kernel.InodeNotify(file.nodeID, 0, 0)
+}
+
+// releaseLocks ends all locks of the owners in uses.
+func (f *fileSystem) releaseLocks(file *node, uses ...lockUse) {
+	for _, use := range uses {
+		_ = f.volume.SyncAll(f.lifetime) // The handles that wrote report a failed commit.
+		ctx, cancel := context.WithTimeout(f.lifetime, closeTimeout)
+		_, err := f.volume.SetLock(ctx, file.id, client.Lock{IsFlock: use.isFlock, Last: client.MaxLockOffset, Owner: use.owner})
+		cancel()
+		if err != nil && f.lifetime.Err() == nil {
+			f.logger.Warn("release of locks is delayed", "file", file.id, "error", err)
+		}
+	}
+}
+
+// releaseProcessLocks ends the fcntl(2) locks of the process that closes a descriptor.
+func (f *fileSystem) releaseProcessLocks(in *fuse.FlushIn) {
+	file := f.nodes.get(in.NodeId)
+	f.releaseLocks(file, file.lockUses.remove(in.Fh, func(use lockUse) bool { return use.owner == in.LockOwner && !use.isFlock })...)
+}
+
+// releaseHandleLocks ends the flock(2) and OFD locks of an open file description.
+func (f *fileSystem) releaseHandleLocks(in *fuse.ReleaseIn) {
+	file := f.nodes.get(in.NodeId)
+	f.releaseLocks(file, file.lockUses.remove(in.Fh, func(use lockUse) bool { return use.handle == in.Fh })...)
+}
+
+// newLockScope returns the locks on which a request depends: those on its file, and those of the
+// calling process and its ancestors, as in `flock FILE COMMAND`. Only lost locks are ever tested.
+func newLockScope(target *node, threadID uint32) client.LockScope {
+	return func(file format.FileID, held client.Lock) bool {
+		return file == target.id || isDescendant(threadID, held.ProcessID)
+	}
+}
+
+// findFlockHolder returns the process that opened the descriptor of a flock(2), if the caller has
+// inherited it from there, as when a shell runs `flock 9`. Otherwise it returns the caller's process.
+func (f *fileSystem) findFlockHolder(in *fuse.LkIn) uint32 {
+	if openerID := f.handles.get(in.Fh).openerID; openerID != in.Pid {
+		if processID := uint32(readStatusField(openerID, "Tgid", 10)); isDescendant(in.Pid, processID) {
+			return processID
+		}
+	}
+	return in.Lk.Pid
+}
+
+// isDescendant reports whether a thread belongs to the process ancestorID or to a descendant of it.
+func isDescendant(threadID, ancestorID uint32) bool {
+	for id := readStatusField(threadID, "Tgid", 10); id != 0; id = readStatusField(uint32(id), "PPid", 10) {
+		if id == uint64(ancestorID) {
+			return true
+		}
+	}
+	return false
+}

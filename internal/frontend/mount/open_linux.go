@@ -1,0 +1,107 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+func (f *fileSystem) openFile(id format.FileID, hold *client.Handle, flags, threadID uint32) fuse.OpenOut {
+	file := f.volume.OpenFile(id, flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY)
+	return fuse.OpenOut{Fh: f.handles.add(&openHandle{openerID: threadID, endOpen: func() {}, hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
+}
+
+func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) (err error) {
+		// go-fuse names the field open_flags Mode.
+		if in.Mode&fuse.OPEN_KILL_SUIDGID != 0 {
+			err = f.clearSetID(ctx, file)
+		}
+		if err != nil {
+			return err
+		}
+		*out = f.openFile(file.id, f.volume.Open(file.id), in.Flags, in.Pid)
+		if in.Flags&syscall.O_TRUNC != 0 {
+			if err = f.handles.get(out.Fh).file.Apply(ctx, client.NewTruncate(0)); err != nil {
+				f.Release(nil, &fuse.ReleaseIn{InHeader: in.InHeader, Fh: out.Fh})
+				return err
+			}
+			f.handles.get(out.Fh).endOpen = file.kernelSize.beginTruncatingOpen(in.Pid)
+			file.announcement.skipNext()
+		}
+		return err
+	})
+}
+
+func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	return f.handleEntry(interrupt, &in.InHeader, name, &out.EntryOut, func(ctx context.Context, parent *node) (client.Info, error) {
+		for {
+			info, err := f.volume.Create(ctx, parent.id, name, describeInode(parent, in.Caller, in.Mode))
+			if errors.Is(err, errcode.Exists) && in.Flags&syscall.O_EXCL == 0 {
+				if info, err = f.openExisting(ctx, parent, name, in); errors.Is(err, errcode.NotFound) {
+					continue
+				}
+			}
+			if err == nil {
+				out.OpenOut = f.openFile(info.ID, f.volume.Open(info.ID), in.Flags, in.Pid)
+			}
+			return info, err
+		}
+	})
+}
+
+// openExisting serves O_CREAT for a name that another client created after the kernel's lookup.
+//
+// The kernel checks no permission on the reply to CREATE. Unless access is certain, the result is
+// ESTALE, which makes it look the name up again. It does that only once, so this is the last resort.
+func (f *fileSystem) openExisting(ctx context.Context, parent *node, name string, in *fuse.CreateIn) (client.Info, error) {
+	info, err := f.volume.Lookup(ctx, parent.id, name)
+	if err != nil {
+		return info, err
+	}
+	isPermitted := in.Uid == 0 || in.Uid == info.UID && info.Mode&0o600 == 0o600
+	if !info.Mode.IsRegular() || !isPermitted || info.Mode != removeSetID(info.Mode) {
+		return info, errnoError(syscall.ESTALE)
+	}
+	if in.Flags&syscall.O_TRUNC != 0 {
+		info.Size = 0
+		err = f.volume.Truncate(ctx, info.ID, 0)
+	}
+	return info, err
+}
+
+func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
+	return f.handleEntry(interrupt, &in.InHeader, "", &out.EntryOut, func(ctx context.Context, parent *node) (client.Info, error) {
+		info, hold, err := f.volume.CreateUnlinked(ctx, describeInode(parent, in.Caller, in.Mode))
+		if err == nil {
+			out.OpenOut = f.openFile(info.ID, hold, in.Flags, in.Pid)
+		}
+		return info, err
+	})
+}
+
+// Flush follows each close(2), after the kernel has written back mapped pages.
+func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	defer f.releaseProcessLocks(in)
+	if !f.options.WriteBack {
+		return fuse.OK
+	}
+	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, _ *node) error {
+		return f.handles.get(in.Fh).file.Sync(ctx)
+	})
+}
+
+func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	f.handles.get(in.Fh).endOpen()
+	if err := f.handles.get(in.Fh).file.Close(); err != nil {
+		f.logger.Error("buffered writes were lost", "error", err)
+	}
+	f.releaseHandleLocks(in)
+	f.handles.release(in.Fh)
+}

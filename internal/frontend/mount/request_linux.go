@@ -1,0 +1,106 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+// killPollInterval is how often a slow, interrupted request checks whether its caller is being killed.
+const killPollInterval = 200 * time.Millisecond
+
+// errnos maps error classes to errno values. Every other class is EIO.
+var errnos = map[errcode.Code]syscall.Errno{
+	errcode.InvalidArgument:  syscall.EINVAL,
+	errcode.TooLarge:         syscall.EFBIG,
+	errcode.PermissionDenied: syscall.EACCES,
+	errcode.NotFound:         syscall.ENOENT,
+	errcode.Exists:           syscall.EEXIST,
+	errcode.NotDirectory:     syscall.ENOTDIR,
+	errcode.IsDirectory:      syscall.EISDIR,
+	errcode.NotEmpty:         syscall.ENOTEMPTY,
+	errcode.NameTooLong:      syscall.ENAMETOOLONG,
+	errcode.FileDeleted:      syscall.ESTALE, // The kernel then walks the path again.
+	errcode.NoSpace:          syscall.ENOSPC,
+	errcode.LockLost:         syscall.ENOLCK, // SQLite would report EIO from a read as a corrupt database.
+}
+
+// errnoError is a failure that has no error class. It is distinct from syscall.Errno, so that the
+// errno of a socket never reaches an application.
+type errnoError syscall.Errno
+
+func (e errnoError) Error() string { return syscall.Errno(e).Error() }
+
+func getErrno(err error) syscall.Errno {
+	if errno, ok := errors.AsType[errnoError](err); ok {
+		return syscall.Errno(errno)
+	}
+	if errno, ok := errnos[errcode.GetCode(err)]; ok {
+		return errno
+	}
+	return syscall.EIO
+}
+
+// handle runs the handler of a request, on the node that the request names.
+func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, handler func(context.Context, *node) error) fuse.Status {
+	ctx, cancel := context.WithCancel(f.lifetime)
+	defer cancel()
+	// The timer saves a fast request the cost of a goroutine.
+	callerID := header.Pid
+	watchdog := time.AfterFunc(killPollInterval, func() {
+		waitUntilKilled(ctx, interrupt, callerID)
+		cancel()
+	})
+	defer watchdog.Stop()
+
+	target := f.nodes.get(header.NodeId)
+	defer f.activity.recordRequest(header.Opcode, target)
+	err := handler(client.WithLockScope(ctx, newLockScope(target, callerID)), target)
+	if err == nil {
+		return fuse.OK
+	}
+	errno := getErrno(err)
+	if (errno == syscall.EIO || errors.Is(err, errcode.LockLost)) && ctx.Err() == nil {
+		f.logger.Error("request failed", "opcode", header.Opcode, "file", target.id, "error", err)
+	}
+	return fuse.Status(errno)
+}
+
+// waitUntilKilled returns when ctx ends, or when the interrupted thread threadID has a fatal signal.
+func waitUntilKilled(ctx context.Context, interrupt <-chan struct{}, threadID uint32) {
+	select {
+	case <-interrupt:
+	case <-ctx.Done():
+	}
+	for ctx.Err() == nil && !isBeingKilled(threadID) {
+		select {
+		case <-time.After(killPollInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// isBeingKilled reports whether SIGKILL is pending, which the kernel also sets for any other signal
+// that terminates the process without a core dump.
+func isBeingKilled(threadID uint32) bool {
+	return readStatusField(threadID, "SigPnd", 16)&(1<<(syscall.SIGKILL-1)) != 0
+}
+
+// readStatusField returns a number from /proc/THREAD/status, or 0 if the thread is not visible.
+func readStatusField(threadID uint32, name string, base int) uint64 {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
+	_, rest, _ := strings.Cut(string(status), "\n"+name+":\t")
+	digits, _, _ := strings.Cut(rest, "\n")
+	value, _ := strconv.ParseUint(digits, base, 64)
+	return value
+}

@@ -1,0 +1,197 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/frontend/buffered"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+const (
+	// The sysctl fs.fuse.max_pages_limit selects the largest request between these sizes.
+	defaultRequestSize = 1 << 20
+	maxRequestSize     = 16 << 20
+	// maxRequestMemory bounds the requests in progress. Each counts as one of the largest size.
+	maxRequestMemory = 1 << 30
+	// maxBackgroundRequests bounds the kernel's read-ahead and writeback for mmap.
+	maxBackgroundRequests = 64
+	// finalCommitTimeout bounds the commit of buffered writes to files that are open at the unmount.
+	finalCommitTimeout = time.Minute
+)
+
+// fileSystem implements the FUSE requests. Those that it leaves out fail with ENOSYS, after which the
+// kernel stops sending them.
+type fileSystem struct {
+	fuse.RawFileSystem
+	kernel  *fuse.Server
+	volume  *buffered.Volume
+	options Options
+
+	logger *slog.Logger
+	// lifetime ends when the mount stops serving.
+	lifetime context.Context
+
+	// entries and walks are nil unless the options let the mount use them.
+	entries *entryCache
+	walks   *walkTable
+
+	nodes     *nodeTable
+	handles   handleTable
+	copySlots *semaphore.Weighted
+	capacity  capacityCache
+	activity  activityMonitor
+	// lockWaitSlots leaves half of the requests in progress to those that end a wait for a lock.
+	lockWaitSlots *semaphore.Weighted
+}
+
+// Server is a mounted volume.
+type Server struct {
+	fuse        *fuse.Server
+	volume      *buffered.Volume
+	mountpoint  string
+	logger      *slog.Logger
+	endLifetime context.CancelFunc
+	stopped     chan struct{}
+}
+
+// Mount mounts volume and starts to answer requests. ctx bounds only this call. Root needs no helper
+// program, and other users need fusermount3. The caller must call Serve.
+func Mount(ctx context.Context, volume *client.Volume, mountpoint string, options Options) (*Server, error) {
+	if err := checkMountpoint(mountpoint); err != nil {
+		return nil, err
+	}
+	if options.CacheTimeout < 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "cache timeout %v is negative", options.CacheTimeout)
+	}
+	if options.CacheTimeout > 0 && options.PrefetchPaths {
+		return nil, errcode.New(errcode.InvalidArgument, "path prefetching needs a cache timeout of 0, not %v", options.CacheTimeout)
+	}
+	volume.EnableSpareFiles()
+	root, err := volume.Stat(ctx, format.RootID)
+	if err != nil {
+		return nil, err
+	}
+	f := &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		volume:        buffered.New(volume, options.WriteBack),
+		options:       options,
+		logger:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		nodes:         newNodeTable(root),
+		copySlots:     semaphore.NewWeighted(maxConcurrentCopies),
+		lockWaitSlots: semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize() / 2)),
+	}
+	if needsPermissionChecks(options) && options.CacheTimeout == 0 {
+		f.entries, _ = lru.New[entryKey, cachedEntry](maxCachedEntries)
+	}
+	if options.PrefetchPaths {
+		f.walks, _ = lru.New[uint32, *pathWalk](maxWalks)
+	}
+	s := &Server{volume: f.volume, mountpoint: mountpoint, logger: f.logger, stopped: make(chan struct{})}
+	if s.fuse, err = fuse.NewServer(f, mountpoint, buildMountOptions(options)); err != nil {
+		return nil, fmt.Errorf("mount %s (this needs /dev/fuse, and root or fusermount3): %w", mountpoint, err)
+	}
+	f.kernel = s.fuse
+	f.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	go f.activity.releaseMemoryWhenIdle(f.lifetime, volume.TrimCaches)
+	go func() {
+		defer close(s.stopped)
+		s.fuse.Serve()
+	}()
+	if err := s.fuse.WaitMount(); err != nil {
+		return nil, errors.Join(fmt.Errorf("mount %s: %w", mountpoint, err), s.unmount())
+	}
+	return s, nil
+}
+
+func checkMountpoint(mountpoint string) error {
+	info, err := os.Stat(mountpoint)
+	switch {
+	case errors.Is(err, syscall.ENOTCONN):
+		return fmt.Errorf("%w; remove the mount of the dead process with fusermount3 -u", err)
+	case err == nil && !info.IsDir():
+		return errcode.New(errcode.NotDirectory, "mountpoint %s", mountpoint)
+	}
+	return err
+}
+
+// getRequestSize returns the size of the largest request. The sysctl exists since Linux 6.13.
+func getRequestSize() int {
+	text, _ := os.ReadFile("/proc/sys/fs/fuse/max_pages_limit")
+	pageCount, _ := strconv.Atoi(strings.TrimSpace(string(text)))
+	return min(max(pageCount*os.Getpagesize(), defaultRequestSize), maxRequestSize)
+}
+
+func buildMountOptions(options Options) *fuse.MountOptions {
+	mountOptions := &fuse.MountOptions{
+		Name:                    "blindfs",
+		FsName:                  options.VolumeName,
+		AllowOther:              options.AllowOther,
+		Debug:                   options.Debug,
+		DirectMount:             true,
+		MaxWrite:                getRequestSize(),
+		MaxInflightRequestBytes: maxRequestMemory,
+		MaxBackground:           maxBackgroundRequests,
+		EnableLocks:             true,
+		DisableSplice:           true,
+		// READDIRPLUS saves no request if its attributes expire on arrival.
+		DisableReadDirPlus: options.CacheTimeout == 0,
+		// CAP_ASYNC_DIO must stay off: it would send the parts of a large append concurrently.
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_HANDLE_KILLPRIV_V2,
+	}
+	if needsPermissionChecks(options) {
+		mountOptions.Options = []string{"default_permissions"}
+	}
+	return mountOptions
+}
+
+// needsPermissionChecks is false if the only user is root, who would pass the kernel's checks anyway.
+func needsPermissionChecks(options Options) bool { return options.AllowOther || os.Geteuid() != 0 }
+
+// Serve blocks until the volume is unmounted from outside, or until ctx ends and it has unmounted the
+// volume. If files are still open then, it detaches the mount, and requests on them fail.
+func (s *Server) Serve(ctx context.Context) (err error) {
+	select {
+	case <-s.stopped:
+		s.endLifetime()
+	case <-ctx.Done():
+		err = s.unmount()
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalCommitTimeout)
+	defer cancel()
+	if commitErr := s.volume.Close(ctx); commitErr != nil {
+		err = errors.Join(err, fmt.Errorf("commit the buffered writes to open files: %w", commitErr))
+	}
+	return err
+}
+
+func (s *Server) unmount() error {
+	defer s.endLifetime()
+	if s.fuse.Unmount() == nil {
+		<-s.stopped
+		return nil
+	}
+	s.logger.Warn("detaching a mount that is still in use", "mountpoint", s.mountpoint)
+	if syscall.Unmount(s.mountpoint, syscall.MNT_DETACH) == nil {
+		return nil
+	}
+	if output, err := exec.Command("fusermount3", "-u", "-z", "--", s.mountpoint).CombinedOutput(); err != nil {
+		return fmt.Errorf("unmount %s: %w: %s", s.mountpoint, err, output)
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+// Fallocate reserves no space in any mode, because every write goes to new blocks.
+func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) (err error) {
+		var end uint64
+		defer func() { file.recordWrite(in.Pid, end) }()
+		if err := f.volume.Sync(ctx, file.id); err != nil {
+			return err
+		}
+		if in.Uid != 0 {
+			if err := f.clearSetID(ctx, file); err != nil {
+				return err
+			}
+		}
+		offset, length, mayExtend := int64(in.Offset), int64(in.Length), in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0
+		switch mode := in.Mode &^ unix.FALLOC_FL_KEEP_SIZE; {
+		case mode == unix.FALLOC_FL_PUNCH_HOLE || mode == unix.FALLOC_FL_ZERO_RANGE:
+			err = f.volume.ZeroRange(ctx, file.id, offset, length, mayExtend)
+		case mode != 0:
+			return errnoError(syscall.EOPNOTSUPP)
+		case mayExtend:
+			err = f.volume.Extend(ctx, file.id, offset+length)
+		}
+		if err == nil && mayExtend {
+			end = in.Offset + in.Length
+		}
+		return err
+	})
+}
+
+// Lseek is sent only for SEEK_DATA and SEEK_HOLE.
+func (f *fileSystem) Lseek(interrupt <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	target := client.SeekData
+	if in.Whence == unix.SEEK_HOLE {
+		target = client.SeekHole
+	}
+	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
+		// Stores into a mapped hole are data too.
+		f.synchronizeFile(file, in.Pid)
+		if err := f.volume.Sync(ctx, file.id); err != nil {
+			return err
+		}
+		offset, err := f.volume.Seek(ctx, file.id, int64(in.Offset), target)
+		if errors.Is(err, errcode.NotFound) {
+			return errnoError(syscall.ENXIO)
+		}
+		out.Offset = uint64(offset)
+		return err
+	})
+}

@@ -1,0 +1,60 @@
+package mount
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/blindfs/blindfs/internal/client/seal"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/placement"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// capacityLifetime is how long statfs reuses a report, which involves every server of the cluster.
+const capacityLifetime = 10 * time.Second
+
+type capacityCache = atomic.Pointer[capacityReport]
+
+type capacityReport struct {
+	totalBlocks, freeBlocks uint64
+	expiry                  time.Time
+}
+
+// StatFs reports the capacity of the whole cluster, after replication.
+func (f *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	return f.handle(interrupt, header, func(ctx context.Context, _ *node) error {
+		report := f.capacity.Load()
+		if report == nil || time.Now().After(report.expiry) {
+			usage, err := metaclient.Call(ctx, f.options.Meta, format.ClusterGroup, wire.GetCapacity, &wire.Empty{})
+			if err != nil {
+				return err
+			}
+			report = summarizeCapacity(usage)
+			f.capacity.Store(report)
+		}
+		*out = fuse.StatfsOut{
+			Bsize:   format.BlockSize,
+			Frsize:  format.BlockSize,
+			Blocks:  report.totalBlocks,
+			Bfree:   report.freeBlocks,
+			Bavail:  report.freeBlocks,
+			Files:   report.totalBlocks, // Every file has at least one block.
+			Ffree:   report.freeBlocks,
+			NameLen: seal.MaxNameLength,
+		}
+		return nil
+	})
+}
+
+func summarizeCapacity(usage *wire.StorageUsage) *capacityReport {
+	const bytesPerBlock = placement.ReplicaCount * format.SealedBlockSize
+	return &capacityReport{
+		totalBlocks: usage.CapacityBytes / bytesPerBlock,
+		freeBlocks:  (usage.CapacityBytes - min(usage.CapacityBytes, usage.DiskBytes)) / bytesPerBlock,
+		expiry:      time.Now().Add(capacityLifetime),
+	}
+}

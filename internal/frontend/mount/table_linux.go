@@ -1,0 +1,146 @@
+package mount
+
+import (
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/frontend/buffered"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// node is an inode that the kernel knows.
+type node struct {
+	id     format.FileID
+	nodeID uint64
+	// target is the target of a symbolic link, which never changes.
+	target string
+	// lookupCount is guarded by nodeTable.mutex.
+	lookupCount  uint64
+	lastSeen     atomic.Pointer[nodeAttributes]
+	changes      changeRecord
+	kernelSize   kernelSize
+	announcement truncateAnnouncement
+	lockUses     lockUses
+	// isSharedMemory is set once the node has had a name with sharedMemorySuffix.
+	isSharedMemory atomic.Bool
+	// possibleNames is set for a directory that this mount has made, if Options.CacheTimeout is.
+	possibleNames atomic.Pointer[nameSet]
+}
+
+// nodeAttributes are those that the kernel was last given, usually within the current system call.
+// They decide only what a new inode inherits, whether to clear the setuid bit, the entry "..", the
+// reply to a truncate, and whether a fetched entry is outdated.
+type nodeAttributes struct {
+	mode       fs.FileMode
+	gid        uint32
+	parent     format.FileID
+	encoded    fuse.Attr
+	recordTime time.Time
+}
+
+// recordAttributes fills out from info, which describes n.
+func (n *node) recordAttributes(info client.Info, out *fuse.Attr) {
+	*out = encodeAttributes(info)
+	n.lastSeen.Store(&nodeAttributes{mode: info.Mode, gid: info.GID, parent: info.Parent, encoded: *out, recordTime: time.Now()})
+	n.changes.raiseIndex(info.ChangeIndex)
+}
+
+// nodeTable maps the kernel's node IDs to file IDs. The kernel's inode cache bounds its size.
+type nodeTable struct {
+	mutex      sync.RWMutex
+	byNodeID   map[uint64]*node
+	byFileID   map[format.FileID]*node
+	lastNodeID uint64
+}
+
+func newNodeTable(root client.Info) *nodeTable {
+	t := &nodeTable{byNodeID: map[uint64]*node{}, byFileID: map[format.FileID]*node{}, lastNodeID: fuse.FUSE_ROOT_ID - 1}
+	t.add(root, new(fuse.EntryOut))
+	return t
+}
+
+// get returns a node that a request names. The kernel forgets no node that a request uses.
+func (t *nodeTable) get(nodeID uint64) *node {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.byNodeID[nodeID]
+}
+
+// find returns the node of a file, or nil if the kernel does not know it.
+func (t *nodeTable) find(id format.FileID) *node {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.byFileID[id]
+}
+
+// add fills out with an entry, and counts the kernel's reference to its node.
+func (t *nodeTable) add(info client.Info, out *fuse.EntryOut) *node {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	n := t.byFileID[info.ID]
+	if n == nil {
+		t.lastNodeID++
+		n = &node{id: info.ID, nodeID: t.lastNodeID, target: info.Target}
+		t.byNodeID[n.nodeID], t.byFileID[n.id] = n, n
+	}
+	n.lookupCount++
+	out.NodeId = n.nodeID
+	n.recordAttributes(info, &out.Attr)
+	return n
+}
+
+func (t *nodeTable) forget(nodeID, lookupCount uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	n := t.byNodeID[nodeID]
+	if n == nil || nodeID == fuse.FUSE_ROOT_ID {
+		return
+	}
+	if n.lookupCount -= lookupCount; n.lookupCount == 0 {
+		delete(t.byNodeID, nodeID)
+		delete(t.byFileID, n.id)
+	}
+}
+
+// openHandle is an open file or directory.
+type openHandle struct {
+	// openerID is the thread that opened a file.
+	openerID uint32
+	// endOpen is the result of kernelSize.beginTruncatingOpen, or does nothing. It is nil for a directory.
+	endOpen func()
+	// refusedWrite is the last write, if that was refused.
+	refusedWrite atomic.Pointer[refusedWrite]
+
+	hold *client.Handle
+	// file is nil for a directory.
+	file    *buffered.File
+	listing listing
+}
+
+// handleTable maps the kernel's file handles to openHandles. The zero value is empty.
+type handleTable struct {
+	handles sync.Map
+	lastID  atomic.Uint64
+}
+
+func (t *handleTable) add(handle *openHandle) uint64 {
+	id := t.lastID.Add(1)
+	t.handles.Store(id, handle)
+	return id
+}
+
+func (t *handleTable) get(id uint64) *openHandle {
+	handle, _ := t.handles.Load(id)
+	return handle.(*openHandle)
+}
+
+func (t *handleTable) release(id uint64) {
+	if handle, ok := t.handles.LoadAndDelete(id); ok {
+		handle.(*openHandle).hold.Close()
+	}
+}

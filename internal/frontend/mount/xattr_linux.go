@@ -1,0 +1,100 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+// userNamespace is the only supported namespace of extended attributes. The others hold ACLs,
+// capabilities and labels that nothing here would enforce. Refusing them also answers the frequent
+// probes for them without a request to the cluster.
+const userNamespace = "user."
+
+// handleXAttr is handle for a request on the extended attribute called name.
+func (f *fileSystem) handleXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string, handler func(context.Context, *node) error) fuse.Status {
+	if !strings.HasPrefix(name, userNamespace) {
+		return fuse.ENOTSUP
+	}
+	return f.handle(interrupt, header, func(ctx context.Context, n *node) error {
+		switch err := handler(ctx, n); {
+		case errors.Is(err, errcode.NotFound):
+			return errnoError(syscall.ENODATA)
+		case errors.Is(err, errcode.TooLarge):
+			return errnoError(syscall.ENOSPC)
+		default:
+			return err
+		}
+	})
+}
+
+// copyValue returns the size of value even if it does not fit, since that is how callers ask for it.
+func copyValue(destination, value []byte) (uint32, error) {
+	if copy(destination, value) < len(value) {
+		return uint32(len(value)), errnoError(syscall.ERANGE)
+	}
+	return uint32(len(value)), nil
+}
+
+func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (size uint32, status fuse.Status) {
+	if name == capabilityAttribute {
+		f.nodes.get(header.NodeId).announcement.record(header.Pid)
+	}
+	status = f.handleXAttr(interrupt, header, name, func(ctx context.Context, n *node) error {
+		attributes, err := f.volume.GetExtendedAttributes(ctx, n.id)
+		if err != nil {
+			return err
+		}
+		value, ok := attributes[name]
+		if !ok {
+			return errcode.NotFound
+		}
+		size, err = copyValue(destination, value)
+		return err
+	})
+	return size, status
+}
+
+func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, header *fuse.InHeader, destination []byte) (size uint32, status fuse.Status) {
+	status = f.handle(interrupt, header, func(ctx context.Context, n *node) error {
+		attributes, err := f.volume.GetExtendedAttributes(ctx, n.id)
+		if err != nil {
+			return err
+		}
+		var names []byte
+		for _, name := range slices.Sorted(maps.Keys(attributes)) {
+			names = append(append(names, name...), 0)
+		}
+		size, err = copyValue(destination, names)
+		return err
+	})
+	return size, status
+}
+
+func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	var flags client.ExtendedAttributeFlags
+	if in.Flags&unix.XATTR_CREATE != 0 {
+		flags |= client.ExtendedAttributeCreate
+	}
+	if in.Flags&unix.XATTR_REPLACE != 0 {
+		flags |= client.ExtendedAttributeReplace
+	}
+	return f.handleXAttr(interrupt, &in.InHeader, name, func(ctx context.Context, n *node) error {
+		return f.volume.SetExtendedAttribute(ctx, n.id, name, value, flags)
+	})
+}
+
+func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return f.handleXAttr(interrupt, header, name, func(ctx context.Context, n *node) error {
+		return f.volume.RemoveExtendedAttribute(ctx, n.id, name)
+	})
+}

@@ -1,0 +1,114 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+const temporaryPattern = ".blindfs-get-*"
+
+// Get copies path in volume to localPath.
+func Get(ctx context.Context, volume *blindfs.Volume, path, localPath string, options Options) error {
+	if resolved, err := filepath.EvalSymlinks(localPath); err == nil {
+		localPath = resolved
+	}
+	c := &copier{Options: options, volume: volume, source: volume, destination: localFileSystem{}, getInodeKey: getVolumeInodeKey}
+	c.copyContent, c.getSourceVersion, c.getDestinationVersion = c.getFile, c.getVolumeVersion, getLocalVersion
+	c.getMode = fs.FileInfo.Mode
+	c.newNameCheck = func(directory string) func(string) error {
+		return (&aliasDetector{directory: directory, firstNames: map[string]string{}}).checkName
+	}
+	return c.run(ctx, path, localPath)
+}
+
+func getVolumeInodeKey(info fs.FileInfo) any {
+	if attributes := info.Sys().(*blindfs.Attributes); attributes.LinkCount > 1 {
+		return attributes.ID
+	}
+	return nil
+}
+
+func (c *copier) getFile(ctx context.Context, file item) (err error) {
+	if existing, err := os.Stat(file.destination); err == nil && !existing.Mode().IsRegular() {
+		return c.getIntoSpecialFile(ctx, file)
+	}
+	temporary, err := os.CreateTemp(filepath.Dir(file.destination), temporaryPattern)
+	if pathError, ok := errors.AsType[*fs.PathError](err); ok {
+		return &fs.PathError{Op: "create", Path: file.destination, Err: pathError.Err}
+	} else if err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			os.Remove(temporary.Name())
+		}
+	}()
+	size, err := c.volume.Get(ctx, file.source, &sparseWriter{file: temporary, progress: c.Progress})
+	if err == nil {
+		// Without Sync, a power loss could leave zeros that a rerun skips as finished.
+		err = errors.Join(temporary.Truncate(size), temporary.Sync(), temporary.Chmod(file.info.Mode().Perm()))
+	}
+	if err := errors.Join(err, temporary.Close()); err != nil {
+		return err
+	}
+	if err := os.Chtimes(temporary.Name(), time.Time{}, file.info.ModTime()); err != nil {
+		return err
+	}
+	if isWindows {
+		_ = os.Chmod(file.destination, 0o600) // Windows does not replace a read-only file.
+	}
+	return os.Rename(temporary.Name(), file.destination)
+}
+
+// getIntoSpecialFile writes to a device or pipe, which must not be replaced.
+func (c *copier) getIntoSpecialFile(ctx context.Context, file item) error {
+	destination, err := os.OpenFile(file.destination, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = c.volume.Get(ctx, file.source, destination)
+	return errors.Join(err, destination.Close())
+}
+
+// sparseWriter fills an empty file, and leaves a hole for each block of zeros.
+type sparseWriter struct {
+	file     *os.File
+	offset   int64
+	progress *Progress
+}
+
+func (w *sparseWriter) Write(data []byte) (int, error) {
+	var zeros [format.BlockSize]byte
+	isHole := func(start int) bool {
+		block := data[start:min(start+format.BlockSize, len(data))]
+		return bytes.Equal(block, zeros[:len(block)])
+	}
+	for start := 0; start < len(data); start += format.BlockSize {
+		end := start
+		for end < len(data) && !isHole(end) {
+			end = min(end+format.BlockSize, len(data))
+		}
+		if _, err := w.file.WriteAt(data[start:end], w.offset+int64(start)); err != nil {
+			return start, err
+		}
+		start = end
+	}
+	w.offset += int64(len(data))
+	w.progress.ByteCount.Add(int64(len(data)))
+	return len(data), nil
+}
+
+// WriteHole implements blindfs.HoleWriter.
+func (w *sparseWriter) WriteHole(size int64) error {
+	w.offset += size
+	w.progress.ByteCount.Add(size)
+	return nil
+}

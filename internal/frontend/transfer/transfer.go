@@ -1,0 +1,326 @@
+// Package transfer copies files and directory trees between the local disk and a volume.
+//
+// A copy keeps permissions, modification times, symbolic links, hard links and holes, but neither
+// owners nor a file's setuid and setgid bits. Each file appears at its destination atomically and
+// from one generation. A tree as a whole is not a snapshot. An entry that cannot be copied is reported
+// at the end, and does not stop the others.
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+// Up to maxWeight small files are in flight. A large one is transferred in parallel itself and
+// buffers more, so it weighs one more for each MiB, up to maxFileWeight.
+const (
+	maxWeight     = 32
+	maxFileWeight = 8
+)
+
+// Options configures a copy.
+type Options struct {
+	// Recursive allows the source to be a directory. The destination then becomes its copy, and keeps
+	// the entries that the source lacks.
+	Recursive bool
+	// Resume skips a file whose destination has the same size and modification time.
+	Resume bool
+	// CheckpointDirectory, if not empty, holds the record by which a recursive copy skips the files that
+	// an earlier run has finished and that have not changed on either side.
+	CheckpointDirectory string
+	// Progress, if not nil, is updated during the copy.
+	Progress *Progress
+}
+
+// Progress counts what has been copied.
+type Progress struct {
+	FileCount, ByteCount atomic.Int64
+	// SkippedFileCount is the part of FileCount that needed no copy.
+	SkippedFileCount atomic.Int64
+}
+
+// fileSystem is one end of a copy. Paths are separated by slashes.
+type fileSystem interface {
+	Stat(ctx context.Context, path string) (fs.FileInfo, error)
+	Lstat(ctx context.Context, path string) (fs.FileInfo, error)
+	ReadDir(ctx context.Context, path string) ([]fs.DirEntry, error)
+	Readlink(ctx context.Context, path string) (string, error)
+	Mkdir(ctx context.Context, path string, permissions fs.FileMode) error
+	Symlink(ctx context.Context, target, path string) error
+	Link(ctx context.Context, oldPath, newPath string) error
+	Remove(ctx context.Context, path string) error
+	Chmod(ctx context.Context, path string, mode fs.FileMode) error
+	Chtimes(ctx context.Context, path string, accessTime, modifyTime time.Time) error
+	// Lchtimes sets both times of a symbolic link. Neither is zero.
+	Lchtimes(ctx context.Context, path string, accessTime, modifyTime time.Time) error
+}
+
+// item is a file or directory to copy.
+type item struct {
+	source, destination string
+	info                fs.FileInfo // of the source
+}
+
+type copier struct {
+	Options
+	volume              *blindfs.Volume
+	source, destination fileSystem
+	copyContent         func(context.Context, item) error
+	// getInodeKey returns a comparable identity of a source file that has several links, else nil.
+	getInodeKey func(fs.FileInfo) any
+
+	getSourceVersion, getDestinationVersion func(ctx context.Context, path string) fileVersion
+	checkpoint                              *checkpoint // may be nil
+
+	getMode func(fs.FileInfo) fs.FileMode // of a source file
+	// newNameCheck returns a function that vets each name to be created in a destination directory.
+	newNameCheck func(directory string) func(name string) error
+
+	tasks  *errgroup.Group
+	weight *semaphore.Weighted
+
+	linkGroups  map[any]*linkGroup // by inode
+	symlinks    []item
+	directories []item
+	failures    failureList
+}
+
+// linkGroup is the names of one inode. The first is copied, and the others are linked to its copy.
+type linkGroup struct {
+	names    []item
+	isCopied bool
+}
+
+// run copies source, following it if it is a symbolic link.
+func (c *copier) run(ctx context.Context, source, destination string) error {
+	if c.Progress == nil {
+		c.Progress = &Progress{}
+	}
+	info, err := c.source.Stat(ctx, source)
+	if err != nil {
+		return err
+	}
+	root := item{source, destination, info}
+	if !info.IsDir() {
+		return c.copyFile(ctx, root)
+	}
+	if !c.Recursive {
+		return errcode.New(errcode.IsDirectory, "%s; pass -r to copy it with its contents", source)
+	}
+	c.checkpoint = openCheckpoint(c.CheckpointDirectory, source, destination)
+	c.weight, c.linkGroups = semaphore.NewWeighted(maxWeight), map[any]*linkGroup{}
+	err = c.runPhase(ctx, func(ctx context.Context) error { return c.copyDirectory(ctx, root, c.destination.Stat) })
+	if c.checkpoint != nil {
+		c.checkpoint.close(err == nil)
+	}
+	// Symbolic links follow all files, so that no file can be written through one.
+	if err == nil {
+		err = c.runPhase(ctx, c.copyLinks)
+	}
+	if err == nil {
+		err = c.finishDirectories(ctx)
+	}
+	return errors.Join(c.failures.getError(), err)
+}
+
+// runPhase calls start, and waits for the tasks that it starts.
+func (c *copier) runPhase(ctx context.Context, start func(context.Context) error) error {
+	c.tasks, ctx = errgroup.WithContext(ctx)
+	c.tasks.Go(func() error { return start(ctx) })
+	return c.tasks.Wait()
+}
+
+func (c *copier) startTask(ctx context.Context, weight int64, task func() error) error {
+	if err := c.weight.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	c.tasks.Go(func() error {
+		defer c.weight.Release(weight)
+		return c.failures.recordUnlessFatal(ctx, task())
+	})
+	return nil
+}
+
+func (c *copier) copyDirectory(ctx context.Context, directory item, stat func(context.Context, string) (fs.FileInfo, error)) error {
+	err := c.destination.Mkdir(ctx, directory.destination, 0o700)
+	isMerge := errors.Is(err, fs.ErrExist)
+	if isMerge {
+		var existing fs.FileInfo
+		if existing, err = stat(ctx, directory.destination); err == nil && !existing.IsDir() {
+			err = errcode.New(errcode.NotDirectory, "%s, which is the destination of directory %s", directory.destination, directory.source)
+		} else if err == nil && existing.Mode()&0o700 != 0o700 {
+			err = c.destination.Chmod(ctx, directory.destination, existing.Mode()|0o700)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	c.directories = append(c.directories, directory)
+	entries, err := c.source.ReadDir(ctx, directory.source)
+	if err != nil {
+		return err
+	}
+	checkName := c.newNameCheck(directory.destination)
+	for _, entry := range entries {
+		child := item{source: JoinPath(directory.source, entry.Name()), destination: JoinPath(directory.destination, entry.Name())}
+		if err = checkName(entry.Name()); err != nil {
+			err = fmt.Errorf("skipped %s: %w", child.source, err)
+		} else if child.info, err = entry.Info(); err == nil {
+			err = c.copyEntry(ctx, child, isMerge)
+		}
+		if err := c.failures.recordUnlessFatal(ctx, err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// JoinPath appends name to directory. Unlike path.Join it keeps "..", which may follow a symbolic link.
+func JoinPath(directory, name string) string { return strings.TrimSuffix(directory, "/") + "/" + name }
+
+// copyEntry descends into a directory, starts the copy of a file, and queues a link.
+func (c *copier) copyEntry(ctx context.Context, entry item, isMerge bool) error {
+	switch entry.info.Mode().Type() {
+	case 0:
+	case fs.ModeDir:
+		return c.copyDirectory(ctx, entry, c.destination.Lstat)
+	case fs.ModeSymlink:
+		c.symlinks = append(c.symlinks, entry)
+		return nil
+	default:
+		return fmt.Errorf("skipped %s, a special file with mode %v", entry.source, entry.info.Mode())
+	}
+	group := &linkGroup{names: []item{entry}}
+	if key := c.getInodeKey(entry.info); key != nil {
+		if known, ok := c.linkGroups[key]; ok {
+			known.names = append(known.names, entry)
+			return nil
+		}
+		c.linkGroups[key] = group
+	}
+	return c.startTask(ctx, min(1+entry.info.Size()>>20, maxFileWeight), func() error {
+		// A file within a tree replaces a link or special file, and is never written through it.
+		if isMerge {
+			if existing, err := c.destination.Lstat(ctx, entry.destination); err == nil && !existing.IsDir() && !existing.Mode().IsRegular() {
+				if err := c.destination.Remove(ctx, entry.destination); err != nil {
+					return err
+				}
+			}
+		}
+		err := c.copyFile(ctx, entry)
+		group.isCopied = err == nil
+		return err
+	})
+}
+
+func (c *copier) copyLinks(ctx context.Context) error {
+	for _, group := range c.linkGroups {
+		for _, link := range group.names[1:] {
+			if err := c.startTask(ctx, 1, func() error { return c.copyHardLink(ctx, group, link) }); err != nil {
+				return err
+			}
+		}
+	}
+	for _, link := range c.symlinks {
+		if err := c.startTask(ctx, 1, func() error { return c.copySymlink(ctx, link) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// finishDirectories comes last, because adding an entry changes a directory's time and needs write permission.
+func (c *copier) finishDirectories(ctx context.Context) error {
+	for _, directory := range slices.Backward(c.directories) {
+		err := c.destination.Chtimes(ctx, directory.destination, time.Time{}, directory.info.ModTime())
+		if err == nil {
+			err = c.destination.Chmod(ctx, directory.destination, c.getMode(directory.info)&(fs.ModePerm|fs.ModeSetgid|fs.ModeSticky))
+		}
+		if err := c.failures.recordUnlessFatal(ctx, err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *copier) copyFile(ctx context.Context, file item) error {
+	defer c.Progress.FileCount.Add(1)
+	if c.Resume {
+		existing, err := c.destination.Lstat(ctx, file.destination)
+		if err == nil && existing.Mode().IsRegular() && existing.Size() == file.info.Size() && existing.ModTime().Equal(file.info.ModTime()) {
+			c.Progress.SkippedFileCount.Add(1)
+			return nil
+		}
+	}
+	if c.checkpoint != nil {
+		return c.copyUnlessFinished(ctx, file)
+	}
+	return c.copyContent(ctx, file)
+}
+
+func (c *copier) copyHardLink(ctx context.Context, group *linkGroup, link item) error {
+	first := group.names[0]
+	if !group.isCopied {
+		return fmt.Errorf("skipped %s, a hard link to %s", link.source, first.source)
+	}
+	if existing, err := c.destination.Lstat(ctx, link.destination); err == nil {
+		if copied, err := c.destination.Lstat(ctx, first.destination); err == nil && (os.SameFile(existing, copied) || blindfs.SameFile(existing, copied)) {
+			return nil
+		}
+	}
+	return c.replace(ctx, link.destination, func() error { return c.destination.Link(ctx, first.destination, link.destination) })
+}
+
+func (c *copier) copySymlink(ctx context.Context, link item) error {
+	target, err := c.source.Readlink(ctx, link.source)
+	if err != nil {
+		return err
+	}
+	if existing, err := c.destination.Readlink(ctx, link.destination); err != nil || existing != target {
+		if err := c.replace(ctx, link.destination, func() error { return c.createSymlink(ctx, target, link.destination) }); err != nil {
+			return err
+		}
+	} else if info, err := c.destination.Lstat(ctx, link.destination); err == nil && info.ModTime().Equal(link.info.ModTime()) {
+		return nil
+	}
+	return c.destination.Lchtimes(ctx, link.destination, time.Now(), link.info.ModTime())
+}
+
+// createSymlink reads the link back, because Wine reports success without creating one.
+func (c *copier) createSymlink(ctx context.Context, target, destination string) error {
+	if err := c.destination.Symlink(ctx, target, destination); err != nil {
+		return err
+	}
+	if _, err := c.destination.Readlink(ctx, destination); err != nil {
+		return fmt.Errorf("symbolic link %s to %s was not created: %w", destination, target, err)
+	}
+	return nil
+}
+
+// replace calls create, after removing a file that is in its way.
+func (c *copier) replace(ctx context.Context, destination string, create func() error) error {
+	err := create()
+	if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if existing, statErr := c.destination.Lstat(ctx, destination); statErr != nil || existing.IsDir() {
+		return err
+	}
+	if err := c.destination.Remove(ctx, destination); err != nil {
+		return err
+	}
+	return create()
+}

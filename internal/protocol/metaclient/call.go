@@ -1,0 +1,240 @@
+package metaclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/retry"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+)
+
+const (
+	// pollInterval is how often a waiting call looks at the liveness of its servers.
+	pollInterval = 100 * time.Millisecond
+	// minProbeDelay is how long a responsive server may hold a request before another server is asked
+	// too. A deposed leader with a hung disk still answers pings. This delay and the next grow with the
+	// method's recent latency.
+	minProbeDelay = 300 * time.Millisecond
+	// minResendDelay is how long it may hold a request before it gets a second copy, in case the first
+	// or its response was lost.
+	minResendDelay = time.Second
+	// immediateRetryCount is the number of failures that are followed by no backoff.
+	immediateRetryCount = 3
+)
+
+// Call sends request to the leader of group and returns its response. It follows redirects, and tries
+// other servers after transient errors and while a server is silent or slow. No copy of the request is
+// abandoned, so a handler may block for long. When ctx ends, the error is Unavailable.
+func Call[Request, Response any](ctx context.Context, c *Client, group uint32, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
+	leader := c.getLeader(group)
+	response, address, err := route(ctx, c, group, leader, method, request)
+	if address != "" && address != leader {
+		c.setLeader(group, address)
+	}
+	return response, err
+}
+
+// route is Call with a choice of the first server. It also returns the server that answered, if any.
+func route[Request, Response any](ctx context.Context, c *Client, group uint32, first string, method *rpc.Method[Request, Response], request *Request) (*Response, string, error) {
+	type result struct {
+		attempt
+		response *Response
+		err      error
+	}
+	if first == "" {
+		return nil, "", errcode.New(errcode.InvalidArgument, "no metadata server address is configured")
+	}
+	results := make(chan result, 4)
+	r := router{client: c, latency: c.getLatency(method.Name()), startTime: time.Now(), isRetryDue: true, backoff: retry.Backoff{Initial: 10 * time.Millisecond, Max: 200 * time.Millisecond}}
+	if !c.getStatus(first).Unresponsive {
+		r.preferred = first
+	}
+	timer := time.NewTimer(pollInterval)
+	defer timer.Stop()
+	for isDue := true; ctx.Err() == nil; {
+		if isDue {
+			if address := r.selectServer(); address != "" {
+				sent := attempt{address, r.lastSendTime}
+				method.Start(c.pool, address, request, retry.GetAttemptTimeout(ctx), func(response *Response, err error) {
+					select {
+					case results <- result{sent, response, err}:
+					default: // The call has returned, or will treat this like a lost frame.
+					}
+				})
+			}
+		}
+		select {
+		case result := <-results:
+			if r.isFinal(result.address, result.err) {
+				r.latency.Record(time.Since(result.sendTime))
+				return result.response, result.address, result.err
+			}
+			isDue = false
+			timer.Reset(r.recordFailure(result.address, result.err))
+		case <-timer.C:
+			isDue = true
+			timer.Reset(pollInterval)
+		case <-ctx.Done():
+		}
+	}
+	return nil, "", retry.NewTimeoutError(ctx, fmt.Sprintf("%s in metadata group %d", method.Name(), group), r.lastCause)
+}
+
+// router decides where and when one Call sends copies of its request.
+type router struct {
+	client    *Client
+	latency   *retry.LatencyPeak
+	startTime time.Time
+	// inFlight has the latest unanswered copy per server.
+	inFlight []attempt
+	// preferred is the server that the last reply pointed to, if any.
+	preferred string
+	// last is the position in the rotation over all servers.
+	last string
+	// confirmed is the server that the last reply redirected to, if it has a copy in flight.
+	confirmed string
+	// lastSendTime is when any copy was last sent.
+	lastSendTime time.Time
+	// isRetryDue is set if a copy is to be sent whatever is in flight.
+	isRetryDue       bool
+	failureCount     int
+	followedRedirect bool
+	backoff          retry.Backoff
+	// refusers have refused the connection.
+	refusers  []string
+	lastCause error
+}
+
+type attempt struct {
+	address  string
+	sendTime time.Time
+}
+
+// isFinal reports whether err is the call's result. A refused connection is final only if a majority of
+// the servers refuse, because one address may have passed to another program.
+func (r *router) isFinal(address string, err error) bool {
+	if !errors.Is(err, rpc.ErrRefused) {
+		return !retry.IsTransient(err)
+	}
+	if !slices.Contains(r.refusers, address) {
+		r.refusers = append(r.refusers, address)
+	}
+	return len(r.refusers) > len(r.client.getAddresses())/2
+}
+
+// recordFailure returns the delay before the next selectServer.
+func (r *router) recordFailure(address string, err error) time.Duration {
+	r.removeAttempt(address)
+	r.lastCause = fmt.Errorf("%s: %w", address, err)
+	r.failureCount++
+	// While another copy is in flight, only a redirect justifies a new one before the probe delay.
+	r.preferred, r.isRetryDue = "", len(r.inFlight) == 0
+	if remote, ok := errors.AsType[*errcode.Error](err); ok {
+		if remote.Code == errcode.Overloaded && !r.client.getStatus(address).Unresponsive {
+			r.preferred = address
+			return r.backoff.NextDelay()
+		}
+		if remote.Redirect != address {
+			r.preferred = remote.Redirect
+		}
+	}
+	if r.confirmed = ""; r.findAttempt(r.preferred) >= 0 {
+		r.confirmed = r.preferred
+	}
+	// Every second redirect waits, because during an election servers can point at each other.
+	r.followedRedirect = !r.followedRedirect && r.preferred != "" && !r.client.getStatus(r.preferred).Unresponsive
+	if r.failureCount <= immediateRetryCount || r.followedRedirect {
+		return 0
+	}
+	return r.backoff.NextDelay()
+}
+
+// selectServer returns the server that gets a copy now and records the attempt, or returns "".
+func (r *router) selectServer() string {
+	address := r.preferred
+	if address == "" || !r.canSend(address) {
+		if !r.isRetryDue && !r.isProbeDue() {
+			return ""
+		}
+		address = r.rotate()
+	}
+	if address != "" {
+		r.removeAttempt(address)
+		r.preferred, r.isRetryDue, r.lastSendTime = "", false, time.Now()
+		r.inFlight = append(r.inFlight, attempt{address, r.lastSendTime})
+	}
+	return address
+}
+
+// isProbeDue reports whether every server with a copy in flight is silent or slow. The delay grows with
+// the age of the call, so that thousands of queued operations cause little traffic.
+func (r *router) isProbeDue() bool {
+	delay, sinceSend := time.Since(r.startTime)/8, time.Since(r.lastSendTime)
+	for index, a := range r.inFlight {
+		switch status := r.client.getStatus(a.address); {
+		case status.Unresponsive:
+			// A leader that the other servers still follow is more likely congested than gone.
+			if a.address == r.confirmed && sinceSend < delay {
+				return false
+			}
+		case index == 0 && status.AcknowledgedTime.Sub(a.sendTime) < minProbeDelay:
+			return false // The request may still be on a slow link.
+		case sinceSend < max(minProbeDelay, delay, r.latency.GetSlowThreshold()):
+			return false
+		}
+	}
+	return true
+}
+
+// canSend reports whether address has no copy in flight, or has held it for the resend delay.
+func (r *router) canSend(address string) bool {
+	index := r.findAttempt(address)
+	if index < 0 {
+		return true
+	}
+	sendTime := r.inFlight[index].sendTime
+	return r.client.getStatus(address).AcknowledgedTime.Sub(sendTime) >= max(minResendDelay, r.latency.GetSlowThreshold(), sendTime.Sub(r.startTime)/2)
+}
+
+// rotate returns the next server that can get a copy, a responsive one if possible, or "".
+func (r *router) rotate() string {
+	addresses := r.client.getAddresses()
+	start := slices.Index(addresses, r.last) + 1
+	if start == 0 {
+		start = rand.N(len(addresses)) // The clients of a failed server must not all turn to its neighbour.
+	}
+	selected := ""
+	for offset := range addresses {
+		address := addresses[(start+offset)%len(addresses)]
+		if !r.canSend(address) {
+			continue
+		}
+		// After one refusal, the unresponsive servers must be asked too: they may complete the majority.
+		if len(r.refusers) > 0 || !r.client.getStatus(address).Unresponsive {
+			selected = address
+			break
+		}
+		if selected == "" {
+			selected = address
+		}
+	}
+	if selected != "" {
+		r.last = selected
+	}
+	return selected
+}
+
+func (r *router) findAttempt(address string) int {
+	return slices.IndexFunc(r.inFlight, func(a attempt) bool { return a.address == address })
+}
+
+func (r *router) removeAttempt(address string) {
+	if index := r.findAttempt(address); index >= 0 {
+		r.inFlight = slices.Delete(r.inFlight, index, index+1)
+	}
+}

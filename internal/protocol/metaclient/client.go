@@ -1,0 +1,211 @@
+// Package metaclient routes requests to the metadata servers and caches the cluster's layout.
+//
+// Every metadata request is idempotent, so Call may have several copies of one in flight, and a copy
+// may still be executed after Call has returned. The cached leaders and addresses are hints: a wrong one
+// costs time, never an answer.
+package metaclient
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/retry"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// Client is safe for concurrent use. It has no goroutines, so it needs no Close.
+type Client struct {
+	pool *rpc.Pool
+
+	mutex sync.RWMutex
+	// addresses is replaced, never modified.
+	addresses []string
+	leaders   map[uint32]string
+	// latencies maps each method's name to its *retry.LatencyPeak.
+	latencies sync.Map
+
+	cluster atomic.Pointer[clusterCache]
+	// notedEpoch is the highest placement epoch that is known to exist.
+	notedEpoch atomic.Uint64
+	// refreshCount is the number of refreshes begun.
+	refreshCount atomic.Uint64
+	// refreshSemaphore admits one refresh at a time.
+	refreshSemaphore chan struct{}
+}
+
+type clusterCache struct {
+	info *wire.ClusterInfo
+	// refreshNumber and notedEpoch are the Client's refreshCount and notedEpoch when the refresh began.
+	refreshNumber, notedEpoch uint64
+}
+
+// New returns a Client that uses seedAddresses until it has read the cluster's own list.
+func New(pool *rpc.Pool, seedAddresses []string) *Client {
+	return &Client{pool: pool, addresses: slices.Clone(seedAddresses), leaders: map[uint32]string{}, refreshSemaphore: make(chan struct{}, 1)}
+}
+
+// GetCluster returns the cached layout, which the caller must not modify. It refreshes the cache if
+// that is empty or older than an epoch given to NotePlacementEpoch.
+func (c *Client) GetCluster(ctx context.Context) (*wire.ClusterInfo, error) {
+	return c.loadCluster(ctx, func(cache *clusterCache) bool {
+		return c.notedEpoch.Load() <= max(cache.info.GetPlacement().GetEpoch(), cache.notedEpoch)
+	})
+}
+
+// RefreshCluster returns the result of a linearizable read that begins after the call. Concurrent
+// callers share reads.
+func (c *Client) RefreshCluster(ctx context.Context) (*wire.ClusterInfo, error) {
+	begunCount := c.refreshCount.Load()
+	return c.loadCluster(ctx, func(cache *clusterCache) bool { return cache.refreshNumber > begunCount })
+}
+
+// NotePlacementEpoch records that a placement map of this epoch exists. It does not block.
+func (c *Client) NotePlacementEpoch(epoch uint64) {
+	for noted := c.notedEpoch.Load(); noted < epoch && !c.notedEpoch.CompareAndSwap(noted, epoch); {
+		noted = c.notedEpoch.Load()
+	}
+}
+
+func (c *Client) loadCluster(ctx context.Context, isFresh func(*clusterCache) bool) (*wire.ClusterInfo, error) {
+	if cache := c.cluster.Load(); cache != nil && isFresh(cache) {
+		return cache.info, nil
+	}
+	select {
+	case c.refreshSemaphore <- struct{}{}:
+		defer func() { <-c.refreshSemaphore }()
+	case <-ctx.Done():
+		return nil, retry.NewTimeoutError(ctx, wire.GetCluster.Name(), nil)
+	}
+	if cache := c.cluster.Load(); cache != nil && isFresh(cache) {
+		return cache.info, nil
+	}
+	cache := &clusterCache{refreshNumber: c.refreshCount.Add(1), notedEpoch: c.notedEpoch.Load()}
+	var err error
+	if cache.info, err = c.fetchCluster(ctx); err != nil {
+		return nil, err
+	}
+	c.setAddresses(cache.info.MetaAddresses)
+	expectMetaNames(c.pool, cache.info)
+	ExpectStorageNames(c.pool, cache.info.Placement)
+	c.cluster.Store(cache)
+	return cache.info, nil
+}
+
+// fetchCluster asks any server, because after a change all clients need the placement map at once. The
+// map is sent only if it differs from the cached one.
+func (c *Client) fetchCluster(ctx context.Context) (*wire.ClusterInfo, error) {
+	var known *wire.PlacementMap
+	if cache := c.cluster.Load(); cache != nil {
+		known = cache.info.Placement
+	}
+	request := &wire.GetClusterRequest{KnownEpoch: known.GetEpoch()}
+	info, _, err := route(ctx, c, format.ClusterGroup, c.selectReplica(), wire.GetCluster, request)
+	if err != nil {
+		return nil, err
+	}
+	if info.Placement == nil {
+		info.Placement = known
+		return info, nil
+	}
+	return info, validatePlacement(info.Placement)
+}
+
+// selectReplica returns a random server that is connected and responsive, or else the cluster group's leader.
+func (c *Client) selectReplica() string {
+	addresses := c.getAddresses()
+	for _, index := range rand.Perm(len(addresses)) {
+		if status := c.getStatus(addresses[index]); !status.Unresponsive && status.RoundTrip > 0 {
+			return addresses[index]
+		}
+	}
+	return c.getLeader(format.ClusterGroup)
+}
+
+// validatePlacement checks the server indices, so that users of the map need not.
+func validatePlacement(placement *wire.PlacementMap) error {
+	for groupIndex, group := range placement.GetGroups() {
+		for _, serverIndex := range slices.Concat(group.Servers, group.PreviousServers) {
+			if uint64(serverIndex) >= uint64(len(placement.Servers)) {
+				return errcode.New(errcode.Corrupt, "placement group %d has server index %d, but there are %d servers", groupIndex, serverIndex, len(placement.Servers))
+			}
+		}
+	}
+	return nil
+}
+
+// GetRoundTrip returns the smoothed round-trip time to the nearest responsive metadata server, or 0 if
+// none has been contacted. It is measured with pings, so slow calls do not affect it.
+func (c *Client) GetRoundTrip() time.Duration {
+	return c.findShortest(func(status rpc.ServerStatus) time.Duration { return status.RoundTrip })
+}
+
+// GetShortestRoundTrip is like GetRoundTrip, but takes the lowest sample, which overload does not raise.
+func (c *Client) GetShortestRoundTrip() time.Duration {
+	return c.findShortest(func(status rpc.ServerStatus) time.Duration { return status.ShortestRoundTrip })
+}
+
+func (c *Client) findShortest(getDuration func(rpc.ServerStatus) time.Duration) time.Duration {
+	var shortest time.Duration
+	for _, address := range c.getAddresses() {
+		status := c.getStatus(address)
+		if duration := getDuration(status); !status.Unresponsive && duration > 0 && (shortest == 0 || duration < shortest) {
+			shortest = duration
+		}
+	}
+	return shortest
+}
+
+func (c *Client) getStatus(address string) rpc.ServerStatus {
+	return c.pool.GetServerStatus(address, rpc.RoleMeta)
+}
+
+func (c *Client) getLatency(methodName string) *retry.LatencyPeak {
+	latency, ok := c.latencies.Load(methodName)
+	if !ok {
+		latency, _ = c.latencies.LoadOrStore(methodName, new(retry.LatencyPeak))
+	}
+	return latency.(*retry.LatencyPeak)
+}
+
+func (c *Client) getAddresses() []string {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.addresses
+}
+
+func (c *Client) setAddresses(addresses []string) {
+	if len(addresses) == 0 {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addresses = addresses
+	for group, leader := range c.leaders {
+		if !slices.Contains(addresses, leader) {
+			delete(c.leaders, group)
+		}
+	}
+}
+
+// getLeader returns the server that last answered for group, or a guess, or "" without any address.
+func (c *Client) getLeader(group uint32) string {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if leader, ok := c.leaders[group]; ok || len(c.addresses) == 0 {
+		return leader
+	}
+	return c.addresses[group%uint32(len(c.addresses))]
+}
+
+func (c *Client) setLeader(group uint32, address string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.leaders[group] = address
+}

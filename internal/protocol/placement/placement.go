@@ -1,0 +1,94 @@
+// Package placement decides which storage servers hold each placement group. Its functions are
+// deterministic, do no I/O and modify the map that they are given. The caller raises the map's epoch
+// first, and a group whose servers change takes that epoch.
+//
+// Invariants:
+//
+//   - An assigned group has ReplicaCount distinct servers, in as many failure domains as possible.
+//   - A server that leaves a group stays in its previous_servers until the move ends.
+//   - A move ends only when all of the group's servers are up and hold everything that was committed
+//     before it began, so ending it never leaves a fragment with fewer copies than can be made.
+//   - A moving group changes again only to replace a server that cannot finish the move.
+package placement
+
+import (
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// ReplicaCount is the number of servers in a group.
+const ReplicaCount = 3
+
+// Progress is how far a server has come in a move.
+type Progress int
+
+// The stages of a move on one server.
+const (
+	// Copying means that the server has not reconciled the group at the group's current epoch.
+	Copying Progress = iota
+	// Blocked means that the server has copied what it can, but not everything.
+	Blocked
+	// Complete means that the server holds everything that its peers can supply.
+	Complete
+)
+
+// ProgressFunc returns the progress of a server, an index into the map's servers, in a moving group.
+type ProgressFunc func(server, group uint32) Progress
+
+// IsAssigned reports whether the groups of placementMap have servers.
+func IsAssigned(placementMap *wire.PlacementMap) bool {
+	return len(placementMap.Groups) > 0 && len(placementMap.Groups[0].Servers) > 0
+}
+
+// IsMoving reports whether group is moving away from a server.
+func IsMoving(group *wire.PlacementGroup) bool {
+	return len(group.PreviousServers) > 0
+}
+
+// ListHolders returns the servers that may hold data of group: its servers, then its previous ones.
+func ListHolders(group *wire.PlacementGroup) []uint32 {
+	return slices.Concat(group.Servers, group.PreviousServers)
+}
+
+// FindServer returns the index of the server with the given name.
+func FindServer(placementMap *wire.PlacementMap, name string) (index uint32, found bool) {
+	position := slices.IndexFunc(placementMap.Servers, func(server *wire.StorageServer) bool { return server.Name == name })
+	return uint32(position), position >= 0
+}
+
+// Assign gives every group of an unassigned map its first servers. It returns false, and changes
+// nothing, if fewer than ReplicaCount servers can take groups.
+func Assign(placementMap *wire.PlacementMap) bool {
+	p := newPlanner(placementMap)
+	if len(p.candidates) < ReplicaCount {
+		return false
+	}
+	for index, group := range placementMap.Groups {
+		for range ReplicaCount {
+			target, _ := p.selectTarget(index, group.Servers)
+			group.Servers = append(group.Servers, target)
+			p.loads[target]++
+		}
+		group.Epoch = placementMap.Epoch
+	}
+	// No data exists yet, so moves that even out the greedy result end at once.
+	for Advance(placementMap, func(_, _ uint32) Progress { return Complete }, len(placementMap.Groups)) {
+	}
+	return true
+}
+
+// Advance ends the moves that are complete, and starts new ones while fewer than maxMoves are
+// copying. It reports whether it changed the map.
+//
+// Groups with a lost server have maxMoves of their own, so nothing delays repair. Moves that only improve
+// the spread over failure domains or the balance use half of maxMoves, and leave the rest to drains.
+func Advance(placementMap *wire.PlacementMap, getProgress ProgressFunc, maxMoves int) bool {
+	p := newPlanner(placementMap)
+	p.endMoves(getProgress)
+	p.replaceLostServers(maxMoves)
+	p.replaceDrainingServers(getProgress, maxMoves)
+	p.spreadDomains((maxMoves + 1) / 2)
+	p.balanceLoads((maxMoves + 1) / 2)
+	return p.changed
+}

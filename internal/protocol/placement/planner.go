@@ -1,0 +1,234 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// planner holds the figures that one call derives from a map, and keeps them current as it moves groups.
+type planner struct {
+	*wire.PlacementMap
+	loads      []int        // by server: the number of groups that it serves
+	domains    []int        // by server: the index of its failure domain
+	candidates []uint32     // the servers that can take groups
+	copying    map[int]bool // the moving groups in which a server is copying data
+	changed    bool
+}
+
+func newPlanner(placementMap *wire.PlacementMap) *planner {
+	p := &planner{PlacementMap: placementMap, loads: make([]int, len(placementMap.Servers)), copying: map[int]bool{}}
+	domainIndices := map[string]int{}
+	for index, server := range p.Servers {
+		if _, found := domainIndices[server.FailureDomain]; !found {
+			domainIndices[server.FailureDomain] = len(domainIndices)
+		}
+		p.domains = append(p.domains, domainIndices[server.FailureDomain])
+		if p.isCandidate(uint32(index)) {
+			p.candidates = append(p.candidates, uint32(index))
+		}
+	}
+	for _, group := range p.Groups {
+		for _, server := range group.Servers {
+			p.loads[server]++
+		}
+	}
+	return p
+}
+
+func (p *planner) isCandidate(server uint32) bool {
+	return !p.Servers[server].Down && !p.Servers[server].Draining
+}
+
+// isLost reports whether the cluster has stopped waiting for server to return.
+func (p *planner) isLost(server uint32) bool {
+	state := p.Servers[server]
+	return state.Down && (state.Evicted || state.Draining)
+}
+
+// isSettled reports whether a group can take a move that is only an improvement.
+func (p *planner) isSettled(group *wire.PlacementGroup) bool {
+	return !IsMoving(group) && !slices.ContainsFunc(group.Servers, func(server uint32) bool { return !p.isCandidate(server) })
+}
+
+func (p *planner) endMoves(getProgress ProgressFunc) {
+	for index, group := range p.Groups {
+		if !IsMoving(group) {
+			continue
+		}
+		completeCount := 0
+		for _, server := range group.Servers {
+			if p.Servers[server].Down {
+				continue
+			}
+			switch getProgress(server, uint32(index)) {
+			case Copying:
+				p.copying[index] = true
+			case Complete:
+				completeCount++
+			}
+		}
+		if completeCount == ReplicaCount {
+			group.PreviousServers = nil
+			p.changed = true
+		}
+	}
+}
+
+// replaceLostServers starts with the groups that have the fewest copies left. It also changes moving
+// groups, since a move cannot end while one of its servers is down.
+//
+// Only repairs count toward maxMoves here: a drain's move can take an hour, and no repair may wait for it.
+func (p *planner) replaceLostServers(maxMoves int) {
+	repairing := maps.Clone(p.copying)
+	maps.DeleteFunc(repairing, func(index int, _ bool) bool { return !slices.ContainsFunc(p.Groups[index].PreviousServers, p.isLost) })
+	for lostCount := ReplicaCount; lostCount > 0; lostCount-- {
+		for index, group := range p.Groups {
+			lost := slices.DeleteFunc(slices.Clone(group.Servers), func(server uint32) bool { return !p.isLost(server) })
+			if len(lost) == lostCount && group.Epoch != p.Epoch && (repairing[index] || len(repairing) < maxMoves) && p.replaceServer(index, lost[0]) {
+				repairing[index] = true
+			}
+		}
+	}
+}
+
+func (p *planner) replaceDrainingServers(getProgress ProgressFunc, maxMoves int) {
+	for index, group := range p.Groups {
+		position := slices.IndexFunc(group.Servers, func(server uint32) bool {
+			return p.Servers[server].Draining && (!IsMoving(group) || getProgress(server, uint32(index)) == Blocked)
+		})
+		if position >= 0 && !p.copying[index] && len(p.copying) < maxMoves && !p.mustWaitForDomain(index, group.Servers[position]) {
+			p.replaceServer(index, group.Servers[position])
+		}
+	}
+}
+
+// mustWaitForDomain reports whether replacing source now would put two copies in one failure domain,
+// although a server that is only briefly down could avoid that.
+func (p *planner) mustWaitForDomain(groupIndex int, source uint32) bool {
+	others := removeServer(p.Groups[groupIndex].Servers, source)
+	if target, found := p.selectTarget(groupIndex, others); !found || !p.sharesDomain(target, others) {
+		return false
+	}
+	for index, server := range p.Servers {
+		if server.Down && !server.Evicted && !server.Draining && !p.sharesDomain(uint32(index), others) {
+			return true
+		}
+	}
+	return false
+}
+
+// spreadDomains moves a server out of a failure domain that its group uses twice.
+func (p *planner) spreadDomains(maxMoves int) {
+	for index, group := range p.Groups {
+		if len(p.copying) >= maxMoves || !p.isSettled(group) {
+			continue
+		}
+		for _, source := range p.sortByLoad(group.Servers) {
+			others := removeServer(group.Servers, source)
+			if !p.sharesDomain(source, others) {
+				continue
+			}
+			if target, found := p.selectTarget(index, others); found && !p.sharesDomain(target, others) {
+				p.startMove(index, source, target)
+			}
+			break
+		}
+	}
+}
+
+// balanceLoads always takes from the most loaded server that can give, so no group moves twice.
+// Each move lowers the sum of the squared loads, so balancing terminates.
+func (p *planner) balanceLoads(maxMoves int) {
+	for sources := p.candidates; len(sources) > 0 && len(p.copying) < maxMoves; {
+		sources = p.sortByLoad(sources)
+		if !p.unloadServer(sources[0]) {
+			sources = sources[1:]
+		}
+	}
+}
+
+// unloadServer moves one group from source to the least loaded server that can take one, if that
+// improves the balance.
+func (p *planner) unloadServer(source uint32) bool {
+	lowestLoad := p.loads[slices.MinFunc(p.candidates, p.compareLoads)]
+	bestGroup, bestTarget, bestLoad := -1, uint32(0), p.loads[source]-1
+	for index, group := range p.Groups {
+		if bestLoad <= lowestLoad {
+			break
+		}
+		if !slices.Contains(group.Servers, source) || !p.isSettled(group) {
+			continue
+		}
+		others := removeServer(group.Servers, source)
+		target, found := p.selectTarget(index, others)
+		if found && p.loads[target] < bestLoad && (!p.sharesDomain(target, others) || p.sharesDomain(source, others)) {
+			bestGroup, bestTarget, bestLoad = index, target, p.loads[target]
+		}
+	}
+	if bestGroup >= 0 {
+		p.startMove(bestGroup, source, bestTarget)
+	}
+	return bestGroup >= 0
+}
+
+// replaceServer moves a group off source, and reports whether any server could take it.
+func (p *planner) replaceServer(groupIndex int, source uint32) bool {
+	target, found := p.selectTarget(groupIndex, removeServer(p.Groups[groupIndex].Servers, source))
+	if found {
+		p.startMove(groupIndex, source, target)
+	}
+	return found
+}
+
+func (p *planner) startMove(groupIndex int, source, target uint32) {
+	group := p.Groups[groupIndex]
+	group.Servers[slices.Index(group.Servers, source)] = target
+	group.PreviousServers = append(removeServer(group.PreviousServers, target), source)
+	group.Epoch = p.Epoch
+	p.loads[source]--
+	p.loads[target]++
+	p.copying[groupIndex] = true
+	p.changed = true
+}
+
+// selectTarget returns the best server to add to a group beside others: one in a new failure domain,
+// then the least loaded. Ties are broken pseudo-randomly, so that a server shares its groups with
+// many peers and all of them take part in its repair.
+func (p *planner) selectTarget(groupIndex int, others []uint32) (target uint32, found bool) {
+	var bestRank [3]uint64
+	for _, server := range p.candidates {
+		if slices.Contains(p.Groups[groupIndex].Servers, server) {
+			continue
+		}
+		rank := [3]uint64{0, uint64(p.loads[server]), rand.NewPCG(uint64(groupIndex), uint64(server)).Uint64()}
+		if p.sharesDomain(server, others) {
+			rank[0] = 1
+		}
+		if !found || slices.Compare(rank[:], bestRank[:]) < 0 {
+			target, bestRank, found = server, rank, true
+		}
+	}
+	return target, found
+}
+
+func (p *planner) sharesDomain(server uint32, others []uint32) bool {
+	return slices.ContainsFunc(others, func(other uint32) bool { return p.domains[other] == p.domains[server] })
+}
+
+func (p *planner) compareLoads(a, b uint32) int {
+	return cmp.Compare(p.loads[a], p.loads[b])
+}
+
+// sortByLoad returns a copy of servers with the most loaded first.
+func (p *planner) sortByLoad(servers []uint32) []uint32 {
+	return slices.SortedStableFunc(slices.Values(servers), func(a, b uint32) int { return p.compareLoads(b, a) })
+}
+
+// removeServer returns a copy of servers without server.
+func removeServer(servers []uint32, server uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(servers), func(other uint32) bool { return other == server })
+}

@@ -1,0 +1,112 @@
+// Package replica writes fragments to, and reads them from, the storage servers of a placement group.
+//
+// A put succeeds only when two distinct servers of the group, in one placement map, have confirmed it.
+// A read returns only data that the caller's check has accepted. One dead or hung server delays a put
+// not at all, and a read by the hedge delay. No key is needed here.
+package replica
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/retry"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+const (
+	// pollInterval is how often a waiting call looks at the liveness of its servers.
+	pollInterval = 100 * time.Millisecond
+	// initialResendDelay is how long a responsive server may hold a request before the request or its
+	// response is presumed lost. It grows with the recent latency, and doubles with each resend.
+	initialResendDelay = time.Second
+)
+
+// Client is safe for concurrent use. It has no goroutines, so it needs no Close.
+type Client struct {
+	pool *rpc.Pool
+	meta *metaclient.Client
+	// readCount spreads reads over equally ranked replicas.
+	readCount atomic.Uint32
+	// latency covers the puts that reached a quorum and the successful gets.
+	latency retry.LatencyPeak
+
+	mutex     sync.Mutex
+	latencies [sizeClassCount]latencyEstimate
+	// slowUntil is keyed by the addresses of servers that have lost a hedged read.
+	slowUntil map[string]time.Time
+}
+
+// New returns a Client that takes placement maps from meta.
+func New(pool *rpc.Pool, meta *metaclient.Client) *Client {
+	return &Client{pool: pool, meta: meta, slowUntil: map[string]time.Time{}}
+}
+
+func (c *Client) getStatus(address string) rpc.ServerStatus {
+	return c.pool.GetServerStatus(address, rpc.RoleStorage)
+}
+
+// GetSlowThreshold returns the age from which a call is slower than the servers' congestion explains.
+func (c *Client) GetSlowThreshold() time.Duration { return c.latency.GetSlowThreshold() }
+
+// location is where one placement map puts a fragment.
+type location struct {
+	epoch uint64
+	// current and previous are the group's servers. current is empty until enough have registered.
+	current, previous []*wire.StorageServer
+}
+
+// locateRange takes a range that validateRange has accepted.
+func locateRange(cluster *wire.ClusterInfo, blocks *wire.FragmentRange) location {
+	placement := cluster.GetPlacement()
+	l := location{epoch: placement.GetEpoch()}
+	if len(placement.GetGroups()) == 0 {
+		return l
+	}
+	group := placement.Groups[format.GetPlacementGroup(format.FileID(blocks.File), blocks.FirstBlock, uint32(len(placement.Groups)))]
+	servers := make([]*wire.StorageServer, 0, len(group.Servers)+len(group.PreviousServers))
+	for _, index := range group.Servers {
+		servers = append(servers, placement.Servers[index])
+	}
+	for _, index := range group.PreviousServers {
+		if !slices.Contains(group.Servers, index) {
+			servers = append(servers, placement.Servers[index])
+		}
+	}
+	l.current, l.previous = servers[:len(group.Servers)], servers[len(group.Servers):]
+	return l
+}
+
+func (l location) hasSameServers(other location) bool {
+	isSame := func(a, b *wire.StorageServer) bool { return a.Name == b.Name && a.Address == b.Address }
+	return slices.EqualFunc(l.current, other.current, isSame) && slices.EqualFunc(l.previous, other.previous, isSame)
+}
+
+func newUnplacedError() error {
+	return errcode.New(errcode.Unavailable, "the placement group has no servers, because too few storage servers have registered")
+}
+
+func validateRange(blocks *wire.FragmentRange) error {
+	if _, err := format.ParseID[format.FileID](blocks.GetFile()); err != nil {
+		return err
+	}
+	if blocks.BlockCount == 0 || blocks.BlockCount > format.FragmentBlocks {
+		return errcode.New(errcode.InvalidArgument, "range has %d blocks, expected 1 to %d", blocks.BlockCount, format.FragmentBlocks)
+	}
+	return nil
+}
+
+// isUnreachable reports whether err shows that a server is gone from its address.
+func isUnreachable(err error) bool {
+	return errcode.GetCode(err) == errcode.Unavailable || errors.Is(err, rpc.ErrRefused)
+}
+
+func newBackoff() retry.Backoff {
+	return retry.Backoff{Initial: 20 * time.Millisecond, Max: 200 * time.Millisecond}
+}

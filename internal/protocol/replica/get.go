@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/retry"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// ErrReplicaUnreachable is wrapped by a DataMissing error for which one replica could not be asked. The
+// version was probably deleted, since a put needs two replicas. A caller that knows the version to be
+// referenced can retry, because the only copy may be on that replica.
+var ErrReplicaUnreachable = errors.New("one replica is unreachable")
+
+// Get reads exact block versions, and returns nil once verify has accepted them. verify runs on the
+// calling goroutine, possibly several times, on a buffer of the right size that it may keep.
+//
+// A replica whose data verify rejects is reported only after another replica's was accepted, so a wrong
+// key cannot condemn good copies. If no replica has acceptable data under the latest map, the error is
+// that of verify, or Corrupt, or DataMissing. Otherwise Get retries until ctx ends.
+func (c *Client) Get(ctx context.Context, request *wire.GetRequest, verify func(sealedBlocks []byte) error) error {
+	for _, blocks := range request.GetRanges() {
+		if err := validateRange(blocks); err != nil {
+			return err
+		}
+	}
+	if blockCount := countBlocks(request.GetRanges()); blockCount == 0 || blockCount > format.FragmentBlocks {
+		return errcode.New(errcode.InvalidArgument, "read has %d blocks, expected 1 to %d", blockCount, format.FragmentBlocks)
+	}
+	cluster, err := c.meta.GetCluster(ctx)
+	if err != nil {
+		return err
+	}
+	r := reader{client: c, location: locateRange(cluster, request.Ranges[0]), rotation: c.readCount.Add(1), resendDelay: initialResendDelay}
+	backoff := newBackoff()
+	for {
+		cause := r.read(ctx, request, verify)
+		if cause == nil || errcode.GetCode(cause) == errcode.Closed {
+			return cause
+		}
+		cluster, err := c.meta.RefreshCluster(ctx)
+		if err != nil && ctx.Err() == nil {
+			return err
+		}
+		if err == nil {
+			if latest := locateRange(cluster, request.Ranges[0]); !latest.hasSameServers(r.location) {
+				r.location = latest
+				continue
+			}
+		}
+		if err == nil && !retry.IsTransient(cause) {
+			return cause
+		}
+		if !backoff.Wait(ctx) {
+			return retry.NewTimeoutError(ctx, "get blocks from a storage server", cause)
+		}
+	}
+}
+
+func countBlocks(ranges []*wire.FragmentRange) (blockCount int) {
+	for _, blocks := range ranges {
+		blockCount += int(blocks.BlockCount)
+	}
+	return blockCount
+}
+
+// reader is the state of one Get.
+type reader struct {
+	client      *Client
+	location    location
+	rotation    uint32
+	resendDelay time.Duration
+}
+
+// read asks each replica for the whole request. If none has all ranges, which can happen because each
+// was put on its own two servers, it assembles them from several replicas.
+func (r *reader) read(ctx context.Context, request *wire.GetRequest, verify func([]byte) error) error {
+	if len(r.location.current) == 0 {
+		return newUnplacedError()
+	}
+	isIncomplete, err := r.readHedged(ctx, request, verify)
+	if !isIncomplete || len(request.Ranges) == 1 {
+		return err
+	}
+	// verify takes only the whole, so a rejection cannot be attributed. Each replica is preferred once.
+	for range r.location.current {
+		r.rotation++
+		var sealedBlocks []byte
+		if sealedBlocks, err = r.readHalves(ctx, request.Ranges, nil); err != nil {
+			return err
+		}
+		if err = verify(sealedBlocks); err == nil {
+			return nil
+		}
+	}
+	return err
+}
+
+// readHalves appends the unverified blocks of two or more ranges to sealedBlocks, by bisection.
+func (r *reader) readHalves(ctx context.Context, ranges []*wire.FragmentRange, sealedBlocks []byte) ([]byte, error) {
+	for half := range slices.Chunk(ranges, (len(ranges)+1)/2) {
+		isIncomplete, err := r.readHedged(ctx, &wire.GetRequest{Ranges: half}, func(part []byte) error {
+			sealedBlocks = append(sealedBlocks, part...)
+			return nil
+		})
+		if isIncomplete && len(half) > 1 {
+			sealedBlocks, err = r.readHalves(ctx, half, sealedBlocks)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return sealedBlocks, nil
+}

@@ -1,0 +1,57 @@
+// Package retry holds what the metadata and storage clients share about repeating a request: which
+// errors allow it, how long to wait, and what to report when time runs out.
+package retry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+// maxAttemptTimeout bounds how long a request that its caller has abandoned occupies a connection.
+const maxAttemptTimeout = 2 * time.Minute
+
+// IsTransient reports whether the same request may succeed later or on another server.
+func IsTransient(err error) bool {
+	code := errcode.GetCode(err)
+	return code == errcode.Unavailable || code == errcode.Overloaded || code == errcode.NotLeader
+}
+
+// GetAttemptTimeout returns the timeout of a request that is sent now under ctx.
+func GetAttemptTimeout(ctx context.Context) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return min(max(time.Until(deadline), 1), maxAttemptTimeout)
+	}
+	return maxAttemptTimeout
+}
+
+// NewTimeoutError returns the Unavailable error of an operation whose ctx has ended. It wraps ctx.Err()
+// and quotes lastCause, which may be nil, without wrapping it.
+func NewTimeoutError(ctx context.Context, operation string, lastCause error) error {
+	if lastCause == nil {
+		lastCause = errors.New("no server has answered")
+	}
+	return fmt.Errorf("%w: %w", errcode.New(errcode.Unavailable, "%s (last cause: %v)", operation, lastCause), ctx.Err())
+}
+
+// Backoff yields delays that double from Initial to Max, each shortened by a random part of up to half.
+type Backoff struct {
+	Initial, Max time.Duration
+	last         time.Duration
+}
+
+// NextDelay returns the next delay.
+func (b *Backoff) NextDelay() time.Duration {
+	b.last = min(max(2*b.last, b.Initial), b.Max)
+	return b.last - rand.N(b.last/2+1)
+}
+
+// Wait sleeps for the next delay. It returns false if ctx ends first.
+func (b *Backoff) Wait(ctx context.Context) bool {
+	return periodic.Sleep(ctx, b.NextDelay()) == nil
+}

@@ -1,0 +1,263 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+const (
+	dialTimeout = 5 * time.Second
+	// clientHandshakeTimeout outlasts the queue of a server that all clients dial at once. A shorter one
+	// would waste the server's work on handshakes that their clients have abandoned.
+	clientHandshakeTimeout = 20 * time.Second
+	// redialHandshakeTimeout applies instead after a failure, and doubles each time it expires. Of thousands
+	// of handshakes with a restarting server a few hang, and must end before that server leads again.
+	redialHandshakeTimeout = 2 * time.Second
+	minRedialDelay         = 10 * time.Millisecond
+	maxRedialDelay         = 250 * time.Millisecond
+	// idleRedialFactor multiplies the backoff while no call needs the connection. It spreads the
+	// handshakes of all clients over seconds after a server's restart.
+	idleRedialFactor = 8
+)
+
+// pendingCall is a request that awaits its response.
+type pendingCall struct {
+	method *descriptor
+	// response is decoded before complete is called with nil.
+	response Message
+	// complete is nil for a one-way request.
+	complete  func(error)
+	startTick int
+	// deadline is zero if there is none, or if the caller enforces it.
+	deadline time.Time
+}
+
+// clientConn is one connection attempt and, if it succeeds, the connection. It is never reused after
+// a failure.
+type clientConn struct {
+	pool   *Pool
+	target endpoint
+	sender sender
+	// serverName is set by the handshake. The pool's mutex guards it.
+	serverName string
+	// redialDelay is the backoff that applies if the server never answers on this connection.
+	redialDelay time.Duration
+	// handshakeTimeout limits this connection's handshake, and nextHandshakeTimeout its successor's.
+	handshakeTimeout     time.Duration
+	nextHandshakeTimeout atomic.Int64
+	failure              atomic.Pointer[connFailure]
+	liveness
+
+	mutex      sync.Mutex
+	conn       Conn
+	calls      map[uint64]pendingCall
+	lastCallID uint64
+	batch      requestBatch
+}
+
+type connFailure struct {
+	err         error
+	redialDelay time.Duration
+	// redialTime applies to calls, and idleRedialTime to requests for the server's status.
+	redialTime, idleRedialTime time.Time
+}
+
+func newClientConn(pool *Pool, target endpoint, previous *clientConn) *clientConn {
+	c := &clientConn{pool: pool, target: target, redialDelay: minRedialDelay, calls: map[uint64]pendingCall{}}
+	c.startTime = time.Now()
+	c.sender.initialize(&pool.queuedBytes)
+	c.handshakeTimeout = clientHandshakeTimeout
+	c.nextHandshakeTimeout.Store(int64(redialHandshakeTimeout))
+	if previous != nil {
+		c.handshakeTimeout = time.Duration(previous.nextHandshakeTimeout.Load())
+		c.redialDelay = min(max(2*previous.failure.Load().redialDelay, minRedialDelay), maxRedialDelay)
+		c.unresponsive.Store(true)
+	}
+	return c
+}
+
+func (c *clientConn) isRedialDue(isCall bool) bool {
+	failure := c.failure.Load()
+	return failure != nil && (isCall && !time.Now().Before(failure.redialTime) || !time.Now().Before(failure.idleRedialTime))
+}
+
+// connect establishes the connection. Responses are read on a new goroutine, whose stack the
+// handshake has not grown.
+func (c *clientConn) connect() {
+	conn, err := c.dial()
+	if err != nil {
+		c.fail(c.classifyError(err))
+		return
+	}
+	c.mutex.Lock()
+	c.conn, c.silentTicks = conn, 0
+	c.mutex.Unlock()
+	if c.failure.Load() != nil {
+		conn.Close()
+		return
+	}
+	c.sendPing()
+	c.sender.start(conn)
+	c.pool.goroutines.Go(func() { c.fail(c.classifyError(c.readResponses())) })
+}
+
+func (c *clientConn) dial() (Conn, error) {
+	dialContext, cancelDial := context.WithTimeout(c.pool.ctx, dialTimeout)
+	defer cancelDial()
+	conn, err := c.pool.network.Dial(dialContext, c.target.address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(c.pool.ctx, c.handshakeTimeout)
+	defer cancel()
+	peer, err := conn.Handshake(ctx)
+	if ctx.Err() != nil {
+		c.nextHandshakeTimeout.Store(int64(min(2*c.handshakeTimeout, clientHandshakeTimeout)))
+	}
+	if err == nil && peer.Role != c.target.role {
+		err = errcode.New(errcode.PermissionDenied, "server %q has role %s, expected %s", peer.Name, peer.Role, c.target.role)
+	}
+	if err == nil {
+		err = c.pool.admitServer(c, peer.Name)
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// ErrRefused is wrapped by a PermissionDenied or UnsupportedVersion error that concerns the connection
+// to one server, rather than the request. Another server may accept the same request.
+var ErrRefused = errors.New("handshake refused")
+
+// classifyError keeps the class of errors that a retry cannot fix. All others become Unavailable.
+func (c *clientConn) classifyError(err error) error {
+	if errors.Is(err, errcode.PermissionDenied) || errors.Is(err, errcode.UnsupportedVersion) {
+		return fmt.Errorf("connection to %s: %w: %w", c.target.address, ErrRefused, err)
+	}
+	return errcode.New(errcode.Unavailable, "connection to %s: %v", c.target.address, err)
+}
+
+// fail ends the connection and all its calls. Only the first failure counts.
+func (c *clientConn) fail(err error) {
+	failure := &connFailure{err: err}
+	if !c.established.Load() {
+		now, delay := time.Now(), c.redialDelay/2+rand.N(c.redialDelay/2)
+		failure.redialDelay, failure.redialTime, failure.idleRedialTime = c.redialDelay, now.Add(delay), now.Add(idleRedialFactor*delay)
+	}
+	c.mutex.Lock()
+	if !c.failure.CompareAndSwap(nil, failure) {
+		c.mutex.Unlock()
+		return
+	}
+	c.unresponsive.Store(true)
+	conn, calls := c.conn, c.calls
+	c.calls = nil
+	c.batch.reset()
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	c.mutex.Unlock()
+
+	c.sender.close()
+	if conn != nil {
+		conn.Close()
+	}
+	for _, call := range calls {
+		call.complete(err)
+	}
+}
+
+// addCall registers call, and returns its ID and the number of calls in flight.
+func (c *clientConn) addCall(call pendingCall) (callID uint64, callCount int, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if failure := c.failure.Load(); failure != nil {
+		return 0, 0, failure.err
+	}
+	if queuedBytes := c.sender.queuedBytes.Load(); queuedBytes >= maxClientQueuedBytes || len(c.calls) >= maxConnCalls ||
+		queuedBytes >= guaranteedQueuedBytes && c.pool.queuedBytes.Load() >= maxPoolQueuedBytes {
+		return 0, 0, errcode.New(errcode.Overloaded, "connection to %s has %d calls in flight and %d unsent bytes",
+			c.target.address, len(c.calls), queuedBytes)
+	}
+	c.scheduleTickLocked()
+	c.lastCallTick = c.tickCount
+	if call.complete == nil {
+		return oneWayCallID, 0, nil
+	}
+	c.lastCallID++
+	call.startTick = c.tickCount
+	c.calls[c.lastCallID] = call
+	return c.lastCallID, len(c.calls), nil
+}
+
+// takeCall unregisters a call. The goroutine for which it reports true owns the call's completion.
+func (c *clientConn) takeCall(callID uint64) (pendingCall, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	call, ok := c.calls[callID]
+	delete(c.calls, callID)
+	return call, ok
+}
+
+// Read counts any bytes as a sign of life, so that a long response is not taken for silence.
+func (c *clientConn) Read(destination []byte) (int, error) {
+	size, err := c.conn.Read(destination)
+	c.received.Store(true)
+	return size, err
+}
+
+func (c *clientConn) readResponses() error {
+	reader := &frameReader{source: c}
+	if err := reader.readPreamble(); err != nil {
+		return err
+	}
+	c.markEstablished()
+	for {
+		h, err := reader.readHeader()
+		switch {
+		case err != nil:
+		case h.kind == kindResponse || h.kind == kindError:
+			err = c.readResponse(reader, h)
+			c.flushCompleteBatch()
+		case h.kind == kindPong && h.payloadSize == 0:
+			c.recordPong(h.callID)
+		default:
+			err = newUnexpectedFrameError(h)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *clientConn) readResponse(reader *frameReader, h header) error {
+	payload, err := reader.readPayload(h)
+	if err != nil {
+		return err
+	}
+	call, ok := c.takeCall(h.callID)
+	if !ok {
+		return nil // The call has timed out or was canceled.
+	}
+	var callErr error
+	if h.kind == kindError {
+		remote := new(errorPayload)
+		callErr, err = (*errcode.Error)(remote), remote.UnmarshalVTUnsafe(payload)
+	} else {
+		err = call.response.UnmarshalVTUnsafe(payload)
+	}
+	if err != nil {
+		callErr = errcode.New(errcode.Unavailable, "decode %s response from %s: %v", call.method.name, c.target.address, err)
+	}
+	call.complete(callErr)
+	return nil
+}

@@ -1,0 +1,197 @@
+package rpc
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+// Silence is counted in ticks rather than in elapsed time, so that a client that was itself suspended
+// does not blame its servers.
+const (
+	tickInterval = 100 * time.Millisecond
+	// pingTicks is the shortest interval between pings while the server is silent or a call is slow.
+	pingTicks = 2
+	// Thousands of waiting clients would overload a slow server with pings alone. So the interval grows by
+	// congestionFactor times the pings' queueing delay, and by half of the time since the last call began.
+	congestionFactor   = 16
+	maxCongestionTicks = 30
+	maxBackoffTicks    = 8
+	// unresponsiveTicks is the silence after which callers are advised to prefer other servers, provided
+	// that a ping has been unanswered for pongTicks.
+	unresponsiveTicks = 6
+	pongTicks         = 3
+	// failureTicks is the silence that ends the connection. It is far above unresponsiveTicks, so that a
+	// brief stall of a server does not make thousands of clients repeat their handshakes.
+	failureTicks = 30
+	// acknowledgedFailureTicks replaces failureTicks while the server's kernel acknowledges the pings. The
+	// process is then saturated or paused, and a new connection would only add to its work.
+	acknowledgedFailureTicks = 600
+	// roundTripSampleTicks is the interval between pings on a busy connection.
+	roundTripSampleTicks = 50
+)
+
+// liveness is the part of a clientConn that tells a silent server from a slow call. One timer per
+// connection drives it and also expires calls, so a call needs no timer of its own.
+type liveness struct {
+	startTime time.Time
+	// established is set once the server's preamble has arrived.
+	established atomic.Bool
+	// received is set by each read and cleared by each tick.
+	received          atomic.Bool
+	unresponsive      atomic.Bool
+	roundTrip         atomic.Int64
+	shortestRoundTrip atomic.Int64
+	// acknowledgedAge is the connection's age when the last answered ping was sent.
+	acknowledgedAge atomic.Int64
+
+	// The remaining fields are guarded by clientConn.mutex.
+	timer         *time.Timer
+	tickScheduled bool
+	tickCount     int
+	silentTicks   int
+	lastCallTick  int
+	lastPingTick  int
+	// unansweredPingTick is when the first ping since the last received byte was sent, or 0.
+	unansweredPingTick int
+}
+
+func (l *liveness) getStatus() ServerStatus {
+	return ServerStatus{
+		Unresponsive:      l.unresponsive.Load(),
+		ShortestRoundTrip: time.Duration(l.shortestRoundTrip.Load()),
+		RoundTrip:         time.Duration(l.roundTrip.Load()),
+		AcknowledgedTime:  l.startTime.Add(time.Duration(l.acknowledgedAge.Load())),
+	}
+}
+
+func (l *liveness) getCongestionTicks() int {
+	// A connection that began during an overload has no sample without queueing.
+	distance := min(time.Duration(l.shortestRoundTrip.Load()), tickInterval)
+	queueingDelay := max(time.Duration(l.roundTrip.Load())-distance, 0)
+	return min(int(congestionFactor*queueingDelay/tickInterval), maxCongestionTicks)
+}
+
+func (c *clientConn) markEstablished() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.established.Store(true)
+	c.unresponsive.Store(c.failure.Load() != nil)
+}
+
+func (c *clientConn) scheduleTickLocked() {
+	switch {
+	case c.tickScheduled || c.failure.Load() != nil:
+	case c.timer == nil:
+		c.timer = time.AfterFunc(tickInterval, c.runTick)
+	default:
+		c.timer.Reset(tickInterval)
+	}
+	c.tickScheduled = true
+}
+
+func (c *clientConn) runTick() {
+	c.mutex.Lock()
+	if c.failure.Load() != nil {
+		c.mutex.Unlock()
+		return
+	}
+	c.tickCount++
+	c.silentTicks++
+	if c.received.Swap(false) {
+		c.silentTicks, c.unansweredPingTick = 0, 0
+		c.unresponsive.Store(false)
+	}
+	silentTicks, conn := c.silentTicks, c.conn
+	congestionTicks := c.getCongestionTicks()
+	roundTripTicks := int(2 * time.Duration(c.roundTrip.Load()) / tickInterval)
+	isPongLate := c.unansweredPingTick != 0 && c.tickCount-c.unansweredPingTick >= pongTicks+roundTripTicks
+	if isPongLate && silentTicks >= unresponsiveTicks+roundTripTicks+congestionTicks {
+		c.unresponsive.Store(true)
+	}
+	expired, oldestCallTicks := c.takeExpiredCallsLocked()
+	needsPing := c.schedulePingLocked(pingTicks+congestionTicks, oldestCallTicks)
+	c.tickScheduled = false
+	if len(c.calls) > 0 || silentTicks > 0 {
+		c.scheduleTickLocked()
+	}
+	c.mutex.Unlock()
+
+	for _, call := range expired {
+		call.complete(errcode.New(errcode.Unavailable, "%s to %s timed out", call.method.name, c.target.address))
+	}
+	switch {
+	case conn == nil: // dialTimeout and c.handshakeTimeout apply.
+	case silentTicks >= failureTicks+roundTripTicks+congestionTicks && !isPeerKernelAlive(conn, silentTicks, congestionTicks):
+		c.fail(errcode.New(errcode.Unavailable, "server %s was silent for %v", c.target.address, time.Duration(silentTicks)*tickInterval))
+	case needsPing:
+		c.sendPing()
+	}
+}
+
+// schedulePingLocked reports whether a ping is due, and if so records it as sent.
+func (c *clientConn) schedulePingLocked(interval, oldestCallTicks int) bool {
+	backoffTicks := max(c.lastPingTick-c.lastCallTick, 0) / 2
+	if c.unansweredPingTick != 0 {
+		backoffTicks = max(backoffTicks, c.lastPingTick-c.unansweredPingTick)
+	}
+	sincePing := c.tickCount - c.lastPingTick
+	isWaiting := max(c.silentTicks, oldestCallTicks) > interval
+	if sincePing < roundTripSampleTicks && (!isWaiting || sincePing < interval+min(backoffTicks, maxBackoffTicks)) {
+		return false
+	}
+	c.lastPingTick = c.tickCount
+	c.unansweredPingTick = cmp.Or(c.unansweredPingTick, c.tickCount)
+	return true
+}
+
+// isPeerKernelAlive reports whether a silent connection is worth keeping.
+func isPeerKernelAlive(conn Conn, silentTicks, congestionTicks int) bool {
+	pingWindow := time.Duration(failureTicks-maxBackoffTicks+congestionTicks) * tickInterval
+	tcp, ok := conn.(interface {
+		isAcknowledging(period time.Duration) bool
+	})
+	return ok && silentTicks < acknowledgedFailureTicks && tcp.isAcknowledging(pingWindow)
+}
+
+// takeExpiredCallsLocked also returns the age of the oldest call.
+func (c *clientConn) takeExpiredCallsLocked() (expired []pendingCall, oldestCallTicks int) {
+	now := time.Now()
+	for callID, call := range c.calls {
+		oldestCallTicks = max(oldestCallTicks, c.tickCount-call.startTick)
+		if !call.deadline.IsZero() && !now.Before(call.deadline) {
+			expired = append(expired, call)
+			delete(c.calls, callID)
+		}
+	}
+	return expired, oldestCallTicks
+}
+
+// getTimestamp returns the age of the connection in nanoseconds, plus 1 so that it is never 0.
+func (c *clientConn) getTimestamp() uint64 { return uint64(time.Since(c.startTime)) + 1 }
+
+func (c *clientConn) sendPing() {
+	if c.sender.queuedBytes.Load() < 2*maxClientQueuedBytes {
+		_ = c.sender.enqueue(header{kind: kindPing, callID: c.getTimestamp()}, nil) // No payload can fail to encode.
+		c.sender.flush(0)
+	}
+}
+
+// recordPong updates the round-trip estimate. Samples are clamped, so one stall changes it little.
+func (c *clientConn) recordPong(timestamp uint64) {
+	now := c.getTimestamp()
+	if timestamp == 0 || timestamp > now {
+		return
+	}
+	c.acknowledgedAge.Store(max(c.acknowledgedAge.Load(), int64(timestamp)))
+	sample := int64(now - timestamp)
+	if shortest := c.shortestRoundTrip.Load(); shortest == 0 || sample < shortest {
+		c.shortestRoundTrip.Store(max(sample, 1))
+	}
+	if estimate := c.roundTrip.Load(); estimate != 0 {
+		sample = min(sample, (3*estimate+min(sample, 2*estimate+int64(time.Millisecond)))/4)
+	}
+	c.roundTrip.Store(min(sample, int64(dialTimeout)))
+}

@@ -1,0 +1,145 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+// Method is a typed remote procedure. It is immutable.
+type Method[Request, Response any] struct {
+	descriptor
+}
+
+// descriptor is the part of a Method that does not depend on its message types.
+type descriptor struct {
+	id          uint16
+	name        string
+	serverRole  Role
+	callerRoles []Role
+}
+
+type messagePointer[T any] interface {
+	*T
+	Message
+}
+
+// NewMethod declares a method that only nodes of serverRole serve and only nodes of callerRoles call.
+// id is part of the wire format. The last two type parameters are inferred.
+func NewMethod[Request, Response any, _ messagePointer[Request], _ messagePointer[Response]](
+	id uint16, name string, serverRole Role, callerRoles ...Role,
+) *Method[Request, Response] {
+	return &Method[Request, Response]{descriptor{id, name, serverRole, callerRoles}}
+}
+
+// Name returns the name that the method was declared with.
+func (m *Method[Request, Response]) Name() string { return m.name }
+
+// Call sends request to the server at address and waits for the response. The server receives the
+// deadline of ctx. If ctx ends first, the error is Unavailable and wraps ctx.Err().
+func (m *Method[Request, Response]) Call(ctx context.Context, pool *Pool, address string, request *Request) (*Response, error) {
+	if ctx.Err() != nil {
+		return nil, m.newContextError(ctx, address)
+	}
+	var timeout time.Duration
+	if deadline, ok := ctx.Deadline(); ok {
+		timeout = max(time.Until(deadline), 1)
+	}
+	response := new(Response)
+	done := make(chan error, 1)
+	call := pendingCall{method: &m.descriptor, response: any(response).(Message), complete: func(err error) { done <- err }}
+	conn, callID, err := pool.startCall(address, call, any(request).(Message), timeout)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case err := <-done:
+		if err != nil {
+			return nil, err
+		}
+		return response, nil
+	case <-ctx.Done():
+		conn.takeCall(callID)
+		return nil, m.newContextError(ctx, address)
+	}
+}
+
+func (d *descriptor) newContextError(ctx context.Context, address string) error {
+	return fmt.Errorf("%w: %w", errcode.New(errcode.Unavailable, "%s to %s", d.name, address), ctx.Err())
+}
+
+// Start sends request without blocking, and has encoded it on return. Requests that one goroutine
+// starts arrive in order. callback runs exactly once, never on the calling goroutine, and must not
+// block. A timeout of 0 means none; expiry is noticed within 100 ms and gives Unavailable.
+func (m *Method[Request, Response]) Start(pool *Pool, address string, request *Request, timeout time.Duration, callback func(*Response, error)) {
+	response := new(Response)
+	call := pendingCall{method: &m.descriptor, response: any(response).(Message), complete: func(err error) {
+		if err != nil {
+			callback(nil, err)
+			return
+		}
+		callback(response, nil)
+	}}
+	if timeout > 0 {
+		call.deadline = time.Now().Add(timeout)
+	}
+	if _, _, err := pool.startCall(address, call, any(request).(Message), timeout); err != nil {
+		go callback(nil, err)
+	}
+}
+
+// Send sends a one-way request without blocking, in order with those of Start. The server discards the
+// handler's reply, so a nil error means only that the request was queued.
+func (m *Method[Request, Response]) Send(pool *Pool, address string, request *Request) error {
+	_, _, err := pool.startCall(address, pendingCall{method: &m.descriptor}, any(request).(Message), 0)
+	return err
+}
+
+// Handle serves the method with one goroutine per request. ctx ends at the caller's deadline, with the
+// connection, or when handle returns.
+func (m *Method[Request, Response]) Handle(server *Server, handle func(ctx context.Context, caller Peer, request *Request) (*Response, error)) {
+	m.register(server, false, func(call *serverCall, request Message) {
+		server.handlerTasks.Go(func() {
+			defer call.recoverPanic()
+			ctx, cancel := call.newContext()
+			defer cancel()
+			response, err := handle(ctx, call.conn.peer, any(request).(*Request))
+			call.reply(any(response).(Message), err)
+		})
+	})
+}
+
+// HandleInline serves the method on the connection's reader goroutine, in arrival order, so handle
+// must not block for long. reply must be called once, from any goroutine. It does not block, and has
+// encoded the response on return.
+func (m *Method[Request, Response]) HandleInline(server *Server, handle func(caller Peer, request *Request, reply func(*Response, error))) {
+	m.registerInline(server, false, handle)
+}
+
+// HandleBorrowed is like HandleInline, but the bytes and strings of request are valid only until handle
+// returns. It saves a handler that copies them anyway an allocation of the request's size.
+func (m *Method[Request, Response]) HandleBorrowed(server *Server, handle func(caller Peer, request *Request, reply func(*Response, error))) {
+	m.registerInline(server, true, handle)
+}
+
+func (m *Method[Request, Response]) registerInline(server *Server, isBorrowing bool, handle func(Peer, *Request, func(*Response, error))) {
+	m.register(server, isBorrowing, func(call *serverCall, request Message) {
+		handle(call.conn.peer, any(request).(*Request), func(response *Response, err error) {
+			call.reply(any(response).(Message), err)
+		})
+		if call.payloadBuffer != nil {
+			call.payloadBuffer.release()
+		}
+	})
+}
+
+func (m *Method[Request, Response]) register(server *Server, isBorrowing bool, dispatch func(*serverCall, Message)) {
+	server.addHandler(&handler{
+		descriptor:  &m.descriptor,
+		newRequest:  func() Message { return any(new(Request)).(Message) },
+		dispatch:    dispatch,
+		isBorrowing: isBorrowing,
+	})
+}

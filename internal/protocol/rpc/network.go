@@ -1,0 +1,98 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"net"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+// Role is the kind of a node. It determines which methods the node may call and serve.
+type Role uint8
+
+// The roles.
+const (
+	RoleMeta Role = iota + 1
+	RoleStorage
+	RoleClient
+)
+
+func (role Role) String() string {
+	switch role {
+	case RoleMeta:
+		return "meta"
+	case RoleStorage:
+		return "storage"
+	case RoleClient:
+		return "client"
+	}
+	return fmt.Sprintf("role %d", uint8(role))
+}
+
+// ParseRole is the inverse of Role.String.
+func ParseRole(name string) (Role, error) {
+	for role := RoleMeta; role <= RoleClient; role++ {
+		if role.String() == name {
+			return role, nil
+		}
+	}
+	return 0, errcode.New(errcode.InvalidArgument, "role is %q, expected meta, storage or client", name)
+}
+
+// Peer is the authenticated identity of a node.
+type Peer struct {
+	Role Role
+	Name string
+	// IsMember is set for a client whose certificate a metadata server issued. Its Name is its public
+	// key in hexadecimal. A client that the authority itself certified administers the cluster.
+	IsMember bool
+}
+
+// Conn is a byte stream to a peer. Close does not block, and interrupts Read and Write.
+type Conn interface {
+	net.Conn
+	// Handshake authenticates the peer. It is called once, before Read and Write.
+	Handshake(ctx context.Context) (Peer, error)
+}
+
+// Listener accepts connections. After Close, Accept returns net.ErrClosed.
+type Listener interface {
+	Accept() (Conn, error)
+	Close() error
+	// Address returns the address that the listener is bound to.
+	Address() string
+}
+
+// Network creates connections under the identity of one node.
+type Network interface {
+	Dial(ctx context.Context, address string) (Conn, error)
+	Listen(address string) (Listener, error)
+}
+
+// Observer receives a decoded request before its handler does. It runs on the reader goroutines of
+// all connections concurrently, and must not modify the request.
+type Observer func(caller Peer, methodName string, request Message)
+
+// ObserveRequests returns a Network whose servers report every request to observer.
+func ObserveRequests(network Network, observer Observer) Network {
+	return observedNetwork{network, observer}
+}
+
+type observedNetwork struct {
+	Network
+	observer Observer
+}
+
+type observedListener struct {
+	Listener
+	observer Observer
+}
+
+func (n observedNetwork) Listen(address string) (Listener, error) {
+	listener, err := n.Network.Listen(address)
+	if err != nil {
+		return nil, err
+	}
+	return observedListener{listener, n.observer}, nil
+}

@@ -1,0 +1,127 @@
+package rpc
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+// Pool is the calling side: one lazily dialled, multiplexed connection per server. After a connection
+// fails, calls to its server fail at once for a short backoff. A Pool is safe for concurrent use.
+type Pool struct {
+	network     Network
+	ctx         context.Context
+	cancel      context.CancelFunc
+	goroutines  sync.WaitGroup
+	queuedBytes atomic.Int64
+	isBatching  [RoleClient + 1]atomic.Bool
+
+	mutex sync.RWMutex
+	// conns is nil after Close.
+	conns       map[endpoint]*clientConn
+	serverNames [RoleClient + 1]serverNames
+}
+
+// endpoint includes the role, so that no request is written before the server has proved it.
+type endpoint struct {
+	address string
+	role    Role
+}
+
+// NewPool returns a Pool without connections.
+func NewPool(network Network) *Pool {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Pool{network: network, ctx: ctx, cancel: cancel, conns: map[endpoint]*clientConn{}}
+}
+
+// Close fails all calls with Closed and waits for the connections to end. It must not be called from
+// a callback.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	conns := slices.Collect(maps.Values(p.conns))
+	p.conns = nil
+	p.mutex.Unlock()
+	for _, conn := range conns {
+		conn.fail(newPoolClosedError())
+	}
+	p.cancel()
+	p.goroutines.Wait()
+}
+
+func newPoolClosedError() error { return errcode.New(errcode.Closed, "connection pool") }
+
+// ServerStatus is what a Pool has observed of a server.
+type ServerStatus struct {
+	// Unresponsive is set if the server has left a ping unanswered, or if the last connection failed
+	// and no new one has been established.
+	Unresponsive bool
+	// RoundTrip is the smoothed round-trip time of pings, or 0 before the first.
+	RoundTrip time.Duration
+	// ShortestRoundTrip is the lowest of the connection. It reflects distance, and hardly load.
+	ShortestRoundTrip time.Duration
+	// AcknowledgedTime is when the last answered ping was sent. If a call that was started earlier is
+	// still in flight, its request and response are not waiting behind other traffic: the server has
+	// held it for at least the difference, or a frame was lost.
+	AcknowledgedTime time.Time
+}
+
+// GetServerStatus does not block. If the connection has failed, it begins a new one, so a caller that
+// avoids unresponsive servers still learns of their recovery.
+func (p *Pool) GetServerStatus(address string, role Role) ServerStatus {
+	if conn := p.getConn(endpoint{address, role}, false); conn != nil {
+		return conn.getStatus()
+	}
+	return ServerStatus{}
+}
+
+// getConn returns the connection to target, and replaces it if it has failed and its backoff is over.
+// It returns nil if the pool is closed, or if there never was a connection and create is false.
+func (p *Pool) getConn(target endpoint, create bool) *clientConn {
+	p.mutex.RLock()
+	conn := p.conns[target]
+	p.mutex.RUnlock()
+	if conn == nil && !create || conn != nil && !conn.isRedialDue(create) {
+		return conn
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.conns != nil && p.conns[target] == conn {
+		next := newClientConn(p, target, conn)
+		p.conns[target] = next
+		p.goroutines.Go(next.connect)
+	}
+	return p.conns[target]
+}
+
+// startCall sends a request. call.complete runs later if and only if the error is nil.
+func (p *Pool) startCall(address string, call pendingCall, request Message, timeout time.Duration) (*clientConn, uint64, error) {
+	h := header{payloadSize: request.SizeVT(), kind: kindRequest, methodID: call.method.id, timeoutMillis: encodeTimeout(timeout)}
+	if h.payloadSize > MaxMessageSize {
+		return nil, 0, errcode.New(errcode.TooLarge, "%s request has %d bytes, limit %d", call.method.name, h.payloadSize, MaxMessageSize)
+	}
+	conn := p.getConn(endpoint{address, call.method.serverRole}, true)
+	if conn == nil {
+		return nil, 0, newPoolClosedError()
+	}
+	callID, callCount, err := conn.addCall(call)
+	if err != nil {
+		return nil, 0, err
+	}
+	h.callID = callID
+	if err := conn.sender.enqueue(h, request); err != nil {
+		if _, ok := conn.takeCall(callID); ok || callID == oneWayCallID {
+			return nil, 0, err
+		}
+	}
+	if p.isBatching[call.method.serverRole].Load() {
+		conn.addToBatch(h.payloadSize)
+	} else {
+		conn.sender.flush(callCount)
+	}
+	return conn, callID, nil
+}

@@ -1,0 +1,143 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/base/workers"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	acceptRetryDelay = 100 * time.Millisecond
+)
+
+// Server is the serving side. Register handlers before Serve: a call to a method without one fails
+// with UnsupportedVersion.
+type Server struct {
+	logger       *slog.Logger
+	ctx          context.Context
+	cancel       context.CancelFunc
+	goroutines   sync.WaitGroup
+	handlerTasks workers.Group
+	handlers     atomic.Pointer[map[uint16]*handler]
+	connCount    atomic.Int64
+	accounts     *accountTable
+	maxConnCount int64
+	authorizer   Authorizer
+	conns        sync.Map // of *serverConn keys
+
+	// mutex orders Serve against Close, and serializes the copy-on-write updates of handlers.
+	mutex sync.Mutex
+}
+
+type handler struct {
+	*descriptor
+	newRequest func() Message
+	schema     *schema
+	dispatch   func(call *serverCall, request Message)
+	counters   methodCounters
+	// isBorrowing is set if dispatch releases serverCall.payloadBuffer.
+	isBorrowing bool
+}
+
+// NewServer returns a Server without handlers. A nil logger discards.
+func NewServer(logger *slog.Logger) *Server {
+	if logger == nil {
+		logger = slog.New(slog.DiscardHandler)
+	}
+	s := &Server{logger: logger, accounts: newAccountTable(), maxConnCount: getMaxConnCount(getDescriptorLimit())}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.handlers.Store(&map[uint16]*handler{})
+	return s
+}
+
+func (s *Server) addHandler(h *handler) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	handlers := maps.Clone(*s.handlers.Load())
+	if existing := handlers[h.id]; existing != nil {
+		panic(fmt.Sprintf("rpc: methods %s and %s are both registered under ID %d", existing.name, h.name, h.id))
+	}
+	h.schema = newSchema(h.newRequest())
+	handlers[h.id] = h
+	s.handlers.Store(&handlers)
+}
+
+// Serve accepts connections until Close, and then returns nil. It closes listener.
+func (s *Server) Serve(listener Listener) error {
+	s.mutex.Lock()
+	if s.ctx.Err() != nil {
+		s.mutex.Unlock()
+		listener.Close()
+		return nil
+	}
+	s.goroutines.Add(1)
+	s.mutex.Unlock()
+	defer s.goroutines.Done()
+	defer listener.Close()
+	defer context.AfterFunc(s.ctx, func() { listener.Close() })()
+
+	observed, _ := listener.(observedListener)
+	for {
+		conn, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.acceptConn(conn, observed.observer)
+		case s.ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept on %s: %w", listener.Address(), err)
+		default: // Such as a lack of file descriptors.
+			s.logger.Warn("accept failed", "address", listener.Address(), "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+// Close closes all listeners and connections, cancels the contexts of running handlers, and waits for
+// those to return. Outstanding replies of inline handlers are discarded.
+func (s *Server) Close() {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.goroutines.Wait()
+	s.handlerTasks.Close()
+}
+
+func (s *Server) acceptConn(conn Conn, observer Observer) {
+	if s.connCount.Add(1) > s.maxConnCount {
+		s.closeConn(conn, errcode.New(errcode.Overloaded, "server is at its limit of %d connections", s.maxConnCount))
+		return
+	}
+	s.goroutines.Go(func() {
+		ctx, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
+		defer cancel()
+		peer, err := conn.Handshake(ctx)
+		if err != nil {
+			s.closeConn(conn, err)
+			return
+		}
+		// The handshake has grown this goroutine's stack, so a new one serves the connection.
+		s.goroutines.Go(func() { s.closeConn(conn, serveConn(s, conn, peer, observer)) })
+	})
+}
+
+// closeConn logs refusals and protocol violations as warnings, and disconnections for debugging.
+func (s *Server) closeConn(conn Conn, cause error) {
+	conn.Close()
+	s.connCount.Add(-1)
+	level := slog.LevelDebug
+	if _, isClassified := errors.AsType[errcode.Code](cause); isClassified {
+		level = slog.LevelWarn
+	}
+	s.logger.Log(s.ctx, level, "connection closed", "remote", conn.RemoteAddr().String(), "cause", cause)
+}

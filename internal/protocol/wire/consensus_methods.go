@@ -1,0 +1,18 @@
+package wire
+
+import "github.com/blindfs/blindfs/internal/protocol/rpc"
+
+// Methods between metadata servers.
+var (
+	StepRaft        = rpc.NewMethod[RaftBatch, Empty](90, "StepRaft", rpc.RoleMeta, rpc.RoleMeta)
+	InstallSnapshot = rpc.NewMethod[SnapshotChunk, Empty](91, "InstallSnapshot", rpc.RoleMeta, rpc.RoleMeta)
+	Survey          = rpc.NewMethod[SurveyRequest, SurveyResponse](92, "Survey", rpc.RoleMeta, rpc.RoleMeta)
+	AddLearner      = rpc.NewMethod[AddLearnerRequest, AddLearnerResponse](93, "AddLearner", rpc.RoleMeta, rpc.RoleMeta)
+)
+
+// Methods for operators. ReplaceMember goes to the leader of group 0; the others concern the server that is called.
+var (
+	GetConsensusStatus = rpc.NewMethod[Empty, ConsensusStatus](100, "GetConsensusStatus", rpc.RoleMeta, rpc.RoleMeta, rpc.RoleClient)
+	ReplaceMember      = rpc.NewMethod[MetaMember, Empty](101, "ReplaceMember", rpc.RoleMeta, rpc.RoleClient)
+	ForceRejoin        = rpc.NewMethod[ForceRejoinRequest, Empty](102, "ForceRejoin", rpc.RoleMeta, rpc.RoleClient)
+)

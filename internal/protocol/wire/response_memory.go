@@ -1,0 +1,106 @@
+package wire
+
+import "github.com/blindfs/blindfs/internal/protocol/format"
+
+// The requests in this file implement rpc.ResponseEstimator, because their responses can be large.
+
+const (
+	// pageMemory covers a page of any listing, encoded and decoded.
+	pageMemory = 6 << 20
+	// lockTableMemory covers the largest lock table.
+	lockTableMemory = 4 << 20
+	// entryMemory covers an extent and the growth of its list.
+	entryMemory = 256
+	// viewMemory covers an inode with the largest attributes, and extendedViewMemory adds the extended ones.
+	viewMemory         = 10 << 10
+	extendedViewMemory = viewMemory + 257<<10
+)
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (r *LookupRequest) EstimateResponseMemory() int64 {
+	var blockCount int64
+	for _, blocks := range r.Ranges {
+		blockCount += int64(blocks.BlockCount)
+	}
+	size := blockCount * entryMemory
+	if r.Relay != RelayMode_RELAY_NONE {
+		size += min(blockCount+1, format.MaxRelayBlocks) * format.SealedBlockSize
+	}
+	return size
+}
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (r *GetRequest) EstimateResponseMemory() int64 {
+	var blockCount int64
+	for _, blocks := range r.Ranges {
+		blockCount += int64(blocks.BlockCount)
+	}
+	return min(blockCount, format.FragmentBlocks) * format.SealedBlockSize
+}
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (r *GetInodeRequest) EstimateResponseMemory() int64 {
+	if r.IncludeExtendedAttributes {
+		return extendedViewMemory
+	}
+	return viewMemory
+}
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (r *ResolveNamesRequest) EstimateResponseMemory() int64 {
+	return int64(min(len(r.Steps), MaxResolveSteps)) * viewMemory
+}
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (r *ReadLocksRequest) EstimateResponseMemory() int64 {
+	if r.WaitSession != 0 {
+		return 0
+	}
+	return lockTableMemory
+}
+
+// EstimateResponseMemory implements rpc.ResponseEstimator. Only an acquisition can be refused with the table.
+func (r *UpdateLocksRequest) EstimateResponseMemory() int64 {
+	if r.Release {
+		return 0
+	}
+	return lockTableMemory
+}
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*ListDirectoryRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*ExportDirectoryRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*ListInodesRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*GetVolumeRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*ListVolumesRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*ListMembersRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*InvitationQuery) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*ReadAuditRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*ReadChangesRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*ListGroupRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*ResolveFragmentsRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (r *ListNameEpochsRequest) EstimateResponseMemory() int64 {
+	return min(8*int64(r.KeyEpoch), pageMemory)
+}

@@ -1,0 +1,312 @@
+// Package access authorizes the requests of clients, on metadata and storage servers alike. policy.go
+// says what each method requires, and a Gate checks that against a cache of the cluster group's facts.
+//
+// A cache hit takes no lock and allocates nothing. A miss costs one linearizable read.
+//
+// Invariants:
+//   - The cache holds only facts that admit a request, so a new member or volume needs no invalidation.
+//   - Every change that can withdraw such a fact is an entry of the access log. The cache is exact as
+//     of the newest entry that the gate has applied.
+//   - A role or key epoch is used only within LeaseTimeout of the start of a read that reached the end
+//     of the log. So a change is in force on a server once that server has refreshed, or else after
+//     LeaseTimeout, even if the server is paused or partitioned.
+package access
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/chain"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+const (
+	// LeaseTimeout outlasts an election in the cluster group, which therefore delays no cached request.
+	LeaseTimeout    = 5 * time.Second
+	refreshInterval = time.Second
+	// maxCachedFacts bounds the cache, which starts afresh when it is full.
+	maxCachedFacts = 1 << 19
+)
+
+// Source answers a wire.ReadAccessRequest.
+type Source func(context.Context, *wire.ReadAccessRequest) (*wire.ReadAccessResponse, error)
+
+// Gate is the rpc.Authorizer of one server. It is safe for concurrent use.
+type Gate struct {
+	server    *rpc.Server
+	source    Source
+	logger    *slog.Logger
+	rules     map[string]rule
+	startTime time.Time
+
+	// leaseEnd is the time from startTime at which the lease ends, or 0 before the first.
+	leaseEnd atomic.Int64
+	version  atomic.Uint64
+	renewals singleflight.Group
+
+	roles                 sync.Map // membership -> wire.Role
+	keyEpochs             sync.Map // volume ID -> uint32
+	sessionOwners         sync.Map // session ID -> certificate name, empty if it has ended
+	revokedAdministrators sync.Map // of certificate names
+
+	// mutex serializes all changes to the fields above.
+	mutex     sync.Mutex
+	factCount int
+}
+
+// membership is the key of a device's role. Volume 0 stands for any role in any volume.
+type membership struct {
+	principal string
+	volume    uint64
+}
+
+// NewGate returns a Gate and installs it in server. The caller runs Run for as long as it serves.
+func NewGate(server *rpc.Server, source Source, logger *slog.Logger) *Gate {
+	g := &Gate{server: server, source: source, logger: logger, rules: map[string]rule{}, startTime: time.Now()}
+	for _, r := range listRules() {
+		g.rules[r.methodName] = r
+	}
+	server.SetAuthorizer(g)
+	return g
+}
+
+// Run renews the lease until ctx ends.
+func (g *Gate) Run(ctx context.Context) {
+	for range periodic.ImmediateTicks(ctx, refreshInterval) {
+		if _, err := g.readFacts(ctx, &wire.ReadAccessRequest{}); err != nil {
+			g.logger.Debug("access log refresh failed", "error", err)
+		}
+	}
+}
+
+// HandleRefresh returns once the gate enforces every change that was committed before the call.
+func (g *Gate) HandleRefresh(ctx context.Context, _ rpc.Peer, _ *wire.Empty) (*wire.Empty, error) {
+	_, err := g.readFacts(ctx, &wire.ReadAccessRequest{})
+	return &wire.Empty{}, err
+}
+
+// CheckRequest implements rpc.Authorizer.
+func (g *Gate) CheckRequest(caller rpc.Peer, methodName string, request rpc.Message) (func(context.Context) error, error) {
+	r, ok := g.rules[methodName]
+	if !ok {
+		return nil, errcode.New(errcode.PermissionDenied, "method %s has no access rule", methodName)
+	}
+	requirement := r.getRequirement(request)
+	if isDecided, err := g.checkRequirement(caller, requirement, nil); isDecided {
+		return nil, err
+	}
+	return g.deferDecision(caller, requirement), nil
+}
+
+// deferDecision is a function of its own, so that the closure's variables are allocated only on a miss.
+func (g *Gate) deferDecision(caller rpc.Peer, requirement Requirement) func(context.Context) error {
+	return func(ctx context.Context) error { return g.Authorize(ctx, caller, requirement) }
+}
+
+// Authorize returns nil if the client meets requirement. It blocks only on a cache miss.
+func (g *Gate) Authorize(ctx context.Context, caller rpc.Peer, requirement Requirement) error {
+	if isDecided, err := g.checkRequirement(caller, requirement, nil); isDecided {
+		return err
+	}
+	if g.hasLeaseEnded() {
+		// Every request misses the cache now. One read for each would overload the source for good.
+		if err := g.renewLease(ctx); err != nil {
+			return err
+		}
+		if isDecided, err := g.checkRequirement(caller, requirement, nil); isDecided {
+			return err
+		}
+	}
+	query := &wire.ReadAccessRequest{Volume: requirement.Volume, Session: requirement.Session}
+	if caller.IsMember {
+		query.Principal = caller.Name
+	}
+	answer, err := g.readFacts(ctx, query)
+	if err != nil {
+		return err
+	}
+	_, err = g.checkRequirement(caller, requirement, answer)
+	return err
+}
+
+func (g *Gate) hasLeaseEnded() bool {
+	return time.Since(g.startTime) >= time.Duration(g.leaseEnd.Load())
+}
+
+// renewLease shares one read among concurrent callers.
+func (g *Gate) renewLease(ctx context.Context) error {
+	result := <-g.renewals.DoChan("", func() (any, error) { return g.readFacts(ctx, &wire.ReadAccessRequest{}) })
+	return result.Err
+}
+
+// checkRequirement decides from answer or, if that is nil, from the cache if it can.
+func (g *Gate) checkRequirement(caller rpc.Peer, r Requirement, answer *wire.ReadAccessResponse) (isDecided bool, err error) {
+	switch {
+	case r.Scope == ScopeNone || caller.IsMember && r.Scope <= ScopeCluster:
+		return true, errcode.New(errcode.PermissionDenied, "the request is for administrators of the cluster only")
+	case !caller.IsMember && containsKey(&g.revokedAdministrators, caller.Name):
+		return true, errcode.New(errcode.PermissionDenied, "the certificate of administrator %q is revoked", caller.Name)
+	case r.Scope == ScopeRescue:
+		return true, nil
+	}
+	if answer == nil {
+		var cached wire.ReadAccessResponse
+		var owner string
+		if cached.SessionOwner = &owner; !g.loadCached(caller, r, &cached) {
+			return false, nil
+		}
+		return true, decideRequest(caller, r, &cached)
+	}
+	return true, decideRequest(caller, r, answer)
+}
+
+func containsKey(set *sync.Map, key string) bool {
+	_, ok := set.Load(key)
+	return ok
+}
+
+func loadFact[Key comparable, Value any](facts *sync.Map, key Key, value *Value) bool {
+	found, ok := facts.Load(key)
+	if ok {
+		*value = found.(Value)
+	}
+	return ok
+}
+
+// loadCached fills in the facts that decideRequest needs, and reports whether the cache has them all.
+func (g *Gate) loadCached(caller rpc.Peer, r Requirement, facts *wire.ReadAccessResponse) bool {
+	needsRole := caller.IsMember && r.Scope != ScopeAny
+	if g.leaseEnd.Load() == 0 || (needsRole || r.HasCiphertext) && g.hasLeaseEnded() {
+		return false
+	}
+	facts.Enrolled = true
+	return (!needsRole || loadFact(&g.roles, membership{caller.Name, r.Volume}, &facts.Role)) &&
+		(!r.HasCiphertext || loadFact(&g.keyEpochs, r.Volume, &facts.KeyEpoch)) &&
+		(r.Session == 0 || loadFact(&g.sessionOwners, r.Session, facts.SessionOwner))
+}
+
+func decideRequest(caller rpc.Peer, r Requirement, facts *wire.ReadAccessResponse) error {
+	switch {
+	case caller.IsMember && r.Scope == ScopeEnrolled && !facts.Enrolled:
+		return errcode.New(errcode.PermissionDenied, "this device is a member of no volume: it is not approved yet, or it was revoked")
+	case caller.IsMember && r.Scope == ScopeVolume && (r.Volume == 0 || facts.Role < max(r.Role, wire.Role_READER)):
+		return NewRoleError(fmt.Sprintf("%016x", r.Volume), facts.Role, r.Role)
+	case r.HasCiphertext && facts.VolumeDeleted:
+		return errcode.New(errcode.PermissionDenied, "volume %016x was deleted", r.Volume)
+	case r.Session != 0 && (facts.SessionOwner == nil || *facts.SessionOwner != "" && *facts.SessionOwner != caller.Name):
+		return errcode.New(errcode.PermissionDenied, "session %d does not belong to client %q", r.Session, caller.Name)
+	case r.Session != 0 && *facts.SessionOwner == "" && !r.AllowsEndedSession:
+		return errcode.New(errcode.SessionExpired, "session %d is over", r.Session)
+	case r.HasCiphertext && r.KeyEpoch < facts.KeyEpoch:
+		return errcode.New(errcode.StaleKeyEpoch, "request has key epoch %d, expected at least %d", r.KeyEpoch, facts.KeyEpoch)
+	}
+	return nil
+}
+
+// NewRoleError returns the refusal of a device that has the role actual in volume.
+func NewRoleError(volume string, actual, expected wire.Role) error {
+	if actual == wire.Role_NONE {
+		return errcode.New(errcode.PermissionDenied, "this device is not a member of volume %s: it is not approved yet, it was revoked, or the volume does not exist", volume)
+	}
+	return errcode.New(errcode.PermissionDenied, "this device has role %s in volume %s, expected %s", chain.FormatRole(actual), volume, chain.FormatRole(expected))
+}
+
+// readFacts asks the source until an answer reaches the end of the log.
+func (g *Gate) readFacts(ctx context.Context, query *wire.ReadAccessRequest) (*wire.ReadAccessResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, LeaseTimeout)
+	defer cancel()
+	for {
+		query.AfterVersion = g.version.Load()
+		leaseEnd := time.Since(g.startTime) + LeaseTimeout
+		answer, err := g.source(ctx, query)
+		if err != nil {
+			return nil, errcode.New(errcode.Unavailable, "read access rights: %v", err)
+		}
+		if g.recordAnswer(query, answer, leaseEnd) {
+			return answer, nil
+		}
+	}
+}
+
+// recordAnswer applies an answer, and reports whether it is current as far as the gate knows.
+func (g *Gate) recordAnswer(query *wire.ReadAccessRequest, answer *wire.ReadAccessResponse, leaseEnd time.Duration) (isCurrent bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if answer.Version < query.AfterVersion {
+		// The log has lost entries, as after a forced rejoin.
+		g.clearFacts()
+		g.version.Store(0)
+		return false
+	}
+	for _, change := range answer.Changes {
+		if change.Version == g.version.Load()+1 {
+			g.applyChange(change)
+			g.version.Store(change.Version)
+		}
+	}
+	if answer.Version != g.version.Load() {
+		return false
+	}
+	if answer.Enrolled {
+		g.storeFact(&g.roles, membership{query.Principal, 0}, wire.Role_NONE)
+	}
+	if answer.Role != wire.Role_NONE {
+		g.storeFact(&g.roles, membership{query.Principal, query.Volume}, answer.Role)
+	}
+	if query.Volume != 0 && !answer.VolumeDeleted {
+		g.storeFact(&g.keyEpochs, query.Volume, answer.KeyEpoch)
+	}
+	if answer.SessionOwner != nil {
+		g.storeFact(&g.sessionOwners, query.Session, *answer.SessionOwner)
+	}
+	for session, owner := range answer.NearbySessionOwners {
+		g.storeFact(&g.sessionOwners, session, owner)
+	}
+	g.leaseEnd.Store(max(g.leaseEnd.Load(), int64(leaseEnd)))
+	return true
+}
+
+func (g *Gate) storeFact(facts *sync.Map, key, value any) {
+	if g.factCount >= maxCachedFacts {
+		g.clearFacts()
+	}
+	if _, existed := facts.Swap(key, value); !existed {
+		g.factCount++
+	}
+}
+
+func (g *Gate) clearFacts() {
+	g.roles.Clear()
+	g.keyEpochs.Clear()
+	g.sessionOwners.Clear()
+	g.factCount = 0
+}
+
+func (g *Gate) applyChange(change *wire.AccessChange) {
+	if change.Deleted {
+		g.clearFacts() // The entry does not list the members, of which there can be many.
+	}
+	g.keyEpochs.Delete(change.Volume)
+	isAffected := map[rpc.Peer]bool{}
+	for _, principal := range change.Principals {
+		if change.Volume == 0 {
+			g.revokedAdministrators.Store(principal, nil)
+		}
+		g.roles.Delete(membership{principal, change.Volume})
+		g.roles.Delete(membership{principal, 0})
+		isAffected[rpc.Peer{Role: rpc.RoleClient, Name: principal, IsMember: change.Volume != 0}] = true
+	}
+	// Before the first lease no request has been admitted, and the entries can be years old.
+	if len(isAffected) > 0 && g.leaseEnd.Load() != 0 {
+		g.server.CloseConnections(func(peer rpc.Peer) bool { return isAffected[peer] })
+	}
+}

@@ -1,0 +1,215 @@
+package access
+
+import (
+	"encoding/binary"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// Scope is the class of clients that a request is open to.
+type Scope uint8
+
+// The scopes. A cluster administrator is in all but ScopeNone.
+const (
+	ScopeNone     Scope = iota // no client
+	ScopeRescue                // cluster administrators, even while the cluster group has no quorum
+	ScopeCluster               // cluster administrators
+	ScopeVolume                // devices with Requirement.Role in Requirement.Volume
+	ScopeEnrolled              // devices with a role in some volume
+	ScopeAny                   // every certified client; the handler or Requirement.Session restricts it
+)
+
+// Requirement is what a client must have to make one request. The zero value admits no client.
+type Requirement struct {
+	Scope  Scope
+	Role   wire.Role
+	Volume uint64
+	// Session, unless it is 0, must belong to the caller.
+	Session uint64
+	// AllowsEndedSession admits a Session that has ended, whose owner is forgotten.
+	AllowsEndedSession bool
+	// KeyEpoch is the lowest epoch of the request's ciphertext if HasCiphertext is set. It must be
+	// current, so that nothing that a revoked member can decrypt reaches a disk.
+	KeyEpoch      uint32
+	HasCiphertext bool
+}
+
+// RequireRole returns the requirement of role in volume.
+func RequireRole(role wire.Role, volume uint64) Requirement {
+	return Requirement{Scope: ScopeVolume, Role: role, Volume: volume}
+}
+
+// WithSession adds the requirement that session belongs to the caller.
+func (r Requirement) WithSession(session uint64) Requirement {
+	r.Session = session
+	return r
+}
+
+// WithKeyEpoch adds the requirement that epoch is not retired.
+func (r Requirement) WithKeyEpoch(epoch uint32) Requirement {
+	if !r.HasCiphertext || epoch < r.KeyEpoch {
+		r.KeyEpoch, r.HasCiphertext = epoch, true
+	}
+	return r
+}
+
+// WithSealed is WithKeyEpoch for the epoch in the header of a sealed value, which may be empty.
+func (r Requirement) WithSealed(sealed []byte) Requirement {
+	if len(sealed) < format.SealOverhead {
+		return r
+	}
+	return r.WithKeyEpoch(binary.BigEndian.Uint32(sealed))
+}
+
+type rule struct {
+	methodName     string
+	getRequirement func(rpc.Message) Requirement
+}
+
+func newRule[Request, Response any](method *rpc.Method[Request, Response], get func(*Request) Requirement) rule {
+	return rule{method.Name(), func(request rpc.Message) Requirement { return get(any(request).(*Request)) }}
+}
+
+func newScopeRule[Request, Response any](method *rpc.Method[Request, Response], scope Scope) rule {
+	return newRule(method, func(*Request) Requirement { return Requirement{Scope: scope} })
+}
+
+// newRoleRule requires role in the volume that the request names.
+func newRoleRule[Request, Response any, Pointer interface {
+	*Request
+	GetVolume() uint64
+}](method *rpc.Method[Request, Response], role wire.Role) rule {
+	return newRule(method, func(request *Request) Requirement { return RequireRole(role, Pointer(request).GetVolume()) })
+}
+
+// listRules is the policy. A method without a rule is denied to every client.
+func listRules() []rule {
+	const reader, writer, admin = wire.Role_READER, wire.Role_WRITER, wire.Role_ADMIN
+	return []rule{
+		newScopeRule(wire.GetConsensusStatus, ScopeRescue),
+		newScopeRule(wire.ForceRejoin, ScopeRescue),
+		newScopeRule(wire.GetMetaStats, ScopeRescue),
+		newScopeRule(wire.GetStorageStats, ScopeRescue),
+		newScopeRule(wire.SyncStorageCredentials, ScopeRescue),
+		// Members only read the revocations.
+		newRule(wire.SyncMetaCredentials, func(r *wire.ServerCredentials) Requirement {
+			if r.SizeVT() == 0 {
+				return Requirement{Scope: ScopeEnrolled}
+			}
+			return Requirement{Scope: ScopeRescue}
+		}),
+
+		newScopeRule(wire.ReplaceMember, ScopeCluster),
+		newScopeRule(wire.GetStatus, ScopeCluster),
+		newScopeRule(wire.DrainServer, ScopeCluster),
+		newScopeRule(wire.SetQuota, ScopeCluster),
+		newScopeRule(wire.ReadAudit, ScopeCluster),
+		newScopeRule(wire.ExportDirectory, ScopeCluster),
+		newScopeRule(wire.RestoreVolume, ScopeCluster),
+		newScopeRule(wire.RestoreEntries, ScopeCluster),
+		newRule(wire.RestoreWindow, func(r *wire.RestoreWindowRequest) Requirement {
+			return Requirement{Scope: ScopeCluster}.WithSession(r.Operation.GetSession())
+		}),
+		newScopeRule(wire.CreateVolume, ScopeCluster),
+		newScopeRule(wire.RevokeAdministrator, ScopeCluster),
+		newScopeRule(wire.ReadChanges, ScopeCluster),
+		newScopeRule(wire.ListGroup, ScopeCluster),
+		newScopeRule(wire.ResolveFragments, ScopeCluster),
+
+		// The handlers restrict these to the caller's own sessions, volumes and invitation.
+		newScopeRule(wire.GetCluster, ScopeEnrolled),
+		newScopeRule(wire.GetCapacity, ScopeEnrolled),
+		newScopeRule(wire.RenewMemberCertificate, ScopeEnrolled),
+		newScopeRule(wire.OpenSession, ScopeEnrolled),
+		newScopeRule(wire.RenewSession, ScopeEnrolled),
+		newScopeRule(wire.GetVolume, ScopeEnrolled),
+		newScopeRule(wire.ListVolumes, ScopeEnrolled),
+		newScopeRule(wire.CloseSession, ScopeAny),
+		newScopeRule(wire.RedeemInvitation, ScopeAny),
+		// A device that was just revoked can still learn the outcome of its last operation.
+		newRule(wire.Abort, func(r *wire.AbortRequest) Requirement {
+			return Requirement{Scope: ScopeAny}.WithSession(r.Operation.GetSession())
+		}),
+
+		newRule(wire.Lookup, func(r *wire.LookupRequest) Requirement {
+			return RequireRole(reader, r.Volume).WithSession(r.Pin.GetSession())
+		}),
+		newRoleRule(wire.SkipHole, reader),
+		newRoleRule(wire.GetQuota, reader),
+		newRoleRule(wire.ReadLocks, reader),
+		newRule(wire.UpdateLocks, func(r *wire.UpdateLocksRequest) Requirement {
+			return RequireRole(reader, r.Volume).WithSession(r.Operation.GetSession()).WithSealed(r.SealedLocks)
+		}),
+		newRoleRule(wire.GetInode, reader),
+		newRoleRule(wire.ResolveNames, reader),
+		newRoleRule(wire.ListNameEpochs, reader),
+		newRoleRule(wire.ListDirectory, reader),
+		newRoleRule(wire.ListInodes, reader),
+		newRule(wire.Get, getReadRequirement),
+		newRule(wire.ReportDamage, func(r *wire.ReportDamageRequest) Requirement {
+			return RequireRole(reader, r.Range.GetVolume())
+		}),
+		newRule(wire.Pin, func(r *wire.PinRequest) Requirement {
+			return RequireRole(reader, r.Volume).WithSession(r.Operation.GetSession())
+		}),
+		newRule(wire.Unpin, func(r *wire.UnpinRequest) Requirement {
+			return RequireRole(reader, r.Volume).WithSession(r.Pin.GetSession())
+		}),
+		newRule(wire.UpdateHolds, func(r *wire.UpdateHoldsRequest) Requirement {
+			return RequireRole(reader, r.Volume).WithSession(r.Session)
+		}),
+
+		newRoleRule(wire.UpdateLease, writer),
+		newRule(wire.Put, getPutRequirement),
+		newRule(wire.Commit, getCommitRequirement),
+		newRule(wire.Submit, func(r *wire.SubmitRequest) Requirement {
+			return RequireRole(writer, r.Volume).WithSession(r.Queued.GetOperation().GetSession()).WithSealed(r.Queued.GetSealedOperation())
+		}),
+		newRule(wire.ChangeNamespace, func(r *wire.ChangeNamespaceRequest) Requirement {
+			return RequireRole(writer, r.Volume).WithSession(r.Operation.GetSession()).WithKeyEpoch(r.KeyEpoch)
+		}),
+
+		newRoleRule(wire.CreateInvitation, admin),
+		newRoleRule(wire.ListInvitations, admin),
+		newRoleRule(wire.CancelInvitations, admin),
+		newRoleRule(wire.AddMembers, admin),
+		newRoleRule(wire.ListMembers, admin),
+		newRoleRule(wire.StageGrants, admin),
+		newRoleRule(wire.StartEpoch, admin),
+		// A resent request finds the volume deleted, so the handler checks the role.
+		newScopeRule(wire.DeleteVolume, ScopeAny),
+	}
+}
+
+// getReadRequirement returns the requirement of a get. One that spans volumes is for cluster
+// administrators only.
+func getReadRequirement(request *wire.GetRequest) Requirement {
+	requirement := Requirement{Scope: ScopeCluster}
+	for index, blocks := range request.Ranges {
+		if index > 0 && blocks.GetVolume() != requirement.Volume {
+			return Requirement{Scope: ScopeCluster}
+		}
+		requirement = RequireRole(wire.Role_READER, blocks.GetVolume())
+	}
+	return requirement
+}
+
+// getPutRequirement returns the requirement of a put. The fragment of an ended session is garbage, and
+// its client finds that out at the commit.
+func getPutRequirement(request *wire.PutRequest) Requirement {
+	requirement := RequireRole(wire.Role_WRITER, request.Range.GetVolume()).WithSession(request.Operation.GetSession())
+	requirement.AllowsEndedSession = true
+	return requirement.WithSealed(request.SealedBlocks)
+}
+
+// getCommitRequirement returns the requirement of a commit. The sessions of its combined operations
+// belong to other writers; the file's queue checks that they were granted to this one.
+func getCommitRequirement(request *wire.CommitRequest) Requirement {
+	requirement := RequireRole(wire.Role_WRITER, request.Volume).WithSession(request.Operation.GetSession())
+	for _, extent := range request.Extents {
+		requirement = requirement.WithKeyEpoch(extent.GetKeyEpoch())
+	}
+	return requirement
+}

@@ -1,0 +1,91 @@
+package consensus
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// runApply is the only writer of the group's store and of appliedIndex.
+func (g *Group) runApply() {
+	receiver := snapshotReceiver{group: g}
+	defer receiver.abort()
+	for {
+		select {
+		case <-g.committed:
+			for entry := g.getNextCommittedEntry(); entry != nil; entry = g.getNextCommittedEntry() {
+				g.prefetchFrom(entry.GetIndex())
+				if err := g.applyEntry(entry); err != nil {
+					g.node.fail(fmt.Errorf("apply entry %d of group %d: %w", entry.GetIndex(), g.index, err))
+					return
+				}
+			}
+			receiver.abortIfObsolete()
+		case chunk := <-g.chunks:
+			chunk.done(nil, receiver.addChunk(chunk))
+		case <-g.node.ctx.Done():
+			return
+		}
+	}
+}
+
+func (g *Group) getNextCommittedEntry() *raftpb.Entry {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.isStopped || g.appliedIndex == g.commitIndex {
+		return nil
+	}
+	return g.log.getSlot(g.appliedIndex + 1).entry
+}
+
+func (g *Group) isApplyQueueFull() bool {
+	return g.log.measureBytes(g.appliedIndex, g.commitIndex) >= maxBacklogBytes
+}
+
+func (g *Group) applyEntry(entry *raftpb.Entry) error {
+	at := position{term: entry.GetTerm(), index: entry.GetIndex()}
+	var batch wire.CommandBatch
+	if err := batch.UnmarshalVTUnsafe(entry.Data); err != nil {
+		return errcode.New(errcode.Corrupt, "decode the command batch: %v", err)
+	}
+	results := make([]any, len(batch.Commands))
+	g.prefetchWindow.commandCount += len(batch.Commands)
+	var replaceErr error
+	err := g.store.Update(at.index, at.term, func(tx kv.Writer) {
+		if len(batch.Commands) > 0 {
+			g.stateMachine.Apply(tx, Entry{Index: at.index, Time: time.Unix(0, batch.UnixNanoseconds)}, batch.Commands, results)
+		}
+		if batch.Replacement != nil {
+			replaceErr = storeReplacement(tx, at.index, batch.Replacement)
+		}
+	})
+	if err == nil && batch.Replacement != nil {
+		if err = replaceErr; err == nil {
+			err = g.node.adoptStoredReplacements()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if len(batch.Commands) == 0 {
+		results = append(results, at.index) // for commitControlEntry
+	}
+
+	if !g.lock() {
+		return nil
+	}
+	g.appliedIndex = at.index
+	callbacks := g.takeCallbacks(at)
+	g.releaseReads()
+	g.startLeaderTerm(at.term)
+	g.unlock()
+	for index, done := range callbacks {
+		done(results[index], nil)
+	}
+	return nil
+}

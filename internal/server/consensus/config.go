@@ -1,0 +1,102 @@
+package consensus
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// Timeouts count ticks, and a starved process misses ticks, so it does not blame its peers for its own delay.
+const (
+	tickInterval   = 50 * time.Millisecond
+	heartbeatTicks = 2
+	electionTicks  = 12 // Raft draws each timeout from 12 to 23 ticks
+)
+
+// Entry describes the Raft entry that carries a batch of commands.
+type Entry struct {
+	Index uint64
+	// Time is the proposing leader's clock. It may go backwards.
+	Time time.Time
+}
+
+// StateMachine is the logic of one group.
+type StateMachine interface {
+	// Apply executes commands in order and stores the result of commands[i] in results[i]. It must
+	// be deterministic and keep all of its state in tx. It must not modify commands.
+	Apply(tx kv.Writer, entry Entry, commands [][]byte, results []any)
+}
+
+// Member is a metadata server.
+type Member struct {
+	// Name equals the name in the server's certificate, and never changes.
+	Name    string
+	Address string
+}
+
+// Config configures a Node. A zero size selects its default.
+type Config struct {
+	// Name is this server's name in Members.
+	Name string
+	// Members lists an odd number of servers, identically on each of them but in any order. An
+	// address set by ReplaceMember overrides the one given here.
+	Members   []Member
+	FS        vfs.FS
+	Directory string
+	Pool      *rpc.Pool
+	// Server is where Start registers the node's handlers.
+	Server *rpc.Server
+	Logger *slog.Logger
+	// WallClock supplies Entry.Time. The default is time.Now.
+	WallClock func() time.Time
+	// StateMachines has one element per group.
+	StateMachines []StateMachine
+	// Layout describes the settings that the state machines depend on. A server does not rejoin
+	// peers that have another layout or another number of groups.
+	Layout string
+
+	// Database configures the store of the state machines.
+	Database kv.Options
+	// LogSegmentBytes is the size of a log file; the default is 16 MiB. The log is truncated after
+	// every second file, which bounds what a restart applies again.
+	LogSegmentBytes int
+	// LogRetentionBytes is how much applied log the groups together keep in memory, so that a peer
+	// can catch up without a snapshot; the default is 256 MiB. A leader keeps up to catchUpRetentionFactor
+	// times its share for a peer that is catching up.
+	LogRetentionBytes int
+}
+
+func (config Config) withDefaults() Config {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Database.Logger = cmp.Or(config.Database.Logger, config.Logger)
+	if config.WallClock == nil {
+		config.WallClock = time.Now
+	}
+	config.LogSegmentBytes = cmp.Or(config.LogSegmentBytes, 16<<20)
+	config.LogRetentionBytes = cmp.Or(config.LogRetentionBytes, 256<<20)
+	return config
+}
+
+// sortMembers validates members and returns them in the order of their Raft IDs.
+func sortMembers(members []Member) ([]Member, error) {
+	if len(members)%2 == 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "the number of metadata servers is %d, expected an odd number", len(members))
+	}
+	sorted := slices.SortedFunc(slices.Values(members), func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
+	for index, member := range sorted {
+		if member.Name == "" {
+			return nil, errcode.New(errcode.InvalidArgument, "the metadata server at %q has no name", member.Address)
+		}
+		if index > 0 && member.Name == sorted[index-1].Name {
+			return nil, errcode.New(errcode.InvalidArgument, "metadata server %q is listed twice", member.Name)
+		}
+	}
+	return sorted, nil
+}

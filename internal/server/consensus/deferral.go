@@ -1,0 +1,134 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// deferralInterval is how long a message may be deferred, and so the most that a commit loses when a
+// follower of the quorum stalls. See journal/metadata-speed.md.
+const deferralInterval = 4 * time.Millisecond
+
+// deferralState batches the messages that no request waits for: those to the followers beyond a quorum,
+// and those that only announce a commit index. To Raft this is a slower network, so safety does not depend on it.
+type deferralState struct {
+	// followers is ordered by the last acknowledgement that helped to commit an entry. The first half
+	// forms a quorum with the leader.
+	followers []*follower
+}
+
+// follower is a peer with the leader's messages that wait for runDeferredSends.
+type follower struct {
+	*peer
+	deferredAppend, deferredHeartbeat *wire.RaftMessage
+}
+
+// newDeferralState starts with the servers after this one, so that the servers' quorums differ.
+func newDeferralState(n *Node) (state deferralState) {
+	for _, p := range slices.Concat(n.members[n.self.id:], n.members[:n.self.id-1]) {
+		state.followers = append(state.followers, &follower{peer: p})
+	}
+	return state
+}
+
+func (g *Group) findFollower(p *peer) int {
+	return slices.IndexFunc(g.followers, func(f *follower) bool { return f.peer == p })
+}
+
+// sendOrDefer queues m for a peer, with the deferred messages before it, unless m can wait too.
+func (g *Group) sendOrDefer(to *peer, m *wire.RaftMessage) {
+	index := g.findFollower(to)
+	f, isInQuorum := g.followers[index], index < len(g.followers)/2
+	switch getType(m) {
+	case raftpb.MsgApp:
+		f.deferAppend(m)
+		if isInQuorum && len(m.Entries) > 0 {
+			f.sendDeferred()
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		if earlier := f.deferredHeartbeat; earlier != nil && earlier.To != m.To {
+			f.sendDeferred() // The peer has a voter ID and a learner ID, and answers only one.
+		}
+		f.deferredHeartbeat = m // It confirms the reads of the one that it replaces.
+		if isInQuorum {
+			f.sendDeferred()
+			return
+		}
+	default:
+		f.sendDeferred()
+		f.enqueue(m)
+		return
+	}
+	g.node.messageDeferred.notify()
+}
+
+// deferAppend merges m into the deferred append if it continues it, and otherwise sends that one.
+func (f *follower) deferAppend(m *wire.RaftMessage) {
+	earlier := f.deferredAppend
+	if earlier != nil && earlier.To == m.To && earlier.Term == m.Term && earlier.Index+uint64(len(earlier.Entries)) == m.Index &&
+		earlier.SizeVT()+m.SizeVT() <= maxAppendBytes {
+		earlier.Entries, earlier.Commit = append(earlier.Entries, m.Entries...), m.Commit
+		return
+	}
+	if earlier != nil {
+		f.enqueue(earlier)
+	}
+	f.deferredAppend = m
+}
+
+func (f *follower) sendDeferred() {
+	for _, m := range [...]*wire.RaftMessage{f.deferredAppend, f.deferredHeartbeat} {
+		if m != nil {
+			f.enqueue(m)
+		}
+	}
+	f.deferredAppend, f.deferredHeartbeat = nil, nil
+}
+
+// promoteFollower moves a peer into the quorum, instead of the one that has helped least recently.
+func (g *Group) promoteFollower(p *peer) {
+	index := g.findFollower(p)
+	promoted := g.followers[index]
+	copy(g.followers[1:], g.followers[:index])
+	g.followers[0] = promoted
+}
+
+// demoteSilentFollowers covers a group with reads only, which has no acknowledgements to order by.
+func (g *Group) demoteSilentFollowers() {
+	var silent []*follower
+	g.followers = slices.DeleteFunc(g.followers, func(f *follower) bool {
+		isSilent := g.tickCount-g.contacts[f.id-1].tickCount > 2*heartbeatTicks
+		if isSilent {
+			silent = append(silent, f)
+		}
+		return isSilent
+	})
+	g.followers = append(g.followers, silent...)
+}
+
+func (n *Node) runDeferredSends() {
+	for {
+		select {
+		case <-n.messageDeferred:
+		case <-n.ctx.Done():
+			return
+		}
+		if periodic.Sleep(n.ctx, deferralInterval) != nil {
+			return
+		}
+		for _, g := range n.groups {
+			g.mutex.Lock()
+			for _, f := range g.followers {
+				f.sendDeferred()
+			}
+			g.mutex.Unlock()
+		}
+		n.flushPeers()
+	}
+}

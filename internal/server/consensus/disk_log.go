@@ -1,0 +1,227 @@
+package consensus
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/segmentlog"
+)
+
+const (
+	segmentsPerCheckpoint = 2
+	maxDeferredMessages   = 4096
+)
+
+// writeState tracks a group's records on their way to the disk.
+type writeState struct {
+	writtenTerm, writtenVote uint64
+	pendingWrites            []pendingWrite
+	pendingWriteBytes        int
+	deferredMessageCount     int
+	lastSegment              uint64
+	recordBuffer             []byte
+}
+
+type pendingWrite struct {
+	byteCount int
+	tickCount uint64
+	// deferredMessages are sent once the record is durable.
+	deferredMessages []*wire.RaftMessage
+}
+
+func (n *Node) openLog() (err error) {
+	n.log, err = segmentlog.Open(segmentlog.Options{
+		FS:                 n.config.FS,
+		Directory:          n.config.FS.PathJoin(n.config.Directory, logDirectoryName),
+		SegmentSize:        n.config.LogSegmentBytes,
+		MaxSpareSegments:   segmentsPerCheckpoint + 1,
+		PreallocationBytes: n.getLogReserveBytes(),
+		OnBatchDone:        n.flushPeers,
+		// Append must never block, because it is called with a group locked and from the log's own
+		// callbacks. Each group bounds its share instead; see isWriteQueueFull.
+		MaxPendingBytes: math.MaxInt32,
+	})
+	if err != nil {
+		return err
+	}
+	return n.log.Replay(segmentlog.Position{}, func(at segmentlog.Position, payload []byte) error {
+		var record wire.RaftLogRecord
+		if err := record.UnmarshalVTUnsafe(payload); err != nil || record.Entry != nil && record.Entry.Index == 0 {
+			return errcode.New(errcode.Corrupt, "the Raft log record at offset %d of segment %d is malformed", at.Offset, at.Segment)
+		}
+		if int(record.Group) >= len(n.groups) {
+			return errcode.New(errcode.InvalidArgument, "the Raft log has group %d, but only %d groups are configured", record.Group, len(n.groups))
+		}
+		n.groups[record.Group].replayRecord(&record)
+		return nil
+	})
+}
+
+// replayRecord treats a record like an append from a leader, except that an unknown predecessor
+// restarts the log: the predecessor was then truncated from the disk, or came in a snapshot.
+func (g *Group) replayRecord(record *wire.RaftLogRecord) {
+	g.term, g.vote = record.Term, record.Vote
+	g.writtenTerm, g.writtenVote = record.Term, record.Vote
+	entry := record.Entry
+	if entry == nil {
+		return
+	}
+	if previous := (position{term: record.PreviousTerm, index: entry.Index - 1}); !g.log.contains(previous) {
+		g.log.reset(previous)
+	}
+	if !g.log.contains(position{term: entry.Term, index: entry.Index}) {
+		g.log.put(decodeEntry(entry))
+	}
+}
+
+// checkStoreAgainstLog detects, after the replay, that the database or the log has lost synced data.
+// Pebble reports neither missing files nor a damaged manifest: it opens an older state. The replica
+// then counts as empty and copies from its peers, and without peers it does not start.
+func (g *Group) checkStoreAgainstLog() error {
+	applied, _ := g.store.Applied()
+	var loss error
+	switch base := g.log.getBaseIndex(); {
+	case applied < base:
+		loss = errcode.New(errcode.Corrupt, "the database of group %d ends at entry %d, but its log starts after entry %d", g.index, applied, base)
+	case applied > 0 && g.term == 0:
+		loss = errcode.New(errcode.Corrupt, "the database of group %d ends at entry %d, but its log has no record", g.index, applied)
+	}
+	if loss == nil || len(g.node.peers) == 0 {
+		return loss
+	}
+	g.logger.Warn("the disk counts as empty", "cause", loss)
+	g.isEmpty = true
+	return nil
+}
+
+// writeRecords starts writing entries, which are in the in-memory log, and any new term or vote.
+func (g *Group) writeRecords(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		g.writeRecord(entry)
+	}
+	if g.term != g.writtenTerm || g.vote != g.writtenVote {
+		g.writeRecord(nil)
+	}
+}
+
+func (g *Group) writeRecord(entry *raftpb.Entry) {
+	record := wire.RaftLogRecord{Group: g.index, Term: g.term, Vote: g.vote}
+	if entry != nil {
+		record.Entry, record.PreviousTerm = encodeEntry(entry), g.log.getPosition(entry.GetIndex()-1).term
+	}
+	size := record.SizeVT()
+	if size == 0 {
+		return // group 0 has no state yet
+	}
+	g.writtenTerm, g.writtenVote = g.term, g.vote
+	// A write that fails stays pending, and so holds back every later acknowledgement.
+	g.pendingWrites = append(g.pendingWrites, pendingWrite{byteCount: size, tickCount: g.tickCount})
+	g.pendingWriteBytes += size
+	g.recordBuffer = slices.Grow(g.recordBuffer[:0], size)[:size]
+	_, err := record.MarshalToSizedBufferVT(g.recordBuffer)
+	if err == nil {
+		_, err = g.node.log.Append(g.finishWrite, g.recordBuffer)
+	}
+	if err != nil {
+		g.node.fail(fmt.Errorf("append to the Raft log: %w", err))
+	}
+}
+
+func (g *Group) finishWrite(at segmentlog.Position, err error) {
+	if err != nil {
+		g.node.fail(fmt.Errorf("sync the Raft log: %w", err))
+		return
+	}
+	if !g.lock() {
+		return
+	}
+	defer g.unlockWithoutFlush() // the log flushes after the last callback of a sync
+	write := g.pendingWrites[0]
+	g.pendingWrites[0] = pendingWrite{}
+	g.pendingWrites = g.pendingWrites[1:]
+	g.pendingWriteBytes -= write.byteCount
+	g.deferredMessageCount -= len(write.deferredMessages)
+	for _, m := range write.deferredMessages {
+		g.send(m)
+	}
+	if at.Segment != g.lastSegment {
+		g.lastSegment = at.Segment
+		g.node.segmentWritten.notify()
+	}
+}
+
+// sendWhenDurable sends m once every record that the group has written so far is durable.
+func (g *Group) sendWhenDurable(m *wire.RaftMessage) {
+	if len(g.pendingWrites) == 0 {
+		g.send(m)
+		return
+	}
+	last := &g.pendingWrites[len(g.pendingWrites)-1]
+	last.deferredMessages = append(last.deferredMessages, m)
+	g.deferredMessageCount++
+}
+
+func (g *Group) isWriteQueueFull() bool {
+	return g.pendingWriteBytes >= maxBacklogBytes || g.deferredMessageCount >= maxDeferredMessages
+}
+
+// getWriteAge returns the number of ticks for which the oldest pending write has waited.
+func (g *Group) getWriteAge() uint64 {
+	if len(g.pendingWrites) == 0 {
+		return 0
+	}
+	return g.tickCount - g.pendingWrites[0].tickCount
+}
+
+func (n *Node) getActiveSegment() uint64 {
+	segments := n.log.ListSegments()
+	return segments[len(segments)-1].Number
+}
+
+func (n *Node) runCheckpoints() {
+	checkpointSegment := n.log.ListSegments()[0].Number + 1
+	for {
+		select {
+		case <-n.segmentWritten:
+		case <-n.ctx.Done():
+			return
+		}
+		if n.getActiveSegment() < checkpointSegment+segmentsPerCheckpoint {
+			continue
+		}
+		if err := n.truncateLog(); err != nil {
+			n.fail(fmt.Errorf("truncate the Raft log: %w", err))
+			return
+		}
+		checkpointSegment = n.getActiveSegment()
+	}
+}
+
+// truncateLog removes old segments. Whatever they hold is either applied, and so persisted by the
+// database, or written again at the end of the log. One more segment is kept, so that after a
+// restart a peer that is slightly behind does not need a snapshot.
+func (n *Node) truncateLog() error {
+	segment := n.getActiveSegment()
+	for _, g := range n.groups {
+		if !g.lock() {
+			return n.newStoppedError()
+		}
+		g.writeRecord(nil)
+		for index := g.appliedIndex + 1; index <= g.log.getLastIndex(); index++ {
+			g.writeRecord(g.log.getSlot(index).entry)
+		}
+		g.unlock()
+	}
+	if err := n.database.Persist(); err != nil {
+		return err
+	}
+	if err := n.log.Sync(); err != nil {
+		return err
+	}
+	return n.log.RemoveBefore(segment - 1)
+}

@@ -1,0 +1,220 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+const (
+	// rebalanceTicks is how long a group's preferred leader must be a healthy follower before it takes
+	// over. Another server takes over from one of a worse rank after rankDelayTicks per rank.
+	rebalanceTicks = 60
+	rankDelayTicks = 20
+	// electionWaitTimeout is how long AwaitLeader waits for an election.
+	electionWaitTimeout = 2 * electionTicks * tickInterval
+	// stalledWriteTicks is the age of a pending write at which a leader gives way to a faster follower.
+	stalledWriteTicks = 20
+	// probeWriteTicks is the time within which a preferred leader must sync a record before it takes
+	// over. The group accepts no command until it has synced the log and its vote.
+	probeWriteTicks = 4
+)
+
+// leadership is an immutable view of who leads a group.
+type leadership struct {
+	term     uint64
+	leader   *peer // nil if unknown
+	isLeader bool
+}
+
+type electionState struct {
+	// lastLeaderID survives restartRaft, which forgets the leader.
+	lastLeaderID uint64
+	// leaderTerm is not nil from when a leader has applied its term's first entry until the term ends.
+	leaderTerm       context.Context
+	cancelLeaderTerm context.CancelFunc
+	// leaderTermStarted is closed and replaced when leaderTerm is set.
+	leaderTermStarted chan struct{}
+	// earlyCampaignTick, if not zero, is when to start campaigning without an election timeout.
+	earlyCampaignTick uint64
+	// isLagging is set while this replica is not caught up or its disk is stalled. Other groups read it.
+	isLagging atomic.Bool
+	// healthyTickCount is the number of consecutive ticks as a follower on a server where no replica lags.
+	healthyTickCount int
+}
+
+// Leadership returns the current term, and whether this server believes that it leads in it.
+func (g *Group) Leadership() (term uint64, isLeader bool) {
+	current := g.leadership.Load()
+	return current.term, current.isLeader
+}
+
+// CheckLeader returns nil if this server believes that it leads the group, and otherwise NotLeader.
+func (g *Group) CheckLeader() error {
+	if g.isLeader() {
+		return nil
+	}
+	return g.newNotLeaderError()
+}
+
+// AwaitLeader is like CheckLeader, but a follower first waits until a quorum has confirmed some leader.
+// During an election it holds requests, which their clients would otherwise repeat in a loop.
+func (g *Group) AwaitLeader(ctx context.Context) error {
+	if g.isLeader() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, electionWaitTimeout)
+	defer cancel()
+	_ = g.Read(ctx, func(kv.Reader) error { return nil }) // After a failure, the redirect is only less reliable.
+	return g.CheckLeader()
+}
+
+func (g *Group) isLeader() bool { return g.leadership.Load().isLeader }
+
+func (g *Group) newNotLeaderError() error {
+	err := errcode.New(errcode.NotLeader, "metadata server %s does not lead group %d", g.node.self.name, g.index)
+	if current := g.leadership.Load(); current.leader != nil && !current.isLeader {
+		err.Redirect = current.leader.getAddress()
+	}
+	return err
+}
+
+// RunAsLeader returns at once, and calls run once in each term in which this server leads the
+// group, after everything committed in earlier terms has applied. The context ends with the term.
+// Calls of one run function never overlap.
+func (g *Group) RunAsLeader(run func(ctx context.Context)) {
+	if !g.lock() {
+		return
+	}
+	defer g.unlock()
+	g.node.goroutines.Go(func() {
+		for g.lock() {
+			term, nextTermStarted := g.leaderTerm, g.leaderTermStarted
+			g.mutex.Unlock()
+			if term != nil {
+				run(term)
+			}
+			select {
+			case <-nextTermStarted:
+			case <-g.node.ctx.Done():
+				return
+			}
+		}
+	})
+}
+
+// observeLeadership publishes a change of term or leader.
+func (g *Group) observeLeadership() {
+	current := leadership{term: g.term, isLeader: g.softState.RaftState == raft.StateLeader}
+	if id := g.softState.Lead; id != raft.None {
+		current.leader, g.lastLeaderID = g.node.members[id-1], id
+	}
+	previous := g.leadership.Load()
+	if current == *previous {
+		return
+	}
+	g.leadership.Store(new(current))
+	g.healthyTickCount = 0
+	if previous.isLeader {
+		g.endLeaderTerm()
+		g.rejectProposals(g.commitIndex, g.newNotLeaderError())
+		g.logger.Info("lost leadership", "term", previous.term)
+	}
+	if current.isLeader {
+		g.logger.Info("became leader", "term", g.term)
+	}
+}
+
+func (g *Group) startLeaderTerm(appliedTerm uint64) {
+	if g.leaderTerm == nil && g.isLeader() && appliedTerm == g.term {
+		g.leaderTerm, g.cancelLeaderTerm = context.WithCancel(g.node.ctx)
+		close(g.leaderTermStarted)
+		g.leaderTermStarted = make(chan struct{})
+	}
+}
+
+func (g *Group) endLeaderTerm() {
+	if g.leaderTerm != nil {
+		g.cancelLeaderTerm()
+		g.leaderTerm, g.cancelLeaderTerm = nil, nil
+	}
+}
+
+func (g *Group) getRank(member *peer) int {
+	return getLeaderRank(int(g.index), int(member.id-1), len(g.node.members))
+}
+
+// getLeaderRank returns a member's index in a group's order of preferred leaders. Consecutive groups
+// have different first choices, and groups with the same first choice have different second choices,
+// which spreads the groups of a failed server.
+func getLeaderRank(groupIndex, memberIndex, memberCount int) int {
+	distance := (memberIndex + memberCount - groupIndex%memberCount) % memberCount
+	if distance == 0 {
+		return 0
+	}
+	otherCount := memberCount - 1
+	return 1 + (distance-1+otherCount-groupIndex/memberCount%otherCount)%otherCount
+}
+
+// scheduleEarlyCampaign shortens the first election of a group that is known to have no leader.
+// The delay lets the other servers finish their surveys, and lets the preferred leader go first.
+func (g *Group) scheduleEarlyCampaign() {
+	g.earlyCampaignTick = g.tickCount + 2 + 3*uint64(g.getRank(g.node.self))
+}
+
+func (g *Group) tickElection() {
+	// Once an election is under way, only Raft's randomized timeouts ensure that it ends.
+	if g.vote != raft.None || g.softState.Lead != raft.None {
+		g.earlyCampaignTick = 0
+	}
+	if g.earlyCampaignTick != 0 && g.tickCount >= g.earlyCampaignTick {
+		_ = g.raft.Campaign()
+	}
+
+	isDiskStalled := g.getWriteAge() >= stalledWriteTicks
+	if g.isLeader() && isDiskStalled {
+		g.transferToFastestFollower()
+	}
+	rank := g.getRank(g.node.self)
+	isLagging := isDiskStalled || !g.isCaughtUp()
+	g.isLagging.Store(isLagging)
+	if isLagging || rank >= g.getRank(g.leadership.Load().leader) || g.node.hasLaggingGroup() {
+		g.healthyTickCount = 0
+		return
+	}
+	takeoverTicks := cmp.Or(rank*rankDelayTicks, rebalanceTicks)
+	switch g.healthyTickCount++; g.healthyTickCount {
+	case takeoverTicks - probeWriteTicks:
+		g.writeRecord(nil) // An idle group has no other write that could show a slow disk.
+	case takeoverTicks:
+		g.healthyTickCount = 0
+		if g.getWriteAge() < probeWriteTicks {
+			g.raft.TransferLeader(g.node.self.id)
+		}
+	}
+}
+
+// hasLaggingGroup keeps a server that is still catching up from leading, because a shard's leader
+// also reads its replica of the cluster group, and competes with the other replicas for the disk.
+func (n *Node) hasLaggingGroup() bool {
+	return slices.ContainsFunc(n.groups, func(g *Group) bool { return g.isLagging.Load() })
+}
+
+// transferToFastestFollower hands the group to the voter that has synced the most, unless that is the leader.
+func (g *Group) transferToFastestFollower() {
+	var fastestID, highestMatch uint64
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isSelf := id == g.node.self.id
+		if isSelf && progress.Match >= highestMatch || !progress.IsLearner && progress.Match > highestMatch && g.isResponding(id) {
+			fastestID, highestMatch = id, progress.Match
+		}
+	})
+	g.raft.TransferLeader(fastestID)
+}

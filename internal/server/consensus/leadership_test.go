@@ -1,0 +1,92 @@
+package consensus
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+func TestLeaderRanksArePermutations(t *testing.T) {
+	for memberCount := 1; memberCount <= 9; memberCount += 2 {
+		for groupIndex := range 100 {
+			var ranks []int
+			for memberIndex := range memberCount {
+				ranks = append(ranks, getLeaderRank(groupIndex, memberIndex, memberCount))
+			}
+			slices.Sort(ranks)
+			for expected, rank := range ranks {
+				require.Equal(t, expected, rank)
+			}
+		}
+	}
+}
+
+func TestGroupsOfFailedServerAreSpread(t *testing.T) {
+	const groupCount = 20
+	runCluster(t, clusterOptions{serverCount: 5, groupCount: groupCount}, func(t *testing.T, c *testCluster) {
+		requireEqualShares := func(servers []*testServer) {
+			time.Sleep(15 * time.Second)
+			groupCounts := map[string]int{}
+			for group := range groupCount {
+				groupCounts[findLeader(servers, group).name]++
+			}
+			for _, s := range servers {
+				require.Equal(t, groupCount/len(servers), groupCounts[s.name], "group counts: %v", groupCounts)
+			}
+		}
+		requireEqualShares(c.servers)
+		c.crash(c.servers[0])
+		requireEqualShares(c.servers[1:])
+		c.start(c.servers[0])
+		requireEqualShares(c.servers)
+	})
+}
+
+func TestFollowerHoldsRequestsDuringElection(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 5}, func(t *testing.T, c *testCluster) {
+		leader := c.waitForLeader(c.servers, 0)
+		follower := c.listOthers(leader)[0].getGroup(0)
+		var redirect *errcode.Error
+		start := time.Now()
+		require.ErrorAs(t, follower.AwaitLeader(t.Context()), &redirect)
+		require.Equal(t, leader.name+":1", redirect.Redirect)
+		require.Less(t, time.Since(start), tickInterval)
+
+		c.crash(leader)
+		start = time.Now()
+		if err := follower.AwaitLeader(t.Context()); err != nil {
+			require.ErrorAs(t, err, &redirect)
+			require.NotEqual(t, leader.name+":1", redirect.Redirect)
+		}
+		require.Greater(t, time.Since(start), electionTicks*tickInterval/2)
+	})
+}
+
+func TestServerWithLaggingGroupDoesNotTakeOver(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 3, groupCount: 2}, func(t *testing.T, c *testCluster) {
+		preferred := c.servers[0]
+		c.crash(preferred)
+		c.waitForLeader(c.listOthers(preferred), 0)
+		c.start(preferred)
+		c.waitUntilCaughtUp(preferred)
+		// A replica lags until it has applied its barrier.
+		setBarrierIndex := func(index uint64) {
+			g := preferred.getGroup(1)
+			require.True(t, g.lock())
+			defer g.unlock()
+			g.barrierIndex = index
+		}
+		setBarrierIndex(math.MaxUint64)
+		time.Sleep(20 * time.Second)
+		require.False(t, preferred.getGroup(0).isLagging.Load())
+		require.NotEqual(t, preferred.name, findLeader(c.servers, 0).name)
+
+		setBarrierIndex(0)
+		c.waitUntil("the preferred server leads", func() bool { return findLeader(c.servers, 0) == preferred })
+	})
+}

@@ -1,0 +1,144 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+const (
+	// readRetryTicks is when a read index request that may have been lost is repeated.
+	readRetryTicks = 4
+	// readTimeoutTicks outlasts an election. After it, the caller does better to try another server.
+	readTimeoutTicks = 60
+)
+
+// readState holds the waiting reads of a group, in batches that share one read index.
+type readState struct {
+	// A read joins nextBatch, because a request that is already sent may get too old an index.
+	nextBatch        *readBatch
+	requestedBatch   *readBatch
+	confirmedBatches []*readBatch // waiting for the apply goroutine
+	readBatchCount   uint64
+}
+
+type readBatch struct {
+	id            []byte
+	creationTick  uint64
+	requestTick   uint64
+	requestLeader *leadership // the leadership when it was last requested
+	index         uint64
+	err           error
+	done          chan struct{}
+}
+
+func (batch *readBatch) finish(err error) {
+	batch.err = err
+	close(batch.done)
+}
+
+// Read calls read with a state that includes every command acknowledged before the call. It works
+// on leaders and followers, and returns Unavailable if it cannot get such a state within seconds.
+func (g *Group) Read(ctx context.Context, read func(kv.Reader) error) error {
+	if !g.lock() {
+		return g.node.newStoppedError()
+	}
+	if g.nextBatch == nil {
+		g.readBatchCount++
+		id := binary.AppendUvarint(binary.AppendUvarint(nil, g.node.sender.Incarnation), g.readBatchCount)
+		g.nextBatch = &readBatch{id: id, creationTick: g.tickCount, done: make(chan struct{})}
+	}
+	batch := g.nextBatch
+	g.unlock()
+	select {
+	case <-batch.done:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if batch.err != nil {
+		return batch.err
+	}
+	return g.ReadLocal(read)
+}
+
+// ReadLocal calls read with the state that this server has applied. The state is committed, but may
+// be stale, and may be older after a restart than before it. Commands wait until read returns.
+func (g *Group) ReadLocal(read func(kv.Reader) error) error {
+	err := g.store.View(read)
+	if err == nil {
+		return nil
+	}
+	if databaseErr := g.node.database.Err(); databaseErr != nil {
+		g.node.fail(databaseErr)
+		return g.node.newStoppedError()
+	}
+	return err
+}
+
+// requestReadIndex asks the leader for a read index, if a batch needs one, and reports whether it did.
+func (g *Group) requestReadIndex() bool {
+	if g.nextBatch == nil && g.requestedBatch == nil || g.softState.Lead == raft.None {
+		return false
+	}
+	// Raft omits this check for a single voter, whose commit index is too low after a restart.
+	if g.isLeader() && g.log.getPosition(g.commitIndex).term != g.term {
+		return false
+	}
+	if g.requestedBatch == nil {
+		g.requestedBatch, g.nextBatch = g.nextBatch, nil
+	}
+	batch, current := g.requestedBatch, g.leadership.Load()
+	if batch.requestLeader == current && g.tickCount-batch.requestTick < readRetryTicks {
+		return false
+	}
+	batch.requestLeader, batch.requestTick = current, g.tickCount
+	g.raft.ReadIndex(batch.id)
+	return true
+}
+
+func (g *Group) confirmRead(state raft.ReadState) {
+	if batch := g.requestedBatch; batch != nil && bytes.Equal(batch.id, state.RequestCtx) {
+		batch.index = state.Index
+		g.requestedBatch, g.confirmedBatches = nil, append(g.confirmedBatches, batch)
+		g.releaseReads()
+	}
+}
+
+func (g *Group) releaseReads() {
+	for len(g.confirmedBatches) > 0 && g.confirmedBatches[0].index <= g.appliedIndex {
+		g.confirmedBatches[0].finish(nil)
+		g.confirmedBatches = g.confirmedBatches[1:]
+	}
+}
+
+func (g *Group) tickReads() {
+	hasReads := g.nextBatch != nil || g.requestedBatch != nil || len(g.confirmedBatches) > 0
+	if hasReads && g.tickCount > readTimeoutTicks {
+		g.rejectReads(g.tickCount-readTimeoutTicks, errcode.New(errcode.Unavailable,
+			"metadata server %s has no quorum for group %d or is catching up", g.node.self.name, g.index))
+	}
+}
+
+// rejectReads fails the batches that were created before the given tick.
+func (g *Group) rejectReads(beforeTick uint64, err error) {
+	rejectIfOld := func(batch *readBatch) bool {
+		if batch == nil || batch.creationTick >= beforeTick {
+			return false
+		}
+		batch.finish(err)
+		return true
+	}
+	g.confirmedBatches = slices.DeleteFunc(g.confirmedBatches, rejectIfOld)
+	if rejectIfOld(g.requestedBatch) {
+		g.requestedBatch = nil
+	}
+	if rejectIfOld(g.nextBatch) {
+		g.nextBatch = nil
+	}
+}

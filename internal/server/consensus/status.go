@@ -1,0 +1,66 @@
+package consensus
+
+import (
+	"context"
+
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+const lagSampleTicks = 10
+
+// lagState compares the applied index with recent commit indices, so that the entries that are
+// merely in flight do not count as lag.
+type lagState struct {
+	// leaderCommitIndex is the highest commit index that a leader has announced.
+	leaderCommitIndex uint64
+	// commitSamples holds the commit index at the last two samples, the older first.
+	commitSamples [2]uint64
+}
+
+func (g *Group) sampleLag() {
+	if g.tickCount%lagSampleTicks == 0 {
+		g.commitSamples = [2]uint64{g.commitSamples[1], max(g.commitIndex, g.leaderCommitIndex)}
+	}
+}
+
+func (g *Group) isCaughtUp() bool {
+	return g.hasRejoined() && g.leadership.Load().leader != nil &&
+		g.appliedIndex >= max(g.commitSamples[0], g.barrierIndex) && g.log.getPosition(g.appliedIndex).term == g.term
+}
+
+// GetStatus returns this server's view of its groups. It involves no other server.
+func (n *Node) GetStatus() *wire.ConsensusStatus {
+	status := &wire.ConsensusStatus{Name: n.self.name, CaughtUp: true, LowOnSpace: n.space.isLow.Load()}
+	for _, member := range n.GetMembers() {
+		status.Members = append(status.Members, &wire.MetaMember{Name: member.Name, Address: member.Address})
+	}
+	allVote := true
+	for _, g := range n.groups {
+		group := g.getStatus()
+		status.Groups = append(status.Groups, group)
+		status.CaughtUp, allVote = status.CaughtUp && group.CaughtUp, allVote && group.Voter
+	}
+	n.rejoin.mutex.Lock()
+	defer n.rejoin.mutex.Unlock()
+	if !allVote && n.rejoin.blocker != nil {
+		status.RejoinBlocker = n.rejoin.blocker.Error()
+	}
+	return status
+}
+
+func (g *Group) getStatus() *wire.RaftGroupStatus {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	status := &wire.RaftGroupStatus{
+		Term: g.term, CommitIndex: g.commitIndex, AppliedIndex: g.appliedIndex, Voter: g.isVoter, CaughtUp: g.isCaughtUp(),
+	}
+	if leader := g.leadership.Load().leader; leader != nil {
+		status.Leader = leader.name
+	}
+	return status
+}
+
+func (n *Node) handleGetStatus(context.Context, rpc.Peer, *wire.Empty) (*wire.ConsensusStatus, error) {
+	return n.GetStatus(), nil
+}

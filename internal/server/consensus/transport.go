@@ -1,0 +1,123 @@
+package consensus
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+const maxBatchBytes = 1 << 20
+
+// peer is a member, with the messages that wait to be sent to it.
+type peer struct {
+	id                uint64
+	name              string
+	configuredAddress string
+	address           atomic.Pointer[string]
+	// surveyingIncarnation is the incarnation that sent the last survey request.
+	surveyingIncarnation atomic.Uint64
+
+	hasMessages atomic.Bool
+	mutex       sync.Mutex
+	messages    []*wire.RaftMessage
+}
+
+func (p *peer) getAddress() string { return *p.address.Load() }
+
+func (p *peer) enqueue(m *wire.RaftMessage) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.messages = append(p.messages, m)
+	p.hasMessages.Store(true)
+}
+
+// flushPeers sends the queued messages without blocking. Raft recovers from any that are lost.
+func (n *Node) flushPeers() {
+	for _, p := range n.peers {
+		if p.hasMessages.Load() {
+			n.flushPeer(p)
+		}
+	}
+}
+
+func (n *Node) flushPeer(p *peer) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for remaining := p.messages; len(remaining) > 0; {
+		count, byteCount := 1, remaining[0].SizeVT()
+		for ; count < len(remaining); count++ {
+			if byteCount += remaining[count].SizeVT(); byteCount > maxBatchBytes {
+				break
+			}
+		}
+		_ = wire.StepRaft.Send(n.config.Pool, p.getAddress(), &wire.RaftBatch{Sender: n.sender, Messages: remaining[:count]})
+		remaining = remaining[count:]
+	}
+	clear(p.messages)
+	p.messages = p.messages[:0]
+	p.hasMessages.Store(false)
+}
+
+func (n *Node) handleStepRaft(caller rpc.Peer, batch *wire.RaftBatch, reply func(*wire.Empty, error)) {
+	from, err := n.identifySender(caller, batch.Sender)
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	for _, m := range batch.Messages {
+		if g, err := n.findGroup(m.Group); err == nil && g.lock() {
+			g.receive(from, batch.Sender.Incarnation, m)
+			g.unlockWithoutFlush()
+		}
+	}
+	n.flushPeers()
+	reply(&wire.Empty{}, nil)
+}
+
+// identifySender returns the member that made a request. It refuses a process that has a member's
+// name but not its address, such as a server that has been replaced.
+func (n *Node) identifySender(caller rpc.Peer, sender *wire.RaftSender) (*peer, error) {
+	if n.ctx.Err() != nil {
+		return nil, n.newStoppedError()
+	}
+	from := n.findMember(caller.Name)
+	if from == nil || from == n.self {
+		return nil, errcode.New(errcode.PermissionDenied, "%q is not a peer of metadata server %s", caller.Name, n.self.name)
+	}
+	if sender.GetIncarnation() <= uint64(len(n.members)) {
+		return nil, errcode.New(errcode.InvalidArgument, "incarnation %d of %s is not valid", sender.GetIncarnation(), from.name)
+	}
+	if expected := from.getAddress(); sender.Address != expected {
+		return nil, errcode.New(errcode.PermissionDenied, "metadata server %s is configured with address %q, but %s expects it at %q",
+			from.name, sender.Address, n.self.name, expected)
+	}
+	return from, nil
+}
+
+func (n *Node) findMember(name string) *peer {
+	if index := slices.IndexFunc(n.members, func(member *peer) bool { return member.name == name }); index >= 0 {
+		return n.members[index]
+	}
+	return nil
+}
+
+func (n *Node) findGroup(index uint32) (*Group, error) {
+	if uint64(index) >= uint64(len(n.groups)) {
+		return nil, errcode.New(errcode.InvalidArgument, "group %d does not exist: the group count is %d", index, len(n.groups))
+	}
+	return n.groups[index], nil
+}
+
+// findPeer returns the member that has the given voter or learner ID, or nil.
+func (g *Group) findPeer(id uint64) *peer {
+	for _, p := range g.node.peers {
+		if id != 0 && (id == p.id || id == g.learnerIDs[p.id-1]) {
+			return p
+		}
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package kv
+
+import (
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/server/disk"
+)
+
+// A Pebble key is the group (4 bytes, big-endian), a section and, in sectionData, the caller's key.
+const (
+	sectionApplied = iota
+	sectionData
+	sectionEnd
+	prefixSize = 5
+)
+
+func appendKey(destination []byte, group uint32, section byte, key []byte) []byte {
+	return append(append(binary.BigEndian.AppendUint32(destination, group), section), key...)
+}
+
+// getBounds converts the bounds of a Scan to Pebble keys.
+func getBounds(group uint32, lower, upper []byte) (pebbleLower, pebbleUpper []byte) {
+	pebbleLower = appendKey(nil, group, sectionData, lower)
+	if upper == nil {
+		return pebbleLower, appendKey(nil, group, sectionEnd, nil)
+	}
+	return pebbleLower, appendKey(nil, group, sectionData, upper)
+}
+
+// position identifies a Raft entry. It is stored as the format version, the index and the term.
+type position struct{ index, term uint64 }
+
+func (p position) encode() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{format.Version}, p.index), p.term)
+}
+
+func decodePosition(record []byte) (position, error) {
+	if len(record) > 0 && record[0] != format.Version {
+		return position{}, errcode.New(errcode.UnsupportedVersion, "applied index record has version %d, expected %d", record[0], format.Version)
+	}
+	if len(record) != 17 {
+		return position{}, errcode.New(errcode.Corrupt, "applied index record has %d bytes, expected 17", len(record))
+	}
+	return position{binary.BigEndian.Uint64(record[1:]), binary.BigEndian.Uint64(record[9:])}, nil
+}
+
+// abandonedCallTimeout is how long Close waits for the calls that callPebble has abandoned.
+const abandonedCallTimeout = time.Second
+
+const manifestRetryInterval = 100 * time.Millisecond
+
+// callPebble runs a call that can wait for a flush, and abandons it when the DB fails. Pebble repeats a
+// failed flush forever, and neither a stalled write nor an ingestion can be canceled.
+func (db *DB) callPebble(call func() error) error {
+	result := make(chan error, 1)
+	db.pebbleCalls.Go(func() { result <- call() })
+	select {
+	case err := <-result:
+		return err
+	case <-db.alive.Done():
+		return db.Err()
+	}
+}
+
+// closePebble closes Pebble after the abandoned calls, in the background if they do not return in time.
+func (db *DB) closePebble() error {
+	idle, closed := make(chan struct{}), make(chan error, 1)
+	go func() {
+		db.pebbleCalls.Wait()
+		close(idle)
+		closed <- db.pebble.Close()
+	}()
+	select {
+	case <-idle:
+		select {
+		case err := <-closed:
+			return err
+		case <-db.manifestBlocked:
+		}
+	case <-time.After(abandonedCallTimeout):
+	}
+	return errcode.New(errcode.Unavailable, "metadata database %s is still waiting for its disk", db.directory)
+}
+
+// waitForManifestSpace fails the DB instead of the write to Pebble's manifest, which is repeated in the
+// background until it succeeds or the process exits.
+func (db *DB) waitForManifestSpace() bool {
+	if !db.isOpen.Load() {
+		return false
+	}
+	db.fail(fmt.Errorf("write the manifest of metadata database %s: %w", db.directory, syscall.ENOSPC))
+	select {
+	case db.manifestBlocked <- struct{}{}:
+	case <-time.After(manifestRetryInterval):
+	}
+	return true
+}
+
+func newPebbleOptions(fs vfs.FS, memoryBytes int64, logger *slog.Logger, fail func(error)) *pebble.Options {
+	const memTableCount = 4
+	options := &pebble.Options{
+		FS:                          fs,
+		Logger:                      disk.PebbleLogger{Logger: logger, Name: "pebble"},
+		FormatMajorVersion:          pebble.FormatColumnarBlocks,
+		DisableWAL:                  true,
+		CacheSize:                   2 * memoryBytes, // Pebble charges its memtables to the cache.
+		MemTableSize:                uint64(min(max(memoryBytes/memTableCount, 64<<10), 1<<30)),
+		MemTableStopWritesThreshold: memTableCount,
+		L0StopWritesThreshold:       36,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		EventListener: &pebble.EventListener{
+			BackgroundError: fail,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { fail(info.Details) },
+		},
+	}
+	// A flushable ingestion is durable only through the write-ahead log.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// The values are mostly ciphertext and random IDs.
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	options.EnsureDefaults()
+	return options
+}

@@ -1,0 +1,46 @@
+package meta
+
+import (
+	"context"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+)
+
+// maxStepChanges is the number of entries of the access log that one step reads.
+const maxStepChanges = 64
+
+// isAccessApplied reports whether every shard has committed the fences of the access log through version.
+func (s *Server) isAccessApplied(version uint64) bool {
+	for _, replica := range s.shards {
+		if applied, err := readLocal(replica.group, content.FenceCursor.Get); err != nil || applied < version {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *shardLeader) listAccessChanges(cursor content.AccessCursor) ([]*wire.AccessChange, error) {
+	version, err := readLocal(l.group, cursor.Get)
+	if err != nil {
+		return nil, err
+	}
+	return readLocal(l.server.node.Group(format.ClusterGroup), func(reader kv.Reader) []*wire.AccessChange {
+		return cluster.ListAccessChanges(reader, version, maxStepChanges)
+	})
+}
+
+// followAccess fences the volumes that have started a key epoch or were deleted.
+func (l *shardLeader) followAccess(ctx context.Context) (bool, error) {
+	changes, err := l.listAccessChanges(content.FenceCursor)
+	if err != nil || len(changes) == 0 {
+		return false, err
+	}
+	for _, change := range changes {
+		change.Principals = nil
+	}
+	return true, l.proposeStep(ctx, kindFollowAccess, &wire.FollowAccessCommand{Changes: changes})
+}

@@ -1,0 +1,173 @@
+package cluster
+
+import (
+	"context"
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/access"
+	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+const (
+	enforcementPollInterval = 20 * time.Millisecond
+	// nearbySessionCount is the size of the range of session IDs that one answer describes. It spares a
+	// storage server that starts one read for each client of the cluster.
+	nearbySessionCount = 64
+	// leaseMargin allows for clocks that run at different rates.
+	leaseMargin = access.LeaseTimeout / 10
+)
+
+// appendAccessChange adds an entry to the access log, which like the keyrings is never trimmed.
+func appendAccessChange(tx kv.Writer, change *wire.AccessChange) {
+	change.Version = accessVersion.add(tx, 1)
+	tx.Set(encodeIDKey(prefixAccessChange, change.Version), wire.MustMarshal(change))
+}
+
+// ListAccessChanges returns up to limit of the access log's entries that follow afterVersion.
+func ListAccessChanges(reader kv.Reader, afterVersion uint64, limit int) (changes []*wire.AccessChange) {
+	newest := accessVersion.get(reader)
+	for version, size := afterVersion, 0; version < newest && len(changes) < limit && size < maxPageSize; version++ {
+		value := reader.Get(encodeIDKey(prefixAccessChange, version+1))
+		changes, size = append(changes, wire.DecodeStored[wire.AccessChange](value)), size+len(value)
+	}
+	return changes
+}
+
+// NewAccessSource returns the access.Source that reads from this server's replica of the cluster group.
+func NewAccessSource(group *consensus.Group) access.Source {
+	return func(ctx context.Context, query *wire.ReadAccessRequest) (answer *wire.ReadAccessResponse, err error) {
+		err = group.Read(ctx, func(reader kv.Reader) error {
+			answer = readAccess(reader, query)
+			return nil
+		})
+		return answer, err
+	}
+}
+
+func readAccess(reader kv.Reader, query *wire.ReadAccessRequest) *wire.ReadAccessResponse {
+	const maxChanges = 4096
+	answer := &wire.ReadAccessResponse{Version: accessVersion.get(reader), Changes: ListAccessChanges(reader, query.AfterVersion, maxChanges)}
+	deviceKey := decodePrincipal(query.Principal)
+	if volume := findVolume(reader, query.Volume); volume != nil {
+		answer.KeyEpoch = volume.KeyEpoch
+		if len(deviceKey) > 0 {
+			answer.Role = getRole(reader, deviceKey, volume.Name)
+		}
+	} else {
+		answer.VolumeDeleted = reader.Get(encodeIDKey(prefixVolumeName, query.Volume)) != nil
+	}
+	if len(deviceKey) > 0 && query.Volume == 0 {
+		scanPrefix(reader, encodeRoleKey(deviceKey, ""), nil, func(_, _ []byte) bool {
+			answer.Enrolled = true
+			return false
+		})
+	}
+	if query.Session != 0 && query.Session <= highestSessionID.get(reader) {
+		answer.SessionOwner = new(string(reader.Get(encodeIDKey(prefixSession, query.Session))))
+		answer.NearbySessionOwners = map[uint64]string{}
+		first := query.Session - query.Session%nearbySessionCount
+		reader.Scan(encodeIDKey(prefixSession, first), encodeIDKey(prefixSession, first+nearbySessionCount), func(key, owner []byte) bool {
+			answer.NearbySessionOwners[binary.BigEndian.Uint64(key[1:])] = string(owner)
+			return true
+		})
+	}
+	return answer
+}
+
+func (s *service) handleReadAccess(ctx context.Context, _ rpc.Peer, query *wire.ReadAccessRequest) (*wire.ReadAccessResponse, error) {
+	return NewAccessSource(s.group)(ctx, query)
+}
+
+func (s *service) handleRevokeAdministrator(ctx context.Context, peer rpc.Peer, request *wire.RevokeAdministratorRequest) (*wire.Empty, error) {
+	if err := validateName("administrator name", request.Name); err != nil {
+		return nil, err
+	}
+	if request.Name == peer.Name {
+		return nil, errcode.New(errcode.InvalidArgument, "administrator %q cannot revoke its own certificate", peer.Name)
+	}
+	return s.proposeAndEnforce(ctx, peer, &wire.MemberCommand{RevokeAdministrator: request})
+}
+
+// proposeAndEnforce applies a command that adds to the access log. It returns once every shard has
+// applied the entry, and every server's gate has either done so or lost its lease.
+func (s *service) proposeAndEnforce(ctx context.Context, peer rpc.Peer, command *wire.MemberCommand) (*wire.Empty, error) {
+	var before, version uint64
+	readVersion := func(target *uint64) error {
+		return s.group.ReadLocal(func(reader kv.Reader) error {
+			*target = accessVersion.get(reader)
+			return nil
+		})
+	}
+	if err := readVersion(&before); err != nil {
+		return nil, err
+	}
+	if err := s.proposeMemberCommand(ctx, peer, command); err != nil {
+		return nil, err
+	}
+	if err := readVersion(&version); err != nil {
+		return nil, err
+	}
+	if version > before {
+		s.config.Logger.Info("access changed", "caller", peer.Name, "access_version", version, "deleted_volume_id", command.DeleteVolume.GetVolume(),
+			"rotated_volume_id", command.StartEpoch.GetVolume(), "removed_device_count", len(command.StartEpoch.GetRemovedDevices()),
+			"revoked_administrator", command.RevokeAdministrator.GetName())
+	}
+	return &wire.Empty{}, s.enforceAccessLog(ctx)
+}
+
+// enforceAccessLog returns once the entries that this server has applied are in force everywhere.
+func (s *service) enforceAccessLog(ctx context.Context) error {
+	var version uint64
+	err := s.group.ReadLocal(func(reader kv.Reader) error {
+		version = accessVersion.get(reader)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.refreshGates(ctx); err != nil {
+		return err
+	}
+	for s.config.IsAccessApplied != nil && !s.config.IsAccessApplied(version) && ctx.Err() == nil {
+		time.Sleep(enforcementPollInterval)
+	}
+	return ctx.Err()
+}
+
+// refreshGates returns when every server has refreshed its gate, or when all earlier leases have ended.
+func (s *service) refreshGates(ctx context.Context) error {
+	placementMap, err := s.readPlacement(ctx)
+	if err != nil {
+		return err
+	}
+	leaseContext, cancel := context.WithTimeout(ctx, access.LeaseTimeout+leaseMargin)
+	defer cancel()
+	var calls sync.WaitGroup
+	refresh := func(method *rpc.Method[wire.Empty, wire.Empty], address string) {
+		calls.Go(func() {
+			for leaseContext.Err() == nil {
+				if _, err := method.Call(leaseContext, s.config.Pool, address, &wire.Empty{}); err == nil {
+					return
+				}
+				time.Sleep(enforcementPollInterval)
+			}
+		})
+	}
+	for _, member := range s.node.GetMembers() {
+		refresh(wire.RefreshMetaAccess, member.Address)
+	}
+	for _, server := range placementMap.Servers {
+		// A server without an address is gone, and another listens there.
+		if server.Address != "" {
+			refresh(wire.RefreshStorageAccess, server.Address)
+		}
+	}
+	calls.Wait()
+	return ctx.Err()
+}

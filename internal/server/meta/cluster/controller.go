@@ -1,0 +1,229 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/placement"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// MaxStorageServers is the number of storage servers that can register.
+const MaxStorageServers = 4096
+
+// heartbeat is the newest heartbeat of a storage server. It is immutable.
+type heartbeat struct {
+	address       string
+	failureDomain string
+	arrivalTime   time.Duration // in service time
+	moves         map[uint32]*wire.MoveReport
+	usage         *wire.StorageUsage
+}
+
+func (s *service) handleHeartbeat(ctx context.Context, peer rpc.Peer, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
+	failureDomain := cmp.Or(request.FailureDomain, request.Name)
+	if err := cmp.Or(validateName("server name", request.Name), validateName("server address", request.Address), validateName("failure domain", failureDomain)); err != nil {
+		return nil, err
+	}
+	if request.Name != peer.Name {
+		return nil, errcode.New(errcode.PermissionDenied, "storage server %q presented the certificate of %q", request.Name, peer.Name)
+	}
+	current, err := s.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	placementMap, err := s.readPlacement(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &wire.HeartbeatResponse{ClusterId: placementMap.ClusterId, ShardCount: s.config.ShardCount}
+	if request.ClusterId != 0 && request.ClusterId != placementMap.ClusterId {
+		// The server is not registered, and stops when it sees the cluster ID.
+		return response, nil
+	}
+	if request.PlacementEpoch != placementMap.Epoch {
+		response.Placement = placementMap
+	}
+	if request.DiskStalled {
+		return response, nil
+	}
+	if len(request.Moves) > len(placementMap.Groups) {
+		return nil, errcode.New(errcode.TooLarge, "heartbeat reports %d moves, limit %d", len(request.Moves), len(placementMap.Groups))
+	}
+	record := heartbeat{address: request.Address, failureDomain: failureDomain, usage: request.Usage, moves: map[uint32]*wire.MoveReport{}}
+	for _, move := range request.Moves {
+		record.moves[move.Group] = move
+	}
+
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	if _, known := current.heartbeats[request.Name]; !known && max(len(current.heartbeats), len(placementMap.Servers)) >= MaxStorageServers {
+		if _, registered := placement.FindServer(placementMap, request.Name); !registered {
+			return nil, errcode.New(errcode.TooLarge, "register %q: the limit of %d storage servers is reached", request.Name, MaxStorageServers)
+		}
+	}
+	record.arrivalTime = current.serviceTime
+	current.heartbeats[request.Name] = record
+	return response, nil
+}
+
+func (current *leader) copyHeartbeats() (heartbeats map[string]heartbeat, serviceTime time.Duration) {
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	return maps.Clone(current.heartbeats), current.serviceTime
+}
+
+// updatePlacement commits the changes that modify makes to a copy of the map, if it returns true.
+func (s *service) updatePlacement(ctx context.Context, modify func(*wire.PlacementMap) (changed bool, err error)) error {
+	for {
+		previous, err := s.readPlacement(ctx)
+		if err != nil {
+			return err
+		}
+		next := proto.CloneOf(previous)
+		next.Epoch++
+		if changed, err := modify(next); !changed || err != nil {
+			return err
+		}
+		err = s.proposeCommand(ctx, &wire.ClusterCommand{SetPlacement: next}).err
+		if err == nil {
+			s.logServerChanges(previous, next)
+		}
+		if !errors.Is(err, errcode.Conflict) {
+			return err
+		}
+	}
+}
+
+func (s *service) logServerChanges(previous, next *wire.PlacementMap) {
+	for index, server := range next.Servers {
+		if index >= len(previous.Servers) || !proto.Equal(server, previous.Servers[index]) {
+			s.config.Logger.Info("storage server changed", "name", server.Name, "address", server.Address, "down", server.Down,
+				"evicted", server.Evicted, "draining", server.Draining, "placement_epoch", next.Epoch)
+		}
+	}
+}
+
+// maintainPlacement brings the map in line with the heartbeats, and ends and starts moves.
+func (s *service) maintainPlacement(ctx context.Context, current *leader) error {
+	return s.updatePlacement(ctx, func(next *wire.PlacementMap) (bool, error) {
+		heartbeats, serviceTime := current.copyHeartbeats()
+		changed := registerServers(next, heartbeats)
+		changed = current.detectFailures(next, heartbeats, serviceTime, s.config.Options) || changed
+		if !placement.IsAssigned(next) {
+			return (len(next.Servers) >= s.config.StorageServerCount && placement.Assign(next)) || changed, nil
+		}
+		isMoving := slices.ContainsFunc(next.Groups, placement.IsMoving)
+		if !changed && !isMoving && current.plannedEpoch == next.Epoch-1 {
+			return false, nil
+		}
+		getProgress := func(server, group uint32) placement.Progress {
+			switch report := heartbeats[next.Servers[server].Name].moves[group]; {
+			case report.GetGroupEpoch() != next.Groups[group].Epoch:
+				return placement.Copying
+			case report.Blocked:
+				return placement.Blocked
+			default:
+				return placement.Complete
+			}
+		}
+		if changed = placement.Advance(next, getProgress, s.config.MaxMoves) || changed; !changed {
+			current.plannedEpoch = next.Epoch - 1
+		}
+		return changed, nil
+	})
+}
+
+// registerServers adds new servers to the map and updates the addresses and failure domains of the
+// others. An address belongs to the server that used it last: if two entries shared one, a single
+// disk could acknowledge a put twice.
+func registerServers(placementMap *wire.PlacementMap, heartbeats map[string]heartbeat) (changed bool) {
+	unregistered := maps.Clone(heartbeats)
+	for _, server := range placementMap.Servers {
+		delete(unregistered, server.Name)
+	}
+	for _, name := range slices.Sorted(maps.Keys(unregistered)) {
+		placementMap.Servers = append(placementMap.Servers, &wire.StorageServer{Name: name})
+	}
+	owners := map[string]string{}
+	for _, server := range placementMap.Servers {
+		if record, found := heartbeats[server.Name]; found {
+			if owner, taken := owners[record.address]; !taken || heartbeats[owner].arrivalTime < record.arrivalTime {
+				owners[record.address] = server.Name
+			}
+		}
+	}
+	for _, server := range placementMap.Servers {
+		address := cmp.Or(heartbeats[server.Name].address, server.Address)
+		failureDomain := cmp.Or(heartbeats[server.Name].failureDomain, server.FailureDomain)
+		if owner, taken := owners[address]; taken && owner != server.Name {
+			address = ""
+		}
+		changed = changed || address != server.Address || failureDomain != server.FailureDomain
+		server.Address, server.FailureDomain = address, failureDomain
+	}
+	return changed
+}
+
+// detectFailures updates the down and evicted flags. A flag that an earlier leader set stays until
+// the server sends a heartbeat.
+func (current *leader) detectFailures(placementMap *wire.PlacementMap, heartbeats map[string]heartbeat, serviceTime time.Duration, options Options) (changed bool) {
+	upCount, downCount := 0, 0
+	for _, server := range placementMap.Servers {
+		record, found := heartbeats[server.Name]
+		down := serviceTime-record.arrivalTime > options.DownTimeout || server.Address == "" || (server.Down && !found)
+		changed = changed || down != server.Down
+		server.Down, server.Evicted = down, down && server.Evicted
+		if !down {
+			upCount++
+		} else if !server.Evicted && !server.Draining {
+			downCount++
+		}
+	}
+	// The failure of most servers at once is more likely a partition or a power cut than a loss, and
+	// the rest may lack the space for all the data. An operator can still drain them.
+	if downCount > upCount {
+		return changed
+	}
+	for index, server := range placementMap.Servers {
+		silence := getSilence(heartbeats, server.Name, serviceTime, current.getInheritedSeconds(index))
+		if server.Down && !server.Evicted && silence > options.DownTimeout+options.EvictionDelay {
+			server.Evicted, changed = true, true
+		}
+	}
+	return changed
+}
+
+func (s *service) handleDrainServer(ctx context.Context, _ rpc.Peer, request *wire.DrainServerRequest) (*wire.Empty, error) {
+	if err := validateName("server name", request.Name); err != nil {
+		return nil, err
+	}
+	return &wire.Empty{}, s.updatePlacement(ctx, func(next *wire.PlacementMap) (bool, error) {
+		index, found := placement.FindServer(next, request.Name)
+		if !found {
+			return false, errcode.New(errcode.NotFound, "storage server %q", request.Name)
+		}
+		if next.Servers[index].Draining != request.Cancel {
+			return false, nil
+		}
+		next.Servers[index].Draining = !request.Cancel
+		remainingCount := 0
+		for _, server := range next.Servers {
+			if !server.Draining && !server.Evicted {
+				remainingCount++
+			}
+		}
+		if !request.Cancel && remainingCount < placement.ReplicaCount {
+			return false, errcode.New(errcode.InvalidArgument, "drain %q: %d storage servers would remain, expected at least %d", request.Name, remainingCount, placement.ReplicaCount)
+		}
+		return true, nil
+	})
+}

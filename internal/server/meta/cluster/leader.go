@@ -1,0 +1,92 @@
+package cluster
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// leader is the unreplicated state of one term of leadership.
+type leader struct {
+	mutex sync.Mutex
+	// serviceTime is the part of the term in which this server could receive renewals.
+	serviceTime      time.Duration
+	sessions         map[uint64]*sessionLease
+	highestSessionID uint64
+	heartbeats       map[string]heartbeat
+	// plannedEpoch is the epoch of the last map for which no move could start or end.
+	plannedEpoch uint64
+	// inheritedDowntimes were stored when the term began, and recordedDowntimes are stored now.
+	inheritedDowntimes, recordedDowntimes []uint32
+}
+
+// getLeader returns the state of the current term, or an error that makes the caller resend.
+func (s *service) getLeader() (*leader, error) {
+	if err := s.group.CheckLeader(); err != nil {
+		return nil, err
+	}
+	if current := s.leader.Load(); current != nil {
+		return current, nil
+	}
+	return nil, errcode.New(errcode.Unavailable, "the leader of the cluster group is starting its term")
+}
+
+// runLeader expires sessions and maintains the placement map until the term ends.
+func (s *service) runLeader(ctx context.Context) {
+	current := &leader{sessions: map[uint64]*sessionLease{}, heartbeats: map[string]heartbeat{}}
+	_ = s.group.ReadLocal(func(reader kv.Reader) error { // A failure stops the node.
+		current.inheritedDowntimes = loadDowntimes(reader)
+		current.recordedDowntimes = current.inheritedDowntimes
+		return nil
+	})
+	s.leader.Store(current)
+	defer s.leader.CompareAndSwap(current, nil)
+
+	previous := time.Now()
+	for now := range periodic.ImmediateTicks(ctx, s.config.TickInterval) {
+		if err := s.runTick(ctx, current, min(now.Sub(previous), 2*s.config.TickInterval)); err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("cluster leader tick failed", "error", err)
+		}
+		previous = now
+	}
+}
+
+func (s *service) runTick(ctx context.Context, current *leader, elapsed time.Duration) error {
+	var epoch uint64
+	// The read blocks unless a quorum confirms this leader.
+	err := s.group.Read(ctx, func(reader kv.Reader) error {
+		epoch = GetPlacementEpoch(reader)
+		current.mutex.Lock()
+		defer current.mutex.Unlock()
+		current.serviceTime += elapsed
+		current.trackNewSessions(reader)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if epoch == 0 {
+		return s.createPlacement(ctx)
+	}
+	if err := s.expireSessions(ctx, current); err != nil {
+		return err
+	}
+	if err := s.maintainPlacement(ctx, current); err != nil {
+		return err
+	}
+	return s.recordDowntimes(ctx, current)
+}
+
+func (s *service) createPlacement(ctx context.Context) error {
+	placementMap := &wire.PlacementMap{Epoch: 1, ClusterId: max(rand.Uint64(), 1)}
+	for range s.config.PlacementGroupCount {
+		placementMap.Groups = append(placementMap.Groups, &wire.PlacementGroup{})
+	}
+	return s.proposeCommand(ctx, &wire.ClusterCommand{SetPlacement: placementMap}).err
+}

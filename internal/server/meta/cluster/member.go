@@ -1,0 +1,244 @@
+package cluster
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/chain"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// maxKeyTextSize exceeds the size of a post-quantum age recipient, and of a key wrapped to one.
+const maxKeyTextSize = 4096
+
+// decodePrincipal returns the device key in a member's certificate name.
+func decodePrincipal(name string) []byte {
+	key, _ := hex.DecodeString(name)
+	return key
+}
+
+func encodeRoleKey(deviceKey []byte, volumeName string) []byte {
+	return slices.Concat([]byte{prefixRole}, deviceKey, []byte(volumeName))
+}
+
+func encodeApprovalKey(volume uint64, deviceKey []byte) []byte {
+	return append(encodeIDKey(prefixApproval, volume), deviceKey...)
+}
+
+func encodeGrantKey(volume uint64, commitment, deviceKey []byte) []byte {
+	return slices.Concat(encodeIDKey(prefixGrant, volume), commitment, deviceKey)
+}
+
+func encodeRecipientKey(hash []byte) []byte { return append([]byte{prefixRecipient}, hash...) }
+
+func getRole(reader kv.Reader, deviceKey []byte, volumeName string) wire.Role {
+	if value := reader.Get(encodeRoleKey(deviceKey, volumeName)); value != nil {
+		return wire.Role(value[0])
+	}
+	return wire.Role_NONE
+}
+
+type storedApproval struct{ deviceKey, signed []byte }
+
+// listApprovals returns the approvals of a volume's devices, in order of device key.
+func listApprovals(reader kv.Reader, volume uint64) (approvals []storedApproval) {
+	scanPrefix(reader, encodeApprovalKey(volume, nil), nil, func(deviceKey, signed []byte) bool {
+		approvals = append(approvals, storedApproval{deviceKey, signed})
+		return true
+	})
+	return approvals
+}
+
+// device is a decoded wire.Member.
+type device struct {
+	*wire.Approval
+	member *wire.Member
+}
+
+// parseApproval checks all of an approval or offer but its signature and its signer's authority.
+func parseApproval(volume uint64, signed []byte) (*wire.Approval, error) {
+	approval, err := chain.DecodeApproval(signed)
+	if err != nil {
+		return nil, errcode.New(errcode.InvalidArgument, "%v", err)
+	}
+	if approval.VolumeId != volume {
+		return nil, errcode.New(errcode.InvalidArgument, "approval is for volume %016x, expected %016x", approval.VolumeId, volume)
+	}
+	return approval, chain.ValidateName("member name", approval.MemberName)
+}
+
+// verifySignature runs before a command is proposed. An approval that clients reject would keep them
+// from ever starting another epoch.
+func verifySignature(kind chain.Kind, volume uint64, signed []byte) error {
+	approval, err := parseApproval(volume, signed)
+	if err == nil && !chain.IsSignedBy(kind, signed, approval.Signer) {
+		return errcode.New(errcode.InvalidArgument, "the signature on the approval of member %q is invalid", approval.MemberName)
+	}
+	return err
+}
+
+func checkSigner(reader kv.Reader, volume *wire.Volume, signer []byte) error {
+	if getRole(reader, signer, volume.Name) != wire.Role_ADMIN {
+		return errcode.New(errcode.PermissionDenied, "signer %x is not an administrator of volume %q", signer, volume.Name)
+	}
+	return nil
+}
+
+func parseMembers(volume uint64, members []*wire.Member) ([]device, error) {
+	if len(members) > wire.MaxMembersPerRequest {
+		return nil, errcode.New(errcode.TooLarge, "request has %d members, limit %d", len(members), wire.MaxMembersPerRequest)
+	}
+	devices, isListed := make([]device, len(members)), map[string]bool{}
+	for index, member := range members {
+		approval, err := parseApproval(volume, member.Approval)
+		switch {
+		case err != nil:
+			return nil, err
+		case len(member.Grant) == 0 || max(len(member.Grant), len(member.Recipient)) > maxKeyTextSize:
+			return nil, errcode.New(errcode.InvalidArgument, "member %q has a grant of %d bytes and a recipient of %d, expected 1 to %d", approval.MemberName, len(member.Grant), len(member.Recipient), maxKeyTextSize)
+		case !bytes.Equal(chain.Hash([]byte(member.Recipient)), approval.RecipientHash):
+			return nil, errcode.New(errcode.InvalidArgument, "the recipient of member %q is not the one in its approval", approval.MemberName)
+		case isListed[string(approval.DeviceKey)]:
+			return nil, errcode.New(errcode.InvalidArgument, "device %x is listed twice", approval.DeviceKey)
+		}
+		devices[index], isListed[string(approval.DeviceKey)] = device{approval, member}, true
+	}
+	return devices, nil
+}
+
+func (d device) store(tx kv.Writer, volume *wire.Volume) {
+	storeApproval(tx, volume, d.Approval, d.member.Approval)
+	setCopy(tx, encodeGrantKey(volume.Id, volume.KeyCommitment, d.DeviceKey), d.member.Grant)
+	if key := encodeRecipientKey(d.RecipientHash); tx.Get(key) == nil {
+		tx.Set(key, []byte(d.member.Recipient))
+	}
+}
+
+func storeApproval(tx kv.Writer, volume *wire.Volume, approval *wire.Approval, signed []byte) {
+	setCopy(tx, encodeApprovalKey(volume.Id, approval.DeviceKey), signed)
+	tx.Set(encodeRoleKey(approval.DeviceKey, volume.Name), []byte{byte(approval.Role)})
+}
+
+// applyAddMembers needs no entry in the access log, because it withdraws nothing.
+func applyAddMembers(tx kv.Writer, request *wire.AddMembersRequest) error {
+	volume, err := loadVolume(tx, request.Volume)
+	if err != nil {
+		return err
+	}
+	devices, err := parseMembers(volume.Id, request.Members)
+	if err != nil {
+		return err
+	}
+	var added []device
+	for _, d := range devices {
+		if d.Epoch != volume.KeyEpoch {
+			return newEpochConflict(volume, d.Epoch)
+		}
+		if err := checkSigner(tx, volume, d.Signer); err != nil {
+			return err
+		}
+		switch existing, _ := chain.DecodeApproval(tx.Get(encodeApprovalKey(volume.Id, d.DeviceKey))); {
+		case existing == nil:
+			if added = append(added, d); d.Role == wire.Role_ADMIN {
+				volume.Delegations = append(volume.Delegations, d.member.Approval)
+			}
+		case existing.Role != d.Role || existing.MemberName != d.MemberName || !bytes.Equal(existing.RecipientHash, d.RecipientHash):
+			return errcode.New(errcode.Exists, "the device belongs to member %q of volume %q, with role %s", existing.MemberName, volume.Name, chain.FormatRole(existing.Role))
+		}
+	}
+	if volume.SizeVT() > MaxVolumeSize/2 {
+		return errcode.New(errcode.TooLarge, "volume %q would gain %d administrators in one key epoch; start a new epoch first", volume.Name, len(volume.Delegations))
+	}
+	storeVolume(tx, volume)
+	for _, d := range added {
+		d.store(tx, volume)
+	}
+	for _, d := range devices {
+		closeInvitations(tx, volume.Id, d.MemberName, d.DeviceKey)
+	}
+	return nil
+}
+
+func applyMemberCommand(tx kv.Writer, now time.Time, command *wire.MemberCommand) error {
+	switch {
+	case command.CreateInvitation != nil:
+		return applyCreateInvitation(tx, now, command.CreateInvitation)
+	case command.RedeemInvitation != nil:
+		return applyRedeemInvitation(tx, now, command.RedeemInvitation)
+	case command.CancelInvitations != nil:
+		closeInvitations(tx, command.CancelInvitations.Volume, command.CancelInvitations.MemberName, nil)
+	case command.AddMembers != nil:
+		return applyAddMembers(tx, command.AddMembers)
+	case command.StageGrants != nil:
+		return applyStageGrants(tx, command.StageGrants)
+	case command.StartEpoch != nil:
+		return applyStartEpoch(tx, command.StartEpoch)
+	case command.DeleteVolume != nil:
+		applyDeleteVolume(tx, command.DeleteVolume.Volume)
+	case command.RevokeAdministrator != nil:
+		appendAccessChange(tx, &wire.AccessChange{Principals: []string{command.RevokeAdministrator.Name}})
+	default:
+		return errcode.New(errcode.UnsupportedVersion, "member command has no known field")
+	}
+	return nil
+}
+
+func (s *service) proposeMemberCommand(ctx context.Context, peer rpc.Peer, command *wire.MemberCommand) error {
+	return s.proposeCommand(ctx, &wire.ClusterCommand{Member: command, Caller: peer.Name}).err
+}
+
+func (s *service) handleAddMembers(ctx context.Context, peer rpc.Peer, request *wire.AddMembersRequest) (*wire.Empty, error) {
+	devices, err := parseMembers(request.Volume, request.Members)
+	for _, d := range devices {
+		err = cmp.Or(err, verifySignature(chain.KindApproval, request.Volume, d.member.Approval))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := s.proposeMemberCommand(ctx, peer, &wire.MemberCommand{AddMembers: request}); err != nil {
+		return nil, err
+	}
+	for _, d := range devices {
+		s.config.Logger.Info("member approved", "caller", peer.Name, "volume_id", request.Volume, "member", d.MemberName,
+			"device", hex.EncodeToString(d.DeviceKey), "role", chain.FormatRole(d.Role))
+	}
+	return &wire.Empty{}, nil
+}
+
+func (s *service) handleListMembers(ctx context.Context, _ rpc.Peer, request *wire.ListMembersRequest) (*wire.ListMembersResponse, error) {
+	if err := validateToken("page_token", request.PageToken); err != nil {
+		return nil, err
+	}
+	response := &wire.ListMembersResponse{}
+	return response, s.group.Read(ctx, func(reader kv.Reader) error {
+		volume, err := loadVolumeAt(reader, request.Volume, request.KeyEpoch)
+		if err != nil {
+			return err
+		}
+		size := 0
+		scanPrefix(reader, encodeApprovalKey(request.Volume, nil), request.PageToken, func(deviceKey, signed []byte) bool {
+			if size >= maxPageSize {
+				response.NextPageToken = deviceKey
+				return false
+			}
+			member := &wire.Member{Approval: signed}
+			if request.IncludeRecipients {
+				approval, _ := chain.DecodeApproval(signed)
+				member.Recipient = string(reader.Get(encodeRecipientKey(approval.GetRecipientHash())))
+			}
+			if request.IncludeGrants {
+				member.Grant = reader.Get(encodeGrantKey(volume.Id, volume.KeyCommitment, deviceKey))
+			}
+			response.Members, size = append(response.Members, member), size+member.SizeVT()
+			return true
+		})
+		return nil
+	})
+}

@@ -1,0 +1,151 @@
+package cluster
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// kindRestore is the first byte of a command that is a wire.RestoreRequest. No wire.ClusterCommand
+// starts with it, because 0 is not a protobuf tag.
+const kindRestore = 0
+
+// getRestoredBackup returns the backup that a volume ID was reserved for, or 0.
+func getRestoredBackup(reader kv.Reader, volume uint64) uint64 {
+	if value := reader.Get(encodeIDKey(prefixRestore, volume)); value != nil {
+		return binary.BigEndian.Uint64(value)
+	}
+	return 0
+}
+
+// isRestoring reports whether a volume ID is reserved, and its volume neither published nor abandoned.
+func isRestoring(reader kv.Reader, volume uint64) bool {
+	return getRestoredBackup(reader, volume) != 0 && reader.Get(encodeIDKey(prefixVolumeName, volume)) == nil
+}
+
+// CheckRestoring fails unless the restore with the given ID is in progress.
+func CheckRestoring(reader kv.Reader, id *wire.RestoreID) error {
+	if !isRestoring(reader, id.GetVolume()) || getRestoredBackup(reader, id.Volume) != id.Backup {
+		return errcode.New(errcode.Conflict, "volume %016x is not being restored from backup %016x", id.GetVolume(), id.GetBackup())
+	}
+	return nil
+}
+
+func (s *service) handleRestoreVolume(ctx context.Context, peer rpc.Peer, request *wire.RestoreRequest) (*wire.RestoreResponse, error) {
+	request.Caller = peer.Name
+	encoded, err := request.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	applied, err := s.group.Propose(ctx, append([]byte{kindRestore}, encoded...))
+	if err != nil {
+		return nil, err
+	}
+	result := applied.(commandResult)
+	if result.err != nil || request.Publish == nil && !request.Abandon {
+		return &wire.RestoreResponse{Resumed: result.isResumed}, result.err
+	}
+	s.config.Logger.Info("restore ended", "caller", peer.Name, "volume_id", request.Id.Volume, "abandoned", request.Abandon)
+	return &wire.RestoreResponse{}, s.enforceAccessLog(ctx)
+}
+
+func applyRestore(tx kv.Writer, now time.Time, encoded []byte) (result commandResult) {
+	var request wire.RestoreRequest
+	if err := request.UnmarshalVTUnsafe(encoded); err != nil || request.Id.GetVolume() == 0 || request.Id.Backup == 0 {
+		return commandResult{err: errcode.New(errcode.InvalidArgument, "restore request is malformed or has no ID")}
+	}
+	id := request.Id
+	tx = &auditWriter{Writer: tx, time: now, caller: request.Caller}
+	name, inProgress := tx.Get(encodeIDKey(prefixVolumeName, id.Volume)), CheckRestoring(tx, id)
+	hasEnded := name != nil && getRestoredBackup(tx, id.Volume) == id.Backup
+	switch {
+	case request.Begin != "":
+		if result.isResumed = inProgress == nil; !result.isResumed {
+			result.err = beginRestore(tx, id, request.Begin)
+		}
+	case hasEnded && (request.Publish != nil && len(name) > 0 || request.Abandon && len(name) == 0):
+		// The request is a duplicate.
+	case inProgress != nil:
+		result.err = inProgress
+	case request.Stage != nil:
+		result.err = stageKeyring(tx, id.Volume, request.Stage)
+	case request.Publish != nil:
+		result.err = publishVolume(tx, id.Volume, request.Publish)
+	case request.Abandon:
+		retireVolumeID(tx, id.Volume)
+	default:
+		result.err = errcode.New(errcode.InvalidArgument, "restore request has no step")
+	}
+	return result
+}
+
+func beginRestore(tx kv.Writer, id *wire.RestoreID, name string) error {
+	switch existing := tx.Get(encodeIDKey(prefixVolumeName, id.Volume)); {
+	case len(existing) > 0 || tx.Get(encodeVolumeKey(name)) != nil:
+		return errcode.New(errcode.Exists, "volume %q; restore it into another cluster", name)
+	case existing != nil:
+		// Storage servers may still delete its blocks, whose write IDs the backup shares.
+		return errcode.New(errcode.Exists, "volume %q was deleted from this cluster, which never reuses its ID; restore it into another cluster", name)
+	case getRestoredBackup(tx, id.Volume) != 0:
+		return errcode.New(errcode.Exists, "the restore of another backup of volume %q is unfinished", name)
+	}
+	tx.Set(encodeIDKey(prefixRestore, id.Volume), binary.BigEndian.AppendUint64(nil, id.Backup))
+	return nil
+}
+
+// stageKeyring stores records and members without their roles, so that nobody has access yet.
+func stageKeyring(tx kv.Writer, volume uint64, page *wire.KeyringPage) error {
+	devices, err := parseMembers(volume, page.Volume.GetMembers())
+	if err != nil {
+		return err
+	}
+	if err := validateToken("key_commitment", page.Volume.GetKeyCommitment()); err != nil {
+		return err
+	}
+	for index, record := range page.Volume.GetKeyring() {
+		setCopy(tx, encodeRecordKey(volume, page.FirstEpoch+uint32(index)), record)
+	}
+	for _, d := range devices {
+		setCopy(tx, encodeApprovalKey(volume, d.DeviceKey), d.member.Approval)
+		setCopy(tx, encodeGrantKey(volume, page.Volume.KeyCommitment, d.DeviceKey), d.member.Grant)
+		tx.Set(encodeRecipientKey(d.RecipientHash), []byte(d.member.Recipient))
+	}
+	return nil
+}
+
+func publishVolume(tx kv.Writer, id uint64, trailer *wire.BackupTrailer) error {
+	exported := trailer.Volume
+	if exported.GetId() != id {
+		return errcode.New(errcode.InvalidArgument, "the trailer is for volume %016x, expected %016x", exported.GetId(), id)
+	}
+	volume := &wire.Volume{
+		Id: id, Name: exported.Name, BlockSize: exported.BlockSize,
+		KeyEpoch: exported.KeyEpoch, KeyCommitment: exported.KeyCommitment, Delegations: exported.Delegations,
+	}
+	if err := validateVolume(volume); err != nil {
+		return err
+	}
+	switch recordCount := len(listKeys(tx, encodeIDKey(prefixKeyringRecord, id))); {
+	case recordCount == 0 || recordCount != int(volume.KeyEpoch):
+		return errcode.New(errcode.InvalidArgument, "volume %q has %d keyring records, expected %d", volume.Name, recordCount, volume.KeyEpoch)
+	case tx.Get(encodeVolumeKey(volume.Name)) != nil:
+		return errcode.New(errcode.Exists, "volume %q", volume.Name)
+	case volumeCount.get(tx) >= MaxVolumes:
+		return errcode.New(errcode.TooLarge, "restore volume %q: the limit of %d volumes is reached", volume.Name, MaxVolumes)
+	}
+	storeVolume(tx, volume)
+	tx.Set(encodeIDKey(prefixVolumeName, id), []byte(volume.Name))
+	volumeCount.add(tx, 1)
+	for _, stored := range listApprovals(tx, id) {
+		approval, _ := parseApproval(id, stored.signed) // stageKeyring has parsed it.
+		storeApproval(tx, volume, approval, stored.signed)
+	}
+	// From this entry on, servers refuse ciphertext of earlier epochs and the requests of the restore.
+	appendAccessChange(tx, &wire.AccessChange{Volume: id, KeyEpoch: volume.KeyEpoch})
+	return applySetQuota(tx, &wire.Quota{Volume: id, LimitBlocks: trailer.LimitBlocks})
+}

@@ -1,0 +1,163 @@
+// Package cluster implements Raft group 0 of the metadata service: client sessions, volumes and
+// their members, the access log, the placement map and the cluster's status.
+//
+// The replicated state changes only by commands. Session renewals and storage heartbeats are kept in
+// the leader's memory, so they cost no log entry, and a new leader starts their timeouts afresh.
+// It continues the eviction delays, which are replicated once a second.
+//
+// Timeouts are measured on the leader's own clock of service time, which advances only while a quorum
+// confirms its leadership, and by at most two ticks at once. A leader that was paused or partitioned
+// therefore does not blame clients or storage servers for the renewals that it could not receive.
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/placement"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// Options are the settings that an operator can change. A zero value selects the default.
+type Options struct {
+	// StorageServerCount is the number of storage servers that must register before groups are first
+	// assigned. The default, and the minimum, is 3.
+	StorageServerCount int
+	// SessionTimeout is the time without a renewal after which a session expires. The default is 15 s.
+	SessionTimeout time.Duration
+	// DownTimeout is the time without a heartbeat after which a storage server is marked down. The
+	// default is 3 s.
+	DownTimeout time.Duration
+	// EvictionDelay is the further time after which its groups move to other servers. The default is 60 s.
+	EvictionDelay time.Duration
+	// MaxMoves is the number of groups that copy data at once. Repairs have as many again. The default is 64.
+	MaxMoves int
+	// StatusTimeout is the time that GetStatus waits for a node. The default is 3 s.
+	StatusTimeout time.Duration
+	// TickInterval is the period at which the leader checks timeouts and moves. The default is 250 ms.
+	TickInterval time.Duration
+}
+
+// Config describes the cluster to its metadata servers.
+type Config struct {
+	ShardCount uint32
+	// PlacementGroupCount takes effect when the cluster is created.
+	PlacementGroupCount uint32
+	Pool                *rpc.Pool
+	Logger              *slog.Logger
+	// IssueCertificate certifies a member's Ed25519 key. It is nil on a network without certificates.
+	IssueCertificate func(publicKey []byte) (certificates [][]byte, err error)
+	// IsAccessApplied reports whether every shard enforces the access log through version. It is nil
+	// if there are no shards.
+	IsAccessApplied func(version uint64) bool
+	Options
+}
+
+func (config *Config) setDefaults() {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.StorageServerCount = max(config.StorageServerCount, placement.ReplicaCount)
+	config.SessionTimeout = cmp.Or(config.SessionTimeout, 15*time.Second)
+	config.DownTimeout = cmp.Or(config.DownTimeout, 3*time.Second)
+	config.EvictionDelay = cmp.Or(config.EvictionDelay, time.Minute)
+	config.MaxMoves = cmp.Or(config.MaxMoves, 64)
+	config.StatusTimeout = cmp.Or(config.StatusTimeout, 3*time.Second)
+	config.TickInterval = cmp.Or(config.TickInterval, 250*time.Millisecond)
+}
+
+type service struct {
+	config       Config
+	node         *consensus.Node
+	group        *consensus.Group
+	leader       atomic.Pointer[leader]            // nil unless this server leads the group
+	placementMap atomic.Pointer[wire.PlacementMap] // the map decoded last; immutable
+	namedEpoch   atomic.Uint64                     // the epoch of the map whose server names the pool has
+}
+
+// Register adds the handlers of the cluster group to server, and its leader task to node.
+func Register(server *rpc.Server, node *consensus.Node, config Config) {
+	config.setDefaults()
+	s := &service{config: config, node: node, group: node.Group(format.ClusterGroup)}
+	wire.GetCluster.Handle(server, s.handleGetCluster)
+	wire.OpenSession.Handle(server, s.handleOpenSession)
+	wire.RenewSession.Handle(server, s.handleRenewSession)
+	wire.CloseSession.Handle(server, s.handleCloseSession)
+	wire.CreateVolume.Handle(server, s.handleCreateVolume)
+	wire.GetVolume.Handle(server, s.handleGetVolume)
+	wire.ListVolumes.Handle(server, s.handleListVolumes)
+	wire.DeleteVolume.Handle(server, s.handleDeleteVolume)
+	wire.CreateInvitation.Handle(server, s.handleCreateInvitation)
+	wire.RedeemInvitation.Handle(server, s.handleRedeemInvitation)
+	wire.ListInvitations.Handle(server, s.handleListInvitations)
+	wire.CancelInvitations.Handle(server, s.handleCancelInvitations)
+	wire.AddMembers.Handle(server, s.handleAddMembers)
+	wire.ListMembers.Handle(server, s.handleListMembers)
+	wire.StageGrants.Handle(server, s.handleStageGrants)
+	wire.StartEpoch.Handle(server, s.handleStartEpoch)
+	wire.RevokeAdministrator.Handle(server, s.handleRevokeAdministrator)
+	wire.ReadAccess.Handle(server, s.handleReadAccess)
+	wire.Heartbeat.Handle(server, s.handleHeartbeat)
+	wire.RestoreVolume.Handle(server, s.handleRestoreVolume)
+	wire.ReadAudit.Handle(server, s.handleReadAudit)
+	wire.SetQuota.Handle(server, s.handleSetQuota)
+	wire.DrainServer.Handle(server, s.handleDrainServer)
+	wire.GetCapacity.Handle(server, s.handleGetCapacity)
+	wire.GetStatus.Handle(server, s.handleGetStatus)
+	s.group.RunAsLeader(s.runLeader)
+}
+
+func (s *service) handleGetCluster(ctx context.Context, _ rpc.Peer, request *wire.GetClusterRequest) (*wire.ClusterInfo, error) {
+	placementMap, err := s.readPlacement(ctx)
+	if err != nil {
+		return nil, err
+	}
+	info := &wire.ClusterInfo{ShardCount: s.config.ShardCount}
+	if placementMap.Epoch != request.KnownEpoch {
+		info.Placement = placementMap
+	}
+	for _, member := range s.node.GetMembers() {
+		info.MetaAddresses = append(info.MetaAddresses, member.Address)
+		info.MetaNames = append(info.MetaNames, member.Name)
+	}
+	return info, nil
+}
+
+// readPlacement reads the placement map linearizably. The caller must not modify it.
+func (s *service) readPlacement(ctx context.Context) (placementMap *wire.PlacementMap, err error) {
+	err = s.group.Read(ctx, func(reader kv.Reader) error {
+		epoch := GetPlacementEpoch(reader)
+		if epoch == 0 {
+			return errcode.New(errcode.Unavailable, "the first leader has not created the placement map yet")
+		}
+		if placementMap = s.placementMap.Load(); placementMap.GetEpoch() != epoch {
+			placementMap = GetPlacement(reader)
+			s.placementMap.Store(placementMap)
+		}
+		return nil
+	})
+	if err == nil && s.namedEpoch.Swap(placementMap.Epoch) != placementMap.Epoch {
+		metaclient.ExpectStorageNames(s.config.Pool, placementMap)
+	}
+	return placementMap, err
+}
+
+// proposeCommand replicates command and returns its result.
+func (s *service) proposeCommand(ctx context.Context, command *wire.ClusterCommand) commandResult {
+	encoded, err := command.MarshalVT()
+	if err != nil {
+		return commandResult{err: err}
+	}
+	result, err := s.group.Propose(ctx, encoded)
+	if err != nil {
+		return commandResult{err: err}
+	}
+	return result.(commandResult)
+}

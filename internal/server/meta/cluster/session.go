@@ -1,0 +1,175 @@
+package cluster
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/base/fairshare"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// MaxSessions is the number of sessions that can be live at once.
+const MaxSessions = 100_000
+
+// sessionLease is the leader's record of a live session.
+type sessionLease struct {
+	renewalTime time.Duration // in service time
+	// expiring is set once the expiry is proposed. From then on no renewal may succeed.
+	expiring bool
+}
+
+// GetSessionsVersion returns the version of GetLiveSessions in constant time.
+func GetSessionsVersion(reader kv.Reader) uint64 {
+	return sessionsVersion.get(reader)
+}
+
+// GetLiveSessions lists the sessions in force.
+func GetLiveSessions(reader kv.Reader) *wire.LiveSessions {
+	return &wire.LiveSessions{
+		Version:   sessionsVersion.get(reader),
+		HighestId: highestSessionID.get(reader),
+		Ids:       listSessionsAfter(reader, 0),
+	}
+}
+
+func listSessionsAfter(reader kv.Reader, afterID uint64) (ids []uint64) {
+	reader.Scan(encodeIDKey(prefixSession, afterID+1), []byte{prefixSession + 1}, func(key, _ []byte) bool {
+		ids = append(ids, binary.BigEndian.Uint64(key[1:]))
+		return true
+	})
+	return ids
+}
+
+func applyOpenSession(tx kv.Writer, owner string) (id uint64, err error) {
+	owned, total := getOwnedSessionCount(tx, owner), int64(sessionCount.get(tx))
+	if !fairshare.Allows(owned+1, total+1, MaxSessions) {
+		return 0, errcode.New(errcode.Overloaded, "open session: client %q has %d of the %d live sessions, which is its share of the limit of %d", owner, owned, total, MaxSessions)
+	}
+	addOwnedSessions(tx, owner, 1)
+	id = highestSessionID.add(tx, 1)
+	tx.Set(encodeIDKey(prefixSession, id), []byte(owner))
+	sessionCount.add(tx, 1)
+	sessionsVersion.add(tx, 1)
+	return id, nil
+}
+
+func applyEndSessions(tx kv.Writer, ids []uint64) {
+	for _, id := range ids {
+		key := encodeIDKey(prefixSession, id)
+		if owner := tx.Get(key); owner != nil {
+			addOwnedSessions(tx, string(owner), -1)
+			tx.Delete(key)
+			sessionCount.add(tx, -1)
+			sessionsVersion.add(tx, 1)
+		}
+	}
+}
+
+func (s *service) handleOpenSession(ctx context.Context, peer rpc.Peer, _ *wire.Empty) (*wire.Session, error) {
+	result := s.proposeCommand(ctx, &wire.ClusterCommand{OpenSession: &peer.Name})
+	if result.err != nil {
+		return nil, result.err
+	}
+	return s.readSession(ctx, peer, result.sessionID)
+}
+
+func (s *service) handleRenewSession(ctx context.Context, peer rpc.Peer, request *wire.SessionRequest) (*wire.Session, error) {
+	if err := s.group.AwaitLeader(ctx); err != nil {
+		return nil, err
+	}
+	current, err := s.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	// The lease is found before the read. If it is absent, either the session is too new to be
+	// tracked and will get a full timeout, or it has ended and the read says so.
+	current.mutex.Lock()
+	lease := current.sessions[request.Id]
+	current.mutex.Unlock()
+	session, err := s.readSession(ctx, peer, request.Id)
+	if err != nil || lease == nil {
+		return session, err
+	}
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	if lease.expiring {
+		return nil, errcode.New(errcode.Unavailable, "renew session %d: its expiry is being committed", request.Id)
+	}
+	lease.renewalTime = current.serviceTime
+	return session, nil
+}
+
+func (s *service) handleCloseSession(ctx context.Context, peer rpc.Peer, request *wire.SessionRequest) (*wire.Empty, error) {
+	_, err := s.readSession(ctx, peer, request.Id)
+	switch errcode.GetCode(err) {
+	case 0:
+		return &wire.Empty{}, s.endSessions(ctx, []uint64{request.Id})
+	case errcode.SessionExpired:
+		return &wire.Empty{}, nil
+	default:
+		return nil, err
+	}
+}
+
+// readSession checks linearizably that the session is live and belongs to peer.
+func (s *service) readSession(ctx context.Context, peer rpc.Peer, id uint64) (session *wire.Session, err error) {
+	err = s.group.Read(ctx, func(reader kv.Reader) error {
+		owner := reader.Get(encodeIDKey(prefixSession, id))
+		if owner == nil {
+			return errcode.New(errcode.SessionExpired, "session %d is not live", id)
+		}
+		if string(owner) != peer.Name {
+			return errcode.New(errcode.PermissionDenied, "session %d does not belong to client %q", id, peer.Name)
+		}
+		session = &wire.Session{Id: id, TimeoutMs: uint32(s.config.SessionTimeout.Milliseconds()), PlacementEpoch: GetPlacementEpoch(reader)}
+		return nil
+	})
+	return session, err
+}
+
+// endSessions ends the sessions and then forgets their leases.
+func (s *service) endSessions(ctx context.Context, ids []uint64) error {
+	if err := s.proposeCommand(ctx, &wire.ClusterCommand{EndSessions: ids}).err; err != nil {
+		return err
+	}
+	if current := s.leader.Load(); current != nil {
+		current.mutex.Lock()
+		defer current.mutex.Unlock()
+		for _, id := range ids {
+			delete(current.sessions, id)
+		}
+	}
+	return nil
+}
+
+// trackNewSessions grants a full timeout to each session that this term has not seen. The caller
+// holds the mutex.
+func (current *leader) trackNewSessions(reader kv.Reader) {
+	if highestID := highestSessionID.get(reader); highestID > current.highestSessionID {
+		for _, id := range listSessionsAfter(reader, current.highestSessionID) {
+			current.sessions[id] = &sessionLease{renewalTime: current.serviceTime}
+		}
+		current.highestSessionID = highestID
+	}
+}
+
+func (s *service) expireSessions(ctx context.Context, current *leader) error {
+	var ids []uint64
+	current.mutex.Lock()
+	for id, lease := range current.sessions {
+		if current.serviceTime-lease.renewalTime > s.config.SessionTimeout {
+			lease.expiring = true
+			ids = append(ids, id)
+		}
+	}
+	current.mutex.Unlock()
+	if len(ids) == 0 {
+		return nil
+	}
+	s.config.Logger.Info("expiring sessions", "session_count", len(ids))
+	return s.endSessions(ctx, ids)
+}

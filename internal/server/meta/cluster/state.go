@@ -1,0 +1,133 @@
+package cluster
+
+import (
+	"encoding/binary"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// Key prefixes. Integers are big-endian.
+const (
+	prefixCounter      = 1  // counter -> uint64
+	prefixSession      = 2  // session ID -> the owner's certificate name
+	prefixVolume       = 3  // volume name -> wire.Volume, without its keyring
+	prefixVolumeName   = 4  // volume ID -> volume name, empty once it is deleted
+	prefixPlacement    = 5  // -> wire.PlacementMap
+	prefixQuota        = 6  // volume ID -> limit in blocks
+	prefixRestore      = 7  // volume ID -> the ID of the backup that it is or was restored from
+	prefixAuditEntry   = 8  // sequence -> wire.AuditEntry
+	prefixDowntimes    = 9  // -> wire.Downtimes
+	prefixSessionOwner = 10 // certificate name -> the number of its live sessions
+
+	prefixKeyringRecord    = 16 // volume ID, epoch -> signed wire.KeyringRecord
+	prefixApproval         = 17 // volume ID, device key -> signed wire.Approval
+	prefixRole             = 18 // device key, volume name -> wire.Role
+	prefixGrant            = 19 // volume ID, key commitment, device key -> age file
+	prefixRecipient        = 20 // recipient hash -> age recipient
+	prefixInvitation       = 21 // volume ID, hash of the member name, invitation key -> wire.Invitation
+	prefixInvitationExpiry = 22 // expiry, the invitation's key in this table -> empty
+	prefixAccessChange     = 23 // version -> wire.AccessChange
+)
+
+// counter names a stored integer that starts at 0.
+type counter byte
+
+const (
+	sessionsVersion counter = iota
+	highestSessionID
+	sessionCount
+	volumeCount
+	placementEpoch
+	accessVersion
+	invitationCount
+	auditSequence
+)
+
+func (c counter) get(reader kv.Reader) uint64 {
+	if value := reader.Get([]byte{prefixCounter, byte(c)}); value != nil {
+		return binary.BigEndian.Uint64(value)
+	}
+	return 0
+}
+
+// add changes the counter by delta and returns its new value.
+func (c counter) add(tx kv.Writer, delta int) uint64 {
+	value := c.get(tx) + uint64(delta)
+	tx.Set([]byte{prefixCounter, byte(c)}, binary.BigEndian.AppendUint64(nil, value))
+	return value
+}
+
+func encodeIDKey(prefix byte, id uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefix}, id)
+}
+
+// StateMachine applies the commands of the cluster group.
+type StateMachine struct{}
+
+// Apply implements consensus.StateMachine. Each result is a commandResult.
+func (StateMachine) Apply(tx kv.Writer, entry consensus.Entry, commands [][]byte, results []any) {
+	for index, command := range commands {
+		results[index] = applyCommand(tx, entry, command)
+	}
+}
+
+type commandResult struct {
+	sessionID uint64
+	isResumed bool
+	err       error
+}
+
+func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result commandResult) {
+	if len(encoded) > 0 && encoded[0] == kindRestore {
+		return applyRestore(tx, entry.Time, encoded[1:])
+	}
+	var command wire.ClusterCommand
+	err := command.UnmarshalVTUnsafe(encoded)
+	tx = &auditWriter{Writer: tx, time: entry.Time, caller: command.Caller}
+	switch {
+	case err != nil:
+		result.err = errcode.New(errcode.InvalidArgument, "decode cluster command: %v", err)
+	case command.OpenSession != nil:
+		result.sessionID, result.err = applyOpenSession(tx, *command.OpenSession)
+	case command.SetQuota != nil:
+		result.err = applySetQuota(tx, command.SetQuota)
+	case len(command.EndSessions) > 0:
+		applyEndSessions(tx, command.EndSessions)
+	case command.CreateVolume != nil:
+		result.err = applyCreateVolume(tx, command.CreateVolume)
+	case command.Member != nil:
+		result.err = applyMemberCommand(tx, entry.Time, command.Member)
+	case command.SetPlacement != nil:
+		result.err = applySetPlacement(tx, command.SetPlacement)
+	case command.SetDowntimes != nil:
+		tx.Set([]byte{prefixDowntimes}, wire.MustMarshal(command.SetDowntimes))
+	default:
+		result.err = errcode.New(errcode.UnsupportedVersion, "cluster command of %d bytes has no known field", len(encoded))
+	}
+	return result
+}
+
+func applySetPlacement(tx kv.Writer, placementMap *wire.PlacementMap) error {
+	if expected := placementEpoch.get(tx) + 1; placementMap.Epoch != expected {
+		return errcode.New(errcode.Conflict, "set placement map: epoch %d, expected %d", placementMap.Epoch, expected)
+	}
+	tx.Set([]byte{prefixPlacement}, wire.MustMarshal(placementMap))
+	placementEpoch.add(tx, 1)
+	return nil
+}
+
+// GetPlacementEpoch returns the epoch of the placement map without decoding the map.
+func GetPlacementEpoch(reader kv.Reader) uint64 {
+	return placementEpoch.get(reader)
+}
+
+// GetPlacement returns a copy of the placement map. It is empty, at epoch 0, until the first leader
+// has created it.
+func GetPlacement(reader kv.Reader) *wire.PlacementMap {
+	placementMap := &wire.PlacementMap{}
+	wire.MustUnmarshal(placementMap, reader.Get([]byte{prefixPlacement}))
+	return placementMap
+}

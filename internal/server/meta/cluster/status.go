@@ -1,0 +1,211 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/pki"
+	"github.com/blindfs/blindfs/internal/protocol/placement"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// handleGetStatus asks every node instead of trusting heartbeats, so that a server that was killed or
+// wiped just before the call is not reported as healthy.
+func (s *service) handleGetStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty) (*wire.ClusterStatus, error) {
+	current, err := s.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	placementMap, err := s.readPlacement(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status := &wire.ClusterStatus{PlacementEpoch: placementMap.Epoch}
+	err = s.group.ReadLocal(func(reader kv.Reader) error {
+		status.SessionCount, status.VolumeCount = sessionCount.get(reader), volumeCount.get(reader)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, s.config.StatusTimeout)
+	defer cancel()
+	members := s.node.GetMembers()
+	metaNodes := make([]*wire.NodeStatus, len(members))
+	storageNodes := make([]*wire.NodeStatus, len(placementMap.Servers))
+	reports := make([]*wire.StorageStatus, len(placementMap.Servers))
+	heartbeats, _ := current.copyHeartbeats()
+	var calls sync.WaitGroup
+	for index, member := range members {
+		calls.Go(func() {
+			metaNodes[index] = s.queryMetaServer(ctx, member)
+			s.queryCertificate(ctx, wire.SyncMetaCredentials, metaNodes[index])
+		})
+	}
+	for index, server := range placementMap.Servers {
+		calls.Go(func() {
+			storageNodes[index], reports[index] = s.queryStorageServer(ctx, server, heartbeats[server.Name].usage)
+			s.queryCertificate(ctx, wire.SyncStorageCredentials, storageNodes[index])
+		})
+	}
+	calls.Wait()
+
+	if !placement.IsAssigned(placementMap) {
+		status.Problems = append(status.Problems, fmt.Sprintf("%d of %d storage servers have registered", len(placementMap.Servers), s.config.StorageServerCount))
+	}
+	summarizeGroups(status, placementMap, storageNodes, reports)
+	status.Nodes = slices.Concat(metaNodes, storageNodes)
+	summarizeNodes(status)
+	status.Healthy = len(status.Problems) == 0
+	return status, nil
+}
+
+// handleGetCapacity is the part of the status that members may see: the capacity and disk use of all servers.
+func (s *service) handleGetCapacity(ctx context.Context, peer rpc.Peer, request *wire.Empty) (*wire.StorageUsage, error) {
+	status, err := s.handleGetStatus(ctx, peer, request)
+	total := &wire.StorageUsage{}
+	for _, node := range status.GetNodes() {
+		total.CapacityBytes += node.Usage.GetCapacityBytes()
+		total.DiskBytes += min(node.Usage.GetDiskBytes(), node.Usage.GetCapacityBytes())
+	}
+	return total, err
+}
+
+func (s *service) queryMetaServer(ctx context.Context, member consensus.Member) *wire.NodeStatus {
+	node := &wire.NodeStatus{Name: member.Name, Role: "meta", Address: member.Address}
+	report, err := wire.GetConsensusStatus.Call(ctx, s.config.Pool, member.Address, &wire.Empty{})
+	if err != nil {
+		node.Problem = err.Error()
+		return node
+	}
+	node.Up = true
+	var laggingGroups []int
+	for index, group := range report.Groups {
+		if group.Leader == member.Name {
+			node.LedGroups = append(node.LedGroups, uint32(index))
+		}
+		if !group.CaughtUp {
+			laggingGroups = append(laggingGroups, index)
+		}
+	}
+	if !report.CaughtUp {
+		node.Problem = cmp.Or(report.RejoinBlocker, fmt.Sprintf("it lags in Raft groups %v", laggingGroups))
+	} else if report.LowOnSpace {
+		node.Problem = "its disk is nearly full"
+	}
+	return node
+}
+
+// queryStorageServer returns a nil report, and lastUsage, for a server that does not answer.
+func (s *service) queryStorageServer(ctx context.Context, server *wire.StorageServer, lastUsage *wire.StorageUsage) (*wire.NodeStatus, *wire.StorageStatus) {
+	node := &wire.NodeStatus{Name: server.Name, Role: "storage", Address: server.Address,
+		FailureDomain: server.FailureDomain, Draining: server.Draining, Usage: lastUsage}
+	if server.Address == "" {
+		node.Problem = "another server has taken its address"
+		return node, nil
+	}
+	report, err := wire.GetStorageStatus.Call(ctx, s.config.Pool, server.Address, &wire.Empty{})
+	if err == nil && report.Name != server.Name {
+		err = fmt.Errorf("server %q answers at %s", report.Name, server.Address)
+	}
+	if err != nil {
+		node.Problem = err.Error()
+		return node, nil
+	}
+	node.Up, node.Usage, node.Problem = true, report.Usage, report.Problem
+	if server.Down && node.Problem == "" {
+		node.Problem = "it is marked down because it missed heartbeats"
+	}
+	return node, report
+}
+
+// queryCertificate leaves the expiry unknown if the node does not answer.
+func (s *service) queryCertificate(ctx context.Context, method pki.SyncMethod, node *wire.NodeStatus) {
+	if node.Up {
+		response, _ := method.Call(ctx, s.config.Pool, node.Address, &wire.ServerCredentials{})
+		node.CertificateExpiryUnixSeconds = response.GetExpiryUnixSeconds()
+	}
+}
+
+// summarizeGroups counts under-replicated fragments and moves, and records which servers lag.
+// nodes and reports are indexed like the map's servers.
+func summarizeGroups(status *wire.ClusterStatus, placementMap *wire.PlacementMap, nodes []*wire.NodeStatus, reports []*wire.StorageStatus) {
+	type replica struct{ server, group uint32 }
+	replicas := map[replica]*wire.GroupStatus{}
+	for server, report := range reports {
+		for _, group := range report.GetGroups() {
+			replicas[replica{uint32(server), group.Group}] = group
+		}
+	}
+	unreconciledCounts, missingCounts := make([]int, len(nodes)), make([]uint64, len(nodes))
+	for index, group := range placementMap.Groups {
+		if placement.IsMoving(group) {
+			status.MovingGroups++
+		}
+		var fragmentCount, missingCount uint64
+		isReported := false
+		for _, server := range placement.ListHolders(group) {
+			nodes[server].GroupCount++
+			state := replicas[replica{server, uint32(index)}]
+			fragmentCount, isReported = max(fragmentCount, state.GetFragmentCount()), isReported || state != nil
+		}
+		if !isReported {
+			fragmentCount = 1 // The count is unknown, and 0 would claim that nothing is at risk.
+		}
+		var unverifiedCount uint64
+		for _, server := range group.Servers {
+			state := replicas[replica{server, uint32(index)}]
+			missingCount += state.GetMissingCount()
+			missingCounts[server] += state.GetMissingCount()
+			if !state.GetReconciled() {
+				unreconciledCounts[server]++
+			}
+			if !state.GetReconciled() || reports[server].Problem != "" {
+				unverifiedCount = fragmentCount
+			}
+		}
+		status.UnderReplicatedFragments += max(missingCount, unverifiedCount)
+	}
+	for server, node := range nodes {
+		switch {
+		case node.Problem != "":
+		case unreconciledCounts[server] > 0:
+			node.Problem = fmt.Sprintf("%d groups are not reconciled", unreconciledCounts[server])
+		case missingCounts[server] > 0:
+			node.Problem = fmt.Sprintf("%d fragments are missing or damaged", missingCounts[server])
+		}
+	}
+	if status.MovingGroups > 0 {
+		status.Problems = append(status.Problems, fmt.Sprintf("%d placement groups are moving", status.MovingGroups))
+	}
+}
+
+func summarizeNodes(status *wire.ClusterStatus) {
+	for _, node := range status.Nodes {
+		node.CaughtUp = node.Problem == ""
+		if isDrained := node.Draining && node.GroupCount == 0; isDrained && !node.Up {
+			continue
+		}
+		if expiry := node.CertificateExpiryUnixSeconds; expiry != 0 && time.Until(time.Unix(expiry, 0)) < pki.RenewalPeriod {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("the certificate of %s expires at %s; run 'blindfs cluster renew'", node.Name, formatTime(expiry)))
+		}
+		status.StoredBytes += node.Usage.GetStoredBytes()
+		status.GarbageBytes += node.Usage.GetGarbageBytes()
+		switch {
+		case !node.Up:
+			status.Problems = append(status.Problems, fmt.Sprintf("%s server %s is down: %s", node.Role, node.Name, node.Problem))
+		case !node.CaughtUp:
+			status.Problems = append(status.Problems, fmt.Sprintf("%s server %s is not caught up: %s", node.Role, node.Name, node.Problem))
+		case node.Draining && node.GroupCount > 0:
+			status.Problems = append(status.Problems, fmt.Sprintf("storage server %s is draining: %d groups remain", node.Name, node.GroupCount))
+		}
+	}
+}

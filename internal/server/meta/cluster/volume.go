@@ -1,0 +1,226 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/access"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// Limits on volumes.
+const (
+	MaxVolumes = 1_000_000
+	// MaxNameSize is the size in bytes of the longest name of a volume, server or failure domain.
+	MaxNameSize = 255
+	// MaxVolumeSize is the size in bytes of the largest CreateVolume request, keyring record, and
+	// list of one epoch's delegations.
+	MaxVolumeSize = 1 << 20
+	// maxPageSize is the size in bytes at which a page of a listing ends.
+	maxPageSize = 2 << 20
+	// maxPageVolumes is the length at which a page of volumes ends.
+	maxPageVolumes = 1024
+)
+
+// validateName accepts printable UTF-8 of 1 to MaxNameSize bytes.
+func validateName(field, name string) error {
+	if len(name) == 0 || len(name) > MaxNameSize {
+		return errcode.New(errcode.InvalidArgument, "%s has %d bytes, expected 1 to %d", field, len(name), MaxNameSize)
+	}
+	if !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		return errcode.New(errcode.InvalidArgument, "%s %q contains a control character or invalid UTF-8", field, name)
+	}
+	return nil
+}
+
+func validateVolume(volume *wire.Volume) error {
+	if err := validateName("volume name", volume.Name); err != nil {
+		return err
+	}
+	switch {
+	case strings.ContainsAny(volume.Name, ":/"):
+		return errcode.New(errcode.InvalidArgument, "volume name %q contains ':' or '/'", volume.Name)
+	case volume.Id == 0:
+		return errcode.New(errcode.InvalidArgument, "volume %q has ID 0", volume.Name)
+	case volume.BlockSize != format.BlockSize:
+		return errcode.New(errcode.InvalidArgument, "volume %q has block_size %d, expected %d", volume.Name, volume.BlockSize, format.BlockSize)
+	case volume.SizeVT() > MaxVolumeSize:
+		return errcode.New(errcode.TooLarge, "the record of volume %q has %d bytes, limit %d", volume.Name, volume.SizeVT(), MaxVolumeSize)
+	}
+	return validateToken("key_commitment", volume.KeyCommitment)
+}
+
+func encodeVolumeKey(name string) []byte {
+	return append([]byte{prefixVolume}, name...)
+}
+
+func encodeRecordKey(volume uint64, epoch uint32) []byte {
+	return binary.BigEndian.AppendUint32(encodeIDKey(prefixKeyringRecord, volume), epoch)
+}
+
+// findVolume returns a volume without its keyring, or nil if it does not exist.
+func findVolume(reader kv.Reader, id uint64) *wire.Volume {
+	name := reader.Get(encodeIDKey(prefixVolumeName, id))
+	if len(name) == 0 {
+		return nil
+	}
+	return wire.DecodeStored[wire.Volume](reader.Get(encodeVolumeKey(string(name))))
+}
+
+func loadVolume(reader kv.Reader, id uint64) (*wire.Volume, error) {
+	volume := findVolume(reader, id)
+	if volume == nil {
+		return nil, errcode.New(errcode.NotFound, "volume %016x", id)
+	}
+	return volume, nil
+}
+
+// loadVolumeAt fails with Conflict unless the volume is in the given key epoch.
+func loadVolumeAt(reader kv.Reader, id uint64, epoch uint32) (*wire.Volume, error) {
+	volume, err := loadVolume(reader, id)
+	if err == nil && volume.KeyEpoch != epoch {
+		return nil, newEpochConflict(volume, epoch)
+	}
+	return volume, err
+}
+
+func newEpochConflict(volume *wire.Volume, expected uint32) error {
+	return errcode.New(errcode.Conflict, "volume %q is in key epoch %d, expected %d", volume.Name, volume.KeyEpoch, expected)
+}
+
+func storeVolume(tx kv.Writer, volume *wire.Volume) {
+	tx.Set(encodeVolumeKey(volume.Name), wire.MustMarshal(volume))
+}
+
+func applyCreateVolume(tx kv.Writer, request *wire.Volume) error {
+	nameKey := encodeIDKey(prefixVolumeName, request.Id)
+	switch existingName := tx.Get(nameKey); {
+	case existingName != nil && string(existingName) == request.Name:
+		return nil
+	case existingName != nil || isRestoring(tx, request.Id):
+		return errcode.New(errcode.Exists, "volume ID %016x", request.Id)
+	case tx.Get(encodeVolumeKey(request.Name)) != nil:
+		return errcode.New(errcode.Exists, "volume %q", request.Name)
+	case volumeCount.get(tx) >= MaxVolumes:
+		return errcode.New(errcode.TooLarge, "create volume %q: the limit of %d volumes is reached", request.Name, MaxVolumes)
+	}
+	devices, err := parseMembers(request.Id, request.Members)
+	if err != nil {
+		return err
+	}
+	volume := &wire.Volume{Id: request.Id, Name: request.Name, BlockSize: request.BlockSize, KeyEpoch: uint32(len(request.Keyring)), KeyCommitment: request.KeyCommitment, Delegations: request.Delegations}
+	storeVolume(tx, volume)
+	tx.Set(nameKey, []byte(volume.Name))
+	for index, record := range request.Keyring {
+		setCopy(tx, encodeRecordKey(volume.Id, uint32(index)+1), record)
+	}
+	for _, d := range devices {
+		d.store(tx, volume)
+	}
+	if volume.KeyEpoch > 1 {
+		appendAccessChange(tx, &wire.AccessChange{Volume: volume.Id, KeyEpoch: volume.KeyEpoch})
+	}
+	volumeCount.add(tx, 1)
+	return nil
+}
+
+// applyDeleteVolume keeps the ID reserved, so that a delayed CreateVolume cannot revive the volume.
+// The shards delete its files when they read the access log.
+func applyDeleteVolume(tx kv.Writer, id uint64) {
+	volume := findVolume(tx, id)
+	if volume == nil {
+		return
+	}
+	for _, stored := range listApprovals(tx, id) {
+		tx.Delete(encodeRoleKey(stored.deviceKey, volume.Name))
+	}
+	tx.Delete(encodeVolumeKey(volume.Name))
+	volumeCount.add(tx, -1)
+	retireVolumeID(tx, id)
+}
+
+func retireVolumeID(tx kv.Writer, id uint64) {
+	for _, prefix := range []byte{prefixKeyringRecord, prefixApproval, prefixGrant, prefixQuota} {
+		for _, key := range listKeys(tx, encodeIDKey(prefix, id)) {
+			tx.Delete(key)
+		}
+	}
+	tx.Set(encodeIDKey(prefixVolumeName, id), nil)
+	appendAccessChange(tx, &wire.AccessChange{Volume: id, Deleted: true})
+}
+
+func (s *service) handleCreateVolume(ctx context.Context, peer rpc.Peer, volume *wire.Volume) (*wire.Empty, error) {
+	if err := validateVolume(volume); err != nil {
+		return nil, err
+	}
+	return &wire.Empty{}, s.proposeCommand(ctx, &wire.ClusterCommand{CreateVolume: volume, Caller: peer.Name}).err
+}
+
+// handleDeleteVolume checks the role itself, because a resent request finds the volume and its members deleted.
+func (s *service) handleDeleteVolume(ctx context.Context, peer rpc.Peer, request *wire.DeleteVolumeRequest) (*wire.Empty, error) {
+	var isDeleted bool
+	err := s.group.Read(ctx, func(reader kv.Reader) error {
+		name := reader.Get(encodeIDKey(prefixVolumeName, request.Volume))
+		isDeleted = name != nil && len(name) == 0
+		if role := getRole(reader, decodePrincipal(peer.Name), string(name)); peer.IsMember && !isDeleted && role != wire.Role_ADMIN {
+			return access.NewRoleError(fmt.Sprintf("%016x", request.Volume), role, wire.Role_ADMIN)
+		}
+		return nil
+	})
+	if err != nil || isDeleted && peer.IsMember {
+		return &wire.Empty{}, err
+	}
+	return s.proposeAndEnforce(ctx, peer, &wire.MemberCommand{DeleteVolume: request})
+}
+
+// handleGetVolume does not tell a device whether a volume exists unless it is a member.
+func (s *service) handleGetVolume(ctx context.Context, peer rpc.Peer, request *wire.GetVolumeRequest) (volume *wire.Volume, err error) {
+	if err := cmp.Or(validateName("volume name", request.Name), validateToken("device_key", request.DeviceKey)); err != nil {
+		return nil, err
+	}
+	err = s.group.Read(ctx, func(reader kv.Reader) error {
+		if peer.IsMember && getRole(reader, decodePrincipal(peer.Name), request.Name) == wire.Role_NONE {
+			return access.NewRoleError(strconv.Quote(request.Name), wire.Role_NONE, wire.Role_READER)
+		}
+		if volume = wire.DecodeStored[wire.Volume](reader.Get(encodeVolumeKey(request.Name))); volume == nil {
+			return errcode.New(errcode.NotFound, "volume %q", request.Name)
+		}
+		volume.Grant = reader.Get(encodeGrantKey(volume.Id, volume.KeyCommitment, request.DeviceKey))
+		for epoch, size := request.AfterEpoch, 0; epoch < volume.KeyEpoch && size < maxPageSize; epoch++ {
+			record := reader.Get(encodeRecordKey(volume.Id, epoch+1))
+			volume.Keyring, size = append(volume.Keyring, record), size+len(record)
+		}
+		return nil
+	})
+	return volume, err
+}
+
+func (s *service) handleListVolumes(ctx context.Context, peer rpc.Peer, request *wire.ListVolumesRequest) (*wire.ListVolumesResponse, error) {
+	if len(request.After) > MaxNameSize {
+		return nil, errcode.New(errcode.InvalidArgument, "after has %d bytes, limit %d", len(request.After), MaxNameSize)
+	}
+	prefix := encodeVolumeKey("")
+	if peer.IsMember {
+		prefix = encodeRoleKey(decodePrincipal(peer.Name), "")
+	}
+	response := &wire.ListVolumesResponse{}
+	return response, s.group.Read(ctx, func(reader kv.Reader) error {
+		scanPrefix(reader, prefix, []byte(request.After+"\x00"), func(name, _ []byte) bool {
+			volume := wire.DecodeStored[wire.Volume](reader.Get(encodeVolumeKey(string(name))))
+			volume.Delegations = nil
+			response.Volumes = append(response.Volumes, volume)
+			return len(response.Volumes) < maxPageVolumes
+		})
+		return nil
+	})
+}

@@ -1,0 +1,224 @@
+// Package combine orders the mutations of contended files on a shard's leader.
+//
+// A keyless server cannot merge two changes to one block, and clients that race for the block commit
+// one change per round trip and starve the slowest. So they submit sealed operations to a queue. The
+// coordinator grants one of them a short lease and a batch of the others' operations; that client,
+// the combiner, applies them all and commits them as one generation. A combiner can offer to take the
+// next batch too, without an operation of its own (standby.go).
+//
+// # Invariants
+//
+//   - Nothing here affects safety. The commit check and the slot table decide what applies, so a lost
+//     queue or lease costs a resubmission and nothing else. All state is in memory.
+//   - While a file has queued operations, direct commits that could conflict with them are
+//     redirected to the queue. Batches are taken in FIFO order, so no client starves.
+//   - A lease that is not renewed ends after LeaseTimeout and one round trip of another client. So an
+//     overloaded leader does not take its own delay for a crash of the combiner (recall.go).
+//   - The queued bytes are bounded.
+package combine
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/session"
+)
+
+const (
+	// LeaseTimeout is how long a crashed combiner delays the other writers of its file.
+	LeaseTimeout = time.Second
+	// progressInterval is how long a Submit call waits before it reports that it is still queued.
+	progressInterval = 8 * time.Second
+	// maxOperationBytes bounds one sealed operation.
+	maxOperationBytes = 128 << 10
+	// maxQueuedBytes bounds the operations of all of a shard's queues.
+	maxQueuedBytes = 128 << 20
+	// entryOverheadBytes is the memory that an operation takes beside its payload.
+	entryOverheadBytes = 512
+)
+
+// Replica reads a shard's applied state.
+type Replica interface {
+	ReadLocal(read func(kv.Reader) error) error
+}
+
+// Coordinator holds the queues of one shard.
+type Coordinator struct {
+	shard   content.Shard
+	replica Replica
+
+	queuedBytes atomic.Int64
+	// mutex guards queues. It is taken after a queue's mutex.
+	mutex  sync.Mutex
+	queues map[content.FileKey]*queue
+}
+
+// NewCoordinator returns a Coordinator without queues.
+func NewCoordinator(shard content.Shard, replica Replica) *Coordinator {
+	return &Coordinator{shard: shard, replica: replica, queues: map[content.FileKey]*queue{}}
+}
+
+// updateQueue runs change on the queue of a file, under the queue's mutex. Unless create is set, it does
+// nothing if the file has no queue. A queue exists for as long as it is not idle.
+func (c *Coordinator) updateQueue(key content.FileKey, create bool, change func(*queue)) {
+	for {
+		q := c.getQueue(key, create)
+		if q == nil {
+			return
+		}
+		q.mutex.Lock()
+		if q.isRemoved {
+			q.mutex.Unlock()
+			continue
+		}
+		change(q)
+		if q.isRemoved = q.isIdle(); q.isRemoved {
+			c.mutex.Lock()
+			delete(c.queues, key)
+			c.mutex.Unlock()
+		}
+		q.mutex.Unlock()
+		return
+	}
+}
+
+func (c *Coordinator) getQueue(key content.FileKey, create bool) *queue {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	q := c.queues[key]
+	if q == nil && create {
+		q = &queue{coordinator: c, key: key, batchByteLimit: minBatchBytes, recall: make(chan struct{})}
+		c.queues[key] = q
+	}
+	return q
+}
+
+// Submit queues an operation and waits until it has applied or its client holds the lease. A resent
+// request keeps its position in the queue.
+func (c *Coordinator) Submit(ctx context.Context, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
+	key, err := validateSubmit(request)
+	if err != nil {
+		return nil, err
+	}
+	var e *entry
+	var recall chan struct{}
+	c.updateQueue(key, true, func(q *queue) {
+		if e, err = q.addEntry(request); request.StandbyLease == 0 {
+			recall = q.recall
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-e.answered:
+		return e.response, e.err
+	default:
+	}
+
+	timer := time.NewTimer(progressInterval)
+	defer timer.Stop()
+	var observedRecall chan struct{}
+	select {
+	case <-e.answered:
+		return e.response, e.err
+	case <-recall:
+		observedRecall = recall
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	response := &wire.SubmitResponse{}
+	c.updateQueue(key, false, func(q *queue) {
+		if e.waiterCount--; e.isAnswered {
+			response, err = e.response, e.err
+		} else if e == q.standby {
+			q.declineStandby()
+		} else {
+			e.recall, response.InProgress = observedRecall, q.isProgressing()
+		}
+	})
+	return response, err
+}
+
+func validateSubmit(request *wire.SubmitRequest) (content.FileKey, error) {
+	key, err := content.NewFileKey(request.Volume, request.File)
+	if err != nil {
+		return key, err
+	}
+	if size := len(request.GetQueued().GetSealedOperation()); size > maxOperationBytes {
+		return key, errcode.New(errcode.TooLarge, "sealed_operation has %d bytes, expected at most %d", size, maxOperationBytes)
+	}
+	if r := request.Range; r != nil && (r.BlockCount == 0 || r.FirstBlock > format.MaxBlockCount-uint64(r.BlockCount)) {
+		return key, errcode.New(errcode.InvalidArgument, "range of %d blocks at block %d is empty or past the largest file", r.BlockCount, r.FirstBlock)
+	}
+	return key, session.Validate(request.GetQueued().GetOperation())
+}
+
+// Admit decides whether a valid commit may be proposed. If so, the caller calls the returned function
+// with the response, or nil, once the proposal has ended. That function does not block.
+func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest) (finish func(*wire.CommitResponse), admitted bool) {
+	// Only a lease entitles a client to finish the operations of other sessions.
+	finish, admitted = func(*wire.CommitResponse) {}, len(request.Combined) == 0
+	isDirectEdge := request.Edge != nil && !request.Create
+	c.updateQueue(key, isDirectEdge, func(q *queue) {
+		switch held := q.lease; {
+		case held != nil && held.id == request.Lease && held.covers(request.Combined):
+			admitted, held.isCommitting, held.duration = true, true, time.Since(held.grantedAt)
+			q.clearOverdue()
+			finish = func(response *wire.CommitResponse) {
+				// Waking a batch of waiters would delay the shard's apply loop.
+				go c.updateQueue(key, false, func(q *queue) { q.endLease(held, response.GetStatus() == wire.CommitResponse_COMMITTED) })
+			}
+		case !admitted || q.conflictsWith(request):
+			admitted = false
+		case isDirectEdge:
+			q.directCommitCount++
+			finish = func(*wire.CommitResponse) {
+				c.updateQueue(key, false, func(q *queue) {
+					q.directCommitCount--
+					q.dispatchBatch()
+				})
+			}
+		}
+	})
+	return finish, admitted
+}
+
+// UpdateLease renews or releases a lease. It does nothing if the lease has ended.
+func (c *Coordinator) UpdateLease(request *wire.LeaseRequest) error {
+	key, err := content.NewFileKey(request.Volume, request.File)
+	if err != nil {
+		return err
+	}
+	c.updateQueue(key, false, func(q *queue) {
+		switch held := q.lease; {
+		case held == nil || held.id != request.Lease:
+		case request.Release:
+			q.endLease(held, false)
+		default:
+			held.timer.Reset(LeaseTimeout)
+			q.clearOverdue()
+		}
+	})
+	return nil
+}
+
+// Reset ends every lease and tells every waiting client to submit again. The server calls it when it
+// loses the leadership.
+func (c *Coordinator) Reset() {
+	c.mutex.Lock()
+	keys := slices.Collect(maps.Keys(c.queues))
+	c.mutex.Unlock()
+	for _, key := range keys {
+		c.updateQueue(key, false, func(q *queue) { q.answerAll(nil) })
+	}
+}

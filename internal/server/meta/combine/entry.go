@@ -1,0 +1,58 @@
+package combine
+
+import (
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// slotKey identifies a slot of a session. A queue holds at most one operation per slot.
+type slotKey struct {
+	session uint64
+	slot    uint32
+}
+
+// entry is a submitted operation. It is answered once: with its outcome, a grant, an error, or an
+// empty response that asks for a resubmission.
+type entry struct {
+	request *wire.SubmitRequest
+	// isSolo is set if only the operation's own client can apply it.
+	isSolo bool
+	// waiterCount is the number of Submit calls that wait for the answer.
+	waiterCount int
+	// recall is the queue's recall channel that ended the last Submit call, if any.
+	recall chan struct{}
+
+	answered   chan struct{}
+	isAnswered bool
+	response   *wire.SubmitResponse
+	err        error
+}
+
+func (e *entry) getSlot() slotKey {
+	return slotKey{session: e.request.Queued.Operation.Session, slot: e.request.Queued.Operation.Slot}
+}
+
+func newEntry(request *wire.SubmitRequest) *entry {
+	return &entry{request: request, isSolo: len(request.Queued.SealedOperation) == 0, waiterCount: 1, answered: make(chan struct{})}
+}
+
+func (e *entry) hasOperation(id *wire.OperationID) bool {
+	own := e.request.Queued.Operation
+	return own.Session == id.GetSession() && own.Slot == id.GetSlot() && own.Sequence == id.GetSequence() && own.Nonce == id.GetNonce()
+}
+
+func (e *entry) getRoundTrip() time.Duration {
+	return time.Duration(e.request.RoundTripUs) * time.Microsecond
+}
+
+func (e *entry) getSize() int64 {
+	return int64(len(e.request.Queued.SealedOperation)) + entryOverheadBytes
+}
+
+func (e *entry) answer(response *wire.SubmitResponse, err error) {
+	if !e.isAnswered {
+		e.isAnswered, e.response, e.err = true, response, err
+		close(e.answered)
+	}
+}

@@ -1,0 +1,181 @@
+package combine
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/session"
+)
+
+// queue holds the submitted operations of one file.
+type queue struct {
+	coordinator *Coordinator
+	key         content.FileKey
+
+	mutex     sync.Mutex
+	isRemoved bool
+	// entries holds the waiting entries and those of the lease.
+	entries map[slotKey]*entry
+	// waiting is in FIFO order. It can hold answered entries, which dispatchBatch skips.
+	waiting []*entry
+	lease   *lease
+	// standby is the last combiner's offer to take another batch, or nil. It is not in entries.
+	standby *entry
+	// batchByteLimit bounds the next batch. batchLength, batchDuration and proposalDuration describe the last one.
+	batchByteLimit                  int64
+	batchLength                     int
+	batchDuration, proposalDuration time.Duration
+	// committedAt is when a lease last ended with a commit.
+	committedAt time.Time
+	// directCommitCount is the number of admitted commits to the edge that have not yet applied. A
+	// lease that was granted before they do would start from a stale state.
+	directCommitCount int
+
+	// recall is closed while isLeaseOverdue is set, which ends the waiting Submit calls.
+	recall         chan struct{}
+	isLeaseOverdue bool
+	// recallTimer is not nil from a recall until a client has submitted again.
+	recallTimer *time.Timer
+}
+
+func (q *queue) isIdle() bool {
+	return len(q.entries) == 0 && q.lease == nil && q.standby == nil && q.directCommitCount == 0
+}
+
+// isProgressing reports whether, during the last progressInterval, a lease has committed or kept being renewed.
+func (q *queue) isProgressing() bool {
+	return time.Since(q.committedAt) < progressInterval || q.lease != nil && time.Since(q.lease.grantedAt) > progressInterval-LeaseTimeout
+}
+
+// addEntry returns the entry of an operation, which it queues unless an earlier request has.
+func (q *queue) addEntry(request *wire.SubmitRequest) (*entry, error) {
+	if request.StandbyLease != 0 {
+		return q.addStandby(request), nil
+	}
+	e := newEntry(request)
+	q.observeSubmission(e)
+	if old := q.entries[e.getSlot()]; old != nil {
+		oldID, newID := old.request.Queued.Operation, request.Queued.Operation
+		switch {
+		case old.hasOperation(newID):
+			old.waiterCount++
+			q.dispatchBatch()
+			return old, nil
+		case oldID.Sequence > newID.Sequence:
+			return nil, errcode.New(errcode.SessionExpired, "slot %d holds sequence %d, above %d", newID.Slot, oldID.Sequence, newID.Sequence)
+		}
+		q.removeEntry(old, &wire.SubmitResponse{}, nil)
+		q.waiting = slices.DeleteFunc(q.waiting, func(waiting *entry) bool { return waiting == old })
+	}
+	if total := q.coordinator.queuedBytes.Add(e.getSize()); total > maxQueuedBytes {
+		q.coordinator.queuedBytes.Add(-e.getSize())
+		return nil, errcode.New(errcode.Overloaded, "queued operations would take %d bytes, above %d", total, maxQueuedBytes)
+	}
+	if q.entries == nil {
+		q.entries = map[slotKey]*entry{}
+	}
+	q.entries[e.getSlot()] = e
+	q.waiting = append(q.waiting, e)
+	q.dispatchBatch()
+	return e, nil
+}
+
+// removeEntry answers an entry, unless it has its answer, and forgets it.
+func (q *queue) removeEntry(e *entry, response *wire.SubmitResponse, err error) {
+	e.answer(response, err)
+	if q.entries[e.getSlot()] == e {
+		delete(q.entries, e.getSlot())
+		q.coordinator.queuedBytes.Add(-e.getSize())
+	}
+}
+
+// conflictsWith reports whether a direct commit could invalidate a queued operation's base.
+func (q *queue) conflictsWith(request *wire.CommitRequest) bool {
+	if request.Edge != nil {
+		return len(q.entries) > 0
+	}
+	for _, e := range q.entries {
+		if hasOverlap(e.request.Range, request.Hole) || slices.ContainsFunc(request.Extents, func(extent *wire.Extent) bool { return hasOverlap(e.request.Range, extent) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// blockRange is an extent or a wire.BlockRange. A nil one is empty.
+type blockRange interface {
+	GetFirstBlock() uint64
+	GetBlockCount() uint32
+}
+
+func hasOverlap(a, b blockRange) bool {
+	return max(a.GetFirstBlock(), b.GetFirstBlock()) < min(a.GetFirstBlock()+uint64(a.GetBlockCount()), b.GetFirstBlock()+uint64(b.GetBlockCount()))
+}
+
+// dispatchBatch answers the finished entries at the head of the queue and grants the next lease, if the
+// file is free.
+func (q *queue) dispatchBatch() {
+	if q.lease != nil || q.directCommitCount > 0 || q.recallTimer != nil || len(q.waiting) == 0 {
+		return
+	}
+	err := q.coordinator.replica.ReadLocal(func(reader kv.Reader) error {
+		for q.lease == nil && len(q.waiting) > 0 {
+			if err := q.grantLease(reader, q.takeBatch(reader)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		q.answerAll(err)
+	}
+}
+
+// takeBatch removes entries from the head of the queue: one solo entry, or as many others as fit.
+func (q *queue) takeBatch(reader kv.Reader) (batch []*entry) {
+	var size int64
+	for ; len(q.waiting) > 0; q.waiting[0], q.waiting = nil, q.waiting[1:] {
+		e := q.waiting[0]
+		if e.isAnswered || q.removeIfFinished(reader, e) {
+			continue
+		}
+		size += e.getSize()
+		if len(batch) > 0 && (e.isSolo || batch[0].isSolo || len(batch) == maxBatchOperations || size > q.batchByteLimit) {
+			break
+		}
+		batch = append(batch, e)
+	}
+	return batch
+}
+
+func (q *queue) removeIfFinished(reader kv.Reader, e *entry) bool {
+	operation := e.request.Queued.Operation
+	switch state, result := session.GetOutcome(reader, operation); state {
+	case session.Pending:
+		return false
+	case session.Applied:
+		q.removeEntry(e, &wire.SubmitResponse{Applied: true, SealedResult: result}, nil)
+	default:
+		q.removeEntry(e, nil, errcode.New(errcode.SessionExpired, "operation %d of session %d is finished", operation.Sequence, operation.Session))
+	}
+	return true
+}
+
+// answerAll ends the lease and answers every entry: with err, or else with a request to submit again.
+func (q *queue) answerAll(err error) {
+	if q.lease != nil {
+		q.lease.timer.Stop()
+	}
+	q.lease, q.waiting, q.batchByteLimit = nil, nil, minBatchBytes
+	q.clearOverdue()
+	q.stopRecallTimer()
+	q.declineStandby()
+	for _, e := range q.entries {
+		q.removeEntry(e, &wire.SubmitResponse{}, err)
+	}
+}

@@ -1,0 +1,118 @@
+package meta
+
+import (
+	"context"
+	"errors"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/relay"
+)
+
+// handleCommit is the hot path. It runs on the connection's reader and replies from the goroutine that
+// applies the entry. Only a commit that carries its blocks or reaches a follower has a goroutine of its own.
+func (s *Server) handleCommit(_ rpc.Peer, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
+	key, err := content.ValidateCommit(request)
+	if err == nil {
+		err = relay.ValidateBlocks(request)
+	}
+	if err == nil && !request.UseReserve {
+		err = s.node.CheckSpace()
+	}
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	target := s.getFileShard(key.File)
+	if _, isLeader := target.group.Leadership(); isLeader {
+		s.admitCommit(target, key, request, reply)
+		return
+	}
+	s.commitTasks.Go(func() {
+		if err := target.group.AwaitLeader(context.Background()); err != nil {
+			reply(nil, err)
+			return
+		}
+		s.admitCommit(target, key, request, reply)
+	})
+}
+
+// admitCommit redirects a commit that would overtake the file's queue, and passes any other on.
+func (s *Server) admitCommit(target *shard, key content.FileKey, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
+	release, admitted := target.queues.Admit(key, request)
+	if !admitted {
+		reply(&wire.CommitResponse{Status: wire.CommitResponse_REDIRECTED}, nil)
+		return
+	}
+	finish := func(response *wire.CommitResponse, err error) {
+		release(response)
+		reply(response, err)
+	}
+	if request.Relay == wire.RelayMode_RELAY_NONE {
+		target.proposeCommit(request, finish)
+	} else {
+		s.commitTasks.Go(func() { s.relayCommit(target, request, finish) })
+	}
+}
+
+// relayCommit proposes a commit once the blocks that it carries are durable.
+func (s *Server) relayCommit(target *shard, request *wire.CommitRequest, finish func(*wire.CommitResponse, error)) {
+	isDeclined := !s.relay.Charge(request.Relay, len(request.Combined) > 0)
+	if err := s.relay.Store(request); errors.Is(err, errcode.Unavailable) {
+		finish(&wire.CommitResponse{Status: wire.CommitResponse_NOT_RELAYED, RelayDeclined: true}, nil)
+		return
+	} else if err != nil {
+		finish(nil, err)
+		return
+	}
+	target.proposeCommit(request, func(response *wire.CommitResponse, err error) {
+		if response != nil {
+			response.RelayDeclined = isDeclined
+		}
+		finish(response, err)
+	})
+}
+
+// proposeCommit calls finish once a quorum has logged the commit and shardMachine.Apply has checked it.
+func (s *shard) proposeCommit(request *wire.CommitRequest, finish func(*wire.CommitResponse, error)) {
+	command, err := s.encodeCommit(request)
+	if err != nil {
+		finish(nil, err)
+		return
+	}
+	s.group.ProposeAsync(command, func(result any, err error) { finish(convertResult[wire.CommitResponse](result, err)) })
+}
+
+// encodeCommit returns the command of a commit. If the commit can grow a file of a volume with a
+// quota, the command carries this shard's part of it: what the local replicas of the other shards
+// leave. Every replica then decides alike, and exactly as far as this shard's files are concerned.
+func (s *shard) encodeCommit(request *wire.CommitRequest) ([]byte, error) {
+	if request.Edge == nil {
+		return encodeCommand(kindCommit, request)
+	}
+	limit, err := readLocal(s.node.Group(format.ClusterGroup), func(reader kv.Reader) uint64 { return cluster.GetQuota(reader, request.Volume) })
+	if err != nil {
+		return nil, err
+	}
+	if limit == 0 {
+		return encodeCommand(kindCommit, request)
+	}
+	for index := uint32(1); index <= s.ShardCount; index++ {
+		if index == s.Index {
+			continue
+		}
+		used, err := readLocal(s.node.Group(index), func(reader kv.Reader) uint64 {
+			return content.GetUsedBlocks(reader, format.VolumeID(request.Volume))
+		})
+		if err != nil {
+			return nil, err
+		}
+		limit -= min(limit, used)
+	}
+	return encodeCommand(kindLimitedCommit, &wire.LimitedCommitCommand{Commit: request, ShardLimitBlocks: limit})
+}

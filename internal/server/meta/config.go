@@ -1,0 +1,98 @@
+package meta
+
+import (
+	"cmp"
+	"log/slog"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/pki"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+)
+
+// Defaults and limits of a cluster's layout.
+const (
+	DefaultShardCount          = 4
+	MaxShardCount              = 256
+	DefaultPlacementGroupCount = 256
+	MaxPlacementGroupCount     = 65536
+)
+
+// Config configures a metadata server. Name, Members, Directory and Network are required, and any
+// other zero field selects its default.
+type Config struct {
+	// Name is this server's name in Members and in its certificate.
+	Name    string
+	Members []consensus.Member
+	// ListenAddress defaults to this server's address in Members.
+	ListenAddress string
+	// ShardCount and PlacementGroupCount are the same on every member, and never change.
+	ShardCount          uint32
+	PlacementGroupCount uint32
+
+	// FS defaults to the operating system's file system.
+	FS        vfs.FS
+	Directory string
+	Network   rpc.Network
+	// Logger defaults to discarding.
+	Logger *slog.Logger
+	// WallClock supplies commit times. The default is time.Now.
+	WallClock func() time.Time
+	// MemoryBytes is the budget of the database's caches and buffers. The default is 512 MiB.
+	MemoryBytes int64
+	// LogSegmentBytes and LogRetentionBytes size the Raft log, as in consensus.Config.
+	LogSegmentBytes, LogRetentionBytes int
+
+	// PollInterval is the period at which a shard's leader looks for background work: ended
+	// sessions, placement changes, tombstones, sweeps and trims. The default is 250 ms.
+	PollInterval time.Duration
+	// FeedRetention is the age at which records of the change feed are trimmed. A storage server
+	// that falls further behind must reconcile. The default is 10 minutes.
+	FeedRetention time.Duration
+	// MaxFeedBytes limits each shard's change feed. The default is 512 MiB.
+	MaxFeedBytes uint64
+	// UnlinkGracePeriod is namespace.Config.GracePeriod.
+	UnlinkGracePeriod time.Duration
+	// RelayRate is the number of requests per second for which the server moves blocks on behalf of
+	// nearby clients. The default, 2,000 for each CPU, suits a cluster on one machine. A negative value
+	// turns the relay off for all clients, for metadata servers with little bandwidth (journal/relay.md).
+	RelayRate int
+	// Credentials is the source of Network. It is nil on a network without certificates.
+	Credentials *pki.Store
+
+	Cluster cluster.Options
+}
+
+// applyDefaults fills in the defaults and validates the result.
+func (config *Config) applyDefaults() error {
+	config.ShardCount = cmp.Or(config.ShardCount, DefaultShardCount)
+	config.PlacementGroupCount = cmp.Or(config.PlacementGroupCount, DefaultPlacementGroupCount)
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.PollInterval = cmp.Or(config.PollInterval, 250*time.Millisecond)
+	config.FeedRetention = cmp.Or(config.FeedRetention, 10*time.Minute)
+	config.RelayRate = cmp.Or(config.RelayRate, 2000*runtime.NumCPU())
+	config.MaxFeedBytes = cmp.Or(config.MaxFeedBytes, 512<<20)
+
+	index := slices.IndexFunc(config.Members, func(member consensus.Member) bool { return member.Name == config.Name })
+	switch {
+	case index < 0:
+		return errcode.New(errcode.InvalidArgument, "name %q is not among the members %v", config.Name, config.Members)
+	case config.Directory == "":
+		return errcode.New(errcode.InvalidArgument, "the data directory is not set")
+	case config.ShardCount > MaxShardCount:
+		return errcode.New(errcode.TooLarge, "shard count is %d, expected at most %d", config.ShardCount, MaxShardCount)
+	case config.PlacementGroupCount > MaxPlacementGroupCount:
+		return errcode.New(errcode.TooLarge, "placement group count is %d, expected at most %d", config.PlacementGroupCount, MaxPlacementGroupCount)
+	case config.PollInterval < 0 || config.FeedRetention < 0:
+		return errcode.New(errcode.InvalidArgument, "poll interval %v and feed retention %v must not be negative", config.PollInterval, config.FeedRetention)
+	}
+	config.ListenAddress = cmp.Or(config.ListenAddress, config.Members[index].Address)
+	return nil
+}

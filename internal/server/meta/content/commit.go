@@ -1,0 +1,153 @@
+package content
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/session"
+)
+
+// Commit checks a commit as wire.CommitRequest specifies and, if it passes, issues the file's next
+// generation.
+func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error) {
+	key, err := ValidateCommit(request)
+	if err != nil {
+		return nil, err
+	}
+	if err := b.shard.checkOwner(key); err != nil {
+		return nil, err
+	}
+	result, duplicate, err := session.Begin(b.tx, request.Operation)
+	if err != nil {
+		return nil, err
+	}
+	if duplicate {
+		return &wire.CommitResponse{Status: wire.CommitResponse_DUPLICATE, SealedResult: result}, nil
+	}
+
+	e := b.editFile(key)
+	if err := e.openForCommit(request); err != nil {
+		return nil, err
+	}
+	if err := e.checkFences(request.Extents); err != nil {
+		return nil, err
+	}
+	if e.hasConflict(request) {
+		return &wire.CommitResponse{Status: wire.CommitResponse_CONFLICT}, nil
+	}
+	if err := e.checkQuota(request.Edge); err != nil {
+		return nil, err
+	}
+	if err := e.checkCut(request.Edge); err != nil {
+		return nil, err
+	}
+
+	e.applyCommit(request)
+	session.Record(b.tx, request.Operation, request.SealedResult)
+	for _, combined := range request.Combined {
+		session.Record(b.tx, combined.Operation, combined.SealedResult)
+	}
+	return &wire.CommitResponse{Status: wire.CommitResponse_COMMITTED, State: e.record.State, FragmentedPages: e.fragmentedPages}, nil
+}
+
+// openForCommit checks that the file exists or, for a creation, starts it at generation 0.
+func (e *editor) openForCommit(request *wire.CommitRequest) error {
+	if !request.Create {
+		return e.checkExists()
+	}
+	if e.record.State != nil {
+		return errcode.New(errcode.Exists, "file ID %s is in use", e.key.File)
+	}
+	e.record.State = new(wire.FileState)
+	e.record.Creator = request.Operation.Session
+	return nil
+}
+
+// hasConflict is the commit check. A commit passes only if the generation and the edge block are those that it
+// expects, it stays below the edge block unless it changes it, its read set is current, and no operation
+// that it combines has finished.
+func (f *file) hasConflict(request *wire.CommitRequest) bool {
+	state := f.record.State
+	if request.ExpectedGeneration != 0 && request.ExpectedGeneration != state.Generation-state.ResealCount {
+		return true
+	}
+	if edge := request.Edge; edge != nil {
+		if len(edge.ExpectedWriteId) > 0 && !bytes.Equal(edge.ExpectedWriteId, state.EdgeWriteId) {
+			return true
+		}
+	} else if count := len(request.Extents); count > 0 {
+		if last := request.Extents[count-1]; last.FirstBlock+uint64(last.BlockCount) >= state.BlockCount {
+			return true
+		}
+	}
+	if hole := request.Hole; hole != nil && hole.FirstBlock+uint64(hole.BlockCount) >= state.BlockCount {
+		return true
+	}
+	for _, version := range request.ReadSet {
+		var expected format.WriteID
+		copy(expected[:], version.WriteId)
+		if f.getWriteID(version.BlockIndex) != expected {
+			return true
+		}
+	}
+	return slices.ContainsFunc(request.Combined, func(combined *wire.CombinedOperation) bool {
+		outcome, _ := session.GetOutcome(f.reader, combined.Operation)
+		return outcome != session.Pending
+	})
+}
+
+// checkCut refuses a commit that shrinks the file without a cut, or whose mask does not fit.
+func (f *file) checkCut(edge *wire.EdgeChange) error {
+	switch blockCount := f.record.State.BlockCount; {
+	case edge == nil:
+	case edge.CutBlockCount == 0 && edge.BlockCount < blockCount:
+		return newInvalidError("block_count %d is below the current %d, but cut_block_count is 0", edge.BlockCount, blockCount)
+	case edge.CutBlockCount > 0 && f.needsMask(edge.CutBlockCount) && len(f.record.Cuts) >= maxCutCount:
+		return errcode.New(errcode.Overloaded, "file %s has %d cuts that are not yet swept", f.key.File, len(f.record.Cuts))
+	}
+	return nil
+}
+
+func (e *editor) applyCommit(request *wire.CommitRequest) {
+	state, edge := e.record.State, request.Edge
+	generation := state.Generation + 1
+	kind := wire.Change_SUPERSEDED
+	if edge.GetCutBlockCount() > 0 {
+		// The old version of the new edge block holds truncated bytes too.
+		kind = wire.Change_CUT
+		e.cutBlocks(edge.CutBlockCount, generation)
+	}
+	if hole := request.Hole; hole != nil {
+		kind = wire.Change_CUT
+		e.removeBlocks(hole.FirstBlock, hole.FirstBlock+uint64(hole.BlockCount), generation)
+	}
+	for _, committed := range request.Extents {
+		e.insertExtent(committed, generation, kind)
+	}
+	if state.Generation = generation; request.Reseal {
+		state.ResealCount++
+	} else {
+		state.CommitTimeNs, state.ResealCount = e.batch.timeNs, 0
+	}
+	if edge != nil {
+		e.recordResize(edge.BlockCount)
+		state.BlockCount, state.SealedLength = edge.BlockCount, edge.SealedLength
+		state.EdgeWriteId = request.Extents[len(request.Extents)-1].WriteId
+	}
+	if request.Create {
+		e.batch.tx.Set(makeCreationKey(e.record.Creator, e.key), []byte{})
+	}
+	e.save()
+}
+
+// PrefetchCommit reads the record of a commit's file and the page of its first block.
+func (s Shard) PrefetchCommit(reader kv.Reader, request *wire.CommitRequest) {
+	if key, err := ValidateCommit(request); err == nil && len(request.Extents) > 0 {
+		f := s.loadFile(reader, key)
+		reader.Get(f.makePageKey(request.Extents[0].FirstBlock))
+	}
+}

@@ -1,0 +1,147 @@
+package content
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+const (
+	// maxPageExtents is the most extents that a page can have without being reported as fragmented.
+	// Merging more rewrites at most 4 blocks for each that it removes. See journal/defragmentation.md.
+	maxPageExtents = pageBlocks / 4
+	// maxReportedPages bounds the fragmented pages in the response to one commit.
+	maxReportedPages = 16
+)
+
+// editor changes one file. Pages are written at once, and the file's record by save.
+type editor struct {
+	file
+	batch *Batch
+	// pinnedGenerations is loaded on first use.
+	pinnedGenerations []uint64
+	fragmentedPages   []*wire.BlockRange
+}
+
+func (b *Batch) editFile(key FileKey) editor {
+	return editor{file: b.shard.loadFile(b.tx, key), batch: b}
+}
+
+// save stores the file's record, or deletes it once nothing remains of a deleted file.
+func (e *editor) save() {
+	key, record := makeFileKey(prefixFile, e.key), e.record
+	if record.Deleted && len(record.Cuts) == 0 && record.NewestPin == 0 && record.RetainedCount == 0 {
+		e.batch.tx.Delete(key)
+		return
+	}
+	e.batch.tx.Set(key, wire.MustMarshal(record))
+}
+
+// addChange is Batch.addChange for this file, whose stored blocks it counts.
+func (e *editor) addChange(kind wire.Change_Kind, changed extent) {
+	if state, count := e.record.State, changed.end-changed.first; kind == wire.Change_ADDED {
+		state.StoredBlockCount += count
+	} else {
+		state.StoredBlockCount -= min(count, state.StoredBlockCount) // A deleted file's count is 0.
+	}
+	e.batch.addChange(kind, e.key, changed)
+}
+
+// insertExtent maps the blocks of a committed extent, replacing their previous versions for the
+// reason given by kind. The record's state must still be the one before the commit.
+func (e *editor) insertExtent(committed *wire.Extent, generation uint64, kind wire.Change_Kind) {
+	whole := extent{
+		first:    committed.FirstBlock,
+		end:      committed.FirstBlock + uint64(committed.BlockCount),
+		born:     generation,
+		keyEpoch: committed.KeyEpoch,
+		writeID:  format.WriteID(committed.WriteId),
+	}
+	for first, count := range format.SplitRange(whole.first, whole.end-whole.first, format.FragmentBlocks) {
+		e.addChange(wire.Change_ADDED, whole.clip(first, first+count))
+	}
+	for first, count := range format.SplitRange(whole.first, whole.end-whole.first, pageBlocks) {
+		inserted := whole.clip(first, first+count)
+		if first%pageBlocks == 0 && first >= e.record.State.BlockCount && len(e.record.Cuts) == 0 {
+			// The page cannot exist, so a large append reads nothing.
+			e.batch.tx.Set(e.makePageKey(first), inserted.appendTo(make([]byte, 0, encodedExtentSize)))
+			continue
+		}
+		e.replaceBlocks(first, first+count, inserted, generation, kind)
+	}
+}
+
+// removeBlocks unmaps the blocks [first, end) at a generation.
+func (e *editor) removeBlocks(first, end, generation uint64) {
+	for start, count := range format.SplitRange(first, end-first, pageBlocks) {
+		e.replaceBlocks(start, start+count, extent{}, generation, wire.Change_CUT)
+	}
+}
+
+// replaceBlocks removes the blocks [first, end) of one page at a generation, and maps inserted,
+// which can be empty, instead.
+func (e *editor) replaceBlocks(first, end uint64, inserted extent, generation uint64, kind wire.Change_Kind) {
+	key := e.makePageKey(first)
+	stored := page{getPageStart(first), e.reader.Get(key)}
+	unmasked := e.applyMasks(stored)
+	unmasked.visitOverlap(first, end, func(removed extent) { e.retireExtent(removed, generation, kind) })
+	updated := unmasked.replace(first, end, inserted)
+	e.storePage(key, stored, updated)
+	if updated.getCount() > maxPageExtents {
+		e.reportFragmented(updated.firstBlock)
+	}
+}
+
+// reportFragmented adds the page at firstBlock to the commit's response, unless it was just added.
+func (e *editor) reportFragmented(firstBlock uint64) {
+	if count := len(e.fragmentedPages); count == 0 || count < maxReportedPages && e.fragmentedPages[count-1].FirstBlock != firstBlock {
+		e.fragmentedPages = append(e.fragmentedPages, &wire.BlockRange{FirstBlock: firstBlock, BlockCount: pageBlocks})
+	}
+}
+
+// applyMasks retires the masked blocks of a page and returns the rest, which the caller must store.
+func (e *editor) applyMasks(stored page) page {
+	if len(e.record.Cuts) == 0 {
+		return stored
+	}
+	unmasked := page{firstBlock: stored.firstBlock}
+	for i := range stored.getCount() {
+		rest := stored.getExtent(i)
+		for _, cut := range e.record.Cuts {
+			if masked := rest.clip(cut.FirstBlock, format.MaxBlockCount); rest.born < cut.Generation && !masked.isEmpty() {
+				e.retireExtent(masked, cut.Generation, wire.Change_CUT)
+				rest = rest.clip(0, cut.FirstBlock)
+			}
+		}
+		unmasked.data = rest.appendTo(unmasked.data)
+	}
+	return unmasked
+}
+
+func (e *editor) storePage(key []byte, stored, updated page) {
+	switch {
+	case bytes.Equal(stored.data, updated.data):
+	case len(updated.data) == 0:
+		e.batch.tx.Delete(key)
+	default:
+		e.batch.tx.Set(key, updated.data)
+	}
+}
+
+// retireExtent handles an extent that left the map at generation died: it is retained if a pin
+// covers it, and otherwise reported to storage.
+func (e *editor) retireExtent(removed extent, died uint64, kind wire.Change_Kind) {
+	if !e.isPinned(removed.born, died) {
+		e.addChange(kind, removed)
+		return
+	}
+	e.batch.tx.Set(e.makeRetainedKey(removed, died), removed.appendTo(nil))
+	e.batch.tx.Set(makeReleaseKey(e.key, died, removed.first), append(removed.appendTo(nil), byte(kind)))
+	e.record.RetainedCount++
+}
+
+func (e *editor) makeRetainedKey(retained extent, died uint64) []byte {
+	return append(binary.BigEndian.AppendUint64(e.makePageKey(retained.first), died), byte(retained.first%pageBlocks))
+}

@@ -1,0 +1,126 @@
+package content
+
+import (
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// minScanBlocks is the length from which one scan is used instead of a point read for each page.
+const minScanBlocks = 4 * pageBlocks
+
+// Shard is a shard's position in the cluster. It is the same on every replica and never changes.
+type Shard struct {
+	// Index is the shard's Raft group, from 1 to ShardCount.
+	Index               uint32
+	ShardCount          uint32
+	PlacementGroupCount uint32
+}
+
+// parseFileKey is NewFileKey for a file that must belong to this shard.
+func (s Shard) parseFileKey(volume uint64, file []byte) (FileKey, error) {
+	key, err := NewFileKey(volume, file)
+	if err != nil {
+		return key, err
+	}
+	return key, s.checkOwner(key)
+}
+
+func (s Shard) checkOwner(key FileKey) error {
+	if index := format.GetFileShard(key.File, s.ShardCount); index != s.Index {
+		return newInvalidError("file %s belongs to shard %d, not %d", key.File, index, s.Index)
+	}
+	return nil
+}
+
+// file reads the record and the map of one file.
+type file struct {
+	reader     kv.Reader
+	key        FileKey
+	groupCount uint32
+	// record.State is nil if no record is stored.
+	record *wire.FileRecord
+}
+
+func loadRecord(reader kv.Reader, key FileKey) *wire.FileRecord {
+	record := new(wire.FileRecord)
+	wire.MustUnmarshal(record, reader.Get(makeFileKey(prefixFile, key)))
+	return record
+}
+
+func (s Shard) loadFile(reader kv.Reader, key FileKey) file {
+	return file{reader: reader, key: key, groupCount: s.PlacementGroupCount, record: loadRecord(reader, key)}
+}
+
+// GetState returns the current state of a file, or nil if it does not exist.
+func GetState(reader kv.Reader, key FileKey) *wire.FileState {
+	if record := loadRecord(reader, key); !record.Deleted {
+		return record.State
+	}
+	return nil
+}
+
+// checkExists fails with FileDeleted unless the file exists.
+func (f *file) checkExists() error {
+	if f.record.State == nil || f.record.Deleted {
+		return errcode.New(errcode.FileDeleted, "file %s does not exist in volume %#x", f.key.File, f.key.Volume)
+	}
+	return nil
+}
+
+func (f *file) getGroup(block uint64) uint32 {
+	return format.GetPlacementGroup(f.key.File, block, f.groupCount)
+}
+
+// makePageKey returns the key of the page that holds block.
+func (f *file) makePageKey(block uint64) []byte {
+	return makePageKey(f.getGroup(block), f.key, getPageStart(block))
+}
+
+// visitStored visits the stored extents within the blocks [first, end), masked ones too. Extents in
+// pages come in ascending order, with died 0. Retained ones come only if withRetained is set.
+func (f *file) visitStored(first, end uint64, withRetained bool, visit func(e extent, died uint64)) {
+	withRetained = withRetained && f.record.RetainedCount > 0
+	for start, count := range format.SplitRange(first, end-first, format.StripeBlocks) {
+		if !withRetained && count < minScanBlocks {
+			for block := getPageStart(start); block < start+count; block += pageBlocks {
+				page{block, f.reader.Get(f.makePageKey(block))}.visitOverlap(first, end, func(e extent) { visit(e, 0) })
+			}
+			continue
+		}
+		f.scanStripe(start, start+count, withRetained, visit)
+	}
+}
+
+// scanStripe is visitStored for blocks of one stripe.
+func (f *file) scanStripe(first, end uint64, withRetained bool, visit func(e extent, died uint64)) {
+	f.reader.Scan(f.makePageKey(first), kv.GetPrefixEnd(f.makePageKey(end-1)), func(key, value []byte) bool {
+		if _, block, died := decodePageKey(key); died == 0 || withRetained {
+			page{block, value}.visitOverlap(first, end, func(e extent) { visit(e, died) })
+		}
+		return true
+	})
+}
+
+// clipMasked returns the part of a page's extent that the map holds at a generation.
+func (f *file) clipMasked(e extent, generation uint64) extent {
+	for _, cut := range f.record.Cuts {
+		if e.born < cut.Generation && cut.Generation <= generation {
+			e = e.clip(0, cut.FirstBlock)
+		}
+	}
+	return e
+}
+
+// getWriteID returns the current write ID of a block, which is zero for a hole.
+func (f *file) getWriteID(block uint64) (writeID format.WriteID) {
+	if state := f.record.State; block < state.BlockCount {
+		page{getPageStart(block), f.reader.Get(f.makePageKey(block))}.visitOverlap(block, block+1, func(e extent) {
+			if !f.clipMasked(e, state.Generation).isEmpty() {
+				writeID = e.writeID
+			}
+		})
+	}
+	return writeID
+}

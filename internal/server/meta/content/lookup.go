@@ -1,0 +1,87 @@
+package content
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/session"
+)
+
+// Lookup returns the state of a file and parts of its map, at the current or a pinned generation.
+func (s Shard) Lookup(reader kv.Reader, request *wire.LookupRequest) (*wire.LookupResponse, error) {
+	key, err := s.parseFileKey(request.Volume, request.File)
+	if err != nil {
+		return nil, err
+	}
+	if err := validateRanges(request.Ranges); err != nil {
+		return nil, err
+	}
+	f := s.loadFile(reader, key)
+	pin := request.Pin
+	if pin == nil {
+		if err := f.checkExists(); err != nil {
+			return nil, err
+		}
+		return f.readMap(f.record.State, request.Ranges), nil
+	}
+	state := loadPin(reader, key, pin)
+	if state == nil || session.IsExpired(reader, pin.Session) {
+		return nil, errcode.New(errcode.SessionExpired, "session %d has no pin %d on file %s", pin.Session, pin.Sequence, key.File)
+	}
+	return f.readMap(state, request.Ranges), nil
+}
+
+// readMap reads ascending, disjoint ranges at the generation of state, which is current or pinned.
+func (f *file) readMap(state *wire.FileState, ranges []*wire.BlockRange) *wire.LookupResponse {
+	isPast := state.Generation < f.record.State.Generation
+	var visible []extent
+	var newestGeneration uint64
+	collect := func(e extent, died uint64) {
+		if died == 0 {
+			e = f.clipMasked(e, state.Generation)
+		}
+		if !e.isEmpty() && e.born <= state.Generation && (died == 0 || died > state.Generation) {
+			visible, newestGeneration = append(visible, e), max(newestGeneration, e.born)
+		}
+	}
+	for _, blocks := range ranges {
+		if end := min(blocks.FirstBlock+uint64(blocks.BlockCount), state.BlockCount); blocks.FirstBlock < end {
+			f.visitStored(blocks.FirstBlock, end, isPast, collect)
+		}
+	}
+	if isPast {
+		slices.SortFunc(visible, func(a, b extent) int { return cmp.Compare(a.first, b.first) })
+	}
+	return &wire.LookupResponse{State: state, Extents: mergeExtents(visible), NewestExtentGeneration: newestGeneration}
+}
+
+// mergeExtents joins the ascending extents that page boundaries have split.
+func mergeExtents(extents []extent) (merged []*wire.Extent) {
+	var last *wire.Extent
+	for i := range extents {
+		e := &extents[i]
+		if last == nil || last.FirstBlock+uint64(last.BlockCount) != e.first ||
+			format.WriteID(last.WriteId) != e.writeID || last.KeyEpoch != e.keyEpoch {
+			last = &wire.Extent{FirstBlock: e.first, WriteId: e.writeID[:], KeyEpoch: e.keyEpoch}
+			merged = append(merged, last)
+		}
+		last.BlockCount += uint32(e.end - e.first)
+	}
+	return merged
+}
+
+// FindStoredBlock returns a lower bound for the blocks in [first, end) that any generation of a file
+// stores in the placement group of block first, or end if there are none.
+func (s Shard) FindStoredBlock(reader kv.Reader, key FileKey, first, end uint64) uint64 {
+	group := format.GetPlacementGroup(key.File, first, s.PlacementGroupCount)
+	reader.Scan(makePageKey(group, key, getPageStart(first)), makePageKey(group, key, end), func(pageKey, _ []byte) bool {
+		_, pageStart, _ := decodePageKey(pageKey)
+		end = max(first, pageStart)
+		return false
+	})
+	return end
+}

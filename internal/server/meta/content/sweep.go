@@ -1,0 +1,139 @@
+package content
+
+import (
+	"bytes"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// A sweep step stops when its budget is spent. Handling one extent costs 1.
+const (
+	sweepBudget = 4096
+	recordCost  = 16
+	seekCost    = 128
+)
+
+type keyValue struct{ key, value []byte }
+
+// scanBudgeted returns the records in [lower, upper) that budget pays for, at least one if there is
+// any, and the key at which to continue, or nil at the end.
+func scanBudgeted(reader kv.Reader, lower, upper []byte, budget *int) (records []keyValue, next []byte) {
+	*budget -= seekCost
+	reader.Scan(lower, upper, func(key, value []byte) bool {
+		if *budget <= 0 && len(records) > 0 {
+			next = key
+			return false
+		}
+		*budget -= recordCost + len(value)/encodedExtentSize
+		records = append(records, keyValue{key, value})
+		return true
+	})
+	return records, next
+}
+
+// scanFileKeys returns up to limit of the file keys that follow prefix and are above after.
+func scanFileKeys(reader kv.Reader, prefix []byte, after FileKey, limit int) (keys []FileKey) {
+	reader.Scan(getSuccessor(after.appendTo(bytes.Clone(prefix))), kv.GetPrefixEnd(prefix), func(key, _ []byte) bool {
+		keys = append(keys, decodeFileKey(key[len(prefix):]))
+		return len(keys) < limit
+	})
+	return keys
+}
+
+// ListSweeps returns, in ascending order, up to limit files above after that need a Sweep.
+func ListSweeps(reader kv.Reader, after FileKey, limit int) []FileKey {
+	return scanFileKeys(reader, []byte{prefixSweep}, after, limit)
+}
+
+// Sweep applies masks and releases unpinned extents. The files share one step's budget equally.
+func (b *Batch) Sweep(command *wire.SweepCommand) error {
+	keys, err := parseFileKeys(command.FileKeys)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		if e := b.editFile(key); e.record.State != nil {
+			e.sweep(max(1, sweepBudget/len(keys)))
+		} else {
+			b.tx.Delete(makeFileKey(prefixSweep, key))
+		}
+	}
+	return nil
+}
+
+func (e *editor) loadSweep() *wire.SweepRecord {
+	progress := new(wire.SweepRecord)
+	wire.MustUnmarshal(progress, e.reader.Get(makeFileKey(prefixSweep, e.key)))
+	return progress
+}
+
+func (e *editor) storeSweep(progress *wire.SweepRecord) {
+	e.batch.tx.Set(makeFileKey(prefixSweep, e.key), wire.MustMarshal(progress))
+}
+
+func (e *editor) sweep(budget int) {
+	progress := e.loadSweep()
+	if len(progress.ReleaseCursor) > 0 {
+		progress.ReleaseCursor = e.releaseExtents(progress.ReleaseCursor, &budget)
+		budget = max(budget, 1) // Frequent unpins must not starve the cuts.
+	}
+	for budget > 0 && len(e.record.Cuts) > 0 {
+		e.sweepOldestCut(progress, &budget)
+	}
+	if len(progress.ReleaseCursor) == 0 && len(e.record.Cuts) == 0 {
+		e.batch.tx.Delete(makeFileKey(prefixSweep, e.key))
+	} else {
+		e.storeSweep(progress)
+	}
+	e.save()
+}
+
+// sweepOldestCut continues the oldest cut in one placement group. Consecutive stripes map to
+// consecutive groups, so a cut needs a scan for each of its stripes or for each group, whichever
+// are fewer.
+func (e *editor) sweepOldestCut(progress *wire.SweepRecord, budget *int) {
+	cut := e.record.Cuts[0]
+	group := e.getGroup(cut.FirstBlock + uint64(progress.SweptGroups)*format.StripeBlocks)
+	lower := progress.CutCursor
+	if len(lower) == 0 {
+		lower = makePageKey(group, e.key, getPageStart(cut.FirstBlock))
+	}
+	var records []keyValue
+	records, progress.CutCursor = scanBudgeted(e.reader, lower, makePageKey(group, e.key, cut.EndBlock), budget)
+	for _, record := range records {
+		if _, firstBlock, died := decodePageKey(record.key); died == 0 {
+			stored := page{firstBlock, record.value}
+			e.storePage(record.key, stored, e.applyMasks(stored))
+		}
+	}
+	if progress.CutCursor != nil {
+		return
+	}
+	progress.SweptGroups++
+	stripeCount := (cut.EndBlock-1)/format.StripeBlocks - cut.FirstBlock/format.StripeBlocks + 1
+	if uint64(progress.SweptGroups) >= min(stripeCount, uint64(e.groupCount)) {
+		progress.SweptGroups = 0
+		e.record.Cuts = e.record.Cuts[1:]
+	}
+}
+
+// releaseExtents drops the retained extents, from cursor on, that no pin covers. It returns the
+// next cursor, or nil at the end.
+func (e *editor) releaseExtents(cursor []byte, budget *int) []byte {
+	records, next := scanBudgeted(e.reader, cursor, kv.GetPrefixEnd(makeFileKey(prefixRelease, e.key)), budget)
+	for _, record := range records {
+		suffix := record.key[1+fileKeySize:]
+		died, firstBlock := decodeInteger(suffix), decodeInteger(suffix[8:])
+		retained := page{getPageStart(firstBlock), record.value}.getExtent(0)
+		if e.isPinned(retained.born, died) {
+			continue
+		}
+		e.batch.tx.Delete(record.key)
+		e.batch.tx.Delete(e.makeRetainedKey(retained, died))
+		e.addChange(wire.Change_Kind(record.value[encodedExtentSize]), retained)
+		e.record.RetainedCount--
+	}
+	return next
+}

@@ -1,0 +1,98 @@
+package meta
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+)
+
+const (
+	// maxResolveFragments limits a ResolveFragments request.
+	maxResolveFragments = 4096
+	// resolveChunkSize is the number of fragments that are resolved while commits wait.
+	resolveChunkSize = 16
+)
+
+func (s *Server) handleReadChanges(ctx context.Context, _ rpc.Peer, request *wire.ReadChangesRequest) (*wire.ReadChangesResponse, error) {
+	target, err := s.parseShard(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	return serveRead(ctx, target, request, target.ReadChanges)
+}
+
+func (s *Server) handleListGroup(ctx context.Context, _ rpc.Peer, request *wire.ListGroupRequest) (*wire.ListGroupResponse, error) {
+	target, err := s.parseShard(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	return serveRead(ctx, target, request, target.ListGroup)
+}
+
+func (s *Server) handleResolveFragments(ctx context.Context, _ rpc.Peer, request *wire.ResolveFragmentsRequest) (*wire.ResolveFragmentsResponse, error) {
+	target, err := s.parseShard(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	if count := len(request.Fragments); count > maxResolveFragments {
+		return nil, errcode.New(errcode.TooLarge, "request has %d fragments, expected at most %d", count, maxResolveFragments)
+	}
+	// After one linearizable read, every local read is at least as recent as the request.
+	if err := target.group.Read(ctx, func(kv.Reader) error { return nil }); err != nil {
+		return nil, err
+	}
+	response := new(wire.ResolveFragmentsResponse)
+	for fragments := range slices.Chunk(request.Fragments, resolveChunkSize) {
+		err := target.group.ReadLocal(func(reader kv.Reader) error {
+			for _, fragment := range fragments {
+				resolution, err := target.ResolveFragment(reader, fragment)
+				if err != nil {
+					return err
+				}
+				response.Resolutions = append(response.Resolutions, resolution)
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
+}
+
+// feedSample records that the feed had reached a sequence at some time.
+type feedSample struct {
+	time     time.Time
+	sequence uint64
+}
+
+// trimFeed bounds the change feed. Ages come from this leader's monotonic clock, so a clock jump
+// cannot trim early, and a new leader keeps the existing records for a full retention period.
+func (l *shardLeader) trimFeed(ctx context.Context) (bool, error) {
+	const samplesPerRetention = 1024
+	retention := l.server.config.FeedRetention
+	command, err := readLocal(l.group, func(reader kv.Reader) *wire.TrimFeedCommand {
+		if count := len(l.feedSamples); count == 0 || time.Since(l.feedSamples[count-1].time) > retention/samplesPerRetention {
+			l.feedSamples = append(l.feedSamples, feedSample{time.Now(), content.GetFeedSequence(reader)})
+		}
+		for len(l.feedSamples) > 1 && time.Since(l.feedSamples[1].time) >= retention {
+			l.feedSamples = l.feedSamples[1:]
+		}
+		var expiredSequence uint64
+		if oldest := l.feedSamples[0]; time.Since(oldest.time) >= retention {
+			expiredSequence = oldest.sequence
+		}
+		return content.PlanTrim(reader, expiredSequence, l.server.config.MaxFeedBytes)
+	})
+	if err != nil || command == nil {
+		return false, err
+	}
+	// Only a backlog continues at once. Otherwise a full feed would be trimmed after every commit.
+	return command.RecordCount == content.MaxTrimRecords, l.proposeStep(ctx, kindTrimFeed, command)
+}

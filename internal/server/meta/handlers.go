@@ -1,0 +1,62 @@
+package meta
+
+import (
+	"context"
+
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/meta/session"
+)
+
+func (s *Server) registerHandlers() {
+	wire.Commit.HandleInline(s.rpcServer, s.handleCommit)
+	wire.Submit.Handle(s.rpcServer, s.handleSubmit)
+	wire.UpdateLease.Handle(s.rpcServer, s.handleUpdateLease)
+	wire.Lookup.Handle(s.rpcServer, s.handleLookup)
+	wire.Pin.Handle(s.rpcServer, s.handlePin)
+	wire.Unpin.Handle(s.rpcServer, s.handleUnpin)
+	wire.Abort.Handle(s.rpcServer, s.handleAbort)
+	wire.SkipHole.Handle(s.rpcServer, s.handleSkipHole)
+	wire.UpdateLocks.HandleInline(s.rpcServer, s.handleUpdateLocks)
+	wire.ReadLocks.Handle(s.rpcServer, s.handleReadLocks)
+	wire.ReadChanges.Handle(s.rpcServer, s.handleReadChanges)
+	wire.ListGroup.Handle(s.rpcServer, s.handleListGroup)
+	wire.ResolveFragments.Handle(s.rpcServer, s.handleResolveFragments)
+	wire.RestoreWindow.Handle(s.rpcServer, s.handleRestoreWindow)
+	wire.RestoreEntries.Handle(s.rpcServer, s.handleRestoreEntries)
+	wire.GetQuota.Handle(s.rpcServer, s.handleGetQuota)
+	wire.SyncMetaCredentials.Handle(s.rpcServer, s.config.Credentials.HandleSync)
+	wire.RenewMemberCertificate.Handle(s.rpcServer, s.config.Credentials.HandleMemberRenewal)
+	wire.GetMetaStats.Handle(s.rpcServer, s.handleGetStats)
+}
+
+func (s *Server) handlePin(ctx context.Context, _ rpc.Peer, request *wire.PinRequest) (*wire.FileState, error) {
+	target, err := s.parseFileShard(request.Volume, request.File)
+	if err != nil {
+		return nil, err
+	}
+	if err := session.Validate(request.Operation); err != nil {
+		return nil, err
+	}
+	return proposeCommand[wire.FileState](ctx, target, kindPin, request)
+}
+
+func (s *Server) handleUnpin(ctx context.Context, _ rpc.Peer, request *wire.UnpinRequest) (*wire.Empty, error) {
+	target, err := s.parseFileShard(request.Volume, request.File)
+	if err != nil {
+		return nil, err
+	}
+	_, err = proposeCommand[wire.Empty](ctx, target, kindUnpin, request)
+	return &wire.Empty{}, err
+}
+
+func (s *Server) handleAbort(ctx context.Context, _ rpc.Peer, request *wire.AbortRequest) (*wire.AbortResponse, error) {
+	target, err := s.parseShard(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	if err := session.Validate(request.Operation); err != nil {
+		return nil, err
+	}
+	return proposeCommand[wire.AbortResponse](ctx, target, kindAbort, request)
+}

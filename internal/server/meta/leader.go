@@ -1,0 +1,105 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+)
+
+// Bounds on one step, which keep each Raft entry's apply time short.
+const (
+	maxStepFiles    = 32
+	maxStepSessions = 64
+	maxSweepFiles   = 8
+)
+
+// stepFunc does a bounded amount of background work, and reports whether more is due at once.
+type stepFunc func(ctx context.Context) (more bool, err error)
+
+// runSteps repeats step until ctx ends. A failed step is retried after the poll interval.
+func (s *Server) runSteps(ctx context.Context, group uint32, name string, step stepFunc) {
+	for range periodic.ImmediateTicks(ctx, s.config.PollInterval) {
+		var err error
+		for more := true; more && err == nil && ctx.Err() == nil; {
+			more, err = step(ctx)
+		}
+		if err != nil && ctx.Err() == nil && !errors.Is(err, errcode.NotLeader) {
+			s.config.Logger.Warn("background step failed", "group", group, "task", name, "error", err)
+		}
+	}
+}
+
+// shardLeader runs a shard's background tasks during one term. Each task has its own goroutine, and
+// each of the cursors belongs to one task.
+type shardLeader struct {
+	*shard
+	server *Server
+
+	sessionCursor uint64
+	sweepCursor   content.FileKey
+	feedSamples   []feedSample
+}
+
+func (s *Server) leadShard(ctx context.Context, replica *shard) {
+	leader := &shardLeader{shard: replica, server: s}
+	var tasks sync.WaitGroup
+	startTask := func(name string, step stepFunc) {
+		tasks.Go(func() { s.runSteps(ctx, replica.Index, name, step) })
+	}
+	startTask("copy live sessions", leader.copyLiveSessions)
+	startTask("fence placement", leader.fencePlacement)
+	startTask("follow access log", leader.followAccess)
+	startTask("purge volumes", leader.purgeVolumes)
+	startTask("clean sessions", leader.cleanSessions)
+	startTask("apply tombstones", leader.applyTombstones)
+	startTask("sweep files", leader.sweepFiles)
+	startTask("trim feed", leader.trimFeed)
+	tasks.Wait()
+}
+
+func (l *shardLeader) proposeStep(ctx context.Context, kind commandKind, message rpc.Message) error {
+	_, err := proposeCommand[wire.Empty](ctx, l.shard, kind, message)
+	return err
+}
+
+// copyFromCluster proposes the message that load builds from the cluster group, if the version
+// there is newer than the shard's.
+func (l *shardLeader) copyFromCluster(ctx context.Context, kind commandKind,
+	getShardVersion, getClusterVersion func(kv.Reader) uint64, load func(kv.Reader) rpc.Message,
+) error {
+	shardVersion, err := readLocal(l.group, getShardVersion)
+	if err != nil {
+		return err
+	}
+	message, err := readLocal(l.server.node.Group(format.ClusterGroup), func(reader kv.Reader) rpc.Message {
+		if getClusterVersion(reader) <= shardVersion {
+			return nil
+		}
+		return load(reader)
+	})
+	if err != nil || message == nil {
+		return err
+	}
+	return l.proposeStep(ctx, kind, message)
+}
+
+func (l *shardLeader) fencePlacement(ctx context.Context) (bool, error) {
+	return false, l.copyFromCluster(ctx, kindFencePlacement, content.GetFenceEpoch, cluster.GetPlacementEpoch,
+		func(reader kv.Reader) rpc.Message {
+			placement := cluster.GetPlacement(reader)
+			command := &wire.FencePlacementCommand{MapEpoch: placement.Epoch}
+			for _, group := range placement.Groups {
+				command.GroupEpochs = append(command.GroupEpochs, group.Epoch)
+			}
+			return command
+		})
+}

@@ -1,0 +1,206 @@
+// Package lock keeps the lock tables of a shard's files. A table has one sealed record per session.
+// The shard cannot tell whether two locks conflict: it guarantees only that a client which acquires
+// one has seen every other session's acquisitions.
+//
+// # Invariants
+//
+//   - Versions increase across all tables of a shard. So a record whose version is at most the highest
+//     in an earlier copy of its table was in that copy, with at least the locks that it has now.
+//   - A record outlives its session until Drop, which the leader proposes once every shard refuses the
+//     session. So no mutation of a lock's previous holder, of any file, applies after the next grant.
+//
+// # Keys
+//
+//	0x20               the highest version
+//	0x21 file          wire.LockTable
+//	0x22 session file  the sequence of the session's record in that table
+package lock
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/session"
+)
+
+const (
+	prefixVersion byte = 0x20 + iota
+	prefixTable
+	prefixSessionFile
+)
+
+// maxTableBytes keeps a table within one message. It holds 16,000 sessions with a few locks each.
+const maxTableBytes = 4 << 20
+
+// resultStored is the outcome of an update that applied. That of a refusal is empty.
+var resultStored = []byte{1}
+
+func makeTableKey(file []byte) []byte { return slices.Concat([]byte{prefixTable}, file) }
+
+func makeSessionKey(id uint64, file []byte) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{prefixSessionFile}, id), file...)
+}
+
+// GetTable returns the table of a file, given as an encoded content.FileKey.
+func GetTable(reader kv.Reader, file []byte) (*wire.LockTable, error) {
+	table := new(wire.LockTable)
+	return table, table.UnmarshalVTUnsafe(reader.Get(makeTableKey(file)))
+}
+
+// HasRecord reports whether a session's record on a file has sequence. It does not read the table.
+func HasRecord(reader kv.Reader, file []byte, sessionID, sequence uint64) bool {
+	return slices.Equal(reader.Get(makeSessionKey(sessionID, file)), binary.BigEndian.AppendUint64(nil, sequence))
+}
+
+// getUsage returns what a record, which may be nil, counts against session.MaxUsageBytes.
+func getUsage(record *wire.LockRecord) int64 {
+	if record == nil {
+		return 0
+	}
+	return session.RecordBytes + int64(len(record.SealedLocks))
+}
+
+// FindRecord returns the record of a session, or nil.
+func FindRecord(table *wire.LockTable, sessionID uint64) *wire.LockRecord {
+	for _, record := range table.Records {
+		if record.Session == sessionID {
+			return record
+		}
+	}
+	return nil
+}
+
+// Validate checks everything about an update that does not depend on the shard's state.
+func Validate(request *wire.UpdateLocksRequest) (content.FileKey, error) {
+	key, err := content.NewFileKey(request.Volume, request.File)
+	if err != nil {
+		return key, err
+	}
+	if size := len(request.SealedLocks); size > wire.MaxLockRecordBytes {
+		return key, errcode.New(errcode.TooLarge, "sealed_locks has %d bytes, expected at most %d", size, wire.MaxLockRecordBytes)
+	}
+	return key, session.Validate(request.Operation)
+}
+
+// Update applies a request as wire.UpdateLocksRequest specifies.
+func Update(tx kv.Writer, request *wire.UpdateLocksRequest) (*wire.UpdateLocksResponse, error) {
+	key, err := Validate(request)
+	if err != nil {
+		return nil, err
+	}
+	operation, file := request.Operation, key.Encode()
+	result, duplicate, err := session.Begin(tx, operation)
+	if err != nil {
+		return nil, err
+	}
+	table, err := GetTable(tx, file)
+	if err != nil {
+		return nil, err
+	}
+	if !duplicate {
+		isStale := slices.ContainsFunc(table.Records, func(other *wire.LockRecord) bool {
+			return other.Session != operation.Session && other.Version > request.ObservedVersion
+		})
+		if request.Release || !isStale {
+			if err := storeRecord(tx, file, table, request); err != nil {
+				_, _ = session.Abort(tx, operation) // A late copy must not apply once there is room.
+				return nil, err
+			}
+			result = resultStored
+		}
+		session.Record(tx, operation, result)
+	}
+	if len(result) == 0 {
+		return &wire.UpdateLocksResponse{Table: table}, nil
+	}
+	return &wire.UpdateLocksResponse{Stored: true}, nil
+}
+
+func storeRecord(tx kv.Writer, file []byte, table *wire.LockTable, request *wire.UpdateLocksRequest) error {
+	id := request.Operation.Session
+	if len(request.SealedLocks) == 0 {
+		return deleteRecord(tx, file, table, id)
+	}
+	record := FindRecord(table, id)
+	previousUsage := getUsage(record)
+	if record == nil {
+		record = &wire.LockRecord{Session: id}
+		table.Records = append(table.Records, record)
+	}
+	record.Sequence, record.SealedLocks = request.Operation.Sequence, request.SealedLocks
+	growth := getUsage(record) - previousUsage
+	if size := table.SizeVT(); growth > 0 && size > maxTableBytes {
+		return errcode.New(errcode.TooLarge, "lock table would have %d bytes, expected at most %d", size, maxTableBytes)
+	}
+	if err := session.CheckUsage(tx, request.Volume, growth); err != nil {
+		return err
+	}
+	session.AddUsage(tx, request.Volume, growth)
+	if !request.Release || record.Version == 0 {
+		record.Version = incrementVersion(tx)
+	}
+	tx.Set(makeSessionKey(id, file), binary.BigEndian.AppendUint64(nil, record.Sequence))
+	return storeTable(tx, file, table)
+}
+
+func deleteRecord(tx kv.Writer, file []byte, table *wire.LockTable, sessionID uint64) error {
+	if record := FindRecord(table, sessionID); record != nil {
+		// An encoded content.FileKey starts with the volume.
+		session.AddUsage(tx, binary.BigEndian.Uint64(file), -getUsage(record))
+	}
+	table.Records = slices.DeleteFunc(table.Records, func(record *wire.LockRecord) bool { return record.Session == sessionID })
+	tx.Delete(makeSessionKey(sessionID, file))
+	return storeTable(tx, file, table)
+}
+
+func storeTable(tx kv.Writer, file []byte, table *wire.LockTable) error {
+	if len(table.Records) == 0 {
+		tx.Delete(makeTableKey(file))
+		return nil
+	}
+	value, err := table.MarshalVT()
+	if err == nil {
+		tx.Set(makeTableKey(file), value)
+	}
+	return err
+}
+
+func incrementVersion(tx kv.Writer) uint64 {
+	key, version := []byte{prefixVersion}, uint64(1)
+	if stored := tx.Get(key); stored != nil {
+		version += binary.BigEndian.Uint64(stored)
+	}
+	tx.Set(key, binary.BigEndian.AppendUint64(nil, version))
+	return version
+}
+
+// ListFiles returns the encoded keys of up to limit files on which a session has a record.
+func ListFiles(reader kv.Reader, sessionID uint64, limit int) (files [][]byte) {
+	prefix := makeSessionKey(sessionID, nil)
+	reader.Scan(prefix, makeSessionKey(sessionID+1, nil), func(key, _ []byte) bool {
+		files = append(files, key[len(prefix):])
+		return len(files) < limit
+	})
+	return files
+}
+
+// Drop deletes records of an expired session.
+func Drop(tx kv.Writer, command *wire.DropLocksCommand) error {
+	if !session.IsExpired(tx, command.Session) {
+		return errcode.New(errcode.InvalidArgument, "session %d has not expired", command.Session)
+	}
+	for _, file := range command.FileKeys {
+		table, err := GetTable(tx, file)
+		if err != nil {
+			return err
+		}
+		if err := deleteRecord(tx, file, table, command.Session); err != nil {
+			return err
+		}
+	}
+	return nil
+}

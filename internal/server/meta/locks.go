@@ -1,0 +1,103 @@
+package meta
+
+import (
+	"context"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/lock"
+	"github.com/blindfs/blindfs/internal/server/meta/session"
+)
+
+// maxLockWait bounds how long a server holds a ReadLocks request. Clients do not send cancellations.
+const maxLockWait = 2 * time.Second
+
+func (s *Server) handleUpdateLocks(_ rpc.Peer, request *wire.UpdateLocksRequest, reply func(*wire.UpdateLocksResponse, error)) {
+	key, err := lock.Validate(request)
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	command, err := encodeCommand(kindUpdateLocks, request)
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	target := s.getFileShard(key.File)
+	target.group.ProposeAsync(command, func(result any, err error) {
+		response, err := convertResult[wire.UpdateLocksResponse](result, err)
+		if response.GetStored() {
+			target.lockWatchers.Notify(key.Encode())
+		}
+		reply(response, err)
+	})
+}
+
+func (s *Server) handleReadLocks(ctx context.Context, _ rpc.Peer, request *wire.ReadLocksRequest) (table *wire.LockTable, err error) {
+	key, err := content.NewFileKey(request.Volume, request.File)
+	if err != nil {
+		return nil, err
+	}
+	target, file := s.getFileShard(key.File), key.Encode()
+	if request.WaitSession != 0 {
+		return &wire.LockTable{}, target.waitForLockChange(ctx, file, request)
+	}
+	err = target.group.Read(ctx, func(reader kv.Reader) (err error) {
+		table, err = lock.GetTable(reader, file)
+		return err
+	})
+	return table, err
+}
+
+// waitForLockChange returns once the record that request names has changed, or after maxLockWait.
+func (s *shard) waitForLockChange(ctx context.Context, file []byte, request *wire.ReadLocksRequest) error {
+	var isUnchanged bool
+	checkRecord := func(reader kv.Reader) error {
+		isUnchanged = lock.HasRecord(reader, file, request.WaitSession, request.WaitSequence)
+		return nil
+	}
+	changed, stop := s.lockWatchers.Watch(file)
+	defer stop()
+	err := s.group.Read(ctx, checkRecord)
+
+	ctx, cancel := context.WithTimeout(ctx, maxLockWait)
+	defer cancel()
+	for err == nil && ctx.Err() == nil && isUnchanged {
+		// Only the leader is notified of changes.
+		if err := s.group.CheckLeader(); err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+			err = s.group.ReadLocal(checkRecord)
+		case <-ctx.Done():
+		}
+	}
+	return err
+}
+
+// dropLocks deletes the lock records of an expired session, and reports whether none is left. A lock
+// can guard files of any shard, so its record stays for as long as some shard accepts the session.
+func (l *shardLeader) dropLocks(ctx context.Context, id uint64) (isDone bool, err error) {
+	for {
+		files, err := readLocal(l.group, func(reader kv.Reader) [][]byte { return lock.ListFiles(reader, id, maxStepFiles) })
+		if err != nil || len(files) == 0 {
+			return err == nil, err
+		}
+		for _, other := range l.server.shards {
+			isExpired, err := readLocal(other.group, func(reader kv.Reader) bool { return session.IsExpired(reader, id) })
+			if err != nil || !isExpired {
+				return false, err
+			}
+		}
+		if err := l.proposeStep(ctx, kindDropLocks, &wire.DropLocksCommand{Session: id, FileKeys: files}); err != nil {
+			return false, err
+		}
+		for _, file := range files {
+			l.lockWatchers.Notify(file)
+		}
+	}
+}

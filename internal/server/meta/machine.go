@@ -1,0 +1,151 @@
+package meta
+
+import (
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/lock"
+	"github.com/blindfs/blindfs/internal/server/meta/namespace"
+	"github.com/blindfs/blindfs/internal/server/meta/session"
+)
+
+// commandKind is the first byte of a shard's command. The rest is a protobuf message.
+type commandKind byte
+
+// The kinds and their messages. The values are stored in the Raft log, so new ones go at the end.
+const (
+	kindCommit          commandKind = iota + 1 // wire.CommitRequest
+	kindPin                                    // wire.PinRequest
+	kindUnpin                                  // wire.UnpinRequest
+	kindAbort                                  // wire.AbortRequest
+	kindSetLiveSessions                        // wire.LiveSessions
+	kindFencePlacement                         // wire.FencePlacementCommand
+	kindFollowAccess                           // wire.FollowAccessCommand
+	kindDeleteFiles                            // wire.DeleteFilesCommand
+	kindCleanSession                           // wire.CleanSessionCommand
+	kindSweep                                  // wire.SweepCommand
+	kindTrimFeed                               // wire.TrimFeedCommand
+	kindUpdateLocks                            // wire.UpdateLocksRequest
+	kindDropLocks                              // wire.DropLocksCommand
+	kindPurgeVolume                            // wire.PurgeVolumeCommand
+
+	kindLimitedCommit  commandKind = 0x30 // wire.LimitedCommitCommand
+	kindRestoreWindow  commandKind = 0x31 // wire.RestoreWindowRequest
+	kindRestoreEntries commandKind = 0x32 // wire.RestoreEntriesRequest
+
+	// Kinds from this one on belong to package namespace.
+	firstNamespaceKind commandKind = 0x40
+)
+
+func encodeCommand(kind commandKind, message rpc.Message) ([]byte, error) {
+	command := make([]byte, 1+message.SizeVT())
+	command[0] = byte(kind)
+	_, err := message.MarshalToSizedBufferVT(command[1:])
+	return command, err
+}
+
+// shardMachine is the state machine of a shard.
+type shardMachine struct{ content.Shard }
+
+// Apply implements consensus.StateMachine. The result of a command of this package is an error, the
+// command's response, or nil if it has none.
+func (m shardMachine) Apply(tx kv.Writer, entry consensus.Entry, commands [][]byte, results []any) {
+	batch := m.NewBatch(tx, entry.Time)
+	for i, command := range commands {
+		switch {
+		case len(command) == 0:
+			results[i] = errcode.New(errcode.InvalidArgument, "shard command is empty")
+		case commandKind(command[0]) >= firstNamespaceKind:
+			results[i] = namespace.Apply(tx, entry, command)
+		default:
+			results[i] = applyCommand(tx, entry, batch, commandKind(command[0]), command[1:])
+		}
+	}
+	batch.Flush()
+}
+
+// Prefetch implements consensus.Prefetcher.
+func (m shardMachine) Prefetch(reader kv.Reader, command []byte) {
+	var limited wire.LimitedCommitCommand
+	var request wire.CommitRequest
+	switch {
+	case len(command) == 0:
+	case commandKind(command[0]) == kindCommit && request.UnmarshalVTUnsafe(command[1:]) == nil:
+		m.PrefetchCommit(reader, &request)
+	case commandKind(command[0]) == kindLimitedCommit && limited.UnmarshalVTUnsafe(command[1:]) == nil && limited.Commit != nil:
+		m.PrefetchCommit(reader, limited.Commit)
+	}
+}
+
+func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kind commandKind, payload []byte) any {
+	switch kind {
+	case kindCommit:
+		return applyRequest(payload, batch.Commit)
+	case kindLimitedCommit:
+		return applyRequest(payload, batch.CommitWithinLimit)
+	case kindRestoreWindow:
+		return applyMessage(payload, batch.RestoreWindow)
+	case kindRestoreEntries:
+		return applyMessage(payload, func(request *wire.RestoreEntriesRequest) error { return namespace.RestoreEntries(tx, entry, request) })
+	case kindPin:
+		return applyRequest(payload, batch.Pin)
+	case kindUnpin:
+		return applyMessage(payload, batch.Unpin)
+	case kindAbort:
+		return applyRequest(payload, func(request *wire.AbortRequest) (*wire.AbortResponse, error) {
+			return session.Abort(tx, request.Operation)
+		})
+	case kindSetLiveSessions:
+		return applyMessage(payload, func(sessions *wire.LiveSessions) error { return session.SetLiveSessions(tx, sessions) })
+	case kindFencePlacement:
+		return applyMessage(payload, batch.FencePlacement)
+	case kindFollowAccess:
+		return applyMessage(payload, batch.FollowAccess)
+	case kindPurgeVolume:
+		return applyRequest(payload, func(command *wire.PurgeVolumeCommand) (*wire.PurgeVolumeCommand, error) {
+			return applyPurgeVolume(tx, command), nil
+		})
+	case kindDeleteFiles:
+		return applyMessage(payload, batch.DeleteFiles)
+	case kindCleanSession:
+		return applyMessage(payload, batch.CleanSession)
+	case kindSweep:
+		return applyMessage(payload, batch.Sweep)
+	case kindTrimFeed:
+		return applyMessage(payload, batch.TrimFeed)
+	case kindUpdateLocks:
+		return applyRequest(payload, func(request *wire.UpdateLocksRequest) (*wire.UpdateLocksResponse, error) {
+			return lock.Update(tx, request)
+		})
+	case kindDropLocks:
+		return applyMessage(payload, func(command *wire.DropLocksCommand) error { return lock.Drop(tx, command) })
+	default:
+		return errcode.New(errcode.UnsupportedVersion, "shard command kind %d is unknown", kind)
+	}
+}
+
+type messagePointer[Message any] interface {
+	*Message
+	rpc.Message
+}
+
+// applyRequest decodes payload and returns the error or the response of apply.
+func applyRequest[Request any, Pointer messagePointer[Request], Response any](payload []byte, apply func(Pointer) (Response, error)) any {
+	request := Pointer(new(Request))
+	if err := request.UnmarshalVTUnsafe(payload); err != nil {
+		return errcode.New(errcode.InvalidArgument, "decode %T: %v", request, err)
+	}
+	response, err := apply(request)
+	if err != nil {
+		return err
+	}
+	return response
+}
+
+// applyMessage is applyRequest for a command without a response.
+func applyMessage[Message any, Pointer messagePointer[Message]](payload []byte, apply func(Pointer) error) any {
+	return applyRequest(payload, func(message Pointer) (any, error) { return nil, apply(message) })
+}

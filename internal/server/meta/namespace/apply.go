@@ -1,0 +1,99 @@
+package namespace
+
+import (
+	"errors"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/session"
+)
+
+// commandKind is the first byte of a namespace command. A wire.NamespaceCommand follows it.
+const commandKind = 0x40
+
+// result is what Apply returns to the proposer.
+type result struct {
+	err  error
+	view *wire.InodeView // for a change
+	more bool            // for a cleanup command: another batch remains
+}
+
+func encodeCommand(command *wire.NamespaceCommand) []byte {
+	return append([]byte{commandKind}, wire.MustMarshal(command)...)
+}
+
+// Apply executes one namespace command of a shard's Raft log. It is deterministic, and accepts
+// arbitrary bytes.
+func Apply(tx kv.Writer, entry consensus.Entry, encoded []byte) any {
+	var command wire.NamespaceCommand
+	if len(encoded) == 0 || encoded[0] != commandKind || command.UnmarshalVTUnsafe(encoded[1:]) != nil {
+		return result{err: errcode.New(errcode.InvalidArgument, "namespace command of %d bytes is malformed", len(encoded))}
+	}
+	switch command := command.Command.(type) {
+	case *wire.NamespaceCommand_Change:
+		return applyChange(tx, entry, command.Change)
+	case *wire.NamespaceCommand_UpdateHolds:
+		return result{err: updateHolds(tx, command.UpdateHolds)}
+	case *wire.NamespaceCommand_ReleaseSession:
+		return result{more: releaseSessionHolds(tx, command.ReleaseSession)}
+	case *wire.NamespaceCommand_ReclaimOrphans_:
+		return reclaimOrphans(tx, command.ReclaimOrphans)
+	case *wire.NamespaceCommand_TrimTombstones_:
+		return result{more: trimTombstones(tx, command.TrimTombstones)}
+	}
+	return result{err: errcode.New(errcode.UnsupportedVersion, "namespace command is of an unknown type")}
+}
+
+func applyChange(tx kv.Writer, entry consensus.Entry, request *wire.ChangeNamespaceRequest) result {
+	if err := validateChange(request); err != nil {
+		return result{err: err}
+	}
+	stored, duplicate, err := session.Begin(tx, request.Operation)
+	if err != nil {
+		return result{err: err}
+	}
+
+	// This refusal is not recorded. The client repeats the operation under the new epoch, and the fence
+	// refuses every delayed copy of this request.
+	if err := (treeReader{tx, format.VolumeID(request.Volume)}).checkKeyEpoch(request.KeyEpoch); !duplicate && err != nil {
+		return result{err: err}
+	}
+
+	outcome := &wire.NamespaceOutcome{}
+	if !duplicate {
+		outcome.View, err = newTreeWriter(tx, format.VolumeID(request.Volume), entry).executeChange(request)
+		if failure, ok := errors.AsType[*errcode.Error](err); ok {
+			outcome.ErrorCode, outcome.ErrorMessage = uint32(failure.Code), failure.Message
+		}
+		session.Record(tx, request.Operation, wire.MustMarshal(outcome))
+	} else if outcome.UnmarshalVTUnsafe(stored) != nil || outcome.View != nil && validateID(outcome.View.File) != nil {
+		return result{err: errcode.New(errcode.InvalidArgument, "operation ID was used by a request of another kind")}
+	}
+
+	if outcome.ErrorCode != 0 {
+		return result{err: &errcode.Error{Code: errcode.Code(outcome.ErrorCode), Message: outcome.ErrorMessage}}
+	}
+	return result{view: outcome.View}
+}
+
+// executeChange executes a validated request. Every error is an *errcode.Error.
+func (t treeWriter) executeChange(request *wire.ChangeNamespaceRequest) (*wire.InodeView, error) {
+	switch {
+	case request.GetResealName() != nil:
+		t.resealName(request.GetResealName())
+		return nil, nil
+	case request.GetCreate() != nil:
+		return t.createInode(request.GetCreate(), request.Operation.Session)
+	case request.GetLink() != nil:
+		return t.linkInode(request.GetLink())
+	case request.GetRemove() != nil:
+		return nil, t.removeName(request.GetRemove())
+	case request.GetRename() != nil:
+		return nil, t.renameEntry(request.GetRename())
+	default:
+		return t.setAttributes(request.GetSetAttributes())
+	}
+}

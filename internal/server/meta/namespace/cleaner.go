@@ -1,0 +1,110 @@
+package namespace
+
+import (
+	"context"
+	"errors"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/session"
+)
+
+const (
+	passesPerGracePeriod = 10
+	// holdersPerPass is the number of sessions with holds that one pass checks for expiry.
+	holdersPerPass = 256
+)
+
+// cleaner proposes the cleanup commands of one shard during one term of leadership.
+type cleaner struct {
+	*service
+	shard uint32
+	// orphanSequences has the end of the orphan queue at each pass of the last grace period. It starts
+	// empty in every term, so the time without a leader is not taken from a grace period.
+	orphanSequences []uint64
+	lastHolder      uint64
+}
+
+func (s *service) runCleaner(ctx context.Context, shard uint32) {
+	c := &cleaner{service: s, shard: shard}
+	for periodic.Sleep(ctx, s.GracePeriod/passesPerGracePeriod) == nil {
+		err := errors.Join(c.releaseExpiredHolds(ctx), c.reclaimOrphans(ctx), c.trimTombstones(ctx))
+		if err != nil && ctx.Err() == nil {
+			s.Logger.Debug("namespace cleanup failed", "shard", shard, "error", err)
+		}
+	}
+}
+
+// proposeUntilDone repeats a cleanup command until it has processed its last batch.
+func (c *cleaner) proposeUntilDone(ctx context.Context, command *wire.NamespaceCommand) error {
+	for {
+		applied, err := c.proposeCommand(ctx, c.shard, command)
+		if err != nil || !applied.more {
+			return err
+		}
+	}
+}
+
+func (c *cleaner) releaseExpiredHolds(ctx context.Context) error {
+	for range holdersPerPass {
+		var expired bool
+		err := c.node.Group(c.shard).ReadLocal(func(r kv.Reader) error {
+			c.lastHolder = findNextHolder(r, c.lastHolder)
+			expired = c.lastHolder != 0 && session.IsExpired(r, c.lastHolder)
+			return nil
+		})
+		if expired {
+			err = c.proposeUntilDone(ctx, &wire.NamespaceCommand{Command: &wire.NamespaceCommand_ReleaseSession{ReleaseSession: c.lastHolder}})
+		}
+		if err != nil || c.lastHolder == 0 {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *cleaner) getQueueBounds(q queue) (removed, added uint64, err error) {
+	err = c.node.Group(c.shard).ReadLocal(func(r kv.Reader) error {
+		removed, added = q.getBounds(r)
+		return nil
+	})
+	return removed, added, err
+}
+
+func (c *cleaner) reclaimOrphans(ctx context.Context) error {
+	removed, added, err := c.getQueueBounds(getOrphanQueue())
+	if err != nil {
+		return err
+	}
+	if c.orphanSequences = append(c.orphanSequences, added); len(c.orphanSequences) <= passesPerGracePeriod {
+		return nil
+	}
+	reclaim := &wire.NamespaceCommand_ReclaimOrphans{ThroughSequence: c.orphanSequences[0], ShardCount: c.ShardCount}
+	c.orphanSequences = c.orphanSequences[1:]
+	if reclaim.ThroughSequence <= removed {
+		return nil
+	}
+	return c.proposeUntilDone(ctx, &wire.NamespaceCommand{Command: &wire.NamespaceCommand_ReclaimOrphans_{ReclaimOrphans: reclaim}})
+}
+
+func (c *cleaner) trimTombstones(ctx context.Context) error {
+	for target := uint32(1); target <= c.ShardCount; target++ {
+		trim := &wire.NamespaceCommand_TrimTombstones{TargetShard: target}
+		removed, _, err := c.getQueueBounds(getTombstoneQueue(target))
+		if err == nil {
+			err = c.node.Group(target).ReadLocal(func(r kv.Reader) error {
+				trim.ThroughSequence = content.GetTombstoneCursor(r, c.shard)
+				return nil
+			})
+		}
+		if err == nil && trim.ThroughSequence > removed {
+			err = c.proposeUntilDone(ctx, &wire.NamespaceCommand{Command: &wire.NamespaceCommand_TrimTombstones_{TrimTombstones: trim}})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+package namespace
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+)
+
+// checkKeyEpoch fails if the shard has retired epoch.
+func (t treeReader) checkKeyEpoch(epoch uint32) error {
+	if fence := content.GetKeyEpochFence(t.reader, t.volume); uint64(epoch) < fence {
+		return errcode.New(errcode.StaleKeyEpoch, "request has key epoch %d, expected at least %d", epoch, fence)
+	}
+	return nil
+}
+
+func (s *service) listNameEpochs(ctx context.Context, _ rpc.Peer, request *wire.ListNameEpochsRequest) (*wire.ListNameEpochsResponse, error) {
+	if err := cmp.Or(validateVolume(request.Volume), validateID(request.Directory)); err != nil {
+		return nil, err
+	}
+	response := &wire.ListNameEpochsResponse{}
+	return response, s.node.Group(s.getVolumeShard(request.Volume)).Read(ctx, func(r kv.Reader) (err error) {
+		response.Epochs, err = treeReader{r, format.VolumeID(request.Volume)}.scanNameEpochs(format.FileID(request.Directory), request.KeyEpoch)
+		return err
+	})
+}
+
+// scanNameEpochs returns the epochs below keyEpoch under which directory has entries, with one seek for each.
+func (t treeReader) scanNameEpochs(directory format.FileID, keyEpoch uint32) (epochs []uint32, err error) {
+	if err := t.checkKeyEpoch(keyEpoch); err != nil {
+		return nil, err
+	}
+	// Until the fence is raised, a client of the previous epoch could add a name a second time.
+	if fence := content.GetKeyEpochFence(t.reader, t.volume); uint64(keyEpoch) > fence {
+		return nil, errcode.New(errcode.Unavailable, "request has key epoch %d, but the shard has only reached epoch %d", keyEpoch, fence)
+	}
+	prefix := slices.Clip(t.encodeKey(prefixEntry, directory))
+	for next, found := keyEpoch-1, keyEpoch > 1; found; next-- {
+		found = false
+		t.reader.Scan(format.AppendNameEpoch(prefix, next), format.AppendNameEpoch(prefix, 0), func(key, _ []byte) bool {
+			next = format.GetNameEpoch(key[len(prefix):])
+			epochs, found = append(epochs, next), next > 1
+			return false
+		})
+	}
+	slices.Reverse(epochs)
+	return epochs, nil
+}

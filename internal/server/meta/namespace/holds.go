@@ -1,0 +1,100 @@
+package namespace
+
+import (
+	"encoding/binary"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/session"
+)
+
+// hold keeps an inode from being reclaimed.
+type hold struct {
+	session uint64
+	target  address
+	token   uint64
+}
+
+func encodeHoldPrefix(sessionID uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefixHold}, sessionID)
+}
+
+func (h hold) encodeKey() []byte {
+	return binary.BigEndian.AppendUint64(h.target.appendTo(encodeHoldPrefix(h.session)), h.token)
+}
+
+func decodeHold(key []byte) hold {
+	return hold{binary.BigEndian.Uint64(key[1:]), decodeAddress(key[9:]), binary.BigEndian.Uint64(key[9+addressSize:])}
+}
+
+// setHold adds or releases a hold. It is idempotent.
+func setHold(tx kv.Writer, h hold, held bool) {
+	key := h.encodeKey()
+	inode := treeReader{tx, h.target.volume}.findInode(h.target.file)
+	if held == (tx.Get(key) != nil) || held && inode == nil {
+		return
+	}
+	if held {
+		tx.Set(key, nil)
+		session.AddUsage(tx, uint64(h.target.volume), session.RecordBytes)
+		inode.HoldCount++
+	} else {
+		tx.Delete(key)
+		session.AddUsage(tx, uint64(h.target.volume), -session.RecordBytes)
+		if inode == nil {
+			return // The hold has outlived its volume.
+		}
+		inode.HoldCount--
+	}
+	storeInode(tx, h.target, inode)
+}
+
+func updateHolds(tx kv.Writer, request *wire.UpdateHoldsRequest) error {
+	if err := validateHolds(request); err != nil {
+		return err
+	}
+	if session.IsExpired(tx, request.Session) {
+		return errcode.New(errcode.SessionExpired, "session %d", request.Session)
+	}
+	// Releases apply even at the limit, or the usage could never fall.
+	var refusal error
+	for _, update := range request.Holds {
+		if !update.Release {
+			if err := session.CheckUsage(tx, request.Volume, session.RecordBytes); err != nil {
+				refusal = err
+				continue
+			}
+		}
+		target := address{format.VolumeID(request.Volume), format.FileID(update.File)}
+		setHold(tx, hold{request.Session, target, update.Token}, !update.Release)
+	}
+	return refusal
+}
+
+// releaseSessionHolds releases a batch of the holds of an expired session.
+func releaseSessionHolds(tx kv.Writer, sessionID uint64) (more bool) {
+	if !session.IsExpired(tx, sessionID) {
+		return false
+	}
+	var holds []hold
+	prefix := encodeHoldPrefix(sessionID)
+	tx.Scan(prefix, kv.GetPrefixEnd(prefix), func(key, _ []byte) bool {
+		holds = append(holds, decodeHold(key))
+		return len(holds) < cleanupBatchSize
+	})
+	for _, h := range holds {
+		setHold(tx, h, false)
+	}
+	return len(holds) == cleanupBatchSize
+}
+
+// findNextHolder returns the lowest session above afterSession that has holds, or 0.
+func findNextHolder(r kv.Reader, afterSession uint64) (sessionID uint64) {
+	r.Scan(kv.GetPrefixEnd(encodeHoldPrefix(afterSession)), []byte{prefixHold + 1}, func(key, _ []byte) bool {
+		sessionID = decodeHold(key).session
+		return false
+	})
+	return sessionID
+}

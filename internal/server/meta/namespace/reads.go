@@ -1,0 +1,118 @@
+package namespace
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// pageSize is the number of entries in a page of a listing. With the largest sealed names and
+// attributes, a page has 4.5 MiB.
+const pageSize = 512
+
+func (s *service) getInode(ctx context.Context, _ rpc.Peer, request *wire.GetInodeRequest) (*wire.InodeView, error) {
+	if err := cmp.Or(validateVolume(request.Volume), validateID(request.File)); err != nil {
+		return nil, err
+	}
+	views, err := s.runQuery(ctx, request.Volume, request.OmitState, func(t treeReader) ([]*wire.InodeView, error) {
+		inode, err := t.getInode(format.FileID(request.File))
+		if err != nil {
+			return nil, err
+		}
+		view := &wire.InodeView{File: request.File, Inode: inode}
+		if request.IncludeExtendedAttributes {
+			view.ExtendedAttributes = t.findExtendedAttributes(format.FileID(request.File))
+		}
+		return []*wire.InodeView{view}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return views[0], nil
+}
+
+func (s *service) resolveNames(ctx context.Context, _ rpc.Peer, request *wire.ResolveNamesRequest) (*wire.ResolveNamesResponse, error) {
+	if err := cmp.Or(validateVolume(request.Volume), validateSteps(request.Steps)); err != nil {
+		return nil, err
+	}
+	views, err := s.runQuery(ctx, request.Volume, request.OmitState, func(t treeReader) ([]*wire.InodeView, error) {
+		views, err := t.followSteps(request.Steps)
+		if err == nil && len(views) < len(request.Steps) {
+			err = t.checkKeyEpoch(request.KeyEpoch) // The entry may have the hash of a later epoch.
+		}
+		return views, err
+	})
+	return &wire.ResolveNamesResponse{Views: views}, err
+}
+
+func (t treeReader) followSteps(steps []*wire.EntryKey) (views []*wire.InodeView, err error) {
+	for i, step := range steps {
+		if i > 0 && (views[i-1].Inode.Type != wire.Inode_DIRECTORY || !bytes.Equal(views[i-1].File, step.Parent)) {
+			break
+		}
+		child, err := t.findEntry(step)
+		if child == nil {
+			return views, err
+		}
+		views = append(views, child)
+	}
+	return views, nil
+}
+
+func (s *service) listDirectory(ctx context.Context, _ rpc.Peer, request *wire.ListDirectoryRequest) (*wire.ListDirectoryResponse, error) {
+	err := cmp.Or(validateVolume(request.Volume), validateID(request.Directory), validateSize("page token", request.PageToken, 0, wire.NameHashSize))
+	if err != nil {
+		return nil, err
+	}
+	volume, group := format.VolumeID(request.Volume), s.node.Group(s.getVolumeShard(request.Volume))
+	var page *wire.ListDirectoryResponse
+	err = group.Read(ctx, func(r kv.Reader) (err error) {
+		page, err = treeReader{r, volume}.scanEntries(format.FileID(request.Directory), request.PageToken)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = readLocalInBatches(group, page.Views, func(r kv.Reader, view *wire.InodeView) {
+		view.Inode = treeReader{r, volume}.findInode(format.FileID(view.File))
+	})
+	if err != nil {
+		return nil, err
+	}
+	// An inode that is gone by now lost its entry during the listing, which may therefore omit it.
+	page.Views = slices.DeleteFunc(page.Views, func(view *wire.InodeView) bool { return view.Inode == nil })
+	if err := s.joinStates(ctx, request.Volume, page.Views...); err != nil {
+		return nil, err
+	}
+	for _, view := range page.Views {
+		if err := s.checkNotReclaimed(ctx, request.Volume, view); err != nil {
+			return nil, err
+		}
+	}
+	return page, nil
+}
+
+// scanEntries returns a page without inodes. A page token is the name hash of the page's first entry.
+func (t treeReader) scanEntries(directory format.FileID, pageToken []byte) (*wire.ListDirectoryResponse, error) {
+	if err := t.checkDirectory(directory); err != nil {
+		return nil, err
+	}
+	page := &wire.ListDirectoryResponse{}
+	prefix := t.encodeKey(prefixEntry, directory)
+	t.reader.Scan(slices.Concat(prefix, pageToken), kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
+		if len(page.Views) == pageSize {
+			page.NextPageToken = key[len(prefix):]
+			return false
+		}
+		entry := wire.DecodeStored[wire.EntryValue](value)
+		page.Views = append(page.Views, &wire.InodeView{File: entry.Child, SealedName: entry.SealedName})
+		return true
+	})
+	return page, nil
+}

@@ -1,0 +1,86 @@
+package namespace
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
+)
+
+// Config configures the namespace service of a metadata server.
+type Config struct {
+	ShardCount uint32
+	Logger     *slog.Logger
+	// GracePeriod is the least time for which an inode outlives its last link or hold. It must exceed
+	// the 2 s that a client takes to hold an open file. The default is 10 s.
+	GracePeriod time.Duration
+}
+
+type service struct {
+	Config
+	node *consensus.Node
+}
+
+// Register installs the namespace handlers, and the cleanup task of each shard's leader.
+func Register(server *rpc.Server, node *consensus.Node, config Config) {
+	config.GracePeriod = cmp.Or(config.GracePeriod, 10*time.Second)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	s := &service{config, node}
+	wire.GetInode.Handle(server, s.getInode)
+	wire.ResolveNames.Handle(server, s.resolveNames)
+	wire.ListNameEpochs.Handle(server, s.listNameEpochs)
+	wire.ListDirectory.Handle(server, s.listDirectory)
+	wire.ListInodes.Handle(server, s.listInodes)
+	wire.ChangeNamespace.Handle(server, s.changeNamespace)
+	wire.ExportDirectory.Handle(server, s.exportDirectory)
+	wire.UpdateHolds.Handle(server, s.updateHolds)
+	for shard := uint32(1); shard <= config.ShardCount; shard++ {
+		node.Group(shard).RunAsLeader(func(ctx context.Context) { s.runCleaner(ctx, shard) })
+	}
+}
+
+func (s *service) getVolumeShard(volume uint64) uint32 {
+	return format.GetVolumeShard(format.VolumeID(volume), s.ShardCount)
+}
+
+func (s *service) proposeCommand(ctx context.Context, shard uint32, command *wire.NamespaceCommand) (result, error) {
+	applied, err := s.node.Group(shard).Propose(ctx, encodeCommand(command))
+	if err != nil {
+		return result{}, err
+	}
+	return applied.(result), applied.(result).err
+}
+
+func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire.ChangeNamespaceRequest) (*wire.InodeView, error) {
+	if err := validateChange(request); err != nil {
+		return nil, err
+	}
+	command := &wire.NamespaceCommand{Command: &wire.NamespaceCommand_Change{Change: request}}
+	applied, err := s.proposeCommand(ctx, s.getVolumeShard(request.Volume), command)
+	if err != nil {
+		return nil, err
+	}
+	view := cmp.Or(applied.view, &wire.InodeView{})
+	if request.GetLink() != nil || request.GetSetAttributes() != nil && !request.GetSetAttributes().Extended {
+		if err := s.joinStates(ctx, request.Volume, view); err != nil {
+			// The change has applied, and any other code would tell the client that it has not.
+			return nil, errcode.New(errcode.Unavailable, "read the state of inode %x: %v", view.File, err)
+		}
+	}
+	return view, nil
+}
+
+func (s *service) updateHolds(ctx context.Context, _ rpc.Peer, request *wire.UpdateHoldsRequest) (*wire.Empty, error) {
+	if err := validateHolds(request); err != nil {
+		return nil, err
+	}
+	command := &wire.NamespaceCommand{Command: &wire.NamespaceCommand_UpdateHolds{UpdateHolds: request}}
+	_, err := s.proposeCommand(ctx, s.getVolumeShard(request.Volume), command)
+	return &wire.Empty{}, err
+}

@@ -1,0 +1,70 @@
+package namespace
+
+import (
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// treeWriter writes the records of one volume. The methods in this file maintain the counts and
+// times; their callers have checked the preconditions.
+type treeWriter struct {
+	treeReader
+	tx    kv.Writer
+	entry consensus.Entry
+}
+
+func newTreeWriter(tx kv.Writer, volume format.VolumeID, entry consensus.Entry) treeWriter {
+	return treeWriter{treeReader{tx, volume}, tx, entry}
+}
+
+// storeInode writes an inode, and queues it as an orphan if it has just lost its last link or hold.
+func storeInode(tx kv.Writer, target address, inode *wire.Inode) {
+	if inode.LinkCount > 0 || inode.HoldCount > 0 {
+		inode.OrphanSequence = 0
+	} else if inode.OrphanSequence == 0 {
+		inode.OrphanSequence = getOrphanQueue().addItem(tx, target)
+	}
+	tx.Set(target.encodeKey(prefixInode), wire.MustMarshal(inode))
+}
+
+// storeChangedInode sets the change time of an inode and writes it.
+func (t treeWriter) storeChangedInode(file format.FileID, inode *wire.Inode) {
+	inode.ChangeTimeNs, inode.ChangeIndex = t.entry.Time.UnixNano(), t.entry.Index
+	storeInode(t.tx, address{t.volume, file}, inode)
+}
+
+// setEntry makes key name the child of value, or removes the entry if value is nil. It unlinks the
+// previous child, if there is one.
+func (t treeWriter) setEntry(key *wire.EntryKey, value *wire.EntryValue) {
+	parentID, entryKey := format.FileID(key.Parent), t.encodeEntryKey(key)
+	parent := t.findInode(parentID)
+	if previous := wire.DecodeStored[wire.EntryValue](t.tx.Get(entryKey)); previous != nil {
+		child := t.findInode(format.FileID(previous.Child))
+		child.LinkCount--
+		parent.EntryCount--
+		if child.Type == wire.Inode_DIRECTORY {
+			parent.SubdirectoryCount--
+		}
+		t.storeChangedInode(format.FileID(previous.Child), child)
+	}
+	if value == nil {
+		t.tx.Delete(entryKey)
+	} else {
+		child := t.findInode(format.FileID(value.Child))
+		child.LinkCount++
+		child.Linkable = false
+		parent.EntryCount++
+		if child.Type == wire.Inode_DIRECTORY {
+			child.Parent = key.Parent
+			parent.SubdirectoryCount++
+		}
+		t.storeChangedInode(format.FileID(value.Child), child)
+		// Only the known fields are stored, so the size limits hold.
+		t.tx.Set(entryKey, wire.MustMarshal(&wire.EntryValue{Child: value.Child, SealedName: value.SealedName}))
+	}
+	parent.Generation++
+	parent.ModifyTimeNs = t.entry.Time.UnixNano()
+	t.storeChangedInode(parentID, parent)
+}

@@ -1,0 +1,47 @@
+package meta
+
+import (
+	"context"
+	"errors"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/meta/combine"
+)
+
+func (s *Server) handleSubmit(ctx context.Context, _ rpc.Peer, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
+	target, err := s.parseFileShard(request.Volume, request.File)
+	if err != nil {
+		return nil, err
+	}
+	if err := target.group.AwaitLeader(ctx); err != nil {
+		return nil, err
+	}
+	response, err := target.queues.Submit(ctx, request)
+	if errors.Is(err, errcode.FileDeleted) {
+		// Queues read the local state, which on a new or deposed leader can predate the file.
+		_, err = serveRead(ctx, target, &wire.LookupRequest{Volume: request.Volume, File: request.File}, target.Lookup)
+		return &wire.SubmitResponse{}, err
+	}
+	if grant := response.GetGrant(); grant != nil {
+		lookup := &wire.LookupRequest{Volume: request.Volume, File: request.File, Relay: request.Relay}
+		// The lease is running, and its holder cannot renew it before it has the grant.
+		ctx, cancel := context.WithTimeout(ctx, combine.LeaseTimeout/2)
+		defer cancel()
+		current := s.addBlocks(ctx, lookup, grant.Current, true, len(grant.Batch) > 0)
+		return &wire.SubmitResponse{Grant: &wire.Grant{Lease: grant.Lease, Batch: grant.Batch, Current: current}}, nil
+	}
+	return response, err
+}
+
+func (s *Server) handleUpdateLease(_ context.Context, _ rpc.Peer, request *wire.LeaseRequest) (*wire.Empty, error) {
+	target, err := s.parseFileShard(request.Volume, request.File)
+	if err != nil {
+		return nil, err
+	}
+	if err := target.group.CheckLeader(); err != nil {
+		return nil, err
+	}
+	return &wire.Empty{}, target.queues.UpdateLease(request)
+}

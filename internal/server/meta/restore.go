@@ -1,0 +1,38 @@
+package meta
+
+import (
+	"context"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/namespace"
+)
+
+func (s *Server) handleRestoreWindow(ctx context.Context, _ rpc.Peer, request *wire.RestoreWindowRequest) (*wire.Empty, error) {
+	key, err := content.ValidateRestore(request)
+	if err != nil {
+		return nil, err
+	}
+	return s.proposeRestore(ctx, request.Id, s.getFileShard(key.File), kindRestoreWindow, request)
+}
+
+func (s *Server) handleRestoreEntries(ctx context.Context, _ rpc.Peer, request *wire.RestoreEntriesRequest) (*wire.Empty, error) {
+	if err := namespace.ValidateRestore(request); err != nil {
+		return nil, err
+	}
+	target := s.shards[format.GetVolumeShard(format.VolumeID(request.Id.Volume), s.config.ShardCount)-1]
+	return s.proposeRestore(ctx, request.Id, target, kindRestoreEntries, request)
+}
+
+// proposeRestore proposes a command of a restore that is in progress.
+func (s *Server) proposeRestore(ctx context.Context, id *wire.RestoreID, target *shard, kind commandKind, request rpc.Message) (*wire.Empty, error) {
+	err := s.node.Group(format.ClusterGroup).Read(ctx, func(reader kv.Reader) error { return cluster.CheckRestoring(reader, id) })
+	if err == nil {
+		_, err = proposeCommand[wire.Empty](ctx, target, kind, request)
+	}
+	return &wire.Empty{}, err
+}

@@ -1,0 +1,229 @@
+// Package meta is the metadata server. It hosts a replica of the cluster group and of every shard,
+// and serves their requests.
+//
+// A shard's state machine dispatches each command to package session, content, lock or namespace.
+// Any replica answers reads, linearizably. Only the leader accepts mutations, which it validates before
+// they enter the log.
+//
+// Groups never call each other. A shard's leader reads the other groups in this server's own
+// replicas, which can lag, and proposes only what follows from facts that stay true: a session has
+// expired, a placement epoch was reached, a tombstone exists.
+//
+// handlers.go lists the requests, and leader.go the background tasks. A write passes through commit.go
+// from top to bottom, and is then applied by machine.go.
+package meta
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/base/workers"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/access"
+	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/server/meta/combine"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/namespace"
+	"github.com/blindfs/blindfs/internal/server/meta/relay"
+)
+
+// Server is a running metadata server.
+type Server struct {
+	config    Config
+	address   string
+	pool      *rpc.Pool
+	rpcServer *rpc.Server
+	node      *consensus.Node
+	gate      *access.Gate
+	// shards holds shard i at index i-1.
+	shards      []*shard
+	relay       *relay.Relay
+	commitTasks workers.Group
+
+	failed     chan error
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// Initialize prepares the directory of a member of a new cluster. It must not be called for a
+// server that replaces a lost disk.
+func Initialize(config Config) error {
+	if err := config.applyDefaults(); err != nil {
+		return err
+	}
+	if err := consensus.Initialize(config.FS, config.Directory, config.Members); err != nil {
+		return err
+	}
+	return recordLayout(&config)
+}
+
+// Start opens the directory and serves requests until Close. It does not wait for other members.
+func Start(config Config) (*Server, error) {
+	if err := config.applyDefaults(); err != nil {
+		return nil, err
+	}
+	if config.Network == nil {
+		return nil, errcode.New(errcode.InvalidArgument, "the network is not set")
+	}
+	if err := checkLayout(&config); err != nil {
+		return nil, err
+	}
+	listener, err := config.Network.Listen(config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen on %s: %w", config.ListenAddress, err)
+	}
+	s := &Server{
+		config:    config,
+		address:   listener.Address(),
+		pool:      rpc.NewPool(config.Network),
+		rpcServer: rpc.NewServer(config.Logger),
+		failed:    make(chan error, 1),
+	}
+	if err := s.startNode(); err != nil {
+		s.pool.Close()
+		return nil, errors.Join(err, listener.Close())
+	}
+	addresses := make([]string, len(config.Members))
+	for index, member := range config.Members {
+		addresses[index] = member.Address
+	}
+	s.relay = relay.New(s.pool, addresses, config.RelayRate)
+	s.registerServices()
+
+	var ctx context.Context
+	ctx, s.cancel = context.WithCancel(context.Background())
+	s.goroutines.Go(func() { s.gate.Run(ctx) })
+	s.goroutines.Go(func() { s.reportFailure(s.rpcServer.Serve(listener)) })
+	s.goroutines.Go(func() { s.followPlacement(ctx) })
+	s.goroutines.Go(func() {
+		select {
+		case err := <-s.node.Failed():
+			s.reportFailure(err)
+		case <-ctx.Done():
+		}
+	})
+	return s, nil
+}
+
+func (s *Server) startNode() (err error) {
+	config := &s.config
+	stateMachines := []consensus.StateMachine{format.ClusterGroup: cluster.StateMachine{}}
+	for index := range config.ShardCount {
+		layout := content.Shard{Index: index + 1, ShardCount: config.ShardCount, PlacementGroupCount: config.PlacementGroupCount}
+		stateMachines = append(stateMachines, shardMachine{layout})
+		s.shards = append(s.shards, &shard{Shard: layout})
+	}
+	s.node, err = consensus.Start(consensus.Config{
+		Name:              config.Name,
+		Members:           config.Members,
+		FS:                config.FS,
+		Directory:         config.Directory,
+		Pool:              s.pool,
+		Server:            s.rpcServer,
+		Logger:            config.Logger,
+		WallClock:         config.WallClock,
+		StateMachines:     stateMachines,
+		Layout:            formatLayout(config),
+		Database:          kv.Options{MemoryBytes: config.MemoryBytes},
+		LogSegmentBytes:   config.LogSegmentBytes,
+		LogRetentionBytes: config.LogRetentionBytes,
+	})
+	if err != nil {
+		return err
+	}
+	if err := recordLayout(config); err != nil {
+		return errors.Join(err, s.node.Close())
+	}
+	for _, replica := range s.shards {
+		replica.node, replica.group = s.node, s.node.Group(replica.Index)
+		replica.queues = combine.NewCoordinator(replica.Shard, replica.group)
+	}
+	return nil
+}
+
+// registerServices installs every handler and leader task.
+func (s *Server) registerServices() {
+	config := &s.config
+	s.gate = access.NewGate(s.rpcServer, cluster.NewAccessSource(s.node.Group(format.ClusterGroup)), config.Logger)
+	wire.RefreshMetaAccess.Handle(s.rpcServer, s.gate.HandleRefresh)
+	cluster.Register(s.rpcServer, s.node, cluster.Config{
+		ShardCount:          config.ShardCount,
+		PlacementGroupCount: config.PlacementGroupCount,
+		Pool:                s.pool,
+		Logger:              config.Logger,
+		IssueCertificate:    config.Credentials.IssueMember,
+		IsAccessApplied:     s.isAccessApplied,
+		Options:             config.Cluster,
+	})
+	namespace.Register(s.rpcServer, s.node, namespace.Config{
+		ShardCount:  config.ShardCount,
+		Logger:      config.Logger,
+		GracePeriod: config.UnlinkGracePeriod,
+	})
+	s.registerHandlers()
+	for _, replica := range s.shards {
+		replica.group.RunAsLeader(func(ctx context.Context) {
+			defer replica.queues.Reset()
+			s.leadShard(ctx, replica)
+		})
+	}
+	s.node.Group(format.ClusterGroup).RunAsLeader(func(ctx context.Context) {
+		s.runSteps(ctx, format.ClusterGroup, "end cloned sessions", s.endClonedSessions)
+	})
+}
+
+// followPlacement keeps the relay's placement map as new as this server's replica of it, and the
+// pool's server names as new as the membership.
+func (s *Server) followPlacement(ctx context.Context) {
+	for range periodic.Ticks(ctx, s.config.PollInterval) {
+		s.expectMemberNames()
+		_ = s.node.Group(format.ClusterGroup).ReadLocal(func(reader kv.Reader) error {
+			s.relay.NotePlacementEpoch(cluster.GetPlacementEpoch(reader))
+			return nil
+		})
+	}
+}
+
+func (s *Server) expectMemberNames() {
+	names := map[string]string{}
+	for _, member := range s.node.GetMembers() {
+		names[member.Address] = member.Name
+	}
+	s.pool.ExpectServerNames(rpc.RoleMeta, 1, names)
+}
+
+// reportFailure keeps the first error that is not nil.
+func (s *Server) reportFailure(err error) {
+	if err == nil {
+		return
+	}
+	select {
+	case s.failed <- err:
+	default:
+	}
+}
+
+// Address returns the address that the server listens on.
+func (s *Server) Address() string { return s.address }
+
+// Failed delivers the error that stopped the server, if one does. The caller must still call Close.
+func (s *Server) Failed() <-chan error { return s.failed }
+
+// Close stops the server and waits for its goroutines. It can be called more than once.
+func (s *Server) Close() error {
+	s.cancel()
+	s.rpcServer.Close()
+	err := s.node.Close()
+	s.pool.Close()
+	s.commitTasks.Close()
+	s.goroutines.Wait()
+	return err
+}

@@ -1,0 +1,102 @@
+package meta
+
+import (
+	"context"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/namespace"
+	"github.com/blindfs/blindfs/internal/server/meta/session"
+)
+
+func (l *shardLeader) copyLiveSessions(ctx context.Context) (bool, error) {
+	return false, l.copyFromCluster(ctx, kindSetLiveSessions, session.GetVersion, cluster.GetSessionsVersion,
+		func(reader kv.Reader) rpc.Message { return cluster.GetLiveSessions(reader) })
+}
+
+// cleanSessions cleans the next few expired sessions. It returns to the first one after a pause.
+func (l *shardLeader) cleanSessions(ctx context.Context) (bool, error) {
+	ids, err := readLocal(l.group, func(reader kv.Reader) []uint64 {
+		return session.ListExpired(reader, l.sessionCursor, maxStepSessions)
+	})
+	if err != nil || len(ids) == 0 {
+		l.sessionCursor = 0
+		return false, err
+	}
+	for _, l.sessionCursor = range ids {
+		if err := l.cleanSession(ctx, l.sessionCursor); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// cleanSession releases the locks and pins of an expired session, settles its creations and deletes
+// its slots. If a step cannot be taken yet, the session is left for a later pass.
+func (l *shardLeader) cleanSession(ctx context.Context, id uint64) error {
+	if isDone, err := l.dropLocks(ctx, id); !isDone {
+		return err
+	}
+	var creationCursor content.FileKey
+	for {
+		command := &wire.CleanSessionCommand{Session: id}
+		creations, err := readLocal(l.group, func(reader kv.Reader) []content.FileKey {
+			command.Pins = content.ListPins(reader, id, maxStepFiles)
+			return content.ListCreations(reader, id, creationCursor, maxStepFiles)
+		})
+		if err != nil {
+			return err
+		}
+		for _, creationCursor = range creations {
+			if err := l.settleCreation(command, creationCursor); err != nil {
+				return err
+			}
+		}
+		isDecided := len(command.Linked)+len(command.Unlinked) == len(creations)
+		command.Last = isDecided && len(creations) < maxStepFiles && len(command.Pins) < maxStepFiles
+		if !isDecided && len(command.Pins) == 0 {
+			return nil
+		}
+		if err := l.proposeStep(ctx, kindCleanSession, command); err != nil || command.Last || !isDecided {
+			return err
+		}
+	}
+}
+
+// settleCreation adds a file to the linked or unlinked files of command, if that is decided. Both
+// findings stay true: a tombstone follows every inode, and no expired session can create one.
+func (l *shardLeader) settleCreation(command *wire.CleanSessionCommand, key content.FileKey) error {
+	return l.server.node.Group(format.GetVolumeShard(key.Volume, l.ShardCount)).ReadLocal(func(reader kv.Reader) error {
+		if namespace.HasInode(reader, key.Volume, key.File) {
+			command.Linked = append(command.Linked, key.Encode())
+		} else if session.IsExpired(reader, command.Session) {
+			command.Unlinked = append(command.Unlinked, key.Encode())
+		}
+		return nil
+	})
+}
+
+// endClonedSessions runs on the leader of the cluster group. It ends, everywhere, the sessions that
+// some shard has found to be cloned.
+func (s *Server) endClonedSessions(ctx context.Context) (bool, error) {
+	command := new(wire.ClusterCommand)
+	for _, source := range s.shards {
+		ids, err := readLocal(source.group, session.ListCloned)
+		if err != nil {
+			return false, err
+		}
+		command.EndSessions = append(command.EndSessions, ids...)
+	}
+	if len(command.EndSessions) == 0 {
+		return false, nil
+	}
+	encoded, err := command.MarshalVT()
+	if err == nil {
+		_, err = s.node.Group(format.ClusterGroup).Propose(ctx, encoded)
+	}
+	return false, err
+}

@@ -1,0 +1,84 @@
+package meta
+
+import (
+	"context"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/combine"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/lock"
+)
+
+// shard is this server's replica of a shard.
+type shard struct {
+	content.Shard
+	node   *consensus.Node
+	group  *consensus.Group
+	queues *combine.Coordinator
+
+	lockWatchers lock.Watchers
+}
+
+func (s *Server) getFileShard(file format.FileID) *shard {
+	return s.shards[format.GetFileShard(file, s.config.ShardCount)-1]
+}
+
+// parseFileShard validates the volume and file fields of a request, and returns the file's shard.
+func (s *Server) parseFileShard(volume uint64, file []byte) (*shard, error) {
+	key, err := content.NewFileKey(volume, file)
+	if err != nil {
+		return nil, err
+	}
+	return s.getFileShard(key.File), nil
+}
+
+// parseShard validates the shard field of a request.
+func (s *Server) parseShard(index uint32) (*shard, error) {
+	if index < 1 || index > s.config.ShardCount {
+		return nil, errcode.New(errcode.InvalidArgument, "shard is %d, expected 1 to %d", index, s.config.ShardCount)
+	}
+	return s.shards[index-1], nil
+}
+
+// serveRead answers a request from a linearizable read of a shard.
+func serveRead[Request, Response any](ctx context.Context, s *shard, request *Request,
+	read func(kv.Reader, *Request) (*Response, error),
+) (response *Response, err error) {
+	err = s.group.Read(ctx, func(reader kv.Reader) (err error) {
+		response, err = read(reader, request)
+		return err
+	})
+	return response, err
+}
+
+// readLocal returns what read finds in this server's replica of a group. The replica can lag, so
+// the caller may act only on facts that stay true.
+func readLocal[Result any](group *consensus.Group, read func(kv.Reader) Result) (result Result, err error) {
+	err = group.ReadLocal(func(reader kv.Reader) error {
+		result = read(reader)
+		return nil
+	})
+	return result, err
+}
+
+// proposeCommand replicates a command and returns its response, which is nil if it has none.
+func proposeCommand[Response any](ctx context.Context, s *shard, kind commandKind, message rpc.Message) (*Response, error) {
+	command, err := encodeCommand(kind, message)
+	if err != nil {
+		return nil, err
+	}
+	return convertResult[Response](s.group.Propose(ctx, command))
+}
+
+// convertResult converts what a proposal to a shardMachine returns.
+func convertResult[Response any](result any, err error) (*Response, error) {
+	if applyErr, failed := result.(error); failed && err == nil {
+		err = applyErr
+	}
+	response, _ := result.(*Response)
+	return response, err
+}

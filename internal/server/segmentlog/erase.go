@@ -1,0 +1,86 @@
+package segmentlog
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+// ByteRange is a range of a segment file.
+type ByteRange struct {
+	Offset, Length int64
+}
+
+// GetPayloadRange returns the range of length bytes at offset of the payload of the record at p.
+func (p Position) GetPayloadRange(offset, length int) ByteRange {
+	return ByteRange{Offset: int64(p.Offset) + HeaderSize + int64(offset), Length: int64(length)}
+}
+
+// Erase durably overwrites payload ranges of a sealed segment with zeros. The records then fail
+// their checksums, so their other bytes are readable only by ReadAt and ScanSegment. The caller must
+// not remove the segment during the call.
+func (l *Log) Erase(number uint64, ranges []ByteRange) error {
+	l.mutex.Lock()
+	index, err := l.findSealedSegment(number)
+	if err != nil {
+		l.mutex.Unlock()
+		return err
+	}
+	segment := l.segments[index]
+	l.mutex.Unlock()
+	for _, r := range ranges {
+		if r.Offset < 0 || r.Length < 0 {
+			return errcode.New(errcode.InvalidArgument, "range to erase has offset %d and length %d", r.Offset, r.Length)
+		}
+	}
+
+	// If a crash undid the rename that sealed the segment, an erased record could start its torn tail.
+	if err := l.directory.Sync(); err != nil {
+		return err
+	}
+	file, err := l.options.FS.OpenReadWrite(l.getPath(segment), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	for _, r := range ranges {
+		if err := writeZeros(file, r.Offset, min(r.Offset+r.Length, segment.FileSize)); err != nil {
+			return errors.Join(err, file.Close())
+		}
+	}
+	return errors.Join(file.SyncData(), file.Close())
+}
+
+// eraseTail durably erases the bytes of file from offset on, and returns the file's size. The file
+// may have space allocated past its end, up to allocatedSize.
+func eraseTail(file vfs.File, offset, allocatedSize int64) (int64, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	// vfs.File has no Truncate method, but the operating system's files do. A negligible tail is
+	// overwritten instead, which spares the file system a journal commit.
+	if truncater, ok := file.(interface{ Truncate(int64) error }); ok && max(info.Size(), allocatedSize)-offset > offset/256 {
+		if err := truncater.Truncate(offset); err != nil {
+			return 0, err
+		}
+		return offset, file.Sync()
+	}
+	if err := writeZeros(file, offset, info.Size()); err != nil {
+		return 0, err
+	}
+	return info.Size(), file.SyncData()
+}
+
+// zeros is never modified.
+var zeros [256 << 10]byte
+
+func writeZeros(file vfs.File, start, end int64) error {
+	for ; start < end; start += int64(len(zeros)) {
+		if _, err := file.WriteAt(zeros[:min(end-start, int64(len(zeros)))], start); err != nil {
+			return err
+		}
+	}
+	return nil
+}

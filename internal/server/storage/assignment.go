@@ -1,0 +1,154 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/placement"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/storage/fragment"
+)
+
+// role is a server's part in a placement group.
+type role uint8
+
+const (
+	roleNone role = iota
+	// rolePrevious serves reads and applies deletions while the group moves away.
+	rolePrevious
+	roleServing
+)
+
+// assignment is a placement map seen from this server. It is immutable.
+type assignment struct {
+	*wire.PlacementMap
+	shardCount uint32
+	self       uint32 // the index in Servers; out of range until the server is registered
+	roles      []role // by group
+	heldGroups []uint32
+}
+
+func newAssignment(placementMap *wire.PlacementMap, shardCount uint32, name string) *assignment {
+	a := &assignment{PlacementMap: placementMap, shardCount: shardCount, roles: make([]role, len(placementMap.Groups))}
+	a.self, _ = placement.FindServer(placementMap, name)
+	for index, group := range a.Groups {
+		switch {
+		case slices.Contains(group.Servers, a.self):
+			a.roles[index] = roleServing
+		case slices.Contains(group.PreviousServers, a.self):
+			a.roles[index] = rolePrevious
+		default:
+			continue
+		}
+		a.heldGroups = append(a.heldGroups, uint32(index))
+	}
+	return a
+}
+
+// parseRange validates a range and computes its placement group.
+func (a *assignment) parseRange(encoded *wire.FragmentRange) (fragment.Range, error) {
+	file, err := format.ParseID[format.FileID](encoded.GetFile())
+	if err != nil {
+		return fragment.Range{}, fmt.Errorf("file of a fragment range: %w", err)
+	}
+	writeID, err := format.ParseID[format.WriteID](encoded.GetWriteId())
+	if err != nil {
+		return fragment.Range{}, fmt.Errorf("write_id of a fragment range: %w", err)
+	}
+	parsed := fragment.Range{
+		Group:      format.GetPlacementGroup(file, encoded.FirstBlock, uint32(len(a.Groups))),
+		Volume:     format.VolumeID(encoded.Volume),
+		File:       file,
+		WriteID:    writeID,
+		FirstBlock: encoded.FirstBlock,
+		BlockCount: encoded.BlockCount,
+	}
+	if parsed.Volume == 0 || writeID == (format.WriteID{}) {
+		return fragment.Range{}, errcode.New(errcode.InvalidArgument, "fragment range has volume %d and write_id %s, expected neither to be 0", parsed.Volume, writeID)
+	}
+	return parsed, parsed.Validate()
+}
+
+func encodeRange(r fragment.Range) *wire.FragmentRange {
+	return &wire.FragmentRange{Volume: uint64(r.Volume), File: r.File[:], WriteId: r.WriteID[:], FirstBlock: r.FirstBlock, BlockCount: r.BlockCount}
+}
+
+func (s *Server) installAssignment(ctx context.Context, next *assignment) error {
+	if err := s.assignmentLock.Acquire(ctx, 1); err != nil {
+		return errcode.New(errcode.Unavailable, "install the placement map: %v", err)
+	}
+	defer s.assignmentLock.Release(1)
+	isFirst := s.assignment.Load() == nil
+	if isFirst {
+		for shard := range next.shardCount {
+			s.followers = append(s.followers, newFollower(shard+1))
+		}
+	}
+	metaclient.ExpectStorageNames(s.pool, next.PlacementMap)
+	// The followers must see a new group before its reconciliation can start.
+	s.assignment.Store(next)
+	s.groups.applyAssignment(next)
+	if isFirst {
+		s.startConvergence()
+	}
+	return nil
+}
+
+// getAssignment returns the current assignment, after fetching the first if necessary.
+func (s *Server) getAssignment(ctx context.Context) (*assignment, error) {
+	if s.assignment.Load() == nil {
+		ctx, cancel := context.WithTimeout(ctx, s.config.CallTimeout)
+		defer cancel()
+		if err := s.refreshAssignment(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return s.assignment.Load(), nil
+}
+
+// dropGroups erases the groups that have moved away. It holds assignmentLock for each page, so a
+// group that moves back loses nothing that this server acknowledges or reconciles under the new map.
+func (s *Server) dropGroups(ctx context.Context) error {
+	groups, err := s.store.ListGroups()
+	if err != nil {
+		return err
+	}
+	for _, group := range groups {
+		for after, more := (*fragment.Key)(nil), true; more; more = after != nil {
+			if after, err = s.dropPage(ctx, group, after); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// dropPage returns the key to continue after, or nil if there is nothing more to erase.
+func (s *Server) dropPage(ctx context.Context, group uint32, after *fragment.Key) (*fragment.Key, error) {
+	if err := s.assignmentLock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.assignmentLock.Release(1)
+	if !s.assignment.Load().hasMovedAway(group) {
+		return nil, nil
+	}
+	infos, err := s.store.ListGroup(group, after, pageSize)
+	if err != nil || len(infos) == 0 {
+		return nil, err
+	}
+	changes := make([]fragment.Change, len(infos))
+	for index, info := range infos {
+		changes[index] = fragment.Change{Kind: fragment.Erase, Key: info.Key, Blocks: info.Live.Or(info.Damaged)}
+	}
+	_, err = s.store.Apply(changes)
+	return &infos[len(infos)-1].Key, err
+}
+
+// hasMovedAway reports whether other servers have taken over group entirely.
+func (a *assignment) hasMovedAway(group uint32) bool {
+	return int(group) < len(a.roles) && a.roles[group] == roleNone && len(a.Groups[group].Servers) > 0
+}

@@ -1,0 +1,86 @@
+package fragment
+
+import "github.com/blindfs/blindfs/internal/protocol/errcode"
+
+// ChangeKind is the effect of a Change.
+type ChangeKind uint8
+
+const (
+	// Confirm records that the blocks are referenced.
+	Confirm ChangeKind = iota
+	// Delete removes superseded or orphaned blocks. Compaction frees their space.
+	Delete
+	// Erase is like Delete, and also overwrites the blocks on the disk within a minute.
+	Erase
+	// DiscardDamaged removes those of the blocks that are still damaged.
+	DiscardDamaged
+)
+
+// Change updates blocks of one fragment. Blocks that are not stored are unaffected.
+type Change struct {
+	Kind   ChangeKind
+	Key    Key
+	Blocks Bitmap
+	// Operation, unless it is zero, restricts the change to blocks that are still unconfirmed and
+	// belong to it. Another operation may have put them again since they were found to be garbage.
+	// The other blocks become unconfirmed, because their confirmation may be the older finding.
+	Operation Operation
+}
+
+// Apply applies changes in order. They are durable at the next checkpoint. For each Confirm change
+// with blocks that are not live, missing has a change with those blocks.
+func (s *Store) Apply(changes []Change) (missing []Change, err error) {
+	for _, change := range changes {
+		missingBlocks, err := s.applyChange(change)
+		if err != nil {
+			return nil, err
+		}
+		if !missingBlocks.IsEmpty() {
+			missing = append(missing, Change{Kind: Confirm, Key: change.Key, Blocks: missingBlocks})
+		}
+	}
+	return missing, nil
+}
+
+func (s *Store) applyChange(change Change) (missing Bitmap, err error) {
+	s.mutex.lockInBackground()
+	defer s.mutex.Unlock()
+	if err := s.waitForCache(); err != nil {
+		return Bitmap{}, err
+	}
+	previous, err := s.loadEntry(change.Key)
+	if err != nil {
+		return Bitmap{}, err
+	}
+	next, live := previous, previous.getLive()
+	var spared Bitmap
+	if change.Operation != (Operation{}) {
+		var owned Bitmap
+		if change.Operation == previous.operation {
+			owned = previous.unconfirmed
+		}
+		change.Blocks, spared = change.Blocks.And(owned), change.Blocks.And(live).AndNot(owned)
+	}
+	switch change.Kind {
+	case Confirm:
+		next.unconfirmed = next.unconfirmed.AndNot(change.Blocks)
+		missing = change.Blocks.AndNot(live)
+	case Erase:
+		s.queueErasure(previous.locations, change.Blocks)
+		next.removeBlocks(change.Blocks)
+	case Delete:
+		next.removeBlocks(change.Blocks)
+	case DiscardDamaged:
+		next.damaged = next.damaged.AndNot(change.Blocks)
+	default:
+		return Bitmap{}, errcode.New(errcode.InvalidArgument, "change of %v has unknown kind %d", change.Key, change.Kind)
+	}
+	if !spared.IsEmpty() && next.unconfirmed.IsEmpty() {
+		next.operation, next.putTime = Operation{}, s.options.WallClock().UnixNano()
+	}
+	next.unconfirmed = next.unconfirmed.Or(spared)
+	if next.unconfirmed != previous.unconfirmed || next.damaged != previous.damaged || next.getLive() != live {
+		s.setEntry(change.Key, &previous, &next)
+	}
+	return missing, nil
+}

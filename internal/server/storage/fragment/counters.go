@@ -1,0 +1,157 @@
+package fragment
+
+import (
+	"encoding/binary"
+	"maps"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// GroupStats counts the contents of a placement group.
+type GroupStats struct {
+	// LiveBytes is the size of the live sealed blocks.
+	LiveBytes     int64
+	FragmentCount int64
+	// UnconfirmedCount and DamagedCount are the numbers of fragments that have such blocks.
+	UnconfirmedCount int64
+	DamagedCount     int64
+}
+
+// Stats describes a store. Its last four fields are the sums of the GroupStats.
+type Stats struct {
+	// CapacityBytes is 0 if neither the options nor the file system give one.
+	CapacityBytes int64
+	// DiskBytes is the size of the store's files.
+	DiskBytes int64
+	// GarbageBytes is the log space that compaction can free.
+	GarbageBytes int64
+
+	LiveBytes        int64
+	FragmentCount    int64
+	UnconfirmedCount int64
+	DamagedCount     int64
+}
+
+// segmentUsage describes a segment that has live blocks.
+type segmentUsage struct {
+	// usedBytes is the log space that the live blocks would need after compaction.
+	usedBytes int64
+	// garbageTime is the Unix time in seconds at which garbage was first seen in the segment, or 0.
+	garbageTime int64
+}
+
+// counters are sums over the index entries. They are saved with each checkpoint.
+type counters struct {
+	segments      map[uint64]segmentUsage
+	groups        map[uint32]GroupStats
+	usedBytes     int64 // of all segments
+	dirtySegments map[uint64]struct{}
+	dirtyGroups   map[uint32]struct{}
+}
+
+func newCounters() counters {
+	return counters{
+		segments: map[uint64]segmentUsage{}, dirtySegments: map[uint64]struct{}{},
+		groups: map[uint32]GroupStats{}, dirtyGroups: map[uint32]struct{}{},
+	}
+}
+
+// addEntry adds e to the counters if sign is 1, and subtracts it if sign is -1.
+func (c *counters) addEntry(group uint32, e *entry, sign int64) {
+	flags := e.getFlags()
+	if flags == 0 {
+		return
+	}
+	stats := c.groups[group]
+	stats.FragmentCount += sign
+	if flags&hasUnconfirmed != 0 {
+		stats.UnconfirmedCount += sign
+	}
+	if flags&hasDamaged != 0 {
+		stats.DamagedCount += sign
+	}
+	for _, l := range e.locations {
+		stats.LiveBytes += sign * int64(l.live.Count()) * format.SealedBlockSize
+		usage := c.segments[l.position.Segment]
+		usage.usedBytes += sign * getRecordSize(l.live)
+		c.setSegment(l.position.Segment, usage)
+	}
+	c.dirtyGroups[group] = struct{}{}
+	if stats.FragmentCount == 0 {
+		delete(c.groups, group)
+	} else {
+		c.groups[group] = stats
+	}
+}
+
+func (c *counters) setSegment(number uint64, usage segmentUsage) {
+	c.usedBytes += usage.usedBytes - c.segments[number].usedBytes
+	c.dirtySegments[number] = struct{}{}
+	if usage.usedBytes == 0 {
+		delete(c.segments, number)
+	} else {
+		c.segments[number] = usage
+	}
+}
+
+// saveChanges passes the index key and value of each changed counter to setValue.
+func (c *counters) saveChanges(setValue func(key, value []byte)) {
+	for number := range c.dirtySegments {
+		var value []byte
+		if usage, ok := c.segments[number]; ok {
+			value = encodeIntegers(usage.usedBytes, usage.garbageTime)
+		}
+		setValue(binary.BigEndian.AppendUint64([]byte{segmentTable}, number), value)
+	}
+	for group := range c.dirtyGroups {
+		var value []byte
+		if stats, ok := c.groups[group]; ok {
+			value = encodeIntegers(stats.LiveBytes, stats.FragmentCount, stats.UnconfirmedCount, stats.DamagedCount)
+		}
+		setValue(binary.BigEndian.AppendUint32([]byte{groupTable}, group), value)
+	}
+	clear(c.dirtySegments)
+	clear(c.dirtyGroups)
+}
+
+func (c *counters) loadSegment(key, value []byte) (bool, error) {
+	d := decoder{data: value}
+	usage := segmentUsage{usedBytes: d.readInt(), garbageTime: d.readInt()}
+	c.segments[binary.BigEndian.Uint64(key[1:])] = usage
+	c.usedBytes += usage.usedBytes
+	return true, d.finish("segment counter")
+}
+
+func (c *counters) loadGroup(key, value []byte) (bool, error) {
+	d := decoder{data: value}
+	c.groups[binary.BigEndian.Uint32(key[1:])] = GroupStats{
+		LiveBytes: d.readInt(), FragmentCount: d.readInt(), UnconfirmedCount: d.readInt(), DamagedCount: d.readInt(),
+	}
+	return true, d.finish("group counter")
+}
+
+// GetGroupStats returns the counters of each group that has fragments.
+func (s *Store) GetGroupStats() map[uint32]GroupStats {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Clone(s.counters.groups)
+}
+
+// GetStats returns the store's counters. The index's share of DiskBytes is up to a second old.
+func (s *Store) GetStats() Stats {
+	usage := s.log.GetUsage()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	stats := Stats{
+		CapacityBytes: s.space.capacityBytes,
+		DiskBytes:     usage.FileBytes + usage.SpareBytes + usage.ReserveFileBytes + s.space.indexBytes + s.space.ballastBytes,
+		GarbageBytes:  max(usage.RecordBytes-s.counters.usedBytes, 0),
+	}
+	for _, group := range s.counters.groups {
+		stats.LiveBytes += group.LiveBytes
+		stats.FragmentCount += group.FragmentCount
+		stats.UnconfirmedCount += group.UnconfirmedCount
+		stats.DamagedCount += group.DamagedCount
+	}
+	return stats
+}

@@ -1,0 +1,108 @@
+package fragment
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/blindfs/blindfs/internal/server/disk"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// The first byte of an index key selects its table.
+const (
+	checkpointTable  = 'c'
+	damagedTable     = 'd'
+	erasureTable     = 'e'
+	fragmentTable    = 'f'
+	groupTable       = 'g'
+	stateTable       = 'n'
+	segmentTable     = 's'
+	unconfirmedTable = 'u'
+)
+
+func encodeIndexKey(table byte, key Key) []byte {
+	return appendKey(append(make([]byte, 0, 1+keySize), table), key)
+}
+
+func (s *Store) openIndex() (*pebble.DB, error) {
+	options := &pebble.Options{
+		FS:                 disk.NewManifestRetryingFS(disk.NewSpaceRetryingFS(s.options.FS, s.waitForSpace), s.waitForManifestSpace),
+		Logger:             disk.PebbleLogger{Logger: s.options.Logger, Name: "fragment index"},
+		FormatMajorVersion: pebble.FormatColumnarBlocks,
+		DisableWAL:         true,
+		CacheSize:          s.options.CacheBytes / 4,
+		MemTableSize:       uint64(min(max(s.options.CacheBytes/256, 256<<10), 64<<20)),
+		// Each checkpoint waits for its flush, which bounds the memtables. A write stall could not
+		// be interrupted when the store fails.
+		MemTableStopWritesThreshold: 1 << 10,
+		L0StopWritesThreshold:       1 << 20,
+		// Keys are random, so each compaction of level 0 rewrites the whole level below it. A busy store
+		// flushes twice a second, and Pebble's default would compact after every second flush.
+		L0CompactionThreshold: 16,
+		EventListener: &pebble.EventListener{
+			BackgroundError: s.fail,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(info.Details) },
+		},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	return pebble.Open(s.getPath("index"), options)
+}
+
+// useIndex runs use unless the store has stopped, and keeps the index open meanwhile.
+func (s *Store) useIndex(use func() error) error {
+	s.mutex.Lock()
+	err := s.err
+	if err == nil {
+		s.indexUses.Add(1)
+		defer s.indexUses.Done()
+	}
+	s.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return use()
+}
+
+// readIndex calls decode with the value of key in Pebble, if it has one.
+func (s *Store) readIndex(key []byte, decode func(value []byte) error) error {
+	return s.useIndex(func() error {
+		value, closer, err := s.index.Get(key)
+		if errors.Is(err, pebble.ErrNotFound) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		return errors.Join(decode(value), closer.Close())
+	})
+}
+
+// scanIndex visits the Pebble keys that start with prefix and are greater than after, until visit
+// returns false. The arguments of visit are valid only during the call.
+func (s *Store) scanIndex(prefix, after []byte, visit func(key, value []byte) (bool, error)) error {
+	return s.useIndex(func() error {
+		lower := prefix
+		if slices.Compare(after, prefix) > 0 {
+			lower = append(slices.Clip(after), 0)
+		}
+		iterator, err := s.index.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: kv.GetPrefixEnd(prefix)})
+		if err != nil {
+			return err
+		}
+		for valid := iterator.First(); valid; valid = iterator.Next() {
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				break // Close returns the error.
+			}
+			if more, err := visit(iterator.Key(), value); err != nil || !more {
+				return errors.Join(err, iterator.Close())
+			}
+		}
+		return iterator.Close()
+	})
+}

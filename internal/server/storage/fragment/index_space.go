@@ -1,0 +1,73 @@
+package fragment
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+)
+
+// waitForSpace reports whether an index write that lacked space should be repeated, after a delay.
+func (s *Store) waitForSpace() bool {
+	s.noteDiskFull()
+	s.indexBlocked.notify()
+	return s.releaseBallast() == nil && periodic.Sleep(s.ctx, indexRetryDelay) == nil
+}
+
+// waitForManifestSpace delays a write to the index's manifest after waitForSpace has returned false.
+func (s *Store) waitForManifestSpace() bool {
+	s.manifestBlocked.notify()
+	time.Sleep(indexRetryDelay)
+	return true
+}
+
+// runIndexMonitor is a task of its own, because Pebble's Metrics waits for a write to the manifest, and
+// that waits for space on a full disk.
+func (s *Store) runIndexMonitor(ctx context.Context) error {
+	for {
+		if err := cmp.Or(periodic.Sleep(ctx, spaceRefreshInterval), s.measureIndex()); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Store) measureIndex() error {
+	return s.useIndex(func() error {
+		indexBytes := int64(s.index.Metrics().DiskSpaceUsage())
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.space.indexBytes = indexBytes
+		return nil
+	})
+}
+
+// runIndexCompactor is a task of its own, because a compaction waits for space on a full disk.
+func (s *Store) runIndexCompactor(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.indexCompactionNeeded:
+		}
+		if err := s.compactIndex(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// compactIndex rewrites an index that is large in relation to the data and consists mostly of deleted
+// entries. Pebble would otherwise keep them until new writes trigger a compaction.
+func (s *Store) compactIndex(ctx context.Context) error {
+	return s.useIndex(func() error {
+		stats, tableBytes := s.GetStats(), s.index.Metrics().Total().TablesSize
+		if tableBytes < max(stats.LiveBytes/16, 2*stats.FragmentCount*typicalIndexEntrySize, 64<<10) || tableBytes == s.compactedIndexBytes.Load() {
+			return nil
+		}
+		if err := s.index.Compact(ctx, []byte{0}, []byte{0xff}, false); err != nil {
+			return err
+		}
+		s.compactedIndexBytes.Store(s.index.Metrics().Total().TablesSize)
+		return nil
+	})
+}

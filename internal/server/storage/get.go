@@ -1,0 +1,94 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/storage/fragment"
+)
+
+const (
+	maxFragmentSize = format.FragmentBlocks * format.SealedBlockSize
+	// maxReadBytes bounds the buffers of the gets that read from the disk. Further gets wait.
+	maxReadBytes = 64 << 20
+	// maxInlineBlocks bounds the time for which a get delays the later requests of its connection.
+	maxInlineBlocks = 16
+)
+
+// handleGet serves whatever the store has, whether or not this server serves the group. It runs on the
+// connection's reader, which answers only small gets whose blocks are in memory.
+func (s *Server) handleGet(_ rpc.Peer, request *wire.GetRequest, reply func(*wire.GetResponse, error)) {
+	var blockCount uint64
+	for _, encoded := range request.Ranges {
+		blockCount += uint64(encoded.BlockCount)
+	}
+	if blockCount == 0 || blockCount > format.FragmentBlocks {
+		reply(nil, errcode.New(errcode.InvalidArgument, "get names %d blocks, expected 1 to %d", blockCount, format.FragmentBlocks))
+		return
+	}
+	size := int(blockCount) * format.SealedBlockSize
+	if current := s.assignment.Load(); current != nil && blockCount <= maxInlineBlocks {
+		response := getResponseBuffer(size)
+		defer responseBuffers.Put(response)
+		if readRanges(current, request.Ranges, response.SealedBlocks, s.readCached) == nil {
+			reply(response, nil)
+			return
+		}
+	}
+	s.tasks.Go(func() {
+		current, err := s.getAssignment(s.ctx)
+		if err == nil {
+			err = s.readBytes.Acquire(s.ctx, int64(size))
+		}
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		defer s.readBytes.Release(int64(size))
+		response := getResponseBuffer(size)
+		defer responseBuffers.Put(response)
+		reply(response, readRanges(current, request.Ranges, response.SealedBlocks, s.store.Read))
+	})
+}
+
+var responseBuffers = sync.Pool{New: func() any { return new(wire.GetResponse) }}
+
+// getResponseBuffer returns a response of responseBuffers with size bytes of undefined contents.
+func getResponseBuffer(size int) *wire.GetResponse {
+	response := responseBuffers.Get().(*wire.GetResponse)
+	response.SealedBlocks = slices.Grow(response.SealedBlocks[:0], size)[:size]
+	return response
+}
+
+var errNotCached = errors.New("range is not in memory")
+
+func (s *Server) readCached(r fragment.Range, destination []byte) error {
+	if !s.store.TryRead(r, destination) {
+		return errNotCached
+	}
+	return nil
+}
+
+// readRanges fills destination with the concatenation of ranges.
+func readRanges(current *assignment, ranges []*wire.FragmentRange, destination []byte, read func(fragment.Range, []byte) error) error {
+	for _, encoded := range ranges {
+		r, err := current.parseRange(encoded)
+		if err != nil {
+			return err
+		}
+		if err := read(r, destination[:getRangeSize(r)]); err != nil {
+			return err
+		}
+		destination = destination[getRangeSize(r):]
+	}
+	return nil
+}
+
+func getRangeSize(r fragment.Range) int {
+	return int(r.BlockCount) * format.SealedBlockSize
+}

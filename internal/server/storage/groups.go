@@ -1,0 +1,176 @@
+package storage
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/placement"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// The backoff of a failing reconciliation doubles up to 16 retry intervals, or up to 128 if no
+// peer has the missing blocks, since that rarely changes unless the map does.
+const (
+	maxRetryShift     = 4
+	maxLostRetryShift = 7
+)
+
+// groupTable schedules the reconciliation of the groups that this server serves, and records what
+// is known about each.
+type groupTable struct {
+	reconcileInterval time.Duration
+	retryInterval     time.Duration
+
+	mutex  sync.Mutex
+	states map[uint32]*groupState
+}
+
+type groupState struct {
+	epoch  uint64
+	moving bool
+	// The group is reconciled if a pass has covered every gap in this server's knowledge of it.
+	gapCount        uint64
+	coveredGapCount uint64
+	// outcome is that of the last pass that reached the end of the listings.
+	outcome      passOutcome
+	running      bool
+	dueTime      time.Time
+	failureCount int
+}
+
+// pass is one reconciliation of a group.
+type pass struct {
+	group    uint32
+	state    *groupState
+	gapCount uint64
+	// fenceEpoch is the group epoch that every listing must enforce; 0 unless the group is moving.
+	fenceEpoch uint64
+}
+
+type passOutcome struct {
+	fenceEpoch   uint64
+	missingCount uint64
+	// blocked is set if some missing block may exist on a peer.
+	blocked bool
+}
+
+func (state *groupState) isReconciled() bool {
+	return state.coveredGapCount == state.gapCount
+}
+
+// applyAssignment adds and removes groups. Since a new map can mean that a peer has returned, it also
+// ends the backoff of those that failed.
+func (table *groupTable) applyAssignment(next *assignment) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	states := map[uint32]*groupState{}
+	for _, group := range next.heldGroups {
+		if next.roles[group] != roleServing {
+			continue
+		}
+		state := table.states[group]
+		if state == nil {
+			state = &groupState{gapCount: 1}
+		}
+		if state.epoch != next.Groups[group].Epoch || state.failureCount > 0 {
+			state.dueTime, state.failureCount = time.Time{}, 0
+		}
+		state.epoch, state.moving = next.Groups[group].Epoch, placement.IsMoving(next.Groups[group])
+		states[group] = state
+	}
+	table.states = states
+}
+
+// markUnreconciled records that blocks of groups may be missing or leaked without further notice.
+func (table *groupTable) markUnreconciled(groups ...uint32) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	for _, group := range groups {
+		if state := table.states[group]; state != nil {
+			state.gapCount++
+			if state.failureCount == 0 {
+				state.dueTime = time.Time{}
+			}
+		}
+	}
+}
+
+// startPass claims the group that has been due the longest.
+func (table *groupTable) startPass() (next pass, found bool) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	now := time.Now()
+	for group, state := range table.states {
+		if !state.running && !state.dueTime.After(now) && (!found || state.dueTime.Before(next.state.dueTime)) {
+			next, found = pass{group: group, state: state, gapCount: state.gapCount}, true
+		}
+	}
+	if found {
+		next.state.running = true
+		if next.state.moving {
+			next.fenceEpoch = next.state.epoch
+		}
+	}
+	return next, found
+}
+
+// finishPass records the outcome of a pass, unless it ended with err, and schedules the next.
+func (table *groupTable) finishPass(finished pass, outcome passOutcome, err error) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	state := finished.state
+	state.running = false
+	if err == nil {
+		state.coveredGapCount, state.outcome = finished.gapCount, outcome
+	}
+	var delay time.Duration
+	switch {
+	case err != nil || outcome.blocked:
+		delay = table.retryInterval << min(state.failureCount, maxRetryShift)
+		state.failureCount++
+	case !state.isReconciled() || (state.moving && outcome.fenceEpoch != state.epoch):
+		state.failureCount = 0
+	case outcome.missingCount > 0:
+		delay = table.retryInterval << min(state.failureCount, maxLostRetryShift)
+		state.failureCount++
+	default:
+		delay = table.reconcileInterval/2 + rand.N(table.reconcileInterval)
+		state.failureCount = 0
+	}
+	state.dueTime = time.Now().Add(delay)
+}
+
+// isReconciled reports whether every group is.
+func (table *groupTable) isReconciled() bool {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	for _, state := range table.states {
+		if !state.isReconciled() {
+			return false
+		}
+	}
+	return true
+}
+
+func (table *groupTable) listMoveReports() (reports []*wire.MoveReport) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	for group, state := range table.states {
+		if state.moving && state.outcome.fenceEpoch == state.epoch {
+			reports = append(reports, &wire.MoveReport{Group: group, GroupEpoch: state.epoch, Blocked: state.outcome.blocked || !state.isReconciled()})
+		}
+	}
+	return reports
+}
+
+// getStatus returns the status of group, without its fragment count.
+func (table *groupTable) getStatus(group uint32) *wire.GroupStatus {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	status := &wire.GroupStatus{Group: group}
+	if state := table.states[group]; state != nil {
+		status.Reconciled, status.MissingCount = state.isReconciled(), state.outcome.missingCount
+	}
+	return status
+}

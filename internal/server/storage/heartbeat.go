@@ -1,0 +1,96 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/disk"
+)
+
+// heartbeatState lets one heartbeat run at a time, so maps are installed in order.
+type heartbeatState struct {
+	lock       *semaphore.Weighted
+	startCount atomic.Uint64
+	// The remaining fields are guarded by lock.
+	lastSuccess uint64 // the startCount of the last heartbeat that was answered
+	clusterID   uint64
+}
+
+// refreshAssignment returns once a heartbeat that began after the call has installed the current
+// map of this directory's cluster. Concurrent callers share one heartbeat.
+func (s *Server) refreshAssignment(ctx context.Context) error {
+	startCount := s.heartbeats.startCount.Load()
+	if err := s.heartbeats.lock.Acquire(ctx, 1); err != nil {
+		return errcode.New(errcode.Unavailable, "wait for the placement map: %v", err)
+	}
+	defer s.heartbeats.lock.Release(1)
+	if s.heartbeats.lastSuccess > startCount {
+		return nil
+	}
+	startCount = s.heartbeats.startCount.Add(1)
+	if err := s.sendHeartbeat(ctx); err != nil {
+		return err
+	}
+	s.heartbeats.lastSuccess = startCount
+	return nil
+}
+
+func (s *Server) sendHeartbeat(ctx context.Context) error {
+	if s.ctx.Err() != nil {
+		return errcode.New(errcode.Unavailable, "storage server %q has stopped", s.config.Name)
+	}
+	request := &wire.HeartbeatRequest{
+		Name:          s.config.Name,
+		Address:       s.address,
+		FailureDomain: s.config.FailureDomain,
+		ClusterId:     s.heartbeats.clusterID,
+		Moves:         s.groups.listMoveReports(),
+		Usage:         s.getUsage(0),
+		DiskStalled:   s.stalls.isStalled.Load(),
+	}
+	if current := s.assignment.Load(); current != nil {
+		request.PlacementEpoch = current.Epoch
+	}
+	response, err := callMeta(ctx, s, format.ClusterGroup, wire.Heartbeat, request)
+	// A refused handshake stops only a server that has never registered. Later it means that the addresses
+	// have passed to other machines, or that a certificate needs renewal, and either can be undone.
+	isFinal := !errors.Is(err, rpc.ErrRefused) || request.PlacementEpoch == 0
+	if code := errcode.GetCode(err); isFinal && (code == errcode.InvalidArgument || code == errcode.PermissionDenied) {
+		s.fail(fmt.Errorf("register storage server: %w", err))
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.joinCluster(response.ClusterId); disk.LacksDescriptors(err) {
+		return errcode.New(errcode.Unavailable, "storage server %q: %v", s.config.Name, err)
+	} else if err != nil {
+		s.fail(err)
+		return errcode.New(errcode.Unavailable, "storage server %q has stopped: %v", s.config.Name, err)
+	}
+	if response.Placement == nil {
+		return nil
+	}
+	return s.installAssignment(ctx, newAssignment(response.Placement, response.ShardCount, s.config.Name))
+}
+
+// joinCluster binds a new directory to clusterID, and refuses a directory that is bound to another.
+func (s *Server) joinCluster(clusterID uint64) error {
+	if s.heartbeats.clusterID == 0 {
+		if err := writeIdentity(&s.config, clusterID); err != nil {
+			return fmt.Errorf("write %s: %w", identityFileName, err)
+		}
+		s.heartbeats.clusterID = clusterID
+	}
+	if s.heartbeats.clusterID != clusterID {
+		return errcode.New(errcode.InvalidArgument, "directory %s belongs to cluster %d, but the metadata servers are cluster %d", s.config.Directory, s.heartbeats.clusterID, clusterID)
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package storage
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/storage/fragment"
+)
+
+// maxDeferredBytes bounds the puts that wait for a newer map.
+const maxDeferredBytes = 64 << 20
+
+// handlePut borrows request on the connection's reader, and the store replies from its log's goroutine.
+func (s *Server) handlePut(_ rpc.Peer, request *wire.PutRequest, reply func(*wire.Empty, error)) {
+	if err := validatePut(request); err != nil {
+		reply(nil, err)
+		return
+	}
+	if current := s.assignment.Load(); current != nil && request.PlacementEpoch <= current.Epoch {
+		s.storePut(current, request, reply)
+		return
+	}
+	size := int64(len(request.SealedBlocks))
+	if !s.deferredBytes.TryAcquire(size) {
+		reply(nil, errcode.New(errcode.Overloaded, "%d bytes of puts already wait for the placement map", maxDeferredBytes))
+		return
+	}
+	request = proto.CloneOf(request)
+	s.tasks.Go(func() {
+		defer s.deferredBytes.Release(size)
+		ctx, cancel := context.WithTimeout(s.ctx, s.config.CallTimeout)
+		defer cancel()
+		err := s.refreshAssignment(ctx)
+		switch current := s.assignment.Load(); {
+		case current != nil && request.PlacementEpoch <= current.Epoch:
+			s.storePut(current, request, reply)
+		case err != nil:
+			reply(nil, err)
+		default:
+			reply(nil, errcode.New(errcode.StalePlacement, "put has placement_epoch %d, but the newest map has %d", request.PlacementEpoch, current.Epoch))
+		}
+	})
+}
+
+func validatePut(request *wire.PutRequest) error {
+	blockCount := int64(request.Range.GetBlockCount())
+	switch operation := request.Operation; {
+	case blockCount == 0 || blockCount > format.FragmentBlocks:
+		return errcode.New(errcode.InvalidArgument, "put has block_count %d, expected 1 to %d", blockCount, format.FragmentBlocks)
+	case int64(len(request.SealedBlocks)) != blockCount*format.SealedBlockSize:
+		return errcode.New(errcode.InvalidArgument, "put of %d blocks has %d bytes, expected %d", blockCount, len(request.SealedBlocks), blockCount*format.SealedBlockSize)
+	case operation.GetSession() == 0 || operation.Slot >= format.MaxSlots:
+		return errcode.New(errcode.InvalidArgument, "put has session %d and slot %d, expected a session and a slot below %d", operation.GetSession(), operation.GetSlot(), format.MaxSlots)
+	}
+	return nil
+}
+
+// storePut replies once the blocks are durable, if this server serves their group.
+func (s *Server) storePut(current *assignment, request *wire.PutRequest, reply func(*wire.Empty, error)) {
+	r, err := current.parseRange(request.Range)
+	if err == nil && current.roles[r.Group] != roleServing {
+		err = errcode.New(errcode.StalePlacement, "server %q does not serve group %d at placement epoch %d", s.config.Name, r.Group, current.Epoch)
+	}
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	id := request.Operation
+	operation := fragment.Operation{Session: id.Session, Slot: id.Slot, Sequence: id.Sequence, Nonce: id.Nonce}
+	s.activePuts.Add(1)
+	cohort := s.stalls.beginPut()
+	s.store.Put(r, operation, request.SealedBlocks, request.UseReserve, func(err error) {
+		s.activePuts.Add(-1)
+		cohort.finishPut()
+		reply(&wire.Empty{}, err)
+	})
+}

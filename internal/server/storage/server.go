@@ -1,0 +1,221 @@
+// Package storage implements the storage server. It stores sealed fragments for clients, and keeps
+// its disk equal to what the metadata shards reference in its placement groups.
+//
+// A server converges on the maps, never on its peers, which only supply bytes:
+//
+//   - It follows each shard's change feed. It confirms or fetches what was added, and deletes what
+//     was superseded or cut (feed.go, repair.go, deletion.go).
+//   - It asks about fragments that no commit has confirmed (resolve.go).
+//   - It compares a whole group with the maps whenever the feed may not tell everything: after every
+//     start, since an old disk cannot be recognized, after a trimmed cursor, when the group moves, and
+//     periodically (reconcile.go).
+//
+// Invariants:
+//
+//   - A block is deleted only if a shard has said that it can never be referenced again, or if a map
+//     says that its group has finished moving away. No timer deletes anything by itself.
+//   - No request is served before a map has been read linearizably from the directory's own cluster.
+//   - No cursor or progress is persisted, so a disk of any age needs no special case.
+//   - Following a feed never waits for a peer, and every queue overflows into reconciliation.
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/access"
+	"github.com/blindfs/blindfs/internal/server/storage/fragment"
+)
+
+// Server is a running storage server.
+type Server struct {
+	config    Config
+	store     *fragment.Store
+	rpcServer *rpc.Server
+	pool      *rpc.Pool
+	meta      *metaclient.Client
+	address   string
+
+	ctx       context.Context // ends when the server closes or fails
+	cancel    context.CancelFunc
+	tasks     sync.WaitGroup
+	failed    chan error
+	closeOnce func() error
+
+	// assignment is nil until the first heartbeat has been answered. followers is set before it.
+	assignment atomic.Pointer[assignment]
+	followers  []*follower
+	// assignmentLock is held to change the assignment, and to delete blocks on its authority.
+	assignmentLock *semaphore.Weighted
+	heartbeats     heartbeatState
+
+	groups    groupTable
+	missing   missingQueue
+	deletions deletionQueue
+	peers     peerHistory
+
+	activePuts    atomic.Int64
+	stalls        stallDetector
+	deferredBytes *semaphore.Weighted
+	readBytes     *semaphore.Weighted
+	fetchBytes    *semaphore.Weighted
+	fetchRate     *rate.Limiter
+	damageLock    *semaphore.Weighted
+}
+
+// Start opens the directory and begins to serve. It does not wait for the metadata servers. A
+// directory of another server is an error here, and one of another cluster is reported by Failed.
+func Start(config Config) (*Server, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	config.setDefaults()
+	store, clusterID, err := openDirectory(&config)
+	if err != nil {
+		return nil, fmt.Errorf("open storage directory %s: %w", config.Directory, err)
+	}
+	listener, err := config.Network.Listen(config.ListenAddress)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("listen on %s: %w", config.ListenAddress, err), store.Close())
+	}
+	s := &Server{
+		config:         config,
+		store:          store,
+		rpcServer:      rpc.NewServer(config.Logger),
+		pool:           rpc.NewPool(config.Network),
+		address:        cmp.Or(config.AdvertiseAddress, listener.Address()),
+		failed:         make(chan error, 1),
+		assignmentLock: semaphore.NewWeighted(1),
+		heartbeats:     heartbeatState{lock: semaphore.NewWeighted(1), clusterID: clusterID},
+		groups:         groupTable{reconcileInterval: config.ReconcileInterval, retryInterval: config.PollInterval},
+		deletions:      deletionQueue{applyLock: semaphore.NewWeighted(1)},
+		deferredBytes:  semaphore.NewWeighted(maxDeferredBytes),
+		readBytes:      semaphore.NewWeighted(maxReadBytes),
+		fetchBytes:     semaphore.NewWeighted(maxFetchBytes),
+		fetchRate:      rate.NewLimiter(rate.Limit(config.RepairBytesPerSecond), maxFragmentSize),
+		damageLock:     semaphore.NewWeighted(1),
+	}
+	s.meta = metaclient.New(s.pool, config.MetaAddresses)
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.stalls.initialize()
+	s.closeOnce = sync.OnceValue(s.close)
+
+	gate := access.NewGate(s.rpcServer, s.readAccess, config.Logger)
+	s.tasks.Go(func() { gate.Run(s.ctx) })
+	wire.RefreshStorageAccess.Handle(s.rpcServer, gate.HandleRefresh)
+	wire.Put.HandleBorrowed(s.rpcServer, s.handlePut)
+	wire.Get.HandleInline(s.rpcServer, s.handleGet)
+	wire.ReportDamage.Handle(s.rpcServer, s.handleReportDamage)
+	wire.GetStorageStatus.Handle(s.rpcServer, s.handleGetStatus)
+	wire.SyncStorageCredentials.Handle(s.rpcServer, config.Credentials.HandleSync)
+	wire.GetStorageStats.Handle(s.rpcServer, s.handleGetStats)
+	s.tasks.Go(func() {
+		if err := s.rpcServer.Serve(listener); err != nil {
+			s.fail(err)
+		}
+	})
+	s.tasks.Go(func() {
+		select {
+		case err := <-store.Failed():
+			s.fail(err)
+		case <-s.ctx.Done():
+		}
+	})
+	s.startTask("heartbeat", config.HeartbeatInterval, s.refreshAssignment)
+	s.startTask("check the disk", config.HeartbeatInterval, s.checkDiskStall)
+	return s, nil
+}
+
+// startConvergence starts the background work, once there is an assignment.
+func (s *Server) startConvergence() {
+	for _, follower := range s.followers {
+		s.startTask(fmt.Sprintf("follow shard %d", follower.shard), s.config.PollInterval, func(ctx context.Context) error {
+			return s.followFeed(ctx, follower)
+		})
+	}
+	for range reconcileWorkerCount {
+		s.startTask("reconcile groups", s.config.PollInterval, s.reconcileDueGroups)
+	}
+	s.startTask("apply deletions", s.config.PollInterval, s.applyDueDeletions)
+	s.startTask("fetch missing blocks", s.config.PollInterval, s.repairMissing)
+	s.startTask("repair damaged blocks", s.config.MaintenanceInterval, s.repairDamaged)
+	s.startTask("resolve orphans", s.config.MaintenanceInterval, s.resolveOrphans)
+	s.startTask("drop groups", s.config.MaintenanceInterval, s.dropGroups)
+	s.startTask("clean quarantine", s.config.MaintenanceInterval, s.cleanQuarantine)
+}
+
+// startTask runs task now and then at every interval. It logs the first of consecutive failures.
+func (s *Server) startTask(name string, interval time.Duration, task func(context.Context) error) {
+	s.tasks.Go(func() {
+		wasFailing := false
+		for range periodic.ImmediateTicks(s.ctx, interval) {
+			err := task(s.ctx)
+			if err != nil && !wasFailing && s.ctx.Err() == nil {
+				s.config.Logger.Warn("background task failed and will be retried", "task", name, "error", err)
+			}
+			wasFailing = err != nil
+		}
+	})
+}
+
+// Address returns the address that the server advertises.
+func (s *Server) Address() string {
+	return s.address
+}
+
+// Failed delivers the error that made the server stop working. The caller must still call Close.
+func (s *Server) Failed() <-chan error {
+	return s.failed
+}
+
+// fail stops heartbeats and background work, so that the cluster treats the server as down.
+func (s *Server) fail(err error) {
+	select {
+	case s.failed <- err:
+		s.config.Logger.Error("storage server failed", "error", err)
+	default:
+	}
+	s.cancel()
+}
+
+// Close stops the server and closes its store. It can be called more than once.
+func (s *Server) Close() error {
+	return s.closeOnce()
+}
+
+func (s *Server) close() error {
+	s.cancel()
+	s.rpcServer.Close()
+	s.tasks.Wait()
+	s.pool.Close()
+	return s.store.Close()
+}
+
+// readAccess is the access.Source. It answers only once the metadata servers are known to be those of
+// the directory's cluster.
+func (s *Server) readAccess(ctx context.Context, query *wire.ReadAccessRequest) (*wire.ReadAccessResponse, error) {
+	if _, err := s.getAssignment(ctx); err != nil {
+		return nil, err
+	}
+	return callMeta(ctx, s, format.ClusterGroup, wire.ReadAccess, query)
+}
+
+// callMeta calls the leader of a Raft group within CallTimeout.
+func callMeta[Request, Response any](ctx context.Context, s *Server, group uint32, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.config.CallTimeout)
+	defer cancel()
+	return metaclient.Call(ctx, s.meta, group, method, request)
+}

@@ -1,0 +1,65 @@
+package compatibility
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/admin/devcluster"
+	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+)
+
+// Each member's configuration is NAME.toml in the cluster's directory.
+const (
+	administrator = "client"
+	reader        = "reader"
+	revokedMember = "revoked"
+)
+
+const backupName = "matter.backup"
+
+func TestMain(m *testing.M) { os.Exit(devclustertest.Run(m)) }
+
+type testCluster struct {
+	*devcluster.Cluster
+	t *testing.T
+}
+
+func startCluster(t *testing.T, directory string) testCluster {
+	return testCluster{devclustertest.Start(t, devcluster.Options{Directory: directory}), t}
+}
+
+func (c testCluster) getConfigPath(member string) string {
+	return filepath.Join(c.Directory(), member+".toml")
+}
+
+func (c testCluster) newCommand(member string, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(c.t.Context(), devclustertest.GetExecutable(c.t), append(arguments, "--config", c.getConfigPath(member))...)
+	command.Dir = c.Directory()
+	return command
+}
+
+// run runs a command that must succeed, and returns its standard output.
+func (c testCluster) run(member, input string, arguments ...string) string {
+	var errorOutput bytes.Buffer
+	command := c.newCommand(member, arguments...)
+	command.Stdin, command.Stderr = strings.NewReader(input), &errorOutput
+	output, err := command.Output()
+	require.NoError(c.t, err, "%v: %s%s", arguments, output, &errorOutput)
+	return string(output)
+}
+
+func (c testCluster) withVolume(member string, use func(*blindfs.Volume)) {
+	client, err := blindfs.Connect(c.t.Context(), c.getConfigPath(member))
+	require.NoError(c.t, err)
+	defer client.Close()
+	volume, err := client.Volume(c.t.Context(), volumeName)
+	require.NoError(c.t, err)
+	use(volume)
+}

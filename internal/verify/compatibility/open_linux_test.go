@@ -1,0 +1,96 @@
+package compatibility
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/gofrs/flock"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/admin/deployment"
+	"github.com/blindfs/blindfs/internal/admin/devcluster"
+	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+)
+
+const permissionDeniedExitCode = 4
+
+func getArchivePath(version int) string { return fmt.Sprintf("testdata/format-%d.tar.gz", version) }
+
+// extractArchive returns a new copy of a stored cluster. Its servers' addresses are part of their state,
+// so only one test on this machine has a copy at a time.
+func extractArchive(t *testing.T, version int) (directory string) {
+	lock := flock.New(filepath.Join(os.TempDir(), fmt.Sprintf("blindfs-format-%d.lock", version)))
+	require.NoError(t, lock.Lock())
+	t.Cleanup(func() { lock.Close() })
+	directory = t.TempDir()
+	output, err := exec.Command("tar", "-xzf", getArchivePath(version), "--no-same-owner", "-C", directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return directory
+}
+
+func TestFormat1ClusterOpens(t *testing.T) {
+	cluster := startCluster(t, extractArchive(t, 1))
+	cluster.run(administrator, "", "fsck")
+	cluster.run("recovered", "", "recover", "recovered", "--dir", ".", "--recovery-identity", "admin/recovery-identity.txt")
+	for _, member := range []string{administrator, reader, "recovered"} {
+		cluster.withVolume(member, func(volume *blindfs.Volume) { checkContents(t, volume) })
+	}
+	command := cluster.newCommand(revokedMember, "cat", volumeName+":"+annotatedPath)
+	require.Error(t, command.Run())
+	require.Equal(t, permissionDeniedExitCode, command.ProcessState.ExitCode())
+
+	// A rekey shows that the stored files, names and keyring can also be changed.
+	cluster.run(administrator, "", "volume", "rekey", volumeName)
+	cluster.withVolume(reader, func(volume *blindfs.Volume) { checkContents(t, volume) })
+}
+
+func TestFormat1BackupRestores(t *testing.T) {
+	directory := extractArchive(t, 1)
+	paths, err := filepath.Glob(filepath.Join(deployment.GetNodeDirectory(directory, "*"), deployment.ServerConfigName))
+	require.NoError(t, err)
+	for _, path := range paths {
+		server, err := deployment.LoadServer(path)
+		require.NoError(t, err)
+		require.NoError(t, os.RemoveAll(server.DataDirectory))
+		if server.Role == deployment.RoleMeta {
+			require.NoError(t, server.InitializeMeta())
+		}
+	}
+	// The new cluster has another default volume.
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "admin/keyring-heads")))
+	cluster := startCluster(t, directory)
+	cluster.run(administrator, "", "backup", "restore", backupName)
+	cluster.withVolume(reader, func(volume *blindfs.Volume) { checkContents(t, volume) })
+}
+
+func TestServerRefusesNewerDataDirectory(t *testing.T) {
+	raiseVersion := map[string]func(t *testing.T, dataDirectory string){
+		"meta-1": func(t *testing.T, dataDirectory string) {
+			markers, err := filepath.Glob(filepath.Join(dataDirectory, "marker.layout.*"))
+			require.NoError(t, err)
+			require.Len(t, markers, 1)
+			require.NoError(t, os.Rename(markers[0], strings.Replace(markers[0], "format=1,", "format=200,", 1)))
+		},
+		"storage-1": func(t *testing.T, dataDirectory string) {
+			path := filepath.Join(dataDirectory, "identity.json")
+			text, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(path, bytes.Replace(text, []byte(`"version":1`), []byte(`"version":200`), 1), 0o600))
+		},
+	}
+	for name, raise := range raiseVersion {
+		t.Run(name, func(t *testing.T) {
+			directory := extractArchive(t, 1)
+			raise(t, filepath.Join(deployment.GetNodeDirectory(directory, name), deployment.DataDirectoryName))
+			_, err := devcluster.Up(t.Context(), devcluster.Options{Directory: directory, Executable: devclustertest.GetExecutable(t), Attached: true})
+			require.ErrorContains(t, err, "node "+name+" exited")
+			require.Regexp(t, `version:? .*\b200\b`, err.Error())
+		})
+	}
+}

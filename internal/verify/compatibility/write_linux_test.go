@@ -1,0 +1,101 @@
+package compatibility
+
+import (
+	"archive/tar"
+	"bytes"
+	"compress/gzip"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"flag"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+var shouldWrite = flag.Bool("write", false, "write the archive of the current format, which must not exist yet")
+
+// TestWriteArchive stops the cluster cleanly after the first key epoch and kills it after the second.
+// So the archive has data both in the databases and in logs that must be replayed.
+func TestWriteArchive(t *testing.T) {
+	if !*shouldWrite {
+		t.Skip("needs -write")
+	}
+	directory := t.TempDir()
+	cluster := startCluster(t, directory)
+	cluster.run(administrator, "", "volume", "create", volumeName)
+	for _, name := range []string{reader, revokedMember} {
+		invitation := cluster.run(administrator, "", "member", "invite", name, "--volume", volumeName, "--role", "reader")
+		words := strings.Fields(cluster.run(name, invitation, "join", "--device", "laptop"))
+		cluster.run(administrator, "", "member", "approve", name, "--volume", volumeName, "--fingerprint", words[len(words)-1])
+	}
+	cluster.withVolume(administrator, func(volume *blindfs.Volume) { writeContents(t, volume, 1) })
+	require.NoError(t, cluster.Down())
+
+	cluster = startCluster(t, directory)
+	cluster.run(administrator, "", "member", "revoke", revokedMember, "--volume", volumeName)
+	cluster.withVolume(administrator, func(volume *blindfs.Volume) { writeContents(t, volume, 2) })
+	cluster.run(administrator, "", "backup", "create", volumeName, backupName)
+	require.NoError(t, cluster.KillAll())
+	require.NoError(t, cluster.Down())
+
+	removeRunTraces(t, cluster)
+	extendCertificates(t, directory)
+	writeArchive(t, directory, getArchivePath(format.Version))
+}
+
+// removeRunTraces removes the logs and the absolute paths, which Up does not need.
+func removeRunTraces(t *testing.T, cluster testCluster) {
+	for _, node := range cluster.Nodes() {
+		require.NoError(t, os.Remove(cluster.GetLogPath(node.ID)))
+	}
+	path := filepath.Join(cluster.Directory(), "cluster.json")
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(text, []byte(cluster.Directory()+"/"), nil), 0o600))
+}
+
+// extendCertificates signs every certificate again without an expiry, and changes nothing else in it.
+func extendCertificates(t *testing.T, directory string) {
+	authority, err := tls.LoadX509KeyPair(filepath.Join(directory, "authority/certificate.pem"), filepath.Join(directory, "authority/key.pem"))
+	require.NoError(t, err)
+	require.NoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != ".pem" {
+			return err
+		}
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		var extended []byte
+		for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+			if block.Type == "CERTIFICATE" {
+				certificate, err := x509.ParseCertificate(block.Bytes)
+				require.NoError(t, err)
+				certificate.NotAfter = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
+				block.Bytes, err = x509.CreateCertificate(rand.Reader, certificate, authority.Leaf, certificate.PublicKey, authority.PrivateKey)
+				require.NoError(t, err)
+			}
+			extended = append(extended, pem.EncodeToMemory(block)...)
+		}
+		return os.WriteFile(path, extended, 0o600)
+	}))
+}
+
+func writeArchive(t *testing.T, directory, path string) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	require.NoError(t, err)
+	compressor := gzip.NewWriter(file)
+	archive := tar.NewWriter(compressor)
+	require.NoError(t, archive.AddFS(os.DirFS(directory)))
+	require.NoError(t, archive.Close())
+	require.NoError(t, compressor.Close())
+	require.NoError(t, file.Close())
+}

@@ -1,0 +1,149 @@
+package simcluster
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/server/storage"
+)
+
+// Node is a metadata or storage server.
+type Node struct {
+	// Name is also the node's host in Cluster.Net.
+	Name string
+	// Disk can be replaced while the node is down, with an empty one or a result of CopyDisk.
+	Disk *vfs.MemFS
+
+	cluster     *Cluster
+	role        rpc.Role
+	server      server
+	faults      diskFaults
+	clockOffset atomic.Int64
+}
+
+type server interface {
+	Close() error
+	Failed() <-chan error
+}
+
+// GetAddress returns the address that the node listens on.
+func (n *Node) GetAddress() string { return n.Name + ":1" }
+
+// IsRunning reports whether the node was started and has not crashed since.
+func (n *Node) IsRunning() bool { return n.server != nil }
+
+// Failed delivers the error with which a running node stopped itself.
+func (n *Node) Failed() <-chan error { return n.server.Failed() }
+
+// Start starts the node on its disk, unless it is running.
+func (n *Node) Start() {
+	if n.IsRunning() {
+		return
+	}
+	var started server
+	var err error
+	if n.role == rpc.RoleMeta {
+		started, err = meta.Start(n.newMetaConfig())
+	} else {
+		started, err = storage.Start(n.newStorageConfig())
+	}
+	require.NoError(n.cluster.t, err, "start %s", n.Name)
+	n.server = started
+}
+
+// Crash stops the node at once, unless it is down. Its disk keeps a random part of the unsynced writes.
+func (n *Node) Crash() { crashNodes(n) }
+
+// CrashAll crashes all servers at one instant.
+func (c *Cluster) CrashAll() { crashNodes(c.GetNodes()...) }
+
+func crashNodes(nodes ...*Node) {
+	nodes = slices.DeleteFunc(nodes, func(n *Node) bool { return !n.IsRunning() })
+	for _, n := range nodes {
+		// A node that could still send would acknowledge syncs that the copy lacks.
+		n.cluster.Net.Crash(n.Name)
+		n.Disk = n.CopyDisk()
+	}
+	for _, n := range nodes {
+		_ = n.server.Close() // It only frees memory, because the old disk is discarded.
+		n.server = nil
+	}
+}
+
+// Stop shuts a running node down cleanly.
+func (n *Node) Stop() {
+	require.NoError(n.cluster.t, n.server.Close(), "stop %s", n.Name)
+	n.cluster.Net.Crash(n.Name)
+	n.server = nil
+}
+
+// SetClockOffset makes the node's wall clock differ from the true time by offset.
+func (n *Node) SetClockOffset(offset time.Duration) { n.clockOffset.Store(int64(offset)) }
+
+func (n *Node) readWallClock() time.Time { return time.Now().Add(time.Duration(n.clockOffset.Load())) }
+
+// CopyDisk returns the disk as a crash at this instant could leave it.
+func (n *Node) CopyDisk() *vfs.MemFS {
+	random := n.cluster.random
+	return n.Disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
+}
+
+func (n *Node) newNetwork() rpc.Network {
+	network := n.cluster.Net.NewHost(n.Name, rpc.Peer{Role: n.role, Name: n.Name})
+	if observe := n.cluster.options.Observe; observe != nil {
+		return rpc.ObserveRequests(network, func(caller rpc.Peer, _ string, request rpc.Message) { observe(n, caller, request) })
+	}
+	return network
+}
+
+func (n *Node) newMetaConfig() meta.Config {
+	options := n.cluster.options
+	config := meta.Config{
+		Name:                n.Name,
+		Members:             n.cluster.members,
+		ShardCount:          2,
+		PlacementGroupCount: 8,
+		FS:                  faultyFS{n.Disk, &n.faults},
+		WallClock:           n.readWallClock,
+		Directory:           DataDirectory,
+		Network:             n.newNetwork(),
+		Logger:              options.Logger.With("host", n.Name),
+		MemoryBytes:         4 << 20,
+		LogSegmentBytes:     256 << 10,
+		Cluster:             cluster.Options{StorageServerCount: options.StorageCount},
+	}
+	if options.ConfigureMeta != nil {
+		options.ConfigureMeta(&config)
+	}
+	return config
+}
+
+func (n *Node) newStorageConfig() storage.Config {
+	options := n.cluster.options
+	config := storage.Config{
+		Name:          n.Name,
+		ListenAddress: n.GetAddress(),
+		MetaAddresses: n.cluster.GetMetaAddresses(),
+		FS:            faultyFS{n.Disk, &n.faults},
+		WallClock:     n.readWallClock,
+		Directory:     DataDirectory,
+		Network:       n.newNetwork(),
+		Logger:        options.Logger.With("host", n.Name),
+		CacheBytes:    4 << 20,
+		SegmentSize:   2 << 20,
+	}
+	if options.ConfigureStorage != nil {
+		options.ConfigureStorage(&config)
+	}
+	return config
+}
+
+// GetServer returns the node's *meta.Server or *storage.Server, or nil while it is down.
+func (n *Node) GetServer() any { return n.server }

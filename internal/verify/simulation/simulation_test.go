@@ -1,0 +1,151 @@
+package simulation
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"hash/fnv"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/server/storage"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
+)
+
+var (
+	firstSeed  = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	seedCount  = flag.Uint64("seeds", 16, "the number of seeds of TestSeeds")
+	serverLogs = flag.Bool("server-logs", false, "print the logs of servers and clients")
+)
+
+const (
+	faultDuration   = 12 * time.Second
+	maxStorageCount = 6
+	shardCount      = 2
+	// noRelay makes clients transfer all blocks themselves.
+	noRelay = -1
+)
+
+var baseNetwork = simnet.Faults{MinDelay: 200 * time.Microsecond, MaxDelay: 2 * time.Millisecond}
+
+func TestSeeds(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := &simulation{seed: seed}
+			defer func() {
+				if t.Failed() {
+					t.Logf("faults:\n%sreplay: go test ./internal/verify/simulation -run Seeds -first-seed %d -seeds 1 -count 20 -failfast -server-logs", s.events.String(), seed)
+				}
+			}()
+			synctest.Test(t, s.run)
+			s.checkHistories(t) // Outside the bubble, where the checker's timeout is real.
+		})
+	}
+}
+
+// simulation is the run of one seed.
+type simulation struct {
+	seed      uint64
+	t         *testing.T
+	startTime time.Time
+	events    strings.Builder
+	cluster   *simcluster.Cluster
+	syncDelay time.Duration
+	// pool and meta belong to a host that no partition affects.
+	pool       *rpc.Pool
+	meta       *metaclient.Client
+	background sync.WaitGroup
+	workload
+}
+
+func (s *simulation) run(t *testing.T) {
+	s.t, s.startTime = t, time.Now()
+	s.startCluster()
+	s.startWorkload()
+	s.startFragmenters()
+	s.injectFaults()
+	s.logEvent("heal")
+	s.background.Wait()
+	s.checkHealth()
+	s.finishWorkload()
+	s.cluster.RequireEqualReplicas(s.pool, s.syncDelay, recoveryTimeout)
+	s.checkNoOrphans()
+}
+
+// startCluster shortens the timeouts and shrinks the logs, so that sessions expire, groups move, feeds
+// are trimmed, segments are compacted and snapshots are sent within one run.
+func (s *simulation) startCluster() {
+	random := s.newRandom("cluster")
+	logRetentionBytes := choose(random, []int{4 << 10, 1 << 20})
+	feedRetention := choose(random, []time.Duration{2 * time.Second, time.Minute})
+	evictionDelay := choose(random, []time.Duration{time.Second, time.Minute})
+	deletionDelay := choose(random, []time.Duration{time.Millisecond, time.Second})
+	relayBudget := choose(random, []int{noRelay, 10, 10_000})
+	options := simcluster.Options{
+		Seed: s.seed, MetaCount: choose(random, []int{3, 3, 5}), StorageCount: choose(random, []int{3, 4, 4}),
+		Observe: newObserver(s.t).observeRequest,
+		ConfigureMeta: func(config *meta.Config) {
+			config.ShardCount, config.PlacementGroupCount = shardCount, 4
+			config.MemoryBytes, config.LogSegmentBytes, config.LogRetentionBytes = 1<<20, 32<<10, logRetentionBytes
+			config.RelayRate = relayBudget
+			config.FeedRetention, config.UnlinkGracePeriod = feedRetention, time.Second
+			config.Cluster.SessionTimeout, config.Cluster.DownTimeout, config.Cluster.EvictionDelay = 3*time.Second, 1500*time.Millisecond, evictionDelay
+		},
+		ConfigureStorage: func(config *storage.Config) {
+			config.CacheBytes, config.SegmentSize, config.MaxGarbageAge = 1<<20, 256<<10, 2*time.Second
+			config.DeletionDelay, config.OrphanAge, config.MaintenanceInterval = deletionDelay, 200*time.Millisecond, 500*time.Millisecond
+		},
+	}
+	if *serverLogs {
+		options.Logger = slog.New(slog.NewTextHandler(s.t.Output(), nil))
+	}
+	s.syncDelay = choose(random, []time.Duration{time.Millisecond, 10 * time.Millisecond})
+	s.logEvent("%d metadata and %d storage servers, log retention %d bytes, feed retention %v, eviction delay %v, deletion delay %v, sync delay %v, relay budget %d",
+		options.MetaCount, options.StorageCount, logRetentionBytes, feedRetention, evictionDelay, deletionDelay, s.syncDelay, relayBudget)
+	s.cluster = simcluster.Start(s.t, options)
+	s.cluster.Net.SetFaults(baseNetwork)
+	for _, node := range s.cluster.GetNodes() {
+		node.SetSyncDelay(s.syncDelay)
+	}
+	s.pool = rpc.NewPool(s.cluster.NewClientConfig("monitor").Network)
+	s.meta = metaclient.New(s.pool, s.cluster.GetMetaAddresses())
+	s.t.Cleanup(s.pool.Close)
+	s.t.Cleanup(s.background.Wait)
+}
+
+// newRandom returns a generator that depends only on the seed and purpose.
+func (s *simulation) newRandom(purpose string) *rand.Rand {
+	hash := fnv.New64a()
+	hash.Write([]byte(purpose))
+	return rand.New(rand.NewPCG(s.seed, hash.Sum64()))
+}
+
+func (s *simulation) logEvent(format string, arguments ...any) {
+	fmt.Fprintf(&s.events, "%7.3fs %s\n", time.Since(s.startTime).Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+// waitUntil fails the test unless check returns nil within timeout.
+func waitUntil(t *testing.T, timeout time.Duration, goal string, check func(context.Context) error) {
+	t.Helper()
+	for deadline := time.Now().Add(timeout); ; time.Sleep(250 * time.Millisecond) {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		err := check(ctx)
+		cancel()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("waited %v until %s: %v", timeout, goal, err)
+		}
+	}
+}

@@ -1,9 +1,0 @@
-package wire
-
-import "github.com/blindfs/blindfs/internal/rpc"
-
-// Methods on quotas. The cluster group serves them. Only Quota.volume is set in a GetQuota request.
-var (
-	SetQuota = rpc.NewMethod[Quota, Empty](182, "SetQuota", rpc.RoleMeta, rpc.RoleClient)
-	GetQuota = rpc.NewMethod[Quota, Quota](183, "GetQuota", rpc.RoleMeta, rpc.RoleClient)
-)

@@ -1,6 +1,0 @@
-package wire
-
-import "github.com/blindfs/blindfs/internal/rpc"
-
-// SkipHole is served by the file's shard.
-var SkipHole = rpc.NewMethod[SkipHoleRequest, SkipHoleResponse](142, "SkipHole", rpc.RoleMeta, rpc.RoleClient)
