@@ -66,6 +66,13 @@ func (c *Client) RefreshCluster(ctx context.Context) (*wire.ClusterInfo, error) 
 	return c.loadCluster(ctx, func(cache *clusterCache) bool { return cache.refreshNumber > begunCount })
 }
 
+// HasFeatureLevel reports whether every server, storage servers included, supports level. It uses the
+// cached layout, so it can turn true late, but never turns false again.
+func (c *Client) HasFeatureLevel(ctx context.Context, level uint32) (bool, error) {
+	info, err := c.GetCluster(ctx)
+	return info.GetPlacement().GetFeatureLevel() >= level, err
+}
+
 // NotePlacementEpoch records that a placement map of this epoch exists. It does not block.
 func (c *Client) NotePlacementEpoch(epoch uint64) {
 	for noted := c.notedEpoch.Load(); noted < epoch && !c.notedEpoch.CompareAndSwap(noted, epoch); {

@@ -36,7 +36,9 @@ type HeartbeatRequest struct {
 	Moves []*MoveReport `protobuf:"bytes,6,rep,name=moves,proto3" json:"moves,omitempty"`
 	Usage *StorageUsage `protobuf:"bytes,7,opt,name=usage,proto3" json:"usage,omitempty"`
 	// The disk does not complete puts. The heartbeat fetches the map, but does not keep the server up.
-	DiskStalled   bool `protobuf:"varint,8,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
+	DiskStalled bool `protobuf:"varint,8,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
+	// The highest that the server supports.
+	FeatureLevel  uint32 `protobuf:"varint,9,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +127,13 @@ func (x *HeartbeatRequest) GetDiskStalled() bool {
 		return x.DiskStalled
 	}
 	return false
+}
+
+func (x *HeartbeatRequest) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
 }
 
 // MoveReport says that a server has reconciled a group with listings that were fenced at group_epoch.
@@ -892,7 +901,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\ablindfs\x1a\rcluster.proto\"\xaa\x02\n" +
+	"\vadmin.proto\x12\ablindfs\x1a\rcluster.proto\"\xcf\x02\n" +
 	"\x10HeartbeatRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -902,7 +911,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fplacement_epoch\x18\x05 \x01(\x04R\x0eplacementEpoch\x12)\n" +
 	"\x05moves\x18\x06 \x03(\v2\x13.blindfs.MoveReportR\x05moves\x12+\n" +
 	"\x05usage\x18\a \x01(\v2\x15.blindfs.StorageUsageR\x05usage\x12!\n" +
-	"\fdisk_stalled\x18\b \x01(\bR\vdiskStalled\"]\n" +
+	"\fdisk_stalled\x18\b \x01(\bR\vdiskStalled\x12#\n" +
+	"\rfeature_level\x18\t \x01(\rR\ffeatureLevel\"]\n" +
 	"\n" +
 	"MoveReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +

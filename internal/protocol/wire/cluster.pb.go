@@ -147,9 +147,12 @@ type PlacementMap struct {
 	// enough have registered.
 	Groups []*PlacementGroup `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Random, chosen when the cluster is created. A storage directory belongs to one cluster.
-	ClusterId     uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The feature level that every metadata server supports, and the one that every server supports. Neither decreases.
+	MetaFeatureLevel uint32 `protobuf:"varint,5,opt,name=meta_feature_level,json=metaFeatureLevel,proto3" json:"meta_feature_level,omitempty"`
+	FeatureLevel     uint32 `protobuf:"varint,6,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PlacementMap) Reset() {
@@ -206,6 +209,20 @@ func (x *PlacementMap) GetGroups() []*PlacementGroup {
 func (x *PlacementMap) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *PlacementMap) GetMetaFeatureLevel() uint32 {
+	if x != nil {
+		return x.MetaFeatureLevel
+	}
+	return 0
+}
+
+func (x *PlacementMap) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
 	}
 	return 0
 }
@@ -873,13 +890,15 @@ const file_cluster_proto_rawDesc = "" +
 	" \x03(\tR\tmetaNames\"4\n" +
 	"\x11GetClusterRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
-	"knownEpoch\"\xa6\x01\n" +
+	"knownEpoch\"\xf9\x01\n" +
 	"\fPlacementMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\aservers\x18\x02 \x03(\v2\x16.blindfs.StorageServerR\aservers\x12/\n" +
 	"\x06groups\x18\x03 \x03(\v2\x17.blindfs.PlacementGroupR\x06groups\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\x06R\tclusterId\"\xae\x01\n" +
+	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12,\n" +
+	"\x12meta_feature_level\x18\x05 \x01(\rR\x10metaFeatureLevel\x12#\n" +
+	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\"\xae\x01\n" +
 	"\rStorageServer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +

@@ -1126,7 +1126,9 @@ type ConsensusStatus struct {
 	// Why the server does not vote yet. Empty once it does.
 	RejoinBlocker string `protobuf:"bytes,5,opt,name=rejoin_blocker,json=rejoinBlocker,proto3" json:"rejoin_blocker,omitempty"`
 	// The server has less free disk space than its reserve.
-	LowOnSpace    bool `protobuf:"varint,6,opt,name=low_on_space,json=lowOnSpace,proto3" json:"low_on_space,omitempty"`
+	LowOnSpace bool `protobuf:"varint,6,opt,name=low_on_space,json=lowOnSpace,proto3" json:"low_on_space,omitempty"`
+	// The highest that the server supports.
+	FeatureLevel  uint32 `protobuf:"varint,7,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1201,6 +1203,13 @@ func (x *ConsensusStatus) GetLowOnSpace() bool {
 		return x.LowOnSpace
 	}
 	return false
+}
+
+func (x *ConsensusStatus) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
 }
 
 type RaftGroupStatus struct {
@@ -1378,7 +1387,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x12AddLearnerResponse\x12#\n" +
 	"\rbarrier_index\x18\x01 \x01(\x04R\fbarrierIndex\"7\n" +
 	"\x12ForceRejoinRequest\x12!\n" +
-	"\flost_members\x18\x01 \x03(\tR\vlostMembers\"\xec\x01\n" +
+	"\flost_members\x18\x01 \x03(\tR\vlostMembers\"\x91\x02\n" +
 	"\x0fConsensusStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.blindfs.MetaMemberR\amembers\x120\n" +
@@ -1386,7 +1395,8 @@ const file_consensus_proto_rawDesc = "" +
 	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUp\x12%\n" +
 	"\x0erejoin_blocker\x18\x05 \x01(\tR\rrejoinBlocker\x12 \n" +
 	"\flow_on_space\x18\x06 \x01(\bR\n" +
-	"lowOnSpace\"\xb8\x01\n" +
+	"lowOnSpace\x12#\n" +
+	"\rfeature_level\x18\a \x01(\rR\ffeatureLevel\"\xb8\x01\n" +
 	"\x0fRaftGroupStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -31,7 +32,7 @@ func (g *Group) isCaughtUp() bool {
 
 // GetStatus returns this server's view of its groups. It involves no other server.
 func (n *Node) GetStatus() *wire.ConsensusStatus {
-	status := &wire.ConsensusStatus{Name: n.self.name, CaughtUp: true, LowOnSpace: n.space.isLow.Load()}
+	status := &wire.ConsensusStatus{Name: n.self.name, CaughtUp: true, LowOnSpace: n.space.isLow.Load(), FeatureLevel: format.CurrentFeatureLevel}
 	for _, member := range n.GetMembers() {
 		status.Members = append(status.Members, &wire.MetaMember{Name: member.Name, Address: member.Address})
 	}

@@ -228,7 +228,7 @@ func TestVolumesAreUniqueValidatedAndListed(t *testing.T) {
 }
 
 func (g *testGroup) sendHeartbeat(name, address string) {
-	mustCall(g, rpc.Peer{Role: rpc.RoleStorage, Name: name}, wire.Heartbeat, &wire.HeartbeatRequest{Name: name, Address: address})
+	mustCall(g, rpc.Peer{Role: rpc.RoleStorage, Name: name}, wire.Heartbeat, &wire.HeartbeatRequest{Name: name, Address: address, FeatureLevel: format.CurrentFeatureLevel})
 }
 
 // sendHeartbeatsFor keeps the first serverCount servers up, and returns the resulting map.

@@ -26,6 +26,7 @@ type heartbeat struct {
 	arrivalTime   time.Duration // in service time
 	moves         map[uint32]*wire.MoveReport
 	usage         *wire.StorageUsage
+	featureLevel  uint32
 }
 
 func (s *service) handleHeartbeat(ctx context.Context, peer rpc.Peer, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
@@ -49,6 +50,11 @@ func (s *service) handleHeartbeat(ctx context.Context, peer rpc.Peer, request *w
 		// The server is not registered, and stops when it sees the cluster ID.
 		return response, nil
 	}
+	if request.FeatureLevel < placementMap.FeatureLevel {
+		// This code stops a storage server of any release.
+		return nil, errcode.New(errcode.InvalidArgument, "storage server %q supports feature level %d, but the cluster uses level %d; upgrade the server",
+			request.Name, request.FeatureLevel, placementMap.FeatureLevel)
+	}
 	if request.PlacementEpoch != placementMap.Epoch {
 		response.Placement = placementMap
 	}
@@ -58,7 +64,8 @@ func (s *service) handleHeartbeat(ctx context.Context, peer rpc.Peer, request *w
 	if len(request.Moves) > len(placementMap.Groups) {
 		return nil, errcode.New(errcode.TooLarge, "heartbeat reports %d moves, limit %d", len(request.Moves), len(placementMap.Groups))
 	}
-	record := heartbeat{address: request.Address, failureDomain: failureDomain, usage: request.Usage, moves: map[uint32]*wire.MoveReport{}}
+	record := heartbeat{address: request.Address, failureDomain: failureDomain, usage: request.Usage, featureLevel: request.FeatureLevel,
+		moves: map[uint32]*wire.MoveReport{}}
 	for _, move := range request.Moves {
 		record.moves[move.Group] = move
 	}
@@ -118,6 +125,7 @@ func (s *service) maintainPlacement(ctx context.Context, current *leader) error 
 		heartbeats, serviceTime := current.copyHeartbeats()
 		changed := registerServers(next, heartbeats)
 		changed = current.detectFailures(next, heartbeats, serviceTime, s.config.Options) || changed
+		changed = raiseFeatureLevel(next, heartbeats) || changed
 		if !placement.IsAssigned(next) {
 			return (len(next.Servers) >= s.config.StorageServerCount && placement.Assign(next)) || changed, nil
 		}

@@ -84,7 +84,10 @@ func (s *service) runTick(ctx context.Context, current *leader, elapsed time.Dur
 }
 
 func (s *service) createPlacement(ctx context.Context) error {
-	placementMap := &wire.PlacementMap{Epoch: 1, ClusterId: max(rand.Uint64(), 1)}
+	queryContext, cancel := context.WithTimeout(ctx, s.config.TickInterval)
+	defer cancel()
+	level, _ := s.queryMetaFeatureLevel(queryContext) // A member that has not started yet does not hold a new cluster back.
+	placementMap := &wire.PlacementMap{Epoch: 1, ClusterId: max(rand.Uint64(), 1), MetaFeatureLevel: level, FeatureLevel: level}
 	for range s.config.PlacementGroupCount {
 		placementMap.Groups = append(placementMap.Groups, &wire.PlacementGroup{})
 	}

@@ -112,6 +112,7 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.GetCapacity.Handle(server, s.handleGetCapacity)
 	wire.GetStatus.Handle(server, s.handleGetStatus)
 	s.group.RunAsLeader(s.runLeader)
+	s.group.RunAsLeader(s.raiseMetaFeatureLevel)
 }
 
 func (s *service) handleGetCluster(ctx context.Context, _ rpc.Peer, request *wire.GetClusterRequest) (*wire.ClusterInfo, error) {
