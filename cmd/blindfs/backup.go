@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/blindfs/blindfs/internal/admin/backup"
+	"github.com/blindfs/blindfs/internal/base/atomicfile"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -20,32 +21,33 @@ func newBackupCommand(app *application) *cobra.Command {
 }
 
 func newBackupCreateCommand(app *application) *cobra.Command {
-	return &cobra.Command{
-		Use:   "create VOLUME FILE",
+	var replaces bool
+	command := &cobra.Command{
+		Use:   "create [--replace] VOLUME FILE",
 		Short: "Write a backup of a volume that can be in use",
 		Long: `Create writes a volume's ciphertext, directory tree, keyring, members and quota to FILE, or to standard
-output for -. Each file comes from one generation. FILE is replaced only once the backup is complete.`,
+output for -. The tree comes from one instant, and each file from one generation. FILE appears only once
+the backup is complete.`,
 		Example: "  blindfs backup create legal legal.backup",
 		Args:    cobra.ExactArgs(2),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
-			var result backup.Result
-			err := writeOutput(command, arguments[1], func(output io.Writer) (err error) {
-				result, err = backup.Write(command.Context(), c.Client, arguments[0], output)
+			var summary backup.Summary
+			err := writeOutput(command, arguments[1], replaces, func(output io.Writer) (err error) {
+				summary, err = backup.Write(command.Context(), c.Client, arguments[0], output)
 				return err
 			})
 			if err != nil {
 				return err
 			}
-			if !result.IsTreeAtomic {
-				fmt.Fprintln(command.ErrOrStderr(), "warning: directories kept changing, so an entry that moved between two of them during the backup can be missing")
-			}
-			return printSummary(command.ErrOrStderr(), "backed up", result.Summary)
+			return printSummary(command.ErrOrStderr(), "backed up", summary)
 		}),
 	}
+	command.Flags().BoolVar(&replaces, "replace", false, "replace FILE if it exists")
+	return command
 }
 
-// writeOutput passes write the standard output for "-", and otherwise a file that replaces path once it is durable.
-func writeOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
+// writeOutput passes write the standard output for "-", and otherwise a file that becomes path once it is durable.
+func writeOutput(command *cobra.Command, path string, replaces bool, write func(io.Writer) error) error {
 	if path == "-" && isTerminal(command.OutOrStdout()) {
 		return errcode.New(errcode.InvalidArgument, "standard output is a terminal; name a file or pipe it")
 	} else if path == "-" {
@@ -53,6 +55,8 @@ func writeOutput(command *cobra.Command, path string, write func(io.Writer) erro
 	}
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return errcode.New(errcode.InvalidArgument, "%s is not a regular file; use - and redirect the output", path)
+	} else if err == nil && !replaces {
+		return errcode.New(errcode.Exists, "%s; pass --replace to replace it", path)
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".partial-")
 	if err != nil {
@@ -62,7 +66,18 @@ func writeOutput(command *cobra.Command, path string, write func(io.Writer) erro
 	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), path)
+	if !replaces {
+		// Another backup can have taken the name meanwhile. Unlike a hard link, O_EXCL works on every file system.
+		placeholder, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if err != nil {
+			return err
+		}
+		placeholder.Close()
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(filepath.Dir(path))
 }
 
 func openBackup(command *cobra.Command, path string) (io.ReadCloser, error) {

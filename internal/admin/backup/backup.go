@@ -1,10 +1,7 @@
 package backup
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"sync"
@@ -14,7 +11,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs/internal/client"
-	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -30,14 +26,6 @@ const (
 	entryRecordBytes = 1 << 20
 )
 
-// Result describes a finished backup.
-type Result struct {
-	Summary
-	// IsTreeAtomic is false if directories changed during every walk. An entry that moved between
-	// directories during the last walk can then be missing.
-	IsTreeAtomic bool `json:"tree_is_atomic"`
-}
-
 type exporter struct {
 	client      *client.Client
 	name        string
@@ -48,9 +36,9 @@ type exporter struct {
 
 	mutex   sync.Mutex
 	summary Summary
-	// isClaimed holds the files of the tree and their replacements, each of which one task copies.
-	isClaimed map[format.FileID]bool
-	isDeleted map[format.FileID]bool
+	// files holds the inodes of the tree and their replacements, each of which one task copies.
+	files   map[format.FileID]*exportedFile
+	renames []rename
 }
 
 // call makes one metadata call under the client's timeout.
@@ -64,32 +52,35 @@ func call[Request, Response any](ctx context.Context, c *client.Client, group ui
 
 // Write copies a volume, which can be in use, to output. Each file comes from one generation. The
 // directory tree is held in memory.
-func Write(ctx context.Context, c *client.Client, name string, output io.Writer) (Result, error) {
+func Write(ctx context.Context, c *client.Client, name string, output io.Writer) (Summary, error) {
 	volume, err := call(ctx, c, format.ClusterGroup, wire.GetVolume, &wire.GetVolumeRequest{Name: name})
 	if err != nil {
-		return Result{}, err
+		return Summary{}, err
 	}
 	b := &exporter{
 		client: c, name: name, volume: volume.Id, volumeShard: format.GetVolumeShard(format.VolumeID(volume.Id), c.ShardCount()),
 		stream: newStreamWriter(output), windowSlots: semaphore.NewWeighted(concurrency),
-		isClaimed: map[format.FileID]bool{}, isDeleted: map[format.FileID]bool{},
+		files: map[format.FileID]*exportedFile{},
 	}
 	header := &wire.BackupHeader{Version: format.Version, Id: &wire.RestoreID{Volume: volume.Id, Backup: rand.Uint64() | 1}, VolumeName: name, StartTimeNs: time.Now().UnixNano()}
 	if err := b.writeRecord(&wire.BackupRecord{Content: &wire.BackupRecord_Header{Header: header}}); err != nil {
-		return Result{}, err
+		return Summary{}, err
 	}
-	tree, err := b.readTree(ctx)
+	entries, err := b.readTree(ctx)
 	if err != nil {
-		return Result{}, err
+		return Summary{}, err
 	}
-	if err := b.copyFiles(ctx, tree.entries); err != nil {
-		return Result{}, err
+	if err := b.copyFiles(ctx, entries); err != nil {
+		return Summary{}, err
 	}
-	if err := b.writeEntries(tree.entries); err != nil {
-		return Result{}, err
+	if entries, err = b.applyChanges(entries); err != nil {
+		return Summary{}, err
+	}
+	if err := b.writeEntries(entries); err != nil {
+		return Summary{}, err
 	}
 	err = b.copyKeyring(ctx)
-	return Result{b.summary, !tree.hasChanged}, err
+	return b.summary, err
 }
 
 func (b *exporter) writeRecord(record *wire.BackupRecord) error {
@@ -99,14 +90,11 @@ func (b *exporter) writeRecord(record *wire.BackupRecord) error {
 	return b.stream.writeRecord(record)
 }
 
-// writeEntries leaves out the files that were deleted before they could be copied.
 func (b *exporter) writeEntries(entries []*wire.ExportedEntry) error {
 	for len(entries) > 0 {
 		batch := &wire.ExportedEntries{}
 		for size := 0; len(entries) > 0 && len(batch.Entries) < wire.MaxExportedEntries && size < entryRecordBytes; entries = entries[1:] {
-			if !b.isDeleted[format.FileID(entries[0].View.File)] {
-				batch.Entries, size = append(batch.Entries, entries[0]), size+entries[0].SizeVT()
-			}
+			batch.Entries, size = append(batch.Entries, entries[0]), size+entries[0].SizeVT()
 		}
 		if err := b.writeRecord(&wire.BackupRecord{Content: &wire.BackupRecord_Entries{Entries: batch}}); err != nil {
 			return err
@@ -115,18 +103,10 @@ func (b *exporter) writeEntries(entries []*wire.ExportedEntry) error {
 	return nil
 }
 
-func (b *exporter) claimFile(file []byte) (isFirst bool) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	isFirst = !b.isClaimed[format.FileID(file)]
-	b.isClaimed[format.FileID(file)] = true
-	return isFirst
-}
-
 func (b *exporter) copyFiles(ctx context.Context, entries []*wire.ExportedEntry) error {
 	var firstLinks []*wire.ExportedEntry
 	for _, entry := range entries {
-		if b.claimFile(entry.View.File) && entry.View.Inode.Type == wire.Inode_FILE {
+		if b.claimFile(entry.View.File, entry) && entry.View.Inode.Type == wire.Inode_FILE {
 			firstLinks = append(firstLinks, entry)
 		}
 	}
@@ -138,41 +118,8 @@ func (b *exporter) copyFiles(ctx context.Context, entries []*wire.ExportedEntry)
 	return tasks.Wait()
 }
 
-// copyEntry copies the file of an entry. If that was deleted and the name has another file now, as
-// after an atomic replacement, it updates the entry and copies that one.
-func (b *exporter) copyEntry(ctx context.Context, entry *wire.ExportedEntry) error {
-	for entry.View.Inode.Type == wire.Inode_FILE {
-		file := format.FileID(entry.View.File)
-		if err := b.copyFile(ctx, file); err == nil {
-			return nil
-		} else if !errors.Is(err, errcode.FileDeleted) {
-			return fmt.Errorf("copy file %s: %w", file, err)
-		}
-		b.mutex.Lock()
-		b.isDeleted[file] = true
-		b.mutex.Unlock()
-
-		page, err := call(ctx, b.client, b.volumeShard, wire.ExportDirectory, &wire.ExportDirectoryRequest{Volume: b.volume, Directory: entry.Key.Parent, PageToken: entry.Key.NameHash})
-		if err != nil && !errors.Is(err, errcode.NotFound) {
-			return err
-		}
-		if len(page.GetEntries()) == 0 || !bytes.Equal(page.Entries[0].Key.NameHash, entry.Key.NameHash) {
-			return nil
-		}
-		current := page.Entries[0].View
-		if format.FileID(current.File) == file {
-			return errcode.New(errcode.DataMissing, "file %s has a name but no contents", file)
-		}
-		if current.Inode.Type == wire.Inode_DIRECTORY || !b.claimFile(current.File) {
-			return nil
-		}
-		entry.View = current
-	}
-	return nil
-}
-
-// copyFile writes the windows of a pinned generation.
-func (b *exporter) copyFile(ctx context.Context, file format.FileID) error {
+// copyFile writes the windows of a pinned generation, and returns that generation.
+func (b *exporter) copyFile(ctx context.Context, file format.FileID) (uint64, error) {
 	shard := format.GetFileShard(file, b.client.ShardCount())
 	var pin *wire.PinID
 	var state *wire.FileState
@@ -182,12 +129,13 @@ func (b *exporter) copyFile(ctx context.Context, file format.FileID) error {
 		return err
 	})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	// After a failure, the end of the session releases the pin.
 	tasks, taskContext := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
-		for first, count := range format.SplitRange(0, state.BlockCount, lookupBlocks) {
+		for first := uint64(0); first < state.BlockCount; {
+			count := min(lookupBlocks-first%lookupBlocks, state.BlockCount-first)
 			request := &wire.LookupRequest{Volume: b.volume, File: file[:], Pin: pin, Ranges: []*wire.BlockRange{{FirstBlock: first, BlockCount: uint32(count)}}}
 			reply, err := call(taskContext, b.client, shard, wire.Lookup, request)
 			if err != nil {
@@ -202,14 +150,22 @@ func (b *exporter) copyFile(ctx context.Context, file format.FileID) error {
 					return b.copyWindow(taskContext, &wire.BackupWindow{File: file[:], State: state, Extents: extents})
 				})
 			}
+			if first += count; len(reply.Extents) == 0 {
+				hole, err := call(taskContext, b.client, shard, wire.SkipHole, &wire.SkipHoleRequest{Volume: b.volume, File: file[:], FirstBlock: first})
+				if err != nil {
+					return err
+				}
+				// The edge block is always looked up, which fails if the pin was lost and its map removed.
+				first = max(first, min(hole.NextBlock, state.BlockCount-1))
+			}
 		}
 		return nil
 	})
 	if err := tasks.Wait(); err != nil {
-		return err
+		return 0, err
 	}
 	_, err = call(ctx, b.client, shard, wire.Unpin, &wire.UnpinRequest{Volume: b.volume, File: file[:], Pin: pin})
-	return err
+	return state.Generation, err
 }
 
 func splitIntoWindows(extents []*wire.Extent) (windows [][]*wire.Extent) {

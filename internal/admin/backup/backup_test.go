@@ -263,7 +263,7 @@ func TestBackupFollowsReplacedFiles(t *testing.T) {
 		// Once the backup has read the tree, its link becomes so slow that the old files are gone before its pins arrive.
 		var once sync.Once
 		f.observer.Store(new(func(request rpc.Message) {
-			if export, ok := request.(*wire.ExportDirectoryRequest); ok && export.KnownGeneration > 0 {
+			if _, ok := request.(*wire.ExportDirectoryRequest); ok {
 				once.Do(func() {
 					f.source.Net.SetHostFaults("backup", simnet.Faults{MinDelay: 300 * time.Millisecond, MaxDelay: 300 * time.Millisecond})
 					go func() {

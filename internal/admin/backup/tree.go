@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,104 +14,76 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// maxWalks bounds the attempts to read a tree that keeps changing.
+// maxWalks bounds the attempts to read the tree from one snapshot.
 const maxWalks = 8
 
-// listing is the content of a directory, read at its view's generation or later.
-type listing struct {
-	view    *wire.InodeView
-	entries []*wire.ExportedEntry
-}
+var errSnapshotLost = errors.New("the shard dropped its snapshot, because its leader changed or too many backups run at once")
 
-// treeWalk is one pass over the directory tree.
-type treeWalk struct {
-	// entries starts with the root. Each directory comes before its entries.
-	entries    []*wire.ExportedEntry
-	listings   map[format.FileID]*listing
-	linkCounts map[format.FileID]uint32
-	// hasChanged is set if a directory differs from the previous walk.
-	hasChanged bool
-}
-
-// readTree walks the tree until a walk finds every directory unchanged. The result is then the tree at
-// one instant, so no rename can hide a file from it. A later walk lists only the changed directories.
-func (b *exporter) readTree(ctx context.Context) (walk *treeWalk, err error) {
-	walk = &treeWalk{hasChanged: true}
-	for count := 0; count < maxWalks && walk.hasChanged; count++ {
-		if walk, err = b.walkTree(ctx, walk.listings); err != nil {
-			return nil, fmt.Errorf("read the directory tree: %w", err)
+// readTree returns the entries of the tree at one instant, so no rename can hide one. The root comes
+// first, and each directory before its entries.
+func (b *exporter) readTree(ctx context.Context) (entries []*wire.ExportedEntry, err error) {
+	for range maxWalks {
+		walk := &treeWalk{exporter: b, snapshotID: rand.Uint64() | 1}
+		if entries, err = walk.listTree(ctx); !errors.Is(err, errSnapshotLost) {
+			break
 		}
 	}
-	return walk, nil
+	if err != nil {
+		return nil, fmt.Errorf("read the directory tree: %w", err)
+	}
+	return entries, nil
 }
 
-func (b *exporter) walkTree(ctx context.Context, previous map[format.FileID]*listing) (*treeWalk, error) {
-	walk := &treeWalk{listings: map[format.FileID]*listing{}, linkCounts: map[format.FileID]uint32{}}
-	for level := []format.FileID{format.RootID}; len(level) > 0; {
-		listings := make([]*listing, len(level))
+// treeWalk is one pass over a snapshot of the directory tree.
+type treeWalk struct {
+	*exporter
+	snapshotID uint64
+	// firstPage is that of the root. Every other page must have its snapshot index.
+	firstPage *wire.ExportDirectoryResponse
+}
+
+func (w *treeWalk) listTree(ctx context.Context) (entries []*wire.ExportedEntry, err error) {
+	for level := [][]byte{format.RootID[:]}; len(level) > 0; {
+		listings := make([][]*wire.ExportedEntry, len(level))
 		tasks, taskContext := errgroup.WithContext(ctx)
 		tasks.SetLimit(concurrency)
 		for index, directory := range level {
 			tasks.Go(func() (err error) {
-				listings[index], err = b.listDirectory(taskContext, directory, previous[directory])
+				listings[index], err = w.listDirectory(taskContext, directory)
 				return err
 			})
 		}
 		if err := tasks.Wait(); err != nil {
 			return nil, err
 		}
-		var nextLevel []format.FileID
-		for index, directory := range level {
-			walk.listings[directory] = listings[index]
-			walk.hasChanged = walk.hasChanged || listings[index] != previous[directory]
-			if directory == format.RootID {
-				walk.entries = append(walk.entries, &wire.ExportedEntry{View: listings[index].view})
+		level = nil
+		for _, entry := range slices.Concat(listings...) {
+			if entries = append(entries, entry); entry.View.Inode.Type == wire.Inode_DIRECTORY {
+				level = append(level, entry.View.File)
 			}
-			nextLevel = append(nextLevel, walk.addEntries(listings[index].entries)...)
 		}
-		level = nextLevel
 	}
-	return walk, nil
+	return slices.Insert(entries, 0, &wire.ExportedEntry{View: w.firstPage.Directory}), nil
 }
 
-// addEntries returns the new subdirectories. It skips an inode that a rename has shown to the walk again.
-func (w *treeWalk) addEntries(entries []*wire.ExportedEntry) (subdirectories []format.FileID) {
-	for _, entry := range entries {
-		child := format.FileID(entry.View.File)
-		if w.linkCounts[child] >= entry.View.Inode.LinkCount {
-			w.hasChanged = true
-			continue
-		}
-		w.linkCounts[child]++
-		w.entries = append(w.entries, entry)
-		if entry.View.Inode.Type == wire.Inode_DIRECTORY {
-			subdirectories = append(subdirectories, child)
-		}
-	}
-	return subdirectories
-}
-
-// listDirectory returns known, which may be nil, if the directory has not changed. A removed directory is empty.
-func (b *exporter) listDirectory(ctx context.Context, directory format.FileID, known *listing) (*listing, error) {
-	request := &wire.ExportDirectoryRequest{Volume: b.volume, Directory: directory[:]}
-	if known != nil {
-		request.KnownGeneration = known.view.GetInode().GetGeneration()
-	}
-	for result := (&listing{}); ; {
-		page, err := call(ctx, b.client, b.volumeShard, wire.ExportDirectory, request)
+func (w *treeWalk) listDirectory(ctx context.Context, directory []byte) (entries []*wire.ExportedEntry, err error) {
+	for token := []byte(nil); ; {
+		request := &wire.ExportDirectoryRequest{Volume: w.volume, Directory: directory, PageToken: token, SnapshotId: w.snapshotID}
+		page, err := call(ctx, w.client, w.volumeShard, wire.ExportDirectory, request)
 		switch {
-		case errors.Is(err, errcode.NotFound):
-			return &listing{}, nil
+		case errors.Is(err, errcode.NotFound): // The snapshot that listed the directory has it.
+			return nil, errSnapshotLost
 		case err != nil:
 			return nil, err
-		case page.Directory.Inode.Generation == request.KnownGeneration:
-			return known, nil
-		case result.view == nil:
-			result.view = page.Directory
+		case page.SnapshotIndex == nil:
+			return nil, errcode.New(errcode.UnsupportedVersion, "the leader of shard %d cannot export a snapshot; upgrade the metadata servers", w.volumeShard)
+		case w.firstPage == nil:
+			w.firstPage = page
+		case *page.SnapshotIndex != *w.firstPage.SnapshotIndex:
+			return nil, errSnapshotLost
 		}
-		if result.entries = append(result.entries, page.Entries...); len(page.NextPageToken) == 0 {
-			return result, nil
+		if entries, token = append(entries, page.Entries...), page.NextPageToken; len(token) == 0 {
+			return entries, nil
 		}
-		request = &wire.ExportDirectoryRequest{Volume: b.volume, Directory: directory[:], PageToken: page.NextPageToken}
 	}
 }

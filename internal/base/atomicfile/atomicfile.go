@@ -14,11 +14,19 @@ import (
 
 // Write creates or replaces a file atomically and durably. On Windows it guarantees neither.
 func Write(path string, content []byte, permissions fs.FileMode) error {
-	if err := maybe.WriteFile(path, content, permissions); err != nil || runtime.GOOS == "windows" {
+	if err := maybe.WriteFile(path, content, permissions); err != nil {
 		return err
 	}
 	// renameio syncs the content, but not the rename.
-	directory, err := os.Open(filepath.Dir(path))
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// SyncDirectory makes the entries of a directory durable. It does nothing on Windows, which has no such call.
+func SyncDirectory(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil
+	}
+	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}

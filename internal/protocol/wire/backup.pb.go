@@ -442,17 +442,18 @@ func (x *ExportedEntries) GetEntries() []*ExportedEntry {
 	return nil
 }
 
-// ExportDirectoryRequest reads one page of a directory from the volume's shard, linearizably.
+// ExportDirectoryRequest reads one page of a directory from the volume's shard.
 type ExportDirectoryRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Volume    uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	Directory []byte                 `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
 	// The name hash at which the page starts.
 	PageToken []byte `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	// If the directory has this generation, the reply has no entries.
-	KnownGeneration uint64 `protobuf:"varint,4,opt,name=known_generation,json=knownGeneration,proto3" json:"known_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Random. Requests with one ID read one snapshot, which the leader takes at the first of them. With
+	// 0, the request reads the current state, linearizably.
+	SnapshotId    uint64 `protobuf:"fixed64,5,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportDirectoryRequest) Reset() {
@@ -506,9 +507,9 @@ func (x *ExportDirectoryRequest) GetPageToken() []byte {
 	return nil
 }
 
-func (x *ExportDirectoryRequest) GetKnownGeneration() uint64 {
+func (x *ExportDirectoryRequest) GetSnapshotId() uint64 {
 	if x != nil {
-		return x.KnownGeneration
+		return x.SnapshotId
 	}
 	return 0
 }
@@ -519,6 +520,8 @@ type ExportDirectoryResponse struct {
 	Entries   []*ExportedEntry       `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Empty on the last page.
 	NextPageToken []byte `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// The log index of the snapshot. It differs from that of an earlier reply if the snapshot was lost.
+	SnapshotIndex *uint64 `protobuf:"varint,4,opt,name=snapshot_index,json=snapshotIndex,proto3,oneof" json:"snapshot_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +575,13 @@ func (x *ExportDirectoryResponse) GetNextPageToken() []byte {
 		return x.NextPageToken
 	}
 	return nil
+}
+
+func (x *ExportDirectoryResponse) GetSnapshotIndex() uint64 {
+	if x != nil && x.SnapshotIndex != nil {
+		return *x.SnapshotIndex
+	}
+	return 0
 }
 
 // RestoreID names the restore of one backup. Its requests fail with Conflict unless a RestoreRequest has
@@ -966,17 +976,20 @@ const file_backup_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12&\n" +
 	"\x04view\x18\x02 \x01(\v2\x12.blindfs.InodeViewR\x04view\"C\n" +
 	"\x0fExportedEntries\x120\n" +
-	"\aentries\x18\x01 \x03(\v2\x16.blindfs.ExportedEntryR\aentries\"\x98\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x16.blindfs.ExportedEntryR\aentries\"\x94\x01\n" +
 	"\x16ExportDirectoryRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\fR\tpageToken\x12)\n" +
-	"\x10known_generation\x18\x04 \x01(\x04R\x0fknownGeneration\"\xa5\x01\n" +
+	"page_token\x18\x03 \x01(\fR\tpageToken\x12\x1f\n" +
+	"\vsnapshot_id\x18\x05 \x01(\x06R\n" +
+	"snapshotIdJ\x04\b\x04\x10\x05\"\xe4\x01\n" +
 	"\x17ExportDirectoryResponse\x120\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x12.blindfs.InodeViewR\tdirectory\x120\n" +
 	"\aentries\x18\x02 \x03(\v2\x16.blindfs.ExportedEntryR\aentries\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\fR\rnextPageToken\";\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\fR\rnextPageToken\x12*\n" +
+	"\x0esnapshot_index\x18\x04 \x01(\x04H\x00R\rsnapshotIndex\x88\x01\x01B\x11\n" +
+	"\x0f_snapshot_index\";\n" +
 	"\tRestoreID\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x06R\x06backup\"+\n" +
@@ -1083,6 +1096,7 @@ func file_backup_proto_init() {
 		(*BackupRecord_Keyring)(nil),
 		(*BackupRecord_Trailer)(nil),
 	}
+	file_backup_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -482,10 +482,11 @@ func (m *ExportDirectoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.KnownGeneration != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownGeneration))
+	if m.SnapshotId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SnapshotId))
 		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0x29
 	}
 	if len(m.PageToken) > 0 {
 		i -= len(m.PageToken)
@@ -539,6 +540,11 @@ func (m *ExportDirectoryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SnapshotIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SnapshotIndex))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.NextPageToken) > 0 {
 		i -= len(m.NextPageToken)
@@ -1116,8 +1122,8 @@ func (m *ExportDirectoryRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.KnownGeneration != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownGeneration))
+	if m.SnapshotId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1142,6 +1148,9 @@ func (m *ExportDirectoryResponse) SizeVT() (n int) {
 	l = len(m.NextPageToken)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SnapshotIndex != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SnapshotIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2283,25 +2292,16 @@ func (m *ExportDirectoryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PageToken = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KnownGeneration", wireType)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotId", wireType)
 			}
-			m.KnownGeneration = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.KnownGeneration |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			m.SnapshotId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
+			m.SnapshotId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2454,6 +2454,26 @@ func (m *ExportDirectoryResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NextPageToken = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SnapshotIndex = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

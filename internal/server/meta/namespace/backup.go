@@ -25,11 +25,21 @@ func (s *service) exportDirectory(ctx context.Context, _ rpc.Peer, request *wire
 	if err := cmp.Or(validateVolume(request.Volume), validateID(request.Directory), validateSize("page token", request.PageToken, 0, wire.NameHashSize)); err != nil {
 		return nil, err
 	}
-	err = s.node.Group(s.getVolumeShard(request.Volume)).Read(ctx, func(r kv.Reader) (err error) {
+	shard := s.getVolumeShard(request.Volume)
+	readPage := func(r kv.Reader) (err error) {
 		page, err = treeReader{r, format.VolumeID(request.Volume)}.exportPage(request)
 		return err
-	})
-	return page, err
+	}
+	if request.SnapshotId == 0 {
+		err = s.node.Group(shard).Read(ctx, readPage)
+		return page, err
+	}
+	index, err := s.snapshots[shard].readSnapshot(ctx, request.SnapshotId, readPage)
+	if err != nil {
+		return nil, err
+	}
+	page.SnapshotIndex = &index
+	return page, nil
 }
 
 func (t treeReader) exportInode(file []byte) *wire.InodeView {
@@ -42,21 +52,23 @@ func (t treeReader) exportPage(request *wire.ExportDirectoryRequest) (*wire.Expo
 		return nil, err
 	}
 	page := &wire.ExportDirectoryResponse{Directory: t.exportInode(request.Directory)}
-	if page.Directory.Inode.Generation == request.KnownGeneration {
-		return page, nil
-	}
+	// A snapshot has one iterator, so the scan ends before the inodes are read.
 	prefix, size := t.encodeKey(prefixEntry, directory), 0
+	var nameHashes, values [][]byte
 	t.reader.Scan(slices.Concat(prefix, request.PageToken), kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
-		if len(page.Entries) == exportPageSize || size >= exportPageBytes {
-			page.NextPageToken = key[len(prefix):]
-			return false
+		nameHashes, values = append(nameHashes, key[len(prefix):]), append(values, value)
+		return len(values) <= exportPageSize
+	})
+	for index, nameHash := range nameHashes {
+		if index == exportPageSize || size >= exportPageBytes {
+			page.NextPageToken = nameHash
+			break
 		}
-		entry := wire.DecodeStored[wire.EntryValue](value)
+		entry := wire.DecodeStored[wire.EntryValue](values[index])
 		view := t.exportInode(entry.Child)
 		view.SealedName, size = entry.SealedName, size+view.SizeVT()
-		page.Entries = append(page.Entries, &wire.ExportedEntry{Key: &wire.EntryKey{Parent: request.Directory, NameHash: key[len(prefix):]}, View: view})
-		return true
-	})
+		page.Entries = append(page.Entries, &wire.ExportedEntry{Key: &wire.EntryKey{Parent: request.Directory, NameHash: nameHash}, View: view})
+	}
 	return page, nil
 }
 

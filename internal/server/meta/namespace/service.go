@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -24,14 +26,15 @@ type Config struct {
 
 type service struct {
 	Config
-	node *consensus.Node
+	node      *consensus.Node
+	snapshots map[uint32]*exportSnapshots // by shard
 }
 
 // Register installs the namespace handlers, and the cleanup task of each shard's leader.
 func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	config.GracePeriod = cmp.Or(config.GracePeriod, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &service{config, node}
+	s := &service{config, node, map[uint32]*exportSnapshots{}}
 	wire.GetInode.Handle(server, s.getInode)
 	wire.ResolveNames.Handle(server, s.resolveNames)
 	wire.ListNameEpochs.Handle(server, s.listNameEpochs)
@@ -42,6 +45,8 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.UpdateHolds.Handle(server, s.updateHolds)
 	for shard := uint32(1); shard <= config.ShardCount; shard++ {
 		node.Group(shard).RunAsLeader(func(ctx context.Context) { s.runCleaner(ctx, shard) })
+		s.snapshots[shard] = &exportSnapshots{group: node.Group(shard), lock: semaphore.NewWeighted(1)}
+		node.Group(shard).RunAsLeader(s.snapshots[shard].run)
 	}
 }
 

@@ -1,0 +1,139 @@
+package backup_test
+
+import (
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/admin/backup"
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
+)
+
+func (f *fixture) delayBackup(delay time.Duration) {
+	f.source.Net.SetHostFaults("backup", simnet.Faults{MinDelay: delay, MaxDelay: delay})
+}
+
+// A directory alternates between two parents, so that it is never in the one that the backup lists next.
+func TestBackupKeepsDirectoryThatKeepsMoving(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		parent := f.create(format.RootID, "parent", client.NewInode{Mode: fs.ModeDir})
+		moving := f.create(parent, "moving", client.NewInode{Mode: fs.ModeDir})
+		for index := range 50 {
+			f.create(moving, fmt.Sprint(index), client.NewInode{})
+		}
+		f.delayBackup(100 * time.Millisecond)
+		otherParents := map[format.FileID]format.FileID{format.RootID: parent, parent: format.RootID}
+		f.observer.Store(new(func(request rpc.Message) {
+			if export, ok := request.(*wire.ExportDirectoryRequest); ok && format.FileID(export.Directory) != moving {
+				listed := format.FileID(export.Directory)
+				time.AfterFunc(20*time.Millisecond, func() { assert.NoError(t, f.Rename(f.ctx, otherParents[listed], "moving", listed, "moving", 0)) })
+			}
+		}))
+		require.Equal(t, 53, len(f.readTree(f.restore(f.writeBackup()))))
+	})
+}
+
+// Other backups evict the snapshot between two listings, while a file moves into the listed directory.
+func TestBackupRestartsAfterLosingItsSnapshot(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		parent := f.create(format.RootID, "parent", client.NewInode{Mode: fs.ModeDir})
+		f.create(parent, "file", client.NewInode{})
+		volume := getVolumeID(t, f.member)
+		f.delayBackup(300 * time.Millisecond)
+		runAfterRequest[*wire.ExportDirectoryRequest](f, func() {
+			assert.NoError(t, f.Rename(f.ctx, parent, "file", format.RootID, "file", 0))
+			for id := range uint64(20) {
+				request := &wire.ExportDirectoryRequest{Volume: volume, Directory: format.RootID[:], SnapshotId: id + 1}
+				_, err := metaclient.Call(f.ctx, f.member.Meta(), format.GetVolumeShard(format.VolumeID(volume), f.member.ShardCount()), wire.ExportDirectory, request)
+				assert.NoError(t, err)
+			}
+		})
+		require.Contains(t, f.readTree(f.restore(f.writeBackup())), "/file")
+	})
+}
+
+// runAfterRequest calls action once, shortly after the source has received a Request.
+func runAfterRequest[Request rpc.Message](f *fixture, action func()) {
+	var once sync.Once
+	f.observer.Store(new(func(request rpc.Message) {
+		if _, ok := request.(Request); ok {
+			once.Do(func() { time.AfterFunc(20*time.Millisecond, action) })
+		}
+	}))
+}
+
+// Documents are saved by rename while the backup copies its first files.
+func TestBackupKeepsFilesThatAreReplacedDuringTheCopy(t *testing.T) {
+	const documentCount = 50
+	runFixture(t, func(t *testing.T, f *fixture) {
+		for index := range documentCount {
+			f.create(format.RootID, fmt.Sprint(index), client.NewInode{Data: []byte("old")})
+			f.create(format.RootID, fmt.Sprint(index, ".tmp"), client.NewInode{Data: []byte("new")})
+		}
+		f.delayBackup(300 * time.Millisecond)
+		runAfterRequest[*wire.PinRequest](f, func() {
+			for index := range documentCount {
+				assert.NoError(t, f.Rename(f.ctx, format.RootID, fmt.Sprint(index, ".tmp"), format.RootID, fmt.Sprint(index), 0))
+			}
+		})
+		nodes := f.readTree(f.restore(f.writeBackup()))
+		for index := range documentCount {
+			document := nodes[fmt.Sprint("/", index)]
+			require.Contains(t, []string{"old", "new"}, string(document.data))
+			require.EqualValues(t, 1, document.LinkCount)
+		}
+	})
+}
+
+func TestBackupFailsIfItCopiedAReplacementHalfWritten(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		var temporaryFiles []format.FileID
+		for index := range 50 {
+			f.create(format.RootID, fmt.Sprint(index), client.NewInode{Data: []byte("old")})
+			temporaryFiles = append(temporaryFiles, f.create(format.RootID, fmt.Sprint(index, ".tmp"), client.NewInode{}))
+		}
+		f.delayBackup(300 * time.Millisecond)
+		runAfterRequest[*wire.PinRequest](f, func() {
+			for index, file := range temporaryFiles {
+				assert.NoError(t, f.WriteAt(f.ctx, file, []byte("new"), 0))
+				assert.NoError(t, f.Rename(f.ctx, format.RootID, fmt.Sprint(index, ".tmp"), format.RootID, fmt.Sprint(index), 0))
+			}
+		})
+		_, err := backup.Write(f.ctx, dialWithoutKeys(f.source, "backup"), volumeName, io.Discard)
+		require.ErrorContains(t, err, "repeat the backup")
+	})
+}
+
+func TestBackupSkipsHoles(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		file, offsets := f.create(format.RootID, "sparse", client.NewInode{}), []int64{0, 1<<40 - 2, 1 << 59, 1<<60 - 4}
+		for _, offset := range offsets {
+			require.NoError(t, f.WriteAt(f.ctx, file, []byte("data"), offset))
+		}
+		var lookupCount atomic.Int64
+		f.observer.Store(new(func(request rpc.Message) {
+			if _, ok := request.(*wire.LookupRequest); ok && lookupCount.Add(1) == 20 {
+				go f.source.Net.Crash("backup") // A scan of the holes would not end.
+			}
+		}))
+		restored := f.restore(f.writeBackup())
+		for _, offset := range offsets {
+			data := make([]byte, 4)
+			_, err := restored.ReadAt(f.ctx, file, data, offset)
+			require.NoError(t, err)
+			require.Equal(t, "data", string(data))
+		}
+	})
+}
