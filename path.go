@@ -30,6 +30,8 @@ type location struct {
 	name   string
 	exists bool
 	info   client.Info
+	// parentInfo is set if the entry does not exist. It lacks the attributes of the root.
+	parentInfo client.Info
 	// requiresDirectory is set if the path ends in a slash.
 	requiresDirectory bool
 }
@@ -81,7 +83,7 @@ func (v *Volume) resolve(ctx context.Context, path string, policy symlinkPolicy)
 		stack, names = append(stack, infos...), names[len(infos):]
 		last := stack[len(stack)-1]
 		if errors.Is(err, errcode.NotFound) && len(names) == 1 {
-			target.parent, target.name = last.ID, names[0]
+			target.parent, target.parentInfo, target.name = last.ID, last, names[0]
 			return target, nil
 		}
 		if err != nil {

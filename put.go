@@ -121,7 +121,7 @@ func (v *Volume) put(ctx context.Context, target location, reader io.Reader, opt
 		inode = client.NewInode{Mode: target.info.Mode &^ (fs.ModeSetuid | fs.ModeSetgid), UID: target.info.UID, GID: target.info.GID}
 		err = checkRegular(inode.Mode)
 	} else {
-		err = target.checkVacant(inode.Mode)
+		inode, err = v.prepareChild(ctx, target, inode)
 	}
 	if err != nil {
 		return 0, err
@@ -140,7 +140,7 @@ func (v *Volume) put(ctx context.Context, target location, reader io.Reader, opt
 		inode.Data = first.Data
 	}
 	if isInline && !target.exists && options.ModTime.IsZero() && len(options.ExtendedAttributes) == 0 {
-		if _, err := v.create(ctx, target, inode); options.NoReplace || !errors.Is(err, errcode.Exists) {
+		if _, err := v.tree.Create(ctx, target.parent, target.name, inode); options.NoReplace || !errors.Is(err, errcode.Exists) {
 			return size, err
 		}
 	}

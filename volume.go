@@ -9,6 +9,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 const (
@@ -27,9 +28,19 @@ func newInode(fileType, permissions fs.FileMode) client.NewInode {
 	return client.NewInode{Mode: fileType | permissions&permissionBits, UID: uint32(max(0, os.Getuid())), GID: uint32(max(0, os.Getgid()))}
 }
 
+// prepareChild checks that inode can be created at target, and adds what it inherits from the directory.
+func (v *Volume) prepareChild(ctx context.Context, target location, inode client.NewInode) (client.NewInode, error) {
+	parent, err := target.parentInfo, target.checkVacant(inode.Mode)
+	if err == nil && parent.ID == format.RootID {
+		parent, err = v.tree.Stat(ctx, format.RootID)
+	}
+	return inode.InheritFrom(parent.Mode, parent.GID), err
+}
+
 // create links a new inode at target.
 func (v *Volume) create(ctx context.Context, target location, inode client.NewInode) (client.Info, error) {
-	if err := target.checkVacant(inode.Mode); err != nil {
+	inode, err := v.prepareChild(ctx, target, inode)
+	if err != nil {
 		return client.Info{}, err
 	}
 	return v.tree.Create(ctx, target.parent, target.name, inode)

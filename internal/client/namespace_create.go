@@ -29,6 +29,19 @@ type NewInode struct {
 	Data []byte
 }
 
+// InheritFrom returns n as a new child of a directory with parentMode and parentGID. A setgid directory
+// passes its group to every child, and the setgid bit to subdirectories. Servers cannot apply this rule,
+// because modes and groups are sealed, so every front end must.
+func (n NewInode) InheritFrom(parentMode fs.FileMode, parentGID uint32) NewInode {
+	if parentMode&fs.ModeSetgid != 0 {
+		n.GID = parentGID
+		if n.Mode.IsDir() {
+			n.Mode |= fs.ModeSetgid
+		}
+	}
+	return n
+}
+
 func (n NewInode) validate() error {
 	switch n.Mode.Type() {
 	case 0, fs.ModeDir, fs.ModeSymlink, fs.ModeNamedPipe, fs.ModeSocket, fs.ModeDevice, fs.ModeDevice | fs.ModeCharDevice:

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"context"
-	"io/fs"
 	"strings"
 	"syscall"
 	"time"
@@ -48,13 +47,8 @@ func (f *fileSystem) Forget(nodeID, lookupCount uint64) { f.nodes.forget(nodeID,
 // describeInode returns a child of parent that caller owns. The kernel has applied the umask.
 func describeInode(parent *node, caller fuse.Caller, unixMode uint32) client.NewInode {
 	inode := client.NewInode{Mode: decodeMode(unixMode), UID: caller.Uid, GID: caller.Gid}
-	if directory := parent.lastSeen.Load(); directory.mode&fs.ModeSetgid != 0 {
-		inode.GID = directory.gid
-		if inode.Mode.IsDir() {
-			inode.Mode |= fs.ModeSetgid
-		}
-	}
-	return inode
+	directory := parent.lastSeen.Load()
+	return inode.InheritFrom(directory.mode, directory.gid)
 }
 
 func (f *fileSystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {

@@ -245,9 +245,13 @@ func (c *copier) copyLinks(ctx context.Context) error {
 // finishDirectories comes last, because adding an entry changes a directory's time and needs write permission.
 func (c *copier) finishDirectories(ctx context.Context) error {
 	for _, directory := range slices.Backward(c.directories) {
-		err := c.destination.Chtimes(ctx, directory.destination, time.Time{}, directory.info.ModTime())
+		copied, err := c.destination.Stat(ctx, directory.destination)
 		if err == nil {
-			err = c.destination.Chmod(ctx, directory.destination, c.getMode(directory.info)&(fs.ModePerm|fs.ModeSetgid|fs.ModeSticky))
+			err = c.destination.Chtimes(ctx, directory.destination, time.Time{}, directory.info.ModTime())
+		}
+		if err == nil {
+			inherited := copied.Mode() & fs.ModeSetgid
+			err = c.destination.Chmod(ctx, directory.destination, inherited|c.getMode(directory.info)&(fs.ModePerm|fs.ModeSetgid|fs.ModeSticky))
 		}
 		if err := c.failures.recordUnlessFatal(ctx, err); err != nil {
 			return err
