@@ -62,6 +62,7 @@ type Client struct {
 	relay        relayPolicy
 	merges       mergeQueue
 	uploadWindow uploadWindow
+	replays      replayFilter
 	// commitDuration is the time that the last commit request took.
 	commitDuration atomic.Int64
 

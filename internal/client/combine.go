@@ -85,6 +85,11 @@ func (t *transaction) combineBatch(ctx context.Context, grant *wire.Grant) (resu
 		current = nil // It has only the first and last block of the submitted range.
 	}
 	queued := t.file.openBatch(ctx, grant.Batch)
+	if !t.file.volume.client.replays.admitBatch(queued) {
+		t.isSolo = true // Another client can combine the batch.
+		t.lease.sendUpdate(true)
+		return outcome{}, nil
+	}
 	start, err := t.file.loadBase(ctx, slices.Concat(t.mutations, queued), current)
 	if err != nil {
 		return outcome{}, err

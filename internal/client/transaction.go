@@ -24,7 +24,8 @@ type transaction struct {
 	// expectedGeneration, if not 0, is the only plaintext generation that the mutations may follow.
 	expectedGeneration uint64
 
-	operation *operation
+	operation   *operation
+	disclosures disclosures
 	// interior is the uploaded part of a large write that does not depend on the base, or nil.
 	interior *wire.Extent
 	// isSolo asks the queue for a lease without other clients' mutations.
@@ -132,6 +133,9 @@ func (t *transaction) selectBase(ctx context.Context) (*base, error) {
 // attemptCommit runs steps 2 to 4 of the package comment: it applies the client's mutations and then the
 // queued ones of others to start, uploads the draft and commits it.
 func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []mutation) (outcome, error) {
+	if err := t.recordDraft(start, queued); err != nil {
+		return outcome{}, err
+	}
 	for {
 		keys := t.file.getKeys()
 		d, request, err := t.buildDraft(keys, start, queued)

@@ -1,0 +1,168 @@
+package client_test
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+const (
+	realMetaAddress     = "meta1:1"
+	modifiedMetaAddress = "modified:1"
+)
+
+// modifiedServer has the identity of a cluster's only metadata server. It forwards requests to that server,
+// except that a test's handlers answer Submit and Commit. They run one at a time.
+type modifiedServer struct {
+	cluster *simcluster.Cluster
+	pool    *rpc.Pool
+
+	mutex        sync.Mutex
+	handleSubmit func(context.Context, *wire.SubmitRequest) (*wire.SubmitResponse, error)
+	handleCommit func(context.Context, *wire.CommitRequest) (*wire.CommitResponse, error)
+}
+
+func startModifiedServer(t *testing.T, cluster *simcluster.Cluster) *modifiedServer {
+	s := &modifiedServer{cluster: cluster, pool: rpc.NewPool(cluster.NewClientConfig("forwarder").Network)}
+	s.handleSubmit, s.handleCommit = s.forwardSubmit, s.forwardCommit
+	server := rpc.NewServer(nil)
+	forwardMethod(server, s.pool, wire.GetCluster)
+	forwardMethod(server, s.pool, wire.GetVolume)
+	forwardMethod(server, s.pool, wire.OpenSession)
+	forwardMethod(server, s.pool, wire.RenewSession)
+	forwardMethod(server, s.pool, wire.Lookup)
+	forwardMethod(server, s.pool, wire.Abort)
+	forwardMethod(server, s.pool, wire.UpdateLease)
+	wire.Submit.Handle(server, func(ctx context.Context, _ rpc.Peer, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.handleSubmit(ctx, request)
+	})
+	wire.Commit.Handle(server, func(ctx context.Context, _ rpc.Peer, request *wire.CommitRequest) (*wire.CommitResponse, error) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.handleCommit(ctx, request)
+	})
+	listener, err := cluster.Net.NewHost("modified", rpc.Peer{Role: rpc.RoleMeta, Name: "meta1"}).Listen(modifiedMetaAddress)
+	require.NoError(t, err)
+	go func() { assert.NoError(t, server.Serve(listener)) }()
+	t.Cleanup(func() {
+		server.Close()
+		s.pool.Close()
+	})
+	return s
+}
+
+func forwardMethod[Request, Response any](server *rpc.Server, pool *rpc.Pool, method *rpc.Method[Request, Response]) {
+	method.Handle(server, func(ctx context.Context, _ rpc.Peer, request *Request) (*Response, error) {
+		return method.Call(ctx, pool, realMetaAddress, request)
+	})
+}
+
+func (s *modifiedServer) forwardSubmit(ctx context.Context, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
+	return wire.Submit.Call(ctx, s.pool, realMetaAddress, request)
+}
+
+func (s *modifiedServer) forwardCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
+	return wire.Commit.Call(ctx, s.pool, realMetaAddress, request)
+}
+
+// refuseCommit makes the real server's check of a commit with an edge change fail.
+func (s *modifiedServer) refuseCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
+	otherID := format.NewWriteID()
+	request.Edge.ExpectedWriteId, request.Combined = otherID[:], nil
+	return s.forwardCommit(ctx, request)
+}
+
+// openVolume returns a volume whose client reaches the modified server instead of the real one.
+func (s *modifiedServer) openVolume(t *testing.T, host string) *client.Volume {
+	connection := s.cluster.Dial(host, func(config *client.Config) { config.Network = redirectedNetwork{config.Network} })
+	t.Cleanup(func() { connection.Close() })
+	volume, err := connection.OpenVolume(t.Context(), simcluster.VolumeName)
+	require.NoError(t, err)
+	return volume
+}
+
+type redirectedNetwork struct{ rpc.Network }
+
+func (n redirectedNetwork) Dial(ctx context.Context, address string) (rpc.Conn, error) {
+	if address == realMetaAddress {
+		address = modifiedMetaAddress
+	}
+	return n.Network.Dial(ctx, address)
+}
+
+// The server offers bases whose lengths it knows, and bisects on whether the append adds a block.
+func TestRefusedCommitsDoNotRevealTheRecordSize(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 1}, func(t *testing.T, cluster *simcluster.Cluster) {
+		const recordSize = 1371
+		server, other := startModifiedServer(t, cluster), cluster.OpenVolume("other")
+		file := createFile(t, other, nil)
+		minSize, maxSize := 0, format.BlockSize-1
+		getProbe := func() int { return (minSize + maxSize + 1) / 2 }
+		server.handleSubmit = func(ctx context.Context, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
+			assert.NoError(t, other.Truncate(ctx, file, int64(format.BlockSize-getProbe())))
+			return server.forwardSubmit(ctx, request)
+		}
+		server.handleCommit = func(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
+			switch {
+			case minSize == maxSize:
+				return server.forwardCommit(ctx, request)
+			case request.Edge.BlockCount > 1:
+				minSize = getProbe()
+			default:
+				maxSize = getProbe() - 1
+			}
+			return server.refuseCommit(ctx, request)
+		}
+
+		_, err := server.openVolume(t, "writer").Append(t.Context(), file, slices.Repeat([]byte("x"), recordSize))
+		require.True(t, minSize <= recordSize && recordSize <= maxSize, "the bisection ended at [%d, %d]", minSize, maxSize)
+		require.GreaterOrEqual(t, maxSize-minSize+1, 64)
+		require.ErrorIs(t, err, errcode.Overloaded)
+		require.NotContains(t, string(readFile(t, other, file)), "x")
+	})
+}
+
+// The server records one sealed append, and lists it in later grants, twice as often after each refusal.
+func TestReplayedOperationIsCombinedOnce(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 1}, func(t *testing.T, cluster *simcluster.Cluster) {
+		server := startModifiedServer(t, cluster)
+		file := createFile(t, cluster.OpenVolume("creator"), nil)
+		var recorded *wire.QueuedOperation
+		repetitionCount, combinedCount := 1, 0
+		server.handleSubmit = func(ctx context.Context, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
+			response, err := server.forwardSubmit(ctx, request)
+			if recorded == nil {
+				recorded = request.Queued
+			} else if grant := response.GetGrant(); grant != nil && repetitionCount <= 8 {
+				grant.Batch = slices.Repeat([]*wire.QueuedOperation{recorded}, repetitionCount)
+				repetitionCount *= 2
+			}
+			return response, err
+		}
+		server.handleCommit = func(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
+			if combinedCount += len(request.Combined); len(request.Combined) > 0 {
+				return server.refuseCommit(ctx, request)
+			}
+			return server.forwardCommit(ctx, request)
+		}
+
+		for _, host := range []string{"writer", "combiner"} {
+			_, err := server.openVolume(t, host).Append(t.Context(), file, []byte(host))
+			require.NoError(t, err)
+		}
+		require.Equal(t, 1, combinedCount)
+	})
+}
