@@ -1,23 +1,27 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/blindfs/blindfs/internal/admin/backup"
 	"github.com/blindfs/blindfs/internal/base/atomicfile"
+	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 func newBackupCommand(app *application) *cobra.Command {
 	return newParentCommand("backup", "Copy a volume's ciphertext out of a cluster and into another, without its keys",
-		newBackupCreateCommand(app), newBackupVerifyCommand(), newBackupRestoreCommand(app))
+		newBackupCreateCommand(app), newBackupVerifyCommand(), newBackupRestoreCommand(app), newBackupConfirmCommand(app))
 }
 
 func newBackupCreateCommand(app *application) *cobra.Command {
@@ -121,7 +125,7 @@ func newBackupRestoreCommand(app *application) *cobra.Command {
 		Short: "Create a volume from a backup, in a cluster that has never held it",
 		Long: `Restore reads a backup from FILE, or from standard input for -. The volume appears once it is complete.
 After a failure, the same command resumes. A cluster accepts only one backup of a volume, so a regular
-file is verified before anything is stored.`,
+file is verified before anything is stored. Members have no access until 'backup confirm'.`,
 		Example: "  blindfs backup restore legal.backup",
 		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
@@ -140,10 +144,39 @@ file is verified before anything is stored.`,
 			if err != nil {
 				return err
 			}
+			fmt.Fprintln(command.ErrOrStderr(), "The members of the volume have no access until 'blindfs backup confirm'.")
 			return printSummary(command.OutOrStdout(), "restored", summary)
 		}),
 	}
 	command.Flags().BoolVar(&abandons, "abandon", false, "delete what an unfinished restore of FILE has stored; the cluster then refuses that volume for good")
+	return command
+}
+
+func newBackupConfirmCommand(app *application) *cobra.Command {
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use:   "confirm VOLUME [--yes]",
+		Short: "List the devices of a restored volume, and admit them",
+		Long: `A backup holds the members who were revoked after it was made, so a restored volume admits no member.
+Confirm lists the devices. Repeat each 'member revoke' that is newer than the backup, then pass --yes.`,
+		Example: "  blindfs backup confirm legal\n  blindfs backup confirm legal --yes",
+		Args:    cobra.ExactArgs(1),
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
+			return backup.ConfirmMembers(command.Context(), c.Client, arguments[0], func(approvals []*wire.Approval) error {
+				slices.SortStableFunc(approvals, func(a, b *wire.Approval) int { return cmp.Compare(a.MemberName, b.MemberName) })
+				table := newTable(command.OutOrStdout())
+				fmt.Fprintln(table, "NAME\tDEVICE\tROLE")
+				for _, approval := range approvals {
+					fmt.Fprintf(table, "%s\t%s\t%s\n", escapeText(approval.MemberName), escapeText(approval.DeviceName), chain.FormatRole(approval.Role))
+				}
+				if err := table.Flush(); err != nil || isConfirmed {
+					return err
+				}
+				return errcode.New(errcode.InvalidArgument, "nothing was confirmed; repeat each 'member revoke' that is newer than the backup, then pass --yes")
+			})
+		}),
+	}
+	command.Flags().BoolVar(&isConfirmed, "yes", false, "admit the listed devices")
 	return command
 }
 

@@ -62,13 +62,16 @@ func (c *connection) checkCluster(ctx context.Context) (*fsckReport, error) {
 	volumes := map[uint64]*client.Volume{} // nil for a volume that cannot be opened
 	err := c.visitVolumes(ctx, func(volume *wire.Volume) error {
 		volumes[volume.Id] = nil
+		if c.config.Identity == nil {
+			return nil
+		}
 		switch opened, err := c.OpenVolume(ctx, volume.Name); {
 		case err == nil:
 			volumes[volume.Id], openedVolumes = opened, append(openedVolumes, volume)
-		case errors.Is(err, errcode.Unavailable):
-			return err
-		case !errors.Is(err, errcode.PermissionDenied) && !errors.Is(err, errcode.NotFound):
+		case errors.Is(err, errcode.Corrupt):
 			report.MetadataProblems = append(report.MetadataProblems, err.Error())
+		case !errors.Is(err, errcode.PermissionDenied) && !errors.Is(err, errcode.NotFound):
+			return err
 		}
 		return nil
 	})

@@ -33,11 +33,19 @@ type importer struct {
 	uncertainCount int
 }
 
-// Restore creates the volume of a backup. After a failure, a call with the same backup resumes.
+// Restore creates the volume of a backup, which admits no member until ConfirmMembers. After a failure,
+// a call with the same backup resumes.
 func Restore(ctx context.Context, c *client.Client, input io.Reader) (Summary, error) {
 	stream, err := newStreamReader(input)
 	if err != nil {
 		return Summary{}, err
+	}
+	cluster, err := call(ctx, c, format.ClusterGroup, wire.GetCluster, &wire.GetClusterRequest{})
+	if err != nil {
+		return Summary{}, err
+	}
+	if cluster.Placement.GetMetaFeatureLevel() < format.FeatureLevel1 {
+		return Summary{}, errcode.New(errcode.UnsupportedVersion, "the metadata servers would readmit revoked members; upgrade all of them before a restore")
 	}
 	r := &importer{client: c, id: stream.header.Id}
 	reply, err := call(ctx, c, format.ClusterGroup, wire.RestoreVolume, &wire.RestoreRequest{Id: r.id, Begin: stream.header.VolumeName})

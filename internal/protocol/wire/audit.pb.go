@@ -32,6 +32,7 @@ const (
 	AuditEntry_CHANGE_ROLE          AuditEntry_Action = 5
 	AuditEntry_REMOVE_DEVICE        AuditEntry_Action = 6
 	AuditEntry_REVOKE_ADMINISTRATOR AuditEntry_Action = 7
+	AuditEntry_CONFIRM_MEMBERS      AuditEntry_Action = 8
 )
 
 // Enum value maps for AuditEntry_Action.
@@ -45,6 +46,7 @@ var (
 		5: "CHANGE_ROLE",
 		6: "REMOVE_DEVICE",
 		7: "REVOKE_ADMINISTRATOR",
+		8: "CONFIRM_MEMBERS",
 	}
 	AuditEntry_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED":   0,
@@ -55,6 +57,7 @@ var (
 		"CHANGE_ROLE":          5,
 		"REMOVE_DEVICE":        6,
 		"REVOKE_ADMINISTRATOR": 7,
+		"CONFIRM_MEMBERS":      8,
 	}
 )
 
@@ -318,7 +321,7 @@ var File_audit_proto protoreflect.FileDescriptor
 
 const file_audit_proto_rawDesc = "" +
 	"\n" +
-	"\vaudit.proto\x12\ablindfs\x1a\rkeyring.proto\"\xb3\x04\n" +
+	"\vaudit.proto\x12\ablindfs\x1a\rkeyring.proto\"\xc8\x04\n" +
 	"\n" +
 	"AuditEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
@@ -337,7 +340,7 @@ const file_audit_proto_rawDesc = "" +
 	"deviceName\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\v \x01(\fR\tdeviceKey\x12!\n" +
-	"\x04role\x18\f \x01(\x0e2\r.blindfs.RoleR\x04role\"\xa4\x01\n" +
+	"\x04role\x18\f \x01(\x0e2\r.blindfs.RoleR\x04role\"\xb9\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCREATE_VOLUME\x10\x01\x12\x11\n" +
@@ -348,7 +351,8 @@ const file_audit_proto_rawDesc = "" +
 	"ADD_DEVICE\x10\x04\x12\x0f\n" +
 	"\vCHANGE_ROLE\x10\x05\x12\x11\n" +
 	"\rREMOVE_DEVICE\x10\x06\x12\x18\n" +
-	"\x14REVOKE_ADMINISTRATOR\x10\a\"9\n" +
+	"\x14REVOKE_ADMINISTRATOR\x10\a\x12\x13\n" +
+	"\x0fCONFIRM_MEMBERS\x10\b\"9\n" +
 	"\x10ReadAuditRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"B\n" +
 	"\x11ReadAuditResponse\x12-\n" +

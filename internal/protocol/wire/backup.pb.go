@@ -868,7 +868,11 @@ type RestoreRequest struct {
 	// Deletes what was restored. Like the ID of any deleted volume, the ID cannot be used again.
 	Abandon bool `protobuf:"varint,5,opt,name=abandon,proto3" json:"abandon,omitempty"`
 	// Set by the server, for the audit log.
-	Caller        string `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
+	Caller string `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
+	// Set by the server with publish, from feature level 1 on: servers refuse the volume's members until confirm.
+	SuspendMembers bool `protobuf:"varint,7,opt,name=suspend_members,json=suspendMembers,proto3" json:"suspend_members,omitempty"`
+	// Admits the members of a published volume. The ID needs no backup.
+	Confirm       bool `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -945,6 +949,20 @@ func (x *RestoreRequest) GetCaller() string {
 	return ""
 }
 
+func (x *RestoreRequest) GetSuspendMembers() bool {
+	if x != nil {
+		return x.SuspendMembers
+	}
+	return false
+}
+
+func (x *RestoreRequest) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
+	}
+	return false
+}
+
 var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
@@ -1005,14 +1023,16 @@ const file_backup_proto_rawDesc = "" +
 	"\vKeyringPage\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\rR\n" +
 	"firstEpoch\x12'\n" +
-	"\x06volume\x18\x02 \x01(\v2\x0f.blindfs.VolumeR\x06volume\"\xda\x01\n" +
+	"\x06volume\x18\x02 \x01(\v2\x0f.blindfs.VolumeR\x06volume\"\x9d\x02\n" +
 	"\x0eRestoreRequest\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.blindfs.RestoreIDR\x02id\x12\x14\n" +
 	"\x05begin\x18\x02 \x01(\tR\x05begin\x12*\n" +
 	"\x05stage\x18\x03 \x01(\v2\x14.blindfs.KeyringPageR\x05stage\x120\n" +
 	"\apublish\x18\x04 \x01(\v2\x16.blindfs.BackupTrailerR\apublish\x12\x18\n" +
 	"\aabandon\x18\x05 \x01(\bR\aabandon\x12\x16\n" +
-	"\x06caller\x18\x06 \x01(\tR\x06callerB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\x06caller\x18\x06 \x01(\tR\x06caller\x12'\n" +
+	"\x0fsuspend_members\x18\a \x01(\bR\x0esuspendMembers\x12\x18\n" +
+	"\aconfirm\x18\b \x01(\bR\aconfirmB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once

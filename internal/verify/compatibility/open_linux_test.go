@@ -66,6 +66,7 @@ func TestFormat1BackupRestores(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, "admin/keyring-heads")))
 	cluster := startCluster(t, directory)
 	cluster.run(administrator, "", "backup", "restore", backupName)
+	cluster.run(administrator, "", "backup", "confirm", volumeName, "--yes")
 	cluster.withVolume(reader, func(volume *blindfs.Volume) { checkContents(t, volume) })
 }
 

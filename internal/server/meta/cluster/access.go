@@ -57,7 +57,7 @@ func readAccess(reader kv.Reader, query *wire.ReadAccessRequest) *wire.ReadAcces
 	if volume := findVolume(reader, query.Volume); volume != nil {
 		answer.KeyEpoch = volume.KeyEpoch
 		if len(deviceKey) > 0 {
-			answer.Role = getRole(reader, deviceKey, volume.Name)
+			answer.Role = getEffectiveRole(reader, deviceKey, volume.Name)
 		}
 	} else {
 		answer.VolumeDeleted = reader.Get(encodeIDKey(prefixVolumeName, query.Volume)) != nil

@@ -45,6 +45,10 @@ func (w *auditWriter) recordChange(key, value []byte) {
 		before, _ := chain.DecodeApproval(w.Get(key))
 		after, _ := chain.DecodeApproval(value)
 		w.recordDevice(binary.BigEndian.Uint64(key[1:]), before, after)
+	case prefixSuspension:
+		if id := w.Get(key); id != nil && value == nil {
+			w.appendEntry(&wire.AuditEntry{Action: wire.AuditEntry_CONFIRM_MEMBERS, Volume: binary.BigEndian.Uint64(id), VolumeName: string(key[1:])})
+		}
 	case prefixAccessChange:
 		if change := wire.DecodeStored[wire.AccessChange](value); change.GetVolume() == 0 {
 			for _, name := range change.GetPrincipals() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -37,7 +38,12 @@ func CheckRestoring(reader kv.Reader, id *wire.RestoreID) error {
 }
 
 func (s *service) handleRestoreVolume(ctx context.Context, peer rpc.Peer, request *wire.RestoreRequest) (*wire.RestoreResponse, error) {
-	request.Caller = peer.Name
+	if request.Begin != "" || request.Publish != nil || request.Confirm {
+		if err := NewFeatureGate(s.node).RequireLevel(ctx, format.FeatureLevel1); err != nil {
+			return nil, err
+		}
+	}
+	request.Caller, request.SuspendMembers = peer.Name, request.Publish != nil
 	encoded, err := request.MarshalVT()
 	if err != nil {
 		return nil, err
@@ -56,7 +62,7 @@ func (s *service) handleRestoreVolume(ctx context.Context, peer rpc.Peer, reques
 
 func applyRestore(tx kv.Writer, now time.Time, encoded []byte) (result commandResult) {
 	var request wire.RestoreRequest
-	if err := request.UnmarshalVTUnsafe(encoded); err != nil || request.Id.GetVolume() == 0 || request.Id.Backup == 0 {
+	if err := request.UnmarshalVTUnsafe(encoded); err != nil || request.Id.GetVolume() == 0 || request.Id.Backup == 0 && !request.Confirm {
 		return commandResult{err: errcode.New(errcode.InvalidArgument, "restore request is malformed or has no ID")}
 	}
 	id := request.Id
@@ -64,6 +70,8 @@ func applyRestore(tx kv.Writer, now time.Time, encoded []byte) (result commandRe
 	name, inProgress := tx.Get(encodeIDKey(prefixVolumeName, id.Volume)), CheckRestoring(tx, id)
 	hasEnded := name != nil && getRestoredBackup(tx, id.Volume) == id.Backup
 	switch {
+	case request.Confirm:
+		result.err = confirmMembers(tx, id.Volume)
 	case request.Begin != "":
 		if result.isResumed = inProgress == nil; !result.isResumed {
 			result.err = beginRestore(tx, id, request.Begin)
@@ -75,7 +83,9 @@ func applyRestore(tx kv.Writer, now time.Time, encoded []byte) (result commandRe
 	case request.Stage != nil:
 		result.err = stageKeyring(tx, id.Volume, request.Stage)
 	case request.Publish != nil:
-		result.err = publishVolume(tx, id.Volume, request.Publish)
+		if result.err = publishVolume(tx, id.Volume, request.Publish); result.err == nil && request.SuspendMembers {
+			tx.Set(encodeSuspensionKey(request.Publish.Volume.Name), binary.BigEndian.AppendUint64(nil, id.Volume))
+		}
 	case request.Abandon:
 		retireVolumeID(tx, id.Volume)
 	default:

@@ -22,6 +22,7 @@ const (
 	prefixDowntimes    = 9  // -> wire.Downtimes
 	prefixSessionOwner = 10 // certificate name -> the number of its live sessions
 
+	prefixSuspension       = 15 // volume name -> volume ID, from its restore until its members are confirmed
 	prefixKeyringRecord    = 16 // volume ID, epoch -> signed wire.KeyringRecord
 	prefixApproval         = 17 // volume ID, device key -> signed wire.Approval
 	prefixRole             = 18 // device key, volume name -> wire.Role

@@ -145,6 +145,7 @@ func applyDeleteVolume(tx kv.Writer, id uint64) {
 		tx.Delete(encodeRoleKey(stored.deviceKey, volume.Name))
 	}
 	tx.Delete(encodeVolumeKey(volume.Name))
+	tx.Delete(encodeSuspensionKey(volume.Name))
 	volumeCount.add(tx, -1)
 	retireVolumeID(tx, id)
 }
@@ -172,7 +173,7 @@ func (s *service) handleDeleteVolume(ctx context.Context, peer rpc.Peer, request
 	err := s.group.Read(ctx, func(reader kv.Reader) error {
 		name := reader.Get(encodeIDKey(prefixVolumeName, request.Volume))
 		isDeleted = name != nil && len(name) == 0
-		if role := getRole(reader, decodePrincipal(peer.Name), string(name)); peer.IsMember && !isDeleted && role != wire.Role_ADMIN {
+		if role := getEffectiveRole(reader, decodePrincipal(peer.Name), string(name)); peer.IsMember && !isDeleted && role != wire.Role_ADMIN {
 			return access.NewRoleError(fmt.Sprintf("%016x", request.Volume), role, wire.Role_ADMIN)
 		}
 		return nil
@@ -191,6 +192,9 @@ func (s *service) handleGetVolume(ctx context.Context, peer rpc.Peer, request *w
 	err = s.group.Read(ctx, func(reader kv.Reader) error {
 		if peer.IsMember && getRole(reader, decodePrincipal(peer.Name), request.Name) == wire.Role_NONE {
 			return access.NewRoleError(strconv.Quote(request.Name), wire.Role_NONE, wire.Role_READER)
+		}
+		if err := checkMembersConfirmed(reader, request.Name); peer.IsMember && err != nil {
+			return err
 		}
 		if volume = wire.DecodeStored[wire.Volume](reader.Get(encodeVolumeKey(request.Name))); volume == nil {
 			return errcode.New(errcode.NotFound, "volume %q", request.Name)

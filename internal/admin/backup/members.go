@@ -1,0 +1,40 @@
+package backup
+
+import (
+	"context"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/chain"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// ConfirmMembers admits the devices of a restored volume, unless review returns an error. Without keys
+// the approvals cannot be authenticated, but they are the ones by which the servers grant access.
+func ConfirmMembers(ctx context.Context, c *client.Client, name string, review func([]*wire.Approval) error) error {
+	volume, err := call(ctx, c, format.ClusterGroup, wire.GetVolume, &wire.GetVolumeRequest{Name: name})
+	if err != nil {
+		return err
+	}
+	var approvals []*wire.Approval
+	request := &wire.ListMembersRequest{Volume: volume.Id, KeyEpoch: volume.KeyEpoch}
+	for more := true; more; more = len(request.PageToken) > 0 {
+		page, err := call(ctx, c, format.ClusterGroup, wire.ListMembers, request)
+		if err != nil {
+			return err
+		}
+		for _, member := range page.Members {
+			approval, err := chain.DecodeApproval(member.Approval)
+			if err != nil {
+				return err
+			}
+			approvals = append(approvals, approval)
+		}
+		request.PageToken = page.NextPageToken
+	}
+	if err := review(approvals); err != nil {
+		return err
+	}
+	_, err = call(ctx, c, format.ClusterGroup, wire.RestoreVolume, &wire.RestoreRequest{Id: &wire.RestoreID{Volume: volume.Id}, Confirm: true})
+	return err
+}
