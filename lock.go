@@ -24,10 +24,22 @@ const (
 //
 // A client that is out of contact until its session expires loses its locks. Its mutations of every
 // file, and its reads of the locked ones, then fail with [ErrLockLost] until it unlocks or closes them.
-func (f *File) Lock(mode LockMode, offset, length int64) (err error) {
+func (f *File) Lock(mode LockMode, offset, length int64) error {
+	return f.LockRanges(LockRange{mode, offset, length})
+}
+
+// LockRange holds the arguments of [File.Lock].
+type LockRange struct {
+	Mode           LockMode
+	Offset, Length int64
+}
+
+// LockRanges is like a Lock for each range in order, but acquires them all in one step. It holds none
+// of them while it waits, so callers need no common order to avoid a deadlock.
+func (f *File) LockRanges(ranges ...LockRange) (err error) {
 	defer wrapPathError(f.ctx, "lock", f.path, &err)
 	for {
-		conflict, err := f.acquireLock(mode, offset, length)
+		conflict, err := f.acquireLocks(ranges...)
 		if conflict == nil {
 			return err
 		}
@@ -40,7 +52,7 @@ func (f *File) Lock(mode LockMode, offset, length int64) (err error) {
 // TryLock is like Lock, but returns false instead of waiting.
 func (f *File) TryLock(mode LockMode, offset, length int64) (isAcquired bool, err error) {
 	defer wrapPathError(f.ctx, "lock", f.path, &err)
-	conflict, err := f.acquireLock(mode, offset, length)
+	conflict, err := f.acquireLocks(LockRange{mode, offset, length})
 	return conflict == nil && err == nil, err
 }
 
@@ -48,36 +60,41 @@ func (f *File) TryLock(mode LockMode, offset, length int64) (isAcquired bool, er
 // It works even if the context of f has ended.
 func (f *File) Unlock(offset, length int64) (err error) {
 	defer wrapPathError(f.ctx, "unlock", f.path, &err)
-	_, err = f.WithContext(context.WithoutCancel(f.ctx)).setLock(client.Unlocked, offset, length)
+	_, err = f.WithContext(context.WithoutCancel(f.ctx)).setLocks(LockRange{LockMode(client.Unlocked), offset, length})
 	return err
 }
 
-func (f *File) acquireLock(mode LockMode, offset, length int64) (*client.LockConflict, error) {
-	if mode != SharedLock && mode != ExclusiveLock {
-		return nil, errcode.New(errcode.InvalidArgument, "mode is %d, expected SharedLock or ExclusiveLock", mode)
+func (f *File) acquireLocks(ranges ...LockRange) (*client.LockConflict, error) {
+	for _, r := range ranges {
+		if r.Mode != SharedLock && r.Mode != ExclusiveLock {
+			return nil, errcode.New(errcode.InvalidArgument, "mode is %d, expected SharedLock or ExclusiveLock", r.Mode)
+		}
 	}
-	return f.setLock(client.LockMode(mode), offset, length)
+	return f.setLocks(ranges...)
 }
 
-func (f *File) setLock(mode client.LockMode, offset, length int64) (*client.LockConflict, error) {
+func (f *File) setLocks(ranges ...LockRange) (*client.LockConflict, error) {
 	f.lockMutex.RLock()
 	defer f.lockMutex.RUnlock()
 	if err := f.checkOpen(); err != nil {
 		return nil, err
 	}
-	if offset < 0 || length < 0 || length-1 > client.MaxLockOffset-offset {
-		return nil, errcode.New(errcode.InvalidArgument, "offset %d with length %d is out of range", offset, length)
-	}
-	f.lockOwner.CompareAndSwap(0, rand.Uint64()|1)
-	change := client.Lock{Mode: mode, First: offset, Last: client.MaxLockOffset, Owner: f.lockOwner.Load()}
-	if length > 0 {
-		change.Last = offset + (length - 1)
+	changes := make([]client.Lock, len(ranges))
+	for index, r := range ranges {
+		if r.Offset < 0 || r.Length < 0 || r.Length-1 > client.MaxLockOffset-r.Offset {
+			return nil, errcode.New(errcode.InvalidArgument, "offset %d with length %d is out of range", r.Offset, r.Length)
+		}
+		f.lockOwner.CompareAndSwap(0, rand.Uint64()|1)
+		changes[index] = client.Lock{Mode: client.LockMode(r.Mode), First: r.Offset, Last: client.MaxLockOffset, Owner: f.lockOwner.Load()}
+		if r.Length > 0 {
+			changes[index].Last = r.Offset + (r.Length - 1)
+		}
 	}
 	// A cancellation during the request would leave it unknown whether the lock is held.
-	return f.tree.SetLock(context.WithoutCancel(f.ctx), f.id, change)
+	return f.tree.SetLock(context.WithoutCancel(f.ctx), f.id, changes...)
 }
 
-// releaseLocks follows the last setLock of a closed file.
+// releaseLocks follows the last setLocks of a closed file.
 func (f *File) releaseLocks() (err error) {
 	f.lockMutex.Lock()
 	defer f.lockMutex.Unlock()

@@ -51,6 +51,15 @@ func (v *Volume) resolveExisting(ctx context.Context, path string, policy symlin
 	return target, err
 }
 
+// resolveID returns the inode at path, following symbolic links. The root's needs no request.
+func (v *Volume) resolveID(ctx context.Context, path string) (format.FileID, error) {
+	if path == "/" {
+		return format.RootID, nil
+	}
+	target, err := v.resolveExisting(ctx, path, followSymlink)
+	return target.info.ID, err
+}
+
 // resolve walks path as POSIX does: ".." leaves the directory that a symbolic link led to.
 func (v *Volume) resolve(ctx context.Context, path string, policy symlinkPolicy) (location, error) {
 	if err := ctx.Err(); err != nil {

@@ -32,8 +32,7 @@ func (v *Volume) GetExtendedAttributes(ctx context.Context, id format.FileID) (m
 	return attributes, err
 }
 
-// SetExtendedAttribute atomically sets one extended attribute.
-func (v *Volume) SetExtendedAttribute(ctx context.Context, id format.FileID, name string, value []byte, flags ExtendedAttributeFlags) error {
+func validateExtendedAttribute(name string, value []byte) error {
 	switch {
 	case name == "" || strings.Contains(name, "\x00"):
 		return errcode.New(errcode.InvalidArgument, "extended attribute name is empty or contains a NUL byte")
@@ -42,7 +41,12 @@ func (v *Volume) SetExtendedAttribute(ctx context.Context, id format.FileID, nam
 	case len(value) > maxExtendedValueSize:
 		return errcode.New(errcode.TooLarge, "extended attribute value has %d bytes, expected at most %d", len(value), maxExtendedValueSize)
 	}
-	return v.editExtendedAttributes(ctx, id, func(attributes map[string][]byte) error {
+	return nil
+}
+
+// SetExtendedAttribute atomically sets one extended attribute.
+func (v *Volume) SetExtendedAttribute(ctx context.Context, id format.FileID, name string, value []byte, flags ExtendedAttributeFlags) error {
+	return v.UpdateExtendedAttributes(ctx, id, func(attributes map[string][]byte) error {
 		err := flags.checkPresence(attributes, name)
 		attributes[name] = value
 		return err
@@ -51,7 +55,7 @@ func (v *Volume) SetExtendedAttribute(ctx context.Context, id format.FileID, nam
 
 // RemoveExtendedAttribute removes one extended attribute. It fails with NotFound if it is not set.
 func (v *Volume) RemoveExtendedAttribute(ctx context.Context, id format.FileID, name string) error {
-	return v.editExtendedAttributes(ctx, id, func(attributes map[string][]byte) error {
+	return v.UpdateExtendedAttributes(ctx, id, func(attributes map[string][]byte) error {
 		err := ExtendedAttributeReplace.checkPresence(attributes, name)
 		delete(attributes, name)
 		return err
@@ -86,8 +90,9 @@ func (v *Volume) fetchExtendedAttributes(ctx context.Context, id format.FileID) 
 	return attributes, view.ExtendedAttributes, nil
 }
 
-// editExtendedAttributes stores the changes that edit makes, unless it returns an error.
-func (v *Volume) editExtendedAttributes(ctx context.Context, id format.FileID, edit func(map[string][]byte) error) error {
+// UpdateExtendedAttributes atomically stores the changes that edit makes, unless it returns an error.
+// It calls edit again after a conflict.
+func (v *Volume) UpdateExtendedAttributes(ctx context.Context, id format.FileID, edit func(map[string][]byte) error) error {
 	return v.retryOnConflict(ctx, func(ctx context.Context) error {
 		attributes, current, err := v.fetchExtendedAttributes(ctx, id)
 		if err != nil {
@@ -98,6 +103,9 @@ func (v *Volume) editExtendedAttributes(ctx context.Context, id format.FileID, e
 		}
 		var list wire.ExtendedAttributes
 		for name, value := range attributes {
+			if err := validateExtendedAttribute(name, value); err != nil {
+				return err
+			}
 			list.Attributes = append(list.Attributes, &wire.ExtendedAttributes_Attribute{Name: []byte(name), Value: value})
 		}
 		_, err = v.replaceVersioned(ctx, id, seal.PurposeExtendedAttributes, current, &list)

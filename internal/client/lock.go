@@ -21,22 +21,24 @@ type LockConflict struct {
 	changed <-chan struct{}
 }
 
-// SetLock acquires, converts or releases the bytes of change for its owner. If another owner's lock
-// prevents that, it changes nothing and returns that lock. After OutcomeUnknown, a release is still
-// carried out, and an acquisition may be.
+// SetLock acquires, converts or releases the bytes of each change for its owner, in order and in one step.
+// If another owner's lock prevents one, it changes nothing and returns that lock. After OutcomeUnknown,
+// a release is still carried out, and an acquisition may be.
 //
 // Locks end with the client's session. Until their owner has released them, mutations that depend on
 // them (see WithLockScope) and that owner's acquisitions on the file fail with LockLost.
-func (v *Volume) SetLock(ctx context.Context, id format.FileID, change Lock) (*LockConflict, error) {
-	if err := change.validate(); err != nil {
-		return nil, err
+func (v *Volume) SetLock(ctx context.Context, id format.FileID, changes ...Lock) (*LockConflict, error) {
+	for _, change := range changes {
+		if err := change.validate(); err != nil {
+			return nil, err
+		}
 	}
 	ctx, cancel := v.client.withTimeout(ctx)
 	defer cancel()
 	var conflict *LockConflict
 	err := v.runLockStep(ctx, id, func(lifetime context.Context, locked *lockedFile) (err error) {
-		for change.Mode == Unlocked || ctx.Err() == nil {
-			conflict, err = locked.applyChange(lifetime, change)
+		for getStrongestMode(changes) == Unlocked || ctx.Err() == nil {
+			conflict, err = locked.applyChanges(lifetime, changes)
 			if !errors.Is(err, errcode.Unavailable) && !errors.Is(err, errcode.SessionExpired) || lifetime.Err() != nil {
 				return err
 			}
@@ -102,11 +104,14 @@ type remoteLocks struct {
 	locks []lockSet
 }
 
-// applyChange is one attempt of SetLock. It has changed nothing if it fails.
-func (l *lockedFile) applyChange(ctx context.Context, change Lock) (*LockConflict, error) {
+// applyChanges is one attempt of SetLock. It has changed nothing if it fails.
+func (l *lockedFile) applyChanges(ctx context.Context, changes []Lock) (*LockConflict, error) {
 	client := l.file.volume.client
-	isRelease, next := l.held.covers(change), l.held.apply(change)
-	if change.Mode == Unlocked && slices.Equal(next, l.held) {
+	mode, isRelease, next := getStrongestMode(changes), true, l.held
+	for _, change := range changes {
+		isRelease, next = isRelease && l.held.covers(change), next.apply(change)
+	}
+	if mode == Unlocked && slices.Equal(next, l.held) {
 		return nil, nil
 	}
 	for isCurrent := false; ; isCurrent = true {
@@ -114,14 +119,14 @@ func (l *lockedFile) applyChange(ctx context.Context, change Lock) (*LockConflic
 		if err != nil {
 			return nil, err
 		}
-		if change.Mode == Unlocked && session != l.session {
+		if mode == Unlocked && session != l.session {
 			client.locks.setHeld(l, l.session, next)
 			return nil, nil
 		}
-		if conflict, err := l.findLocalConflict(session, change); conflict != nil || err != nil {
+		if conflict, err := l.findLocalConflict(session, changes...); conflict != nil || err != nil {
 			return conflict, err
 		}
-		if conflict := l.findRemoteConflict(session, change); conflict != nil && !isRelease {
+		if conflict := l.findRemoteConflict(session, changes...); conflict != nil && !isRelease {
 			if isCurrent {
 				return conflict, nil
 			}
@@ -131,7 +136,7 @@ func (l *lockedFile) applyChange(ctx context.Context, change Lock) (*LockConflic
 			continue
 		}
 		// An acquisition in shared mode can also downgrade some bytes.
-		if change.Mode != ExclusiveLock && len(l.held) > 0 {
+		if len(l.held) > 0 && slices.ContainsFunc(changes, func(change Lock) bool { return change.Mode != ExclusiveLock }) {
 			client.locks.waitForAborts()
 		}
 		reply, err := l.storeRecord(ctx, session, next, isRelease)
@@ -149,24 +154,28 @@ func (l *lockedFile) applyChange(ctx context.Context, change Lock) (*LockConflic
 }
 
 // findLocalConflict treats a lost lock as one on the whole file: no other owner could write there.
-func (l *lockedFile) findLocalConflict(session uint64, change Lock) (*LockConflict, error) {
+func (l *lockedFile) findLocalConflict(session uint64, changes ...Lock) (*LockConflict, error) {
 	isLost := session != l.session
-	if isLost && slices.ContainsFunc(l.held, func(held Lock) bool { return held.Owner == change.Owner }) {
-		return nil, l.newLostError()
-	}
-	for _, held := range l.held {
-		if isLost || !held.hasSameOwner(change) && held.excludes(change) {
-			return &LockConflict{Lock: held, file: l.file, changed: l.changed}, nil
+	for _, change := range changes {
+		if isLost && slices.ContainsFunc(l.held, func(held Lock) bool { return held.Owner == change.Owner }) {
+			return nil, l.newLostError()
+		}
+		for _, held := range l.held {
+			if isLost || !held.hasSameOwner(change) && held.excludes(change) {
+				return &LockConflict{Lock: held, file: l.file, changed: l.changed}, nil
+			}
 		}
 	}
 	return nil, nil
 }
 
-func (l *lockedFile) findRemoteConflict(session uint64, change Lock) *LockConflict {
-	for position, record := range l.remote.records {
-		locks := l.remote.locks[position]
-		if index := slices.IndexFunc(locks, change.getRemoteView().excludes); index >= 0 && record.Session != session {
-			return &LockConflict{Lock: locks[index], file: l.file, record: record}
+func (l *lockedFile) findRemoteConflict(session uint64, changes ...Lock) *LockConflict {
+	for _, change := range changes {
+		for position, record := range l.remote.records {
+			locks := l.remote.locks[position]
+			if index := slices.IndexFunc(locks, change.getRemoteView().excludes); index >= 0 && record.Session != session {
+				return &LockConflict{Lock: locks[index], file: l.file, record: record}
+			}
 		}
 	}
 	return nil

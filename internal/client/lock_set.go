@@ -55,6 +55,14 @@ func (l Lock) getRemoteView() Lock {
 	return l
 }
 
+// getStrongestMode returns the strongest mode in which any of locks acts between clients.
+func getStrongestMode(locks []Lock) (mode LockMode) {
+	for _, l := range locks {
+		mode = max(mode, l.getRemoteView().Mode)
+	}
+	return mode
+}
+
 func (l Lock) overlaps(other Lock) bool { return l.First <= other.Last && other.First <= l.Last }
 
 // excludes reports whether l and other conflict if they have different owners.

@@ -4,7 +4,8 @@
 //   - A PUT, and a COPY or MOVE of a file onto a file, replace the destination atomically or not at all.
 //   - A conditional PUT never overwrites a generation that its conditions did not see, whichever client wrote it.
 //   - A GET reads one generation, which its ETag names.
-//   - Mutations of overlapping paths run one at a time, each together with its preconditions.
+//   - Mutations of overlapping paths run one at a time, each together with its preconditions, across all
+//     servers of the volume. Locks bind all of those servers too.
 //   - A failure of the cluster is never reported as a missing file or as a shorter listing.
 //   - Plaintext stays in memory.
 package dav
@@ -27,7 +28,9 @@ const UserName = "blindfs"
 const (
 	// maxTransferCount bounds memory, because a transfer buffers up to 40 MiB. Further ones wait.
 	maxTransferCount = 32
-	allowedMethods   = "OPTIONS, GET, HEAD, PUT, DELETE, MKCOL, COPY, MOVE, PROPFIND, PROPPATCH, LOCK, UNLOCK"
+	// maxPathDepth bounds the byte-range locks of one mutation.
+	maxPathDepth   = 1024
+	allowedMethods = "OPTIONS, GET, HEAD, PUT, DELETE, MKCOL, COPY, MOVE, PROPFIND, PROPPATCH, LOCK, UNLOCK"
 )
 
 type handler struct {
@@ -37,8 +40,6 @@ type handler struct {
 	transfers *semaphore.Weighted
 	// bufferedBytes bounds the bodies of conditional PUTs, which are held in memory.
 	bufferedBytes *semaphore.Weighted
-	locks         lockTable
-	mutations     mutationTable
 }
 
 // exchange is one authenticated request and its response.
@@ -51,6 +52,8 @@ type exchange struct {
 	path, destination string
 	conditionLists    []conditionList // of the If header
 	hasStartedBody    bool
+	// locks is set by loadLocks and updateLocks.
+	locks lockTable
 }
 
 // NewHandler returns a handler that serves volume to UserName with password, by Basic authentication.

@@ -1,6 +1,7 @@
 package dav
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"net/http"
@@ -36,38 +37,54 @@ func (e *exchange) serveLock() error {
 	}
 	timeout := parseTimeout(e.request.Header.Get("Timeout"))
 	if body == nil {
-		refreshed, err := e.locks.refresh(e.path, e.listTokens(), time.Now().Add(timeout))
-		if err != nil {
-			return err
-		}
-		return e.writeLock(http.StatusOK, refreshed)
+		return e.refreshLock(timeout)
 	}
 	added, err := e.parseLock(body)
 	if err != nil {
 		return err
 	}
-	end, err := e.mutations.waitUntilExclusive(e.ctx, added.scope)
+	end, err := e.waitUntilExclusive(added.scope)
 	if err != nil {
 		return err
 	}
 	defer end()
-	if err := e.checkPreconditions(); err != nil {
+	status, err := e.prepareLock(added)
+	if err != nil {
 		return err
 	}
 	added.expiry = time.Now().Add(timeout)
-	if err := e.locks.add(added); err != nil {
-		return err
-	}
-	status := http.StatusOK
-	if _, err = e.volume.Stat(e.ctx, e.path); isMissing(err) {
-		status, err = http.StatusCreated, e.createEmptyFile()
-	}
-	if err != nil {
-		e.locks.removeToken(e.path, added.token)
+	if err := e.updateLocks(func(table *lockTable) error { return table.add(added) }); err != nil {
 		return err
 	}
 	e.response.Header().Set("Lock-Token", "<"+added.token+">")
 	return e.writeLock(status, added)
+}
+
+// prepareLock checks that added can be granted, and creates its file if that is missing. It precedes
+// the storing of the lock, so that a failure leaves no lock whose token nobody has.
+func (e *exchange) prepareLock(added lock) (status int, err error) {
+	if err := e.loadLocksForMutation(); err != nil {
+		return 0, err
+	}
+	if err := cmp.Or(e.checkPreconditions(), e.locks.checkCompatible(added)); err != nil {
+		return 0, err
+	}
+	if _, err = e.volume.Stat(e.ctx, e.path); isMissing(err) {
+		return http.StatusCreated, e.createEmptyFile()
+	}
+	return http.StatusOK, err
+}
+
+func (e *exchange) refreshLock(timeout time.Duration) error {
+	var refreshed lock
+	err := e.updateLocks(func(table *lockTable) (err error) {
+		refreshed, err = table.refresh(e.path, e.listTokens(), time.Now().Add(timeout))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return e.writeLock(http.StatusOK, refreshed)
 }
 
 func (e *exchange) parseLock(body *element) (parsed lock, err error) {
@@ -122,8 +139,8 @@ func (e *exchange) serveUnlock() error {
 	if token == "" {
 		return newStatusError(http.StatusBadRequest, "UNLOCK has no Lock-Token")
 	}
-	if !e.locks.removeToken(e.path, token) {
-		return newStatusError(http.StatusConflict, "%q has no lock with token %q", e.path, token)
+	if err := e.updateLocks(func(table *lockTable) error { return table.removeToken(e.path, token) }); err != nil {
+		return err
 	}
 	e.response.WriteHeader(http.StatusNoContent)
 	return nil

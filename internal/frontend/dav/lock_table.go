@@ -3,11 +3,8 @@ package dav
 import (
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 )
-
-const maxLockCount = 4096
 
 // lock is a WebDAV write lock.
 type lock struct {
@@ -18,71 +15,54 @@ type lock struct {
 	expiry   time.Time
 }
 
-// lockTable holds the locks of one server. Mutations respect them, and other blindfs clients do not.
-type lockTable struct {
-	mutex sync.Mutex
-	locks []lock
-}
+func (l lock) isExpired() bool { return time.Now().After(l.expiry) }
 
-// lockAndExpire locks the mutex and drops the expired locks.
-func (t *lockTable) lockAndExpire() {
-	t.mutex.Lock()
-	now := time.Now()
-	t.locks = slices.DeleteFunc(t.locks, func(l lock) bool { return now.After(l.expiry) })
-}
+// lockTable is a copy of a volume's locks. WebDAV mutations respect them, and other blindfs clients do not.
+type lockTable []lock
 
-func (t *lockTable) add(added lock) error {
-	t.lockAndExpire()
-	defer t.mutex.Unlock()
-	for _, l := range t.locks {
-		if l.overlaps(added.scope) && (!l.isShared || !added.isShared) {
+func (t lockTable) checkCompatible(added lock) error {
+	for _, l := range t.listOverlapping(added.scope) {
+		if !l.isShared || !added.isShared {
 			return newStatusError(http.StatusLocked, "%q is locked", l.root)
 		}
 	}
-	if len(t.locks) >= maxLockCount {
-		return newStatusError(http.StatusInsufficientStorage, "the server holds its limit of %d locks", maxLockCount)
-	}
-	t.locks = append(t.locks, added)
 	return nil
 }
 
+func (t *lockTable) add(added lock) error {
+	err := t.checkCompatible(added)
+	if err == nil {
+		*t = append(*t, added)
+	}
+	return err
+}
+
 // refresh sets the expiry of a lock on name that has one of tokens.
-func (t *lockTable) refresh(name string, tokens []string, expiry time.Time) (lock, error) {
-	t.lockAndExpire()
-	defer t.mutex.Unlock()
-	index := slices.IndexFunc(t.locks, func(l lock) bool { return l.contains(name) && slices.Contains(tokens, l.token) })
+func (t lockTable) refresh(name string, tokens []string, expiry time.Time) (lock, error) {
+	index := t.findToken(name, tokens...)
 	if index < 0 {
 		return lock{}, newStatusError(http.StatusPreconditionFailed, "If has no token of a lock on %q", name)
 	}
-	t.locks[index].expiry = expiry
-	return t.locks[index], nil
+	t[index].expiry = expiry
+	return t[index], nil
 }
 
-// removeFunc removes the locks that match, and reports whether there were any.
-func (t *lockTable) removeFunc(matches func(lock) bool) bool {
-	t.lockAndExpire()
-	defer t.mutex.Unlock()
-	oldCount := len(t.locks)
-	t.locks = slices.DeleteFunc(t.locks, matches)
-	return len(t.locks) < oldCount
+func (t *lockTable) removeToken(name, token string) error {
+	index := t.findToken(name, token)
+	if index < 0 {
+		return newStatusError(http.StatusConflict, "%q has no lock with token %q", name, token)
+	}
+	*t = slices.Delete(*t, index, index+1)
+	return nil
 }
 
-func (t *lockTable) removeToken(name, token string) bool {
-	return t.removeFunc(func(l lock) bool { return l.token == token && l.contains(name) })
+// findToken returns the index of a lock on name that has one of tokens, or -1.
+func (t lockTable) findToken(name string, tokens ...string) int {
+	return slices.IndexFunc(t, func(l lock) bool { return l.contains(name) && slices.Contains(tokens, l.token) })
 }
 
-func (t *lockTable) removeWithin(name string) {
-	t.removeFunc(func(l lock) bool { return scope{name, true}.contains(l.root) })
-}
-
-func (t *lockTable) removeBelow(name string) {
-	t.removeFunc(func(l lock) bool { return l.root != name && scope{name, true}.contains(l.root) })
-}
-
-func (t *lockTable) listOverlapping(s scope) (overlapping []lock) {
-	t.lockAndExpire()
-	defer t.mutex.Unlock()
-	for _, l := range t.locks {
+func (t lockTable) listOverlapping(s scope) (overlapping []lock) {
+	for _, l := range t {
 		if l.overlaps(s) {
 			overlapping = append(overlapping, l)
 		}
@@ -91,7 +71,7 @@ func (t *lockTable) listOverlapping(s scope) (overlapping []lock) {
 }
 
 // checkTokens fails unless every locked path in changed has a lock with one of tokens.
-func (t *lockTable) checkTokens(changed scope, tokens []string) error {
+func (t lockTable) checkTokens(changed scope, tokens []string) error {
 	locks := t.listOverlapping(changed)
 	submitted := slices.DeleteFunc(slices.Clone(locks), func(l lock) bool { return !slices.Contains(tokens, l.token) })
 	for _, l := range locks {

@@ -56,7 +56,9 @@ func (e *exchange) serveDelete() error {
 	if err := e.volume.RemoveAll(e.ctx, e.path); err != nil {
 		return err
 	}
-	e.locks.removeWithin(e.path)
+	if err := e.removeLocksBelow(e.path, true); err != nil {
+		return err
+	}
 	e.response.WriteHeader(http.StatusNoContent)
 	return nil
 }
@@ -132,7 +134,9 @@ func (e *exchange) serveCopyOrMove() error {
 		return translateCreationError(err)
 	}
 	if isMove {
-		e.locks.removeWithin(e.path)
+		if err := e.removeLocksBelow(e.path, true); err != nil {
+			return err
+		}
 	}
 	e.writeMutationStatus(isCreated)
 	return nil
@@ -158,7 +162,7 @@ func (e *exchange) prepareDestination(source fs.FileInfo, mayOverwrite bool) (is
 	}
 	if source.IsDir() || existing.IsDir() {
 		if err = e.volume.RemoveAll(e.ctx, e.destination); err == nil {
-			e.locks.removeBelow(e.destination)
+			err = e.removeLocksBelow(e.destination, false)
 		}
 	}
 	return false, err

@@ -31,10 +31,12 @@ func (e *exchange) fetchTag(name string) (string, error) {
 // beginMutation waits until no other mutation overlaps changed, and then checks the request's
 // preconditions and that it has the tokens of the locks there. The caller calls end when it is done.
 func (e *exchange) beginMutation(changed ...scope) (end func(), err error) {
-	if end, err = e.mutations.waitUntilExclusive(e.ctx, changed...); err != nil {
+	if end, err = e.waitUntilExclusive(changed...); err != nil {
 		return nil, err
 	}
-	err = e.checkPreconditions()
+	if err = e.loadLocksForMutation(); err == nil {
+		err = e.checkPreconditions()
+	}
 	for _, s := range changed {
 		err = cmp.Or(err, e.locks.checkTokens(s, e.listTokens()))
 	}

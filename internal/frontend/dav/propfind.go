@@ -34,6 +34,11 @@ type propertyQuery struct {
 	includesAll, omitsValues bool
 }
 
+// hasName reports whether the query names a property in the DAV: namespace.
+func (q propertyQuery) hasName(localName string) bool {
+	return slices.Contains(q.names, xml.Name{Space: davNamespace, Local: localName})
+}
+
 func getContentType(name string) string {
 	return cmp.Or(mime.TypeByExtension(path.Ext(name)), "application/octet-stream")
 }
@@ -72,6 +77,11 @@ func (e *exchange) servePropfind() error {
 	}
 	if info.IsDir() && depth != "0" && depth != "1" {
 		return newStatusError(http.StatusForbidden, "Depth is %q, expected 0 or 1", depth)
+	}
+	if query.includesAll || query.hasName("lockdiscovery") {
+		if _, err := e.loadLocks(); err != nil {
+			return err
+		}
 	}
 	own, err := e.describeResource(e.path, info, query)
 	if err != nil {

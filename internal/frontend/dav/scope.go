@@ -1,10 +1,13 @@
 package dav
 
 import (
-	"context"
-	"slices"
+	"crypto/sha256"
+	"encoding/binary"
+	"net/http"
+	"path"
 	"strings"
-	"sync"
+
+	"github.com/blindfs/blindfs"
 )
 
 // scope is a clean path, and everything below it if isRecursive is set.
@@ -20,46 +23,49 @@ func (s scope) contains(name string) bool {
 
 func (s scope) overlaps(other scope) bool { return s.contains(other.root) || other.contains(s.root) }
 
-// mutationTable runs mutations of overlapping scopes one at a time.
-type mutationTable struct {
-	mutex   sync.Mutex
-	running []*mutation
-}
-
-type mutation struct {
-	scopes []scope
-	done   chan struct{}
-}
-
-// waitUntilExclusive returns once no other mutation overlaps scopes. None starts until end is called.
-func (t *mutationTable) waitUntilExclusive(ctx context.Context, scopes ...scope) (end func(), err error) {
-	own := &mutation{scopes: scopes, done: make(chan struct{})}
-	for conflict := t.tryAdd(own); conflict != nil; conflict = t.tryAdd(own) {
-		select {
-		case <-conflict.done:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-	return func() {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		t.running = slices.DeleteFunc(t.running, func(other *mutation) bool { return other == own })
-		close(own.done)
-	}, nil
-}
-
-// tryAdd adds own, or else returns a mutation that overlaps it.
-func (t *mutationTable) tryAdd(own *mutation) *mutation {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, other := range t.running {
-		for _, s := range own.scopes {
-			if slices.ContainsFunc(other.scopes, s.overlaps) {
-				return other
+// listLockRanges returns byte-range locks that conflict with those of other scopes if the scopes overlap.
+// A path has one byte for itself and one for its subtree. A scope locks the byte for what it covers
+// exclusively, and shares those of the subtrees around it.
+func listLockRanges(scopes []scope) []blindfs.LockRange {
+	var shared, exclusive []blindfs.LockRange
+	for _, s := range scopes {
+		exclusive = append(exclusive, s.getLockRange(blindfs.ExclusiveLock))
+		for ancestor := s.root; ; ancestor = path.Dir(ancestor) {
+			shared = append(shared, scope{ancestor, true}.getLockRange(blindfs.SharedLock))
+			if ancestor == "/" {
+				break
 			}
 		}
 	}
-	t.running = append(t.running, own)
-	return nil
+	return append(shared, exclusive...) // A later range replaces an earlier one.
+}
+
+// getLockRange hashes s to one byte. A collision only makes a mutation wait.
+func (s scope) getLockRange(mode blindfs.LockMode) blindfs.LockRange {
+	digest := sha256.Sum256([]byte(s.root))
+	offset := int64(binary.BigEndian.Uint64(digest[:])>>2) * 2
+	if s.isRecursive {
+		offset++
+	}
+	return blindfs.LockRange{Mode: mode, Offset: offset, Length: 1}
+}
+
+// waitUntilExclusive returns once no mutation through any server of the volume overlaps scopes. None
+// starts until end is called, or until this server's session expires, which also fails its mutations.
+func (e *exchange) waitUntilExclusive(scopes ...scope) (end func(), err error) {
+	for _, s := range scopes {
+		if depth := strings.Count(s.root, "/"); depth > maxPathDepth {
+			return nil, newStatusError(http.StatusRequestURITooLong, "the path has %d components, expected at most %d", depth, maxPathDepth)
+		}
+	}
+	root, err := e.volume.Open(e.ctx, "/")
+	if err != nil {
+		return nil, err
+	}
+	end = func() { _ = root.Close() } // A release that times out continues in the background.
+	if err := root.LockRanges(listLockRanges(scopes)...); err != nil {
+		end()
+		return nil, err
+	}
+	return end, nil
 }

@@ -38,7 +38,8 @@ func getStatus(err error) int {
 		return known.status
 	}
 	switch {
-	case errors.Is(err, errcode.Unavailable), errors.Is(err, errcode.Overloaded), errors.Is(err, errcode.OutcomeUnknown):
+	case errors.Is(err, errcode.Unavailable), errors.Is(err, errcode.Overloaded), errors.Is(err, errcode.OutcomeUnknown),
+		errors.Is(err, errcode.LockLost), errors.Is(err, errcode.SessionExpired):
 		return http.StatusServiceUnavailable
 	case isMissing(err):
 		return http.StatusNotFound

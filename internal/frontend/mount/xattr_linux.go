@@ -72,7 +72,9 @@ func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, header *fuse.InHeader,
 		}
 		var names []byte
 		for _, name := range slices.Sorted(maps.Keys(attributes)) {
-			names = append(append(names, name...), 0)
+			if strings.HasPrefix(name, userNamespace) {
+				names = append(append(names, name...), 0)
+			}
 		}
 		size, err = copyValue(destination, names)
 		return err

@@ -1,0 +1,93 @@
+package dav
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Each lock is an extended attribute of the volume's root, named by this prefix and its token. So it is
+// encrypted, every server of the volume sees it, and it outlasts the suspension or restart of a server.
+const lockAttributePrefix = "webdav.lock."
+
+// storedLock is the JSON value of a lock's attribute.
+type storedLock struct {
+	// Root is not a string, which JSON would force into UTF-8.
+	Root        []byte `json:"root"`
+	IsRecursive bool   `json:"recursive,omitempty"`
+	IsShared    bool   `json:"shared,omitempty"`
+	OwnerXML    []byte `json:"owner,omitempty"`
+	ExpiryMs    int64  `json:"expiry"`
+}
+
+// decodeLocks returns the locks in attributes, expired ones included. It skips a malformed value, which
+// would otherwise make the volume read-only for good.
+func decodeLocks(attributes map[string][]byte) (table lockTable) {
+	for _, name := range slices.Sorted(maps.Keys(attributes)) {
+		var stored storedLock
+		if token, isLock := strings.CutPrefix(name, lockAttributePrefix); isLock && json.Unmarshal(attributes[name], &stored) == nil {
+			table = append(table, lock{
+				scope: scope{string(stored.Root), stored.IsRecursive},
+				token: token, isShared: stored.IsShared, ownerXML: string(stored.OwnerXML), expiry: time.UnixMilli(stored.ExpiryMs),
+			})
+		}
+	}
+	return table
+}
+
+// encodeLocks replaces the locks in attributes with those of table.
+func encodeLocks(attributes map[string][]byte, table lockTable) error {
+	maps.DeleteFunc(attributes, func(name string, _ []byte) bool { return strings.HasPrefix(name, lockAttributePrefix) })
+	for _, l := range table {
+		value, err := json.Marshal(storedLock{[]byte(l.root), l.isRecursive, l.isShared, []byte(l.ownerXML), l.expiry.UnixMilli()})
+		if err != nil {
+			return err
+		}
+		attributes[lockAttributePrefix+l.token] = value
+	}
+	return nil
+}
+
+// loadLocks sets e.locks to the volume's unexpired locks, and reports whether it has left any out.
+func (e *exchange) loadLocks() (hasExpired bool, err error) {
+	attributes, err := e.volume.ExtendedAttributes(e.ctx, "/")
+	stored := decodeLocks(attributes)
+	e.locks = slices.DeleteFunc(stored, lock.isExpired)
+	return len(e.locks) < len(stored), err
+}
+
+// loadLocksForMutation is loadLocks, but deletes the expired locks. Clocks differ, and no server may
+// refresh or accept a lock that another one has ignored.
+func (e *exchange) loadLocksForMutation() error {
+	if hasExpired, err := e.loadLocks(); !hasExpired {
+		return err
+	}
+	return e.updateLocks(func(*lockTable) error { return nil })
+}
+
+// updateLocks atomically applies update to the volume's unexpired locks, and sets e.locks. It may call
+// update several times.
+func (e *exchange) updateLocks(update func(*lockTable) error) error {
+	return e.volume.UpdateExtendedAttributes(e.ctx, "/", func(attributes map[string][]byte) error {
+		e.locks = slices.DeleteFunc(decodeLocks(attributes), lock.isExpired)
+		if err := update(&e.locks); err != nil {
+			return err
+		}
+		return encodeLocks(attributes, e.locks)
+	})
+}
+
+// removeLocksBelow ends the locks on the paths below name, which a mutation has removed, and with
+// includesName those on name itself.
+func (e *exchange) removeLocksBelow(name string, includesName bool) error {
+	isRemoved := func(l lock) bool { return scope{name, true}.contains(l.root) && (includesName || l.root != name) }
+	if !slices.ContainsFunc(e.locks, isRemoved) {
+		return nil
+	}
+	return e.updateLocks(func(table *lockTable) error {
+		*table = slices.DeleteFunc(*table, isRemoved)
+		return nil
+	})
+}
