@@ -56,6 +56,11 @@ func (c Change) GetBlockCount() int64 {
 // Batch is a sequence of changes to one file.
 type Batch []Change
 
+// ReplacesContents reports whether the batch truncates the file to 0 bytes.
+func (b Batch) ReplacesContents() bool {
+	return slices.ContainsFunc(b, func(c Change) bool { return c.mutation.kind == kindTruncate && c.mutation.offset == 0 })
+}
+
 // Commit applies a batch in order, as one generation.
 func (v *Volume) Commit(ctx context.Context, id format.FileID, batch Batch) error {
 	return v.CommitIfGeneration(ctx, id, batch, 0)

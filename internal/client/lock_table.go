@@ -130,6 +130,19 @@ func (t *lockTable) checkSession(ctx context.Context, session uint64) error {
 	return nil
 }
 
+// HasLostLocks reports whether the client may have lost a lock on any file. It sends no request.
+func (v *Volume) HasLostLocks() bool {
+	t, current := &v.client.locks, v.client.sessions.current.Load()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for holder := range t.bySession {
+		if current == nil || holder != current.id || !current.isFresh(v.client.config.WallClock()) {
+			return true
+		}
+	}
+	return false
+}
+
 func (l *lockedFile) newLostError() error {
 	return errcode.New(errcode.LockLost, "locks on file %v ended with session %d; unlock or close the file to continue", l.file.id, l.session)
 }

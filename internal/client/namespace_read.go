@@ -172,26 +172,32 @@ func (v *Volume) predictChild(ctx context.Context, name entryName) (format.FileI
 // and next for each later one; next is nil after the last. A page can be empty. A listing holds every
 // entry that exists throughout it exactly once, and no name twice.
 func (v *Volume) ReadDirectory(ctx context.Context, id format.FileID, cursor []byte) (entries []Entry, next []byte, err error) {
+	entries, _, next, err = v.readPage(ctx, &wire.ListDirectoryRequest{Directory: id[:], PageToken: cursor})
+	return entries, next, err
+}
+
+func (v *Volume) readPage(ctx context.Context, request *wire.ListDirectoryRequest) (entries []Entry, nameHashes [][]byte, next []byte, err error) {
 	ctx, cancel := v.client.withTimeout(ctx)
 	defer cancel()
-	request := &wire.ListDirectoryRequest{Volume: uint64(v.id), Directory: id[:], PageToken: cursor}
+	id := format.FileID(request.Directory)
+	request.Volume = uint64(v.id)
 	page, err := metaclient.Call(ctx, v.client.meta, v.shard, wire.ListDirectory, request)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
-	entries = make([]Entry, len(page.Views))
+	entries, nameHashes = make([]Entry, len(page.Views)), make([][]byte, len(page.Views))
 	for i, view := range page.Views {
 		name, child, err := v.openEntry(ctx, id, view)
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 		info, err := v.openInfo(ctx, child, view)
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
-		entries[i] = Entry{name, info}
+		entries[i], nameHashes[i] = Entry{name, info}, view.NameHash
 		v.recordHint(entryName{id, name}, info)
 	}
 	// The copy is nil for an empty token, and does not keep the page in memory.
-	return entries, append([]byte(nil), page.NextPageToken...), nil
+	return entries, nameHashes, append([]byte(nil), page.NextPageToken...), nil
 }

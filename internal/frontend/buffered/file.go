@@ -62,7 +62,14 @@ func (f *File) Apply(ctx context.Context, change client.Change) error {
 	if f.buffer == nil {
 		return f.volume.Commit(ctx, f.id, client.Batch{change})
 	}
-	return f.buffer.add(ctx, change)
+	if !f.volume.HasLostLocks() {
+		return f.buffer.reportError(f.buffer.add(ctx, change))
+	}
+	// The commit of a batch would depend on every lock. This one depends on those in the scope of ctx.
+	if err := f.Sync(ctx); err != nil {
+		return err
+	}
+	return f.volume.commitBatch(ctx, f.id, client.Batch{change}, f.volume.Commit)
 }
 
 // HasPendingExtension reports whether the batch that is being filled has a client.NewExtension.
@@ -80,10 +87,18 @@ func (f *File) Sync(ctx context.Context) error {
 	if f.buffer == nil {
 		return nil
 	}
+	return f.buffer.reportError(f.buffer.sync(ctx))
+}
+
+// Flush is Sync for a caller that may ignore the error, as most callers of close(2) do.
+func (f *File) Flush(ctx context.Context) error {
+	if f.buffer == nil {
+		return nil
+	}
 	return f.buffer.sync(ctx)
 }
 
-// Close is Sync, and releases the File.
+// Close is Flush, and releases the File.
 func (f *File) Close() error {
 	f.readAhead.expire()
 	if f.buffer == nil {

@@ -14,7 +14,8 @@
 // maxBatchAge.
 //
 // After a failed commit, the rest of the sequence is discarded, and every later change and Sync of the
-// Files that were open for writing fails with the same error.
+// Files that were open for writing fails with the same error. If none of them has returned it, the file
+// gets no new name until it is rewritten: see SyncForPublication.
 package buffered
 
 import (
@@ -25,6 +26,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs/internal/client"
@@ -43,6 +45,9 @@ type Volume struct {
 	prefetchedChunks *semaphore.Weighted
 	bufferedBlocks   *semaphore.Weighted
 
+	// incompleteFiles has the error of each failed commit that no change or File.Sync has returned.
+	incompleteFiles *lru.Cache[format.FileID, error]
+
 	mutex   sync.Mutex
 	buffers map[format.FileID]*writeBuffer
 	// commitCount numbers the commits as they end, and lastCommits has the highest number among the
@@ -60,6 +65,7 @@ func New(volume *client.Volume, isWriteBack bool) *Volume {
 		bufferedBlocks:   semaphore.NewWeighted(maxBufferedBlocks),
 		buffers:          map[format.FileID]*writeBuffer{},
 	}
+	v.incompleteFiles, _ = lru.New[format.FileID, error](maxIncompleteFiles)
 	v.lifetime, v.endLifetime = context.WithCancel(context.Background())
 	return v
 }
@@ -101,7 +107,7 @@ func (v *Volume) Truncate(ctx context.Context, id format.FileID, length int64) e
 // Link is client.Volume.Link. It commits the buffered changes first, so that a temporary file gets its
 // name only when it is complete.
 func (v *Volume) Link(ctx context.Context, id, parent format.FileID, name string, replace bool) (client.Info, error) {
-	if err := v.Sync(ctx, id); err != nil {
+	if err := v.SyncForPublication(ctx, id); err != nil {
 		return client.Info{}, err
 	}
 	return v.Volume.Link(ctx, id, parent, name, replace)

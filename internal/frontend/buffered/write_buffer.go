@@ -150,7 +150,7 @@ func (b *writeBuffer) startCommit(ctx context.Context) error {
 	go func() {
 		defer b.access.Release(exclusive)
 		defer b.volume.bufferedBlocks.Release(pending.blockCount)
-		b.finishCommit(b.volume.CommitIntoHoles(b.volume.lifetime, b.id, pending.batch))
+		b.finishCommit(b.volume.commitBatch(b.volume.lifetime, b.id, pending.batch, b.volume.CommitIntoHoles))
 	}()
 	return nil
 }
@@ -163,6 +163,7 @@ func (b *writeBuffer) finishCommit(err error) {
 	if err == nil {
 		return
 	}
+	v.incompleteFiles.Add(b.id, err)
 	b.mutex.Lock()
 	b.err = err
 	b.mutex.Unlock()

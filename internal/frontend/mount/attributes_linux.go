@@ -142,6 +142,9 @@ func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, 
 	if handle, ok := in.GetFh(); ok {
 		return f.handles.get(handle).file.Apply(ctx, client.NewTruncate(int64(in.Size)))
 	}
+	if err := f.checkFilePath(ctx, in.Pid, n, true); err != nil {
+		return err
+	}
 	return f.volume.Truncate(ctx, n.id, int64(in.Size))
 }
 

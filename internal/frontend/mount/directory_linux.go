@@ -11,45 +11,62 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 )
 
-// listing is the position of an open directory. An offset is the number of preceding entries.
+// dotCount is the number of entries that precede the stored ones: "." and "..".
+const dotCount = 2
+
+// listing is the current page of an open directory. The offset of a stored entry is dotCount plus its
+// position in the directory, so changes to other entries do not move it.
 //
 // The kernel may consume only a part of a reply and continue from there. A reply therefore never
 // spans pages, so that continuing needs no page that is gone.
 type listing struct {
 	// mutex is uncontended, because the kernel serializes the reads of an open directory.
-	mutex      sync.Mutex
-	page       []client.Entry
-	pageOffset uint64
-	next       []byte
-	isLastPage bool
+	mutex sync.Mutex
+	// page has the entries from startOffset until endOffset. The Position of each is its offset.
+	page                   []client.PositionedEntry
+	startOffset, endOffset uint64
+	// next is the cursor of the following page, or nil if there is none.
+	next []byte
 	// fetchTime and changeCount are the time and activityMonitor.changeCount before the page was fetched.
 	fetchTime   time.Time
 	changeCount uint64
 }
 
-// seek returns the rest of the page that holds offset. It is empty at the end of the directory.
-func (l *listing) seek(ctx context.Context, f *fileSystem, directory *node, offset uint64) ([]client.Entry, error) {
-	if offset == 0 || offset < l.pageOffset {
-		l.page, l.pageOffset, l.next, l.isLastPage = nil, 0, nil, false
+// seek returns the entries of one page from offset on. It returns none at the end of the directory.
+func (l *listing) seek(ctx context.Context, f *fileSystem, directory *node, offset uint64) ([]client.PositionedEntry, error) {
+	if offset == 0 || offset < l.startOffset || offset > l.endOffset {
+		l.page, l.endOffset, l.next = nil, offset, client.NewDirectoryCursor(max(offset, dotCount)-dotCount)
 	}
-	for offset >= l.pageOffset+uint64(len(l.page)) {
-		if l.isLastPage {
-			return nil, nil
+	l.startOffset = offset
+	for {
+		for len(l.page) > 0 && l.page[0].Position < offset {
+			l.page = l.page[1:]
 		}
-		l.fetchTime, l.changeCount = time.Now(), f.activity.changeCount.Load()
-		page, next, err := f.volume.ReadDirectory(ctx, directory.id, l.next)
-		if err != nil {
+		if len(l.page) > 0 || l.next == nil {
+			return l.page, nil
+		}
+		if err := l.fetchNextPage(ctx, f, directory); err != nil {
 			return nil, err
 		}
-		if l.next == nil {
-			page = append([]client.Entry{
-				{Name: ".", Info: client.Info{ID: directory.id, Mode: fs.ModeDir}},
-				{Name: "..", Info: client.Info{ID: directory.lastSeen.Load().parent, Mode: fs.ModeDir}},
-			}, page...)
-		}
-		l.page, l.pageOffset, l.next, l.isLastPage = page, l.pageOffset+uint64(len(l.page)), next, next == nil
 	}
-	return l.page[offset-l.pageOffset:], nil
+}
+
+func (l *listing) fetchNextPage(ctx context.Context, f *fileSystem, directory *node) error {
+	l.fetchTime, l.changeCount = time.Now(), f.activity.changeCount.Load()
+	entries, next, err := f.volume.ReadDirectoryWithPositions(ctx, directory.id, l.next)
+	if err != nil {
+		return err
+	}
+	l.page, l.next = []client.PositionedEntry{
+		{Position: 0, Entry: client.Entry{Name: ".", Info: client.Info{ID: directory.id, Mode: fs.ModeDir}}},
+		{Position: 1, Entry: client.Entry{Name: "..", Info: client.Info{ID: directory.lastSeen.Load().parent, Mode: fs.ModeDir}}},
+	}, next
+	l.endOffset = max(l.endOffset, dotCount)
+	for _, entry := range entries {
+		entry.Position = max(entry.Position+dotCount, l.endOffset)
+		l.page, l.endOffset = append(l.page, entry), entry.Position+1
+	}
+	return nil
 }
 
 func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -68,7 +85,7 @@ func (f *fileSystem) ReadDirPlus(interrupt <-chan struct{}, in *fuse.ReadIn, out
 		timeout := f.options.CacheTimeout - time.Since(position.fetchTime)
 		isCurrent := !f.volume.IsBuffering(info.ID) && position.changeCount == f.activity.changeCount.Load()
 		if cached != nil && timeout > 0 && isCurrent && entry.Name != "." && entry.Name != ".." {
-			f.addEntry(requestOrigin{}, entry.Name, info, timeout, cached)
+			f.addEntry(requestOrigin{}, f.nodes.get(in.NodeId), entry.Name, foundEntry{Info: info}, timeout, cached)
 		}
 		return cached != nil
 	})
@@ -83,7 +100,7 @@ func (f *fileSystem) listEntries(interrupt <-chan struct{}, in *fuse.ReadIn, add
 		entries, err := position.seek(ctx, f, directory, in.Offset)
 		for _, entry := range entries {
 			directory.allowName(entry.Name)
-			if !add(position, fuse.DirEntry{Name: entry.Name, Ino: getInodeNumber(entry.Info.ID), Mode: encodeMode(entry.Info.Mode)}, entry.Info) {
+			if !add(position, fuse.DirEntry{Name: entry.Name, Ino: getInodeNumber(entry.Info.ID), Mode: encodeMode(entry.Info.Mode), Off: entry.Position + 1}, entry.Info) {
 				break
 			}
 		}

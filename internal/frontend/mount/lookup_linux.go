@@ -80,22 +80,32 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		out.SetEntryTimeout(timeout)
 		return fuse.OK
 	}
-	status := f.handleEntry(interrupt, header, name, out, func(ctx context.Context, parent *node) (client.Info, error) {
-		if f.walks != nil {
-			if entry, ok := f.lookUpInWalk(ctx, header.Pid, parent, name); ok {
-				return entry.info, entry.err
-			}
+	status := f.handleLookup(interrupt, header, name, out, func(ctx context.Context, parent *node) (foundEntry, error) {
+		key := entryKey{parent.id, name}
+		info, err := f.lookUpEntry(ctx, header.Pid, parent, name)
+		if errors.Is(err, errcode.NotFound) {
+			f.nodes.removeName(key)
 		}
-		if f.entries != nil {
-			return f.lookUpInCache(ctx, parent, name)
-		}
-		return f.volume.Lookup(ctx, parent.id, name)
+		isRetriedOpen := f.recordRetriedLookup(header.Pid, key, info)
+		return foundEntry{info, err == nil && f.recordLookup(header.Pid, key, info) && !isRetriedOpen}, err
 	})
 	if status == fuse.ENOENT && f.options.CacheTimeout > 0 {
 		out.SetEntryTimeout(f.options.CacheTimeout) // An entry without a node ID is a cached ENOENT.
 		return fuse.OK
 	}
 	return status
+}
+
+func (f *fileSystem) lookUpEntry(ctx context.Context, threadID uint32, parent *node, name string) (client.Info, error) {
+	if f.walks != nil {
+		if entry, ok := f.lookUpInWalk(ctx, threadID, parent, name); ok {
+			return entry.info, entry.err
+		}
+	}
+	if f.entries != nil {
+		return f.lookUpInCache(ctx, parent, name)
+	}
+	return f.volume.Lookup(ctx, parent.id, name)
 }
 
 func (f *fileSystem) lookUpInCache(ctx context.Context, parent *node, name string) (client.Info, error) {

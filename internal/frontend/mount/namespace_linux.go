@@ -7,33 +7,45 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-var renameFlags = map[uint32]client.RenameFlags{
-	0:                     0,
-	unix.RENAME_NOREPLACE: client.RenameNoReplace,
-	unix.RENAME_EXCHANGE:  client.RenameExchange,
+// foundEntry is the inode of a reply.
+type foundEntry struct {
+	client.Info
+	needsAlias bool
 }
 
 // handleEntry is handle for a request whose reply is an entry of the directory that it names.
 func (f *fileSystem) handleEntry(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut, handler func(context.Context, *node) (client.Info, error)) fuse.Status {
+	return f.handleLookup(interrupt, header, name, out, func(ctx context.Context, parent *node) (foundEntry, error) {
+		info, err := handler(ctx, parent)
+		return foundEntry{Info: info}, err
+	})
+}
+
+// handleLookup is handleEntry for a reply that can be an alias.
+func (f *fileSystem) handleLookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut, handler func(context.Context, *node) (foundEntry, error)) fuse.Status {
 	return f.handle(interrupt, header, func(ctx context.Context, parent *node) error {
 		origin := newOrigin(header.Pid)
 		parent.allowName(name)
-		info, err := handler(ctx, parent)
+		entry, err := handler(ctx, parent)
 		if err == nil {
-			f.addEntry(origin, name, info, f.options.CacheTimeout, out)
+			f.addEntry(origin, parent, name, entry, f.options.CacheTimeout, out)
 		}
 		return err
 	})
 }
 
 // addEntry fills out with an entry that the kernel may reuse until timeout.
-func (f *fileSystem) addEntry(origin requestOrigin, name string, info client.Info, timeout time.Duration, out *fuse.EntryOut) {
-	n := f.nodes.add(info, out)
+func (f *fileSystem) addEntry(origin requestOrigin, parent *node, name string, entry foundEntry, timeout time.Duration, out *fuse.EntryOut) {
+	if entry.needsAlias {
+		timeout = 0
+	}
+	n := f.nodes.add(entry.Info, entry.needsAlias, out)
+	f.nodes.addDentry(&dentry{parent, n, name, entry.ChangeIndex})
 	n.kernelSize.recordReport(origin, out.Size)
 	if strings.HasSuffix(name, sharedMemorySuffix) {
 		n.isSharedMemory.Store(true)
@@ -79,7 +91,9 @@ func (f *fileSystem) Symlink(interrupt <-chan struct{}, header *fuse.InHeader, t
 }
 
 func (f *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
-	return []byte(f.nodes.get(header.NodeId).target), fuse.OK
+	link := f.nodes.get(header.NodeId)
+	f.recordFollowedLink(header.Pid, link)
+	return []byte(link.target), fuse.OK
 }
 
 func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
@@ -89,27 +103,19 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 }
 
 func (f *fileSystem) Unlink(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return f.handle(interrupt, header, func(ctx context.Context, parent *node) error {
-		return f.volume.Unlink(ctx, parent.id, name)
-	})
+	return f.handleRemoval(interrupt, header, name, f.volume.Unlink)
 }
 
 func (f *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return f.handle(interrupt, header, func(ctx context.Context, parent *node) error {
-		return f.volume.RemoveDirectory(ctx, parent.id, name)
-	})
+	return f.handleRemoval(interrupt, header, name, f.volume.RemoveDirectory)
 }
 
-func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
-	flags, isSupported := renameFlags[in.Flags]
-	if !isSupported {
-		return fuse.EINVAL
-	}
-	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, parent *node) error {
-		newParent := f.nodes.get(in.Newdir)
-		defer newParent.changes.recordLocalChange()
-		parent.allowName(oldName)
-		newParent.allowName(newName)
-		return f.volume.Rename(ctx, parent.id, oldName, newParent.id, newName, flags)
+func (f *fileSystem) handleRemoval(interrupt <-chan struct{}, header *fuse.InHeader, name string, remove func(context.Context, format.FileID, string) error) fuse.Status {
+	return f.handle(interrupt, header, func(ctx context.Context, parent *node) error {
+		err := remove(ctx, parent.id, name)
+		if err == nil {
+			f.nodes.removeName(entryKey{parent.id, name})
+		}
+		return err
 	})
 }

@@ -12,13 +12,20 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
+func isOpenForWriting(flags uint32) bool {
+	return flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY
+}
+
 func (f *fileSystem) openFile(id format.FileID, hold *client.Handle, flags, threadID uint32) fuse.OpenOut {
-	file := f.volume.OpenFile(id, flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY)
+	file := f.volume.OpenFile(id, isOpenForWriting(flags))
 	return fuse.OpenOut{Fh: f.handles.add(&openHandle{openerID: threadID, endOpen: func() {}, hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
 }
 
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) (err error) {
+		if err := f.checkFilePath(ctx, in.Pid, file, isOpenForWriting(in.Flags)); err != nil {
+			return err
+		}
 		// go-fuse names the field open_flags Mode.
 		if in.Mode&fuse.OPEN_KILL_SUIDGID != 0 {
 			err = f.clearSetID(ctx, file)
@@ -41,6 +48,9 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 
 func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	return f.handleEntry(interrupt, &in.InHeader, name, &out.EntryOut, func(ctx context.Context, parent *node) (client.Info, error) {
+		if err := f.checkCreationPath(ctx, in.Pid, parent, name); err != nil {
+			return client.Info{}, err
+		}
 		for {
 			info, err := f.volume.Create(ctx, parent.id, name, describeInode(parent, in.Caller, in.Mode))
 			if errors.Is(err, errcode.Exists) && in.Flags&syscall.O_EXCL == 0 {
@@ -93,7 +103,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 		return fuse.OK
 	}
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, _ *node) error {
-		return f.handles.get(in.Fh).file.Sync(ctx)
+		return f.handles.get(in.Fh).file.Flush(ctx)
 	})
 }
 

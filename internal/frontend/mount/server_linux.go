@@ -51,6 +51,9 @@ type fileSystem struct {
 	entries *entryCache
 	walks   *walkTable
 
+	lookups     *lookupTable
+	resolutions *resolutionTable
+
 	nodes     *nodeTable
 	handles   handleTable
 	copySlots *semaphore.Weighted
@@ -96,6 +99,8 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		copySlots:     semaphore.NewWeighted(maxConcurrentCopies),
 		lockWaitSlots: semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize() / 2)),
 	}
+	f.lookups, _ = lru.New[callerKey, lookupPair](maxTrackedCallers)
+	f.resolutions, _ = lru.New[uint32, pathResolution](maxTrackedCallers)
 	if needsPermissionChecks(options) && options.CacheTimeout == 0 {
 		f.entries, _ = lru.New[entryKey, cachedEntry](maxCachedEntries)
 	}

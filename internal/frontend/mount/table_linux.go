@@ -19,7 +19,12 @@ type node struct {
 	nodeID uint64
 	// target is the target of a symbolic link, which never changes.
 	target string
-	// lookupCount is guarded by nodeTable.mutex.
+	// isAlias marks a second node of a file: see rename_linux.go.
+	isAlias bool
+	// isInvalidating is set while former names of the node are being removed from the kernel.
+	isInvalidating atomic.Bool
+	// dentries and lookupCount are guarded by nodeTable.mutex.
+	dentries     []*dentry
 	lookupCount  uint64
 	lastSeen     atomic.Pointer[nodeAttributes]
 	changes      changeRecord
@@ -55,12 +60,13 @@ type nodeTable struct {
 	mutex      sync.RWMutex
 	byNodeID   map[uint64]*node
 	byFileID   map[format.FileID]*node
+	dentries   map[entryKey]*dentry
 	lastNodeID uint64
 }
 
 func newNodeTable(root client.Info) *nodeTable {
-	t := &nodeTable{byNodeID: map[uint64]*node{}, byFileID: map[format.FileID]*node{}, lastNodeID: fuse.FUSE_ROOT_ID - 1}
-	t.add(root, new(fuse.EntryOut))
+	t := &nodeTable{byNodeID: map[uint64]*node{}, byFileID: map[format.FileID]*node{}, dentries: map[entryKey]*dentry{}, lastNodeID: fuse.FUSE_ROOT_ID - 1}
+	t.add(root, false, new(fuse.EntryOut))
 	return t
 }
 
@@ -79,14 +85,17 @@ func (t *nodeTable) find(id format.FileID) *node {
 }
 
 // add fills out with an entry, and counts the kernel's reference to its node.
-func (t *nodeTable) add(info client.Info, out *fuse.EntryOut) *node {
+func (t *nodeTable) add(info client.Info, isAlias bool, out *fuse.EntryOut) *node {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	n := t.byFileID[info.ID]
-	if n == nil {
+	if n == nil || isAlias {
 		t.lastNodeID++
-		n = &node{id: info.ID, nodeID: t.lastNodeID, target: info.Target}
-		t.byNodeID[n.nodeID], t.byFileID[n.id] = n, n
+		n = &node{id: info.ID, nodeID: t.lastNodeID, target: info.Target, isAlias: isAlias}
+		t.byNodeID[n.nodeID] = n
+		if !isAlias {
+			t.byFileID[n.id] = n
+		}
 	}
 	n.lookupCount++
 	out.NodeId = n.nodeID
@@ -103,7 +112,13 @@ func (t *nodeTable) forget(nodeID, lookupCount uint64) {
 	}
 	if n.lookupCount -= lookupCount; n.lookupCount == 0 {
 		delete(t.byNodeID, nodeID)
-		delete(t.byFileID, n.id)
+		if !n.isAlias {
+			delete(t.byFileID, n.id)
+		}
+		for _, d := range n.dentries {
+			delete(t.dentries, d.getKey())
+		}
+		n.dentries = nil
 	}
 }
 

@@ -414,7 +414,9 @@ type InodeView struct {
 	// Set on request, if the inode has any.
 	ExtendedAttributes *VersionedValue `protobuf:"bytes,5,opt,name=extended_attributes,json=extendedAttributes,proto3" json:"extended_attributes,omitempty"`
 	// Set if the entry was found under one of EntryKey.retired_hashes.
-	RetiredHash   []byte `protobuf:"bytes,6,opt,name=retired_hash,json=retiredHash,proto3" json:"retired_hash,omitempty"`
+	RetiredHash []byte `protobuf:"bytes,6,opt,name=retired_hash,json=retiredHash,proto3" json:"retired_hash,omitempty"`
+	// Set in a listing, on request.
+	NameHash      []byte `protobuf:"bytes,7,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +489,13 @@ func (x *InodeView) GetExtendedAttributes() *VersionedValue {
 func (x *InodeView) GetRetiredHash() []byte {
 	if x != nil {
 		return x.RetiredHash
+	}
+	return nil
+}
+
+func (x *InodeView) GetNameHash() []byte {
+	if x != nil {
+		return x.NameHash
 	}
 	return nil
 }
@@ -788,12 +797,14 @@ func (x *ListNameEpochsResponse) GetEpochs() []uint32 {
 // ListDirectoryRequest reads a page of entries in the order of their name hashes. A listing holds
 // every entry that exists throughout it exactly once, and no name twice.
 type ListDirectoryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Volume        uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
-	Directory     []byte                 `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
-	PageToken     []byte                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Volume    uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Directory []byte                 `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	// The page starts at the first name hash that is not below this.
+	PageToken         []byte `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	IncludeNameHashes bool   `protobuf:"varint,4,opt,name=include_name_hashes,json=includeNameHashes,proto3" json:"include_name_hashes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListDirectoryRequest) Reset() {
@@ -845,6 +856,13 @@ func (x *ListDirectoryRequest) GetPageToken() []byte {
 		return x.PageToken
 	}
 	return nil
+}
+
+func (x *ListDirectoryRequest) GetIncludeNameHashes() bool {
+	if x != nil {
+		return x.IncludeNameHashes
+	}
+	return false
 }
 
 type ListDirectoryResponse struct {
@@ -1936,7 +1954,7 @@ const file_namespace_proto_rawDesc = "" +
 	"EntryValue\x12\x14\n" +
 	"\x05child\x18\x01 \x01(\fR\x05child\x12\x1f\n" +
 	"\vsealed_name\x18\x02 \x01(\fR\n" +
-	"sealedName\"\xfd\x01\n" +
+	"sealedName\"\x9a\x02\n" +
 	"\tInodeView\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.blindfs.InodeR\x05inode\x12\x1f\n" +
@@ -1944,7 +1962,8 @@ const file_namespace_proto_rawDesc = "" +
 	"sealedName\x12(\n" +
 	"\x05state\x18\x04 \x01(\v2\x12.blindfs.FileStateR\x05state\x12H\n" +
 	"\x13extended_attributes\x18\x05 \x01(\v2\x17.blindfs.VersionedValueR\x12extendedAttributes\x12!\n" +
-	"\fretired_hash\x18\x06 \x01(\fR\vretiredHash\"\x9c\x01\n" +
+	"\fretired_hash\x18\x06 \x01(\fR\vretiredHash\x12\x1b\n" +
+	"\tname_hash\x18\a \x01(\fR\bnameHash\"\x9c\x01\n" +
 	"\x0fGetInodeRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x1d\n" +
@@ -1964,12 +1983,13 @@ const file_namespace_proto_rawDesc = "" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1b\n" +
 	"\tkey_epoch\x18\x03 \x01(\rR\bkeyEpoch\"0\n" +
 	"\x16ListNameEpochsResponse\x12\x16\n" +
-	"\x06epochs\x18\x01 \x03(\rR\x06epochs\"k\n" +
+	"\x06epochs\x18\x01 \x03(\rR\x06epochs\"\x9b\x01\n" +
 	"\x14ListDirectoryRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\fR\tpageToken\"i\n" +
+	"page_token\x18\x03 \x01(\fR\tpageToken\x12.\n" +
+	"\x13include_name_hashes\x18\x04 \x01(\bR\x11includeNameHashes\"i\n" +
 	"\x15ListDirectoryResponse\x12(\n" +
 	"\x05views\x18\x01 \x03(\v2\x12.blindfs.InodeViewR\x05views\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x9f\v\n" +

@@ -1,0 +1,100 @@
+package mount
+
+import (
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// dentry is a name that the kernel has for a node. It is immutable. Requests name only nodes, so the
+// dentries are what tells the mount by which paths a caller can have reached one.
+type dentry struct {
+	parent, child *node
+	name          string
+	// changeIndex is that of the child when it had the name.
+	changeIndex uint64
+}
+
+func (d *dentry) getKey() entryKey { return entryKey{d.parent.id, d.name} }
+
+func (t *nodeTable) addDentry(d *dentry) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.insertDentry(d)
+}
+
+func (t *nodeTable) removeName(key entryKey) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.deleteDentry(t.dentries[key])
+}
+
+func (t *nodeTable) removeDentry(d *dentry) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.deleteDentry(d)
+}
+
+// moveDentry follows a rename, and returns the dentries that it made.
+func (t *nodeTable) moveDentry(oldParent *node, oldName string, newParent *node, newName string, isExchange bool) (moved []*dentry) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	source, target := t.dentries[entryKey{oldParent.id, oldName}], t.dentries[entryKey{newParent.id, newName}]
+	t.deleteDentry(source)
+	t.deleteDentry(target)
+	if source != nil {
+		moved = append(moved, &dentry{newParent, source.child, newName, source.changeIndex})
+	}
+	if target != nil && isExchange {
+		moved = append(moved, &dentry{oldParent, target.child, oldName, target.changeIndex})
+	}
+	for _, d := range moved {
+		t.insertDentry(d)
+	}
+	return moved
+}
+
+// insertDentry replaces any dentry with the key of d. The caller holds t.mutex.
+func (t *nodeTable) insertDentry(d *dentry) {
+	t.deleteDentry(t.dentries[d.getKey()])
+	t.dentries[d.getKey()] = d
+	d.child.dentries = append(d.child.dentries, d)
+}
+
+// deleteDentry does nothing if d is nil or has been replaced. The caller holds t.mutex.
+func (t *nodeTable) deleteDentry(d *dentry) {
+	if d != nil && t.dentries[d.getKey()] == d {
+		delete(t.dentries, d.getKey())
+		index := slices.Index(d.child.dentries, d)
+		d.child.dentries = slices.Delete(d.child.dentries, index, index+1)
+	}
+}
+
+func (t *nodeTable) listDentries(n *node) []*dentry {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.Clone(n.dentries)
+}
+
+// listPathDentries returns the dentries of nodes and of all their ancestors.
+func (t *nodeTable) listPathDentries(nodes ...*node) (dentries []*dentry) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	// Stale dentries can form a cycle.
+	isVisited := map[*node]bool{}
+	for queue := slices.Clone(nodes); len(queue) > 0; queue = queue[1:] {
+		if n := queue[0]; !isVisited[n] {
+			isVisited[n] = true
+			for _, d := range n.dentries {
+				dentries, queue = append(dentries, d), append(queue, d.parent)
+			}
+		}
+	}
+	return dentries
+}
+
+// isWithin reports whether the kernel has a path to file that passes through directory.
+func (t *nodeTable) isWithin(file, directory format.FileID) bool {
+	n := t.find(file)
+	return n != nil && slices.ContainsFunc(t.listPathDentries(n), func(d *dentry) bool { return d.parent.id == directory })
+}

@@ -1,0 +1,149 @@
+package mount
+
+// The kernel looks up both names of a rename, and reports success without a RENAME if they have the same
+// node. That is right for two links of one inode, and wrong if another client moved the inode between the
+// lookups. The second lookup then gets an alias: a second node for the inode, which expires on arrival.
+// See journal/stale-names.md.
+
+import (
+	"context"
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// maxTrackedCallers bounds each table that has state between two requests of one system call. It far
+// exceeds the number of requests in progress.
+const maxTrackedCallers = 16384
+
+var renameFlags = map[uint32]client.RenameFlags{
+	0:                     0,
+	unix.RENAME_NOREPLACE: client.RenameNoReplace,
+	unix.RENAME_EXCHANGE:  client.RenameExchange,
+}
+
+func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+	flags, isSupported := renameFlags[in.Flags]
+	if !isSupported {
+		return fuse.EINVAL
+	}
+	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, parent *node) error {
+		newParent, isExchange := f.nodes.get(in.Newdir), flags == client.RenameExchange
+		defer newParent.changes.recordLocalChange()
+		parent.allowName(oldName)
+		newParent.allowName(newName)
+		err := f.syncTree(ctx, parent, oldName)
+		if err == nil && isExchange {
+			err = f.syncTree(ctx, newParent, newName)
+		}
+		if err == nil {
+			err = f.volume.Rename(ctx, parent.id, oldName, newParent.id, newName, flags)
+		}
+		if err != nil {
+			return err
+		}
+		for _, moved := range f.nodes.moveDentry(parent, oldName, newParent, newName, isExchange) {
+			f.endLookups(in.Pid, moved.child)
+		}
+		return nil
+	})
+}
+
+// syncTree commits the buffered changes to an entry and to the files below it, so that a rename
+// publishes only complete files.
+func (f *fileSystem) syncTree(ctx context.Context, parent *node, name string) error {
+	files := f.volume.ListUncommitted()
+	if len(files) == 0 {
+		return nil
+	}
+	root, err := f.volume.Lookup(ctx, parent.id, name)
+	for _, id := range files {
+		if err == nil && (id == root.ID || f.nodes.isWithin(id, root.ID)) {
+			err = f.volume.SyncForPublication(ctx, id)
+		}
+	}
+	return err
+}
+
+// lookupTable has the last lookups of each caller that has sent no other request since.
+type lookupTable = lru.Cache[callerKey, lookupPair]
+
+// callerKey identifies a thread. Threads outside the mount's PID namespace all have the ID 0, and are
+// told apart by the file that they use.
+type callerKey struct {
+	threadID uint32
+	file     format.FileID
+}
+
+func newCallerKey(threadID uint32, file format.FileID) callerKey {
+	if threadID != 0 {
+		return callerKey{threadID: threadID}
+	}
+	return callerKey{file: file}
+}
+
+// lookupPair has the results for the last two distinct names. The kernel looks a name up twice in a row
+// if the first reply differs from its dentry.
+type lookupPair struct{ previous, last lookupResult }
+
+type lookupResult struct {
+	key         entryKey
+	file        format.FileID
+	changeIndex uint64
+}
+
+// endLookups records that a thread is not between the lookups of a rename, as its request on n shows.
+func (f *fileSystem) endLookups(threadID uint32, n *node) {
+	f.lookups.Remove(newCallerKey(threadID, n.id))
+}
+
+// recordLookup records that a thread has found info under key. It reports whether that may be the target
+// of a rename whose source is a former name of the same inode.
+func (f *fileSystem) recordLookup(threadID uint32, key entryKey, info client.Info) (needsAlias bool) {
+	caller := newCallerKey(threadID, info.ID)
+	pair, _ := f.lookups.Peek(caller)
+	if pair.last.key != key {
+		pair.previous = pair.last
+	}
+	pair.last = lookupResult{key, info.ID, info.ChangeIndex}
+	f.lookups.Add(caller, pair)
+
+	hasMoved := pair.previous.file == info.ID && mayHaveLostName(info, pair.previous.changeIndex)
+	if hasCachedSource := f.invalidateFormerNames(key, info); !hasMoved && !hasCachedSource {
+		return false
+	}
+	call, isTraced := readSystemCall(threadID)
+	return !isTraced || len(getPathArguments(call.number)) != 1
+}
+
+// mayHaveLostName reports whether an inode may no longer have another name, which it had at changeIndex.
+func mayHaveLostName(info client.Info, changeIndex uint64) bool {
+	return info.Mode.IsDir() || info.LinkCount <= 1 || info.ChangeIndex != changeIndex
+}
+
+// invalidateFormerNames reports whether the kernel may have cached an inode under a name that it has
+// lost, and starts to remove such names. That waits for any rename which uses them.
+func (f *fileSystem) invalidateFormerNames(current entryKey, info client.Info) (hasAny bool) {
+	n := f.nodes.find(info.ID)
+	if n == nil || f.options.CacheTimeout == 0 {
+		return false
+	}
+	former := slices.DeleteFunc(f.nodes.listDentries(n), func(d *dentry) bool {
+		return d.getKey() == current || !mayHaveLostName(info, d.changeIndex)
+	})
+	if len(former) > 0 && n.isInvalidating.CompareAndSwap(false, true) {
+		go func() {
+			defer n.isInvalidating.Store(false)
+			for _, d := range former {
+				f.kernel.EntryNotify(d.parent.nodeID, d.name)
+				f.nodes.removeDentry(d)
+			}
+		}()
+	}
+	return len(former) > 0
+}
