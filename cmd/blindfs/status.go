@@ -56,7 +56,7 @@ func newStatusCommand(app *application) *cobra.Command {
 		Use:   "status [--wait] [--json]",
 		Short: "Print the state of the cluster and of each node",
 		Long: `Status prints the state of the cluster and of each node. The cluster is healthy only when every node
-is up and caught up. The exit code is 0 whenever the cluster answers, healthy or not.`,
+is up, caught up and not full. The exit code is 0 whenever the cluster answers, healthy or not.`,
 		Example: "  blindfs status\n  blindfs status --json",
 		Args:    cobra.NoArgs,
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {

@@ -21,10 +21,12 @@ type capacityCache = atomic.Pointer[capacityReport]
 
 type capacityReport struct {
 	totalBlocks, freeBlocks uint64
-	expiry                  time.Time
+	// availableBlocks is below freeBlocks if the cluster has less space than the quota leaves.
+	availableBlocks uint64
+	expiry          time.Time
 }
 
-// StatFs reports the capacity of the whole cluster, after replication.
+// StatFs reports the volume's quota, or else the capacity of the whole cluster after replication.
 func (f *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	return f.handle(interrupt, header, func(ctx context.Context, _ *node) error {
 		report := f.capacity.Load()
@@ -33,7 +35,11 @@ func (f *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, ou
 			if err != nil {
 				return err
 			}
-			report = summarizeCapacity(usage)
+			quota, err := f.volume.GetQuota(ctx)
+			if err != nil {
+				return err
+			}
+			report = summarizeCapacity(usage, quota)
 			f.capacity.Store(report)
 		}
 		*out = fuse.StatfsOut{
@@ -41,7 +47,7 @@ func (f *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, ou
 			Frsize:  format.BlockSize,
 			Blocks:  report.totalBlocks,
 			Bfree:   report.freeBlocks,
-			Bavail:  report.freeBlocks,
+			Bavail:  report.availableBlocks,
 			Files:   report.totalBlocks, // Every file has at least one block.
 			Ffree:   report.freeBlocks,
 			NameLen: seal.MaxNameLength,
@@ -50,11 +56,18 @@ func (f *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, ou
 	})
 }
 
-func summarizeCapacity(usage *wire.StorageUsage) *capacityReport {
+func summarizeCapacity(usage *wire.StorageUsage, quota *wire.Quota) *capacityReport {
 	const bytesPerBlock = placement.ReplicaCount * format.SealedBlockSize
-	return &capacityReport{
-		totalBlocks: usage.CapacityBytes / bytesPerBlock,
-		freeBlocks:  (usage.CapacityBytes - min(usage.CapacityBytes, usage.DiskBytes)) / bytesPerBlock,
-		expiry:      time.Now().Add(capacityLifetime),
+	freeBlocks := (usage.CapacityBytes - min(usage.CapacityBytes, usage.DiskBytes)) / bytesPerBlock
+	report := &capacityReport{
+		totalBlocks:     usage.CapacityBytes / bytesPerBlock,
+		freeBlocks:      freeBlocks,
+		availableBlocks: freeBlocks,
+		expiry:          time.Now().Add(capacityLifetime),
 	}
+	if limit := quota.LimitBlocks; limit > 0 {
+		report.totalBlocks, report.freeBlocks = limit, limit-min(limit, quota.UsedBlocks)
+		report.availableBlocks = min(report.availableBlocks, report.freeBlocks)
+	}
+	return report
 }

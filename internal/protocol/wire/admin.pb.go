@@ -268,9 +268,11 @@ type StorageUsage struct {
 	// Sealed blocks that are not known to be garbage.
 	StoredBytes uint64 `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// Unreferenced blocks that still occupy the disk.
-	GarbageBytes  uint64 `protobuf:"varint,4,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GarbageBytes uint64 `protobuf:"varint,4,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
+	// What puts can still take: the free space, less the server's reserve. Absent below feature level 1.
+	AvailableBytes *uint64 `protobuf:"varint,5,opt,name=available_bytes,json=availableBytes,proto3,oneof" json:"available_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StorageUsage) Reset() {
@@ -327,6 +329,13 @@ func (x *StorageUsage) GetStoredBytes() uint64 {
 func (x *StorageUsage) GetGarbageBytes() uint64 {
 	if x != nil {
 		return x.GarbageBytes
+	}
+	return 0
+}
+
+func (x *StorageUsage) GetAvailableBytes() uint64 {
+	if x != nil && x.AvailableBytes != nil {
+		return *x.AvailableBytes
 	}
 	return 0
 }
@@ -924,13 +933,15 @@ const file_admin_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x123\n" +
-	"\tplacement\x18\x03 \x01(\v2\x15.blindfs.PlacementMapR\tplacement\"\x9c\x01\n" +
+	"\tplacement\x18\x03 \x01(\v2\x15.blindfs.PlacementMapR\tplacement\"\xde\x01\n" +
 	"\fStorageUsage\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\x02 \x01(\x04R\tdiskBytes\x12!\n" +
 	"\fstored_bytes\x18\x03 \x01(\x04R\vstoredBytes\x12#\n" +
-	"\rgarbage_bytes\x18\x04 \x01(\x04R\fgarbageBytes\"\xc1\x01\n" +
+	"\rgarbage_bytes\x18\x04 \x01(\x04R\fgarbageBytes\x12,\n" +
+	"\x0favailable_bytes\x18\x05 \x01(\x04H\x00R\x0eavailableBytes\x88\x01\x01B\x12\n" +
+	"\x10_available_bytes\"\xc1\x01\n" +
 	"\rStorageStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fplacement_epoch\x18\x02 \x01(\x04R\x0eplacementEpoch\x12+\n" +
@@ -1032,6 +1043,7 @@ func file_admin_proto_init() {
 		return
 	}
 	file_cluster_proto_init()
+	file_admin_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -259,6 +259,11 @@ func (m *StorageUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AvailableBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AvailableBytes))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.GarbageBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GarbageBytes))
 		i--
@@ -895,6 +900,9 @@ func (m *StorageUsage) SizeVT() (n int) {
 	}
 	if m.GarbageBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GarbageBytes))
+	}
+	if m.AvailableBytes != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AvailableBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1735,6 +1743,26 @@ func (m *StorageUsage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvailableBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AvailableBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -67,7 +67,7 @@ func (w writer) writeRaft(status *wire.ConsensusStatus) {
 }
 
 func (w writer) writeCluster(status *wire.ClusterStatus) {
-	w.writeFlag("cluster_healthy", status.Healthy, "Whether every node is up and caught up.")
+	w.writeFlag("cluster_healthy", status.Healthy, "Whether every node is up, caught up and not full.")
 	w.writeGauge("cluster_under_replicated_fragments", float64(status.UnderReplicatedFragments), "Fragments with fewer than three copies: the repair backlog.")
 	w.writeGauge("cluster_moving_groups", float64(status.MovingGroups), "Placement groups that are being copied to other servers.")
 	w.writeGauge("cluster_sessions", float64(status.SessionCount), "Client sessions.")

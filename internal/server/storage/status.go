@@ -26,10 +26,11 @@ func (s *Server) getUsage(otherGarbageBytes int64) *wire.StorageUsage {
 	stats := s.store.GetStats()
 	undeletedBytes = min(undeletedBytes, stats.LiveBytes)
 	return &wire.StorageUsage{
-		CapacityBytes: uint64(stats.CapacityBytes),
-		DiskBytes:     uint64(stats.DiskBytes),
-		StoredBytes:   uint64(stats.LiveBytes - undeletedBytes),
-		GarbageBytes:  uint64(stats.GarbageBytes + undeletedBytes),
+		CapacityBytes:  uint64(stats.CapacityBytes),
+		DiskBytes:      uint64(stats.DiskBytes),
+		AvailableBytes: new(uint64(stats.AvailableBytes)),
+		StoredBytes:    uint64(stats.LiveBytes - undeletedBytes),
+		GarbageBytes:   uint64(stats.GarbageBytes + undeletedBytes),
 	}
 }
 

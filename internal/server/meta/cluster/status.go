@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -68,15 +69,31 @@ func (s *service) handleGetStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty
 	return status, nil
 }
 
-// handleGetCapacity is the part of the status that members may see: the capacity and disk use of all servers.
+// handleGetCapacity is the part of the status that members may see: the capacity of the servers that take
+// data, and as their disk use all that puts cannot take, which includes reserves and other programs' files.
 func (s *service) handleGetCapacity(ctx context.Context, peer rpc.Peer, request *wire.Empty) (*wire.StorageUsage, error) {
 	status, err := s.handleGetStatus(ctx, peer, request)
 	total := &wire.StorageUsage{}
 	for _, node := range status.GetNodes() {
-		total.CapacityBytes += node.Usage.GetCapacityBytes()
-		total.DiskBytes += min(node.Usage.GetDiskBytes(), node.Usage.GetCapacityBytes())
+		if usage := node.Usage; usage != nil && !node.Draining {
+			total.CapacityBytes += usage.CapacityBytes
+			total.DiskBytes += usage.CapacityBytes - getAvailableBytes(usage)
+		}
 	}
 	return total, err
+}
+
+func getAvailableBytes(usage *wire.StorageUsage) uint64 {
+	if usage.AvailableBytes == nil {
+		return usage.CapacityBytes - min(usage.DiskBytes, usage.CapacityBytes)
+	}
+	return min(*usage.AvailableBytes, usage.CapacityBytes)
+}
+
+// isFull reports whether a storage server refuses a fragment of the largest size. One more block
+// covers the header of its record.
+func isFull(usage *wire.StorageUsage) bool {
+	return usage != nil && usage.AvailableBytes != nil && *usage.AvailableBytes < (format.FragmentBlocks+1)*format.SealedBlockSize
 }
 
 func (s *service) queryMetaServer(ctx context.Context, member consensus.Member) *wire.NodeStatus {
@@ -204,6 +221,8 @@ func summarizeNodes(status *wire.ClusterStatus) {
 			status.Problems = append(status.Problems, fmt.Sprintf("%s server %s is down: %s", node.Role, node.Name, node.Problem))
 		case !node.CaughtUp:
 			status.Problems = append(status.Problems, fmt.Sprintf("%s server %s is not caught up: %s", node.Role, node.Name, node.Problem))
+		case !node.Draining && isFull(node.Usage):
+			status.Problems = append(status.Problems, fmt.Sprintf("storage server %s is full and refuses writes; delete files or add a server", node.Name))
 		case node.Draining && node.GroupCount > 0:
 			status.Problems = append(status.Problems, fmt.Sprintf("storage server %s is draining: %d groups remain", node.Name, node.GroupCount))
 		}

@@ -23,6 +23,8 @@ type Stats struct {
 	CapacityBytes int64
 	// DiskBytes is the size of the store's files.
 	DiskBytes int64
+	// AvailableBytes is the space that ordinary puts can still take.
+	AvailableBytes int64
 	// GarbageBytes is the log space that compaction can free.
 	GarbageBytes int64
 
@@ -146,6 +148,9 @@ func (s *Store) GetStats() Stats {
 		CapacityBytes: s.space.capacityBytes,
 		DiskBytes:     usage.FileBytes + usage.SpareBytes + usage.ReserveFileBytes + s.space.indexBytes + s.space.ballastBytes,
 		GarbageBytes:  max(usage.RecordBytes-s.counters.usedBytes, 0),
+	}
+	if s.space.canAllocate(0, false) {
+		stats.AvailableBytes = s.space.getAvailableBytes() - s.space.reserveBytes
 	}
 	for _, group := range s.counters.groups {
 		stats.LiveBytes += group.LiveBytes
