@@ -32,7 +32,7 @@ var (
 	ErrCorrupt error = errcode.Corrupt
 	// ErrDataMissing means that no storage server has the data.
 	ErrDataMissing error = errcode.DataMissing
-	// ErrSessionExpired means that the client was out of contact for so long that it lost a Snapshot.
+	// ErrSessionExpired means that the client was out of contact for so long that it lost a Snapshot or a transfer.
 	ErrSessionExpired error = errcode.SessionExpired
 	// ErrLockLost means that the client was out of contact for so long that it lost a lock.
 	ErrLockLost error = errcode.LockLost

@@ -67,14 +67,39 @@ func getPaddedSize(size int64) int64 {
 	return int64(format.GetBlockCount(size)) * format.BlockSize
 }
 
-// pinAndCopy copies the current generation of a file from offset on.
-func pinAndCopy(ctx context.Context, tree *client.Volume, id format.FileID, writer io.Writer, offset int64) (int64, error) {
+// pinAndCopy copies the current generation of a file from offset on. A suspended process loses its
+// pin and its calls in flight, so an interrupted copy that has made progress resumes under a new pin.
+func pinAndCopy(ctx context.Context, tree *client.Volume, id format.FileID, writer io.Writer, offset int64) (writtenBytes int64, err error) {
 	snapshot, err := tree.Pin(ctx, id)
 	if err != nil {
 		return 0, err
 	}
-	defer snapshot.Close()
-	return copyRange(ctx, snapshot, writer, offset, MaxFileSize)
+	for generation := snapshot.Info().GetPlaintextGeneration(); snapshot.Info().GetPlaintextGeneration() == generation; {
+		byteCount, err := copyRange(ctx, snapshot, writer, offset+writtenBytes, MaxFileSize)
+		snapshot.Close()
+		writtenBytes += byteCount
+		if byteCount == 0 || !isInterruptedRead(err) {
+			return writtenBytes, err
+		}
+		if snapshot, err = tree.Pin(ctx, id); errors.Is(err, errcode.FileDeleted) {
+			return writtenBytes, errGenerationLost
+		} else if err != nil {
+			return writtenBytes, err
+		}
+	}
+	snapshot.Close()
+	return writtenBytes, errGenerationLost
+}
+
+var errGenerationLost = errcode.New(errcode.SessionExpired, "the file changed while this client was suspended or disconnected, so the copy cannot resume")
+
+// readError distinguishes a failure of the source of copyRange from one of its writer.
+type readError struct{ error }
+
+func (e readError) Unwrap() error { return e.error }
+
+func isInterruptedRead(err error) bool {
+	return errors.As(err, &readError{}) && (errors.Is(err, errcode.SessionExpired) || errors.Is(err, errcode.Unavailable))
 }
 
 // chunkRead is a read that runs ahead of the writer. data and err are valid once done is closed.
@@ -107,7 +132,7 @@ func copyRange(ctx context.Context, snapshot *client.Snapshot, writer io.Writer,
 			var holeSize int64
 			if skipsHoles {
 				if holeSize, err = measureHole(ctx, snapshot, offset, end); err != nil {
-					return writtenBytes, err
+					return writtenBytes, readError{err}
 				}
 				offset += holeSize
 			}
@@ -128,7 +153,7 @@ func copyRange(ctx context.Context, snapshot *client.Snapshot, writer io.Writer,
 		read := queue[0]
 		<-read.done
 		if read.err != nil {
-			return writtenBytes, read.err
+			return writtenBytes, readError{read.err}
 		}
 		if read.holeSize > 0 {
 			if err := holeWriter.WriteHole(read.holeSize); err != nil {

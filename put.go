@@ -162,10 +162,18 @@ func (v *Volume) put(ctx context.Context, target location, reader io.Reader, opt
 		}
 	}
 	if err != nil {
-		return 0, downgradeUnknownOutcome(err)
+		return 0, explainLostUpload(downgradeUnknownOutcome(err))
 	}
 	_, err = v.tree.Link(ctx, info.ID, target.parent, target.name, !options.NoReplace)
-	return size, err
+	return size, explainLostUpload(err)
+}
+
+// explainLostUpload names the cause for which a file without a name is deleted.
+func explainLostUpload(err error) error {
+	if errors.Is(err, errcode.FileDeleted) {
+		return errcode.New(errcode.SessionExpired, "the servers discarded the upload while this client was suspended or disconnected; the path is unchanged")
+	}
+	return err
 }
 
 // downgradeUnknownOutcome reports the failure of a step on a file without a name as definite.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path"
 	"path/filepath"
@@ -19,6 +20,7 @@ if it ends in a slash. A rerun skips the finished files that have not changed on
 func addTransferFlags(command *cobra.Command, options *transfer.Options) {
 	command.Flags().BoolVarP(&options.Recursive, "recursive", "r", false, "copy a directory with its contents, in parallel")
 	command.Flags().BoolVar(&options.Resume, "resume", false, "also skip files whose copy has the same size and modification time")
+	options.Warn = func(err error) { fmt.Fprintln(command.ErrOrStderr(), "warning:", escapeText(err.Error())) }
 	if directory, err := os.UserCacheDir(); err == nil {
 		options.CheckpointDirectory = filepath.Join(directory, "blindfs", "checkpoints")
 	}

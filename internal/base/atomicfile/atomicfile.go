@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
 
 	"github.com/google/renameio/v2/maybe"
 )
@@ -21,7 +22,8 @@ func Write(path string, content []byte, permissions fs.FileMode) error {
 	return SyncDirectory(filepath.Dir(path))
 }
 
-// SyncDirectory makes the entries of a directory durable. It does nothing on Windows, which has no such call.
+// SyncDirectory makes the entries of a directory durable. It does nothing on Windows and on the file
+// systems that have no such call.
 func SyncDirectory(path string) error {
 	if runtime.GOOS == "windows" {
 		return nil
@@ -30,5 +32,8 @@ func SyncDirectory(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	if err = directory.Sync(); errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		err = nil
+	}
+	return errors.Join(err, directory.Close())
 }

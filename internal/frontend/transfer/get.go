@@ -7,9 +7,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/base/atomicfile"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -20,13 +20,17 @@ func Get(ctx context.Context, volume *blindfs.Volume, path, localPath string, op
 	if resolved, err := filepath.EvalSymlinks(localPath); err == nil {
 		localPath = resolved
 	}
+	return newDownloader(volume, options).run(ctx, path, localPath)
+}
+
+func newDownloader(volume *blindfs.Volume, options Options) *copier {
 	c := &copier{Options: options, volume: volume, source: volume, destination: localFileSystem{}, getInodeKey: getVolumeInodeKey}
 	c.copyContent, c.getSourceVersion, c.getDestinationVersion = c.getFile, c.getVolumeVersion, getLocalVersion
-	c.getMode = fs.FileInfo.Mode
+	c.getMode, c.syncDirectory = fs.FileInfo.Mode, atomicfile.SyncDirectory
 	c.newNameCheck = func(directory string) func(string) error {
 		return (&aliasDetector{directory: directory, firstNames: map[string]string{}}).checkName
 	}
-	return c.run(ctx, path, localPath)
+	return c
 }
 
 func getVolumeInodeKey(info fs.FileInfo) any {
@@ -40,6 +44,19 @@ func (c *copier) getFile(ctx context.Context, file item) (err error) {
 	if existing, err := os.Stat(file.destination); err == nil && !existing.Mode().IsRegular() {
 		return c.getIntoSpecialFile(ctx, file)
 	}
+	// Volume.Get resumes in a new session by itself, unless the file has changed.
+	for range maxAttemptCount - 1 {
+		if err = c.attemptGet(ctx, file); !errors.Is(err, blindfs.ErrSessionExpired) {
+			return err
+		}
+		if file.info, err = c.volume.Stat(ctx, file.source); err != nil {
+			return err
+		}
+	}
+	return c.attemptGet(ctx, file)
+}
+
+func (c *copier) attemptGet(ctx context.Context, file item) (err error) {
 	temporary, err := os.CreateTemp(filepath.Dir(file.destination), temporaryPattern)
 	if pathError, ok := errors.AsType[*fs.PathError](err); ok {
 		return &fs.PathError{Op: "create", Path: file.destination, Err: pathError.Err}
@@ -53,19 +70,22 @@ func (c *copier) getFile(ctx context.Context, file item) (err error) {
 	}()
 	size, err := c.volume.Get(ctx, file.source, &sparseWriter{file: temporary, progress: c.Progress})
 	if err == nil {
+		err = temporary.Truncate(size)
+	}
+	// The contents are kept even if their attributes cannot be.
+	var attributeErr error
+	if err == nil {
+		attributeErr = errors.Join(c.copyTime(ctx, file, temporary.Name()), c.setMode(ctx, file, temporary.Name(), c.getFileMode(file)))
 		// Without Sync, a power loss could leave zeros that a rerun skips as finished.
-		err = errors.Join(temporary.Truncate(size), temporary.Sync(), temporary.Chmod(file.info.Mode().Perm()))
+		err = temporary.Sync()
 	}
 	if err := errors.Join(err, temporary.Close()); err != nil {
-		return err
-	}
-	if err := os.Chtimes(temporary.Name(), time.Time{}, file.info.ModTime()); err != nil {
 		return err
 	}
 	if isWindows {
 		_ = os.Chmod(file.destination, 0o600) // Windows does not replace a read-only file.
 	}
-	return os.Rename(temporary.Name(), file.destination)
+	return errors.Join(os.Rename(temporary.Name(), file.destination), attributeErr)
 }
 
 // getIntoSpecialFile writes to a device or pipe, which must not be replaced.

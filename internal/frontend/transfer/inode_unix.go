@@ -19,10 +19,6 @@ func getLocalInodeKey(info fs.FileInfo) any {
 	return nil
 }
 
-// timestampGranularity is the coarsest of local file systems. A file that changed more recently can
-// change again and keep its times.
-const timestampGranularity = 2 * time.Second
-
 func getLocalVersion(_ context.Context, path string) fileVersion {
 	var stat unix.Stat_t
 	if unix.Stat(path, &stat) != nil {

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
-	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
@@ -67,8 +66,4 @@ func (localFileSystem) Remove(_ context.Context, path string) error { return os.
 
 func (localFileSystem) Chmod(_ context.Context, path string, mode fs.FileMode) error {
 	return os.Chmod(path, mode)
-}
-
-func (localFileSystem) Chtimes(_ context.Context, path string, accessTime, modifyTime time.Time) error {
-	return os.Chtimes(path, accessTime, modifyTime)
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/blindfs/blindfs"
 )
 
-// maxAttemptCount is how often Put reads a file that keeps changing.
+// maxAttemptCount bounds the copies of a file that keeps changing, or whose transfer keeps being interrupted.
 const maxAttemptCount = 3
 
 // Put copies localPath to path in volume.
@@ -49,31 +49,39 @@ func (f sourceFile) Read(buffer []byte) (int, error) {
 }
 
 func (c *copier) putFile(ctx context.Context, file item) (err error) {
-	for range maxAttemptCount {
-		if err = c.attemptPut(ctx, file); !errors.Is(err, errSourceChanged) {
-			return err
-		}
+	for attempt, canRepeat := 0, true; attempt < maxAttemptCount && canRepeat; attempt++ {
+		canRepeat, err = c.attemptPut(ctx, file)
 	}
-	return &fs.PathError{Op: "read", Path: file.source, Err: errSourceChanged}
-}
-
-func (c *copier) attemptPut(ctx context.Context, file item) error {
-	source, err := os.Open(file.source)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	info, err := source.Stat()
-	if err != nil {
-		return err
-	}
-	var options blindfs.PutOptions
-	if info.Mode().IsRegular() {
-		options = blindfs.PutOptions{Mode: c.getMode(info).Perm(), ModTime: info.ModTime()}
-	}
-	_, err = c.volume.Put(ctx, file.destination, sourceFile{source, info, c.Progress}, options)
-	if err == nil && info.Mode().IsRegular() && options.Mode == 0 { // Put takes this mode as unset.
-		return c.volume.Chmod(ctx, file.destination, 0)
+	if errors.Is(err, errSourceChanged) {
+		return &fs.PathError{Op: "read", Path: file.source, Err: errSourceChanged}
 	}
 	return err
+}
+
+func (c *copier) attemptPut(ctx context.Context, file item) (canRepeat bool, err error) {
+	source, err := os.Open(file.source)
+	if err != nil {
+		return false, err
+	}
+	defer source.Close()
+	if file.info, err = source.Stat(); err != nil {
+		return false, err
+	}
+	reader := sourceFile{source, file.info, c.Progress}
+	if !file.info.Mode().IsRegular() {
+		_, err = c.volume.Put(ctx, file.destination, reader, blindfs.PutOptions{})
+		return false, err
+	}
+	options := blindfs.PutOptions{Mode: c.getFileMode(file), ModTime: file.info.ModTime()}
+	switch _, err = c.volume.Put(ctx, file.destination, reader, options); {
+	case errors.Is(err, blindfs.ErrSessionExpired), errors.Is(err, blindfs.ErrUnavailable):
+		// The process may have been suspended. During an outage, the next attempt fails before it reads.
+		offset, _ := source.Seek(0, io.SeekCurrent)
+		return offset > 0, err
+	case err != nil:
+		return errors.Is(err, errSourceChanged), err
+	case options.Mode == 0: // Put takes this mode as unset.
+		err = c.volume.Chmod(ctx, file.destination, 0)
+	}
+	return false, errors.Join(err, checkTime(file))
 }

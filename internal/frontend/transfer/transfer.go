@@ -1,7 +1,7 @@
 // Package transfer copies files and directory trees between the local disk and a volume.
 //
 // A copy keeps permissions, modification times, symbolic links, hard links and holes, but neither
-// owners nor a file's setuid and setgid bits. Each file appears at its destination atomically and
+// owners nor the setuid and setgid bits of files. Each file appears at its destination atomically and
 // from one generation. A tree as a whole is not a snapshot. An entry that cannot be copied is reported
 // at the end, and does not stop the others.
 package transfer
@@ -12,8 +12,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +45,8 @@ type Options struct {
 	CheckpointDirectory string
 	// Progress, if not nil, is updated during the copy.
 	Progress *Progress
+	// Warn, if not nil, is told what a successful copy could not keep. It is called concurrently.
+	Warn func(error)
 }
 
 // Progress counts what has been copied.
@@ -88,6 +92,9 @@ type copier struct {
 	getMode func(fs.FileInfo) fs.FileMode // of a source file
 	// newNameCheck returns a function that vets each name to be created in a destination directory.
 	newNameCheck func(directory string) func(name string) error
+	// syncDirectory makes the entries of a destination directory durable. It is nil if they always are.
+	syncDirectory func(path string) error
+	modeWarning   sync.Once
 
 	tasks  *errgroup.Group
 	weight *semaphore.Weighted
@@ -109,13 +116,19 @@ func (c *copier) run(ctx context.Context, source, destination string) error {
 	if c.Progress == nil {
 		c.Progress = &Progress{}
 	}
+	if c.Warn == nil {
+		c.Warn = func(error) {}
+	}
 	info, err := c.source.Stat(ctx, source)
 	if err != nil {
 		return err
 	}
 	root := item{source, destination, info}
 	if !info.IsDir() {
-		return c.copyFile(ctx, root)
+		if err := c.copyFile(ctx, root); err != nil {
+			return err
+		}
+		return c.syncDirectories(destination)
 	}
 	if !c.Recursive {
 		return errcode.New(errcode.IsDirectory, "%s; pass -r to copy it with its contents", source)
@@ -131,7 +144,7 @@ func (c *copier) run(ctx context.Context, source, destination string) error {
 		err = c.runPhase(ctx, c.copyLinks)
 	}
 	if err == nil {
-		err = c.finishDirectories(ctx)
+		err = errors.Join(c.syncDirectories(destination), c.finishDirectories(ctx))
 	}
 	return errors.Join(c.failures.getError(), err)
 }
@@ -242,16 +255,31 @@ func (c *copier) copyLinks(ctx context.Context) error {
 	return nil
 }
 
+// syncDirectories makes the names of the copy durable, including that of its root.
+func (c *copier) syncDirectories(root string) error {
+	if c.syncDirectory == nil {
+		return nil
+	}
+	var tasks errgroup.Group
+	tasks.SetLimit(maxWeight)
+	for _, directory := range c.directories {
+		tasks.Go(func() error { return c.syncDirectory(directory.destination) })
+	}
+	err := c.syncDirectory(filepath.Dir(root))
+	if errors.Is(err, fs.ErrPermission) {
+		c.Warn(fmt.Errorf("the name %s is not durable yet, because its directory is not readable: %w", root, err))
+		err = nil
+	}
+	return errors.Join(err, tasks.Wait())
+}
+
 // finishDirectories comes last, because adding an entry changes a directory's time and needs write permission.
 func (c *copier) finishDirectories(ctx context.Context) error {
 	for _, directory := range slices.Backward(c.directories) {
 		copied, err := c.destination.Stat(ctx, directory.destination)
 		if err == nil {
-			err = c.destination.Chtimes(ctx, directory.destination, time.Time{}, directory.info.ModTime())
-		}
-		if err == nil {
-			inherited := copied.Mode() & fs.ModeSetgid
-			err = c.destination.Chmod(ctx, directory.destination, inherited|c.getMode(directory.info)&(fs.ModePerm|fs.ModeSetgid|fs.ModeSticky))
+			mode := copied.Mode()&fs.ModeSetgid | c.getMode(directory.info)&(fs.ModePerm|fs.ModeSetgid|fs.ModeSticky) // An inherited setgid bit stays.
+			err = errors.Join(c.copyTime(ctx, directory, directory.destination), c.setMode(ctx, directory, directory.destination, mode))
 		}
 		if err := c.failures.recordUnlessFatal(ctx, err); err != nil {
 			return err
@@ -300,7 +328,7 @@ func (c *copier) copySymlink(ctx context.Context, link item) error {
 	} else if info, err := c.destination.Lstat(ctx, link.destination); err == nil && info.ModTime().Equal(link.info.ModTime()) {
 		return nil
 	}
-	return c.destination.Lchtimes(ctx, link.destination, time.Now(), link.info.ModTime())
+	return c.copyTime(ctx, link, link.destination)
 }
 
 // createSymlink reads the link back, because Wine reports success without creating one.
