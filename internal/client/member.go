@@ -236,11 +236,8 @@ func (c *Client) RotateKey(ctx context.Context, volume string) error {
 }
 
 // startEpoch wraps a new key to the devices that keep a role. When it returns, no server accepts data
-// under an older key. Devices that are approved meanwhile cost only their own grants.
+// under an older key. Each attempt has its own key; see keyring.Rotation.
 func (c *Client) startEpoch(ctx context.Context, volume string, check func([]keyring.Device) error, getRole func(keyring.Device) wire.Role) error {
-	var rotation keyring.Rotation
-	var stagedFor *keyring.Keyring
-	var isStaged map[keyring.VerifyingKey]bool
 	return c.changeKeyring(ctx, volume, func(known *keyring.Keyring) error {
 		current, devices, err := c.listDevices(ctx, volume, known, true)
 		if err != nil {
@@ -249,19 +246,13 @@ func (c *Client) startEpoch(ctx context.Context, volume string, check func([]key
 		if err := check(devices); err != nil {
 			return err
 		}
-		if stagedFor == nil || stagedFor.VolumeID() != current.VolumeID() || stagedFor.Epoch() != current.Epoch() {
-			rotation, stagedFor, isStaged = keyring.NewRotation(), current, map[keyring.VerifyingKey]bool{}
-		}
+		rotation := keyring.NewRotation()
 		request, remaining, err := current.Rotate(rotation, devices, getRole)
 		if err != nil {
 			return err
 		}
-		unstaged := slices.DeleteFunc(remaining, func(d keyring.Device) bool { return isStaged[d.Key] })
-		if err := c.stageGrants(ctx, current, rotation, unstaged); err != nil {
+		if err := c.stageGrants(ctx, current, rotation, remaining); err != nil {
 			return err
-		}
-		for _, device := range unstaged {
-			isStaged[device.Key] = true
 		}
 		if _, err = callCluster(ctx, c, wire.StartEpoch, request); errors.Is(err, errcode.Unavailable) {
 			return newOutcomeUnknown(err)
@@ -270,8 +261,8 @@ func (c *Client) startEpoch(ctx context.Context, volume string, check func([]key
 		}
 		// This stores the new head, so that this client never accepts a keyring without the change.
 		next, err := c.OpenKeyring(ctx, volume)
-		if err == nil && next.Epoch() <= current.Epoch() {
-			err = errcode.New(errcode.Corrupt, "the server confirmed key epoch %d, but returns epoch %d", current.Epoch()+1, next.Epoch())
+		if err == nil && !next.HasRecord(request.Record) {
+			err = errcode.New(errcode.Corrupt, "the server confirmed the change, but its keyring of %d records does not contain it", next.Epoch())
 		}
 		if err != nil {
 			return fmt.Errorf("read the keyring after starting key epoch %d: %w", current.Epoch()+1, err)

@@ -48,7 +48,11 @@ func (c *Client) CreateVolume(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	_, err = callCluster(ctx, c, wire.CreateVolume, volume)
+	if _, err = callCluster(ctx, c, wire.CreateVolume, volume); err != nil {
+		return err
+	}
+	// This stores the head, so that this client never accepts an earlier volume of the same name.
+	_, err = keyring.Open(name, volume, c.config.Identity, c.config.Trust)
 	return err
 }
 

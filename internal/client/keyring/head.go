@@ -24,27 +24,35 @@ func getHeadPath(directory string, volume uint64) string {
 	return filepath.Join(directory, fmt.Sprintf("%016x.head", volume))
 }
 
-// StoreInvitedHead stores the inviter's head of the volume in directory, unless it has one. A server
-// then cannot show the new member a keyring from before the invitation.
+// StoreInvitedHead stores the inviter's head of the volume in directory, unless it has a later one. A
+// server then cannot show the new member a keyring from before the invitation.
 func StoreInvitedHead(directory string, invitation *wire.InvitationSecret) error {
+	trust := Trust{Root: VerifyingKey(invitation.RootKey), HeadDirectory: directory}
+	if err := trust.bindName(invitation.VolumeName, binding{invitation.VolumeId, invitation.CreationUnixNanoseconds}); err != nil {
+		return err
+	}
 	path := getHeadPath(directory, invitation.VolumeId)
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	return atomicfile.Write(path, fmt.Appendf(nil, headFormat, format.Version, invitation.HeadEpoch, invitation.HeadHash), 0o600)
+	return advanceFile(path, fmt.Appendf(nil, headFormat, format.Version, invitation.HeadEpoch, invitation.HeadHash), func() (bool, error) {
+		count, _, err := loadHead(path)
+		return count >= int(invitation.HeadEpoch), err
+	})
 }
 
 // advanceHead checks that the verified chain of volume contains the head stored in directory, and
-// stores its last record as the new head. Processes may share directory.
+// stores its last record as the new head.
 func advanceHead(directory string, volume *wire.Volume) error {
-	path := getHeadPath(directory, volume.Id)
-	if isCurrent, err := checkHead(path, volume); err != nil || isCurrent {
+	path, count := getHeadPath(directory, volume.Id), len(volume.Keyring)
+	head := fmt.Appendf(nil, headFormat, format.Version, count, chain.Hash(volume.Keyring[count-1]))
+	return advanceFile(path, head, func() (bool, error) { return checkHead(path, volume) })
+}
+
+// advanceFile stores content at path, unless check fails or reports that the file is current. Processes
+// may share the directory, so check is repeated under a lock.
+func advanceFile(path string, content []byte, check func() (isCurrent bool, err error)) error {
+	if isCurrent, err := check(); err != nil || isCurrent {
 		return err
 	}
-
+	directory := filepath.Dir(path)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return fmt.Errorf("store keyring head: %w", err)
 	}
@@ -53,34 +61,41 @@ func advanceHead(directory string, volume *wire.Volume) error {
 		return fmt.Errorf("store keyring head: %w", err)
 	}
 	defer lock.Close()
-	if isCurrent, err := checkHead(path, volume); err != nil || isCurrent {
+	if isCurrent, err := check(); err != nil || isCurrent {
 		return err
 	}
-	count := len(volume.Keyring)
-	head := fmt.Appendf(nil, headFormat, format.Version, count, chain.Hash(volume.Keyring[count-1]))
-	if err := atomicfile.Write(path, head, 0o600); err != nil {
+	if err := atomicfile.Write(path, content, 0o600); err != nil {
 		return fmt.Errorf("store keyring head: %w", err)
 	}
 	return nil
 }
 
+// loadHead returns a count of 0 if path does not exist.
+func loadHead(path string) (count int, hash []byte, err error) {
+	head, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil, nil
+	}
+	if err != nil {
+		return 0, nil, fmt.Errorf("read keyring head: %w", err)
+	}
+	var version int
+	switch _, err := fmt.Sscanf(string(head), headFormat, &version, &count, &hash); {
+	case version > format.Version:
+		return 0, nil, errcode.New(errcode.UnsupportedVersion, "keyring head %s has version %d, expected %d", path, version, format.Version)
+	case err != nil || version != format.Version || count < 1:
+		return 0, nil, errcode.New(errcode.Corrupt, "keyring head %s is malformed, expected version %d, a record count and a hash", path, format.Version)
+	}
+	return count, hash, nil
+}
+
 // checkHead fails unless the chain of volume contains the head at path. It reports whether that head
 // is the last record of the chain.
 func checkHead(path string, volume *wire.Volume) (isCurrent bool, err error) {
-	head, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	if err != nil {
-		return false, fmt.Errorf("read keyring head: %w", err)
-	}
-	var version, count int
-	var hash []byte
-	switch _, err := fmt.Sscanf(string(head), headFormat, &version, &count, &hash); {
-	case version > format.Version:
-		return false, errcode.New(errcode.UnsupportedVersion, "keyring head %s has version %d, expected %d", path, version, format.Version)
-	case err != nil || version != format.Version || count < 1:
-		return false, errcode.New(errcode.Corrupt, "keyring head %s is malformed, expected version %d, a record count and a hash", path, format.Version)
+	count, hash, err := loadHead(path)
+	switch {
+	case count == 0:
+		return false, err
 	case count > len(volume.Keyring):
 		return false, errcode.New(errcode.Corrupt, "keyring was rolled back: server returned %d records, %s has %d", len(volume.Keyring), path, count)
 	case !bytes.Equal(hash, chain.Hash(volume.Keyring[count-1])):

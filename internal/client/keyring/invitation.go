@@ -50,6 +50,8 @@ func (k *Keyring) Invite(memberName string, role wire.Role, expiry time.Time) (*
 		HeadEpoch:         k.Epoch(),
 		HeadHash:          chain.Hash(k.volume.Keyring[k.Epoch()-1]),
 		ExpiryUnixSeconds: expiry.Unix(),
+
+		CreationUnixNanoseconds: k.first.CreationUnixNanoseconds,
 	}, err
 }
 

@@ -16,6 +16,7 @@
 //     signed by an administrator since. A server can neither add a recipient nor restore a revoked one.
 //   - The root key and the recovery recipient come from local configuration or an invitation alone.
 //   - A client records the newest record that it has seen, and refuses a chain that lacks it.
+//   - A client records the latest volume that it has seen under each name, and refuses an earlier one.
 package keyring
 
 import (
@@ -24,6 +25,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/client/seal"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
@@ -49,8 +51,8 @@ type Trust struct {
 	Recovery *Recipient
 	// CreatorApproval is the root's approval of this client's identity. Only Create needs it.
 	CreatorApproval []byte
-	// HeadDirectory stores the newest verified record hash of each volume. If it is empty, as for
-	// a simulated client without a disk, rollback is not detected.
+	// HeadDirectory stores the newest verified record hash of each volume, and the latest volume of each
+	// name. If it is empty, as for a simulated client without a disk, rollback is not detected.
 	HeadDirectory string
 }
 
@@ -103,7 +105,12 @@ func Create(name string, creator *Identity, trust Trust) (*wire.Volume, error) {
 		}
 		k.volume.Members, devices[index].approval = append(k.volume.Members, member), member.Approval
 	}
+	previous, err := trust.loadBinding(name)
+	if err != nil {
+		return nil, fmt.Errorf("create volume %q: %w", name, err)
+	}
 	record := k.newRecord(k.epochKeys[0], devices)
+	record.CreationUnixNanoseconds = max(time.Now().UnixNano(), previous.creationTime+1)
 	record.Delegations = [][]byte{trust.CreatorApproval}
 	signed, err := chain.Sign(chain.KindRecord, record, creator.signingKey)
 	k.volume.KeyEpoch, k.volume.KeyCommitment, k.volume.Keyring = 1, record.KeyCommitment, [][]byte{signed}
@@ -116,7 +123,7 @@ type Keyring struct {
 	volume         *wire.Volume
 	identity       *Identity
 	root           VerifyingKey
-	newest         *wire.KeyringRecord
+	first, newest  *wire.KeyringRecord
 	administrators administrators
 	epochKeys      []seal.Key
 }
@@ -136,6 +143,10 @@ func (k *Keyring) open(name string, trust Trust) error {
 	}
 	records, signers, err := verifyChain(name, k.volume, trust.Root)
 	if err != nil {
+		return err
+	}
+	k.first = records[0]
+	if err := trust.bindName(name, binding{k.volume.Id, k.first.CreationUnixNanoseconds}); err != nil {
 		return err
 	}
 	if trust.HeadDirectory != "" {
@@ -165,6 +176,11 @@ func (k *Keyring) VolumeID() uint64 { return k.volume.Id }
 
 // Epoch returns the newest key epoch.
 func (k *Keyring) Epoch() uint32 { return k.volume.KeyEpoch }
+
+// HasRecord reports whether the chain contains a signed record.
+func (k *Keyring) HasRecord(signed []byte) bool {
+	return slices.ContainsFunc(k.volume.Keyring, func(record []byte) bool { return bytes.Equal(record, signed) })
+}
 
 // Keys returns the keys of all epochs.
 func (k *Keyring) Keys() *seal.Keys {

@@ -10,8 +10,9 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// Rotation is the random key of a coming epoch. It must not outlive the epoch in which it was made, or
-// be used for another change of roles, because devices to which it was wrapped may then be revoked.
+// Rotation is the random key of a coming epoch. It must be passed to Rotate only once. A server can
+// commit any record that it has received, even one that it refused, and keeps every grant. So if two
+// records shared a key, a device that only one of them lists could hold the key of the other.
 type Rotation struct{ key seal.Key }
 
 // NewRotation returns a Rotation with a new key.

@@ -97,9 +97,11 @@ type KeyringRecord struct {
 	// The device keys that cease to be administrators.
 	RemovedAdministrators [][]byte `protobuf:"bytes,11,rep,name=removed_administrators,json=removedAdministrators,proto3" json:"removed_administrators,omitempty"`
 	// SHA-256 over the SHA-256 of each member device's signed approval, in order of device key.
-	MemberHash    []byte `protobuf:"bytes,12,opt,name=member_hash,json=memberHash,proto3" json:"member_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MemberHash []byte `protobuf:"bytes,12,opt,name=member_hash,json=memberHash,proto3" json:"member_hash,omitempty"`
+	// Orders the volumes that have had one name. Set only in the first record, and not by the first release.
+	CreationUnixNanoseconds int64 `protobuf:"fixed64,13,opt,name=creation_unix_nanoseconds,json=creationUnixNanoseconds,proto3" json:"creation_unix_nanoseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *KeyringRecord) Reset() {
@@ -214,6 +216,13 @@ func (x *KeyringRecord) GetMemberHash() []byte {
 		return x.MemberHash
 	}
 	return nil
+}
+
+func (x *KeyringRecord) GetCreationUnixNanoseconds() int64 {
+	if x != nil {
+		return x.CreationUnixNanoseconds
+	}
+	return 0
 }
 
 // Approval gives a device a role in a volume. It is stored as its encoding followed by its Ed25519
@@ -419,8 +428,10 @@ type InvitationSecret struct {
 	HeadEpoch         uint32 `protobuf:"varint,10,opt,name=head_epoch,json=headEpoch,proto3" json:"head_epoch,omitempty"`
 	HeadHash          []byte `protobuf:"bytes,11,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
 	ExpiryUnixSeconds int64  `protobuf:"varint,12,opt,name=expiry_unix_seconds,json=expiryUnixSeconds,proto3" json:"expiry_unix_seconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// That of the volume's first keyring record. The member refuses an earlier volume of the same name.
+	CreationUnixNanoseconds int64 `protobuf:"fixed64,13,opt,name=creation_unix_nanoseconds,json=creationUnixNanoseconds,proto3" json:"creation_unix_nanoseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *InvitationSecret) Reset() {
@@ -537,11 +548,18 @@ func (x *InvitationSecret) GetExpiryUnixSeconds() int64 {
 	return 0
 }
 
+func (x *InvitationSecret) GetCreationUnixNanoseconds() int64 {
+	if x != nil {
+		return x.CreationUnixNanoseconds
+	}
+	return 0
+}
+
 var File_keyring_proto protoreflect.FileDescriptor
 
 const file_keyring_proto_rawDesc = "" +
 	"\n" +
-	"\rkeyring.proto\x12\ablindfs\"\xaa\x03\n" +
+	"\rkeyring.proto\x12\ablindfs\"\xe6\x03\n" +
 	"\rKeyringRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x1b\n" +
@@ -558,7 +576,8 @@ const file_keyring_proto_rawDesc = "" +
 	" \x03(\fR\vdelegations\x125\n" +
 	"\x16removed_administrators\x18\v \x03(\fR\x15removedAdministrators\x12\x1f\n" +
 	"\vmember_hash\x18\f \x01(\fR\n" +
-	"memberHash\"\xca\x02\n" +
+	"memberHash\x12:\n" +
+	"\x19creation_unix_nanoseconds\x18\r \x01(\x10R\x17creationUnixNanoseconds\"\xca\x02\n" +
 	"\bApproval\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12\x14\n" +
@@ -577,7 +596,7 @@ const file_keyring_proto_rawDesc = "" +
 	"\x06Member\x12\x1a\n" +
 	"\bapproval\x18\x01 \x01(\fR\bapproval\x12\x1c\n" +
 	"\trecipient\x18\x02 \x01(\tR\trecipient\x12\x14\n" +
-	"\x05grant\x18\x03 \x01(\fR\x05grant\"\x8f\x03\n" +
+	"\x05grant\x18\x03 \x01(\fR\x05grant\"\xcb\x03\n" +
 	"\x10InvitationSecret\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x0emeta_addresses\x18\x02 \x03(\tR\rmetaAddresses\x12\x1c\n" +
@@ -594,7 +613,8 @@ const file_keyring_proto_rawDesc = "" +
 	"head_epoch\x18\n" +
 	" \x01(\rR\theadEpoch\x12\x1b\n" +
 	"\thead_hash\x18\v \x01(\fR\bheadHash\x12.\n" +
-	"\x13expiry_unix_seconds\x18\f \x01(\x03R\x11expiryUnixSeconds*3\n" +
+	"\x13expiry_unix_seconds\x18\f \x01(\x03R\x11expiryUnixSeconds\x12:\n" +
+	"\x19creation_unix_nanoseconds\x18\r \x01(\x10R\x17creationUnixNanoseconds*3\n" +
 	"\x04Role\x12\b\n" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +

@@ -50,6 +50,12 @@ func (m *KeyringRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CreationUnixNanoseconds != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CreationUnixNanoseconds))
+		i--
+		dAtA[i] = 0x69
+	}
 	if len(m.MemberHash) > 0 {
 		i -= len(m.MemberHash)
 		copy(dAtA[i:], m.MemberHash)
@@ -312,6 +318,12 @@ func (m *InvitationSecret) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CreationUnixNanoseconds != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CreationUnixNanoseconds))
+		i--
+		dAtA[i] = 0x69
+	}
 	if m.ExpiryUnixSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryUnixSeconds))
 		i--
@@ -450,6 +462,9 @@ func (m *KeyringRecord) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CreationUnixNanoseconds != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -574,6 +589,9 @@ func (m *InvitationSecret) SizeVT() (n int) {
 	}
 	if m.ExpiryUnixSeconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryUnixSeconds))
+	}
+	if m.CreationUnixNanoseconds != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -928,6 +946,16 @@ func (m *KeyringRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MemberHash = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationUnixNanoseconds", wireType)
+			}
+			m.CreationUnixNanoseconds = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CreationUnixNanoseconds = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1760,6 +1788,16 @@ func (m *InvitationSecret) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationUnixNanoseconds", wireType)
+			}
+			m.CreationUnixNanoseconds = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CreationUnixNanoseconds = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

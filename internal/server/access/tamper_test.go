@@ -31,6 +31,9 @@ type modifiedServers struct {
 	hook        atomic.Pointer[func(response any)]
 	stagedCount atomic.Int32
 	config      client.Config
+	// stageGrants and startEpoch, if a test sets them, replace the refusal of those methods.
+	stageGrants func(*wire.StageGrantsRequest) error
+	startEpoch  func(*wire.StartEpochRequest) error
 }
 
 // setHook alters each later response of the given type.
@@ -76,6 +79,8 @@ func runModified(t *testing.T, test func(*testing.T, *simcluster.Cluster, *modif
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		m := &modifiedServers{caller: newCaller(t, cluster, cluster.NewClientConfig("forwarder")), config: cluster.NewClientConfig("victim")}
 		m.config.MetaAddresses, m.config.Trust.HeadDirectory, m.config.Timeout = []string{"modified-meta1:1"}, t.TempDir(), 5*time.Second
+		m.stageGrants = func(*wire.StageGrantsRequest) error { return errcode.Internal }
+		m.startEpoch = func(*wire.StartEpochRequest) error { return errcode.Internal }
 		m.serve(rpc.Peer{Role: rpc.RoleMeta, Name: "meta1"}, func(server *rpc.Server) {
 			forward(m, server, wire.GetCluster, "")
 			forward(m, server, wire.OpenSession, "")
@@ -87,9 +92,12 @@ func runModified(t *testing.T, test func(*testing.T, *simcluster.Cluster, *modif
 			forward(m, server, wire.Pin, "")
 			forward(m, server, wire.ResolveNames, "")
 			forward(m, server, wire.ListNameEpochs, "")
-			wire.StageGrants.Handle(server, func(context.Context, rpc.Peer, *wire.StageGrantsRequest) (*wire.Empty, error) {
+			wire.StageGrants.Handle(server, func(_ context.Context, _ rpc.Peer, request *wire.StageGrantsRequest) (*wire.Empty, error) {
 				m.stagedCount.Add(1)
-				return nil, errcode.Internal
+				return &wire.Empty{}, m.stageGrants(request)
+			})
+			wire.StartEpoch.Handle(server, func(_ context.Context, _ rpc.Peer, request *wire.StartEpochRequest) (*wire.Empty, error) {
+				return &wire.Empty{}, m.startEpoch(request)
 			})
 		})
 		for _, node := range cluster.Storage {
