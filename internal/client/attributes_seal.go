@@ -12,13 +12,14 @@ import (
 )
 
 // Attributes are padded before they are sealed: the plaintext is the size of the message (4 bytes,
-// big-endian), the message, and zeros up to a power of two. The seal's context is the version (8
-// bytes, big-endian).
+// big-endian), the message, and zeros. The seal's context is the version (8 bytes, big-endian).
 const (
 	paddingHeaderSize = 4
-	// minPaddedSize holds any attributes with a symbolic link target of up to 150 bytes.
+	// minPaddedSize holds any attributes without a symbolic link target.
 	minPaddedSize = 256
-	maxPaddedSize = 256 << 10
+	// linkPaddedSize holds any attributes with the longest target, so all links look alike.
+	linkPaddedSize = minPaddedSize + format.BlockSize
+	maxPaddedSize  = 256 << 10
 )
 
 type attributeMessage interface {
@@ -35,10 +36,25 @@ func padAttributes(message attributeMessage) ([]byte, error) {
 	if size > maxPaddedSize {
 		return nil, errcode.New(errcode.TooLarge, "attributes have %d bytes, expected at most %d", size, maxPaddedSize)
 	}
-	padded := make([]byte, max(minPaddedSize, 1<<bits.Len(uint(size-1))))
+	padded := make([]byte, getPaddedSize(message, size))
 	binary.BigEndian.PutUint32(padded, uint32(len(encoded)))
 	copy(padded[paddingHeaderSize:], encoded)
 	return padded, nil
+}
+
+// getPaddedSize reveals the length of a target or of extended attributes no more exactly than a block
+// count reveals that of a file. size includes the header.
+func getPaddedSize(message attributeMessage, size int) int {
+	smallest := format.BlockSize
+	if attributes, ok := message.(*wire.InodeAttributes); ok && len(attributes.Target) > 0 {
+		smallest = linkPaddedSize
+	} else if ok {
+		smallest = minPaddedSize
+	}
+	if size <= smallest {
+		return smallest
+	}
+	return 1 << bits.Len(uint(size-1))
 }
 
 func parsePaddedAttributes(padded []byte, message attributeMessage) error {

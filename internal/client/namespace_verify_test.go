@@ -2,7 +2,6 @@ package client
 
 import (
 	"io/fs"
-	"strings"
 	"testing"
 	"time"
 
@@ -73,7 +72,7 @@ func TestAttributeValuesDoNotChangePaddedSize(t *testing.T) {
 	early := encodeTime(time.Unix(-1, 999_999_999))
 	padded, err := padAttributes(&wire.InodeAttributes{
 		Mode: 1<<32 - 1, Uid: 1<<32 - 1, Gid: 1<<32 - 1, Device: 1<<64 - 1, ModifyGeneration: 1<<64 - 1,
-		AccessTime: early, ModifyTime: early, Target: []byte(strings.Repeat("x", 150)),
+		AccessTime: early, ModifyTime: early,
 	})
 	require.NoError(t, err)
 	require.Len(t, padded, minPaddedSize)
