@@ -9,7 +9,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/config"
 	"github.com/blindfs/blindfs/internal/client/keyring"
-	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 func newJoinCommand(app *application) *cobra.Command {
@@ -32,7 +31,7 @@ needs for 'member approve'. With an existing configuration, its identity joins o
 				return err
 			}
 			if hasPassphrase {
-				if options.Passphrase, err = readNewPassphrase(os.Getenv(config.PassphraseVariable)); err != nil {
+				if options.Passphrase, err = config.ReadNewPassphrase(os.Getenv(config.PassphraseVariable)); err != nil {
 					return err
 				}
 			}
@@ -49,19 +48,6 @@ needs for 'member approve'. With an existing configuration, its identity joins o
 	command.Flags().StringVar(&options.DeviceName, "device", "", "`name` of this device (default: the host name)")
 	command.Flags().BoolVar(&hasPassphrase, "passphrase", false, "protect a new identity with a passphrase, from the terminal or $"+config.PassphraseVariable)
 	return command
-}
-
-// readNewPassphrase reads the file at path or, if that is empty, prompts twice.
-func readNewPassphrase(path string) (string, error) {
-	passphrase, err := config.ReadPassphrase(path, "New passphrase: ")
-	if err != nil || path != "" {
-		return passphrase, err
-	}
-	repeated, err := config.ReadPassphrase("", "Repeat it: ")
-	if err == nil && repeated != passphrase {
-		return "", errcode.New(errcode.InvalidArgument, "the passphrases differ")
-	}
-	return passphrase, err
 }
 
 func newIdentityCommand(app *application) *cobra.Command {
@@ -99,7 +85,7 @@ func newIdentityCommand(app *application) *cobra.Command {
 			identity, err := loadIdentity()
 			var passphrase string
 			if err == nil && !isRemoval {
-				passphrase, err = readNewPassphrase(newPassphrasePath)
+				passphrase, err = config.ReadNewPassphrase(newPassphrasePath)
 			}
 			if err != nil {
 				return err

@@ -4,22 +4,34 @@ package atomicfile
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
 	"syscall"
-
-	"github.com/google/renameio/v2/maybe"
 )
 
-// Write creates or replaces a file atomically and durably. On Windows it guarantees neither.
+// Write creates or replaces a regular file atomically and durably. On Windows it guarantees neither.
+//
+// It replaces the target of a symbolic link, because replacing the link would leave the old content,
+// which may be a secret, in place. An existing file loses the mode bits that are not in permissions.
 func Write(path string, content []byte, permissions fs.FileMode) error {
-	if err := maybe.WriteFile(path, content, permissions); err != nil {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return replaceFile(path, content, permissions)
+	}
+	info, err := os.Stat(path)
+	if err != nil {
 		return err
 	}
-	// renameio syncs the content, but not the rename.
-	return SyncDirectory(filepath.Dir(path))
+	if !info.Mode().IsRegular() {
+		return fmt.Errorf("%s has mode %v, expected a regular file", path, info.Mode())
+	}
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	return replaceFile(target, content, permissions&info.Mode())
 }
 
 // SyncDirectory makes the entries of a directory durable. It does nothing on Windows and on the file

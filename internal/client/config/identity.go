@@ -5,6 +5,8 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/term"
 
@@ -17,15 +19,23 @@ import (
 // passphrase is read from the terminal.
 const PassphraseVariable = "BLINDFS_PASSPHRASE_FILE"
 
+const encodingProblem = "has a control character or another encoding, expected UTF-8, or UTF-16 with a byte order mark"
+
 // LoadIdentity reads an identity file, and asks for its passphrase if it has one.
 func LoadIdentity(path string) (*keyring.Identity, error) {
 	text, err := readText(path)
 	if err != nil {
 		return nil, err
 	}
-	identity, err := keyring.UnlockIdentity(text, func() (string, error) {
-		return ReadPassphrase(os.Getenv(PassphraseVariable), "Passphrase of "+path+": ")
+	var passphrase string
+	identity, err := keyring.UnlockIdentity(text, func() (_ string, err error) {
+		passphrase, err = readPassphrase(os.Getenv(PassphraseVariable), "Passphrase of "+path+": ")
+		return passphrase, err
 	})
+	// Any bytes are tried, because the first release encrypted to them.
+	if err != nil && !isPassphraseText(passphrase) {
+		return nil, fmt.Errorf("%s: %w; it %s", path, err, encodingProblem)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -45,6 +55,9 @@ func NeedsPassphrasePrompt(path string) (isNeeded bool) {
 
 // WriteIdentity atomically replaces the identity file at path. An empty passphrase leaves it unprotected.
 func WriteIdentity(path string, identity *keyring.Identity, passphrase string) (err error) {
+	if count := atomicfile.CountStaleLinks(path); count > 0 {
+		return errcode.New(errcode.InvalidArgument, "%s has %d hard links, expected 1: the others would keep the key with its old protection", path, count+1)
+	}
 	text := identity.Marshal()
 	if passphrase != "" {
 		if text, err = identity.MarshalProtected(passphrase); err != nil {
@@ -54,9 +67,31 @@ func WriteIdentity(path string, identity *keyring.Identity, passphrase string) (
 	return atomicfile.Write(path, text, 0o600)
 }
 
-// ReadPassphrase returns the first line of the file at path or, if path is empty, prompts on the
+// ReadNewPassphrase returns the first line of the file at path or, if path is empty, prompts twice. It
+// refuses a passphrase that could not be typed later.
+func ReadNewPassphrase(path string) (string, error) {
+	passphrase, err := readPassphrase(path, "New passphrase: ")
+	if err == nil && !isPassphraseText(passphrase) {
+		return "", errcode.New(errcode.InvalidArgument, "the new passphrase %s", encodingProblem)
+	}
+	if err != nil || path != "" {
+		return passphrase, err
+	}
+	repeated, err := readPassphrase("", "Repeat it: ")
+	if err == nil && repeated != passphrase {
+		return "", errcode.New(errcode.InvalidArgument, "the passphrases differ")
+	}
+	return passphrase, err
+}
+
+// isPassphraseText detects a legacy code page by its invalid UTF-8, and UTF-16 without a byte order mark by its NUL bytes.
+func isPassphraseText(passphrase string) bool {
+	return !strings.ContainsFunc(passphrase, func(r rune) bool { return r == utf8.RuneError || r != '\t' && unicode.IsControl(r) })
+}
+
+// readPassphrase returns the first line of the file at path or, if path is empty, prompts on the
 // terminal. It never reads standard input, which may carry data.
-func ReadPassphrase(path, prompt string) (passphrase string, err error) {
+func readPassphrase(path, prompt string) (passphrase string, err error) {
 	var text []byte
 	if path != "" {
 		text, err = readText(path)
