@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/signal"
 	"strings"
 	"syscall"
 	"time"
@@ -34,10 +33,7 @@ const (
 func main() { os.Exit(runMain()) }
 
 func runMain() int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	context.AfterFunc(ctx, stop) // A second signal kills the process.
-
+	ctx := newShutdownContext()
 	root := newRootCommand()
 	hasStarted := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {

@@ -42,12 +42,12 @@ Exit codes: 0 success, 1 other failure, 2 invalid argument, 3 not found, 4 permi
 	addGroup("Files",
 		newPutCommand(app), newGetCommand(app), newCatCommand(app), newWriteCommand(app), newAppendCommand(app),
 		newTruncateCommand(app), newDefragCommand(app), newStatCommand(app), newLsCommand(app), newMkdirCommand(app), newMvCommand(app),
-		newRmCommand(app), newTailCommand(app), newDuCommand(app), newMountCommand(app), newServeCommand(app))
+		newRmCommand(app), newTailCommand(app), newDuCommand(app), discardBrokenPipe(newMountCommand(app)), discardBrokenPipe(newServeCommand(app)))
 	addGroup("Administration",
-		newStatusCommand(app), newStatusPageCommand(app), newFsckCommand(app), newBenchCommand(app), newVolumeCommand(app), newDrainCommand(app),
+		newStatusCommand(app), discardBrokenPipe(newStatusPageCommand(app)), newFsckCommand(app), newBenchCommand(app), newVolumeCommand(app), newDrainCommand(app),
 		newClusterCommand(app), newQuotaCommand(app), newBackupCommand(app), newAuditCommand(app))
 	addGroup("Members", newMemberCommand(app), newJoinCommand(app), newIdentityCommand(app), newRecoverCommand(app))
-	addGroup("Servers", newMetaCommand(app), newStorageCommand(app))
+	addGroup("Servers", discardBrokenPipe(newMetaCommand(app)), discardBrokenPipe(newStorageCommand(app)))
 	app.addPathCompletion(root)
 	return root
 }
