@@ -135,6 +135,9 @@ file is verified before anything is stored. Members have no access until 'backup
 			}
 			defer input.Close()
 			if abandons {
+				if err := confirmDestruction(command, "abandoning the restore", "yes"); err != nil {
+					return err
+				}
 				return backup.Abandon(command.Context(), c.Client, input)
 			}
 			if err := verifyRegularFile(input); err != nil {
@@ -148,6 +151,7 @@ file is verified before anything is stored. Members have no access until 'backup
 			return printSummary(command.OutOrStdout(), "restored", summary)
 		}),
 	}
+	addConfirmationFlag(command)
 	command.Flags().BoolVar(&abandons, "abandon", false, "delete what an unfinished restore of FILE has stored; the cluster then refuses that volume for good")
 	return command
 }

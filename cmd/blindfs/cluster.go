@@ -138,6 +138,9 @@ lost, first start its replacements on empty data directories, and give their add
 			if err != nil {
 				return err
 			}
+			if err := confirmDestruction(command, fmt.Sprintf("discarding the changes that only %q had stored", request.LostMembers), "yes"); err != nil {
+				return err
+			}
 			pool := rpc.NewPool(clientConfig.Network)
 			defer pool.Close()
 			ctx, cancel := context.WithTimeout(command.Context(), defaultTimeout)
@@ -151,6 +154,7 @@ lost, first start its replacements on empty data directories, and give their add
 		},
 	}
 	command.Flags().StringSliceVar(&request.LostMembers, "lost", nil, "`names` of the lost metadata servers")
+	addConfirmationFlag(command)
 	requireFlags(command, "lost")
 	return command
 }

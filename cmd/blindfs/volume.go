@@ -1,16 +1,12 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"fmt"
-	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/blindfs/blindfs/internal/client"
-	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -52,23 +48,19 @@ func newVolumeCommand(app *application) *cobra.Command {
 }
 
 func newVolumeDeleteCommand(app *application) *cobra.Command {
-	var isConfirmed bool
 	command := &cobra.Command{
 		Use:     "delete NAME [--yes]",
 		Short:   "Delete a volume with all its files and keys, for good",
 		Example: "  blindfs volume delete legal",
 		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
-			if !isConfirmed && isTerminal(os.Stdin) {
-				fmt.Fprintf(command.ErrOrStderr(), "Deleting volume %q cannot be undone. Type its name to confirm: ", arguments[0])
-				if answer, _ := bufio.NewReader(os.Stdin).ReadString('\n'); strings.TrimSpace(answer) != arguments[0] {
-					return errcode.New(errcode.InvalidArgument, "the answer is not %q; nothing was deleted", arguments[0])
-				}
+			if err := confirmDestruction(command, fmt.Sprintf("deleting volume %q", arguments[0]), arguments[0]); err != nil {
+				return err
 			}
 			return c.DeleteVolume(command.Context(), arguments[0])
 		}),
 	}
-	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask for confirmation on a terminal")
+	addConfirmationFlag(command)
 	return command
 }
 
