@@ -10,6 +10,7 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/process"
 )
 
 func newClusterCommand(app *application) *cobra.Command {
@@ -112,7 +113,7 @@ old server must never run again. A replacement at the same address needs no comm
   blindfs meta --config server.toml --address e:7000   # on host e`,
 		Args: cobra.ExactArgs(2),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
-			if err := deployment.ValidateAddress(arguments[1]); err != nil {
+			if err := process.ValidateAddress(arguments[1]); err != nil {
 				return err
 			}
 			_, err := callCluster(command.Context(), c, wire.ReplaceMember, &wire.MetaMember{Name: arguments[0], Address: arguments[1]})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/server/process"
 )
 
 const joinExample = "  blindfs cluster issue --dir cluster storage-1 | ssh a sudo -u blindfs blindfs cluster join --dir /var/lib/blindfs/storage-1"
@@ -39,7 +40,7 @@ pipe it. The key of the certificate authority never leaves D.`,
 
 func newClusterJoinCommand() *cobra.Command {
 	var directory string
-	var overrides deployment.Server
+	var overrides process.Config
 	command := &cobra.Command{
 		Use:   "join --dir D",
 		Short: "Set up a server's directory, or renew its certificate, from the output of cluster issue",

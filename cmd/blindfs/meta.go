@@ -3,11 +3,11 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs/internal/admin/deployment"
+	"github.com/blindfs/blindfs/internal/server/process"
 )
 
 func newMetaCommand(app *application) *cobra.Command {
-	flags := &serverFlags{app: app, role: deployment.RoleMeta}
+	flags := &serverFlags{app: app, role: process.RoleMeta}
 	command := &cobra.Command{
 		Use:   "meta --config server.toml",
 		Short: "Run a metadata server",

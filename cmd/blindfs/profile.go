@@ -5,13 +5,13 @@ import (
 	"log/slog"
 	"net"
 
-	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/base/httpserver"
+	"github.com/blindfs/blindfs/internal/server/process"
 )
 
 // serveProfiles serves /debug/pprof on a loopback address until ctx ends.
 func serveProfiles(ctx context.Context, address string, logger *slog.Logger) error {
-	if err := deployment.ValidateProfileAddress(address); err != nil {
+	if err := process.ValidateProfileAddress(address); err != nil {
 		return err
 	}
 	listener, err := net.Listen("tcp", address)

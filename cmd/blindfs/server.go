@@ -8,15 +8,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/server/process"
 )
 
 // serverFlags are the flags that the meta and storage commands share. Most override server.toml.
 type serverFlags struct {
 	app       *application
 	role      string
-	overrides deployment.Server
+	overrides process.Config
 	logFormat string
 
 	isVerbose, exitsWithInput bool
@@ -35,11 +35,11 @@ func (f *serverFlags) addTo(command *cobra.Command) {
 	flags.BoolVar(&f.exitsWithInput, "exit-on-stdin-close", false, "shut down at the end of standard input, to end with a supervisor")
 }
 
-func (f *serverFlags) loadServer() (*deployment.Server, error) {
+func (f *serverFlags) loadServer() (*process.Config, error) {
 	if f.app.configPath == "" {
 		return nil, errcode.New(errcode.InvalidArgument, "--config must name a server.toml; 'blindfs cluster init' generates them")
 	}
-	server, err := deployment.LoadServer(f.app.configPath)
+	server, err := process.LoadConfig(f.app.configPath)
 	if err != nil {
 		return nil, err
 	}
@@ -81,17 +81,17 @@ func (f *serverFlags) runServer(command *cobra.Command, memoryLimit int64) error
 		cancelAtEndOfInput(command, cancel)
 	}
 
-	process, err := server.Start(logger, getVersion())
+	running, err := server.Start(logger, getVersion())
 	if err != nil {
 		return err
 	}
 	logger.Info("started", "address", server.Address, "version", getVersion())
 	select {
-	case err = <-process.Failed():
+	case err = <-running.Failed():
 	case <-ctx.Done():
 		logger.Info("shutting down")
 	}
-	return errors.Join(err, process.Close())
+	return errors.Join(err, running.Close())
 }
 
 func cancelAtEndOfInput(command *cobra.Command, cancel context.CancelFunc) {

@@ -3,11 +3,11 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs/internal/admin/deployment"
+	"github.com/blindfs/blindfs/internal/server/process"
 )
 
 func newStorageCommand(app *application) *cobra.Command {
-	flags := &serverFlags{app: app, role: deployment.RoleStorage}
+	flags := &serverFlags{app: app, role: process.RoleStorage}
 	command := &cobra.Command{
 		Use:     "storage --config server.toml",
 		Short:   "Run a storage server",

@@ -1,5 +1,4 @@
-// Package deployment generates the files that a cluster is set up from, and starts a server from
-// its server.toml. A deployment is this directory:
+// Package deployment generates the files that a cluster is set up from. A deployment is this directory:
 //
 //	client.toml, admin/   the administrator's configuration, identity and certificate
 //	authority/            the certificate authority, needed only to issue certificates
@@ -21,11 +20,13 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/client/config"
+	"github.com/blindfs/blindfs/internal/protocol/configfile"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/server/process"
 )
 
 // Names within a node's directory.
@@ -74,8 +75,8 @@ func getAuthorityCertificatePath(directory string) string {
 	return filepath.Join(directory, "authority", "certificate.pem")
 }
 
-func getTLSPaths(directory string) config.TLS {
-	return config.TLS{
+func getTLSPaths(directory string) configfile.TLS {
+	return configfile.TLS{
 		Authority:   filepath.Join(directory, "authority.pem"),
 		Certificate: filepath.Join(directory, "certificate.pem"),
 		Key:         filepath.Join(directory, "key.pem"),
@@ -110,7 +111,7 @@ func (plan *Plan) validate() error {
 	}
 	isUsed := map[string]bool{}
 	for _, node := range slices.Concat(plan.Meta, plan.Storage) {
-		if err := ValidateAddress(node.Address); err != nil {
+		if err := process.ValidateAddress(node.Address); err != nil {
 			return err
 		}
 		if isUsed[node.Address] {
@@ -123,7 +124,7 @@ func (plan *Plan) validate() error {
 
 // Create writes a new deployment to directory and returns its servers, the metadata servers first.
 // It overwrites nothing, and initializes no data directory.
-func Create(directory string, plan Plan) (servers []*Server, err error) {
+func Create(directory string, plan Plan) (servers []*process.Config, err error) {
 	if err := plan.validate(); err != nil {
 		return nil, err
 	}
@@ -146,19 +147,19 @@ func Create(directory string, plan Plan) (servers []*Server, err error) {
 		return nil, err
 	}
 
-	var members []Member
+	var members []process.Member
 	for index, node := range plan.Meta {
-		members = append(members, Member{Name: formatName(RoleMeta, index), Address: node.Address})
+		members = append(members, process.Member{Name: formatName(process.RoleMeta, index), Address: node.Address})
 	}
 	layout := plan.Layout
-	metaTemplate := Server{Role: RoleMeta, MetaServers: members, CacheBytes: layout.CacheBytes, Cluster: &Cluster{
+	metaTemplate := process.Config{Role: process.RoleMeta, MetaServers: members, CacheBytes: layout.CacheBytes, Cluster: &process.Cluster{
 		ShardCount:          cmp.Or(layout.ShardCount, meta.DefaultShardCount),
 		PlacementGroupCount: cmp.Or(layout.PlacementGroupCount, meta.DefaultPlacementGroupCount),
 		StorageServerCount:  len(plan.Storage),
-		SessionTimeout:      config.Duration{Duration: layout.SessionTimeout},
-		EvictionDelay:       config.Duration{Duration: layout.EvictionDelay},
+		SessionTimeout:      configfile.Duration{Duration: layout.SessionTimeout},
+		EvictionDelay:       configfile.Duration{Duration: layout.EvictionDelay},
 	}}
-	storageTemplate := Server{Role: RoleStorage, MetaServers: members, CapacityBytes: layout.CapacityBytes, CacheBytes: layout.CacheBytes}
+	storageTemplate := process.Config{Role: process.RoleStorage, MetaServers: members, CapacityBytes: layout.CapacityBytes, CacheBytes: layout.CacheBytes}
 	for index, node := range slices.Concat(plan.Meta, plan.Storage) {
 		template := metaTemplate
 		if index >= len(plan.Meta) {
@@ -174,23 +175,23 @@ func Create(directory string, plan Plan) (servers []*Server, err error) {
 }
 
 // AddStorage writes the directory of another storage server, modelled on the last one.
-func AddStorage(directory string, node NodePlan) (*Server, error) {
-	if err := ValidateAddress(node.Address); err != nil {
+func AddStorage(directory string, node NodePlan) (*process.Config, error) {
+	if err := process.ValidateAddress(node.Address); err != nil {
 		return nil, err
 	}
 	authority, err := pki.LoadAuthority(getAuthorityPaths(directory))
 	if err != nil {
 		return nil, err
 	}
-	var template Server
+	var template process.Config
 	for index := 0; ; index++ {
-		existing, err := LoadServer(filepath.Join(GetNodeDirectory(directory, formatName(RoleStorage, index)), ServerConfigName))
+		existing, err := process.LoadConfig(filepath.Join(GetNodeDirectory(directory, formatName(process.RoleStorage, index)), ServerConfigName))
 		if errors.Is(err, fs.ErrNotExist) && index > 0 {
 			return createNode(directory, authority, template, index, node)
 		} else if err != nil {
 			return nil, err
 		}
-		template = Server{Role: RoleStorage, MetaServers: existing.MetaServers, CapacityBytes: existing.CapacityBytes, CacheBytes: existing.CacheBytes}
+		template = process.Config{Role: process.RoleStorage, MetaServers: existing.MetaServers, CapacityBytes: existing.CapacityBytes, CacheBytes: existing.CacheBytes}
 		if host, _, _ := net.SplitHostPort(node.Address); existing.FailureDomain != "" {
 			node.FailureDomain = cmp.Or(node.FailureDomain, host)
 		}
@@ -199,22 +200,22 @@ func AddStorage(directory string, node NodePlan) (*Server, error) {
 
 func formatName(role string, index int) string { return fmt.Sprintf("%s-%d", role, index+1) }
 
-func createNode(directory string, authority *pki.Authority, server Server, index int, node NodePlan) (*Server, error) {
+func createNode(directory string, authority *pki.Authority, server process.Config, index int, node NodePlan) (*process.Config, error) {
 	server.Version, server.Name = format.Version, formatName(server.Role, index)
 	server.Address, server.ProfileAddress, server.FailureDomain = node.Address, node.ProfileAddress, node.FailureDomain
 	server.DataDirectory, server.TLS = DataDirectoryName, getTLSPaths("")
 	nodeDirectory := GetNodeDirectory(directory, server.Name)
-	if err := issueCredentials(authority, server.getPeer(), nodeDirectory); err != nil {
+	if err := issueCredentials(authority, server.GetPeer(), nodeDirectory); err != nil {
 		return nil, err
 	}
 	path := filepath.Join(nodeDirectory, ServerConfigName)
-	if err := server.write(path); err != nil {
+	if err := server.Write(path); err != nil {
 		return nil, err
 	}
-	return LoadServer(path)
+	return process.LoadConfig(path)
 }
 
-func createAdministrator(directory string, authority *pki.Authority, members []Member) (err error) {
+func createAdministrator(directory string, authority *pki.Authority, members []process.Member) (err error) {
 	keyDirectory := filepath.Join(directory, administratorName)
 	if err := issueCredentials(authority, rpc.Peer{Role: rpc.RoleClient, Name: administratorName}, keyDirectory); err != nil {
 		return err

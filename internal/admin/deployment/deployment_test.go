@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/server/process"
 )
 
 func newPlan(storageHosts ...string) Plan {
@@ -34,7 +35,7 @@ func TestNodeDirectoryIsSelfContained(t *testing.T) {
 		names[index] = filepath.Base(names[index])
 	}
 	require.Equal(t, []string{"authority.pem", "certificate.pem", "key.pem", "server.toml"}, names)
-	server, err := LoadServer(filepath.Join(moved, ServerConfigName))
+	server, err := process.LoadConfig(filepath.Join(moved, ServerConfigName))
 	require.NoError(t, err)
 	require.NoError(t, server.InitializeMeta())
 	require.DirExists(t, filepath.Join(moved, DataDirectoryName))
@@ -78,9 +79,9 @@ func TestLoadServer(t *testing.T) {
 	path := filepath.Join(GetNodeDirectory(directory, "storage-1"), ServerConfigName)
 	text, err := os.ReadFile(path)
 	require.NoError(t, err)
-	loadText := func(text string) (*Server, error) {
+	loadText := func(text string) (*process.Config, error) {
 		require.NoError(t, os.WriteFile(path, []byte(text), 0o644))
-		return LoadServer(path)
+		return process.LoadConfig(path)
 	}
 
 	server, err := loadText("\ufeff\r\n" + strings.ReplaceAll(string(text), "\n", "\r\n"))

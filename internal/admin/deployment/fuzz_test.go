@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/server/process"
 )
 
 // FuzzLoadServer checks that a file that loads has the same meaning once it is written again.
@@ -20,9 +22,9 @@ func FuzzLoadServer(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text []byte) {
 		path := filepath.Join(t.TempDir(), "server.toml")
 		require.NoError(t, os.WriteFile(path, text, 0o600))
-		if loaded, err := LoadServer(path); err == nil {
-			require.NoError(t, loaded.write(path))
-			reloaded, err := LoadServer(path)
+		if loaded, err := process.LoadConfig(path); err == nil {
+			require.NoError(t, loaded.Write(path))
+			reloaded, err := process.LoadConfig(path)
 			require.NoError(t, err)
 			require.Equal(t, loaded, reloaded)
 		}

@@ -2,7 +2,6 @@ package deployment
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -15,13 +14,14 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/blindfs/blindfs/internal/base/atomicfile"
-	"github.com/blindfs/blindfs/internal/client/config"
+	"github.com/blindfs/blindfs/internal/protocol/configfile"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/process"
 )
 
-// maxBundleSize exceeds the size that config.ReadTOML accepts, so that it reports a larger input.
+// maxBundleSize exceeds the size that configfile.ReadTOML accepts, so that it reports a larger input.
 const maxBundleSize = 4 << 20
 
 // bundle is everything that one server needs. It holds the server's private key, but not the authority's.
@@ -30,8 +30,8 @@ type bundle struct {
 	Certificate string `toml:"certificate,multiline"`
 	Key         string `toml:"key,multiline"`
 	// Revocations lets a new server refuse revoked ones from its start.
-	Revocations string `toml:"revocations,omitempty"`
-	Server      Server `toml:"server"`
+	Revocations string         `toml:"revocations,omitempty"`
+	Server      process.Config `toml:"server"`
 }
 
 type bundleFile struct {
@@ -39,11 +39,11 @@ type bundleFile struct {
 	content *string
 }
 
-func (b *bundle) listFiles(paths config.TLS) []bundleFile {
+func (b *bundle) listFiles(paths configfile.TLS) []bundleFile {
 	return []bundleFile{{paths.Authority, &b.Authority}, {paths.Key, &b.Key}, {paths.Certificate, &b.Certificate}}
 }
 
-func (b *bundle) writeFiles(paths config.TLS) error {
+func (b *bundle) writeFiles(paths configfile.TLS) error {
 	for _, file := range b.listFiles(paths) {
 		if err := atomicfile.Write(file.path, []byte(*file.content), 0o600); err != nil {
 			return err
@@ -63,7 +63,7 @@ func IssueBundle(directory, name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	server, err := LoadServer(filepath.Join(GetNodeDirectory(directory, name), ServerConfigName))
+	server, err := process.LoadConfig(filepath.Join(GetNodeDirectory(directory, name), ServerConfigName))
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +72,7 @@ func IssueBundle(directory, name string) ([]byte, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(temporary)
-	if err := issueCredentials(authority, server.getPeer(), temporary); err != nil {
+	if err := issueCredentials(authority, server.GetPeer(), temporary); err != nil {
 		return nil, err
 	}
 	server.DataDirectory, server.TLS = DataDirectoryName, getTLSPaths("")
@@ -94,7 +94,7 @@ func IssueBundle(directory, name string) ([]byte, error) {
 // Join installs a bundle in a server's directory, and returns the server. A new directory gets the
 // bundle's configuration with overrides applied. An existing one keeps its own, and only its key and
 // certificate are replaced, provided that they are the same server's in the same cluster.
-func Join(directory string, input io.Reader, overrides Server) (*Server, error) {
+func Join(directory string, input io.Reader, overrides process.Config) (*process.Config, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -103,7 +103,7 @@ func Join(directory string, input io.Reader, overrides Server) (*Server, error) 
 		return nil, fmt.Errorf("read the output of 'blindfs cluster issue': %w", err)
 	}
 	path := filepath.Join(directory, ServerConfigName)
-	existing, err := LoadServer(path)
+	existing, err := process.LoadConfig(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		b.Server.TLS = getTLSPaths("")
 		if err := b.Server.Override(overrides); err != nil {
@@ -112,10 +112,10 @@ func Join(directory string, input io.Reader, overrides Server) (*Server, error) 
 		if err := b.writeFiles(getTLSPaths(directory)); err != nil {
 			return nil, err
 		}
-		if err := b.Server.write(path); err != nil {
+		if err := b.Server.Write(path); err != nil {
 			return nil, err
 		}
-		return LoadServer(path)
+		return process.LoadConfig(path)
 	} else if err != nil {
 		return nil, err
 	}
@@ -124,11 +124,11 @@ func Join(directory string, input io.Reader, overrides Server) (*Server, error) 
 	switch {
 	case err != nil:
 		return nil, err
-	case existing.getPeer() != b.Server.getPeer():
+	case existing.GetPeer() != b.Server.GetPeer():
 		return nil, errcode.New(errcode.Exists, "%s belongs to server %q, but the input is for %q", directory, existing.Name, b.Server.Name)
 	case !bytes.Equal(bytes.Join(bytes.Fields(authority), nil), bytes.Join(bytes.Fields([]byte(b.Authority)), nil)):
 		return nil, errcode.New(errcode.Exists, "%s belongs to another cluster than the input", directory)
-	case !existing.matches(overrides):
+	case !matchesOverrides(existing, overrides):
 		return nil, errcode.New(errcode.Exists, "%s has other settings than the flags; edit it instead", path)
 	}
 	return existing, b.writeFiles(existing.TLS)
@@ -152,34 +152,21 @@ func readBundle(directory string, input io.Reader) (*bundle, error) {
 	if err := os.WriteFile(path, text, 0o600); err != nil {
 		return nil, err
 	}
-	if err := config.ReadTOML(path, b); err != nil {
+	if err := configfile.ReadTOML(path, b); err != nil {
 		return nil, err
 	}
 	b.Server.TLS = getTLSPaths(temporary)
-	if err := b.Server.validate(); err != nil {
+	if err := b.Server.Validate(); err != nil {
 		return nil, errcode.New(errcode.InvalidArgument, "%v", err)
 	}
 	if err := b.writeFiles(b.Server.TLS); err != nil {
 		return nil, err
 	}
-	_, err = b.Server.openCredentials()
+	_, err = b.Server.OpenCredentials()
 	return b, err
 }
 
-// Override replaces the settings that can differ between machines by those of overrides that are set.
-func (s *Server) Override(overrides Server) error {
-	s.DataDirectory = cmp.Or(overrides.DataDirectory, s.DataDirectory)
-	s.Address = cmp.Or(overrides.Address, s.Address)
-	s.ListenAddress = cmp.Or(overrides.ListenAddress, s.ListenAddress)
-	s.ProfileAddress = cmp.Or(overrides.ProfileAddress, s.ProfileAddress)
-	s.MetricsAddress = cmp.Or(overrides.MetricsAddress, s.MetricsAddress)
-	s.FailureDomain = cmp.Or(overrides.FailureDomain, s.FailureDomain)
-	s.CacheBytes = cmp.Or(overrides.CacheBytes, s.CacheBytes)
-	s.CapacityBytes = cmp.Or(overrides.CapacityBytes, s.CapacityBytes)
-	return errors.Join(ValidateAddress(s.Address), ValidateProfileAddress(s.ProfileAddress))
-}
-
-func (s *Server) matches(overrides Server) bool {
+func matchesOverrides(s *process.Config, overrides process.Config) bool {
 	changed := *s
 	return changed.Override(overrides) == nil && reflect.DeepEqual(&changed, s)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/server/process"
 )
 
 func createDeployment(t testing.TB) (directory string) {
@@ -27,7 +28,7 @@ func issueBundle(t testing.TB, directory, name string) []byte {
 
 func TestJoin(t *testing.T) {
 	source, target := createDeployment(t), filepath.Join(t.TempDir(), "node")
-	text, overrides := issueBundle(t, source, "storage-2"), Server{MetricsAddress: ":7101"}
+	text, overrides := issueBundle(t, source, "storage-2"), process.Config{MetricsAddress: ":7101"}
 	_, authorityKeyPath := getAuthorityPaths(source)
 	authorityKey, err := os.ReadFile(authorityKeyPath)
 	require.NoError(t, err)
@@ -43,12 +44,12 @@ func TestJoin(t *testing.T) {
 
 	for description, test := range map[string]struct {
 		input     []byte
-		overrides Server
+		overrides process.Config
 		expected  errcode.Code
 	}{
 		"another server":  {input: issueBundle(t, source, "storage-1"), expected: errcode.Exists},
 		"another cluster": {input: issueBundle(t, createDeployment(t), "storage-2"), expected: errcode.Exists},
-		"other settings":  {input: issueBundle(t, source, "storage-2"), overrides: Server{Address: "b:1"}, expected: errcode.Exists},
+		"other settings":  {input: issueBundle(t, source, "storage-2"), overrides: process.Config{Address: "b:1"}, expected: errcode.Exists},
 		"another's name":  {input: bytes.ReplaceAll(issueBundle(t, source, "storage-1"), []byte("storage-1"), []byte("storage-2")), expected: errcode.InvalidArgument},
 		"truncated":       {input: text[:len(text)/2], expected: errcode.InvalidArgument},
 		"empty":           {expected: errcode.InvalidArgument},
@@ -64,9 +65,9 @@ func TestJoin(t *testing.T) {
 
 func TestRenewalAppliesToNewConnections(t *testing.T) {
 	directory := createDeployment(t)
-	server, err := LoadServer(filepath.Join(GetNodeDirectory(directory, "meta-1"), ServerConfigName))
+	server, err := process.LoadConfig(filepath.Join(GetNodeDirectory(directory, "meta-1"), ServerConfigName))
 	require.NoError(t, err)
-	source, err := server.openCredentials()
+	source, err := server.OpenCredentials()
 	require.NoError(t, err)
 	listener, err := source.GetNetwork().Listen("127.0.0.1:0")
 	require.NoError(t, err)
@@ -89,7 +90,7 @@ func TestRenewalAppliesToNewConnections(t *testing.T) {
 	require.ErrorIs(t, source.Reload(), errcode.InvalidArgument)
 	require.Equal(t, original, getServedCertificate())
 
-	_, err = Join(GetNodeDirectory(directory, "meta-1"), bytes.NewReader(issueBundle(t, directory, "meta-1")), Server{})
+	_, err = Join(GetNodeDirectory(directory, "meta-1"), bytes.NewReader(issueBundle(t, directory, "meta-1")), process.Config{})
 	require.NoError(t, err)
 	require.NoError(t, source.Reload())
 	require.NotEqual(t, original, getServedCertificate())

@@ -10,6 +10,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/server/process"
 )
 
 // AddOperator writes a client.toml and a certificate to a new outputDirectory. The operator administers
@@ -19,7 +20,7 @@ func AddOperator(directory, name, outputDirectory string) error {
 	if err != nil {
 		return err
 	}
-	server, err := LoadServer(filepath.Join(GetNodeDirectory(directory, formatName(RoleMeta, 0)), ServerConfigName))
+	server, err := process.LoadConfig(filepath.Join(GetNodeDirectory(directory, formatName(process.RoleMeta, 0)), ServerConfigName))
 	if err != nil {
 		return err
 	}

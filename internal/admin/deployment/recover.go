@@ -13,6 +13,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/server/process"
 )
 
 // AddAdministrator writes, at path, the configuration of a new administrator of the cluster who may
@@ -28,7 +29,7 @@ func AddAdministrator(directory, path, name string, recovery *keyring.Identity) 
 	if err != nil {
 		return nil, err
 	}
-	server, err := LoadServer(filepath.Join(GetNodeDirectory(directory, formatName(RoleMeta, 0)), ServerConfigName))
+	server, err := process.LoadConfig(filepath.Join(GetNodeDirectory(directory, formatName(process.RoleMeta, 0)), ServerConfigName))
 	if err != nil {
 		return nil, err
 	}

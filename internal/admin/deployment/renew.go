@@ -13,6 +13,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/process"
 )
 
 // Issuer renews and revokes the certificates of a running cluster, with the authority's key.
@@ -61,7 +62,7 @@ func (i *Issuer) Close() { i.pool.Close() }
 
 // RevokeServer voids all certificates that the named server has, and tells every other server.
 func (i *Issuer) RevokeServer(ctx context.Context, name string) ([]Outcome, error) {
-	server, err := LoadServer(filepath.Join(GetNodeDirectory(i.directory, name), ServerConfigName))
+	server, err := process.LoadConfig(filepath.Join(GetNodeDirectory(i.directory, name), ServerConfigName))
 	if err != nil {
 		return nil, fmt.Errorf("find server %q: %w", name, err)
 	}

@@ -23,6 +23,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/server/process"
 )
 
 const (
@@ -114,7 +115,7 @@ func (c *Cluster) createOrCheck() error {
 	if len(c.nodes) == 0 {
 		return c.create()
 	}
-	for role, expected := range map[string]int{deployment.RoleMeta: c.options.MetaCount, deployment.RoleStorage: c.options.StorageCount} {
+	for role, expected := range map[string]int{process.RoleMeta: c.options.MetaCount, process.RoleStorage: c.options.StorageCount} {
 		if actual := len(filterNodes(c.nodes, role)); expected != 0 && expected != actual {
 			return errcode.New(errcode.InvalidArgument, "the cluster in %s has %d %s nodes, not %d", c.options.Directory, actual, role, expected)
 		}
@@ -140,7 +141,7 @@ func (c *Cluster) create() error {
 		return err
 	}
 	for _, server := range servers {
-		if server.Role == deployment.RoleMeta {
+		if server.Role == process.RoleMeta {
 			if err := server.InitializeMeta(); err != nil {
 				return err
 			}
@@ -150,7 +151,7 @@ func (c *Cluster) create() error {
 	return nil
 }
 
-func describeServer(server *deployment.Server) Node {
+func describeServer(server *process.Config) Node {
 	return Node{ID: server.Name, Role: server.Role, Address: server.Address, DataDirectory: server.DataDirectory, ProfileAddress: server.ProfileAddress}
 }
 
@@ -202,10 +203,10 @@ func (c *Cluster) Nodes() []Node {
 }
 
 // MetaNodes returns the metadata servers.
-func (c *Cluster) MetaNodes() []Node { return filterNodes(c.Nodes(), deployment.RoleMeta) }
+func (c *Cluster) MetaNodes() []Node { return filterNodes(c.Nodes(), process.RoleMeta) }
 
 // StorageNodes returns the storage servers.
-func (c *Cluster) StorageNodes() []Node { return filterNodes(c.Nodes(), deployment.RoleStorage) }
+func (c *Cluster) StorageNodes() []Node { return filterNodes(c.Nodes(), process.RoleStorage) }
 
 // GetNode returns the node with the given ID.
 func (c *Cluster) GetNode(id string) (Node, error) {

@@ -3,6 +3,7 @@ package config
 import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/protocol/configfile"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -13,7 +14,7 @@ func (f *File) ClientConfig() (client.Config, error) {
 	if err != nil {
 		return client.Config{}, err
 	}
-	credentials, err := f.TLS.openStore(identity)
+	credentials, err := openStore(f.TLS, identity)
 	if err != nil {
 		return client.Config{}, err
 	}
@@ -29,7 +30,7 @@ func (f *File) ClientConfig() (client.Config, error) {
 	}, nil
 }
 
-func (t TLS) openStore(identity *keyring.Identity) (*pki.Store, error) {
+func openStore(t configfile.TLS, identity *keyring.Identity) (*pki.Store, error) {
 	files := pki.Files{AuthorityPath: t.Authority, CertificatePath: t.Certificate, KeyPath: t.Key}
 	if t.Key == "" && identity != nil {
 		files.Key = identity.SigningKey()

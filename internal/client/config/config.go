@@ -11,12 +11,12 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/blindfs/blindfs/internal/base/atomicfile"
 	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/protocol/configfile"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -31,34 +31,14 @@ const (
 
 // File is the content of client.toml.
 type File struct {
-	Version         int      `toml:"version"`
-	MetaAddresses   []string `toml:"meta_addresses" comment:"Metadata servers, as host:port. One that is reachable is enough."`
-	Volume          string   `toml:"volume,omitempty" comment:"The volume of paths that name none."`
-	Timeout         Duration `toml:"timeout,omitempty" comment:"How long a call retries before it fails. A negative value means no limit."`
-	CacheBytes      int64    `toml:"cache_bytes,omitempty" comment:"The size of the in-memory block cache."`
-	DefragmentDelay Duration `toml:"defragment_delay,omitempty" comment:"How long a fragmented range must go unwritten before this client merges it. A negative value means never."`
-	Keys            Keys     `toml:"keys,omitempty" comment:"Paths are relative to this file."`
-	TLS             TLS      `toml:"tls"`
-}
-
-// TLS names the PEM files that authenticate the client and the servers to each other. A member has no
-// Key, because its certificate is for the signing key of its identity.
-type TLS struct {
-	Authority   string `toml:"authority"`
-	Certificate string `toml:"certificate"`
-	Key         string `toml:"key,omitempty"`
-}
-
-// Duration is a time.Duration that is written as text, such as "30s".
-type Duration struct{ time.Duration }
-
-// MarshalText implements encoding.TextMarshaler.
-func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (d *Duration) UnmarshalText(text []byte) (err error) {
-	d.Duration, err = time.ParseDuration(string(text))
-	return err
+	Version         int                 `toml:"version"`
+	MetaAddresses   []string            `toml:"meta_addresses" comment:"Metadata servers, as host:port. One that is reachable is enough."`
+	Volume          string              `toml:"volume,omitempty" comment:"The volume of paths that name none."`
+	Timeout         configfile.Duration `toml:"timeout,omitempty" comment:"How long a call retries before it fails. A negative value means no limit."`
+	CacheBytes      int64               `toml:"cache_bytes,omitempty" comment:"The size of the in-memory block cache."`
+	DefragmentDelay configfile.Duration `toml:"defragment_delay,omitempty" comment:"How long a fragmented range must go unwritten before this client merges it. A negative value means never."`
+	Keys            Keys                `toml:"keys,omitempty" comment:"Paths are relative to this file."`
+	TLS             configfile.TLS      `toml:"tls"`
 }
 
 // ResolvePath returns path, or if that is empty the value of BLINDFS_CONFIG, or else
@@ -84,11 +64,11 @@ func Load(path string) (*File, error) {
 		return nil, err
 	}
 	file := &File{Version: format.Version}
-	if err := ReadTOML(path, file); err != nil {
+	if err := configfile.ReadTOML(path, file); err != nil {
 		return nil, err
 	}
 	if err := file.validate(); err != nil {
-		return nil, newInvalidError(path, err)
+		return nil, configfile.NewInvalidError(path, err)
 	}
 	file.Volume = cmp.Or(file.Volume, DefaultVolume)
 	file.Keys.HeadDirectory = cmp.Or(file.Keys.HeadDirectory, defaultHeadDirectory)
@@ -110,7 +90,7 @@ func (f *File) Write(path string) error {
 	stored := *f
 	stored.Version = format.Version
 	if err := stored.validate(); err != nil {
-		return newInvalidError(path, err)
+		return configfile.NewInvalidError(path, err)
 	}
 	for _, field := range stored.listPaths() {
 		if relative, err := filepath.Rel(directory, *field); err == nil && filepath.IsLocal(relative) {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/protocol/configfile"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -114,7 +115,7 @@ func TestLoadNamesTheCause(t *testing.T) {
 		require.ErrorIs(t, err, errcode.InvalidArgument, test.expected)
 		require.ErrorContains(t, err, test.expected)
 	}
-	_, err := loadText(t, t.TempDir(), strings.Repeat("#", maxFileSize+1))
+	_, err := loadText(t, t.TempDir(), strings.Repeat("#", configfile.MaxSize+1))
 	require.ErrorIs(t, err, errcode.TooLarge)
 }
 
@@ -122,7 +123,7 @@ func TestWrittenDirectoryCanBeMoved(t *testing.T) {
 	original, moved := filepath.Join(t.TempDir(), "original"), filepath.Join(t.TempDir(), "moved")
 	file, err := loadText(t, t.TempDir(), sample)
 	require.NoError(t, err)
-	file.Timeout = Duration{}
+	file.Timeout = configfile.Duration{}
 	file.Keys, err = CreateKeys(original)
 	require.NoError(t, err)
 	require.NoError(t, file.Write(filepath.Join(original, "client.toml")))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/atomicfile"
 	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/protocol/configfile"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -23,7 +24,7 @@ const encodingProblem = "has a control character or another encoding, expected U
 
 // LoadIdentity reads an identity file, and asks for its passphrase if it has one.
 func LoadIdentity(path string) (*keyring.Identity, error) {
-	text, err := readText(path)
+	text, err := configfile.ReadText(path)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +45,7 @@ func LoadIdentity(path string) (*keyring.Identity, error) {
 
 // NeedsPassphrasePrompt reports whether LoadIdentity would ask for a passphrase on the terminal.
 func NeedsPassphrasePrompt(path string) (isNeeded bool) {
-	if text, err := readText(path); err == nil && os.Getenv(PassphraseVariable) == "" {
+	if text, err := configfile.ReadText(path); err == nil && os.Getenv(PassphraseVariable) == "" {
 		_, _ = keyring.UnlockIdentity(text, func() (string, error) {
 			isNeeded = true
 			return "", errcode.PermissionDenied
@@ -94,7 +95,7 @@ func isPassphraseText(passphrase string) bool {
 func readPassphrase(path, prompt string) (passphrase string, err error) {
 	var text []byte
 	if path != "" {
-		text, err = readText(path)
+		text, err = configfile.ReadText(path)
 	} else {
 		text, err = readFromTerminal(prompt)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/protocol/configfile"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -22,7 +23,7 @@ import (
 
 // ReadInvitation reads the invitation in source, which may be UTF-8 or UTF-16 with a byte order mark.
 func ReadInvitation(source io.Reader) (*wire.InvitationSecret, error) {
-	text, err := decodeText("the invitation", source)
+	text, err := configfile.DecodeText("the invitation", source)
 	if err != nil {
 		return nil, err
 	}
@@ -39,7 +40,7 @@ func NewFile(path string, metaAddresses []string, root keyring.VerifyingKey) (*F
 	return &File{
 		MetaAddresses: metaAddresses,
 		Keys:          Keys{Identity: filepath.Join(directory, "identity.txt"), RootKey: root.String(), HeadDirectory: filepath.Join(directory, defaultHeadDirectory)},
-		TLS:           TLS{Authority: filepath.Join(directory, "authority.pem"), Certificate: filepath.Join(directory, "certificate.pem")},
+		TLS:           configfile.TLS{Authority: filepath.Join(directory, "authority.pem"), Certificate: filepath.Join(directory, "certificate.pem")},
 	}, nil
 }
 

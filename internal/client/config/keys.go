@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/protocol/configfile"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -91,7 +92,7 @@ func (k Keys) Load() (*keyring.Identity, keyring.Trust, error) {
 
 // parseFile parses the text file at path, which is the value of key.
 func parseFile[T any](key, path string, parseText func([]byte) (*T, error)) (*T, error) {
-	text, err := readText(path)
+	text, err := configfile.ReadText(path)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", key, err)
 	}

@@ -1,6 +1,8 @@
 package acceptance
 
 import (
+	"go/parser"
+	"go/token"
 	"os/exec"
 	"strings"
 	"testing"
@@ -40,8 +42,23 @@ func TestServersImportNoKeyHandling(t *testing.T) {
 	servers := listDependencies(t, internalPath+"server/...")
 	client := listDependencies(t, internalPath+"client")
 	require.Contains(t, servers, internalPath+"protocol/rpc")
+	require.Contains(t, servers, internalPath+"server/process")
 	for _, forbidden := range []string{internalPath + "client/seal", "filippo.io/age", "golang.org/x/crypto/chacha20poly1305"} {
 		require.Contains(t, client, forbidden)
 		require.NotContains(t, servers, forbidden)
+	}
+}
+
+// The one binary also holds the client, so the files of the server commands are checked by themselves.
+func TestServerCommandsImportOnlyServerLayers(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"server.go", "meta.go", "storage.go"} {
+		file, err := parser.ParseFile(token.NewFileSet(), "../../../cmd/blindfs/"+name, nil, parser.ImportsOnly)
+		require.NoError(t, err)
+		for _, imported := range file.Imports {
+			if path := imported.Path.Value; strings.Contains(path, modulePath) {
+				require.Regexp(t, "/internal/(base|protocol|server)/", path, "import of %s", name)
+			}
+		}
 	}
 }

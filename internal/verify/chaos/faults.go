@@ -12,14 +12,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/process"
 )
 
-// The roles of faults, beside deployment.RoleMeta and deployment.RoleStorage.
+// The roles of faults, beside process.RoleMeta and process.RoleStorage.
 const (
 	roleClient     = "client"
 	roleAllServers = "all servers"
@@ -65,7 +65,7 @@ func (r *runner) injectFaults(ctx context.Context) error {
 	newInjector := func(role string, stream uint64) *injector {
 		return &injector{runner: r, role: role, random: rand.New(rand.NewPCG(r.Seed, stream))}
 	}
-	clients, meta, storage := newInjector(roleClient, 1), newInjector(deployment.RoleMeta, 2), newInjector(deployment.RoleStorage, 3)
+	clients, meta, storage := newInjector(roleClient, 1), newInjector(process.RoleMeta, 2), newInjector(process.RoleStorage, 3)
 	start := time.Now()
 	if err := clients.repeatFaults(ctx, func() bool { return time.Since(start) > r.Duration/5 }, kindKill, kindPause); err != nil {
 		return err
@@ -172,7 +172,7 @@ func (i *injector) injectClientFault(ctx context.Context, kind string) (targets 
 // all servers of the role have caught up.
 func (i *injector) injectServerFault(ctx context.Context, kind string) (targets []string, err error) {
 	nodes, count := i.cluster.StorageNodes(), 1
-	if i.role == deployment.RoleMeta {
+	if i.role == process.RoleMeta {
 		nodes, count = i.cluster.MetaNodes(), 1+i.random.IntN(i.MetaCount/2)
 	}
 	i.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
@@ -256,7 +256,7 @@ func (i *injector) drainServer(ctx context.Context, node devcluster.Node) error 
 
 func (i *injector) waitUntilCaughtUp(ctx context.Context) error {
 	return waitForStatus(ctx, i.connection, func(status *wire.ClusterStatus) bool {
-		return (i.role == deployment.RoleMeta || status.MovingGroups == 0) && !slices.ContainsFunc(status.Nodes, func(node *wire.NodeStatus) bool {
+		return (i.role == process.RoleMeta || status.MovingGroups == 0) && !slices.ContainsFunc(status.Nodes, func(node *wire.NodeStatus) bool {
 			return node.Role == i.role && (!node.CaughtUp || node.Draining && node.GroupCount > 0)
 		})
 	})

@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/server/process"
 )
 
 const permissionDeniedExitCode = 4
@@ -55,10 +56,10 @@ func TestFormat1BackupRestores(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(deployment.GetNodeDirectory(directory, "*"), deployment.ServerConfigName))
 	require.NoError(t, err)
 	for _, path := range paths {
-		server, err := deployment.LoadServer(path)
+		server, err := process.LoadConfig(path)
 		require.NoError(t, err)
 		require.NoError(t, os.RemoveAll(server.DataDirectory))
-		if server.Role == deployment.RoleMeta {
+		if server.Role == process.RoleMeta {
 			require.NoError(t, server.InitializeMeta())
 		}
 	}

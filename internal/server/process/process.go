@@ -1,4 +1,7 @@
-package deployment
+// Package process runs a metadata or storage server from its server.toml, with its metrics, profiles
+// and certificate reloading. It is the root of everything that a server runs, so a test of its
+// imports shows that servers have no code that handles keys to file contents.
+package process
 
 import (
 	"context"
@@ -29,15 +32,15 @@ type Process struct {
 }
 
 // Start runs the server in this process. version is reported in its metrics.
-func (s *Server) Start(logger *slog.Logger, version string) (*Process, error) {
-	credentials, err := s.openCredentials()
+func (c *Config) Start(logger *slog.Logger, version string) (*Process, error) {
+	credentials, err := c.OpenCredentials()
 	if err != nil {
 		return nil, err
 	}
 	process := &Process{}
 	var collector prometheus.Collector
-	if s.Role == RoleMeta {
-		metaConfig := s.getMetaConfig(credentials.GetNetwork(), logger)
+	if c.Role == RoleMeta {
+		metaConfig := c.getMetaConfig(credentials.GetNetwork(), logger)
 		metaConfig.Credentials = credentials
 		server, err := meta.Start(metaConfig)
 		if err != nil {
@@ -45,7 +48,7 @@ func (s *Server) Start(logger *slog.Logger, version string) (*Process, error) {
 		}
 		process.node, collector = server, metrics.NewMetaCollector(server)
 	} else {
-		storageConfig := s.getStorageConfig(credentials.GetNetwork(), logger)
+		storageConfig := c.getStorageConfig(credentials.GetNetwork(), logger)
 		storageConfig.Credentials = credentials
 		server, err := storage.Start(storageConfig)
 		if err != nil {
@@ -56,17 +59,17 @@ func (s *Server) Start(logger *slog.Logger, version string) (*Process, error) {
 	var ctx context.Context
 	ctx, process.cancel = context.WithCancel(context.Background())
 	process.tasks.Go(func() { reloadCredentials(ctx, credentials, logger) })
-	process.tasks.Go(func() { s.spreadRevocations(ctx, credentials, logger) })
+	process.tasks.Go(func() { c.spreadRevocations(ctx, credentials, logger) })
 
 	getExpiry := func() time.Time { return credentials.GetCredentials().GetExpiry() }
 	metricsMux := http.NewServeMux()
 	metricsMux.Handle("GET /metrics", metrics.NewHandler(collector, metrics.NewProcessCollector(version, getExpiry)))
-	if err := process.serveHTTP(ctx, s.MetricsAddress, metricsMux, logger); err != nil {
+	if err := process.serveHTTP(ctx, c.MetricsAddress, metricsMux, logger); err != nil {
 		return nil, errors.Join(fmt.Errorf("serve metrics: %w", err), process.Close())
 	}
 	profileMux := httpserver.NewProfileMux()
 	profileMux.Handle("/metrics", metricsMux)
-	if err := process.serveHTTP(ctx, s.ProfileAddress, profileMux, logger); err != nil {
+	if err := process.serveHTTP(ctx, c.ProfileAddress, profileMux, logger); err != nil {
 		logger.Warn("profiles are not served", "error", err)
 	}
 	return process, nil

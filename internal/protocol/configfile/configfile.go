@@ -1,4 +1,6 @@
-package config
+// Package configfile reads the small text files that configure clients and servers. CRLF line endings
+// and byte order marks do not affect the result, and errors quote no content, which may be a secret.
+package configfile
 
 import (
 	"bytes"
@@ -17,11 +19,12 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-const maxFileSize = 1 << 20
+// MaxSize is the size in bytes of the largest file.
+const MaxSize = 1 << 20
 
 // ReadTOML decodes the file at path into target. An unknown key is an error.
 func ReadTOML(path string, target any) error {
-	text, err := readText(path)
+	text, err := ReadText(path)
 	if err != nil {
 		return fmt.Errorf("load configuration: %w", err)
 	}
@@ -36,7 +39,7 @@ func ReadTOML(path string, target any) error {
 		err = describeSyntaxError(text, malformed)
 	}
 	if err != nil {
-		return newInvalidError(path, err)
+		return NewInvalidError(path, err)
 	}
 	return nil
 }
@@ -53,27 +56,29 @@ func describeSyntaxError(text []byte, cause *toml.DecodeError) error {
 	return fmt.Errorf("line %d, column %d: %w", line, column, cause)
 }
 
-func newInvalidError(path string, cause error) error {
+// NewInvalidError reports that the configuration at path is invalid.
+func NewInvalidError(path string, cause error) error {
 	return errcode.New(errcode.InvalidArgument, "configuration %s: %v", path, cause)
 }
 
-// readText returns a small text file as UTF-8. A byte order mark selects UTF-8 or UTF-16.
-func readText(path string) ([]byte, error) {
+// ReadText returns a small text file as UTF-8. A byte order mark selects UTF-8 or UTF-16.
+func ReadText(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	return decodeText(path, file)
+	return DecodeText(path, file)
 }
 
-func decodeText(name string, source io.Reader) ([]byte, error) {
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(source, unicode.BOMOverride(transform.Nop)), maxFileSize+1))
+// DecodeText is ReadText for a stream. name appears in errors.
+func DecodeText(name string, source io.Reader) ([]byte, error) {
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(source, unicode.BOMOverride(transform.Nop)), MaxSize+1))
 	if err != nil {
 		return nil, err
 	}
-	if len(text) > maxFileSize {
-		return nil, errcode.New(errcode.TooLarge, "%s is larger than %d bytes", name, maxFileSize)
+	if len(text) > MaxSize {
+		return nil, errcode.New(errcode.TooLarge, "%s is larger than %d bytes", name, MaxSize)
 	}
 	return text, nil
 }

@@ -1,4 +1,4 @@
-package deployment
+package process
 
 import (
 	"context"
@@ -15,13 +15,14 @@ import (
 // revocations with the metadata servers.
 const reloadInterval = 5 * time.Second
 
-func (s *Server) openCredentials() (*pki.Store, error) {
-	store, err := pki.OpenStore(pki.Files{AuthorityPath: s.TLS.Authority, CertificatePath: s.TLS.Certificate, KeyPath: s.TLS.Key})
+// OpenCredentials loads the server's certificate and key, and checks that they belong to it.
+func (c *Config) OpenCredentials() (*pki.Store, error) {
+	store, err := pki.OpenStore(pki.Files{AuthorityPath: c.TLS.Authority, CertificatePath: c.TLS.Certificate, KeyPath: c.TLS.Key})
 	if err != nil {
 		return nil, err
 	}
-	if peer := store.GetCredentials().Peer; peer != s.getPeer() {
-		return nil, errcode.New(errcode.InvalidArgument, "certificate %s belongs to %v, expected %v", s.TLS.Certificate, peer, s.getPeer())
+	if peer := store.GetCredentials().Peer; peer != c.GetPeer() {
+		return nil, errcode.New(errcode.InvalidArgument, "certificate %s belongs to %v, expected %v", c.TLS.Certificate, peer, c.GetPeer())
 	}
 	return store, nil
 }
@@ -45,11 +46,11 @@ func reloadCredentials(ctx context.Context, store *pki.Store, logger *slog.Logge
 }
 
 // spreadRevocations brings a revocation to the servers that its command did not reach. It needs no quorum.
-func (s *Server) spreadRevocations(ctx context.Context, store *pki.Store, logger *slog.Logger) {
+func (c *Config) spreadRevocations(ctx context.Context, store *pki.Store, logger *slog.Logger) {
 	pool := rpc.NewPool(store.GetNetwork())
 	defer pool.Close()
 	var addresses []string
-	for _, member := range s.MetaServers {
+	for _, member := range c.MetaServers {
 		addresses = append(addresses, member.Address)
 	}
 	exchange := func() {

@@ -1,4 +1,4 @@
-package deployment
+package process
 
 import (
 	"testing"
@@ -8,7 +8,7 @@ import (
 
 func TestRelayRateDefaultDependsOnTheAddress(t *testing.T) {
 	getRelayRate := func(address string, configured int) int {
-		return (&Server{Address: address, Cluster: &Cluster{RelayRate: configured}}).getMetaConfig(nil, nil).RelayRate
+		return (&Config{Address: address, Cluster: &Cluster{RelayRate: configured}}).getMetaConfig(nil, nil).RelayRate
 	}
 	require.Equal(t, dedicatedRelayRate, getRelayRate("meta.example:7000", 0))
 	require.Equal(t, -1, getRelayRate("meta.example:7000", -1))
