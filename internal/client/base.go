@@ -26,7 +26,7 @@ func getBaseIndices(mutations []mutation, state *fileState) []uint64 {
 		if m := &mutations[index]; m.kind != kindAppend {
 			first, last := m.getBoundaryBlocks()
 			indices = append(indices, first, last)
-			if m.zeroesEdge(state) {
+			if m.rewritesEdge(state) {
 				indices = append(indices, state.getEdgeIndex())
 			}
 		} else if state != nil {

@@ -48,6 +48,8 @@ func (d *draft) apply(m mutation) (offset int64, err error) {
 		err = d.truncate(m.offset)
 	case kindZero:
 		err = d.zero(m)
+	case kindEdit:
+		err = d.edit(m)
 	default:
 		err = d.write(m.data, m.offset)
 	}

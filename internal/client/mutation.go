@@ -13,6 +13,7 @@ const (
 	kindAppend
 	kindTruncate
 	kindZero // never queued or part of a batch
+	kindEdit // never queued or part of a batch
 )
 
 // mutation is a change to a file's bytes, as the application asked for it.
@@ -27,6 +28,8 @@ type mutation struct {
 	// zeroCount and mayExtend are the arguments of ZeroRange.
 	zeroCount int64
 	mayExtend bool
+	// edit changes the block at offset, for a kindEdit.
+	edit BlockEditor
 	// operation is set for another client's mutation.
 	operation *wire.OperationID
 }

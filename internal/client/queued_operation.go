@@ -63,7 +63,7 @@ func (m *mutation) isQueueable() bool {
 		first, last := m.getBoundaryBlocks()
 		return last-first < maxQueuedSize/format.BlockSize
 	}
-	return m.kind != kindZero && len(m.data) < maxQueuedSize
+	return m.kind <= kindTruncate && len(m.data) < maxQueuedSize
 }
 
 // openBatch returns the operations of a grant. It leaves out those that it cannot authenticate, which

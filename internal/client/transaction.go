@@ -104,7 +104,7 @@ func (t *transaction) apply(ctx context.Context) (sealedResult []byte, err error
 		return nil, err
 	}
 	if start != nil {
-		if result, err := t.attemptCommit(ctx, start, nil); err != nil || result.isApplied {
+		if result, err := t.attemptCommit(ctx, start, nil); err != nil && !t.isRefusedEdit(err) || result.isApplied {
 			return result.sealedResult, err
 		}
 		t.file.isShared.Store(true)

@@ -44,10 +44,10 @@ func (v *Volume) ZeroRange(ctx context.Context, id format.FileID, offset, byteCo
 	}
 }
 
-// zeroesEdge reports whether m is a kindZero whose effect depends on the length under state.
-func (m *mutation) zeroesEdge(state *fileState) bool {
+// rewritesEdge reports whether m is a kindZero or kindEdit whose effect depends on the length under state.
+func (m *mutation) rewritesEdge(state *fileState) bool {
 	_, last := m.getBoundaryBlocks()
-	return m.kind == kindZero && state != nil && (m.mayExtend || last >= state.getEdgeIndex())
+	return (m.kind == kindZero || m.kind == kindEdit) && state != nil && (m.mayExtend || last >= state.getEdgeIndex())
 }
 
 // zero applies a kindZero to an empty draft. Boundary blocks are rewritten even if it covers them
@@ -56,7 +56,7 @@ func (d *draft) zero(m mutation) error {
 	first, last := m.getBoundaryBlocks()
 	edge, end := getBlockIndex(d.length), m.offset+m.zeroCount
 	indices := []uint64{first, last}
-	if d.hasEdge = m.zeroesEdge(d.base.state); d.hasEdge {
+	if d.hasEdge = m.rewritesEdge(d.base.state); d.hasEdge {
 		indices = append(indices, edge)
 	}
 	for _, index := range indices {

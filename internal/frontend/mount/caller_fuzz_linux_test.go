@@ -25,3 +25,11 @@ func FuzzParseSystemCall(f *testing.F) {
 		require.Equal(t, call, reparsed)
 	})
 }
+
+func FuzzParseFileSizeLimit(f *testing.F) {
+	f.Add(uint64(4096), "unlimited            bytes\nMax data size")
+	f.Fuzz(func(t *testing.T, limit uint64, suffix string) {
+		parseFileSizeLimit(suffix)
+		require.Equal(t, limit, parseFileSizeLimit(fmt.Sprintf("Limit\n%-25s %-20d %s", "Max file size", limit, suffix)))
+	})
+}

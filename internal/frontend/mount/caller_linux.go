@@ -14,22 +14,6 @@ const (
 	callerPollTimeout  = time.Second
 )
 
-// readWriteFlags returns the RWF flags of the write in which a thread is blocked. They are unknown for
-// asynchronous I/O.
-func readWriteFlags(threadID uint32) (flags uint64, isKnown bool) {
-	call, ok := readSystemCall(threadID)
-	if !ok {
-		return 0, false
-	}
-	switch call.number {
-	case unix.SYS_PWRITEV2:
-		return call.arguments[5], true
-	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
-		return 0, true
-	}
-	return 0, false
-}
-
 type systemCall struct {
 	number    uint64
 	arguments [6]uint64
@@ -68,4 +52,12 @@ func parseSystemCall(line string) (call systemCall, ok bool) {
 		call.arguments[index], _ = strconv.ParseUint(fields[1+index], 0, 64)
 	}
 	return call, true
+}
+
+// readMemory fills destination, which is not empty, from consecutive buffers of a thread.
+func readMemory(threadID uint32, buffers []unix.RemoteIovec, destination []byte) bool {
+	local := unix.Iovec{Base: &destination[0]}
+	local.SetLen(len(destination))
+	byteCount, err := unix.ProcessVMReadv(int(threadID), []unix.Iovec{local}, buffers, 0)
+	return err == nil && byteCount == len(destination)
 }

@@ -50,9 +50,7 @@ func readPath(threadID uint32, address uintptr) (path string, ok bool) {
 	for size := 0; size < len(buffer); {
 		start := address + uintptr(size)
 		part := buffer[size:min(len(buffer), size+os.Getpagesize()-int(start%uintptr(os.Getpagesize())))]
-		local := unix.Iovec{Base: &part[0]}
-		local.SetLen(len(part))
-		if _, err := unix.ProcessVMReadv(int(threadID), []unix.Iovec{local}, []unix.RemoteIovec{{Base: start, Len: len(part)}}, 0); err != nil {
+		if !readMemory(threadID, []unix.RemoteIovec{{Base: start, Len: len(part)}}, part) {
 			break
 		}
 		if end := bytes.IndexByte(part, 0); end >= 0 {

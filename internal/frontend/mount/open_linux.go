@@ -18,7 +18,11 @@ func isOpenForWriting(flags uint32) bool {
 
 func (f *fileSystem) openFile(id format.FileID, hold *client.Handle, flags, threadID uint32) fuse.OpenOut {
 	file := f.volume.OpenFile(id, isOpenForWriting(flags))
-	return fuse.OpenOut{Fh: f.handles.add(&openHandle{openerID: threadID, endOpen: func() {}, hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
+	isReadWrite := flags&syscall.O_ACCMODE == syscall.O_RDWR
+	if isReadWrite {
+		f.mappings.addHandle(id)
+	}
+	return fuse.OpenOut{Fh: f.handles.add(&openHandle{isReadWrite: isReadWrite, openerID: threadID, endOpen: func() {}, hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
 }
 
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -111,6 +115,9 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	f.handles.get(in.Fh).endOpen()
 	if err := f.handles.get(in.Fh).file.Close(); err != nil {
 		f.logger.Error("buffered writes were lost", "error", err)
+	}
+	if f.handles.get(in.Fh).isReadWrite {
+		f.mappings.removeHandle(f.nodes.get(in.NodeId).id)
 	}
 	f.releaseHandleLocks(in)
 	f.handles.release(in.Fh)

@@ -23,6 +23,9 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 			// A short read into the page cache can lower the kernel's size.
 			file.kernelSize.recordReport(requestOrigin{}, in.Offset+uint64(byteCount))
 		}
+		if err == nil && !isDirect {
+			f.recordCachedRead(file, in.Offset, int(in.Size), buffer[:byteCount])
+		}
 		// go-fuse replaces the status of any reply that has a result, so an error would read as EOF.
 		if err == nil {
 			result = fuse.ReadResultData(buffer[:byteCount])

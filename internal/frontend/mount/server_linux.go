@@ -54,11 +54,13 @@ type fileSystem struct {
 	lookups     *lookupTable
 	resolutions *resolutionTable
 
-	nodes     *nodeTable
-	handles   handleTable
-	copySlots *semaphore.Weighted
-	capacity  capacityCache
-	activity  activityMonitor
+	nodes       *nodeTable
+	handles     handleTable
+	copySlots   *semaphore.Weighted
+	mappings    *mappingTable
+	joinedBytes *semaphore.Weighted
+	capacity    capacityCache
+	activity    activityMonitor
 	// lockWaitSlots leaves half of the requests in progress to those that end a wait for a lock.
 	lockWaitSlots *semaphore.Weighted
 }
@@ -97,6 +99,8 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		logger:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		nodes:         newNodeTable(root),
 		copySlots:     semaphore.NewWeighted(maxConcurrentCopies),
+		mappings:      newMappingTable(),
+		joinedBytes:   semaphore.NewWeighted(maxJoinedSize),
 		lockWaitSlots: semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize() / 2)),
 	}
 	f.lookups, _ = lru.New[callerKey, lookupPair](maxTrackedCallers)

@@ -29,6 +29,7 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 		switch mode := in.Mode &^ unix.FALLOC_FL_KEEP_SIZE; {
 		case mode == unix.FALLOC_FL_PUNCH_HOLE || mode == unix.FALLOC_FL_ZERO_RANGE:
 			err = f.volume.ZeroRange(ctx, file.id, offset, length, mayExtend)
+			f.synchronizeFile(file, in.Pid) // The kernel would keep a partly zeroed page, whose baseline lacks the zeros.
 		case mode != 0:
 			return errnoError(syscall.EOPNOTSUPP)
 		case mayExtend:

@@ -130,6 +130,9 @@ type openHandle struct {
 	endOpen func()
 	// refusedWrite is the last write, if that was refused.
 	refusedWrite atomic.Pointer[refusedWrite]
+	splitWrites  splitWrites
+	// isReadWrite is set if mappingTable counts the handle.
+	isReadWrite bool
 
 	hold *client.Handle
 	// file is nil for a directory.

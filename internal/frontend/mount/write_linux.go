@@ -5,7 +5,6 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/client"
 )
@@ -35,17 +34,20 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteIn, data []byte) error {
 	opened := f.handles.get(in.Fh)
 	opened.endOpen()
-	write := client.NewWrite(data, int64(in.Offset))
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
-		return opened.file.Apply(ctx, write) // The writeback of a mapped page.
+		return f.writeMappedPages(ctx, file, opened, in.Offset, data)
+	}
+	if remainder, ok := opened.splitWrites.takeRemainder(in); ok {
+		return f.applyLaterPart(ctx, opened, in, remainder, data)
 	}
 	isAppend := in.Flags&syscall.O_APPEND != 0 // in.Flags follows fcntl(F_SETFL).
 	mayBeAtEnd, refused := file.kernelSize.mayEqual(in.Pid, in.Offset), opened.refusedWrite.Swap(nil)
-	// Tracing slows a buffered write, so write-back skips it if the offset fits the descriptor's flag.
-	if !f.options.WriteBack || isAppend != mayBeAtEnd {
-		switch flags, isKnown := readWriteFlags(in.Pid); {
+	// Tracing slows a buffered write, so write-back skips it if the offset fits the descriptor's flag, except
+	// for an append or a synchronous write that the kernel may have split.
+	if !f.options.WriteBack || isAppend != mayBeAtEnd || len(data) >= minSplitSize && in.Flags&(syscall.O_APPEND|syscall.O_DSYNC) != 0 {
+		switch call, isKnown := readWriteCall(in.Pid); {
 		case isKnown:
-			isAppend = flags&unix.RWF_APPEND != 0 || isAppend && flags&unix.RWF_NOAPPEND == 0
+			return f.applyTracedWrite(ctx, opened, in, call, data)
 		case isAppend && !mayBeAtEnd && !file.kernelSize.mayBeLateEnd(in.Offset):
 			return errnoError(syscall.EOPNOTSUPP) // This is RWF_NOAPPEND, and the answer of Linux before 6.9.
 		case !isAppend && mayBeAtEnd && refused.hasMovedTo(in.Offset, data):
@@ -54,10 +56,14 @@ func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteI
 			return f.applyAmbiguousWrite(ctx, file, opened, in, data)
 		}
 	}
+	return opened.file.Apply(ctx, newChange(data, in.Offset, isAppend))
+}
+
+func newChange(data []byte, offset uint64, isAppend bool) client.Change {
 	if isAppend {
-		write = client.NewAppend(data)
+		return client.NewAppend(data)
 	}
-	return opened.file.Apply(ctx, write)
+	return client.NewWrite(data, int64(offset))
 }
 
 // Fsync answers ENOSYS if writes are durable anyway. The kernel then lets every fsync succeed by itself.

@@ -1,0 +1,76 @@
+package mount
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"strconv"
+	"strings"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxBufferCount is UIO_MAXIOV, the most buffers in a writev.
+const maxBufferCount = 1024
+
+// writeCall is a system call that writes synchronously.
+type writeCall systemCall
+
+// readWriteCall returns the write in which a thread is blocked. It is unknown for asynchronous I/O.
+func readWriteCall(threadID uint32) (write writeCall, isKnown bool) {
+	call, ok := readSystemCall(threadID)
+	switch call.number {
+	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
+		return writeCall(call), ok
+	}
+	return write, false
+}
+
+// isAppend reports whether the call appends, on a descriptor with openFlags.
+func (c writeCall) isAppend(openFlags uint32) bool {
+	var flags uint64
+	if c.number == unix.SYS_PWRITEV2 {
+		flags = c.arguments[5]
+	}
+	return flags&unix.RWF_APPEND != 0 || openFlags&unix.O_APPEND != 0 && flags&unix.RWF_NOAPPEND == 0
+}
+
+// readBuffers returns the buffers of the call in its thread's memory, if it has any, and their total size.
+func (c writeCall) readBuffers(threadID uint32) (buffers []unix.RemoteIovec, size uint64) {
+	address, count := uintptr(c.arguments[1]), c.arguments[2]
+	switch c.number {
+	case unix.SYS_WRITE, unix.SYS_PWRITE64:
+		return []unix.RemoteIovec{{Base: address, Len: int(count)}}, count
+	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+		if count == 0 || count > maxBufferCount {
+			return nil, 0
+		}
+		buffers = make([]unix.RemoteIovec, count) // It has the layout of struct iovec.
+		encoded := unsafe.Slice((*byte)(unsafe.Pointer(&buffers[0])), len(buffers)*unix.SizeofIovec)
+		if !readMemory(threadID, []unix.RemoteIovec{{Base: address, Len: len(encoded)}}, encoded) {
+			return nil, 0
+		}
+	}
+	for _, buffer := range buffers {
+		size += uint64(buffer.Len)
+	}
+	return buffers, size
+}
+
+// readFileSizeLimit returns a thread's RLIMIT_FSIZE, or 0 if the thread is not visible. prlimit(2) would need
+// CAP_SYS_RESOURCE for another user's thread.
+func readFileSizeLimit(threadID uint32) uint64 {
+	limits, _ := os.ReadFile(fmt.Sprintf("/proc/%d/limits", threadID))
+	return parseFileSizeLimit(string(limits))
+}
+
+func parseFileSizeLimit(limits string) uint64 {
+	_, row, _ := strings.Cut(limits, "\nMax file size ")
+	softLimit, _, _ := strings.Cut(strings.TrimLeft(row, " "), " ")
+	if softLimit == "unlimited" {
+		return math.MaxUint64
+	}
+	limit, _ := strconv.ParseUint(softLimit, 10, 64)
+	return limit
+}

@@ -1,0 +1,107 @@
+package mount_test
+
+import (
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestMappedWriteback(t *testing.T) {
+	t.Parallel()
+	for name, flags := range map[string][]string{"Default": nil, "WriteBack": {"--write-back"}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, flags...)
+			f.runCase("NeverExtends", testWritebackNeverExtends)
+			f.runCase("KeepsAppendedRecord", testWritebackKeepsAppendedRecord)
+			f.runCase("KeepsOverwrite", testWritebackKeepsOverwrite)
+			f.runCase("RefusesConflict", testWritebackRefusesConflict)
+			f.runCase("StoreRestoresOldValue", testStoreRestoresOldValue)
+			f.runCase("LargeMapping", testLargeMapping)
+		})
+	}
+}
+
+// mapOnB creates a file, and maps mappingSize bytes of it on mount B.
+func (f *fixture) mapOnB(contents string, mappingSize int) (*os.File, []byte) {
+	f.writeFile(f.onA("file"), contents)
+	file := f.openFile(f.onB("file"), os.O_RDWR)
+	return file, f.mapShared(file, mappingSize)
+}
+
+func testWritebackNeverExtends(f *fixture) {
+	_, mapping := f.mapOnB(repeatByte('s', 12000), 12000)
+	mapping[1], mapping[100], mapping[9000] = 'B', 'B', 'B'
+	require.NoError(f, os.Truncate(f.onA("file"), 6))
+	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+	f.requireContents("file", "sBssss")
+	require.NoError(f, os.Truncate(f.onA("file"), 12000))
+	f.requireContents("file", "sBssss"+repeatByte(0, 11994))
+}
+
+func testWritebackKeepsAppendedRecord(f *fixture) {
+	_, mapping := f.mapOnB("header,", 4096)
+	mapping[0] = 'H'
+	f.writeString(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND), "record")
+	f.statPath(f.onB("file"))
+	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+	f.requireContents("file", "Header,record")
+}
+
+func testWritebackKeepsOverwrite(f *fixture) {
+	_, mapping := f.mapOnB("....", 4)
+	a := f.openFile(f.onA("file"), os.O_WRONLY)
+	for offset := int64(0); offset < 4; offset += 2 {
+		mapping[offset] = 'B'
+		f.writeAt(a, "A", offset+1)
+		require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+	}
+	f.requireContents("file", "BABA")
+}
+
+func testWritebackRefusesConflict(f *fixture) {
+	_, mapping := f.mapOnB("old contents", 12)
+	require.Equal(f, "old contents", string(mapping))
+	f.writeFile(f.onA("file"), "NEW CONTENTS")
+	copy(mapping, "store")
+	require.ErrorIs(f, unix.Msync(mapping, unix.MS_SYNC), syscall.EIO)
+	waitUntil(f.T, "the mapping shows the file", func() bool { return string(mapping) == "NEW CONTENTS" })
+	f.requireContents("file", "NEW CONTENTS")
+}
+
+func testStoreRestoresOldValue(f *fixture) {
+	b, mapping := f.mapOnB("abc", 3)
+	for _, changeByte := range []func(){
+		func() { mapping[1] = 'x'; require.NoError(f, unix.Msync(mapping, unix.MS_SYNC)) },
+		func() { f.writeAt(b, "x", 1) },
+		func() { require.NoError(f, b.Truncate(1)); f.writeAt(b, "c", 2) },
+		func() {
+			require.NoError(f, unix.Fallocate(int(b.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 1, 1))
+		},
+	} {
+		require.Equal(f, "abc", string(mapping))
+		changeByte()
+		mapping[1] = 'b'
+		require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+		f.requireContents("file", "abc")
+	}
+}
+
+// testLargeMapping reads more pages than the mount keeps copies of.
+func testLargeMapping(f *fixture) {
+	const size = 80 << 20
+	b, mapping := f.mapOnB("....", size)
+	require.NoError(f, b.Truncate(size))
+	require.Equal(f, 4, strings.Count(string(mapping), "."))
+	a := f.openFile(f.onA("file"), os.O_RDWR)
+	mapping[0] = 'B'
+	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+	f.writeAt(a, "A", 1<<16)
+	mapping[1<<16+1] = 'B'
+	require.ErrorIs(f, unix.Msync(mapping, unix.MS_SYNC), syscall.EIO)
+	require.NoError(f, a.Truncate(1<<16+2))
+	f.requireContents("file", "B..."+repeatByte(0, 1<<16-4)+"A\x00")
+}

@@ -1,0 +1,95 @@
+package mount_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+func TestSplitWrites(t *testing.T) {
+	t.Parallel()
+	if scope, _ := os.ReadFile("/proc/sys/kernel/yama/ptrace_scope"); os.Geteuid() != 0 && len(scope) > 0 && scope[0] != '0' {
+		t.Skip("the mount may not trace its callers")
+	}
+	for name, flags := range map[string][]string{"Default": nil, "WriteBack": {"--write-back"}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, flags...)
+			f.runCase("Append1MiB", func(f *fixture) { testAppendsAreWhole(f, 1<<20, 1) })
+			f.runCase("Append2MiB", func(f *fixture) { testAppendsAreWhole(f, 2<<20, 1) })
+			f.runCase("Append300Buffers", func(f *fixture) { testAppendsAreWhole(f, 3000, 300) })
+			f.runCase("Append1024Bytes", func(f *fixture) { testAppendsAreWhole(f, 1024, 1024) })
+			f.runCase("Overwrites", testOverwritesAreWhole)
+			f.runCase("UnreadableBuffer", testWriteEndsAtUnreadableAddress)
+			f.runCase("ResourceLimit", testWriteEndsAtResourceLimit)
+		})
+	}
+}
+
+// writeRecords writes recordCount records of one letter through each mount at once, each with one call.
+func (f *fixture) writeRecords(flag, recordCount, recordSize, bufferCount int) {
+	var writers errgroup.Group
+	for letter, path := range map[byte]string{'a': f.onA("file"), 'b': f.onB("file")} {
+		descriptor := int(f.openFile(path, os.O_WRONLY|os.O_CREATE|os.O_SYNC|flag).Fd())
+		record := bytes.Repeat([]byte{letter}, 1+recordSize)[1:]
+		writeRecord := func() (int, error) { return unix.Write(descriptor, record) }
+		if buffers := slices.Collect(slices.Chunk(record, recordSize/bufferCount)); bufferCount > 1 {
+			writeRecord = func() (int, error) { return unix.Writev(descriptor, buffers) }
+		}
+		writers.Go(func() error {
+			for range recordCount {
+				if byteCount, err := writeRecord(); byteCount != recordSize {
+					return fmt.Errorf("wrote %d of %d bytes: %w", byteCount, recordSize, err)
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(f, writers.Wait())
+}
+
+func (f *fixture) requireWholeRecords(recordCount, recordSize int) {
+	contents := readFile(f.T, f.onA("file"))
+	require.Equal(f, recordCount*recordSize, len(contents))
+	for ; contents != ""; contents = contents[recordSize:] {
+		require.Equal(f, recordSize, strings.Count(contents[:recordSize], contents[:1]))
+	}
+}
+
+func testAppendsAreWhole(f *fixture, recordSize, bufferCount int) {
+	f.writeRecords(os.O_APPEND, 10, recordSize, bufferCount)
+	f.requireWholeRecords(20, recordSize)
+}
+
+func testOverwritesAreWhole(f *fixture) {
+	for range 10 {
+		f.writeRecords(0, 5, 3072, 1024)
+		f.requireWholeRecords(5, 3072)
+	}
+}
+
+func testWriteEndsAtUnreadableAddress(f *fixture) {
+	buffer, err := unix.Mmap(-1, 0, 4<<20, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	require.NoError(f, err)
+	f.Cleanup(func() { require.NoError(f, unix.Munmap(buffer)) })
+	require.NoError(f, unix.Mprotect(buffer[3<<20:], unix.PROT_NONE))
+	file := f.openFile(f.onB("file"), os.O_WRONLY|os.O_CREATE|os.O_APPEND|os.O_SYNC)
+	byteCount, err := unix.Write(int(file.Fd()), buffer)
+	require.NoError(f, err)
+	require.Equal(f, 3<<20, byteCount)
+	f.writeString(file, "next")
+	f.requireContents("file", repeatByte(0, 3<<20)+"next")
+}
+
+func testWriteEndsAtResourceLimit(f *fixture) {
+	// The unit of ulimit -f is 512 bytes.
+	require.Error(f, exec.Command("sh", "-c", `ulimit -c 0; ulimit -f 5000; exec dd if=/dev/zero of="$0" bs=4M count=1 oflag=append`, f.onB("file")).Run())
+	f.requireContents("file", repeatByte(0, 5000*512))
+}
