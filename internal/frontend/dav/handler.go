@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -52,6 +53,8 @@ type exchange struct {
 	path, destination string
 	conditionLists    []conditionList // of the If header
 	hasStartedBody    bool
+	// modifyTime is the one that the request sets, or zero.
+	modifyTime time.Time
 	// locks is set by loadLocks and updateLocks.
 	locks lockTable
 }
@@ -135,6 +138,9 @@ func (e *exchange) serveMethod() (err error) {
 
 // writeMutationStatus answers a mutation that has created a resource or replaced one.
 func (e *exchange) writeMutationStatus(isCreated bool) {
+	if !e.modifyTime.IsZero() {
+		e.response.Header().Set(modifyTimeHeader, "accepted")
+	}
 	if isCreated {
 		e.response.WriteHeader(http.StatusCreated)
 	} else {

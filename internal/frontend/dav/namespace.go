@@ -1,6 +1,7 @@
 package dav
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -94,7 +95,7 @@ func (e *exchange) serveCopyOrMove() error {
 		return err
 	}
 	isRecursive, err := e.parseDepth()
-	if err != nil {
+	if err := cmp.Or(err, e.parseModifyTime()); err != nil {
 		return err
 	}
 	isMove, changed := e.request.Method == "MOVE", []scope{{e.destination, true}}
@@ -137,6 +138,9 @@ func (e *exchange) serveCopyOrMove() error {
 		if err := e.removeLocksBelow(e.path, true); err != nil {
 			return err
 		}
+	}
+	if err := e.applyModifyTime(e.destination); err != nil {
+		return err
 	}
 	e.writeMutationStatus(isCreated)
 	return nil

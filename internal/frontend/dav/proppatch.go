@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 )
 
 const (
@@ -14,11 +13,6 @@ const (
 	propertiesAttribute = "user.webdav.properties"
 	maxPropertyBytes    = 32 << 10
 )
-
-// isModifyTime reports whether Windows sets the modification time with this property.
-func isModifyTime(name xml.Name) bool {
-	return name == xml.Name{Space: "urn:schemas-microsoft-com:", Local: "Win32LastModifiedTime"}
-}
 
 // selectUserAttributes drops the extended attributes that must not pass to other contents, such as capabilities.
 func selectUserAttributes(attributes map[string][]byte) map[string][]byte {
@@ -74,17 +68,16 @@ func (e *exchange) serveProppatch() error {
 	if err != nil {
 		return err
 	}
-	var modifyTime time.Time
 	var accepted, refused strings.Builder
 	for _, change := range changes {
 		name := change.value.name
 		properties = slices.DeleteFunc(properties, func(value *element) bool { return value.name == name })
 		isValid := !isProtected(name)
-		switch {
+		switch parseTime := findTimeParser(name); {
 		case change.isRemoval:
-		case isModifyTime(name):
+		case parseTime != nil:
 			if isValid = len(change.value.children) == 1; isValid {
-				modifyTime, err = http.ParseTime(strings.TrimSpace(change.value.children[0].text))
+				e.modifyTime, err = parseTime(strings.TrimSpace(change.value.children[0].text))
 				isValid = err == nil
 			}
 		default:
@@ -98,7 +91,7 @@ func (e *exchange) serveProppatch() error {
 	}
 	status := http.StatusFailedDependency
 	if refused.Len() == 0 {
-		if status, err = e.storeProperties(properties, modifyTime); err != nil {
+		if status, err = e.storeProperties(properties); err != nil {
 			return err
 		}
 	}
@@ -106,8 +99,8 @@ func (e *exchange) serveProppatch() error {
 	return e.writeXML(http.StatusMultiStatus, multistatusStart+formatResponse(e.request.URL.Path, propstats)+multistatusEnd)
 }
 
-// storeProperties replaces the dead properties, and sets modifyTime unless it is zero.
-func (e *exchange) storeProperties(properties []*element, modifyTime time.Time) (status int, err error) {
+// storeProperties replaces the dead properties, and applies e.modifyTime.
+func (e *exchange) storeProperties(properties []*element) (status int, err error) {
 	document := []byte((&element{name: xml.Name{Space: davNamespace, Local: "prop"}, children: properties}).formatXML())
 	if root, _ := parseXML(document); root == nil || len(document) > maxPropertyBytes { // nil past maxNodeCount
 		return http.StatusInsufficientStorage, nil
@@ -117,8 +110,8 @@ func (e *exchange) storeProperties(properties []*element, modifyTime time.Time) 
 	} else {
 		err = e.volume.SetExtendedAttribute(e.ctx, e.path, propertiesAttribute, document)
 	}
-	if err == nil && !modifyTime.IsZero() {
-		err = e.volume.Chtimes(e.ctx, e.path, time.Time{}, modifyTime)
+	if err == nil {
+		err = e.applyModifyTime(e.path)
 	}
 	return http.StatusOK, err
 }

@@ -21,6 +21,9 @@ func (e *exchange) servePut() error {
 	if e.request.Header.Get("Content-Range") != "" {
 		return newStatusError(http.StatusBadRequest, "PUT has a Content-Range header, expected the whole file")
 	}
+	if err := e.parseModifyTime(); err != nil {
+		return err
+	}
 	end, err := e.beginMutation(scope{root: e.path})
 	if err != nil {
 		return err
@@ -36,9 +39,11 @@ func (e *exchange) servePut() error {
 		return err
 	}
 	if isConditional := e.hasVersionCondition(); isConditional && !isCreated {
-		err = e.overwriteIfUnchanged()
+		if err = e.overwriteIfUnchanged(); err == nil {
+			err = e.applyModifyTime(e.path)
+		}
 	} else {
-		err = e.putNewFile(blindfs.PutOptions{ExtendedAttributes: selectUserAttributes(attributes), NoReplace: isConditional})
+		err = e.putNewFile(blindfs.PutOptions{ModTime: e.modifyTime, ExtendedAttributes: selectUserAttributes(attributes), NoReplace: isConditional})
 	}
 	if err == nil {
 		e.writeMutationStatus(isCreated)
