@@ -11,6 +11,9 @@
 // The kernel's idea of a file's size may be stale, so a write with O_APPEND ignores its offset and
 // becomes an atomic append. stale_size_linux.go corrects the other requests that depend on that size.
 //
+// The writeback of a mapped page commits only the bytes that have changed (mapped_write_linux.go), and a
+// write that the kernel splits commits once (split_write_linux.go).
+//
 // # Interrupts
 //
 // A signal never fails a request. The Go runtime signals its own threads, and a program that retried
