@@ -26,7 +26,8 @@ type LockConflict struct {
 // a release is still carried out, and an acquisition may be.
 //
 // Locks end with the client's session. Until their owner has released them, mutations that depend on
-// them (see WithLockScope) and that owner's acquisitions on the file fail with LockLost.
+// them (see WithLockScope) and that owner's acquisitions on the file fail with LockLost. But see
+// EnableSessionRecovery.
 func (v *Volume) SetLock(ctx context.Context, id format.FileID, changes ...Lock) (*LockConflict, error) {
 	for _, change := range changes {
 		if err := change.validate(); err != nil {
@@ -59,7 +60,10 @@ func (v *Volume) TestLock(ctx context.Context, id format.FileID, query Lock) (*L
 	ctx, cancel := v.client.withTimeout(ctx)
 	defer cancel()
 	var conflict *LockConflict
-	err := v.runLockStep(ctx, id, func(_ context.Context, locked *lockedFile) error {
+	err := v.runLockStep(ctx, id, func(lifetime context.Context, locked *lockedFile) error {
+		if err := locked.attemptRecovery(lifetime); err != nil {
+			return err
+		}
 		session, err := v.client.sessions.getID(ctx)
 		if err != nil {
 			return err
@@ -118,6 +122,12 @@ func (l *lockedFile) applyChanges(ctx context.Context, changes []Lock) (*LockCon
 		session, err := client.sessions.getID(ctx)
 		if err != nil {
 			return nil, err
+		}
+		if len(l.held) > 0 && session != l.session && l.lostSession != l.session && len(next) > 0 {
+			if err := l.attemptRecovery(ctx); err != nil {
+				return nil, err
+			}
+			continue
 		}
 		if mode == Unlocked && session != l.session {
 			client.locks.setHeld(l, l.session, next)
@@ -201,6 +211,9 @@ func (l *lockedFile) storeRecord(ctx context.Context, session uint64, locks lock
 	for isPending := true; isPending; isPending = errors.Is(err, errcode.Unavailable) && ctx.Err() == nil {
 		err = f.useKeys(ctx, func(keys *seal.FileKeys) (err error) {
 			request := &wire.UpdateLocksRequest{Volume: uint64(f.volume.id), File: f.id[:], Operation: op.id, Release: isRelease, ObservedVersion: l.remote.version}
+			if len(l.held) > 0 && l.session != session {
+				request.PreviousSession = l.session
+			}
 			if len(locks) > 0 {
 				request.SealedLocks = keys.SealMessage(seal.PurposeLocks, plaintext, getLockContext(session, op.id.Sequence))
 			}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -38,7 +39,7 @@ type lockTable struct {
 }
 
 // lockedFile is a client's view of the locks on one file. Its steps run one at a time, in call order.
-// A step changes session, held and changed under the table's mutex, and alone uses remote.
+// A step changes session, held and changed under the table's mutex, and alone uses remote and lostSession.
 type lockedFile struct {
 	file *file
 	// session is the one that acquired held.
@@ -47,6 +48,8 @@ type lockedFile struct {
 	// changed is closed and replaced when held changes.
 	changed chan struct{}
 	remote  remoteLocks
+	// lostSession is the last session whose locks could not be recovered.
+	lostSession uint64
 	// lastStep is closed when the last queued step has ended.
 	lastStep chan struct{}
 }
@@ -108,23 +111,29 @@ func (t *lockTable) setHeld(locked *lockedFile, session uint64, held lockSet) {
 	locked.session, locked.held, locked.changed = session, held, make(chan struct{})
 }
 
-// checkSession fails if a call that runs under session depends on a lock of an earlier session. An
-// operation keeps its session, so one that passes applies only while its locks are held.
-func (t *lockTable) checkSession(ctx context.Context, session uint64) error {
-	var lost []lockedFile
+// listExpired returns a copy of each file whose locks belong to a session before session.
+func (t *lockTable) listExpired(session uint64) (expired []lockedFile) {
 	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	for holder, files := range t.bySession {
 		if holder < session {
 			for locked := range files {
-				lost = append(lost, lockedFile{file: locked.file, session: holder, held: locked.held})
+				expired = append(expired, lockedFile{file: locked.file, session: holder, held: locked.held})
 			}
 		}
 	}
-	t.mutex.Unlock()
-	for _, locked := range lost {
+	return expired
+}
+
+// checkSession fails if a call that runs under session depends on a lock of an earlier session that cannot
+// be recovered. An operation keeps its session, so one that passes applies only while its locks are held.
+func (t *lockTable) checkSession(ctx context.Context, session uint64) error {
+	for _, locked := range t.listExpired(session) {
 		scope, isScoped := ctx.Value(lockScopeKey{}).(LockScope)
 		if !isScoped || slices.ContainsFunc(locked.held, func(held Lock) bool { return scope(locked.file.id, held) }) {
-			return locked.newLostError()
+			if err := locked.requireRecovery(ctx); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -166,7 +175,7 @@ func (v *Volume) CheckLocks(ctx context.Context, id format.FileID) error {
 		return err
 	}
 	if session != observed.session {
-		return observed.newLostError()
+		return observed.requireRecovery(ctx)
 	}
 	f := v.getFile(id)
 	changeCount := f.changeCount.Load()
@@ -176,6 +185,9 @@ func (v *Volume) CheckLocks(ctx context.Context, id format.FileID) error {
 	ctx, cancel := v.client.withTimeout(ctx)
 	defer cancel()
 	err = v.runLockStep(ctx, id, func(_ context.Context, locked *lockedFile) error { return locked.checkRecord(ctx) })
+	if errors.Is(err, errcode.LockLost) {
+		return observed.requireRecovery(ctx)
+	}
 	if err == nil {
 		f.checkedChangeCount.Store(changeCount + 1)
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
@@ -22,7 +23,8 @@ const (
 )
 
 // Handle keeps an inode usable after its last name is removed. The inode can still be reclaimed if
-// the client loses its session, or cannot reach the cluster for the grace period after Open.
+// the client loses its session (but see EnableSessionRecovery), or cannot reach the cluster for the grace
+// period after Open.
 type Handle struct {
 	table     *handleTable
 	file      *openFile
@@ -46,6 +48,8 @@ type handleTable struct {
 	// closed has the files whose hold must be released.
 	closed    []*openFile
 	isSyncing bool
+	// retainedSession is the last session that had all due holds and asked for their retention.
+	retainedSession atomic.Uint64
 }
 
 // Open returns a handle on an inode that the caller has just looked up. It sends no request.
@@ -119,8 +123,19 @@ func (v *Volume) syncHolds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for updates := range slices.Chunk(v.handles.listUpdates(session), wire.MaxHoldsPerRequest) {
-		request := &wire.UpdateHoldsRequest{Volume: uint64(v.id), Session: session}
+	canRecover, err := v.canRecover(ctx)
+	if err != nil {
+		return err
+	}
+	batches := slices.Collect(slices.Chunk(v.handles.listUpdates(session), wire.MaxHoldsPerRequest))
+	if len(batches) == 0 && canRecover && v.handles.retainedSession.Load() != session {
+		batches = append(batches, nil) // CreateUnlinked adds a hold without asking for its retention.
+	}
+	for index, updates := range batches {
+		request := &wire.UpdateHoldsRequest{Volume: uint64(v.id), Session: session, Retain: canRecover}
+		if index == len(batches)-1 {
+			request.PreviousSession = v.handles.retainedSession.Load()
+		}
 		for _, update := range updates {
 			request.Holds = append(request.Holds, &wire.UpdateHoldsRequest_Hold{File: update.file.id[:], Token: update.file.token, Release: update.release})
 		}
@@ -132,6 +147,9 @@ func (v *Volume) syncHolds(ctx context.Context) error {
 			return err
 		}
 		v.handles.confirmUpdates(session, updates)
+	}
+	if canRecover {
+		v.handles.retainedSession.Store(session)
 	}
 	return nil
 }

@@ -93,6 +93,9 @@ func (k *sessionKeeper) renew(ctx context.Context, observed *session) error {
 		return nil
 	}
 	k.client.meta.NotePlacementEpoch(reply.PlacementEpoch)
+	if (observed == nil || observed.id != renewed.id) && k.isRenewing {
+		k.client.startTask(func(ctx context.Context) { k.client.recoverAllLocks(ctx, renewed.id) })
+	}
 	if !k.isRenewing {
 		k.isRenewing = k.client.startTask(func(ctx context.Context) { k.renewPeriodically(ctx, renewed.timeout/renewalsPerTimeout) })
 	}

@@ -40,6 +40,8 @@ type Volume struct {
 	retiredHashes *lru.Cache[epochName, []byte]
 	handles       handleTable
 	spares        spareFiles
+	// isRecoveryEnabled is set by EnableSessionRecovery.
+	isRecoveryEnabled atomic.Bool
 }
 
 // CreateVolume creates an empty volume with new keys.

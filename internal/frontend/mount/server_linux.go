@@ -73,6 +73,8 @@ type Server struct {
 	logger      *slog.Logger
 	endLifetime context.CancelFunc
 	stopped     chan struct{}
+	// disableRecovery lets the files that are open at the unmount be deleted at once.
+	disableRecovery func()
 }
 
 // Mount mounts volume and starts to answer requests. ctx bounds only this call. Root needs no helper
@@ -125,6 +127,7 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	if err := s.fuse.WaitMount(); err != nil {
 		return nil, errors.Join(fmt.Errorf("mount %s: %w", mountpoint, err), s.unmount())
 	}
+	s.disableRecovery = volume.EnableSessionRecovery()
 	return s, nil
 }
 
@@ -175,6 +178,7 @@ func needsPermissionChecks(options Options) bool { return options.AllowOther || 
 // Serve blocks until the volume is unmounted from outside, or until ctx ends and it has unmounted the
 // volume. If files are still open then, it detaches the mount, and requests on them fail.
 func (s *Server) Serve(ctx context.Context) (err error) {
+	defer s.disableRecovery()
 	select {
 	case <-s.stopped:
 		s.endLifetime()

@@ -151,6 +151,9 @@ type UpdateLocksRequest struct {
 	// The highest version in the table against which the client checked an acquisition. The request is
 	// refused if the record of another session has a higher one.
 	ObservedVersion uint64 `protobuf:"varint,6,opt,name=observed_version,json=observedVersion,proto3" json:"observed_version,omitempty"`
+	// Makes an acquisition the recovery of this expired session's record. It fails with LockLost unless that
+	// has been dropped, and no lock on the file has been acquired since. It needs feature level 1.
+	PreviousSession uint64 `protobuf:"varint,15,opt,name=previous_session,json=previousSession,proto3" json:"previous_session,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -223,6 +226,13 @@ func (x *UpdateLocksRequest) GetRelease() bool {
 func (x *UpdateLocksRequest) GetObservedVersion() uint64 {
 	if x != nil {
 		return x.ObservedVersion
+	}
+	return 0
+}
+
+func (x *UpdateLocksRequest) GetPreviousSession() uint64 {
+	if x != nil {
+		return x.PreviousSession
 	}
 	return 0
 }
@@ -354,9 +364,11 @@ func (x *ReadLocksRequest) GetWaitSequence() uint64 {
 
 // DropLocksCommand deletes records of an expired session. It never leaves the metadata service.
 type DropLocksCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	FileKeys      [][]byte               `protobuf:"bytes,2,rep,name=file_keys,json=fileKeys,proto3" json:"file_keys,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Session  uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	FileKeys [][]byte               `protobuf:"bytes,2,rep,name=file_keys,json=fileKeys,proto3" json:"file_keys,omitempty"`
+	// Allows the recovery of the records. It needs feature level 1.
+	AddTombstones bool `protobuf:"varint,3,opt,name=add_tombstones,json=addTombstones,proto3" json:"add_tombstones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,6 +417,13 @@ func (x *DropLocksCommand) GetFileKeys() [][]byte {
 	return nil
 }
 
+func (x *DropLocksCommand) GetAddTombstones() bool {
+	if x != nil {
+		return x.AddTombstones
+	}
+	return false
+}
+
 var File_lock_proto protoreflect.FileDescriptor
 
 const file_lock_proto_rawDesc = "" +
@@ -418,14 +437,15 @@ const file_lock_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12!\n" +
 	"\fsealed_locks\x18\x04 \x01(\fR\vsealedLocks\":\n" +
 	"\tLockTable\x12-\n" +
-	"\arecords\x18\x01 \x03(\v2\x13.blindfs.LockRecordR\arecords\"\xdc\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x13.blindfs.LockRecordR\arecords\"\x87\x02\n" +
 	"\x12UpdateLocksRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
 	"\toperation\x18\x03 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12!\n" +
 	"\fsealed_locks\x18\x04 \x01(\fR\vsealedLocks\x12\x18\n" +
 	"\arelease\x18\x05 \x01(\bR\arelease\x12)\n" +
-	"\x10observed_version\x18\x06 \x01(\x04R\x0fobservedVersion\"W\n" +
+	"\x10observed_version\x18\x06 \x01(\x04R\x0fobservedVersion\x12)\n" +
+	"\x10previous_session\x18\x0f \x01(\x04R\x0fpreviousSession\"W\n" +
 	"\x13UpdateLocksResponse\x12\x16\n" +
 	"\x06stored\x18\x01 \x01(\bR\x06stored\x12(\n" +
 	"\x05table\x18\x02 \x01(\v2\x12.blindfs.LockTableR\x05table\"\x86\x01\n" +
@@ -433,10 +453,11 @@ const file_lock_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12!\n" +
 	"\fwait_session\x18\x03 \x01(\x04R\vwaitSession\x12#\n" +
-	"\rwait_sequence\x18\x04 \x01(\x06R\fwaitSequence\"I\n" +
+	"\rwait_sequence\x18\x04 \x01(\x06R\fwaitSequence\"p\n" +
 	"\x10DropLocksCommand\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1b\n" +
-	"\tfile_keys\x18\x02 \x03(\fR\bfileKeysB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\tfile_keys\x18\x02 \x03(\fR\bfileKeys\x12%\n" +
+	"\x0eadd_tombstones\x18\x03 \x01(\bR\raddTombstonesB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_lock_proto_rawDescOnce sync.Once

@@ -150,6 +150,11 @@ func (m *UpdateLocksRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreviousSession != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousSession))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.ObservedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedVersion))
 		i--
@@ -338,6 +343,16 @@ func (m *DropLocksCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AddTombstones {
+		i--
+		if m.AddTombstones {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.FileKeys) > 0 {
 		for iNdEx := len(m.FileKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.FileKeys[iNdEx])
@@ -421,6 +436,9 @@ func (m *UpdateLocksRequest) SizeVT() (n int) {
 	if m.ObservedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObservedVersion))
 	}
+	if m.PreviousSession != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousSession))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -479,6 +497,9 @@ func (m *DropLocksCommand) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AddTombstones {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -875,6 +896,25 @@ func (m *UpdateLocksRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousSession", wireType)
+			}
+			m.PreviousSession = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousSession |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1204,6 +1244,26 @@ func (m *DropLocksCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FileKeys = append(m.FileKeys, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddTombstones", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AddTombstones = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1161,9 +1161,14 @@ type UpdateHoldsRequest struct {
 	Volume  uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	Session uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
 	// At most 1,024. A hold on an inode that no longer exists is ignored.
-	Holds         []*UpdateHoldsRequest_Hold `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Holds []*UpdateHoldsRequest_Hold `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
+	// Whether all holds of the session outlast it by HoldRetention. The last request decides. This field and
+	// the next need feature level 1, and are ignored below it.
+	Retain bool `protobuf:"varint,4,opt,name=retain,proto3" json:"retain,omitempty"`
+	// Ends the retention of a session whose holds this one has taken over.
+	PreviousSession uint64 `protobuf:"varint,5,opt,name=previous_session,json=previousSession,proto3" json:"previous_session,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UpdateHoldsRequest) Reset() {
@@ -1215,6 +1220,20 @@ func (x *UpdateHoldsRequest) GetHolds() []*UpdateHoldsRequest_Hold {
 		return x.Holds
 	}
 	return nil
+}
+
+func (x *UpdateHoldsRequest) GetRetain() bool {
+	if x != nil {
+		return x.Retain
+	}
+	return false
+}
+
+func (x *UpdateHoldsRequest) GetPreviousSession() uint64 {
+	if x != nil {
+		return x.PreviousSession
+	}
+	return 0
 }
 
 // NamespaceCommand is a command in a shard's Raft log.
@@ -2040,11 +2059,13 @@ const file_namespace_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\x01 \x01(\rR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x02 \x01(\tR\ferrorMessage\x12&\n" +
-	"\x04view\x18\x03 \x01(\v2\x12.blindfs.InodeViewR\x04view\"\xca\x01\n" +
+	"\x04view\x18\x03 \x01(\v2\x12.blindfs.InodeViewR\x04view\"\x8d\x02\n" +
 	"\x12UpdateHoldsRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x126\n" +
-	"\x05holds\x18\x03 \x03(\v2 .blindfs.UpdateHoldsRequest.HoldR\x05holds\x1aJ\n" +
+	"\x05holds\x18\x03 \x03(\v2 .blindfs.UpdateHoldsRequest.HoldR\x05holds\x12\x16\n" +
+	"\x06retain\x18\x04 \x01(\bR\x06retain\x12)\n" +
+	"\x10previous_session\x18\x05 \x01(\x04R\x0fpreviousSession\x1aJ\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/blindfs/blindfs/internal/protocol/rpc"
+import (
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+)
 
 // The methods of a volume's shard.
 var (
@@ -23,3 +27,6 @@ const (
 	// MaxHoldsPerRequest is the largest length of UpdateHoldsRequest.Holds.
 	MaxHoldsPerRequest = 1024
 )
+
+// HoldRetention is how long the holds of a session with UpdateHoldsRequest.Retain outlast it.
+const HoldRetention = 24 * time.Hour

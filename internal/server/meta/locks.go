@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -17,6 +19,9 @@ const maxLockWait = 2 * time.Second
 
 func (s *Server) handleUpdateLocks(_ rpc.Peer, request *wire.UpdateLocksRequest, reply func(*wire.UpdateLocksResponse, error)) {
 	key, err := lock.Validate(request)
+	if request.PreviousSession != 0 && !s.features.HasLevel(format.FeatureLevel1) {
+		err = errcode.New(errcode.UnsupportedVersion, "previous_session needs feature level %d", format.FeatureLevel1)
+	}
 	if err != nil {
 		reply(nil, err)
 		return
@@ -93,7 +98,8 @@ func (l *shardLeader) dropLocks(ctx context.Context, id uint64) (isDone bool, er
 				return false, err
 			}
 		}
-		if err := l.proposeStep(ctx, kindDropLocks, &wire.DropLocksCommand{Session: id, FileKeys: files}); err != nil {
+		command := &wire.DropLocksCommand{Session: id, FileKeys: files, AddTombstones: l.server.features.HasLevel(format.FeatureLevel1)}
+		if err := l.proposeStep(ctx, kindDropLocks, command); err != nil {
 			return false, err
 		}
 		for _, file := range files {

@@ -42,6 +42,7 @@ type Server struct {
 	pool      *rpc.Pool
 	rpcServer *rpc.Server
 	node      *consensus.Node
+	features  *cluster.FeatureGate
 	gate      *access.Gate
 	// shards holds shard i at index i-1.
 	shards      []*shard
@@ -142,6 +143,7 @@ func (s *Server) startNode() (err error) {
 	if err := recordLayout(config); err != nil {
 		return errors.Join(err, s.node.Close())
 	}
+	s.features = cluster.NewFeatureGate(s.node)
 	for _, replica := range s.shards {
 		replica.node, replica.group = s.node, s.node.Group(replica.Index)
 		replica.queues = combine.NewCoordinator(replica.Shard, replica.group)

@@ -14,6 +14,7 @@
 //	0x20               the highest version
 //	0x21 file          wire.LockTable
 //	0x22 session file  the sequence of the session's record in that table
+//	0x2c to 0x2e       see tombstone.go
 package lock
 
 import (
@@ -126,6 +127,11 @@ func storeRecord(tx kv.Writer, file []byte, table *wire.LockTable, request *wire
 		return deleteRecord(tx, file, table, id)
 	}
 	record := FindRecord(table, id)
+	if !request.Release || record == nil {
+		if err := consumeTombstones(tx, file, request); err != nil {
+			return err
+		}
+	}
 	previousUsage := getUsage(record)
 	if record == nil {
 		record = &wire.LockRecord{Session: id}
@@ -141,7 +147,7 @@ func storeRecord(tx kv.Writer, file []byte, table *wire.LockTable, request *wire
 	}
 	session.AddUsage(tx, request.Volume, growth)
 	if !request.Release || record.Version == 0 {
-		record.Version = incrementVersion(tx)
+		record.Version = incrementCounter(tx, prefixVersion)
 	}
 	tx.Set(makeSessionKey(id, file), binary.BigEndian.AppendUint64(nil, record.Sequence))
 	return storeTable(tx, file, table)
@@ -169,13 +175,13 @@ func storeTable(tx kv.Writer, file []byte, table *wire.LockTable) error {
 	return err
 }
 
-func incrementVersion(tx kv.Writer) uint64 {
-	key, version := []byte{prefixVersion}, uint64(1)
+func incrementCounter(tx kv.Writer, prefix byte) uint64 {
+	key, count := []byte{prefix}, uint64(1)
 	if stored := tx.Get(key); stored != nil {
-		version += binary.BigEndian.Uint64(stored)
+		count += binary.BigEndian.Uint64(stored)
 	}
-	tx.Set(key, binary.BigEndian.AppendUint64(nil, version))
-	return version
+	tx.Set(key, binary.BigEndian.AppendUint64(nil, count))
+	return count
 }
 
 // ListFiles returns the encoded keys of up to limit files on which a session has a record.
@@ -197,6 +203,9 @@ func Drop(tx kv.Writer, command *wire.DropLocksCommand) error {
 		table, err := GetTable(tx, file)
 		if err != nil {
 			return err
+		}
+		if command.AddTombstones && FindRecord(table, command.Session) != nil {
+			addTombstone(tx, file, command.Session)
 		}
 		if err := deleteRecord(tx, file, table, command.Session); err != nil {
 			return err

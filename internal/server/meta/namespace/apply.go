@@ -38,7 +38,7 @@ func Apply(tx kv.Writer, entry consensus.Entry, encoded []byte) any {
 	case *wire.NamespaceCommand_UpdateHolds:
 		return result{err: updateHolds(tx, command.UpdateHolds)}
 	case *wire.NamespaceCommand_ReleaseSession:
-		return result{more: releaseSessionHolds(tx, command.ReleaseSession)}
+		return result{more: releaseSessionHolds(tx, command.ReleaseSession, entry.Time)}
 	case *wire.NamespaceCommand_ReclaimOrphans_:
 		return reclaimOrphans(tx, command.ReclaimOrphans)
 	case *wire.NamespaceCommand_TrimTombstones_:

@@ -340,3 +340,18 @@ func TestKeyEpochFenceRefusesOnlyNewChanges(t *testing.T) {
 	require.NoError(t, s.applyCommand(encodeCommand(&command)).err, "the same operation under the new epoch")
 	require.True(t, s.hasInode(2))
 }
+
+func TestRetainedHoldsEndAtTheirDeadline(t *testing.T) {
+	s := newTestShard()
+	require.NoError(t, s.applyChange(makeCreate(2, wire.Inode_FILE, nil)))
+	require.NoError(t, updateHolds(s, &wire.UpdateHoldsRequest{Volume: testVolume, Session: 1, Retain: true}))
+	require.NoError(t, session.SetLiveSessions(s, &wire.LiveSessions{Version: 1, HighestId: 1}))
+	require.NoError(t, updateHolds(s, &wire.UpdateHoldsRequest{Volume: testVolume + 1, Session: 2, PreviousSession: 1}))
+	for _, isExpected := range []bool{true, true, false} {
+		s.applyCommand(encodeSessionRelease(1))
+		s.applyCommand(encodeReclaim(100))
+		require.Equal(t, isExpected, s.hasInode(2))
+		s.index += uint64(wire.HoldRetention.Seconds() / 2) // The time of a command is its index.
+	}
+	require.Zero(t, findNextHolder(s, 0))
+}

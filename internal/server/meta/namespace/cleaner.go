@@ -3,6 +3,7 @@ package namespace
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -52,7 +53,7 @@ func (c *cleaner) releaseExpiredHolds(ctx context.Context) error {
 		var expired bool
 		err := c.node.Group(c.shard).ReadLocal(func(r kv.Reader) error {
 			c.lastHolder = findNextHolder(r, c.lastHolder)
-			expired = c.lastHolder != 0 && session.IsExpired(r, c.lastHolder)
+			expired = c.lastHolder != 0 && session.IsExpired(r, c.lastHolder) && !isRetained(r, c.lastHolder, time.Now())
 			return nil
 		})
 		if expired {

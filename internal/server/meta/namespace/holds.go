@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -70,12 +71,13 @@ func updateHolds(tx kv.Writer, request *wire.UpdateHoldsRequest) error {
 		target := address{format.VolumeID(request.Volume), format.FileID(update.File)}
 		setHold(tx, hold{request.Session, target, update.Token}, !update.Release)
 	}
+	updateRetention(tx, request)
 	return refusal
 }
 
-// releaseSessionHolds releases a batch of the holds of an expired session.
-func releaseSessionHolds(tx kv.Writer, sessionID uint64) (more bool) {
-	if !session.IsExpired(tx, sessionID) {
+// releaseSessionHolds releases a batch of the holds of an expired session, unless they are retained.
+func releaseSessionHolds(tx kv.Writer, sessionID uint64, now time.Time) (more bool) {
+	if !session.IsExpired(tx, sessionID) || advanceRetention(tx, sessionID, now) {
 		return false
 	}
 	var holds []hold

@@ -13,6 +13,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 )
 
 // Config configures the namespace service of a metadata server.
@@ -28,13 +29,14 @@ type service struct {
 	Config
 	node      *consensus.Node
 	snapshots map[uint32]*exportSnapshots // by shard
+	features  *cluster.FeatureGate
 }
 
 // Register installs the namespace handlers, and the cleanup task of each shard's leader.
 func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	config.GracePeriod = cmp.Or(config.GracePeriod, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &service{config, node, map[uint32]*exportSnapshots{}}
+	s := &service{config, node, map[uint32]*exportSnapshots{}, cluster.NewFeatureGate(node)}
 	wire.GetInode.Handle(server, s.getInode)
 	wire.ResolveNames.Handle(server, s.resolveNames)
 	wire.ListNameEpochs.Handle(server, s.listNameEpochs)
@@ -84,6 +86,9 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 func (s *service) updateHolds(ctx context.Context, _ rpc.Peer, request *wire.UpdateHoldsRequest) (*wire.Empty, error) {
 	if err := validateHolds(request); err != nil {
 		return nil, err
+	}
+	if !s.features.HasLevel(format.FeatureLevel1) {
+		request.Retain, request.PreviousSession = false, 0
 	}
 	command := &wire.NamespaceCommand{Command: &wire.NamespaceCommand_UpdateHolds{UpdateHolds: request}}
 	_, err := s.proposeCommand(ctx, s.getVolumeShard(request.Volume), command)
