@@ -39,8 +39,35 @@ replaced files, were caught at once.
 | Option | Assessment |
 | --- | --- |
 | Walk while copying, like tar | Reasoned only. A directory that moves from the unvisited part to the visited part drops out with all below it, and the window for that is the whole backup. |
-| A snapshot of the shard's database | Reasoned only. Exact, but it is state on one server that must outlive many requests. |
-| Walk the metadata first, until a walk sees no changed directory generation | Built. Two agreeing walks prove one instant. It holds the tree in memory, and a tree that never rests gets the last of 8 walks and a warning. |
+| A snapshot of the shard's database | Built second, and kept. I had rejected it as state on one server that must outlive many requests. |
+| Walk the metadata first, until a walk sees no changed directory generation | Released in 7213ce6, and wrong. Two agreeing walks prove one instant, but a tree that never rests got the last of 8 walks, a warning and exit code 0. |
+| Fail if no two walks agree | Reasoned only. Correct, but one busy directory would prevent every backup. |
+
+A mount renamed a directory of 50 files back and forth between two levels. With repeated walks, 2 of 30 backups had 6 entries
+instead of 57. With the snapshot, all 30 had 57.
+
+The objection to the snapshot was mistaken: it need not outlive anything. The client chooses an ID, the leader takes a snapshot
+for any ID that it does not know, and each page names its snapshot's log index. After an eviction or an election the index
+differs, and the client starts again. So the server has no open or close call, replicates nothing, and keeps 8 snapshots per
+shard, each until it has been idle for 30 to 60 s.
+
+### Files that are replaced before their turn
+
+Contents are pinned one file at a time, later. The first version followed an atomic replacement, except when the tree already
+had the new file under its temporary name: the document's name then vanished from the backup.
+
+| Option | Assessment |
+| --- | --- |
+| Hold every inode of the tree | My first plan, dropped on reading the code. Holds count against the volume's share of session state, so a large backup would make its members' pins and holds fail. |
+| Link both names to the new file | Reasoned only. After a restore, the next save would truncate the document through its temporary name. |
+| Apply the rename to the tree | Built. If the copy is older than the generation seen after the rename, it may be half written, and the backup fails. |
+
+## Members of a restored volume
+
+A backup cannot know of later revocations, and a restore readmitted those devices at once. Restoring only chosen members does not
+work, because clients check the member list against a hash in the signed keyring. Leaving out their roles does not either,
+because a revocation needs a signer with a role. So the roles are restored, and one marker per volume makes the access check
+ignore them until `backup confirm`. Administrators of the cluster bypass that check, and can revoke meanwhile.
 
 ## Measured
 

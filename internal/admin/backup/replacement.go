@@ -57,7 +57,7 @@ func (b *exporter) copyEntry(ctx context.Context, entry *wire.ExportedEntry) err
 
 		current, err := b.findChild(ctx, entry.Key)
 		switch {
-		case current == nil || current.Inode.Type == wire.Inode_DIRECTORY:
+		case current.GetInode() == nil || current.Inode.Type == wire.Inode_DIRECTORY:
 			return err
 		case format.FileID(current.File) == file:
 			return errcode.New(errcode.DataMissing, "file %s has a name but no contents", file)

@@ -58,6 +58,9 @@ func (w *treeWalk) listTree(ctx context.Context) (entries []*wire.ExportedEntry,
 		}
 		level = nil
 		for _, entry := range slices.Concat(listings...) {
+			if entry.View.Inode == nil {
+				return nil, errcode.New(errcode.NotFound, "volume %q was deleted during the backup", w.name)
+			}
 			if entries = append(entries, entry); entry.View.Inode.Type == wire.Inode_DIRECTORY {
 				level = append(level, entry.View.File)
 			}
