@@ -80,3 +80,6 @@ average of 34. The backup file was in the page cache, and a restore includes ver
 | 30,000 files of 100 bytes | 7.6 s | 7.3 s | 132 / 54 MiB |
 
 A small file costs two Raft commands, for its pin and unpin. I did not try to avoid them.
+
+A volume with one sparse file of 1 EiB had not finished after 10 s while the map was read in steps of 64 MiB. With `SkipHole`
+after each empty step, it takes 0.07 s.
