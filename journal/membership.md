@@ -60,6 +60,14 @@ servers of another cluster; it now waits for its placement map.
 A commit's combined operations belong to other sessions, so the session check cannot cover them. Unchecked, any writer could finish any
 client's operation, in any volume. They must now be a subsequence of the batch that the commit's lease was granted.
 
+## Servers that never return
+
+A drained server that was switched off stayed in the placement map, so every revocation waited 5.5 s for its lease, volume after volume.
+Skipping servers without groups would be unsound: one that is cut off keeps its old map and lease, and serves from them. Heartbeats do not
+bound the lease either, because a server with a stalled disk is marked down and still renews it. So a server that is down and holds no
+group is refused leases, and the leader records in the map when the last one has expired. Keeping that time only in the leader's memory
+would have brought the wait back after each election. Deleting the entry was not an option, because groups and feeds name servers by index.
+
 ## Rekey
 
 A checkpoint file was unnecessary: each extent and sealed value shows its epoch, so a second run skips what is done. It lists inodes instead of

@@ -15,8 +15,8 @@ import (
 
 func newClusterCommand(app *application) *cobra.Command {
 	return newParentCommand("cluster", "Set up a cluster on several machines, and change its servers",
-		newClusterInitCommand(), newIssueCommand(), newClusterJoinCommand(), newAddStorageCommand(), newAddOperatorCommand(), newReplaceMetaCommand(app), newForceRejoinCommand(app),
-		newRenewCommand(app), newRevokeServerCommand(app), newRevokeAdministratorCommand(app))
+		newClusterInitCommand(), newIssueCommand(), newClusterJoinCommand(), newAddStorageCommand(), newRemoveStorageCommand(app), newAddOperatorCommand(),
+		newReplaceMetaCommand(app), newForceRejoinCommand(app), newRenewCommand(app), newRevokeServerCommand(app), newRevokeAdministratorCommand(app))
 }
 
 func addLayoutFlags(command *cobra.Command, layout *deployment.Layout) {
@@ -100,6 +100,21 @@ func newAddStorageCommand() *cobra.Command {
 	command.Flags().StringVar(&node.FailureDomain, "failure-domain", "", "`name` of the rack or machine (default: the host)")
 	requireFlags(command, "dir")
 	return command
+}
+
+func newRemoveStorageCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "remove-storage NODE_ID",
+		Short: "Remove a drained and stopped storage server",
+		Long: `Remove-storage takes a storage server out of the status and the metrics. It refuses one that runs or
+still holds data. If the server starts again, it reappears as drained.`,
+		Example: "  blindfs cluster remove-storage storage-4",
+		Args:    cobra.ExactArgs(1),
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
+			_, err := callCluster(command.Context(), c, wire.RemoveServer, &wire.RemoveServerRequest{Name: arguments[0]})
+			return err
+		}),
+	}
 }
 
 func newReplaceMetaCommand(app *application) *cobra.Command {

@@ -2,12 +2,15 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
@@ -18,6 +21,7 @@ import (
 const (
 	defaultInvitationLifetime = 7 * 24 * time.Hour
 	maxInvitationLifetime     = 90 * 24 * time.Hour
+	maxConcurrentRevocations  = 16
 )
 
 func newMemberCommand(app *application) *cobra.Command {
@@ -110,30 +114,20 @@ member never had. Data written earlier stays under the old keys until 'volume re
 			if command.Flags().Changed("device") && device == "" {
 				return errcode.New(errcode.InvalidArgument, "--device is empty, expected a name or fingerprint")
 			}
+			var outputMutex sync.Mutex
 			revoke := func(volume string) error {
-				err := c.Revoke(command.Context(), volume, arguments[0], device)
-				if err == nil {
-					_, err = fmt.Fprintf(command.OutOrStdout(), "Revoked in volume %q.\n", volume)
+				if err := c.Revoke(command.Context(), volume, arguments[0], device); err != nil {
+					return err
 				}
+				outputMutex.Lock()
+				defer outputMutex.Unlock()
+				_, err := fmt.Fprintf(command.OutOrStdout(), "Revoked in volume %q.\n", volume)
 				return err
 			}
-			if !inAllVolumes {
-				return revoke(volume)
+			if inAllVolumes {
+				return c.revokeInAllVolumes(command.Context(), arguments[0], revoke)
 			}
-			var failures []error
-			revokedCount := 0
-			err := c.visitVolumes(command.Context(), func(volume *wire.Volume) error {
-				if err := revoke(volume.Name); err == nil {
-					revokedCount++
-				} else if !errors.Is(err, errcode.NotFound) {
-					failures = append(failures, err)
-				}
-				return command.Context().Err()
-			})
-			if err = errors.Join(append(failures, err)...); err == nil && revokedCount == 0 {
-				return errcode.New(errcode.NotFound, "no volume has such a device of member %q", arguments[0])
-			}
-			return err
+			return revoke(volume)
 		}),
 	}
 	addVolumeFlag(command, &volume)
@@ -142,6 +136,36 @@ member never had. Data written earlier stays under the old keys until 'volume re
 	command.MarkFlagsOneRequired("volume", "all-volumes")
 	command.MarkFlagsMutuallyExclusive("volume", "all-volumes")
 	return command
+}
+
+// revokeInAllVolumes overlaps the calls of revoke, because each waits out the lease of any server that is down.
+func (c *connection) revokeInAllVolumes(ctx context.Context, memberName string, revoke func(volume string) error) error {
+	var (
+		calls        errgroup.Group
+		mutex        sync.Mutex
+		failures     []error
+		revokedCount int
+	)
+	calls.SetLimit(maxConcurrentRevocations)
+	err := c.visitVolumes(ctx, func(volume *wire.Volume) error {
+		calls.Go(func() error {
+			err := revoke(volume.Name)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
+				revokedCount++
+			} else if !errors.Is(err, errcode.NotFound) {
+				failures = append(failures, fmt.Errorf("revoke in volume %q: %w", volume.Name, err))
+			}
+			return nil
+		})
+		return ctx.Err()
+	})
+	_ = calls.Wait() // The calls report through failures, so that each is printed.
+	if err = errors.Join(append(failures, err)...); err == nil && revokedCount == 0 {
+		return errcode.New(errcode.NotFound, "no volume has such a device of member %q", memberName)
+	}
+	return err
 }
 
 func newSetRoleCommand(app *application) *cobra.Command {

@@ -238,7 +238,11 @@ type StorageServer struct {
 	// An operator asked for the server to be emptied.
 	Draining bool `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The server was down for too long, so its groups move to other servers until it returns.
-	Evicted       bool `protobuf:"varint,6,opt,name=evicted,proto3" json:"evicted,omitempty"`
+	Evicted bool `protobuf:"varint,6,opt,name=evicted,proto3" json:"evicted,omitempty"`
+	// The server has been down without a group, and so been refused access leases, for longer than one lasts.
+	LeaseExpired bool `protobuf:"varint,7,opt,name=lease_expired,json=leaseExpired,proto3" json:"lease_expired,omitempty"`
+	// An operator removed the server. Its entry stays, because groups and feeds refer to servers by index.
+	Removed       bool `protobuf:"varint,8,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +315,20 @@ func (x *StorageServer) GetDraining() bool {
 func (x *StorageServer) GetEvicted() bool {
 	if x != nil {
 		return x.Evicted
+	}
+	return false
+}
+
+func (x *StorageServer) GetLeaseExpired() bool {
+	if x != nil {
+		return x.LeaseExpired
+	}
+	return false
+}
+
+func (x *StorageServer) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
 	}
 	return false
 }
@@ -898,14 +916,16 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12,\n" +
 	"\x12meta_feature_level\x18\x05 \x01(\rR\x10metaFeatureLevel\x12#\n" +
-	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\"\xae\x01\n" +
+	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\"\xed\x01\n" +
 	"\rStorageServer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
 	"\x0efailure_domain\x18\x03 \x01(\tR\rfailureDomain\x12\x12\n" +
 	"\x04down\x18\x04 \x01(\bR\x04down\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x18\n" +
-	"\aevicted\x18\x06 \x01(\bR\aevicted\"k\n" +
+	"\aevicted\x18\x06 \x01(\bR\aevicted\x12#\n" +
+	"\rlease_expired\x18\a \x01(\bR\fleaseExpired\x12\x18\n" +
+	"\aremoved\x18\b \x01(\bR\aremoved\"k\n" +
 	"\x0ePlacementGroup\x12\x18\n" +
 	"\aservers\x18\x01 \x03(\rR\aservers\x12)\n" +
 	"\x10previous_servers\x18\x02 \x03(\rR\x0fpreviousServers\x12\x14\n" +

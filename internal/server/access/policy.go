@@ -104,6 +104,7 @@ func listRules() []rule {
 		newScopeRule(wire.ReplaceMember, ScopeCluster),
 		newScopeRule(wire.GetStatus, ScopeCluster),
 		newScopeRule(wire.DrainServer, ScopeCluster),
+		newScopeRule(wire.RemoveServer, ScopeCluster),
 		newScopeRule(wire.SetQuota, ScopeCluster),
 		newScopeRule(wire.ReadAudit, ScopeCluster),
 		newScopeRule(wire.ExportDirectory, ScopeCluster),

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/access"
@@ -80,8 +81,18 @@ func readAccess(reader kv.Reader, query *wire.ReadAccessRequest) *wire.ReadAcces
 	return answer
 }
 
-func (s *service) handleReadAccess(ctx context.Context, _ rpc.Peer, query *wire.ReadAccessRequest) (*wire.ReadAccessResponse, error) {
-	return NewAccessSource(s.group)(ctx, query)
+// handleReadAccess grants a lease with its answer, and so refuses a retired storage server.
+func (s *service) handleReadAccess(ctx context.Context, peer rpc.Peer, query *wire.ReadAccessRequest) (answer *wire.ReadAccessResponse, err error) {
+	err = s.group.Read(ctx, func(reader kv.Reader) error {
+		if placementMap := s.loadPlacement(reader); placementMap != nil {
+			if index, found := placement.FindServer(placementMap, peer.Name); found && isRetired(placementMap, index) {
+				return errcode.New(errcode.Unavailable, "storage server %q is marked down and holds no group", peer.Name)
+			}
+		}
+		answer = readAccess(reader, query)
+		return nil
+	})
+	return answer, err
 }
 
 func (s *service) handleRevokeAdministrator(ctx context.Context, peer rpc.Peer, request *wire.RevokeAdministratorRequest) (*wire.Empty, error) {
@@ -162,9 +173,9 @@ func (s *service) refreshGates(ctx context.Context) error {
 	for _, member := range s.node.GetMembers() {
 		refresh(wire.RefreshMetaAccess, member.Address)
 	}
-	for _, server := range placementMap.Servers {
+	for index, server := range placementMap.Servers {
 		// A server without an address is gone, and another listens there.
-		if server.Address != "" {
+		if server.Address != "" && mayHoldLease(placementMap, uint32(index)) {
 			refresh(wire.RefreshStorageAccess, server.Address)
 		}
 	}

@@ -123,7 +123,8 @@ func (s *service) logServerChanges(previous, next *wire.PlacementMap) {
 func (s *service) maintainPlacement(ctx context.Context, current *leader) error {
 	return s.updatePlacement(ctx, func(next *wire.PlacementMap) (bool, error) {
 		heartbeats, serviceTime := current.copyHeartbeats()
-		changed := registerServers(next, heartbeats)
+		changed := current.trackRetirements(next)
+		changed = registerServers(next, heartbeats) || changed
 		changed = current.detectFailures(next, heartbeats, serviceTime, s.config.Options) || changed
 		changed = raiseFeatureLevel(next, heartbeats) || changed
 		if !placement.IsAssigned(next) {

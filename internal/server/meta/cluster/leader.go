@@ -20,6 +20,8 @@ type leader struct {
 	sessions         map[uint64]*sessionLease
 	highestSessionID uint64
 	heartbeats       map[string]heartbeat
+	// retirementTimes holds, by server index, when this leader first saw the server retired.
+	retirementTimes map[int]time.Time
 	// plannedEpoch is the epoch of the last map for which no move could start or end.
 	plannedEpoch uint64
 	// inheritedDowntimes were stored when the term began, and recordedDowntimes are stored now.
@@ -39,7 +41,7 @@ func (s *service) getLeader() (*leader, error) {
 
 // runLeader expires sessions and maintains the placement map until the term ends.
 func (s *service) runLeader(ctx context.Context) {
-	current := &leader{sessions: map[uint64]*sessionLease{}, heartbeats: map[string]heartbeat{}}
+	current := &leader{sessions: map[uint64]*sessionLease{}, heartbeats: map[string]heartbeat{}, retirementTimes: map[int]time.Time{}}
 	_ = s.group.ReadLocal(func(reader kv.Reader) error { // A failure stops the node.
 		current.inheritedDowntimes = loadDowntimes(reader)
 		current.recordedDowntimes = current.inheritedDowntimes

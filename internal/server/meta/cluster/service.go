@@ -109,6 +109,7 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.ReadAudit.Handle(server, s.handleReadAudit)
 	wire.SetQuota.Handle(server, s.handleSetQuota)
 	wire.DrainServer.Handle(server, s.handleDrainServer)
+	wire.RemoveServer.Handle(server, s.handleRemoveServer)
 	wire.GetCapacity.Handle(server, s.handleGetCapacity)
 	wire.GetStatus.Handle(server, s.handleGetStatus)
 	s.group.RunAsLeader(s.runLeader)
@@ -134,13 +135,8 @@ func (s *service) handleGetCluster(ctx context.Context, _ rpc.Peer, request *wir
 // readPlacement reads the placement map linearizably. The caller must not modify it.
 func (s *service) readPlacement(ctx context.Context) (placementMap *wire.PlacementMap, err error) {
 	err = s.group.Read(ctx, func(reader kv.Reader) error {
-		epoch := GetPlacementEpoch(reader)
-		if epoch == 0 {
+		if placementMap = s.loadPlacement(reader); placementMap.GetEpoch() == 0 {
 			return errcode.New(errcode.Unavailable, "the first leader has not created the placement map yet")
-		}
-		if placementMap = s.placementMap.Load(); placementMap.GetEpoch() != epoch {
-			placementMap = GetPlacement(reader)
-			s.placementMap.Store(placementMap)
 		}
 		return nil
 	})
@@ -148,6 +144,19 @@ func (s *service) readPlacement(ctx context.Context) (placementMap *wire.Placeme
 		metaclient.ExpectStorageNames(s.config.Pool, placementMap)
 	}
 	return placementMap, err
+}
+
+// loadPlacement returns the map that reader has, or nil before the first. The caller must not modify it.
+func (s *service) loadPlacement(reader kv.Reader) *wire.PlacementMap {
+	epoch, placementMap := GetPlacementEpoch(reader), s.placementMap.Load()
+	if epoch == 0 {
+		return nil
+	}
+	if placementMap.GetEpoch() != epoch {
+		placementMap = GetPlacement(reader)
+		s.placementMap.Store(placementMap)
+	}
+	return placementMap
 }
 
 // proposeCommand replicates command and returns its result.

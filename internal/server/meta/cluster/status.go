@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -63,7 +62,12 @@ func (s *service) handleGetStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty
 		status.Problems = append(status.Problems, fmt.Sprintf("%d of %d storage servers have registered", len(placementMap.Servers), s.config.StorageServerCount))
 	}
 	summarizeGroups(status, placementMap, storageNodes, reports)
-	status.Nodes = slices.Concat(metaNodes, storageNodes)
+	status.Nodes = metaNodes
+	for index, server := range placementMap.Servers {
+		if !isRemoved(server) {
+			status.Nodes = append(status.Nodes, storageNodes[index])
+		}
+	}
 	summarizeNodes(status)
 	status.Healthy = len(status.Problems) == 0
 	return status, nil
@@ -125,6 +129,9 @@ func (s *service) queryMetaServer(ctx context.Context, member consensus.Member) 
 func (s *service) queryStorageServer(ctx context.Context, server *wire.StorageServer, lastUsage *wire.StorageUsage) (*wire.NodeStatus, *wire.StorageStatus) {
 	node := &wire.NodeStatus{Name: server.Name, Role: "storage", Address: server.Address,
 		FailureDomain: server.FailureDomain, Draining: server.Draining, Usage: lastUsage}
+	if isRemoved(server) {
+		return node, nil
+	}
 	if server.Address == "" {
 		node.Problem = "another server has taken its address"
 		return node, nil
