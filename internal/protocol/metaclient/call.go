@@ -28,8 +28,9 @@ const (
 )
 
 // Call sends request to the leader of group and returns its response. It follows redirects, and tries
-// other servers after transient errors and while a server is silent or slow. No copy of the request is
-// abandoned, so a handler may block for long. When ctx ends, the error is Unavailable.
+// other servers after transient errors and while a server is silent or slow. A server that still follows
+// a silent leader forwards the request to it. No copy of the request is abandoned, so a handler may block
+// for long. When ctx ends, the error is Unavailable.
 func Call[Request, Response any](ctx context.Context, c *Client, group uint32, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
 	leader := c.getLeader(group)
 	response, address, err := route(ctx, c, group, leader, method, request)
@@ -51,6 +52,19 @@ func route[Request, Response any](ctx context.Context, c *Client, group uint32, 
 	}
 	results := make(chan result, 4)
 	r := router{client: c, latency: c.getLatency(method.Name()), startTime: time.Now(), isRetryDue: true, backoff: retry.Backoff{Initial: 10 * time.Millisecond, Max: 200 * time.Millisecond}}
+	r.send = func(sent attempt) {
+		deliverResult := func(response *Response, err error) {
+			select {
+			case results <- result{sent, response, err}:
+			default: // The call has returned, or will treat this like a lost frame.
+			}
+		}
+		if sent.proxy == "" {
+			method.Start(c.pool, sent.address, request, retry.GetAttemptTimeout(ctx), deliverResult)
+		} else {
+			method.StartForwarded(c.pool, sent.proxy, sent.address, request, retry.GetAttemptTimeout(ctx), deliverResult)
+		}
+	}
 	if !c.getStatus(first).Unresponsive {
 		r.preferred = first
 	}
@@ -59,13 +73,7 @@ func route[Request, Response any](ctx context.Context, c *Client, group uint32, 
 	for isDue := true; ctx.Err() == nil; {
 		if isDue {
 			if address := r.selectServer(); address != "" {
-				sent := attempt{address, r.lastSendTime}
-				method.Start(c.pool, address, request, retry.GetAttemptTimeout(ctx), func(response *Response, err error) {
-					select {
-					case results <- result{sent, response, err}:
-					default: // The call has returned, or will treat this like a lost frame.
-					}
-				})
+				r.send(attempt{address: address, sendTime: r.lastSendTime})
 			}
 		}
 		select {
@@ -75,7 +83,7 @@ func route[Request, Response any](ctx context.Context, c *Client, group uint32, 
 				return result.response, result.address, result.err
 			}
 			isDue = false
-			timer.Reset(r.recordFailure(result.address, result.err))
+			timer.Reset(r.recordFailure(result.attempt, result.err))
 		case <-timer.C:
 			isDue = true
 			timer.Reset(pollInterval)
@@ -90,6 +98,8 @@ type router struct {
 	client    *Client
 	latency   *retry.LatencyPeak
 	startTime time.Time
+	send      func(attempt)
+	forwarding
 	// inFlight has the latest unanswered copy per server.
 	inFlight []attempt
 	// preferred is the server that the last reply pointed to, if any.
@@ -111,7 +121,9 @@ type router struct {
 }
 
 type attempt struct {
-	address  string
+	address string
+	// proxy is the server that forwards the copy to address, if any.
+	proxy    string
 	sendTime time.Time
 }
 
@@ -128,7 +140,11 @@ func (r *router) isFinal(address string, err error) bool {
 }
 
 // recordFailure returns the delay before the next selectServer.
-func (r *router) recordFailure(address string, err error) time.Duration {
+func (r *router) recordFailure(failed attempt, err error) time.Duration {
+	if failed.proxy != "" {
+		return r.recordForwardFailure(failed, err)
+	}
+	address := failed.address
 	r.removeAttempt(address)
 	r.lastCause = fmt.Errorf("%s: %w", address, err)
 	r.failureCount++
@@ -146,8 +162,13 @@ func (r *router) recordFailure(address string, err error) time.Duration {
 	if r.confirmed = ""; r.findAttempt(r.preferred) >= 0 {
 		r.confirmed = r.preferred
 	}
+	isLeaderSilent := r.preferred != "" && r.client.getStatus(r.preferred).Unresponsive
+	if isLeaderSilent && r.tryForward(address, r.preferred) {
+		r.preferred = ""
+		return max(pollInterval, r.getAgeDelay())
+	}
 	// Every second redirect waits, because during an election servers can point at each other.
-	r.followedRedirect = !r.followedRedirect && r.preferred != "" && !r.client.getStatus(r.preferred).Unresponsive
+	r.followedRedirect = !r.followedRedirect && r.preferred != "" && !isLeaderSilent
 	if r.failureCount <= immediateRetryCount || r.followedRedirect {
 		return 0
 	}
@@ -166,15 +187,18 @@ func (r *router) selectServer() string {
 	if address != "" {
 		r.removeAttempt(address)
 		r.preferred, r.isRetryDue, r.lastSendTime = "", false, time.Now()
-		r.inFlight = append(r.inFlight, attempt{address, r.lastSendTime})
+		r.inFlight = append(r.inFlight, attempt{address: address, sendTime: r.lastSendTime})
 	}
 	return address
 }
 
-// isProbeDue reports whether every server with a copy in flight is silent or slow. The delay grows with
-// the age of the call, so that thousands of queued operations cause little traffic.
+// getAgeDelay returns a delay between probes that grows with the age of the call, so that thousands of
+// queued operations cause little traffic.
+func (r *router) getAgeDelay() time.Duration { return time.Since(r.startTime) / 8 }
+
+// isProbeDue reports whether every server with a copy in flight is silent or slow.
 func (r *router) isProbeDue() bool {
-	delay, sinceSend := time.Since(r.startTime)/8, time.Since(r.lastSendTime)
+	delay, sinceSend := r.getAgeDelay(), time.Since(r.lastSendTime)
 	for index, a := range r.inFlight {
 		switch status := r.client.getStatus(a.address); {
 		case status.Unresponsive:
@@ -194,10 +218,10 @@ func (r *router) isProbeDue() bool {
 // canSend reports whether address has no copy in flight, or has held it for the resend delay.
 func (r *router) canSend(address string) bool {
 	index := r.findAttempt(address)
-	if index < 0 {
-		return true
-	}
-	sendTime := r.inFlight[index].sendTime
+	return index < 0 || r.isResendDue(address, r.inFlight[index].sendTime)
+}
+
+func (r *router) isResendDue(address string, sendTime time.Time) bool {
 	return r.client.getStatus(address).AcknowledgedTime.Sub(sendTime) >= max(minResendDelay, r.latency.GetSlowThreshold(), sendTime.Sub(r.startTime)/2)
 }
 

@@ -73,7 +73,11 @@ func (c *fakeCluster) startServer(t *testing.T, name string, role rpc.Role) {
 		}
 		return &wire.ClusterInfo{MetaAddresses: serverNames, Placement: &wire.PlacementMap{Epoch: c.epoch.Load()}}, nil
 	})
-	listener, err := c.net.NewHost(name, rpc.Peer{Role: role, Name: name}).Listen(name)
+	network := c.net.NewHost(name, rpc.Peer{Role: role, Name: name})
+	proxyPool := rpc.NewPool(network)
+	t.Cleanup(proxyPool.Close)
+	server.EnableForwarding(proxyPool, func(string) bool { return true })
+	listener, err := network.Listen(name)
 	require.NoError(t, err)
 	go server.Serve(listener) //nolint:errcheck // A crash ends Serve with an error.
 	t.Cleanup(server.Close)
@@ -105,12 +109,12 @@ func TestRedirectIsFollowedAndRemembered(t *testing.T) {
 
 func TestFailoverAddsLittleToElection(t *testing.T) {
 	const electionTime = 1200 * time.Millisecond
-	client, leader := []string{"client"}, []string{"m2"}
+	others, leader := []string{"client", "m0", "m1", "m3", "m4"}, []string{"m2"}
 	for name, inject := range map[string]func(*fakeCluster){
 		"crashed":           func(c *fakeCluster) { c.net.Crash("m2") },
 		"paused":            func(c *fakeCluster) { c.net.Pause("m2") },
-		"requests blocked":  func(c *fakeCluster) { c.net.PartitionOneWay(client, leader) },
-		"responses blocked": func(c *fakeCluster) { c.net.PartitionOneWay(leader, client) },
+		"requests blocked":  func(c *fakeCluster) { c.net.PartitionOneWay(others, leader) },
+		"responses blocked": func(c *fakeCluster) { c.net.PartitionOneWay(leader, others) },
 		"handler stalled":   func(c *fakeCluster) { c.stalled.Store("m2") },
 		"two paused":        func(c *fakeCluster) { c.net.Pause("m2"); c.net.Pause("m3") },
 	} {
@@ -126,6 +130,41 @@ func TestFailoverAddsLittleToElection(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestUnreachableLeaderGetsForwardedCalls(t *testing.T) {
+	client, leader := []string{"client"}, []string{"m2"}
+	for name, inject := range map[string]func(*simnet.Net){
+		"requests blocked":  func(net *simnet.Net) { net.PartitionOneWay(client, leader) },
+		"responses blocked": func(net *simnet.Net) { net.PartitionOneWay(leader, client) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+				c.requireCall(t)
+				inject(c.net)
+				require.Less(t, c.requireCall(t), time.Second)
+				c.executedCount.Store(0)
+				for range 100 {
+					require.Less(t, c.requireCall(t), 10*time.Millisecond)
+					time.Sleep(200 * time.Millisecond)
+				}
+				require.EqualValues(t, 100, c.executedCount.Load())
+
+				c.net.SetFaults(simnet.Faults{MinDelay: time.Millisecond, LossRate: 0.05, DuplicationRate: 0.1, ResetRate: 0.01})
+				for range 100 {
+					c.requireCall(t)
+				}
+
+				c.net.SetFaults(simnet.Faults{MinDelay: time.Millisecond})
+				c.net.Heal()
+				for range 3 {
+					time.Sleep(time.Second)
+					c.requireCall(t)
+				}
+				require.Equal(t, 2*time.Millisecond, c.requireCall(t), "calls are direct again")
+			})
+		})
 	}
 }
 

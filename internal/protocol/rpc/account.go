@@ -8,11 +8,12 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs/internal/base/fairshare"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 // account is what one identity uses of a Server, over all its connections.
 type account struct {
-	conns, requestMemory, queuedBytes fairshare.Share
+	conns, requestMemory, queuedBytes, forwardedCalls fairshare.Share
 	// reservations is acquired before the server's, so that one identity cannot fill the queue of that.
 	reservations, serverReservations *semaphore.Weighted
 }
@@ -20,7 +21,7 @@ type account struct {
 // accountTable has an account for each identity that is connected or has a request in flight.
 type accountTable struct {
 	// Roles are counted separately, so that clients cannot starve replication.
-	totalsByRole [RoleClient + 1]struct{ conns, requestMemory, queuedBytes atomic.Int64 }
+	totalsByRole [RoleClient + 1]struct{ conns, requestMemory, queuedBytes, forwardedCalls atomic.Int64 }
 	reservations *semaphore.Weighted
 
 	mutex    sync.Mutex
@@ -34,7 +35,7 @@ func newAccountTable() *accountTable {
 }
 
 // addConn counts a connection of peer, unless that exceeds its share of limit.
-func (t *accountTable) addConn(peer Peer, limit int64) (_ *account, ok bool) {
+func (t *accountTable) addConn(peer Peer, limit int64) (*account, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(t.accounts) >= t.sweepSize {
@@ -45,9 +46,13 @@ func (t *accountTable) addConn(peer Peer, limit int64) (_ *account, ok bool) {
 		totals := &t.totalsByRole[peer.Role]
 		a = &account{reservations: semaphore.NewWeighted(maxAccountReservedBytes), serverReservations: t.reservations}
 		a.conns.Total, a.requestMemory.Total, a.queuedBytes.Total = &totals.conns, &totals.requestMemory, &totals.queuedBytes
+		a.forwardedCalls.Total = &totals.forwardedCalls
 		t.accounts[peer] = a
 	}
-	return a, a.conns.TryAdd(1, limit)
+	if !a.conns.TryAdd(1, limit) {
+		return nil, errcode.New(errcode.Overloaded, "%q has %d connections, which is its share of the limit of %d", peer.Name, a.conns.Load(), limit)
+	}
+	return a, nil
 }
 
 // removeIdleLocked keeps an account whose requests have outlived its connections, so that

@@ -22,8 +22,8 @@ func (s *Server) CloseConnections(match func(Peer) bool) {
 }
 
 func (call *serverCall) dispatchIfAuthorized(request Message) {
-	server, peer := call.conn.server, call.conn.peer
-	if peer.Role != RoleClient {
+	server, peer := call.conn.server, call.caller
+	if peer.Role != RoleClient || call.handler.id == forwardMethod.id { // The target authorizes a forwarded request.
 		call.handler.dispatch(call, request)
 		return
 	}

@@ -107,16 +107,15 @@ func countVarints(packed []byte) (count int) {
 
 // decodeRequest decodes payload. It first counts the memory that a client's request will take.
 func (call *serverCall) decodeRequest(payload []byte) (Message, error) {
-	if call.conn.peer.Role == RoleClient && call.handler.schema != nil {
+	if call.caller.Role == RoleClient && call.handler.schema != nil {
 		count, err := call.handler.schema.countElements(payload, 0)
 		if err != nil {
 			return nil, err
 		}
 		if size := int64(count) * elementMemory; size > callMemory/4 {
-			if err := call.conn.addRequestMemory(size); err != nil {
+			if err := call.addRequestMemory(size); err != nil {
 				return nil, err
 			}
-			call.memory += size
 		}
 	}
 	request := call.handler.newRequest()

@@ -20,12 +20,12 @@ func TestConnectionsLeaveDescriptorsForFiles(t *testing.T) {
 func TestOneIdentityCannotTakeEveryConnection(t *testing.T) {
 	table := newAccountTable()
 	for index := range 76 {
-		_, ok := table.addConn(Peer{Role: RoleClient, Name: "first"}, 100)
-		require.Equal(t, index < 75, ok, "connection %d", index)
+		_, err := table.addConn(Peer{Role: RoleClient, Name: "first"}, 100)
+		require.Equal(t, index < 75, err == nil, "connection %d", index)
 	}
 	for index := range 1000 {
-		other, ok := table.addConn(Peer{Role: RoleClient, Name: strconv.Itoa(index)}, 100)
-		require.True(t, ok)
+		other, err := table.addConn(Peer{Role: RoleClient, Name: strconv.Itoa(index)}, 100)
+		require.NoError(t, err)
 		other.conns.Add(-1)
 	}
 	require.Less(t, len(table.accounts), 4, "idle accounts are removed")

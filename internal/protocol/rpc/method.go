@@ -105,7 +105,7 @@ func (m *Method[Request, Response]) Handle(server *Server, handle func(ctx conte
 			defer call.recoverPanic()
 			ctx, cancel := call.newContext()
 			defer cancel()
-			response, err := handle(ctx, call.conn.peer, any(request).(*Request))
+			response, err := handle(ctx, call.caller, any(request).(*Request))
 			call.reply(any(response).(Message), err)
 		})
 	})
@@ -126,7 +126,7 @@ func (m *Method[Request, Response]) HandleBorrowed(server *Server, handle func(c
 
 func (m *Method[Request, Response]) registerInline(server *Server, isBorrowing bool, handle func(Peer, *Request, func(*Response, error))) {
 	m.register(server, isBorrowing, func(call *serverCall, request Message) {
-		handle(call.conn.peer, any(request).(*Request), func(response *Response, err error) {
+		handle(call.caller, any(request).(*Request), func(response *Response, err error) {
 			call.reply(any(response).(Message), err)
 		})
 		if call.payloadBuffer != nil {

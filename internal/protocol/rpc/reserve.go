@@ -18,7 +18,7 @@ func (call *serverCall) dispatchWhenReserved(request Message) {
 	switch {
 	case size <= callMemory:
 		call.handler.dispatch(call, request)
-	case call.conn.account.tryReserve(size):
+	case call.account.tryReserve(size):
 		call.reservedBytes = size
 		call.handler.dispatch(call, request)
 	default:
@@ -26,7 +26,7 @@ func (call *serverCall) dispatchWhenReserved(request Message) {
 			defer call.recoverPanic()
 			ctx, cancel := call.newContext()
 			defer cancel()
-			err := call.conn.account.reserve(ctx, size)
+			err := call.account.reserve(ctx, size)
 			if err == nil {
 				call.reservedBytes = size
 				// The earlier responses may have filled the queue, and this one would be built in vain.

@@ -37,9 +37,9 @@ type serverConn struct {
 
 // serveConn reads requests until the connection ends, and returns the cause.
 func serveConn(server *Server, conn Conn, peer Peer, observer Observer) error {
-	account, ok := server.accounts.addConn(peer, server.maxConnCount)
-	if !ok {
-		return errcode.New(errcode.Overloaded, "%q has %d connections, which is its share of the limit of %d", peer.Name, account.conns.Load(), server.maxConnCount)
+	account, err := server.accounts.addConn(peer, server.maxConnCount)
+	if err != nil {
+		return err
 	}
 	defer account.conns.Add(-1)
 	ctx, cancel := context.WithCancel(server.ctx)
@@ -89,10 +89,8 @@ func (c *serverConn) readRequests() error {
 }
 
 func (c *serverConn) readRequest(reader *frameReader, h header) error {
-	call, refusal := c.admitRequest(h)
-	if refusal != nil {
-		c.server.recordRefusal(h.methodID, refusal)
-		c.sendError(h.callID, refusal)
+	call := c.admitOrRefuse(h, c.peer, c.account)
+	if call == nil {
 		return reader.discardPayload(h)
 	}
 	payload, err := call.readPayload(reader)
@@ -106,14 +104,24 @@ func (c *serverConn) readRequest(reader *frameReader, h header) error {
 	return nil
 }
 
+// admitOrRefuse returns nil after it has sent a refusal.
+func (c *serverConn) admitOrRefuse(h header, caller Peer, account *account) *serverCall {
+	call, refusal := c.admitRequest(h, caller, account)
+	if refusal != nil {
+		c.server.recordRefusal(h.methodID, refusal)
+		c.sendError(h.callID, refusal)
+	}
+	return call
+}
+
 // admitRequest checks a request's header and counts the request as in flight.
-func (c *serverConn) admitRequest(h header) (*serverCall, error) {
+func (c *serverConn) admitRequest(h header, caller Peer, account *account) (*serverCall, error) {
 	handler := (*c.server.handlers.Load())[h.methodID]
 	switch {
 	case handler == nil:
 		return nil, errcode.New(errcode.UnsupportedVersion, "server has no method with ID %d", h.methodID)
-	case !slices.Contains(handler.callerRoles, c.peer.Role):
-		return nil, errcode.New(errcode.PermissionDenied, "%q has role %s, but %s requires one of %v", c.peer.Name, c.peer.Role, handler.name, handler.callerRoles)
+	case !slices.Contains(handler.callerRoles, caller.Role):
+		return nil, errcode.New(errcode.PermissionDenied, "%q has role %s, but %s requires one of %v", caller.Name, caller.Role, handler.name, handler.callerRoles)
 	}
 	if err := c.checkSendQueue(); err != nil {
 		return nil, err
@@ -121,19 +129,20 @@ func (c *serverConn) admitRequest(h header) (*serverCall, error) {
 	if !c.usage.tryAcquire(h.payloadSize) {
 		return nil, errcode.New(errcode.Overloaded, "connection is at its limit of %d requests or %d bytes in flight", maxConnCalls, maxConnRequestBytes)
 	}
-	memory := int64(h.payloadSize) + callMemory
-	if err := c.addRequestMemory(memory); err != nil {
+	call := &serverCall{conn: c, caller: caller, account: account, handler: handler, header: h, startTime: time.Now()}
+	if err := call.addRequestMemory(int64(h.payloadSize) + callMemory); err != nil {
 		c.usage.release(h.payloadSize)
 		return nil, err
 	}
-	return &serverCall{conn: c, handler: handler, header: h, memory: memory, startTime: time.Now()}, nil
+	return call, nil
 }
 
-func (c *serverConn) addRequestMemory(size int64) error {
-	if share := &c.account.requestMemory; !share.TryAdd(size, maxServerRequestMemory) {
+func (call *serverCall) addRequestMemory(size int64) error {
+	if share := &call.account.requestMemory; !share.TryAdd(size, maxServerRequestMemory) {
 		return errcode.New(errcode.Overloaded, "requests in flight from %q take %d bytes, and %d more exceed its share of the server's %d",
-			c.peer.Name, share.Load(), size, maxServerRequestMemory)
+			call.caller.Name, share.Load(), size, maxServerRequestMemory)
 	}
+	call.memory += size
 	return nil
 }
 
@@ -177,7 +186,10 @@ func (c *serverConn) sendError(callID uint64, err error) {
 
 // serverCall is an admitted request.
 type serverCall struct {
-	conn      *serverConn
+	conn *serverConn
+	// caller and account are those of conn, unless the request was forwarded.
+	caller    Peer
+	account   *account
 	handler   *handler
 	header    header
 	startTime time.Time
@@ -209,7 +221,7 @@ func (call *serverCall) dispatch(payload []byte) {
 		return
 	}
 	if observer := call.conn.observer; observer != nil {
-		observer(call.conn.peer, call.handler.name, request)
+		observer(call.caller, call.handler.name, request)
 	}
 	call.dispatchIfAuthorized(request)
 }
@@ -224,7 +236,7 @@ func (call *serverCall) newContext() (context.Context, context.CancelFunc) {
 // recoverPanic must be deferred. It turns a panic into an Internal error for this call alone.
 func (call *serverCall) recoverPanic() {
 	if value := recover(); value != nil {
-		call.conn.server.logger.Error("handler panicked", "method", call.handler.name, "caller", call.conn.peer.Name,
+		call.conn.server.logger.Error("handler panicked", "method", call.handler.name, "caller", call.caller.Name,
 			"panic", value, "stack", string(debug.Stack()))
 		call.reply(nil, errcode.New(errcode.Internal, "%s handler panicked; see the server's log", call.handler.name))
 	}
@@ -236,7 +248,7 @@ func (call *serverCall) finish() bool {
 		return false
 	}
 	call.conn.usage.release(call.header.payloadSize)
-	call.conn.account.requestMemory.Add(-call.memory)
+	call.account.requestMemory.Add(-call.memory)
 	return true
 }
 
@@ -245,7 +257,7 @@ func (call *serverCall) reply(response Message, err error) {
 		return
 	}
 	if call.reservedBytes > 0 {
-		defer call.conn.account.releaseReservation(call.reservedBytes)
+		defer call.account.releaseReservation(call.reservedBytes)
 	}
 	if err == nil && call.header.callID != oneWayCallID {
 		err = call.sendResponse(response)

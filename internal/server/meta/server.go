@@ -17,6 +17,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
@@ -37,9 +38,11 @@ import (
 
 // Server is a running metadata server.
 type Server struct {
-	config    Config
-	address   string
-	pool      *rpc.Pool
+	config  Config
+	address string
+	pool    *rpc.Pool
+	// proxyPool carries forwarded requests, which must not queue in front of Raft messages.
+	proxyPool *rpc.Pool
 	rpcServer *rpc.Server
 	node      *consensus.Node
 	features  *cluster.FeatureGate
@@ -85,11 +88,13 @@ func Start(config Config) (*Server, error) {
 		config:    config,
 		address:   listener.Address(),
 		pool:      rpc.NewPool(config.Network),
+		proxyPool: rpc.NewPool(config.Network),
 		rpcServer: rpc.NewServer(config.Logger),
 		failed:    make(chan error, 1),
 	}
 	if err := s.startNode(); err != nil {
 		s.pool.Close()
+		s.proxyPool.Close()
 		return nil, errors.Join(err, listener.Close())
 	}
 	addresses := make([]string, len(config.Members))
@@ -171,6 +176,7 @@ func (s *Server) registerServices() {
 		GracePeriod: config.UnlinkGracePeriod,
 	})
 	s.registerHandlers()
+	s.rpcServer.EnableForwarding(s.proxyPool, s.isMemberAddress)
 	for _, replica := range s.shards {
 		replica.group.RunAsLeader(func(ctx context.Context) {
 			defer replica.queues.Reset()
@@ -200,6 +206,11 @@ func (s *Server) expectMemberNames() {
 		names[member.Address] = member.Name
 	}
 	s.pool.ExpectServerNames(rpc.RoleMeta, 1, names)
+	s.proxyPool.ExpectServerNames(rpc.RoleMeta, 1, names)
+}
+
+func (s *Server) isMemberAddress(address string) bool {
+	return slices.ContainsFunc(s.node.GetMembers(), func(member consensus.Member) bool { return member.Address == address })
 }
 
 // reportFailure keeps the first error that is not nil.
@@ -225,6 +236,7 @@ func (s *Server) Close() error {
 	s.rpcServer.Close()
 	err := s.node.Close()
 	s.pool.Close()
+	s.proxyPool.Close()
 	s.commitTasks.Close()
 	s.goroutines.Wait()
 	return err

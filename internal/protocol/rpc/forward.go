@@ -1,0 +1,164 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+// A caller that cannot reach a metadata server sends its request to another, the proxy, which passes it
+// on with the identity that the caller proved. The proxy never decodes the request: the target applies
+// the same limits and authorization as on the caller's own connection (journal/forwarding.md).
+var (
+	forwardMethod = NewMethod[envelope, rawMessage](0xfffe, "Forward", RoleMeta, RoleClient, RoleStorage, RoleMeta)
+	deliverMethod = NewMethod[envelope, rawMessage](0xffff, "Deliver", RoleMeta, RoleMeta)
+)
+
+// maxForwardTimeout bounds how long a proxy keeps a call whose caller may be gone.
+const maxForwardTimeout = 2 * time.Minute
+
+// StartForwarded is like Start, but sends request by way of the metadata server at proxyAddress. If that
+// server cannot forward it, the error is Unavailable or Overloaded.
+func (m *Method[Request, Response]) StartForwarded(pool *Pool, proxyAddress, address string, request *Request, timeout time.Duration, callback func(*Response, error)) {
+	outer := &envelope{methodID: m.id, name: address, request: any(request).(Message)}
+	if size := outer.request.SizeVT(); size > maxForwardedSize || len(address) > maxEnvelopeNameSize {
+		go callback(nil, errcode.New(errcode.Unavailable, "%s request of %d bytes is too large to forward to %s", m.name, size, address))
+		return
+	}
+	typed := Method[envelope, Response]{forwardMethod.descriptor}
+	typed.Start(pool, proxyAddress, outer, timeout, func(response *Response, err error) { callback(response, classifyHopError(err)) })
+}
+
+// classifyHopError turns the errors that concern one hop, and not the request, into Unavailable. A server
+// of the first release has neither forwarding method.
+func classifyHopError(err error) error {
+	if errors.Is(err, ErrRefused) || errors.Is(err, errcode.UnsupportedVersion) {
+		return errcode.New(errcode.Unavailable, "forward request: %v", err)
+	}
+	return err
+}
+
+// EnableForwarding makes a metadata server a proxy for the addresses that isTarget accepts, and a target
+// of other proxies. pool must carry no other calls, because callers can fill its queues.
+func (s *Server) EnableForwarding(pool *Pool, isTarget func(address string) bool) {
+	forwardMethod.register(s, false, func(call *serverCall, request Message) {
+		if outer := request.(*envelope); isTarget(outer.name) {
+			call.forwardRequest(pool, outer)
+		} else {
+			call.reply(nil, errcode.New(errcode.Unavailable, "%q is not the address of a metadata server", outer.name))
+		}
+	})
+	deliverMethod.register(s, false, func(call *serverCall, request Message) { call.deliverRequest(request.(*envelope)) })
+}
+
+// forwardRequest runs on the proxy.
+func (call *serverCall) forwardRequest(pool *Pool, outer *envelope) {
+	address, caller, share := outer.name, call.caller, &call.account.forwardedCalls
+	switch status := pool.GetServerStatus(address, RoleMeta); {
+	case outer.methodID == forwardMethod.id:
+		call.reply(nil, errcode.New(errcode.InvalidArgument, "a request is forwarded at most once"))
+	case caller.Role == RoleMeta || len(caller.Name) > maxEnvelopeNameSize:
+		call.reply(nil, errcode.New(errcode.Unavailable, "requests of %s %q are not forwarded", caller.Role, caller.Name))
+	case status.Unresponsive && status.RoundTrip > 0: // It is connected but silent, so more copies could only add to an overload.
+		call.reply(nil, errcode.New(errcode.Unavailable, "%s does not answer the forwarding server either", address))
+	case !share.TryAdd(1, maxConnCalls):
+		call.reply(nil, errcode.New(errcode.Overloaded, "%q has %d forwarded calls, which is its share of the limit of %d", caller.Name, share.Load(), maxConnCalls))
+	default:
+		timeout := time.Duration(call.header.timeoutMillis) * time.Millisecond
+		if timeout == 0 || timeout > maxForwardTimeout {
+			timeout = maxForwardTimeout
+		}
+		inner := &envelope{methodID: outer.methodID, role: caller.Role, isMember: caller.IsMember, name: caller.Name, request: outer.request}
+		deliverMethod.Start(pool, address, inner, timeout, func(response *rawMessage, err error) {
+			share.Add(-1)
+			call.reply(response, classifyHopError(err))
+		})
+	}
+}
+
+// deliverRequest runs on the target. It replaces the proxy's call by one of the original caller, with
+// the same call ID.
+func (call *serverCall) deliverRequest(inner *envelope) {
+	c, caller := call.conn, Peer{Role: inner.role, Name: inner.name, IsMember: inner.isMember}
+	if caller.Role != RoleClient && caller.Role != RoleStorage {
+		call.reply(nil, errcode.New(errcode.PermissionDenied, "forwarded request has a caller of role %s, expected client or storage", caller.Role))
+		return
+	}
+	account, err := c.server.accounts.addConn(caller, c.server.maxConnCount)
+	if err != nil {
+		call.reply(nil, err)
+		return
+	}
+	defer account.conns.Add(-1) // From then on, the request's memory keeps the account.
+	call.finish()
+
+	h, payload := call.header, *inner.request.(*rawMessage)
+	h.methodID, h.payloadSize = inner.methodID, len(payload)
+	if delivered := c.admitOrRefuse(h, caller, account); delivered != nil {
+		delivered.dispatch(payload)
+	}
+}
+
+const (
+	envelopePrefixSize  = 6
+	maxEnvelopeNameSize = 1024
+	maxForwardedSize    = MaxMessageSize - envelopePrefixSize - maxEnvelopeNameSize
+)
+
+// envelope is the request of both forwarding methods:
+//
+//	method ID (2) | role (1) | is member (1) | name size (2) | name | request
+//
+// On the way to the proxy, name is the target's address, and role and isMember are ignored. On the way
+// to the target, the three are the caller's identity.
+type envelope struct {
+	methodID uint16
+	role     Role
+	isMember bool
+	name     string
+	// request is a *rawMessage after decoding.
+	request Message
+}
+
+func (e *envelope) SizeVT() int { return envelopePrefixSize + len(e.name) + e.request.SizeVT() }
+
+func (e *envelope) MarshalToSizedBufferVT(buffer []byte) (int, error) {
+	binary.BigEndian.PutUint16(buffer, e.methodID)
+	buffer[2], buffer[3] = byte(e.role), 0
+	if e.isMember {
+		buffer[3] = 1
+	}
+	binary.BigEndian.PutUint16(buffer[4:], uint16(len(e.name)))
+	offset := envelopePrefixSize + copy(buffer[envelopePrefixSize:], e.name)
+	size, err := e.request.MarshalToSizedBufferVT(buffer[offset:])
+	return offset + size, err
+}
+
+func (e *envelope) UnmarshalVTUnsafe(buffer []byte) error {
+	if len(buffer) < envelopePrefixSize {
+		return errcode.New(errcode.InvalidArgument, "envelope has %d bytes, expected at least %d", len(buffer), envelopePrefixSize)
+	}
+	nameSize, body := int(binary.BigEndian.Uint16(buffer[4:])), buffer[envelopePrefixSize:]
+	if buffer[3] > 1 || nameSize > min(len(body), maxEnvelopeNameSize) {
+		return errcode.New(errcode.InvalidArgument, "envelope has member flag %d and a name of %d bytes in %d", buffer[3], nameSize, len(body))
+	}
+	*e = envelope{
+		methodID: binary.BigEndian.Uint16(buffer), role: Role(buffer[2]), isMember: buffer[3] == 1,
+		name: string(body[:nameSize]), request: new(rawMessage(body[nameSize:])),
+	}
+	return nil
+}
+
+// rawMessage is a message that stays encoded.
+type rawMessage []byte
+
+func (m *rawMessage) SizeVT() int { return len(*m) }
+
+func (m *rawMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, *m), nil }
+
+func (m *rawMessage) UnmarshalVTUnsafe(buffer []byte) error {
+	*m = buffer
+	return nil
+}
