@@ -6,6 +6,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -54,6 +55,18 @@ func (c *Client) getStatus(address string) rpc.ServerStatus {
 
 // GetSlowThreshold returns the age from which a call is slower than the servers' congestion explains.
 func (c *Client) GetSlowThreshold() time.Duration { return c.latency.GetSlowThreshold() }
+
+// IsCutOff reports whether too few of a range's servers are responsive for a put.
+func (c *Client) IsCutOff(ctx context.Context, blocks *wire.FragmentRange) bool {
+	cluster, _ := c.meta.GetCluster(ctx) // Without a map, there is no server to count.
+	responsiveCount := 0
+	for _, server := range locateRange(cluster, blocks).current {
+		if !c.getStatus(server.Address).Unresponsive {
+			responsiveCount++
+		}
+	}
+	return responsiveCount < quorumSize
+}
 
 // location is where one placement map puts a fragment.
 type location struct {

@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 // The partition outlasts the session timeout, and each of the three servers leads some group.
@@ -42,17 +43,47 @@ func TestCallsProceedPastUnreachableLeader(t *testing.T) {
 								assert.NoError(t, getError(volume.Append(ctx, log, []byte("x"))))
 								assert.NoError(t, getError(volume.Create(ctx, format.RootID, fmt.Sprint(host, "-", round), client.NewInode{Data: []byte("x")})))
 								assert.Less(t, time.Since(start), 1200*time.Millisecond, "%s, round %d", host, round)
-								if d := time.Since(start); d > 300*time.Millisecond { fmt.Println("SLOW", d.Milliseconds(), round, name) }
 								time.Sleep(200 * time.Millisecond)
 							}
 						})
 					}
 					running.Wait()
 					requireContents(t, reader, log, bytes.Repeat([]byte("x"), len(writers)*roundCount))
-					waitUntilHealthy(t, cluster.Dial("monitor", nil).Meta())
+					info, err := cluster.Dial("monitor", nil).Meta().GetCluster(ctx)
+					require.NoError(t, err)
+					for _, server := range info.Placement.Servers {
+						require.False(t, server.Down, server.Name)
+					}
 				})
 			})
 		}
+	}
+}
+
+// The cluster is healthy, but the reset of the client's connection to the leader's previous process waits
+// behind a delayed frame. Seed 106507 found this.
+func TestCallProceedsBeforeResetArrives(t *testing.T) {
+	for index := range 3 {
+		t.Run(fmt.Sprint("meta", index+1), func(t *testing.T) {
+			t.Parallel()
+			simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+				ctx, leader := t.Context(), cluster.Meta[index]
+				writer := cluster.Dial("writer", func(config *client.Config) { config.Timeout = 2 * time.Second })
+				volume, err := writer.OpenVolume(ctx, simcluster.VolumeName)
+				require.NoError(t, err)
+				file := createFile(t, volume, "file", nil)
+
+				cluster.Net.SetHostFaults("writer", simnet.Faults{DuplicationRate: 1, ReorderDelay: time.Hour})
+				require.NoError(t, getError(volume.Append(ctx, file, []byte("a"))))
+				cluster.Net.SetHostFaults("writer", simnet.Faults{})
+				leader.Crash()
+				leader.Start()
+				time.Sleep(10 * time.Second) // It takes its groups back.
+
+				require.NoError(t, getError(volume.Append(ctx, file, []byte("b"))))
+				requireContents(t, volume, file, []byte("ab"))
+			})
+		})
 	}
 }
 

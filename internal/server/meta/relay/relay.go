@@ -15,6 +15,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -56,6 +57,8 @@ type Relay struct {
 	// budget is nil if the relay is off. distantBudget adds to it for distant clients.
 	budget, distantBudget *rate.Limiter
 	edges                 *lru.Cache[blockKey, []byte]
+	// hasFailed is set if the last transfer failed.
+	hasFailed atomic.Bool
 }
 
 // New returns a Relay that serves nearby clients up to requestsPerSecond. If that is negative, it
@@ -123,7 +126,7 @@ func (r *Relay) Fetch(ctx context.Context, volume uint64, file []byte, current *
 			})
 		})
 	}
-	if err := runTasks(tasks); err != nil {
+	if err := r.runTransfer(ctx, missing[0], tasks); err != nil {
 		return nil, err
 	}
 	return blocks, nil
@@ -210,7 +213,7 @@ func (r *Relay) Store(request *wire.CommitRequest) error {
 		}
 		extent.PlacementEpoch = ^uint64(0)
 	}
-	if err := runTasks(tasks); err != nil {
+	if err := r.runTransfer(ctx, puts[0].Range, tasks); err != nil {
 		return err
 	}
 	for position, put := range puts {
@@ -222,6 +225,20 @@ func (r *Relay) Store(request *wire.CommitRequest) error {
 	}
 	request.SealedBlocks = nil
 	return nil
+}
+
+// runTransfer fails at once while this server is cut off from the storage servers of firstRange. Otherwise
+// each combiner of a contended file would wait for the timeout in turn.
+func (r *Relay) runTransfer(ctx context.Context, firstRange *wire.FragmentRange, tasks []func() error) error {
+	hadFailed := r.hasFailed.Load()
+	if hadFailed && r.storage.IsCutOff(ctx, firstRange) {
+		return errcode.New(errcode.Unavailable, "the relay cannot reach the storage servers")
+	}
+	err := runTasks(tasks)
+	if hasFailed := err != nil; hasFailed != hadFailed {
+		r.hasFailed.Store(hasFailed)
+	}
+	return err
 }
 
 // runTasks runs one or more tasks in parallel, the first on the calling goroutine.
