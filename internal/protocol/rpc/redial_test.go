@@ -64,3 +64,40 @@ func TestRedialReplacesHungHandshakeAndOutlastsSlowOnes(t *testing.T) {
 		})
 	}
 }
+
+// hangingListener closes the first connection, and never serves the second.
+type hangingListener struct {
+	rpc.Listener
+	hung rpc.Conn
+}
+
+func (l *hangingListener) Accept() (rpc.Conn, error) {
+	if l.hung == nil {
+		first, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		first.Close()
+		if l.hung, err = l.Listener.Accept(); err != nil {
+			return nil, err
+		}
+	}
+	return l.Listener.Accept()
+}
+
+func TestRedialReplacesHungHandshakeOverTCP(t *testing.T) {
+	t.Parallel()
+	authority, server := newAuthority(t), rpc.NewServer(nil)
+	listener, err := rpc.NewTLSNetwork(issueConfig(t, authority, serverPeer)).Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	inlineMethod.HandleInline(server, func(_ rpc.Peer, request *message, reply func(*message, error)) { reply(request, nil) })
+	go server.Serve(&hangingListener{Listener: listener}) //nolint:errcheck // It returns nil after Close.
+	defer server.Close()
+
+	f := &fixture{pool: newPool(t, rpc.NewTLSNetwork(issueConfig(t, authority, clientPeer))), address: listener.Address()}
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second) // A first handshake gets 20 s.
+	defer cancel()
+	for ; f.call(ctx, inlineMethod, 1) != nil; time.Sleep(10 * time.Millisecond) {
+		require.NoError(t, ctx.Err())
+	}
+}

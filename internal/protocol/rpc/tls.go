@@ -81,9 +81,17 @@ func (n *TLSNetwork) RecheckConnections() {
 	}
 }
 
+// handshakeKeepAlive probes a server whose handshake has stalled. A killed process accepts connections
+// until the kernel has closed its listener, and then resets each once. A client that misses the reset has
+// nothing to send, and cannot ping yet (journal/hung-handshakes.md).
+var handshakeKeepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: int(clientHandshakeTimeout / time.Second)}
+
+// idleKeepAlive frees the connection of a vanished peer after 30 s. Servers and idle clients send no pings.
+var idleKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: 5 * time.Second, Count: 3}
+
 // Dial implements Network.
 func (n *TLSNetwork) Dial(ctx context.Context, address string) (Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	conn, err := (&net.Dialer{KeepAliveConfig: handshakeKeepAlive}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -92,9 +100,7 @@ func (n *TLSNetwork) Dial(ctx context.Context, address string) (Conn, error) {
 
 // Listen implements Network.
 func (n *TLSNetwork) Listen(address string) (Listener, error) {
-	// Servers send no pings. TCP keepalive frees the connection of a vanished client after 30 s.
-	keepAlive := net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: 5 * time.Second, Count: 3}
-	listener, err := (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(context.Background(), "tcp", address)
+	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -138,6 +144,7 @@ func (c *tlsConn) Handshake(ctx context.Context) (Peer, error) {
 		return Peer{}, classifyTLSError(err)
 	}
 	c.socket.buffered = true
+	_ = c.socket.Conn.(*net.TCPConn).SetKeepAliveConfig(idleKeepAlive) // Like package net, tolerate a system without these options.
 	chain := c.ConnectionState().VerifiedChains[0]
 	peer, err := ParseChain(chain)
 	if err != nil || peer.Role == RoleClient {
