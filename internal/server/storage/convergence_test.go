@@ -290,6 +290,9 @@ func TestTrapQueuedDeletionSparesLaterPutOfSameWriteID(t *testing.T) {
 func TestBlockSupersededBeforeFeedStartsIsDeleted(t *testing.T) {
 	runCluster(t, 3, nil, func(c *testCluster) {
 		file, server := c.createFile(0), c.servers["s0"]
+		// The test skips records of the feed without the listing that follows a real start. So none of them
+		// may add a block that s0 lacks: the feed is read up to here, and each later put waits for s0.
+		c.waitUntilHealthy()
 		put := c.newPut(file, 0, 1)
 		follower := server.followers[getShard(put.Range)-1]
 		require.NoError(c, follower.lock.Acquire(c.newContext(), 1))
@@ -300,7 +303,9 @@ func TestBlockSupersededBeforeFeedStartsIsDeleted(t *testing.T) {
 		_, err = server.findGarbage(c.Context(), []fragment.Info{listed}, fragment.Erase)
 		require.NoError(c, err)
 
-		c.writeBlocks(file, 0, 1)
+		overwrite := c.newPut(file, 0, 1)
+		c.putOn(overwrite, "s0", "s1", "s2")
+		require.NoError(c, c.commitPut(overwrite))
 		follower.cursor = mustCall(c, follower.shard, wire.ReadChanges, &wire.ReadChangesRequest{Shard: follower.shard, Cursor: noCursor}).NewestIndex
 		follower.lock.Release(1)
 		garbage, err := server.findGarbage(c.Context(), []fragment.Info{listed}, fragment.Erase)
