@@ -36,6 +36,10 @@ unreachable, calls block. With --timeout or a configured timeout, they fail with
 	}
 	command.Flags().StringVar(&options.VolumeName, "volume", "", "`name` of the volume (default: as configured)")
 	command.Flags().BoolVar(&options.AllowOther, "allow-other", false, "let other users access the mount, subject to file modes")
+	command.Flags().Func("owner", "show every file as owned by this `UID:GID`, for machines whose users have different IDs", func(text string) (err error) {
+		options.Owner, err = mount.ParseOwner(text)
+		return err
+	})
 	command.Flags().BoolVar(&options.WriteBack, "write-back", false, "buffer writes in memory until fsync, close or unlock")
 	command.Flags().DurationVar(&options.CacheTimeout, "cache-timeout", 0, "reuse names, attributes and prefetched data for this `duration`, which delays other mounts' changes to them")
 	command.Flags().BoolVar(&options.PrefetchPaths, "prefetch-paths", false, "resolve a whole path in one round trip, by reading it from the calling process")

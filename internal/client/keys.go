@@ -49,17 +49,40 @@ func (v *Volume) retryStaleKeys(ctx context.Context, attempt func() error) error
 
 // loadKeys reloads the keyring unless the volume has the keys of epoch already.
 func (v *Volume) loadKeys(ctx context.Context, epoch uint32) error {
-	for current := v.keys.Load(); current.Epoch() < epoch; current = v.keys.Load() {
-		id, keys, err := v.client.fetchKeys(ctx, v.name)
-		switch {
-		case err != nil:
+	for v.keys.Load().Epoch() < epoch {
+		if err := v.reloadKeyring(ctx, epoch); err != nil {
 			return err
-		case id != v.id:
-			return errcode.New(errcode.FileDeleted, "volume %q was deleted and created again", v.name)
-		case keys.Epoch() < epoch:
-			return errcode.New(errcode.Corrupt, "data names key epoch %d or later, but the keyring of volume %q ends at epoch %d", epoch, v.name, keys.Epoch())
 		}
-		v.keys.CompareAndSwap(current, keys)
 	}
 	return nil
+}
+
+// reloadKeyring fetches the keyring, which must have the keys of epoch.
+func (v *Volume) reloadKeyring(ctx context.Context, epoch uint32) error {
+	current := v.keys.Load()
+	opened, err := v.client.OpenKeyring(ctx, v.name)
+	switch {
+	case err != nil:
+		return err
+	case format.VolumeID(opened.VolumeID()) != v.id:
+		return errcode.New(errcode.FileDeleted, "volume %q was deleted and created again", v.name)
+	case opened.Epoch() < epoch:
+		return errcode.New(errcode.Corrupt, "data names key epoch %d or later, but the keyring of volume %q ends at epoch %d", epoch, v.name, opened.Epoch())
+	case opened.Epoch() > current.Epoch():
+		v.keys.CompareAndSwap(current, opened.Keys())
+	}
+	v.isReadOnly.Store(opened.IsReadOnly())
+	return nil
+}
+
+// CheckWritable fails with PermissionDenied if the member is a reader. It sends a request only if the
+// member was one when the keyring was last loaded.
+func (v *Volume) CheckWritable(ctx context.Context) error {
+	if !v.isReadOnly.Load() {
+		return nil
+	}
+	if err := v.reloadKeyring(ctx, 0); err != nil || !v.isReadOnly.Load() {
+		return err
+	}
+	return errcode.New(errcode.PermissionDenied, "the member has the role reader in volume %q", v.name)
 }

@@ -40,6 +40,8 @@ type Volume struct {
 	retiredHashes *lru.Cache[epochName, []byte]
 	handles       handleTable
 	spares        spareFiles
+	// isReadOnly is that of the keyring loaded last.
+	isReadOnly atomic.Bool
 	// isRecoveryEnabled is set by EnableSessionRecovery.
 	isRecoveryEnabled atomic.Bool
 }
@@ -108,10 +110,11 @@ func (c *Client) OpenKeyring(ctx context.Context, name string) (*keyring.Keyring
 
 // OpenVolume returns a volume with its verified keys.
 func (c *Client) OpenVolume(ctx context.Context, name string) (*Volume, error) {
-	id, keys, err := c.fetchKeys(ctx, name)
+	opened, err := c.OpenKeyring(ctx, name)
 	if err != nil {
 		return nil, err
 	}
+	id := format.VolumeID(opened.VolumeID())
 	v := &Volume{
 		client: c,
 		name:   name,
@@ -125,16 +128,9 @@ func (c *Client) OpenVolume(ctx context.Context, name string) (*Volume, error) {
 		nameEpochs:     newCache[epochDirectory, []uint32](maxDirectoryHints),
 		retiredHashes:  newCache[epochName, []byte](maxDirectoryHints),
 	}
-	v.keys.Store(keys)
+	v.keys.Store(opened.Keys())
+	v.isReadOnly.Store(opened.IsReadOnly())
 	return v, nil
-}
-
-func (c *Client) fetchKeys(ctx context.Context, name string) (format.VolumeID, *seal.Keys, error) {
-	opened, err := c.OpenKeyring(ctx, name)
-	if err != nil {
-		return 0, nil, err
-	}
-	return format.VolumeID(opened.VolumeID()), opened.Keys(), nil
 }
 
 func (v *Volume) getFile(id format.FileID) *file {

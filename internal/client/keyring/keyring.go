@@ -174,6 +174,9 @@ func (k *Keyring) open(name string, trust Trust) error {
 // VolumeID returns the ID of the volume.
 func (k *Keyring) VolumeID() uint64 { return k.volume.Id }
 
+// IsReadOnly reports whether the servers refuse changes by the keyring's identity. It is not authenticated.
+func (k *Keyring) IsReadOnly() bool { return k.volume.IsReadOnly }
+
 // Epoch returns the newest key epoch.
 func (k *Keyring) Epoch() uint32 { return k.volume.KeyEpoch }
 

@@ -58,9 +58,9 @@ func decodeMode(unixMode uint32) fs.FileMode {
 	return mode
 }
 
-// getInodeNumber returns st_ino, which is the same on every mount.
+// getInodeNumber returns st_ino, which is the same on every mount and fits a signed integer.
 func getInodeNumber(id format.FileID) uint64 {
-	return binary.BigEndian.Uint64(id[:8]) ^ binary.BigEndian.Uint64(id[8:])
+	return (binary.BigEndian.Uint64(id[:8]) ^ binary.BigEndian.Uint64(id[8:])) &^ (1 << 63)
 }
 
 func encodeAttributes(info client.Info) fuse.Attr {

@@ -7,6 +7,7 @@
 // I/O. Each request is one linearizable call of package client, so all mounts agree. The exception is
 // mmap, which needs the page cache. Options.WriteBack and Options.CacheTimeout each relax this. A LOOKUP
 // may be answered from an earlier reply of the same system call: see entryCache and pathWalk.
+// rename_linux.go and stale_name_linux.go keep the kernel from acting on names that are outdated.
 //
 // The kernel's idea of a file's size may be stale, so a write with O_APPEND ignores its offset and
 // becomes an atomic append. stale_size_linux.go corrects the other requests that depend on that size.
@@ -36,6 +37,8 @@ type Options struct {
 	Meta *metaclient.Client
 	// AllowOther lets other users access the mount, subject to file modes.
 	AllowOther bool
+	// Owner, unless nil, is shown as the owner of every inode, for machines whose UIDs differ.
+	Owner *Owner
 	// WriteBack buffers writes until fsync, close or unlock, which saves a round trip per write. It is
 	// off because a crash loses the buffered writes and other mounts do not see them. It is meant for
 	// distant clients and bulk copies (journal/mount-speed.md).

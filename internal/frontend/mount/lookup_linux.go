@@ -132,7 +132,7 @@ func (f *fileSystem) areAttributesCurrent(entry fetchedEntry) bool {
 	if entry.err != nil || child == nil {
 		return true
 	}
-	seen, fetched := child.lastSeen.Load(), encodeAttributes(entry.info)
+	seen, fetched := child.lastSeen.Load(), encodeAttributes(child.owner.applyTo(entry.info))
 	if entry.info.Mode.IsDir() {
 		// The kernel uses no other stored attribute of a directory.
 		return seen.encoded.Mode == fetched.Mode && seen.encoded.Owner == fetched.Owner

@@ -30,6 +30,11 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		if err := f.checkFilePath(ctx, in.Pid, file, isOpenForWriting(in.Flags)); err != nil {
 			return err
 		}
+		if isOpenForWriting(in.Flags) {
+			if err := f.volume.CheckWritable(ctx); err != nil {
+				return err
+			}
+		}
 		// go-fuse names the field open_flags Mode.
 		if in.Mode&fuse.OPEN_KILL_SUIDGID != 0 {
 			err = f.clearSetID(ctx, file)
@@ -72,16 +77,18 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 
 // openExisting serves O_CREAT for a name that another client created after the kernel's lookup.
 //
-// The kernel checks no permission on the reply to CREATE. Unless access is certain, the result is
+// The kernel checks no permission on the reply to CREATE. If the mount cannot decide that, the result is
 // ESTALE, which makes it look the name up again. It does that only once, so this is the last resort.
 func (f *fileSystem) openExisting(ctx context.Context, parent *node, name string, in *fuse.CreateIn) (client.Info, error) {
 	info, err := f.volume.Lookup(ctx, parent.id, name)
 	if err != nil {
 		return info, err
 	}
-	isPermitted := in.Uid == 0 || in.Uid == info.UID && info.Mode&0o600 == 0o600
-	if !info.Mode.IsRegular() || !isPermitted || info.Mode != removeSetID(info.Mode) {
+	if !info.Mode.IsRegular() || info.Mode != removeSetID(info.Mode) {
 		return info, errnoError(syscall.ESTALE)
+	}
+	if err := checkOpenPermission(f.options.Owner.applyTo(info), in.Caller, in.Flags); err != nil {
+		return info, err
 	}
 	if in.Flags&syscall.O_TRUNC != 0 {
 		info.Size = 0

@@ -14,8 +14,8 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
 )
 
+// It is not parallel: each exec of another test would close the inherited descriptors, and wait for the paused mount.
 func TestLocksAndOpenFilesOutlastASuspension(t *testing.T) {
-	t.Parallel()
 	cluster := startClusterWithOptions(t, devcluster.Options{StorageCount: 3, Layout: deployment.Layout{SessionTimeout: 6 * time.Second}})
 	paused := startMount(t, cluster)
 	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}

@@ -101,9 +101,14 @@ func isBeingKilled(threadID uint32) bool {
 
 // readStatusField returns a number from /proc/THREAD/status, or 0 if the thread is not visible.
 func readStatusField(threadID uint32, name string, base int) uint64 {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
-	_, rest, _ := strings.Cut(string(status), "\n"+name+":\t")
-	digits, _, _ := strings.Cut(rest, "\n")
+	digits, _ := readStatusLine(threadID, name)
 	value, _ := strconv.ParseUint(digits, base, 64)
 	return value
+}
+
+func readStatusLine(threadID uint32, name string) (value string, isVisible bool) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
+	_, rest, isVisible := strings.Cut(string(status), "\n"+name+":\t")
+	value, _, _ = strings.Cut(rest, "\n")
+	return value, isVisible
 }

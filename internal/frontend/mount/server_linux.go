@@ -99,7 +99,7 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		volume:        buffered.New(volume, options.WriteBack),
 		options:       options,
 		logger:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		nodes:         newNodeTable(root),
+		nodes:         newNodeTable(root, options.Owner),
 		copySlots:     semaphore.NewWeighted(maxConcurrentCopies),
 		mappings:      newMappingTable(),
 		joinedBytes:   semaphore.NewWeighted(maxJoinedSize),

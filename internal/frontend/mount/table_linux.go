@@ -19,6 +19,8 @@ type node struct {
 	nodeID uint64
 	// target is the target of a symbolic link, which never changes.
 	target string
+	// owner is Options.Owner.
+	owner *Owner
 	// isAlias marks a second node of a file: see rename_linux.go.
 	isAlias bool
 	// isInvalidating is set while former names of the node are being removed from the kernel.
@@ -50,13 +52,15 @@ type nodeAttributes struct {
 
 // recordAttributes fills out from info, which describes n.
 func (n *node) recordAttributes(info client.Info, out *fuse.Attr) {
-	*out = encodeAttributes(info)
+	*out = encodeAttributes(n.owner.applyTo(info))
 	n.lastSeen.Store(&nodeAttributes{mode: info.Mode, gid: info.GID, parent: info.Parent, encoded: *out, recordTime: time.Now()})
 	n.changes.raiseIndex(info.ChangeIndex)
 }
 
 // nodeTable maps the kernel's node IDs to file IDs. The kernel's inode cache bounds its size.
 type nodeTable struct {
+	owner *Owner
+
 	mutex      sync.RWMutex
 	byNodeID   map[uint64]*node
 	byFileID   map[format.FileID]*node
@@ -64,8 +68,8 @@ type nodeTable struct {
 	lastNodeID uint64
 }
 
-func newNodeTable(root client.Info) *nodeTable {
-	t := &nodeTable{byNodeID: map[uint64]*node{}, byFileID: map[format.FileID]*node{}, dentries: map[entryKey]*dentry{}, lastNodeID: fuse.FUSE_ROOT_ID - 1}
+func newNodeTable(root client.Info, owner *Owner) *nodeTable {
+	t := &nodeTable{owner: owner, byNodeID: map[uint64]*node{}, byFileID: map[format.FileID]*node{}, dentries: map[entryKey]*dentry{}, lastNodeID: fuse.FUSE_ROOT_ID - 1}
 	t.add(root, false, new(fuse.EntryOut))
 	return t
 }
@@ -91,7 +95,7 @@ func (t *nodeTable) add(info client.Info, isAlias bool, out *fuse.EntryOut) *nod
 	n := t.byFileID[info.ID]
 	if n == nil || isAlias {
 		t.lastNodeID++
-		n = &node{id: info.ID, nodeID: t.lastNodeID, target: info.Target, isAlias: isAlias}
+		n = &node{id: info.ID, nodeID: t.lastNodeID, target: info.Target, owner: t.owner, isAlias: isAlias}
 		t.byNodeID[n.nodeID] = n
 		if !isAlias {
 			t.byFileID[n.id] = n

@@ -583,7 +583,9 @@ type Volume struct {
 	// In the reply to GetVolume: the requested device's grant, if it has one.
 	Grant []byte `protobuf:"bytes,8,opt,name=grant,proto3" json:"grant,omitempty"`
 	// In CreateVolume: the first members, with all fields. A restored volume has its old ones.
-	Members       []*Member `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`
+	Members []*Member `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`
+	// In the reply to GetVolume: whether the caller has the role READER.
+	IsReadOnly    bool `protobuf:"varint,15,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,6 +681,13 @@ func (x *Volume) GetMembers() []*Member {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Volume) GetIsReadOnly() bool {
+	if x != nil {
+		return x.IsReadOnly
+	}
+	return false
 }
 
 // GetVolumeRequest reads a volume, with as many keyring records as fit in one reply.
@@ -941,7 +950,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"highest_id\x18\x02 \x01(\x04R\thighestId\x12\x10\n" +
-	"\x03ids\x18\x03 \x03(\x04R\x03ids\"\x8c\x02\n" +
+	"\x03ids\x18\x03 \x03(\x04R\x03ids\"\xae\x02\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -952,7 +961,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\vdelegations\x18\x06 \x03(\fR\vdelegations\x12%\n" +
 	"\x0ekey_commitment\x18\a \x01(\fR\rkeyCommitment\x12\x14\n" +
 	"\x05grant\x18\b \x01(\fR\x05grant\x12)\n" +
-	"\amembers\x18\t \x03(\v2\x0f.blindfs.MemberR\amembers\"f\n" +
+	"\amembers\x18\t \x03(\v2\x0f.blindfs.MemberR\amembers\x12 \n" +
+	"\fis_read_only\x18\x0f \x01(\bR\n" +
+	"isReadOnly\"f\n" +
 	"\x10GetVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

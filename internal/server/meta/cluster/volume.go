@@ -200,6 +200,7 @@ func (s *service) handleGetVolume(ctx context.Context, peer rpc.Peer, request *w
 			return errcode.New(errcode.NotFound, "volume %q", request.Name)
 		}
 		volume.Grant = reader.Get(encodeGrantKey(volume.Id, volume.KeyCommitment, request.DeviceKey))
+		volume.IsReadOnly = peer.IsMember && getRole(reader, decodePrincipal(peer.Name), request.Name) == wire.Role_READER
 		for epoch, size := request.AfterEpoch, 0; epoch < volume.KeyEpoch && size < maxPageSize; epoch++ {
 			record := reader.Get(encodeRecordKey(volume.Id, epoch+1))
 			volume.Keyring, size = append(volume.Keyring, record), size+len(record)

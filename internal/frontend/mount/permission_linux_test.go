@@ -1,0 +1,138 @@
+package mount_test
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/config"
+	"github.com/blindfs/blindfs/internal/frontend/mount"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// sharedGroupID is a supplementary group of every user of startAsUser.
+const sharedGroupID = 3000
+
+// startAsUser runs call on a thread of its own, with id as its UID and GID.
+func startAsUser(calls *errgroup.Group, id int, call func() error) {
+	calls.Go(func() error {
+		runtime.LockOSThread() // The thread ends with the goroutine.
+		groups := [1]uint32{sharedGroupID}
+		if _, _, errno := unix.RawSyscall(unix.SYS_SETGROUPS, 1, uintptr(unsafe.Pointer(&groups)), 0); errno != 0 {
+			return errno
+		}
+		return errors.Join(unix.Setfsgid(id), unix.Setfsuid(id), call())
+	})
+}
+
+func TestSeveralUsers(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("acting as other users needs root")
+	}
+	t.Parallel()
+	cluster := startCluster(t)
+	root := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster, "--allow-other").path, rootB: startMount(t, cluster, "--allow-other").path}
+	for _, mode := range []uint32{0o666, 0o660, 0o644} {
+		root.runCase(fmt.Sprintf("racing creations of mode %o", mode), func(f *fixture) {
+			require.NoError(f, errors.Join(os.Chown(f.onA(""), 0, sharedGroupID), os.Chmod(f.onA(""), os.ModeSetgid|0o777)))
+			var users errgroup.Group
+			for index, path := range []string{f.onA("file"), f.onB("file")} {
+				startAsUser(&users, 1001+index, func() error {
+					if err := unix.Unshare(unix.CLONE_FS); err != nil {
+						return err
+					}
+					unix.Umask(0)
+					for range 500 {
+						descriptor, err := unix.Open(path, unix.O_CREAT|unix.O_WRONLY|unix.O_CLOEXEC, mode)
+						if err == nil {
+							var stat unix.Stat_t
+							if err = errors.Join(unix.Fstat(descriptor, &stat), unix.Close(descriptor)); mode == 0o644 && int(stat.Uid) != 1001+index {
+								return fmt.Errorf("user %d opened a file of user %d", 1001+index, stat.Uid)
+							}
+						}
+						if err != nil && (mode != 0o644 || !errors.Is(err, unix.EACCES)) {
+							return err
+						}
+						_ = unix.Unlink(path) // The other user may have removed it.
+					}
+					return nil
+				})
+			}
+			require.NoError(f, users.Wait())
+		})
+	}
+	root.runCase("owner", func(f *fixture) {
+		f.rootB = startMount(f.T, cluster, "--allow-other", "--owner", "1002:1003").path
+		require.NoError(f, os.Chown(f.onA(""), 501, 20))
+		var user errgroup.Group
+		startAsUser(&user, 1002, func() error { return os.WriteFile(f.onB("file"), []byte("data"), 0o644) })
+		require.NoError(f, user.Wait())
+		shown, stored := f.statPath(f.onB("")), f.statPath(f.onA(""))
+		require.Equal(f, []uint32{1002, 1003, 501, 20}, []uint32{shown.Uid, shown.Gid, stored.Uid, stored.Gid})
+	})
+}
+
+func FuzzParseOwner(f *testing.F) {
+	for _, seed := range []string{"1000:100", "1000", "-1:0", "4294967295:0"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		if owner, err := mount.ParseOwner(text); err == nil {
+			require.Regexp(t, fmt.Sprintf("^0*%d:0*%d$", owner.UID, owner.GID), text)
+			require.Less(t, max(owner.UID, owner.GID), uint32(math.MaxUint32))
+		}
+	})
+}
+
+func TestReaderOpensNoFileForWriting(t *testing.T) {
+	t.Parallel()
+	cluster, ctx, readerPath := startCluster(t), t.Context(), filepath.Join(t.TempDir(), "client.toml")
+	file, err := config.Load(cluster.ConfigPath())
+	require.NoError(t, err)
+	loaded, err := file.ClientConfig()
+	require.NoError(t, err)
+	administrator, err := client.Dial(ctx, loaded)
+	require.NoError(t, err)
+	defer administrator.Close()
+	secret, err := administrator.Invite(ctx, file.Volume, "reader", wire.Role_READER, time.Hour)
+	require.NoError(t, err)
+	invitation, err := file.FormatInvitation(secret)
+	require.NoError(t, err)
+	secret, err = config.ReadInvitation(strings.NewReader(invitation))
+	require.NoError(t, err)
+	identity, err := config.Join(ctx, readerPath, secret, config.JoinOptions{DeviceName: "laptop", Timeout: hangTimeout})
+	require.NoError(t, err)
+	_, err = administrator.Approve(ctx, file.Volume, "reader", identity.Fingerprint())
+	require.NoError(t, err)
+
+	f := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: startMount(t, cluster, "--config", readerPath).path}
+	f.writeFile(f.onA("file"), "v1")
+	_, err = os.OpenFile(f.onB("file"), os.O_RDWR, 0)
+	require.ErrorIs(t, err, unix.EACCES)
+	f.requireContents("file", "v1")
+
+	require.NoError(t, administrator.SetRole(ctx, file.Volume, "reader", "", wire.Role_WRITER))
+	f.openFile(f.onB("file"), os.O_RDWR)
+}
+
+// Programs store st_ino in signed integers, such as those of SQLite.
+func TestInodeNumbersFitSignedIntegers(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for index := range 32 {
+		f.writeFile(f.onA(fmt.Sprint(index)), "")
+		require.Positive(t, int64(f.statPath(f.onB(fmt.Sprint(index))).Ino))
+	}
+}

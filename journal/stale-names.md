@@ -1,0 +1,55 @@
+# Names that the kernel resolves, and other clients change
+
+The kernel source read for this entry is `fs/namei.c` and `fs/fuse/dir.c` of Linux 6. The experiments ran on 7.3.
+
+## Two mounts both win one rename
+
+`rename(job, claimed)` on two mounts succeeded on both in 136 of 500 rounds, and one of two `RENAME_EXCHANGE` calls was lost in 162.
+The kernel looks up the source, then the target. If the other mount's rename lands in between, both names have one inode, and
+`vfs_rename` returns 0 without a request. With `--cache-timeout` the source is not looked up at all, so the window is the whole timeout.
+
+Only the last option was built. The others were rejected from the source.
+
+| Reply to the second lookup | Why not |
+| --- | --- |
+| `ESTALE`, the first guess | The kernel retries once, so a busy exchange would fail. During a revalidation it drops the error and asks again, which looks like the retry. |
+| `ENOENT` | An exchange would fail, and so would a `stat` that was taken for a rename. |
+| The target's state at the time of the first lookup | It needs the caller's paths, and so the right to trace it. |
+| A node for each name of an inode | Two hard links would have two page caches. |
+| **An alias: a second node that expires on arrival** | The kernel sends the `RENAME`, and the server decides. |
+
+Both counts are now 0 of 500. An alias is right for other calls too, so the mount only has to suspect a rename: the thread's previous
+request found the inode under another name, or the kernel has cached such a name. `OPEN` of an alias gets `ESTALE`, and the retry gets the real node.
+
+Two cases remain, both found by reading. `RENAME_NOREPLACE` fails in the kernel with `EEXIST` where an atomic call would get `ENOENT`.
+And callers outside the mount's PID namespace all have thread ID 0, so their lookups are tracked per file, where a concurrent caller can erase the record.
+
+## A write goes to a replaced file
+
+With `--cache-timeout`, `cp v3 f` opened the file that `f` had been before another client replaced it. `OPEN` names only a node.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse if the link count is 0 | It misses a rotated log, a replaced directory and a changed symbolic link. |
+| Refuse every first `OPEN` with `ESTALE` | Exact, but the kernel's second walk costs a round trip per component. |
+| **Mirror the kernel's dentries, and check all of the path's at once** | One round trip, and `ESTALE` only if one is stale. |
+
+Symbolic links are not ancestors, but the kernel reads each one that it follows, so the mount records them per thread. The price, counted
+from the code, is one more round trip for each open for writing and each creation, only with `--cache-timeout`.
+
+## A rename publishes an empty file
+
+With `--write-back`, `echo v2 > tmp && mv tmp f` destroyed both versions after a suspension. Committing before the rename, the
+obvious fix, does not help there: `close` had already tried, failed on an unrelated lost lock and discarded the data, and the shell
+ignored its error. So there are three changes:
+
+- A rename commits the files that it moves.
+- A file whose failed commit only `close` has reported gets no new name until it is rewritten. A failure that `write` or `fsync` reported
+  does not count, or a database that handled a full disk could never be moved.
+- While a lock is lost, changes are written through. A batch has no caller, so it depends on every lock; a single change depends only on its caller's.
+
+## A reserved name
+
+go-fuse 2.12.1 answers every request for `.go-fuse-epoll-hack` in the root itself, in `protocolServer.handleRequest`, and has no option
+against that. Only a fork or a proxy on `/dev/fuse` could free the name. Neither was built: a `replace` directive breaks `go install`,
+and a proxy copies every request.
