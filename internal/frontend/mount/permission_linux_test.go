@@ -27,14 +27,18 @@ const sharedGroupID = 3000
 
 // startAsUser runs call on a thread of its own, with id as its UID and GID.
 func startAsUser(calls *errgroup.Group, id int, call func() error) {
-	calls.Go(func() error {
-		runtime.LockOSThread() // The thread ends with the goroutine.
+	result := make(chan error)
+	calls.Go(func() error { return <-result })
+	go func() {
+		runtime.LockOSThread()
 		groups := [1]uint32{sharedGroupID}
 		if _, _, errno := unix.RawSyscall(unix.SYS_SETGROUPS, 1, uintptr(unsafe.Pointer(&groups)), 0); errno != 0 {
-			return errno
+			result <- errno
+		} else {
+			result <- errors.Join(unix.Setfsgid(id), unix.Setfsuid(id), call())
 		}
-		return errors.Join(unix.Setfsgid(id), unix.Setfsuid(id), call())
-	})
+		select {} // The exit of the thread would send Pdeathsig to each process that it has started.
+	}()
 }
 
 func TestSeveralUsers(t *testing.T) {

@@ -93,8 +93,8 @@ func encodeTrim(throughSequence uint64) []byte {
 	return encodeCommand(&wire.NamespaceCommand{Command: &wire.NamespaceCommand_TrimTombstones_{TrimTombstones: trim}})
 }
 
-func encodeSessionRelease(sessionID uint64) []byte {
-	return encodeCommand(&wire.NamespaceCommand{Command: &wire.NamespaceCommand_ReleaseSession{ReleaseSession: sessionID}})
+func encodeSessionRelease() []byte {
+	return encodeCommand(&wire.NamespaceCommand{Command: &wire.NamespaceCommand_ReleaseSession{ReleaseSession: 1}})
 }
 
 // makeID returns the ID of the root for number 1.
@@ -141,7 +141,7 @@ func (s *testShard) generateCommand(random *rand.Rand) []byte {
 	case 8:
 		return encodeHold(makeID(generateFile()), 0, !generateFlag())
 	case 9:
-		return [][]byte{encodeReclaim(random.Uint64N(200)), encodeTrim(random.Uint64N(20)), encodeSessionRelease(1)}[random.IntN(3)]
+		return [][]byte{encodeReclaim(random.Uint64N(200)), encodeTrim(random.Uint64N(20)), encodeSessionRelease()}[random.IntN(3)]
 	default:
 		rename := &wire.ChangeNamespaceRequest_Rename{Source: generateKey(), Destination: generateKey(), NoReplace: generateFlag()}
 		if rename.DestinationValue = findValue(rename.Source); generateFlag() {
@@ -274,7 +274,7 @@ func TestHoldsStopAtTheShareOfTheirVolume(t *testing.T) {
 func TestExpiredSessionCannotCreateOrHold(t *testing.T) {
 	s := newTestShard()
 	require.NoError(t, s.applyChange(makeCreate(2, wire.Inode_FILE, nil)))
-	s.applyCommand(encodeSessionRelease(1))
+	s.applyCommand(encodeSessionRelease())
 	s.applyCommand(encodeReclaim(100))
 	require.True(t, s.hasInode(2), "the session is live")
 
@@ -283,7 +283,7 @@ func TestExpiredSessionCannotCreateOrHold(t *testing.T) {
 	require.ErrorIs(t, s.applyCommand(encodeHold(makeID(2), 9, false)).err, errcode.SessionExpired)
 	require.False(t, s.hasInode(3))
 	require.EqualValues(t, 1, findNextHolder(s, 0))
-	s.applyCommand(encodeSessionRelease(1))
+	s.applyCommand(encodeSessionRelease())
 	s.applyCommand(encodeReclaim(100))
 	require.False(t, s.hasInode(2))
 	require.Zero(t, findNextHolder(s, 0))
@@ -348,7 +348,7 @@ func TestRetainedHoldsEndAtTheirDeadline(t *testing.T) {
 	require.NoError(t, session.SetLiveSessions(s, &wire.LiveSessions{Version: 1, HighestId: 1}))
 	require.NoError(t, updateHolds(s, &wire.UpdateHoldsRequest{Volume: testVolume + 1, Session: 2, PreviousSession: 1}))
 	for _, isExpected := range []bool{true, true, false} {
-		s.applyCommand(encodeSessionRelease(1))
+		s.applyCommand(encodeSessionRelease())
 		s.applyCommand(encodeReclaim(100))
 		require.Equal(t, isExpected, s.hasInode(2))
 		s.index += uint64(wire.HoldRetention.Seconds() / 2) // The time of a command is its index.
