@@ -177,14 +177,22 @@ func (o openedInode) buildInfo(contents ContentInfo) Info {
 // SetAttributes atomically changes attributes of an inode.
 func (v *Volume) SetAttributes(ctx context.Context, id format.FileID, change AttributeChange) (Info, error) {
 	var reply *wire.InodeView
+	var start *inodeVersion // of the first read
 	err := v.retryOnConflict(ctx, func(ctx context.Context) error {
-		view, err := v.predictInode(ctx, id, change.ModifyTime != nil)
+		view, isCurrent, err := v.predictInode(ctx, id, change.ModifyTime != nil || start != nil)
 		if err != nil {
 			return err
 		}
 		opened, err := v.openInode(ctx, id, view)
 		if err != nil {
 			return err
+		}
+		if start != nil && change.isOverwrittenIn(opened, *start) {
+			reply = view
+			return nil
+		}
+		if start == nil && isCurrent {
+			start = new(opened.getVersion())
 		}
 		change.applyTo(opened)
 		reply, err = v.replaceVersioned(ctx, id, seal.PurposeAttributes, view.Inode.Attributes, opened.attributes)
@@ -198,17 +206,19 @@ func (v *Volume) SetAttributes(ctx context.Context, id format.FileID, change Att
 }
 
 // predictInode returns an inode as it is, or as it was last seen. The compare-and-swap does not check
-// the generation, so the inode is current if needsGeneration is set.
-func (v *Volume) predictInode(ctx context.Context, id format.FileID, needsGeneration bool) (*wire.InodeView, error) {
-	if inode, ok := v.recentInodes.Peek(id); ok && !needsGeneration {
+// the state of the contents, so the inode is current if needsState is set.
+func (v *Volume) predictInode(ctx context.Context, id format.FileID, needsState bool) (view *wire.InodeView, isCurrent bool, err error) {
+	if inode, ok := v.recentInodes.Peek(id); ok && !needsState {
 		v.recentInodes.Remove(id)
-		return &wire.InodeView{File: id[:], Inode: inode}, nil
+		return &wire.InodeView{File: id[:], Inode: inode}, false, nil
 	}
-	return v.fetchInode(ctx, &wire.GetInodeRequest{File: id[:], OmitState: !needsGeneration})
+	view, err = v.fetchInode(ctx, &wire.GetInodeRequest{File: id[:], OmitState: !needsState})
+	return view, true, err
 }
 
 func (change AttributeChange) applyTo(opened openedInode) {
-	attributes := opened.attributes
+	attributes, version := opened.attributes, opened.getVersion()
+	attributes.ChangeVersion, attributes.ChangedFields = version.attributeVersion+1, change.getFieldMask()
 	if change.Mode != nil {
 		attributes.Mode = uint32(fs.FileMode(attributes.Mode).Type() | *change.Mode&permissionBits)
 	}
@@ -223,10 +233,7 @@ func (change AttributeChange) applyTo(opened openedInode) {
 	}
 	if change.ModifyTime != nil {
 		// A write that commits after this generation was read is ordered after the change.
-		attributes.ModifyTime, attributes.ModifyGeneration = encodeTime(*change.ModifyTime), opened.view.Inode.Generation
-		if opened.view.State != nil {
-			attributes.ModifyGeneration = opened.view.State.Generation
-		}
+		attributes.ModifyTime, attributes.ModifyGeneration = encodeTime(*change.ModifyTime), version.generation
 	}
 }
 

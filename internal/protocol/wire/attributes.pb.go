@@ -35,8 +35,12 @@ type InodeAttributes struct {
 	// Overrides the commit time while the generation of the contents equals modify_generation.
 	ModifyTime       *InodeAttributes_Time `protobuf:"bytes,7,opt,name=modify_time,json=modifyTime,proto3" json:"modify_time,omitempty"`
 	ModifyGeneration uint64                `protobuf:"varint,8,opt,name=modify_generation,json=modifyGeneration,proto3" json:"modify_generation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The version that a change stored, and the fields that it set: from bit 0, mode, uid, gid, access_time
+	// and modify_time. A reseal, and a client of the first release, leave both as they are.
+	ChangeVersion uint64 `protobuf:"varint,9,opt,name=change_version,json=changeVersion,proto3" json:"change_version,omitempty"`
+	ChangedFields uint32 `protobuf:"varint,10,opt,name=changed_fields,json=changedFields,proto3" json:"changed_fields,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InodeAttributes) Reset() {
@@ -121,6 +125,20 @@ func (x *InodeAttributes) GetModifyTime() *InodeAttributes_Time {
 func (x *InodeAttributes) GetModifyGeneration() uint64 {
 	if x != nil {
 		return x.ModifyGeneration
+	}
+	return 0
+}
+
+func (x *InodeAttributes) GetChangeVersion() uint64 {
+	if x != nil {
+		return x.ChangeVersion
+	}
+	return 0
+}
+
+func (x *InodeAttributes) GetChangedFields() uint32 {
+	if x != nil {
+		return x.ChangedFields
 	}
 	return 0
 }
@@ -277,7 +295,7 @@ var File_attributes_proto protoreflect.FileDescriptor
 
 const file_attributes_proto_rawDesc = "" +
 	"\n" +
-	"\x10attributes.proto\x12\ablindfs\"\xf3\x02\n" +
+	"\x10attributes.proto\x12\ablindfs\"\xc1\x03\n" +
 	"\x0fInodeAttributes\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
@@ -288,7 +306,10 @@ const file_attributes_proto_rawDesc = "" +
 	"accessTime\x12>\n" +
 	"\vmodify_time\x18\a \x01(\v2\x1d.blindfs.InodeAttributes.TimeR\n" +
 	"modifyTime\x12+\n" +
-	"\x11modify_generation\x18\b \x01(\x04R\x10modifyGeneration\x1aK\n" +
+	"\x11modify_generation\x18\b \x01(\x04R\x10modifyGeneration\x12%\n" +
+	"\x0echange_version\x18\t \x01(\x04R\rchangeVersion\x12%\n" +
+	"\x0echanged_fields\x18\n" +
+	" \x01(\rR\rchangedFields\x1aK\n" +
 	"\x04Time\x12!\n" +
 	"\funix_seconds\x18\x01 \x01(\x03R\vunixSeconds\x12 \n" +
 	"\vnanoseconds\x18\x02 \x01(\rR\vnanoseconds\"\x92\x01\n" +

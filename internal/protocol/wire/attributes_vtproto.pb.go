@@ -91,6 +91,16 @@ func (m *InodeAttributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangedFields != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangedFields))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.ChangeVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeVersion))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.ModifyGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifyGeneration))
 		i--
@@ -286,6 +296,12 @@ func (m *InodeAttributes) SizeVT() (n int) {
 	}
 	if m.ModifyGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ModifyGeneration))
+	}
+	if m.ChangeVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeVersion))
+	}
+	if m.ChangedFields != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangedFields))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -637,6 +653,44 @@ func (m *InodeAttributes) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ModifyGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeVersion", wireType)
+			}
+			m.ChangeVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangedFields", wireType)
+			}
+			m.ChangedFields = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangedFields |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,98 @@
+package client_test
+
+import (
+	"fmt"
+	"io/fs"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
+)
+
+const contenderCount = 100
+
+// countRequests returns options under which count is the number of requests of type Request.
+func countRequests[Request rpc.Message](count *atomic.Int64) simcluster.Options {
+	observe := func(_ rpc.Peer, _ string, message rpc.Message) {
+		if _, ok := message.(Request); ok {
+			count.Add(1)
+		}
+	}
+	return simcluster.Options{MetaCount: 1, StorageCount: 3, ConfigureMeta: func(config *meta.Config) { config.Network = rpc.ObserveRequests(config.Network, observe) }}
+}
+
+func openContenders(cluster *simcluster.Cluster) []*client.Volume {
+	volumes := make([]*client.Volume, contenderCount)
+	for index := range volumes {
+		volumes[index] = cluster.OpenVolume(fmt.Sprint("client", index))
+	}
+	cluster.Net.SetFaults(simnet.Faults{MinDelay: 5 * time.Millisecond, MaxDelay: 6 * time.Millisecond})
+	return volumes
+}
+
+func runConcurrently(t *testing.T, volumes []*client.Volume, call func(index int, volume *client.Volume) error) {
+	t.Helper()
+	var calls errgroup.Group
+	for index, volume := range volumes {
+		calls.Go(func() error { return call(index, volume) })
+	}
+	require.NoError(t, calls.Wait())
+}
+
+func TestContendedAttributeChangesNeedFewRequests(t *testing.T) {
+	var requestCount atomic.Int64
+	simcluster.Run(t, countRequests[*wire.ChangeNamespaceRequest](&requestCount), func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, volumes := t.Context(), openContenders(cluster)
+		file, err := volumes[0].Create(ctx, format.RootID, "file", client.NewInode{})
+		require.NoError(t, err)
+		changes := []client.AttributeChange{{Mode: new(fs.FileMode(0o640))}, {ModifyTime: new(time.Unix(1000, 0))}}
+		runConcurrently(t, volumes, func(index int, volume *client.Volume) error {
+			change := changes[index%len(changes)]
+			if index == contenderCount/2 {
+				change.UID = new(uint32(7)) // No other change overwrites this one.
+			}
+			_, err := volume.SetAttributes(ctx, file.ID, change)
+			return err
+		})
+		require.Less(t, requestCount.Load(), int64(4*contenderCount))
+		info, err := volumes[0].Stat(ctx, file.ID)
+		require.NoError(t, err)
+		require.Equal(t, []any{fs.FileMode(0o640), int64(1000), uint32(7)}, []any{info.Mode, info.ModifyTime.Unix(), info.UID})
+	})
+}
+
+// A slow client's time is stored during a faster client's call, but is ordered before an earlier write.
+func TestTimeThatPrecedesAWriteOverwritesNoLaterTime(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, writer, volumes := t.Context(), cluster.OpenVolume("writer"), []*client.Volume{cluster.OpenVolume("slow"), cluster.OpenVolume("fast")}
+		file, err := writer.Create(ctx, format.RootID, "file", client.NewInode{})
+		require.NoError(t, err)
+		cluster.Net.SetHostFaults("slow", simnet.Faults{MinDelay: 100 * time.Millisecond, MaxDelay: 100 * time.Millisecond})
+		cluster.Net.SetHostFaults("fast", simnet.Faults{MinDelay: 20 * time.Millisecond, MaxDelay: 20 * time.Millisecond})
+		for delay := time.Duration(0); delay < 400*time.Millisecond; delay += 15 * time.Millisecond {
+			runConcurrently(t, volumes, func(index int, volume *client.Volume) error {
+				if index == 1 {
+					time.Sleep(delay)
+					if err := writer.WriteAt(ctx, file.ID, []byte("data"), 0); err != nil {
+						return err
+					}
+				}
+				_, err := volume.SetAttributes(ctx, file.ID, client.AttributeChange{ModifyTime: new(time.Unix(1000, 0))})
+				return err
+			})
+			info, err := writer.Stat(ctx, file.ID)
+			require.NoError(t, err)
+			require.EqualValues(t, 1000, info.ModifyTime.Unix(), "delay %v", delay)
+		}
+	})
+}
