@@ -105,6 +105,10 @@ func (f *File) ReadDir(limit int) (entries []fs.DirEntry, err error) {
 // Remove removes a file or an empty directory. A file stays usable for clients that have it open.
 func (v *Volume) Remove(ctx context.Context, path string) (err error) {
 	defer wrapPathError(ctx, "remove", path, &err)
+	return v.removePath(ctx, path)
+}
+
+func (v *Volume) removePath(ctx context.Context, path string) error {
 	target, err := v.resolveExisting(ctx, path, keepSymlink)
 	if err != nil {
 		return err

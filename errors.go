@@ -26,7 +26,7 @@ var (
 	// ErrOutcomeUnknown means that a mutation may or may not have taken effect, or may still do so.
 	// It takes effect wholly or not at all.
 	ErrOutcomeUnknown error = errcode.OutcomeUnknown
-	// ErrModified means that WriteFileIfUnchanged found another file or generation, and wrote nothing.
+	// ErrModified means that a conditional call found another file or generation, and changed nothing.
 	ErrModified error = errcode.Conflict
 	// ErrCorrupt means that no copy of the data passed authentication.
 	ErrCorrupt error = errcode.Corrupt

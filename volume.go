@@ -88,17 +88,18 @@ func (v *Volume) Defragment(ctx context.Context, path string) (removedCount int,
 }
 
 // Rename moves oldPath to newPath atomically. It replaces a file or an empty directory at newPath.
-func (v *Volume) Rename(ctx context.Context, oldPath, newPath string) error {
+func (v *Volume) Rename(ctx context.Context, oldPath, newPath string) (err error) {
+	defer wrapLinkError(ctx, "rename", oldPath, newPath, &err)
 	return v.rename(ctx, oldPath, newPath, 0)
 }
 
 // RenameNoReplace is like Rename, but fails with [fs.ErrExist] if newPath exists, atomically across clients.
-func (v *Volume) RenameNoReplace(ctx context.Context, oldPath, newPath string) error {
+func (v *Volume) RenameNoReplace(ctx context.Context, oldPath, newPath string) (err error) {
+	defer wrapLinkError(ctx, "rename", oldPath, newPath, &err)
 	return v.rename(ctx, oldPath, newPath, client.RenameNoReplace)
 }
 
-func (v *Volume) rename(ctx context.Context, oldPath, newPath string, flags client.RenameFlags) (err error) {
-	defer wrapLinkError(ctx, "rename", oldPath, newPath, &err)
+func (v *Volume) rename(ctx context.Context, oldPath, newPath string, flags client.RenameFlags) error {
 	source, err := v.resolveExisting(ctx, oldPath, keepSymlink)
 	if err != nil {
 		return err

@@ -61,9 +61,48 @@ The name is checked before the commit and not with it. That loses nothing: a cli
 unconditionally, so the `PUT` counts as just before it. Conditional writers all commit in place, and so meet on one shard.
 
 The price is that the body is one atomic write, so it is held in memory and must be below 2 GiB. A larger one is refused, and not
-written without the guarantee. `DELETE` and `MOVE` change names only, so their conditions would still need the two-phase commit.
+written without the guarantee.
 
 `TestConditionalPutLosesNoUpdateOfAnotherClient` puts another client's write, or replacement, between each two requests of a `PUT`.
 Without the shard's comparison it fails, and so it does with the old link.
 
 The ETag and the condition use the last generation that changed the plaintext, so a rekey or a defragmentation fails no `If-Match`.
+
+## Locks across servers
+
+Each laptop runs its own server, and each server kept its locks in memory. A document that was locked through one was overwritten through
+another with 204. litmus uses one server, so it could not notice. Only the last option was built.
+
+| Where a lock lives | Decision |
+| --- | --- |
+| An advisory lock on the file | No: it ends 15 s after the laptop is suspended, has no owner to show, and stays with the old inode after a `PUT`. |
+| An extended attribute of the file | No: deleting a directory would have to read every file below it. |
+| A hidden file | No: mounts and `get -r` would show it, and a full quota could prevent a `LOCK`. |
+| **One extended attribute of the root per lock** | Chosen. One read returns all locks, and one compare-and-swap changes them. They share 256 KiB. |
+
+A shared table alone leaves a race: a `PUT` passes its check, a `LOCK` is granted, and the `PUT` lands. So each mutation holds byte-range
+locks on the root, at the hashes of its paths and of their ancestors. They end with the session, and so do the mutation's requests. They are
+taken in one request, because two `MOVE`s would otherwise deadlock. Nested intervals, one range per path, were rejected: 63 bits leave
+about 7 per level, so one sibling in 128 would wait for an unrelated upload. A mutation costs four more round trips, counted from the code.
+
+Expiry uses the servers' clocks, which differ. A server deletes an expired lock before it ignores it, so a wrong clock can end a lock
+early, and its holder then gets 412.
+
+## Atomic conditions on `DELETE` and `MOVE`
+
+| Option | Decision |
+| --- | --- |
+| The byte-range locks alone | No: they order only WebDAV servers. |
+| A condition on the entry's file ID | Not enough: it misses a write in place. |
+| Rename to a temporary name, compare, and rename back | No: others see the name missing, and a crash leaves the temporary one. |
+| **Freeze the file, compare, and change under a condition on the ID** | Chosen. |
+
+The two-phase commit had been rejected above for the frozen file that a crash leaves. But lock records have the needed lifetime already: a
+release waits for abandoned operations, and a dead session's record stays until every shard refuses the session. So a freeze is one flag of
+a lock record, and needs no recovery of its own. The first version returned 503 for a failed `MOVE` condition: `Rename` took the
+conflict for a stale lookup, and retried until its timeout.
+
+## rclone
+
+Without a vendor, rclone compares only sizes. `X-OC-Mtime` and the vendor `owncloud` were expected to fix that wholly. They copy a
+same-size edit that is 2 s newer, or much older, but not one that is 0.8 s newer. `--checksum` is worse, and misses all three.

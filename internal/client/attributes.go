@@ -238,12 +238,12 @@ func (change AttributeChange) applyTo(opened openedInode) {
 }
 
 // retryOnConflict repeats a read followed by a compare-and-swap. Each conflict means that another
-// client has made progress.
+// client has made progress. Within ChangeIf, a conflict is final, because a failed condition fails again.
 func (v *Volume) retryOnConflict(ctx context.Context, attempt func(context.Context) error) error {
 	ctx, cancel := v.client.withTimeout(ctx)
 	defer cancel()
 	for {
-		if err := attempt(ctx); !errors.Is(err, errcode.Conflict) {
+		if err := attempt(ctx); !errors.Is(err, errcode.Conflict) || ctx.Value(conditionKey{}) != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -93,6 +94,46 @@ func TestTimeThatPrecedesAWriteOverwritesNoLaterTime(t *testing.T) {
 			info, err := writer.Stat(ctx, file.ID)
 			require.NoError(t, err)
 			require.EqualValues(t, 1000, info.ModifyTime.Unix(), "delay %v", delay)
+		}
+	})
+}
+
+func TestCompatibleLocksNeedFewRequests(t *testing.T) {
+	var requestCount atomic.Int64
+	simcluster.Run(t, countRequests[*wire.UpdateLocksRequest](&requestCount), func(t *testing.T, cluster *simcluster.Cluster) {
+		volumes := openContenders(cluster)
+		file := createFile(t, volumes[0], nil)
+		for _, mode := range []client.LockMode{client.SharedLock, client.ExclusiveLock} {
+			requestCount.Store(0)
+			runConcurrently(t, volumes, func(index int, volume *client.Volume) error {
+				change := newByteLock(mode, 0)
+				if mode == client.ExclusiveLock {
+					change = newByteLock(mode, int64(1+index))
+				}
+				conflict, err := volume.SetLock(t.Context(), file, change)
+				assert.Nil(t, conflict)
+				return err
+			})
+			require.Less(t, requestCount.Load(), int64(4*contenderCount))
+		}
+	})
+}
+
+// Each client tries once to lock two bytes, one of which each neighbour needs too. Nobody unlocks, so a
+// client must fail if and only if a neighbour has succeeded.
+func TestContendedLocksAreRefusedOnlyForHeldLocks(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3, Seed: 1}, func(t *testing.T, cluster *simcluster.Cluster) {
+		volumes := openContenders(cluster)
+		file := createFile(t, volumes[0], nil)
+		cluster.Net.SetFaults(simnet.Faults{MaxDelay: 5 * time.Millisecond, LossRate: 0.005, DuplicationRate: 0.05, ReorderRate: 0.05})
+		isGranted := make([]bool, contenderCount+2)
+		runConcurrently(t, volumes, func(index int, volume *client.Volume) error {
+			conflict, err := volume.SetLock(t.Context(), file, client.Lock{Mode: client.ExclusiveLock, First: int64(index), Last: int64(index + 1)})
+			isGranted[index+1] = conflict == nil
+			return err
+		})
+		for index := range volumes {
+			require.NotEqual(t, isGranted[index] || isGranted[index+2], isGranted[index+1], "client %d", index)
 		}
 	})
 }

@@ -36,20 +36,15 @@ func (v *Volume) SetLock(ctx context.Context, id format.FileID, changes ...Lock)
 	}
 	ctx, cancel := v.client.withTimeout(ctx)
 	defer cancel()
-	var conflict *LockConflict
-	err := v.runLockStep(ctx, id, func(lifetime context.Context, locked *lockedFile) (err error) {
+	return v.runUntilDefinite(ctx, id, func(lifetime context.Context, locked *lockedFile) (*LockConflict, error) {
 		for getStrongestMode(changes) == Unlocked || ctx.Err() == nil {
-			conflict, err = locked.applyChanges(lifetime, changes)
+			conflict, err := locked.applyChanges(lifetime, changes)
 			if !errors.Is(err, errcode.Unavailable) && !errors.Is(err, errcode.SessionExpired) || lifetime.Err() != nil {
-				return err
+				return conflict, err
 			}
 		}
-		return errcode.New(errcode.Unavailable, "lock file %v: %v", id, ctx.Err())
+		return nil, errcode.New(errcode.Unavailable, "lock file %v: %v", id, ctx.Err())
 	})
-	if err != nil {
-		return nil, err
-	}
-	return conflict, nil
 }
 
 // TestLock returns a lock that prevents query, or nil.
@@ -59,26 +54,20 @@ func (v *Volume) TestLock(ctx context.Context, id format.FileID, query Lock) (*L
 	}
 	ctx, cancel := v.client.withTimeout(ctx)
 	defer cancel()
-	var conflict *LockConflict
-	err := v.runLockStep(ctx, id, func(lifetime context.Context, locked *lockedFile) error {
+	return v.runUntilDefinite(ctx, id, func(lifetime context.Context, locked *lockedFile) (*LockConflict, error) {
 		if err := locked.attemptRecovery(lifetime); err != nil {
-			return err
+			return nil, err
 		}
 		session, err := v.client.sessions.getID(ctx)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if conflict, err = locked.findLocalConflict(session, query); conflict != nil || err != nil {
-			return err
+		if conflict, err := locked.findLocalConflict(session, query); conflict != nil || err != nil {
+			return conflict, err
 		}
 		err = locked.readTable(ctx)
-		conflict = locked.findRemoteConflict(session, query)
-		return err
+		return locked.findRemoteConflict(session, query), err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return conflict, nil
 }
 
 // Wait blocks until the conflicting lock may have been released, or ctx ends. It changes nothing.
@@ -113,10 +102,14 @@ func (l *lockedFile) applyChanges(ctx context.Context, changes []Lock) (*LockCon
 	client := l.file.volume.client
 	mode, isRelease, next := getStrongestMode(changes), true, l.held
 	for _, change := range changes {
-		isRelease, next = isRelease && l.held.covers(change), next.apply(change)
+		isRelease, next = isRelease && (change.isFreeze || l.held.covers(change)), next.apply(change)
 	}
 	if mode == Unlocked && slices.Equal(next, l.held) {
 		return nil, nil
+	}
+	kind := checkedUpdate
+	if isRelease {
+		kind = releaseUpdate
 	}
 	for isCurrent := false; ; isCurrent = true {
 		session, err := client.sessions.getID(ctx)
@@ -149,9 +142,12 @@ func (l *lockedFile) applyChanges(ctx context.Context, changes []Lock) (*LockCon
 		if len(l.held) > 0 && slices.ContainsFunc(changes, func(change Lock) bool { return change.Mode != ExclusiveLock }) {
 			client.locks.waitForAborts()
 		}
-		reply, err := l.storeRecord(ctx, session, next, isRelease)
+		reply, err := l.storeRecord(ctx, session, next, kind)
 		if err != nil {
 			return nil, err
+		}
+		if reply.Tentative {
+			return l.resolveTentative(ctx, session, next, changes, reply.Table)
 		}
 		if reply.Stored {
 			client.locks.setHeld(l, session, next)
@@ -160,6 +156,7 @@ func (l *lockedFile) applyChanges(ctx context.Context, changes []Lock) (*LockCon
 		if err := l.openTable(ctx, reply.Table); err != nil {
 			return nil, err
 		}
+		kind = l.selectRetryKind(ctx, changes)
 	}
 }
 
@@ -179,20 +176,23 @@ func (l *lockedFile) findLocalConflict(session uint64, changes ...Lock) (*LockCo
 	return nil, nil
 }
 
-func (l *lockedFile) findRemoteConflict(session uint64, changes ...Lock) *LockConflict {
+// findRemoteConflict returns a lock of a tentative record only if no other prevents changes.
+func (l *lockedFile) findRemoteConflict(session uint64, changes ...Lock) (conflict *LockConflict) {
 	for _, change := range changes {
 		for position, record := range l.remote.records {
 			locks := l.remote.locks[position]
 			if index := slices.IndexFunc(locks, change.getRemoteView().excludes); index >= 0 && record.Session != session {
-				return &LockConflict{Lock: locks[index], file: l.file, record: record}
+				if conflict = (&LockConflict{Lock: locks[index], file: l.file, record: record}); !record.Tentative {
+					return conflict
+				}
 			}
 		}
 	}
-	return nil
+	return conflict
 }
 
 // storeRecord has no timeout: it returns once the shard has decided, or the session is over.
-func (l *lockedFile) storeRecord(ctx context.Context, session uint64, locks lockSet, isRelease bool) (*wire.UpdateLocksResponse, error) {
+func (l *lockedFile) storeRecord(ctx context.Context, session uint64, locks lockSet, kind updateKind) (*wire.UpdateLocksResponse, error) {
 	f, client := l.file, l.file.volume.client
 	plaintext, err := encodeLocks(locks)
 	if err != nil {
@@ -210,7 +210,9 @@ func (l *lockedFile) storeRecord(ctx context.Context, session uint64, locks lock
 	// Loading new keys has a timeout, after which a copy under the old keys may still have applied.
 	for isPending := true; isPending; isPending = errors.Is(err, errcode.Unavailable) && ctx.Err() == nil {
 		err = f.useKeys(ctx, func(keys *seal.FileKeys) (err error) {
-			request := &wire.UpdateLocksRequest{Volume: uint64(f.volume.id), File: f.id[:], Operation: op.id, Release: isRelease, ObservedVersion: l.remote.version}
+			request := &wire.UpdateLocksRequest{Volume: uint64(f.volume.id), File: f.id[:], Operation: op.id, ObservedVersion: l.remote.version}
+			request.Release, request.AllowTentative = kind == releaseUpdate, kind == tentativeUpdate
+			request.Freeze = slices.ContainsFunc(locks, func(held Lock) bool { return held.isFreeze })
 			if len(l.held) > 0 && l.session != session {
 				request.PreviousSession = l.session
 			}

@@ -34,6 +34,8 @@ type Lock struct {
 	ProcessID uint32
 	// ExcludesOtherClients makes a shared lock exclusive between clients.
 	ExcludesOtherClients bool
+	// isFreeze makes the lock exclude commits to the file instead of other locks.
+	isFreeze bool
 }
 
 func (l Lock) validate() error {
@@ -67,6 +69,9 @@ func (l Lock) overlaps(other Lock) bool { return l.First <= other.Last && other.
 
 // excludes reports whether l and other conflict if they have different owners.
 func (l Lock) excludes(other Lock) bool {
+	if l.isFreeze || other.isFreeze {
+		return false
+	}
 	return l.IsFlock == other.IsFlock && l.overlaps(other) && min(l.Mode, other.Mode) != Unlocked && max(l.Mode, other.Mode) == ExclusiveLock
 }
 
@@ -112,6 +117,13 @@ func (s lockSet) covers(change Lock) bool {
 	return change.Mode == Unlocked || heldCount == uint64(change.Last-change.First)+1
 }
 
+// isDowngradedBy reports whether change lets other clients lock bytes that its owner denies them now.
+func (s lockSet) isDowngradedBy(change Lock) bool {
+	return slices.ContainsFunc(s, func(held Lock) bool {
+		return held.hasSameOwner(change) && held.overlaps(change) && held.getRemoteView().Mode > change.getRemoteView().Mode
+	})
+}
+
 // A record is an array of encodedLock, big-endian. Entries of zeros pad it to a power of two, so its
 // size depends on no offset.
 type encodedLock struct {
@@ -133,7 +145,9 @@ func encodeLocks(locks lockSet) ([]byte, error) {
 	}
 	entries := make([]encodedLock, 1<<bits.Len(uint(max(len(locks), minPaddedLockCount)-1)))
 	for index, held := range locks {
-		entries[index] = encodedLock{held.getRemoteView().Mode, held.IsFlock, held.First, held.Last}
+		if !held.isFreeze {
+			entries[index] = encodedLock{held.getRemoteView().Mode, held.IsFlock, held.First, held.Last}
+		}
 	}
 	return binary.Append(nil, binary.BigEndian, entries)
 }

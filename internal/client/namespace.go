@@ -68,6 +68,9 @@ func (v *Volume) changeNamespace(ctx context.Context, build func(context.Context
 		err := v.retryStaleKeys(ctx, func() error {
 			keys := v.keys.Load()
 			request := &wire.ChangeNamespaceRequest{Volume: uint64(v.id), Operation: operation, KeyEpoch: keys.Epoch()}
+			if err := v.addConditions(ctx, keys, request); err != nil {
+				return err
+			}
 			if err := build(ctx, keys, request); err != nil {
 				return err
 			}

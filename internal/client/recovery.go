@@ -94,7 +94,7 @@ func (l *lockedFile) moveRecord(ctx context.Context, session uint64) error {
 	if l.findRemoteConflict(session, l.held...) != nil {
 		return l.newLostError()
 	}
-	reply, err := l.storeRecord(ctx, session, l.held, false)
+	reply, err := l.storeRecord(ctx, session, l.held, checkedUpdate)
 	if reply.GetStored() {
 		l.file.volume.client.locks.setHeld(l, session, l.held)
 	}

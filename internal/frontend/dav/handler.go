@@ -2,7 +2,8 @@
 //
 // It guarantees that:
 //   - A PUT, and a COPY or MOVE of a file onto a file, replace the destination atomically or not at all.
-//   - A conditional PUT never overwrites a generation that its conditions did not see, whichever client wrote it.
+//   - A conditional PUT, DELETE or MOVE of a file never affects a generation that its conditions did not see,
+//     whichever client wrote it.
 //   - A GET reads one generation, which its ETag names.
 //   - Mutations of overlapping paths run one at a time, each together with its preconditions, across all
 //     servers of the volume. Locks bind all of those servers too.
@@ -55,6 +56,8 @@ type exchange struct {
 	hasStartedBody    bool
 	// modifyTime is the one that the request sets, or zero.
 	modifyTime time.Time
+	// observed has the files on which the last checkPreconditions depended.
+	observed blindfs.Preconditions
 	// locks is set by loadLocks and updateLocks.
 	locks lockTable
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"net/http"
 	"net/url"
 	"path"
@@ -51,10 +52,7 @@ func (e *exchange) serveDelete() error {
 	if err := e.checkParentLocks(e.path); err != nil {
 		return err
 	}
-	if _, err := e.volume.Lstat(e.ctx, e.path); err != nil {
-		return err
-	}
-	if err := e.volume.RemoveAll(e.ctx, e.path); err != nil {
+	if err := e.changeIfUnchanged(e.removeResource); err != nil {
 		return err
 	}
 	if err := e.removeLocksBelow(e.path, true); err != nil {
@@ -62,6 +60,17 @@ func (e *exchange) serveDelete() error {
 	}
 	e.response.WriteHeader(http.StatusNoContent)
 	return nil
+}
+
+func (e *exchange) removeResource() error {
+	info, err := e.volume.Lstat(e.ctx, e.path)
+	if err != nil {
+		return err
+	}
+	if observed := e.observed[e.path]; info.IsDir() && (observed == nil || blindfs.SameFile(observed, info)) {
+		return e.volume.RemoveAll(e.ctx, e.path)
+	}
+	return e.volume.RemoveIfUnchanged(e.ctx, e.path, e.observed)
 }
 
 // parseDepth returns whether the Depth header is infinity, which is its default, rather than 0.
@@ -126,10 +135,8 @@ func (e *exchange) serveCopyOrMove() error {
 		}
 		defer e.transfers.Release(1)
 		err = e.copyTree(e.path, e.destination, source, isRecursive, mayOverwrite)
-	case mayOverwrite:
-		err = e.volume.Rename(e.ctx, e.path, e.destination)
 	default:
-		err = e.volume.RenameNoReplace(e.ctx, e.path, e.destination)
+		err = e.changeIfUnchanged(func() error { return e.moveResource(mayOverwrite) })
 	}
 	if err != nil {
 		return translateCreationError(err)
@@ -144,6 +151,16 @@ func (e *exchange) serveCopyOrMove() error {
 	}
 	e.writeMutationStatus(isCreated)
 	return nil
+}
+
+func (e *exchange) moveResource(mayOverwrite bool) error {
+	if !mayOverwrite {
+		if len(e.observed) == 0 {
+			return e.volume.RenameNoReplace(e.ctx, e.path, e.destination)
+		}
+		e.observed[e.destination] = nil
+	}
+	return e.volume.RenameIfUnchanged(e.ctx, e.path, e.destination, e.observed)
 }
 
 // prepareDestination refuses a destination that overlaps source, and removes one that cannot be
@@ -165,6 +182,7 @@ func (e *exchange) prepareDestination(source fs.FileInfo, mayOverwrite bool) (is
 		return false, newStatusError(http.StatusPreconditionFailed, "%q exists and Overwrite is F", e.destination)
 	}
 	if source.IsDir() || existing.IsDir() {
+		maps.DeleteFunc(e.observed, func(name string, _ fs.FileInfo) bool { return scope{name, true}.overlaps(scope{e.destination, true}) })
 		if err = e.volume.RemoveAll(e.ctx, e.destination); err == nil {
 			err = e.removeLocksBelow(e.destination, false)
 		}

@@ -2,6 +2,7 @@ package dav
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -17,9 +18,31 @@ func getAttributes(info fs.FileInfo) *blindfs.Attributes { return info.Sys().(*b
 // formatTag returns a strong ETag. It includes the ID, because a replacement has its own generations.
 func formatTag(id [16]byte, generation uint64) string { return fmt.Sprintf(`"%x-%d"`, id, generation) }
 
+// observeFile is Stat for a precondition.
+func (e *exchange) observeFile(name string) (fs.FileInfo, error) {
+	info, err := e.volume.Stat(e.ctx, name)
+	if _, isObserved := e.observed[name]; !isObserved {
+		e.observed[name] = info
+	}
+	return info, err
+}
+
+// changeIfUnchanged runs change, which is conditional on e.observed. If a file has changed, the
+// preconditions may still hold, so it evaluates them and tries again.
+func (e *exchange) changeIfUnchanged(change func() error) error {
+	for attemptCount := 1; ; attemptCount++ {
+		if err := change(); !errors.Is(err, blindfs.ErrModified) || attemptCount == maxConditionalAttempts {
+			return err
+		}
+		if err := e.checkPreconditions(); err != nil {
+			return err
+		}
+	}
+}
+
 // fetchTag returns the ETag of a file, or "" if it is missing.
 func (e *exchange) fetchTag(name string) (string, error) {
-	info, err := e.volume.Stat(e.ctx, name)
+	info, err := e.observeFile(name)
 	if isMissing(err) {
 		return "", nil
 	} else if err != nil {
@@ -75,12 +98,13 @@ func (e *exchange) hasVersionCondition() bool {
 
 // checkPreconditions evaluates If, If-Match, If-None-Match and If-Unmodified-Since.
 func (e *exchange) checkPreconditions() error {
+	e.observed = blindfs.Preconditions{}
 	if err := e.checkIfHeader(); err != nil {
 		return err
 	}
 	required, excluded := e.request.Header.Values("If-Match"), e.request.Header.Values("If-None-Match")
 	if limit, err := http.ParseTime(e.request.Header.Get("If-Unmodified-Since")); err == nil && len(required) == 0 {
-		if info, err := e.volume.Stat(e.ctx, e.path); err != nil && !isMissing(err) {
+		if info, err := e.observeFile(e.path); err != nil && !isMissing(err) {
 			return err
 		} else if err == nil && info.ModTime().Unix() > limit.Unix() {
 			return newStatusError(http.StatusPreconditionFailed, "the modification time is %v, after If-Unmodified-Since %v", info.ModTime(), limit)
@@ -89,9 +113,13 @@ func (e *exchange) checkPreconditions() error {
 	if len(required) == 0 && len(excluded) == 0 {
 		return nil
 	}
+	_, isObserved := e.observed[e.path]
 	tag, err := e.fetchTag(e.path)
 	if err != nil {
 		return err
+	}
+	if !isObserved && len(excluded) == 0 && slices.Equal(required, []string{"*"}) {
+		delete(e.observed, e.path) // Any generation matches, so a file that keeps changing must not fail the request.
 	}
 	if len(required) > 0 && !containsTag(required, tag, "") || containsTag(excluded, tag, "W/") {
 		return newStatusError(http.StatusPreconditionFailed, "ETag is %q, which fails If-Match %q or If-None-Match %q", tag, required, excluded)

@@ -41,6 +41,8 @@ func getStatus(err error) int {
 	case errors.Is(err, errcode.Unavailable), errors.Is(err, errcode.Overloaded), errors.Is(err, errcode.OutcomeUnknown),
 		errors.Is(err, errcode.LockLost), errors.Is(err, errcode.SessionExpired):
 		return http.StatusServiceUnavailable
+	case errors.Is(err, errcode.UnsupportedVersion):
+		return http.StatusNotImplemented
 	case isMissing(err):
 		return http.StatusNotFound
 	case errors.Is(err, fs.ErrExist), errors.Is(err, errcode.Conflict):

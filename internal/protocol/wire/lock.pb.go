@@ -28,8 +28,12 @@ type LockRecord struct {
 	// The sequence of the operation that stored the record.
 	Sequence uint64 `protobuf:"fixed64,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The shard's lock counter at the session's last acquisition. A release keeps it.
-	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	SealedLocks   []byte `protobuf:"bytes,4,opt,name=sealed_locks,json=sealedLocks,proto3" json:"sealed_locks,omitempty"`
+	Version     uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	SealedLocks []byte `protobuf:"bytes,4,opt,name=sealed_locks,json=sealedLocks,proto3" json:"sealed_locks,omitempty"`
+	// The session has yet to check the record against the others, and then to confirm or withdraw it.
+	Tentative bool `protobuf:"varint,5,opt,name=tentative,proto3" json:"tentative,omitempty"`
+	// Commits to the file fail with Overloaded while any record has this set.
+	Freeze        bool `protobuf:"varint,6,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +96,20 @@ func (x *LockRecord) GetSealedLocks() []byte {
 	return nil
 }
 
+func (x *LockRecord) GetTentative() bool {
+	if x != nil {
+		return x.Tentative
+	}
+	return false
+}
+
+func (x *LockRecord) GetFreeze() bool {
+	if x != nil {
+		return x.Freeze
+	}
+	return false
+}
+
 // LockTable holds the records of one file.
 type LockTable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -151,6 +169,10 @@ type UpdateLocksRequest struct {
 	// The highest version in the table against which the client checked an acquisition. The request is
 	// refused if the record of another session has a higher one.
 	ObservedVersion uint64 `protobuf:"varint,6,opt,name=observed_version,json=observedVersion,proto3" json:"observed_version,omitempty"`
+	// Stores the record as tentative instead of refusing it. This field and the next need feature level 1.
+	AllowTentative bool `protobuf:"varint,7,opt,name=allow_tentative,json=allowTentative,proto3" json:"allow_tentative,omitempty"`
+	// Sets LockRecord.freeze. It needs the writer role.
+	Freeze bool `protobuf:"varint,8,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	// Makes an acquisition the recovery of this expired session's record. It fails with LockLost unless that
 	// has been dropped, and no lock on the file has been acquired since. It needs feature level 1.
 	PreviousSession uint64 `protobuf:"varint,15,opt,name=previous_session,json=previousSession,proto3" json:"previous_session,omitempty"`
@@ -230,6 +252,20 @@ func (x *UpdateLocksRequest) GetObservedVersion() uint64 {
 	return 0
 }
 
+func (x *UpdateLocksRequest) GetAllowTentative() bool {
+	if x != nil {
+		return x.AllowTentative
+	}
+	return false
+}
+
+func (x *UpdateLocksRequest) GetFreeze() bool {
+	if x != nil {
+		return x.Freeze
+	}
+	return false
+}
+
 func (x *UpdateLocksRequest) GetPreviousSession() uint64 {
 	if x != nil {
 		return x.PreviousSession
@@ -241,8 +277,10 @@ func (x *UpdateLocksRequest) GetPreviousSession() uint64 {
 type UpdateLocksResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stored bool                   `protobuf:"varint,1,opt,name=stored,proto3" json:"stored,omitempty"`
-	// The current table, after a refusal.
-	Table         *LockTable `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	// The current table, unless stored is set.
+	Table *LockTable `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	// Set instead of stored if the record is tentative.
+	Tentative     bool `protobuf:"varint,3,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +327,13 @@ func (x *UpdateLocksResponse) GetTable() *LockTable {
 		return x.Table
 	}
 	return nil
+}
+
+func (x *UpdateLocksResponse) GetTentative() bool {
+	if x != nil {
+		return x.Tentative
+	}
+	return false
 }
 
 // ReadLocksRequest reads a table. Without wait_session, the read is linearizable and immediate.
@@ -429,26 +474,31 @@ var File_lock_proto protoreflect.FileDescriptor
 const file_lock_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"lock.proto\x12\ablindfs\x1a\fcommon.proto\"\x7f\n" +
+	"lock.proto\x12\ablindfs\x1a\fcommon.proto\"\xb5\x01\n" +
 	"\n" +
 	"LockRecord\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x06R\bsequence\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12!\n" +
-	"\fsealed_locks\x18\x04 \x01(\fR\vsealedLocks\":\n" +
+	"\fsealed_locks\x18\x04 \x01(\fR\vsealedLocks\x12\x1c\n" +
+	"\ttentative\x18\x05 \x01(\bR\ttentative\x12\x16\n" +
+	"\x06freeze\x18\x06 \x01(\bR\x06freeze\":\n" +
 	"\tLockTable\x12-\n" +
-	"\arecords\x18\x01 \x03(\v2\x13.blindfs.LockRecordR\arecords\"\x87\x02\n" +
+	"\arecords\x18\x01 \x03(\v2\x13.blindfs.LockRecordR\arecords\"\xc8\x02\n" +
 	"\x12UpdateLocksRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
 	"\toperation\x18\x03 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12!\n" +
 	"\fsealed_locks\x18\x04 \x01(\fR\vsealedLocks\x12\x18\n" +
 	"\arelease\x18\x05 \x01(\bR\arelease\x12)\n" +
-	"\x10observed_version\x18\x06 \x01(\x04R\x0fobservedVersion\x12)\n" +
-	"\x10previous_session\x18\x0f \x01(\x04R\x0fpreviousSession\"W\n" +
+	"\x10observed_version\x18\x06 \x01(\x04R\x0fobservedVersion\x12'\n" +
+	"\x0fallow_tentative\x18\a \x01(\bR\x0eallowTentative\x12\x16\n" +
+	"\x06freeze\x18\b \x01(\bR\x06freeze\x12)\n" +
+	"\x10previous_session\x18\x0f \x01(\x04R\x0fpreviousSession\"u\n" +
 	"\x13UpdateLocksResponse\x12\x16\n" +
 	"\x06stored\x18\x01 \x01(\bR\x06stored\x12(\n" +
-	"\x05table\x18\x02 \x01(\v2\x12.blindfs.LockTableR\x05table\"\x86\x01\n" +
+	"\x05table\x18\x02 \x01(\v2\x12.blindfs.LockTableR\x05table\x12\x1c\n" +
+	"\ttentative\x18\x03 \x01(\bR\ttentative\"\x86\x01\n" +
 	"\x10ReadLocksRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12!\n" +

@@ -402,6 +402,59 @@ func (x *EntryValue) GetSealedName() []byte {
 	return nil
 }
 
+// EntryCondition holds if an entry has this child or, if child is empty, does not exist.
+type EntryCondition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           *EntryKey              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Child         []byte                 `protobuf:"bytes,2,opt,name=child,proto3" json:"child,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryCondition) Reset() {
+	*x = EntryCondition{}
+	mi := &file_namespace_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryCondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryCondition) ProtoMessage() {}
+
+func (x *EntryCondition) ProtoReflect() protoreflect.Message {
+	mi := &file_namespace_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryCondition.ProtoReflect.Descriptor instead.
+func (*EntryCondition) Descriptor() ([]byte, []int) {
+	return file_namespace_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *EntryCondition) GetKey() *EntryKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *EntryCondition) GetChild() []byte {
+	if x != nil {
+		return x.Child
+	}
+	return nil
+}
+
 // InodeView joins an inode with its records in other keys and shards.
 type InodeView struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -423,7 +476,7 @@ type InodeView struct {
 
 func (x *InodeView) Reset() {
 	*x = InodeView{}
-	mi := &file_namespace_proto_msgTypes[4]
+	mi := &file_namespace_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +488,7 @@ func (x *InodeView) String() string {
 func (*InodeView) ProtoMessage() {}
 
 func (x *InodeView) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[4]
+	mi := &file_namespace_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +501,7 @@ func (x *InodeView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeView.ProtoReflect.Descriptor instead.
 func (*InodeView) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{4}
+	return file_namespace_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InodeView) GetFile() []byte {
@@ -513,7 +566,7 @@ type GetInodeRequest struct {
 
 func (x *GetInodeRequest) Reset() {
 	*x = GetInodeRequest{}
-	mi := &file_namespace_proto_msgTypes[5]
+	mi := &file_namespace_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +578,7 @@ func (x *GetInodeRequest) String() string {
 func (*GetInodeRequest) ProtoMessage() {}
 
 func (x *GetInodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[5]
+	mi := &file_namespace_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +591,7 @@ func (x *GetInodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInodeRequest.ProtoReflect.Descriptor instead.
 func (*GetInodeRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{5}
+	return file_namespace_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetInodeRequest) GetVolume() uint64 {
@@ -585,7 +638,7 @@ type ResolveNamesRequest struct {
 
 func (x *ResolveNamesRequest) Reset() {
 	*x = ResolveNamesRequest{}
-	mi := &file_namespace_proto_msgTypes[6]
+	mi := &file_namespace_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +650,7 @@ func (x *ResolveNamesRequest) String() string {
 func (*ResolveNamesRequest) ProtoMessage() {}
 
 func (x *ResolveNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[6]
+	mi := &file_namespace_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +663,7 @@ func (x *ResolveNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveNamesRequest.ProtoReflect.Descriptor instead.
 func (*ResolveNamesRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{6}
+	return file_namespace_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ResolveNamesRequest) GetVolume() uint64 {
@@ -652,7 +705,7 @@ type ResolveNamesResponse struct {
 
 func (x *ResolveNamesResponse) Reset() {
 	*x = ResolveNamesResponse{}
-	mi := &file_namespace_proto_msgTypes[7]
+	mi := &file_namespace_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +717,7 @@ func (x *ResolveNamesResponse) String() string {
 func (*ResolveNamesResponse) ProtoMessage() {}
 
 func (x *ResolveNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[7]
+	mi := &file_namespace_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +730,7 @@ func (x *ResolveNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveNamesResponse.ProtoReflect.Descriptor instead.
 func (*ResolveNamesResponse) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{7}
+	return file_namespace_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ResolveNamesResponse) GetViews() []*InodeView {
@@ -700,7 +753,7 @@ type ListNameEpochsRequest struct {
 
 func (x *ListNameEpochsRequest) Reset() {
 	*x = ListNameEpochsRequest{}
-	mi := &file_namespace_proto_msgTypes[8]
+	mi := &file_namespace_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +765,7 @@ func (x *ListNameEpochsRequest) String() string {
 func (*ListNameEpochsRequest) ProtoMessage() {}
 
 func (x *ListNameEpochsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[8]
+	mi := &file_namespace_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +778,7 @@ func (x *ListNameEpochsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNameEpochsRequest.ProtoReflect.Descriptor instead.
 func (*ListNameEpochsRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{8}
+	return file_namespace_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListNameEpochsRequest) GetVolume() uint64 {
@@ -759,7 +812,7 @@ type ListNameEpochsResponse struct {
 
 func (x *ListNameEpochsResponse) Reset() {
 	*x = ListNameEpochsResponse{}
-	mi := &file_namespace_proto_msgTypes[9]
+	mi := &file_namespace_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +824,7 @@ func (x *ListNameEpochsResponse) String() string {
 func (*ListNameEpochsResponse) ProtoMessage() {}
 
 func (x *ListNameEpochsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[9]
+	mi := &file_namespace_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +837,7 @@ func (x *ListNameEpochsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNameEpochsResponse.ProtoReflect.Descriptor instead.
 func (*ListNameEpochsResponse) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{9}
+	return file_namespace_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListNameEpochsResponse) GetEpochs() []uint32 {
@@ -809,7 +862,7 @@ type ListDirectoryRequest struct {
 
 func (x *ListDirectoryRequest) Reset() {
 	*x = ListDirectoryRequest{}
-	mi := &file_namespace_proto_msgTypes[10]
+	mi := &file_namespace_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +874,7 @@ func (x *ListDirectoryRequest) String() string {
 func (*ListDirectoryRequest) ProtoMessage() {}
 
 func (x *ListDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[10]
+	mi := &file_namespace_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +887,7 @@ func (x *ListDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*ListDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{10}
+	return file_namespace_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListDirectoryRequest) GetVolume() uint64 {
@@ -876,7 +929,7 @@ type ListDirectoryResponse struct {
 
 func (x *ListDirectoryResponse) Reset() {
 	*x = ListDirectoryResponse{}
-	mi := &file_namespace_proto_msgTypes[11]
+	mi := &file_namespace_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +941,7 @@ func (x *ListDirectoryResponse) String() string {
 func (*ListDirectoryResponse) ProtoMessage() {}
 
 func (x *ListDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[11]
+	mi := &file_namespace_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +954,7 @@ func (x *ListDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*ListDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{11}
+	return file_namespace_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListDirectoryResponse) GetViews() []*InodeView {
@@ -934,14 +987,16 @@ type ChangeNamespaceRequest struct {
 	//	*ChangeNamespaceRequest_Rename_
 	//	*ChangeNamespaceRequest_SetAttributes_
 	//	*ChangeNamespaceRequest_ResealName_
-	Change        isChangeNamespaceRequest_Change `protobuf_oneof:"change"`
+	Change isChangeNamespaceRequest_Change `protobuf_oneof:"change"`
+	// The change fails with Conflict unless all hold. At most 64. They need feature level 1.
+	Conditions    []*EntryCondition `protobuf:"bytes,10,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeNamespaceRequest) Reset() {
 	*x = ChangeNamespaceRequest{}
-	mi := &file_namespace_proto_msgTypes[12]
+	mi := &file_namespace_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1008,7 @@ func (x *ChangeNamespaceRequest) String() string {
 func (*ChangeNamespaceRequest) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[12]
+	mi := &file_namespace_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1021,7 @@ func (x *ChangeNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{12}
+	return file_namespace_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangeNamespaceRequest) GetVolume() uint64 {
@@ -1051,6 +1106,13 @@ func (x *ChangeNamespaceRequest) GetResealName() *ChangeNamespaceRequest_ResealN
 	return nil
 }
 
+func (x *ChangeNamespaceRequest) GetConditions() []*EntryCondition {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
 type isChangeNamespaceRequest_Change interface {
 	isChangeNamespaceRequest_Change()
 }
@@ -1104,7 +1166,7 @@ type NamespaceOutcome struct {
 
 func (x *NamespaceOutcome) Reset() {
 	*x = NamespaceOutcome{}
-	mi := &file_namespace_proto_msgTypes[13]
+	mi := &file_namespace_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1178,7 @@ func (x *NamespaceOutcome) String() string {
 func (*NamespaceOutcome) ProtoMessage() {}
 
 func (x *NamespaceOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[13]
+	mi := &file_namespace_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1191,7 @@ func (x *NamespaceOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceOutcome.ProtoReflect.Descriptor instead.
 func (*NamespaceOutcome) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{13}
+	return file_namespace_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NamespaceOutcome) GetErrorCode() uint32 {
@@ -1173,7 +1235,7 @@ type UpdateHoldsRequest struct {
 
 func (x *UpdateHoldsRequest) Reset() {
 	*x = UpdateHoldsRequest{}
-	mi := &file_namespace_proto_msgTypes[14]
+	mi := &file_namespace_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1247,7 @@ func (x *UpdateHoldsRequest) String() string {
 func (*UpdateHoldsRequest) ProtoMessage() {}
 
 func (x *UpdateHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[14]
+	mi := &file_namespace_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1260,7 @@ func (x *UpdateHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{14}
+	return file_namespace_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UpdateHoldsRequest) GetVolume() uint64 {
@@ -1253,7 +1315,7 @@ type NamespaceCommand struct {
 
 func (x *NamespaceCommand) Reset() {
 	*x = NamespaceCommand{}
-	mi := &file_namespace_proto_msgTypes[15]
+	mi := &file_namespace_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1327,7 @@ func (x *NamespaceCommand) String() string {
 func (*NamespaceCommand) ProtoMessage() {}
 
 func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[15]
+	mi := &file_namespace_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1340,7 @@ func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{15}
+	return file_namespace_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NamespaceCommand) GetCommand() isNamespaceCommand_Command {
@@ -1385,7 +1447,7 @@ type ChangeNamespaceRequest_Create struct {
 
 func (x *ChangeNamespaceRequest_Create) Reset() {
 	*x = ChangeNamespaceRequest_Create{}
-	mi := &file_namespace_proto_msgTypes[16]
+	mi := &file_namespace_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1459,7 @@ func (x *ChangeNamespaceRequest_Create) String() string {
 func (*ChangeNamespaceRequest_Create) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Create) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[16]
+	mi := &file_namespace_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1472,7 @@ func (x *ChangeNamespaceRequest_Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNamespaceRequest_Create.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_Create) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{12, 0}
+	return file_namespace_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *ChangeNamespaceRequest_Create) GetFile() []byte {
@@ -1467,7 +1529,7 @@ type ChangeNamespaceRequest_Link struct {
 
 func (x *ChangeNamespaceRequest_Link) Reset() {
 	*x = ChangeNamespaceRequest_Link{}
-	mi := &file_namespace_proto_msgTypes[17]
+	mi := &file_namespace_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1541,7 @@ func (x *ChangeNamespaceRequest_Link) String() string {
 func (*ChangeNamespaceRequest_Link) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[17]
+	mi := &file_namespace_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1554,7 @@ func (x *ChangeNamespaceRequest_Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNamespaceRequest_Link.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_Link) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{12, 1}
+	return file_namespace_proto_rawDescGZIP(), []int{13, 1}
 }
 
 func (x *ChangeNamespaceRequest_Link) GetKey() *EntryKey {
@@ -1527,7 +1589,7 @@ type ChangeNamespaceRequest_Remove struct {
 
 func (x *ChangeNamespaceRequest_Remove) Reset() {
 	*x = ChangeNamespaceRequest_Remove{}
-	mi := &file_namespace_proto_msgTypes[18]
+	mi := &file_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1601,7 @@ func (x *ChangeNamespaceRequest_Remove) String() string {
 func (*ChangeNamespaceRequest_Remove) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[18]
+	mi := &file_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1614,7 @@ func (x *ChangeNamespaceRequest_Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNamespaceRequest_Remove.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_Remove) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{12, 2}
+	return file_namespace_proto_rawDescGZIP(), []int{13, 2}
 }
 
 func (x *ChangeNamespaceRequest_Remove) GetKey() *EntryKey {
@@ -1584,7 +1646,7 @@ type ChangeNamespaceRequest_Rename struct {
 
 func (x *ChangeNamespaceRequest_Rename) Reset() {
 	*x = ChangeNamespaceRequest_Rename{}
-	mi := &file_namespace_proto_msgTypes[19]
+	mi := &file_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1658,7 @@ func (x *ChangeNamespaceRequest_Rename) String() string {
 func (*ChangeNamespaceRequest_Rename) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[19]
+	mi := &file_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1671,7 @@ func (x *ChangeNamespaceRequest_Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNamespaceRequest_Rename.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_Rename) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{12, 3}
+	return file_namespace_proto_rawDescGZIP(), []int{13, 3}
 }
 
 func (x *ChangeNamespaceRequest_Rename) GetSource() *EntryKey {
@@ -1658,7 +1720,7 @@ type ChangeNamespaceRequest_ResealName struct {
 
 func (x *ChangeNamespaceRequest_ResealName) Reset() {
 	*x = ChangeNamespaceRequest_ResealName{}
-	mi := &file_namespace_proto_msgTypes[20]
+	mi := &file_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1732,7 @@ func (x *ChangeNamespaceRequest_ResealName) String() string {
 func (*ChangeNamespaceRequest_ResealName) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_ResealName) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[20]
+	mi := &file_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1745,7 @@ func (x *ChangeNamespaceRequest_ResealName) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use ChangeNamespaceRequest_ResealName.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_ResealName) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{12, 4}
+	return file_namespace_proto_rawDescGZIP(), []int{13, 4}
 }
 
 func (x *ChangeNamespaceRequest_ResealName) GetKey() *EntryKey {
@@ -1713,7 +1775,7 @@ type ChangeNamespaceRequest_SetAttributes struct {
 
 func (x *ChangeNamespaceRequest_SetAttributes) Reset() {
 	*x = ChangeNamespaceRequest_SetAttributes{}
-	mi := &file_namespace_proto_msgTypes[21]
+	mi := &file_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1787,7 @@ func (x *ChangeNamespaceRequest_SetAttributes) String() string {
 func (*ChangeNamespaceRequest_SetAttributes) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[21]
+	mi := &file_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1800,7 @@ func (x *ChangeNamespaceRequest_SetAttributes) ProtoReflect() protoreflect.Messa
 
 // Deprecated: Use ChangeNamespaceRequest_SetAttributes.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_SetAttributes) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{12, 5}
+	return file_namespace_proto_rawDescGZIP(), []int{13, 5}
 }
 
 func (x *ChangeNamespaceRequest_SetAttributes) GetFile() []byte {
@@ -1773,7 +1835,7 @@ type UpdateHoldsRequest_Hold struct {
 
 func (x *UpdateHoldsRequest_Hold) Reset() {
 	*x = UpdateHoldsRequest_Hold{}
-	mi := &file_namespace_proto_msgTypes[22]
+	mi := &file_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1847,7 @@ func (x *UpdateHoldsRequest_Hold) String() string {
 func (*UpdateHoldsRequest_Hold) ProtoMessage() {}
 
 func (x *UpdateHoldsRequest_Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[22]
+	mi := &file_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1860,7 @@ func (x *UpdateHoldsRequest_Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldsRequest_Hold.ProtoReflect.Descriptor instead.
 func (*UpdateHoldsRequest_Hold) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{14, 0}
+	return file_namespace_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *UpdateHoldsRequest_Hold) GetFile() []byte {
@@ -1833,7 +1895,7 @@ type NamespaceCommand_ReclaimOrphans struct {
 
 func (x *NamespaceCommand_ReclaimOrphans) Reset() {
 	*x = NamespaceCommand_ReclaimOrphans{}
-	mi := &file_namespace_proto_msgTypes[23]
+	mi := &file_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1907,7 @@ func (x *NamespaceCommand_ReclaimOrphans) String() string {
 func (*NamespaceCommand_ReclaimOrphans) ProtoMessage() {}
 
 func (x *NamespaceCommand_ReclaimOrphans) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[23]
+	mi := &file_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1920,7 @@ func (x *NamespaceCommand_ReclaimOrphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand_ReclaimOrphans.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand_ReclaimOrphans) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{15, 0}
+	return file_namespace_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *NamespaceCommand_ReclaimOrphans) GetThroughSequence() uint64 {
@@ -1886,7 +1948,7 @@ type NamespaceCommand_TrimTombstones struct {
 
 func (x *NamespaceCommand_TrimTombstones) Reset() {
 	*x = NamespaceCommand_TrimTombstones{}
-	mi := &file_namespace_proto_msgTypes[24]
+	mi := &file_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1960,7 @@ func (x *NamespaceCommand_TrimTombstones) String() string {
 func (*NamespaceCommand_TrimTombstones) ProtoMessage() {}
 
 func (x *NamespaceCommand_TrimTombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[24]
+	mi := &file_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1973,7 @@ func (x *NamespaceCommand_TrimTombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand_TrimTombstones.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand_TrimTombstones) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{15, 1}
+	return file_namespace_proto_rawDescGZIP(), []int{16, 1}
 }
 
 func (x *NamespaceCommand_TrimTombstones) GetTargetShard() uint32 {
@@ -1973,7 +2035,10 @@ const file_namespace_proto_rawDesc = "" +
 	"EntryValue\x12\x14\n" +
 	"\x05child\x18\x01 \x01(\fR\x05child\x12\x1f\n" +
 	"\vsealed_name\x18\x02 \x01(\fR\n" +
-	"sealedName\"\x9a\x02\n" +
+	"sealedName\"K\n" +
+	"\x0eEntryCondition\x12#\n" +
+	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12\x14\n" +
+	"\x05child\x18\x02 \x01(\fR\x05child\"\x9a\x02\n" +
 	"\tInodeView\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.blindfs.InodeR\x05inode\x12\x1f\n" +
@@ -2011,7 +2076,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x13include_name_hashes\x18\x04 \x01(\bR\x11includeNameHashes\"i\n" +
 	"\x15ListDirectoryResponse\x12(\n" +
 	"\x05views\x18\x01 \x03(\v2\x12.blindfs.InodeViewR\x05views\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x9f\v\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xd8\v\n" +
 	"\x16ChangeNamespaceRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x122\n" +
 	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12\x1b\n" +
@@ -2022,7 +2087,11 @@ const file_namespace_proto_rawDesc = "" +
 	"\x06rename\x18\a \x01(\v2&.blindfs.ChangeNamespaceRequest.RenameH\x00R\x06rename\x12V\n" +
 	"\x0eset_attributes\x18\b \x01(\v2-.blindfs.ChangeNamespaceRequest.SetAttributesH\x00R\rsetAttributes\x12M\n" +
 	"\vreseal_name\x18\t \x01(\v2*.blindfs.ChangeNamespaceRequest.ResealNameH\x00R\n" +
-	"resealName\x1a\xd7\x01\n" +
+	"resealName\x127\n" +
+	"\n" +
+	"conditions\x18\n" +
+	" \x03(\v2\x17.blindfs.EntryConditionR\n" +
+	"conditions\x1a\xd7\x01\n" +
 	"\x06Create\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12'\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x13.blindfs.Inode.TypeR\x04type\x12+\n" +
@@ -2098,76 +2167,79 @@ func file_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_namespace_proto_goTypes = []any{
 	(Inode_Type)(0),                              // 0: blindfs.Inode.Type
 	(*Inode)(nil),                                // 1: blindfs.Inode
 	(*VersionedValue)(nil),                       // 2: blindfs.VersionedValue
 	(*EntryKey)(nil),                             // 3: blindfs.EntryKey
 	(*EntryValue)(nil),                           // 4: blindfs.EntryValue
-	(*InodeView)(nil),                            // 5: blindfs.InodeView
-	(*GetInodeRequest)(nil),                      // 6: blindfs.GetInodeRequest
-	(*ResolveNamesRequest)(nil),                  // 7: blindfs.ResolveNamesRequest
-	(*ResolveNamesResponse)(nil),                 // 8: blindfs.ResolveNamesResponse
-	(*ListNameEpochsRequest)(nil),                // 9: blindfs.ListNameEpochsRequest
-	(*ListNameEpochsResponse)(nil),               // 10: blindfs.ListNameEpochsResponse
-	(*ListDirectoryRequest)(nil),                 // 11: blindfs.ListDirectoryRequest
-	(*ListDirectoryResponse)(nil),                // 12: blindfs.ListDirectoryResponse
-	(*ChangeNamespaceRequest)(nil),               // 13: blindfs.ChangeNamespaceRequest
-	(*NamespaceOutcome)(nil),                     // 14: blindfs.NamespaceOutcome
-	(*UpdateHoldsRequest)(nil),                   // 15: blindfs.UpdateHoldsRequest
-	(*NamespaceCommand)(nil),                     // 16: blindfs.NamespaceCommand
-	(*ChangeNamespaceRequest_Create)(nil),        // 17: blindfs.ChangeNamespaceRequest.Create
-	(*ChangeNamespaceRequest_Link)(nil),          // 18: blindfs.ChangeNamespaceRequest.Link
-	(*ChangeNamespaceRequest_Remove)(nil),        // 19: blindfs.ChangeNamespaceRequest.Remove
-	(*ChangeNamespaceRequest_Rename)(nil),        // 20: blindfs.ChangeNamespaceRequest.Rename
-	(*ChangeNamespaceRequest_ResealName)(nil),    // 21: blindfs.ChangeNamespaceRequest.ResealName
-	(*ChangeNamespaceRequest_SetAttributes)(nil), // 22: blindfs.ChangeNamespaceRequest.SetAttributes
-	(*UpdateHoldsRequest_Hold)(nil),              // 23: blindfs.UpdateHoldsRequest.Hold
-	(*NamespaceCommand_ReclaimOrphans)(nil),      // 24: blindfs.NamespaceCommand.ReclaimOrphans
-	(*NamespaceCommand_TrimTombstones)(nil),      // 25: blindfs.NamespaceCommand.TrimTombstones
-	(*FileState)(nil),                            // 26: blindfs.FileState
-	(*OperationID)(nil),                          // 27: blindfs.OperationID
+	(*EntryCondition)(nil),                       // 5: blindfs.EntryCondition
+	(*InodeView)(nil),                            // 6: blindfs.InodeView
+	(*GetInodeRequest)(nil),                      // 7: blindfs.GetInodeRequest
+	(*ResolveNamesRequest)(nil),                  // 8: blindfs.ResolveNamesRequest
+	(*ResolveNamesResponse)(nil),                 // 9: blindfs.ResolveNamesResponse
+	(*ListNameEpochsRequest)(nil),                // 10: blindfs.ListNameEpochsRequest
+	(*ListNameEpochsResponse)(nil),               // 11: blindfs.ListNameEpochsResponse
+	(*ListDirectoryRequest)(nil),                 // 12: blindfs.ListDirectoryRequest
+	(*ListDirectoryResponse)(nil),                // 13: blindfs.ListDirectoryResponse
+	(*ChangeNamespaceRequest)(nil),               // 14: blindfs.ChangeNamespaceRequest
+	(*NamespaceOutcome)(nil),                     // 15: blindfs.NamespaceOutcome
+	(*UpdateHoldsRequest)(nil),                   // 16: blindfs.UpdateHoldsRequest
+	(*NamespaceCommand)(nil),                     // 17: blindfs.NamespaceCommand
+	(*ChangeNamespaceRequest_Create)(nil),        // 18: blindfs.ChangeNamespaceRequest.Create
+	(*ChangeNamespaceRequest_Link)(nil),          // 19: blindfs.ChangeNamespaceRequest.Link
+	(*ChangeNamespaceRequest_Remove)(nil),        // 20: blindfs.ChangeNamespaceRequest.Remove
+	(*ChangeNamespaceRequest_Rename)(nil),        // 21: blindfs.ChangeNamespaceRequest.Rename
+	(*ChangeNamespaceRequest_ResealName)(nil),    // 22: blindfs.ChangeNamespaceRequest.ResealName
+	(*ChangeNamespaceRequest_SetAttributes)(nil), // 23: blindfs.ChangeNamespaceRequest.SetAttributes
+	(*UpdateHoldsRequest_Hold)(nil),              // 24: blindfs.UpdateHoldsRequest.Hold
+	(*NamespaceCommand_ReclaimOrphans)(nil),      // 25: blindfs.NamespaceCommand.ReclaimOrphans
+	(*NamespaceCommand_TrimTombstones)(nil),      // 26: blindfs.NamespaceCommand.TrimTombstones
+	(*FileState)(nil),                            // 27: blindfs.FileState
+	(*OperationID)(nil),                          // 28: blindfs.OperationID
 }
 var file_namespace_proto_depIdxs = []int32{
 	0,  // 0: blindfs.Inode.type:type_name -> blindfs.Inode.Type
 	2,  // 1: blindfs.Inode.attributes:type_name -> blindfs.VersionedValue
-	1,  // 2: blindfs.InodeView.inode:type_name -> blindfs.Inode
-	26, // 3: blindfs.InodeView.state:type_name -> blindfs.FileState
-	2,  // 4: blindfs.InodeView.extended_attributes:type_name -> blindfs.VersionedValue
-	3,  // 5: blindfs.ResolveNamesRequest.steps:type_name -> blindfs.EntryKey
-	5,  // 6: blindfs.ResolveNamesResponse.views:type_name -> blindfs.InodeView
-	5,  // 7: blindfs.ListDirectoryResponse.views:type_name -> blindfs.InodeView
-	27, // 8: blindfs.ChangeNamespaceRequest.operation:type_name -> blindfs.OperationID
-	17, // 9: blindfs.ChangeNamespaceRequest.create:type_name -> blindfs.ChangeNamespaceRequest.Create
-	18, // 10: blindfs.ChangeNamespaceRequest.link:type_name -> blindfs.ChangeNamespaceRequest.Link
-	19, // 11: blindfs.ChangeNamespaceRequest.remove:type_name -> blindfs.ChangeNamespaceRequest.Remove
-	20, // 12: blindfs.ChangeNamespaceRequest.rename:type_name -> blindfs.ChangeNamespaceRequest.Rename
-	22, // 13: blindfs.ChangeNamespaceRequest.set_attributes:type_name -> blindfs.ChangeNamespaceRequest.SetAttributes
-	21, // 14: blindfs.ChangeNamespaceRequest.reseal_name:type_name -> blindfs.ChangeNamespaceRequest.ResealName
-	5,  // 15: blindfs.NamespaceOutcome.view:type_name -> blindfs.InodeView
-	23, // 16: blindfs.UpdateHoldsRequest.holds:type_name -> blindfs.UpdateHoldsRequest.Hold
-	13, // 17: blindfs.NamespaceCommand.change:type_name -> blindfs.ChangeNamespaceRequest
-	15, // 18: blindfs.NamespaceCommand.update_holds:type_name -> blindfs.UpdateHoldsRequest
-	24, // 19: blindfs.NamespaceCommand.reclaim_orphans:type_name -> blindfs.NamespaceCommand.ReclaimOrphans
-	25, // 20: blindfs.NamespaceCommand.trim_tombstones:type_name -> blindfs.NamespaceCommand.TrimTombstones
-	0,  // 21: blindfs.ChangeNamespaceRequest.Create.type:type_name -> blindfs.Inode.Type
-	3,  // 22: blindfs.ChangeNamespaceRequest.Create.key:type_name -> blindfs.EntryKey
-	3,  // 23: blindfs.ChangeNamespaceRequest.Link.key:type_name -> blindfs.EntryKey
-	4,  // 24: blindfs.ChangeNamespaceRequest.Link.value:type_name -> blindfs.EntryValue
-	3,  // 25: blindfs.ChangeNamespaceRequest.Remove.key:type_name -> blindfs.EntryKey
-	3,  // 26: blindfs.ChangeNamespaceRequest.Rename.source:type_name -> blindfs.EntryKey
-	3,  // 27: blindfs.ChangeNamespaceRequest.Rename.destination:type_name -> blindfs.EntryKey
-	4,  // 28: blindfs.ChangeNamespaceRequest.Rename.destination_value:type_name -> blindfs.EntryValue
-	4,  // 29: blindfs.ChangeNamespaceRequest.Rename.source_value:type_name -> blindfs.EntryValue
-	3,  // 30: blindfs.ChangeNamespaceRequest.ResealName.key:type_name -> blindfs.EntryKey
-	4,  // 31: blindfs.ChangeNamespaceRequest.ResealName.value:type_name -> blindfs.EntryValue
-	2,  // 32: blindfs.ChangeNamespaceRequest.SetAttributes.value:type_name -> blindfs.VersionedValue
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	3,  // 2: blindfs.EntryCondition.key:type_name -> blindfs.EntryKey
+	1,  // 3: blindfs.InodeView.inode:type_name -> blindfs.Inode
+	27, // 4: blindfs.InodeView.state:type_name -> blindfs.FileState
+	2,  // 5: blindfs.InodeView.extended_attributes:type_name -> blindfs.VersionedValue
+	3,  // 6: blindfs.ResolveNamesRequest.steps:type_name -> blindfs.EntryKey
+	6,  // 7: blindfs.ResolveNamesResponse.views:type_name -> blindfs.InodeView
+	6,  // 8: blindfs.ListDirectoryResponse.views:type_name -> blindfs.InodeView
+	28, // 9: blindfs.ChangeNamespaceRequest.operation:type_name -> blindfs.OperationID
+	18, // 10: blindfs.ChangeNamespaceRequest.create:type_name -> blindfs.ChangeNamespaceRequest.Create
+	19, // 11: blindfs.ChangeNamespaceRequest.link:type_name -> blindfs.ChangeNamespaceRequest.Link
+	20, // 12: blindfs.ChangeNamespaceRequest.remove:type_name -> blindfs.ChangeNamespaceRequest.Remove
+	21, // 13: blindfs.ChangeNamespaceRequest.rename:type_name -> blindfs.ChangeNamespaceRequest.Rename
+	23, // 14: blindfs.ChangeNamespaceRequest.set_attributes:type_name -> blindfs.ChangeNamespaceRequest.SetAttributes
+	22, // 15: blindfs.ChangeNamespaceRequest.reseal_name:type_name -> blindfs.ChangeNamespaceRequest.ResealName
+	5,  // 16: blindfs.ChangeNamespaceRequest.conditions:type_name -> blindfs.EntryCondition
+	6,  // 17: blindfs.NamespaceOutcome.view:type_name -> blindfs.InodeView
+	24, // 18: blindfs.UpdateHoldsRequest.holds:type_name -> blindfs.UpdateHoldsRequest.Hold
+	14, // 19: blindfs.NamespaceCommand.change:type_name -> blindfs.ChangeNamespaceRequest
+	16, // 20: blindfs.NamespaceCommand.update_holds:type_name -> blindfs.UpdateHoldsRequest
+	25, // 21: blindfs.NamespaceCommand.reclaim_orphans:type_name -> blindfs.NamespaceCommand.ReclaimOrphans
+	26, // 22: blindfs.NamespaceCommand.trim_tombstones:type_name -> blindfs.NamespaceCommand.TrimTombstones
+	0,  // 23: blindfs.ChangeNamespaceRequest.Create.type:type_name -> blindfs.Inode.Type
+	3,  // 24: blindfs.ChangeNamespaceRequest.Create.key:type_name -> blindfs.EntryKey
+	3,  // 25: blindfs.ChangeNamespaceRequest.Link.key:type_name -> blindfs.EntryKey
+	4,  // 26: blindfs.ChangeNamespaceRequest.Link.value:type_name -> blindfs.EntryValue
+	3,  // 27: blindfs.ChangeNamespaceRequest.Remove.key:type_name -> blindfs.EntryKey
+	3,  // 28: blindfs.ChangeNamespaceRequest.Rename.source:type_name -> blindfs.EntryKey
+	3,  // 29: blindfs.ChangeNamespaceRequest.Rename.destination:type_name -> blindfs.EntryKey
+	4,  // 30: blindfs.ChangeNamespaceRequest.Rename.destination_value:type_name -> blindfs.EntryValue
+	4,  // 31: blindfs.ChangeNamespaceRequest.Rename.source_value:type_name -> blindfs.EntryValue
+	3,  // 32: blindfs.ChangeNamespaceRequest.ResealName.key:type_name -> blindfs.EntryKey
+	4,  // 33: blindfs.ChangeNamespaceRequest.ResealName.value:type_name -> blindfs.EntryValue
+	2,  // 34: blindfs.ChangeNamespaceRequest.SetAttributes.value:type_name -> blindfs.VersionedValue
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_namespace_proto_init() }
@@ -2177,7 +2249,7 @@ func file_namespace_proto_init() {
 	}
 	file_common_proto_init()
 	file_file_proto_init()
-	file_namespace_proto_msgTypes[12].OneofWrappers = []any{
+	file_namespace_proto_msgTypes[13].OneofWrappers = []any{
 		(*ChangeNamespaceRequest_Create_)(nil),
 		(*ChangeNamespaceRequest_Link_)(nil),
 		(*ChangeNamespaceRequest_Remove_)(nil),
@@ -2185,7 +2257,7 @@ func file_namespace_proto_init() {
 		(*ChangeNamespaceRequest_SetAttributes_)(nil),
 		(*ChangeNamespaceRequest_ResealName_)(nil),
 	}
-	file_namespace_proto_msgTypes[15].OneofWrappers = []any{
+	file_namespace_proto_msgTypes[16].OneofWrappers = []any{
 		(*NamespaceCommand_Change)(nil),
 		(*NamespaceCommand_UpdateHolds)(nil),
 		(*NamespaceCommand_ReleaseSession)(nil),
@@ -2198,7 +2270,7 @@ func file_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespace_proto_rawDesc), len(file_namespace_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

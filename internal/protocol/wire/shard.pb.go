@@ -35,6 +35,8 @@ type FileRecord struct {
 	NewestPin uint64 `protobuf:"varint,5,opt,name=newest_pin,json=newestPin,proto3" json:"newest_pin,omitempty"`
 	// The number of extents that only pins reference.
 	RetainedCount uint64 `protobuf:"varint,6,opt,name=retained_count,json=retainedCount,proto3" json:"retained_count,omitempty"`
+	// A record in the file's lock table has LockRecord.freeze set. This copy spares commits a read.
+	Frozen        bool `protobuf:"varint,15,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,13 @@ func (x *FileRecord) GetRetainedCount() uint64 {
 		return x.RetainedCount
 	}
 	return 0
+}
+
+func (x *FileRecord) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
 }
 
 // CutRecord masks the blocks at or past first_block that were written before `generation`.
@@ -535,7 +544,7 @@ var File_shard_proto protoreflect.FileDescriptor
 const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"\vshard.proto\x12\ablindfs\x1a\n" +
-	"file.proto\"\xd8\x01\n" +
+	"file.proto\"\xf0\x01\n" +
 	"\n" +
 	"FileRecord\x12(\n" +
 	"\x05state\x18\x01 \x01(\v2\x12.blindfs.FileStateR\x05state\x12\x18\n" +
@@ -544,7 +553,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x04cuts\x18\x04 \x03(\v2\x12.blindfs.CutRecordR\x04cuts\x12\x1d\n" +
 	"\n" +
 	"newest_pin\x18\x05 \x01(\x04R\tnewestPin\x12%\n" +
-	"\x0eretained_count\x18\x06 \x01(\x04R\rretainedCount\"i\n" +
+	"\x0eretained_count\x18\x06 \x01(\x04R\rretainedCount\x12\x16\n" +
+	"\x06frozen\x18\x0f \x01(\bR\x06frozen\"i\n" +
 	"\tCutRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -48,6 +48,16 @@ func (m *FileRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Frozen {
+		i--
+		if m.Frozen {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.RetainedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedCount))
 		i--
@@ -499,6 +509,9 @@ func (m *FileRecord) SizeVT() (n int) {
 	if m.RetainedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainedCount))
 	}
+	if m.Frozen {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -827,6 +840,26 @@ func (m *FileRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Frozen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Frozen = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

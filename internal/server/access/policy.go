@@ -141,7 +141,11 @@ func listRules() []rule {
 		newRoleRule(wire.GetQuota, reader),
 		newRoleRule(wire.ReadLocks, reader),
 		newRule(wire.UpdateLocks, func(r *wire.UpdateLocksRequest) Requirement {
-			return RequireRole(reader, r.Volume).WithSession(r.Operation.GetSession()).WithSealed(r.SealedLocks)
+			role := reader
+			if r.Freeze {
+				role = writer
+			}
+			return RequireRole(role, r.Volume).WithSession(r.Operation.GetSession()).WithSealed(r.SealedLocks)
 		}),
 		newRoleRule(wire.GetInode, reader),
 		newRoleRule(wire.ResolveNames, reader),

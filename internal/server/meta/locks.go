@@ -22,6 +22,10 @@ func (s *Server) handleUpdateLocks(_ rpc.Peer, request *wire.UpdateLocksRequest,
 	if request.PreviousSession != 0 && !s.features.HasLevel(format.FeatureLevel1) {
 		err = errcode.New(errcode.UnsupportedVersion, "previous_session needs feature level %d", format.FeatureLevel1)
 	}
+	if (request.AllowTentative || request.Freeze) && !s.features.HasLevel(format.FeatureLevel1) {
+		// The client has seen the level before this server's replica has, and sends the request again.
+		err = errcode.New(errcode.Unavailable, "allow_tentative and freeze need feature level %d", format.FeatureLevel1)
+	}
 	if err != nil {
 		reply(nil, err)
 		return

@@ -118,10 +118,10 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kin
 		return applyMessage(payload, batch.TrimFeed)
 	case kindUpdateLocks:
 		return applyRequest(payload, func(request *wire.UpdateLocksRequest) (*wire.UpdateLocksResponse, error) {
-			return lock.Update(tx, request)
+			return lock.Update(tx, batch, request)
 		})
 	case kindDropLocks:
-		return applyMessage(payload, func(command *wire.DropLocksCommand) error { return lock.Drop(tx, command) })
+		return applyMessage(payload, func(command *wire.DropLocksCommand) error { return lock.Drop(tx, batch, command) })
 	default:
 		return errcode.New(errcode.UnsupportedVersion, "shard command kind %d is unknown", kind)
 	}

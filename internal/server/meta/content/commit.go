@@ -33,6 +33,9 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	if err := e.openForCommit(request); err != nil {
 		return nil, err
 	}
+	if err := e.checkNotFrozen(); err != nil {
+		return nil, err
+	}
 	if err := e.checkFences(request.Extents); err != nil {
 		return nil, err
 	}

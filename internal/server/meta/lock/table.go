@@ -1,6 +1,6 @@
 // Package lock keeps the lock tables of a shard's files. A table has one sealed record per session.
 // The shard cannot tell whether two locks conflict: it guarantees only that a client which acquires
-// one has seen every other session's acquisitions.
+// one has seen every other session's acquisitions, before its record is stored or while that is tentative.
 //
 // # Invariants
 //
@@ -37,8 +37,8 @@ const (
 // maxTableBytes keeps a table within one message. It holds 16,000 sessions with a few locks each.
 const maxTableBytes = 4 << 20
 
-// resultStored is the outcome of an update that applied. That of a refusal is empty.
-var resultStored = []byte{1}
+// The outcomes of an update that applied. That of a refusal is empty.
+var resultStored, resultTentative = []byte{1}, []byte{2}
 
 func makeTableKey(file []byte) []byte { return slices.Concat([]byte{prefixTable}, file) }
 
@@ -88,7 +88,7 @@ func Validate(request *wire.UpdateLocksRequest) (content.FileKey, error) {
 }
 
 // Update applies a request as wire.UpdateLocksRequest specifies.
-func Update(tx kv.Writer, request *wire.UpdateLocksRequest) (*wire.UpdateLocksResponse, error) {
+func Update(tx kv.Writer, contents *content.Batch, request *wire.UpdateLocksRequest) (*wire.UpdateLocksResponse, error) {
 	key, err := Validate(request)
 	if err != nil {
 		return nil, err
@@ -103,25 +103,40 @@ func Update(tx kv.Writer, request *wire.UpdateLocksRequest) (*wire.UpdateLocksRe
 		return nil, err
 	}
 	if !duplicate {
-		isStale := slices.ContainsFunc(table.Records, func(other *wire.LockRecord) bool {
-			return other.Session != operation.Session && other.Version > request.ObservedVersion
-		})
-		if request.Release || !isStale {
-			if err := storeRecord(tx, file, table, request); err != nil {
-				_, _ = session.Abort(tx, operation) // A late copy must not apply once there is room.
-				return nil, err
-			}
-			result = resultStored
+		wasFrozen := isFrozen(table)
+		if result, err = applyUpdate(tx, file, table, request); err != nil {
+			_, _ = session.Abort(tx, operation) // A late copy must not apply once there is room.
+			return nil, err
+		}
+		if isFrozen(table) != wasFrozen {
+			contents.SetFrozen(file, !wasFrozen)
 		}
 		session.Record(tx, operation, result)
 	}
-	if len(result) == 0 {
-		return &wire.UpdateLocksResponse{Table: table}, nil
+	if slices.Equal(result, resultStored) {
+		return &wire.UpdateLocksResponse{Stored: true}, nil
 	}
-	return &wire.UpdateLocksResponse{Stored: true}, nil
+	return &wire.UpdateLocksResponse{Table: table, Tentative: slices.Equal(result, resultTentative)}, nil
 }
 
-func storeRecord(tx kv.Writer, file []byte, table *wire.LockTable, request *wire.UpdateLocksRequest) error {
+func applyUpdate(tx kv.Writer, file []byte, table *wire.LockTable, request *wire.UpdateLocksRequest) (result []byte, err error) {
+	isStale := !request.Release && slices.ContainsFunc(table.Records, func(other *wire.LockRecord) bool {
+		return other.Session != request.Operation.Session && other.Version > request.ObservedVersion
+	})
+	switch {
+	case !isStale:
+		return resultStored, storeRecord(tx, file, table, request, false)
+	case request.AllowTentative:
+		return resultTentative, storeRecord(tx, file, table, request, true)
+	}
+	return nil, nil
+}
+
+func isFrozen(table *wire.LockTable) bool {
+	return slices.ContainsFunc(table.Records, (*wire.LockRecord).GetFreeze)
+}
+
+func storeRecord(tx kv.Writer, file []byte, table *wire.LockTable, request *wire.UpdateLocksRequest, isTentative bool) error {
 	id := request.Operation.Session
 	if len(request.SealedLocks) == 0 {
 		return deleteRecord(tx, file, table, id)
@@ -138,6 +153,7 @@ func storeRecord(tx kv.Writer, file []byte, table *wire.LockTable, request *wire
 		table.Records = append(table.Records, record)
 	}
 	record.Sequence, record.SealedLocks = request.Operation.Sequence, request.SealedLocks
+	record.Tentative, record.Freeze = isTentative, request.Freeze
 	growth := getUsage(record) - previousUsage
 	if size := table.SizeVT(); growth > 0 && size > maxTableBytes {
 		return errcode.New(errcode.TooLarge, "lock table would have %d bytes, expected at most %d", size, maxTableBytes)
@@ -195,7 +211,7 @@ func ListFiles(reader kv.Reader, sessionID uint64, limit int) (files [][]byte) {
 }
 
 // Drop deletes records of an expired session.
-func Drop(tx kv.Writer, command *wire.DropLocksCommand) error {
+func Drop(tx kv.Writer, contents *content.Batch, command *wire.DropLocksCommand) error {
 	if !session.IsExpired(tx, command.Session) {
 		return errcode.New(errcode.InvalidArgument, "session %d has not expired", command.Session)
 	}
@@ -207,8 +223,12 @@ func Drop(tx kv.Writer, command *wire.DropLocksCommand) error {
 		if command.AddTombstones && FindRecord(table, command.Session) != nil {
 			addTombstone(tx, file, command.Session)
 		}
+		wasFrozen := isFrozen(table)
 		if err := deleteRecord(tx, file, table, command.Session); err != nil {
 			return err
+		}
+		if wasFrozen {
+			contents.SetFrozen(file, isFrozen(table))
 		}
 	}
 	return nil

@@ -81,6 +81,9 @@ func applyChange(tx kv.Writer, entry consensus.Entry, request *wire.ChangeNamesp
 
 // executeChange executes a validated request. Every error is an *errcode.Error.
 func (t treeWriter) executeChange(request *wire.ChangeNamespaceRequest) (*wire.InodeView, error) {
+	if err := t.checkConditions(request.Conditions); err != nil {
+		return nil, err
+	}
 	switch {
 	case request.GetResealName() != nil:
 		t.resealName(request.GetResealName())

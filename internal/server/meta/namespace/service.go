@@ -68,6 +68,11 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 	if err := validateChange(request); err != nil {
 		return nil, err
 	}
+	if len(request.Conditions) > 0 {
+		if err := s.features.RequireLevel(ctx, format.FeatureLevel1); err != nil {
+			return nil, err
+		}
+	}
 	command := &wire.NamespaceCommand{Command: &wire.NamespaceCommand_Change{Change: request}}
 	applied, err := s.proposeCommand(ctx, s.getVolumeShard(request.Volume), command)
 	if err != nil {

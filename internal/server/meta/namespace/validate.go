@@ -49,7 +49,7 @@ func validateEntryValue(value *wire.EntryValue) error {
 }
 
 func validateChange(request *wire.ChangeNamespaceRequest) error {
-	if err := cmp.Or(validateVolume(request.GetVolume()), session.Validate(request.GetOperation())); err != nil {
+	if err := cmp.Or(validateVolume(request.GetVolume()), session.Validate(request.GetOperation()), validateConditions(request.GetConditions())); err != nil {
 		return err
 	}
 	switch {

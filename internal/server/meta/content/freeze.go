@@ -1,0 +1,19 @@
+package content
+
+import "github.com/blindfs/blindfs/internal/protocol/errcode"
+
+// SetFrozen sets whether a file refuses commits. It ignores a file that does not exist.
+func (b *Batch) SetFrozen(encodedKey []byte, isFrozen bool) {
+	if e := b.editFile(decodeFileKey(encodedKey)); e.checkExists() == nil {
+		e.record.Frozen = isFrozen
+		e.save()
+	}
+}
+
+// checkNotFrozen returns an error on which the client sends its request again.
+func (f *file) checkNotFrozen() error {
+	if f.record.Frozen {
+		return errcode.New(errcode.Overloaded, "file %s is frozen for a conditional change of names", f.key.File)
+	}
+	return nil
+}

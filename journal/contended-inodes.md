@@ -1,0 +1,46 @@
+# A thousand clients on one lock table or one inode
+
+## Problem
+
+Lock tables and attributes are sealed, so a shard could only offer compare-and-swap. Each round had one winner. Of 1,000 clients that each
+took a shared lock on one file, about 800 failed after 30 s: every refusal also returns the table, so the work was cubic. `Chmod` and
+`Chtimes` by 1,000 clients had a median of 15 to 18 s.
+
+## Locks
+
+Only the last option was built.
+
+| Option | Decision |
+| --- | --- |
+| Random backoff, or a queue on the leader | No: still one grant per round trip, which is 50 s for 1,000 clients that are 50 ms away. |
+| Tell the shard that a lock is shared | No: one round trip, but it reveals the mode, and does nothing for exclusive locks on different bytes, which every WebDAV mutation takes. |
+| Store first, check afterwards, and withdraw on a conflict | No: B's record, about to be withdrawn because of A, makes C's `F_SETLK` fail although nobody ever holds C's bytes. |
+| **The same, with the record marked as tentative** | Chosen. C waits until B has confirmed or withdrawn. |
+
+The first attempt is still checked, so an uncontended lock takes one request, and the losers of a race for one exclusive lock store
+nothing. A contended grant takes three. The table comes back with the store and not from a later read: otherwise two clients could each see
+the other and both withdraw, for ever. A change that downgrades some bytes is never tentative, since withdrawing it would take back bytes
+that another client may have locked. The price: a client that crashes between its second and third request blocks even a non-blocking
+lock of its bytes until its session expires. Each client still reads the whole table, so the total work is quadratic.
+
+## Attributes
+
+| Option | Decision |
+| --- | --- |
+| A sealed value per field, stored unconditionally | No: a new format, and servers would see which field changes. |
+| Combining, as for contents | No: a second queue and lease for a rare case. |
+| **Thomas's write rule** | Chosen. It needs nothing from servers. |
+
+The sealed attributes name the version and the fields of the last change. A loser whose fields that change has all set, after the loser's
+first read, is ordered just before it and returns. A cached inode does not count as a first read, because the winner may then have finished
+before the call began.
+
+A modification time has a trap: it is bound to the generation that its client read, so a slow winner's time can precede a write that the
+loser followed. The rule therefore compares generations too. Without that, `TestTimeThatPrecedesAWriteOverwritesNoLaterTime` fails.
+
+Not solved: a change that no other client overwrites, such as one `Chown` among a steady stream of `Chtimes`, or different extended attributes,
+must still win a round.
+
+## Results
+
+In `contention_test.go`, 100 simulated clients sent 5,049 lock updates and 4,458 attribute changes before, and now send under 400 of each.
