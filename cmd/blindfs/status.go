@@ -1,15 +1,21 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -59,7 +65,12 @@ func newStatusCommand(app *application) *cobra.Command {
 is up, caught up and not full. The exit code is 0 whenever the cluster answers, healthy or not.`,
 		Example: "  blindfs status\n  blindfs status --json",
 		Args:    cobra.NoArgs,
-		RunE: app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {
+		RunE: func(command *cobra.Command, _ []string) error {
+			c, err := app.connectOrDiagnose(command.Context(), waits)
+			if err != nil {
+				return err
+			}
+			defer c.Close()
 			report, err := c.getStatus(command.Context())
 			for waits && err == nil && !report.Healthy {
 				time.Sleep(500 * time.Millisecond)
@@ -72,11 +83,49 @@ is up, caught up and not full. The exit code is 0 whenever the cluster answers, 
 				return printJSON(command.OutOrStdout(), report)
 			}
 			return printStatus(command.OutOrStdout(), report)
-		}),
+		},
 	}
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	command.Flags().BoolVar(&waits, "wait", false, "wait until the cluster is healthy")
 	return command
+}
+
+// outageReportDelay outlasts an election, and the start of servers that were started together.
+const outageReportDelay = 3 * time.Second
+
+// connectOrDiagnose is connect, but its error names the cause of a lost quorum. Unless waits is set, it
+// returns as soon as that has lasted for outageReportDelay.
+func (app *application) connectOrDiagnose(ctx context.Context, waits bool) (*connection, error) {
+	_, clientConfig, err := app.loadClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var outage error
+	var diagnosis sync.WaitGroup
+	diagnosis.Go(func() {
+		pool := rpc.NewPool(clientConfig.Network)
+		defer pool.Close()
+		outageStartTime := time.Now()
+		for range periodic.Ticks(ctx, 250*time.Millisecond) {
+			result := metaclient.DiagnoseOutage(ctx, pool, clientConfig.MetaAddresses)
+			if ctx.Err() != nil { // Running servers would count as missing.
+				return
+			}
+			if outage = result; outage == nil {
+				outageStartTime = time.Now()
+			} else if !waits && time.Since(outageStartTime) >= outageReportDelay {
+				cancel()
+			}
+		}
+	})
+	dialed, err := client.Dial(ctx, clientConfig)
+	cancel()
+	diagnosis.Wait()
+	if err != nil {
+		return nil, cmp.Or(outage, err)
+	}
+	return &connection{Client: dialed, config: clientConfig}, nil
 }
 
 func (c *connection) getStatus(ctx context.Context) (*statusReport, error) {

@@ -129,9 +129,15 @@ func (g *Group) releaseReads() {
 func (g *Group) tickReads() {
 	hasReads := g.nextBatch != nil || g.requestedBatch != nil || len(g.confirmedBatches) > 0
 	if hasReads && g.tickCount > readTimeoutTicks {
-		g.rejectReads(g.tickCount-readTimeoutTicks, errcode.New(errcode.Unavailable,
-			"metadata server %s has no quorum for group %d or is catching up", g.node.self.name, g.index))
+		g.rejectReads(g.tickCount-readTimeoutTicks, g.newReadTimeoutError())
 	}
+}
+
+func (g *Group) newReadTimeoutError() error {
+	if blocker := g.node.getRejoinBlocker(); blocker != nil && !g.isVoter {
+		return errcode.New(errcode.Unavailable, "metadata server %s waits to rejoin: %v; see 'blindfs status'", g.node.self.name, blocker)
+	}
+	return errcode.New(errcode.Unavailable, "metadata server %s has no quorum for group %d or is catching up", g.node.self.name, g.index)
 }
 
 // rejectReads fails the batches that were created before the given tick.

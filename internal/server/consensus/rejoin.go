@@ -197,6 +197,12 @@ func (g *Group) checkLocked(condition func() bool) bool {
 	return condition()
 }
 
+func (n *Node) getRejoinBlocker() error {
+	n.rejoin.mutex.Lock()
+	defer n.rejoin.mutex.Unlock()
+	return n.rejoin.blocker
+}
+
 func (n *Node) setRejoinBlocker(blocker error) {
 	n.rejoin.mutex.Lock()
 	defer n.rejoin.mutex.Unlock()
@@ -301,7 +307,7 @@ func (g *Group) finishSurvey(responses survey) error {
 		}
 	}
 	if len(emptyMembers) > len(n.members)/2 {
-		return fmt.Errorf("metadata servers %v, a majority, started on empty disks: restore one, or force the rejoin and accept that recent writes may be lost", emptyMembers)
+		return fmt.Errorf("metadata servers %v, a majority, started on empty disks: restore one, or run 'blindfs cluster force-rejoin' and accept that recent writes may be lost", emptyMembers)
 	}
 	// A voter repeats the survey in case the only holder of its floor has lost that entry.
 	g.voteFloor = floor

@@ -42,10 +42,8 @@ func (n *Node) GetStatus() *wire.ConsensusStatus {
 		status.Groups = append(status.Groups, group)
 		status.CaughtUp, allVote = status.CaughtUp && group.CaughtUp, allVote && group.Voter
 	}
-	n.rejoin.mutex.Lock()
-	defer n.rejoin.mutex.Unlock()
-	if !allVote && n.rejoin.blocker != nil {
-		status.RejoinBlocker = n.rejoin.blocker.Error()
+	if blocker := n.getRejoinBlocker(); !allVote && blocker != nil {
+		status.RejoinBlocker = blocker.Error()
 	}
 	return status
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"sync"
 	"testing"
@@ -89,7 +90,9 @@ func TestCallProceedsBeforeResetArrives(t *testing.T) {
 
 func TestForwardedCallsAreAuthorized(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
-		ctx, administrator := t.Context(), cluster.Dial("operator", nil)
+		ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
+		defer cancel()
+		administrator := cluster.Dial("operator", nil)
 		member, _ := cluster.AddMember(administrator, simcluster.VolumeName, "member", wire.Role_READER)
 		for _, leader := range cluster.Meta {
 			cluster.Net.Heal()
