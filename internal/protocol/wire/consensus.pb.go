@@ -25,8 +25,10 @@ const (
 type RaftSender struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, drawn at each start. It is also the process's Raft ID while it is a learner.
-	Incarnation   uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Address     string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// The highest that the process supports.
+	FeatureLevel  uint32 `protobuf:"varint,3,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,6 +75,13 @@ func (x *RaftSender) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *RaftSender) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
 }
 
 // RaftBatch carries messages of any groups from one metadata server to another.
@@ -1302,11 +1311,12 @@ var File_consensus_proto protoreflect.FileDescriptor
 
 const file_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x0fconsensus.proto\x12\ablindfs\"H\n" +
+	"\x0fconsensus.proto\x12\ablindfs\"m\n" +
 	"\n" +
 	"RaftSender\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"j\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
+	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"j\n" +
 	"\tRaftBatch\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x120\n" +
 	"\bmessages\x18\x02 \x03(\v2\x14.blindfs.RaftMessageR\bmessages\"\xee\x02\n" +

@@ -7,9 +7,11 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/disk"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -36,6 +38,8 @@ type Node struct {
 	membership membership
 	rejoin     rejoinState
 	space      spaceState
+	// minFeatureLevel is what peers must support.
+	minFeatureLevel atomic.Uint32
 	// segmentWritten wakes the checkpoint goroutine.
 	segmentWritten signal
 	// messageDeferred wakes runDeferredSends.
@@ -68,7 +72,7 @@ func Start(config Config) (*Node, error) {
 		return nil, err
 	}
 	// The fixed bits keep an incarnation apart from voter IDs and from Raft's reserved IDs.
-	n.sender = &wire.RaftSender{Incarnation: rand.Uint64()>>2 | 1<<62, Address: n.self.configuredAddress}
+	n.sender = &wire.RaftSender{Incarnation: rand.Uint64()>>2 | 1<<62, Address: n.self.configuredAddress, FeatureLevel: format.CurrentFeatureLevel}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.config.FS = disk.NewSpaceRetryingFS(config.FS, n.waitForSpace)
 	n.closeOnce = sync.OnceValue(n.close)

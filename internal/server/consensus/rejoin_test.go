@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -197,6 +198,7 @@ func TestForceRejoinWithoutLostServer(t *testing.T) {
 		status, err := wire.GetConsensusStatus.Call(t.Context(), pool, "n1:1", &wire.Empty{})
 		require.NoError(t, err)
 		require.Contains(t, status.RejoinBlocker, "no report from metadata server n3")
+		require.ErrorContains(t, survivors[0].getGroup(0).Read(t.Context(), nil), "no report from metadata server n3")
 
 		_, err = wire.ForceRejoin.Call(t.Context(), pool, "n1:1", &wire.ForceRejoinRequest{LostMembers: []string{"n9"}})
 		require.ErrorIs(t, err, errcode.NotFound)
@@ -206,6 +208,20 @@ func TestForceRejoinWithoutLostServer(t *testing.T) {
 		}
 		c.requireList(survivors, "a")
 		require.Empty(t, survivors[0].getStatus().RejoinBlocker)
+	})
+}
+
+func TestPeerBelowFeatureLevelCannotRejoin(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 3}, func(t *testing.T, c *testCluster) {
+		c.commit("a")
+		outdated := c.servers[2]
+		c.crash(outdated)
+		for _, s := range c.servers[:2] {
+			s.node.Load().RequireFeatureLevel(format.CurrentFeatureLevel + 1)
+		}
+		c.start(outdated)
+		time.Sleep(10 * time.Second)
+		require.Contains(t, outdated.getStatus().RejoinBlocker, "upgrade the server")
 	})
 }
 

@@ -95,8 +95,15 @@ func (n *Node) identifySender(caller rpc.Peer, sender *wire.RaftSender) (*peer, 
 		return nil, errcode.New(errcode.PermissionDenied, "metadata server %s is configured with address %q, but %s expects it at %q",
 			from.name, sender.Address, n.self.name, expected)
 	}
+	if expected := n.minFeatureLevel.Load(); sender.FeatureLevel < expected {
+		return nil, errcode.New(errcode.UnsupportedVersion, "metadata server %s supports feature level %d, but the cluster uses level %d; upgrade the server",
+			from.name, sender.FeatureLevel, expected)
+	}
 	return from, nil
 }
+
+// RequireFeatureLevel makes the node refuse peers below level, which would misapply the log.
+func (n *Node) RequireFeatureLevel(level uint32) { n.minFeatureLevel.Store(level) }
 
 func (n *Node) findMember(name string) *peer {
 	if index := slices.IndexFunc(n.members, func(member *peer) bool { return member.name == name }); index >= 0 {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 func TestNewerLayoutIsRefused(t *testing.T) {
@@ -16,5 +17,14 @@ func TestNewerLayoutIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, marker.Move("format=2,other=1"))
 	require.NoError(t, marker.Close())
+	require.ErrorIs(t, checkLayout(config), errcode.UnsupportedVersion)
+}
+
+func TestRecordedFeatureLevelOnlyRises(t *testing.T) {
+	config := &Config{FS: vfs.NewMem(), Directory: "/"}
+	require.NoError(t, recordLayout(config, format.CurrentFeatureLevel))
+	require.NoError(t, checkLayout(config))
+	require.NoError(t, recordLayout(config, format.CurrentFeatureLevel+1))
+	require.NoError(t, recordLayout(config, 0))
 	require.ErrorIs(t, checkLayout(config), errcode.UnsupportedVersion)
 }

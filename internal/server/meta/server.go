@@ -66,7 +66,7 @@ func Initialize(config Config) error {
 	if err := consensus.Initialize(config.FS, config.Directory, config.Members); err != nil {
 		return err
 	}
-	return recordLayout(&config)
+	return recordLayout(&config, 0)
 }
 
 // Start opens the directory and serves requests until Close. It does not wait for other members.
@@ -109,6 +109,7 @@ func Start(config Config) (*Server, error) {
 	s.goroutines.Go(func() { s.gate.Run(ctx) })
 	s.goroutines.Go(func() { s.reportFailure(s.rpcServer.Serve(listener)) })
 	s.goroutines.Go(func() { s.followPlacement(ctx) })
+	s.goroutines.Go(func() { s.preventDowngrade(ctx) })
 	s.goroutines.Go(func() {
 		select {
 		case err := <-s.node.Failed():
@@ -145,7 +146,7 @@ func (s *Server) startNode() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := recordLayout(config); err != nil {
+	if err := recordLayout(config, 0); err != nil {
 		return errors.Join(err, s.node.Close())
 	}
 	s.features = cluster.NewFeatureGate(s.node)
@@ -197,6 +198,20 @@ func (s *Server) followPlacement(ctx context.Context) {
 			s.relay.NotePlacementEpoch(cluster.GetPlacementEpoch(reader))
 			return nil
 		})
+	}
+}
+
+// preventDowngrade waits until the cluster has reached this server's feature level, and then keeps older
+// releases out of its Raft groups and its directory.
+func (s *Server) preventDowngrade(ctx context.Context) {
+	gate := cluster.NewFeatureGate(s.node)
+	for range periodic.Ticks(ctx, s.config.PollInterval) {
+		if gate.HasLevel(format.CurrentFeatureLevel) {
+			s.node.RequireFeatureLevel(format.CurrentFeatureLevel)
+			if recordLayout(&s.config, format.CurrentFeatureLevel) == nil { // It fails while the disk is full.
+				return
+			}
+		}
 	}
 }
 
