@@ -13,5 +13,6 @@ skipped 448 of 1,119 files. Only the last option was built.
 An offset converts back to a page token, so a seek takes one request and no state. Equal prefixes get consecutive offsets, so reading in
 sequence is exact, and only a seek between two such names can skip one.
 
-The client cannot compute a hash without knowing the entry's epoch, so the server sends it on request. A server of the first release does
+The client cannot compute a hash without knowing the entry's epoch, so the server sends it. A server of the first release does
 not. The client then derives it, which takes a lookup per entry in a directory that has names from before a revocation.
+At first a flag in the request asked for the hashes. A run against the released servers failed with `EINVAL`: they refuse unknown fields.

@@ -43,7 +43,7 @@ func NewDirectoryCursor(position uint64) []byte {
 
 // ReadDirectoryWithPositions is ReadDirectory. The positions of a page increase strictly.
 func (v *Volume) ReadDirectoryWithPositions(ctx context.Context, id format.FileID, cursor []byte) (positioned []PositionedEntry, next []byte, err error) {
-	entries, hashes, next, err := v.readPage(ctx, &wire.ListDirectoryRequest{Directory: id[:], PageToken: cursor, IncludeNameHashes: true})
+	entries, hashes, next, err := v.readPage(ctx, id, cursor)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -172,15 +172,14 @@ func (v *Volume) predictChild(ctx context.Context, name entryName) (format.FileI
 // and next for each later one; next is nil after the last. A page can be empty. A listing holds every
 // entry that exists throughout it exactly once, and no name twice.
 func (v *Volume) ReadDirectory(ctx context.Context, id format.FileID, cursor []byte) (entries []Entry, next []byte, err error) {
-	entries, _, next, err = v.readPage(ctx, &wire.ListDirectoryRequest{Directory: id[:], PageToken: cursor})
+	entries, _, next, err = v.readPage(ctx, id, cursor)
 	return entries, next, err
 }
 
-func (v *Volume) readPage(ctx context.Context, request *wire.ListDirectoryRequest) (entries []Entry, nameHashes [][]byte, next []byte, err error) {
+func (v *Volume) readPage(ctx context.Context, id format.FileID, cursor []byte) (entries []Entry, nameHashes [][]byte, next []byte, err error) {
 	ctx, cancel := v.client.withTimeout(ctx)
 	defer cancel()
-	id := format.FileID(request.Directory)
-	request.Volume = uint64(v.id)
+	request := &wire.ListDirectoryRequest{Volume: uint64(v.id), Directory: id[:], PageToken: cursor}
 	page, err := metaclient.Call(ctx, v.client.meta, v.shard, wire.ListDirectory, request)
 	if err != nil {
 		return nil, nil, nil, err

@@ -468,7 +468,7 @@ type InodeView struct {
 	ExtendedAttributes *VersionedValue `protobuf:"bytes,5,opt,name=extended_attributes,json=extendedAttributes,proto3" json:"extended_attributes,omitempty"`
 	// Set if the entry was found under one of EntryKey.retired_hashes.
 	RetiredHash []byte `protobuf:"bytes,6,opt,name=retired_hash,json=retiredHash,proto3" json:"retired_hash,omitempty"`
-	// Set in a listing, on request.
+	// Set in a listing.
 	NameHash      []byte `protobuf:"bytes,7,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -854,10 +854,9 @@ type ListDirectoryRequest struct {
 	Volume    uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	Directory []byte                 `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
 	// The page starts at the first name hash that is not below this.
-	PageToken         []byte `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	IncludeNameHashes bool   `protobuf:"varint,4,opt,name=include_name_hashes,json=includeNameHashes,proto3" json:"include_name_hashes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	PageToken     []byte `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDirectoryRequest) Reset() {
@@ -909,13 +908,6 @@ func (x *ListDirectoryRequest) GetPageToken() []byte {
 		return x.PageToken
 	}
 	return nil
-}
-
-func (x *ListDirectoryRequest) GetIncludeNameHashes() bool {
-	if x != nil {
-		return x.IncludeNameHashes
-	}
-	return false
 }
 
 type ListDirectoryResponse struct {
@@ -1225,7 +1217,7 @@ type UpdateHoldsRequest struct {
 	// At most 1,024. A hold on an inode that no longer exists is ignored.
 	Holds []*UpdateHoldsRequest_Hold `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
 	// Whether all holds of the session outlast it by HoldRetention. The last request decides. This field and
-	// the next need feature level 1, and are ignored below it.
+	// the next need feature level 1.
 	Retain bool `protobuf:"varint,4,opt,name=retain,proto3" json:"retain,omitempty"`
 	// Ends the retention of a session whose holds this one has taken over.
 	PreviousSession uint64 `protobuf:"varint,5,opt,name=previous_session,json=previousSession,proto3" json:"previous_session,omitempty"`
@@ -2067,13 +2059,12 @@ const file_namespace_proto_rawDesc = "" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1b\n" +
 	"\tkey_epoch\x18\x03 \x01(\rR\bkeyEpoch\"0\n" +
 	"\x16ListNameEpochsResponse\x12\x16\n" +
-	"\x06epochs\x18\x01 \x03(\rR\x06epochs\"\x9b\x01\n" +
+	"\x06epochs\x18\x01 \x03(\rR\x06epochs\"k\n" +
 	"\x14ListDirectoryRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\fR\tpageToken\x12.\n" +
-	"\x13include_name_hashes\x18\x04 \x01(\bR\x11includeNameHashes\"i\n" +
+	"page_token\x18\x03 \x01(\fR\tpageToken\"i\n" +
 	"\x15ListDirectoryResponse\x12(\n" +
 	"\x05views\x18\x01 \x03(\v2\x12.blindfs.InodeViewR\x05views\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xd8\v\n" +

@@ -73,7 +73,7 @@ func (s *service) listDirectory(ctx context.Context, _ rpc.Peer, request *wire.L
 	volume, group := format.VolumeID(request.Volume), s.node.Group(s.getVolumeShard(request.Volume))
 	var page *wire.ListDirectoryResponse
 	err = group.Read(ctx, func(r kv.Reader) (err error) {
-		page, err = treeReader{r, volume}.scanEntries(format.FileID(request.Directory), request.PageToken, request.IncludeNameHashes)
+		page, err = treeReader{r, volume}.scanEntries(format.FileID(request.Directory), request.PageToken)
 		return err
 	})
 	if err != nil {
@@ -99,7 +99,7 @@ func (s *service) listDirectory(ctx context.Context, _ rpc.Peer, request *wire.L
 }
 
 // scanEntries returns a page without inodes. A page token is the name hash of the page's first entry.
-func (t treeReader) scanEntries(directory format.FileID, pageToken []byte, includeNameHashes bool) (*wire.ListDirectoryResponse, error) {
+func (t treeReader) scanEntries(directory format.FileID, pageToken []byte) (*wire.ListDirectoryResponse, error) {
 	if err := t.checkDirectory(directory); err != nil {
 		return nil, err
 	}
@@ -111,11 +111,7 @@ func (t treeReader) scanEntries(directory format.FileID, pageToken []byte, inclu
 			return false
 		}
 		entry := wire.DecodeStored[wire.EntryValue](value)
-		view := &wire.InodeView{File: entry.Child, SealedName: entry.SealedName}
-		if includeNameHashes {
-			view.NameHash = key[len(prefix):]
-		}
-		page.Views = append(page.Views, view)
+		page.Views = append(page.Views, &wire.InodeView{File: entry.Child, SealedName: entry.SealedName, NameHash: key[len(prefix):]})
 		return true
 	})
 	return page, nil
