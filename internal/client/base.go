@@ -65,7 +65,11 @@ func (f *file) loadBase(ctx context.Context, mutations []mutation, current *bloc
 	for {
 		var err error
 		if current == nil {
-			if current, err = f.lookUpBase(ctx, mutations, damaged == nil); err != nil {
+			current, err = f.lookUpBase(ctx, mutations, damaged == nil)
+			if err == nil && !areExtensionsAtEnd(mutations, current.state.Size) { // A stale length must not refuse one.
+				current, err = f.lookUpBase(ctx, mutations, false)
+			}
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -21,8 +21,7 @@ func NewWrite(data []byte, offset int64) Change {
 	return Change{mutation{kind: kindWrite, offset: offset, data: data}}
 }
 
-// NewExtension is NewWrite for a write that replaces nothing. Its commit fails with Conflict if the file
-// is longer than offset, or was when the client last saw it.
+// NewExtension is NewWrite for a write at the end. Its commit fails with Conflict unless the size is offset.
 func NewExtension(data []byte, offset int64) Change {
 	return Change{mutation{kind: kindWrite, offset: offset, data: data, mustExtend: true}}
 }

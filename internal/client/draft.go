@@ -40,8 +40,8 @@ func (d *draft) apply(m mutation) (offset int64, err error) {
 	if err := m.validate(); err != nil {
 		return 0, err
 	}
-	if m.mustExtend && m.offset < d.length {
-		return 0, errcode.New(errcode.Conflict, "offset %d is below the length %d", m.offset, d.length)
+	if m.mustExtend && m.offset != d.length {
+		return 0, errcode.New(errcode.Conflict, "a write that may be an append has offset %d, and another client has changed the length to %d", m.offset, d.length)
 	}
 	switch m.kind {
 	case kindTruncate:

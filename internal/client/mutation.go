@@ -23,7 +23,7 @@ type mutation struct {
 	offset int64
 	// data is not empty for a write or an append.
 	data []byte
-	// mustExtend makes a write fail if the file is longer than offset.
+	// mustExtend makes a write fail unless the length of the file is offset.
 	mustExtend bool
 	// zeroCount and mayExtend are the arguments of ZeroRange.
 	zeroCount int64

@@ -15,8 +15,9 @@ const (
 	maxQueuedSize = 64 << 10
 	// queuedHeaderSize covers the kind (1 byte), the offset (8) and the data size (4).
 	queuedHeaderSize = 13
-	// mustExtendFlag is added to the kind of a write with mustExtend.
-	mustExtendFlag = 0x80
+	// mustExtendFlag is added to the kind of a write with mustExtend. Earlier clients use 0x80 for a weaker
+	// condition. A combiner leaves out an operation with the other flag, which its own client then applies.
+	mustExtendFlag = 0x40
 )
 
 // encodeMutation returns the plaintext of a queued operation. The padding makes its size depend only

@@ -119,7 +119,7 @@ func (t *transaction) selectBase(ctx context.Context) (*base, error) {
 	}
 	first, isShared := &t.mutations[0], t.file.isShared.Load()
 	if !isShared && (first.kind != kindAppend || len(first.data) < maxOptimisticAppendSize) {
-		if cached := t.file.getCachedBase(t.mutations); cached != nil {
+		if cached := t.file.getCachedBase(t.mutations); cached != nil && areExtensionsAtEnd(t.mutations, cached.state.Size) {
 			return cached, nil
 		}
 	}

@@ -72,14 +72,14 @@ func (f *File) Apply(ctx context.Context, change client.Change) error {
 	return f.volume.commitBatch(ctx, f.id, client.Batch{change}, f.volume.Commit)
 }
 
-// HasPendingExtension reports whether the batch that is being filled has a client.NewExtension.
-func (f *File) HasPendingExtension() bool {
+// GetPendingSize is client.Batch.GetFinalSize for the batch that is being filled.
+func (f *File) GetPendingSize() (size int64, isKnown bool) {
 	if f.buffer == nil {
-		return false
+		return 0, false
 	}
 	f.buffer.mutex.Lock()
 	defer f.buffer.mutex.Unlock()
-	return f.buffer.pending.batch.HasExtension()
+	return f.buffer.pending.batch.GetFinalSize()
 }
 
 // Sync returns once every change that was made through f is durable.

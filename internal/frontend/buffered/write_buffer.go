@@ -150,7 +150,7 @@ func (b *writeBuffer) startCommit(ctx context.Context) error {
 	go func() {
 		defer b.access.Release(exclusive)
 		defer b.volume.bufferedBlocks.Release(pending.blockCount)
-		b.finishCommit(b.volume.commitBatch(b.volume.lifetime, b.id, pending.batch, b.volume.CommitIntoHoles))
+		b.finishCommit(b.volume.commitBatch(b.volume.lifetime, b.id, pending.batch, b.volume.Commit))
 	}()
 	return nil
 }

@@ -80,29 +80,42 @@ func encodeAttributes(info client.Info) fuse.Attr {
 
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
-		origin := newOrigin(in.Pid)
-		info, err := f.statNode(ctx, in.Pid, n)
-		if err == nil {
+		hasHandle := in.Flags()&fuse.FUSE_GETATTR_FH != 0 // This is SEEK_END, or precedes a SETATTR.
+		if hasHandle {
+			n.kernel.recordExclusiveLock()
+		}
+		return retryOutdatedSize(func() error {
+			origin := newOrigin(in.Pid)
+			info, err := f.statNode(ctx, in.Pid, n)
+			if err != nil {
+				return err
+			}
 			n.recordAttributes(info, &out.Attr)
-			n.kernelSize.recordReport(origin, out.Size)
 			out.SetTimeout(f.options.CacheTimeout)
-		}
-		if err == nil && in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
-			// This is SEEK_END. It uses the kernel's size, which this reply does not set if an older one
-			// overtakes it. A damaged last block must not fail the call.
-			_ = f.raiseKernelSize(ctx, n, in.Fh(), in.Pid, info.Size)
-		}
-		return err
+			if isDropped := f.reportAttributes(n, origin, &out.Attr); isDropped {
+				err = f.applyPermissions(ctx, n)
+			}
+			if err == nil && hasHandle {
+				err = f.prepareSeekToEnd(ctx, n, origin, out.Size)
+			}
+			return err
+		})
 	})
 }
 
 func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, n *node) (err error) {
-		origin, isAnnounced := newOrigin(in.Pid), n.announcement.take(in.Pid)
+		n.kernel.recordExclusiveLock()
+		origin, isTruncate := newOrigin(in.Pid), in.Valid&fuse.FATTR_SIZE != 0
+		isAnnounced := in.Valid&(fuse.FATTR_SIZE|fuse.FATTR_UID|fuse.FATTR_GID) != 0 && n.kernel.takeAnnouncement(in.Pid)
 		defer func() {
-			if err == nil {
-				n.kernelSize.recordReport(origin, out.Size)
+			if err != nil || !out.IsRegular() {
+				return
 			}
+			if !isTruncate { // The kernel suspends writeback during a truncate, so a dirty page would block this.
+				f.dropLastPage(n, out.Size)
+			}
+			n.kernel.recordSetAttr(origin, out.Size, getPermissions(&out.Attr), isTruncate)
 		}()
 		if in.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
 			if err := f.clearSetID(ctx, n); err != nil {
@@ -134,13 +147,20 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	})
 }
 
-// truncate buffers only ftruncate(2), because no fsync or close follows a truncate(2).
+// truncate buffers only ftruncate(2) and O_TRUNC, because no fsync or close follows a truncate(2).
 func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, isAnnounced bool) error {
 	if isRollback, err := f.isWriteRollback(ctx, n, in, isAnnounced); isRollback {
 		return err
 	}
 	if handle, ok := in.GetFh(); ok {
 		return f.handles.get(handle).file.Apply(ctx, client.NewTruncate(int64(in.Size)))
+	}
+	if opened := n.newHandle.Load(); opened != nil && opened.openerID == in.Pid && in.Size == 0 && f.options.WriteBack {
+		err := opened.file.Apply(ctx, client.NewTruncate(0))
+		if !n.newHandle.CompareAndSwap(opened, nil) && err == nil {
+			err = opened.file.Sync(ctx) // The handle may have been closed.
+		}
+		return err
 	}
 	if err := f.checkFilePath(ctx, in.Pid, n, true); err != nil {
 		return err

@@ -20,7 +20,9 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 		var end uint64
 		destination := f.nodes.get(in.NodeIdOut)
 		defer destination.changes.recordLocalChange()
-		defer func() { destination.recordWrite(in.Pid, end) }()
+		destination.kernel.recordExclusiveLock()
+		destination.kernel.takeAnnouncement(in.Pid)
+		defer func() { f.finishExtension(destination, end) }()
 		if err := f.copySlots.Acquire(ctx, 1); err != nil {
 			return err
 		}
@@ -29,8 +31,8 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 		buffer := make([]byte, min(in.Len, copyChunkSize)+1)
 		byteCount, err := f.handles.get(in.FhIn).file.ReadAt(ctx, buffer, int64(in.OffIn))
 		if err == nil && byteCount == len(buffer) {
-			if byteCount--; source.kernelSize.mayEqual(in.Pid, in.OffIn+uint64(byteCount)) {
-				err = f.refreshKernelSize(ctx, source, in.FhIn, in.Pid)
+			if byteCount--; source.kernel.mayEqual(f.handles.get(in.FhIn).getOrigin(in.Pid), in.OffIn+uint64(byteCount)) {
+				_, err = f.refreshKernelSize(ctx, source, in.Pid)
 			}
 		}
 		if err == nil {

@@ -30,6 +30,7 @@ type listing struct {
 	// fetchTime and changeCount are the time and activityMonitor.changeCount before the page was fetched.
 	fetchTime   time.Time
 	changeCount uint64
+	origin      requestOrigin
 }
 
 // seek returns the entries of one page from offset on. It returns none at the end of the directory.
@@ -52,7 +53,7 @@ func (l *listing) seek(ctx context.Context, f *fileSystem, directory *node, offs
 }
 
 func (l *listing) fetchNextPage(ctx context.Context, f *fileSystem, directory *node) error {
-	l.fetchTime, l.changeCount = time.Now(), f.activity.changeCount.Load()
+	l.fetchTime, l.changeCount, l.origin = time.Now(), f.activity.changeCount.Load(), newOrigin(0)
 	entries, next, err := f.volume.ReadDirectoryWithPositions(ctx, directory.id, l.next)
 	if err != nil {
 		return err
@@ -85,7 +86,7 @@ func (f *fileSystem) ReadDirPlus(interrupt <-chan struct{}, in *fuse.ReadIn, out
 		timeout := f.options.CacheTimeout - time.Since(position.fetchTime)
 		isCurrent := !f.volume.IsBuffering(info.ID) && position.changeCount == f.activity.changeCount.Load()
 		if cached != nil && timeout > 0 && isCurrent && entry.Name != "." && entry.Name != ".." {
-			f.addEntry(requestOrigin{}, f.nodes.get(in.NodeId), entry.Name, foundEntry{Info: info}, timeout, cached)
+			f.addEntry(position.origin, f.nodes.get(in.NodeId), entry.Name, foundEntry{Info: info}, timeout, cached)
 		}
 		return cached != nil
 	})

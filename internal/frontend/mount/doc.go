@@ -10,7 +10,8 @@
 // rename_linux.go and stale_name_linux.go keep the kernel from acting on names that are outdated.
 //
 // The kernel's idea of a file's size may be stale, so a write with O_APPEND ignores its offset and
-// becomes an atomic append. stale_size_linux.go corrects the other requests that depend on that size.
+// becomes an atomic append. kernelInode tracks that size, kernel_size_linux.go corrects it before each reply that
+// depends on it, and stale_size_linux.go handles the requests that the kernel derives from it.
 //
 // The writeback of a mapped page commits only the bytes that have changed (mapped_write_linux.go), and a
 // write that the kernel splits commits once (split_write_linux.go).

@@ -112,6 +112,8 @@ type fixture struct {
 	cluster *devcluster.Cluster
 	// directory is the path within the volume, and rootA and rootB are the mountpoints.
 	directory, rootA, rootB string
+	// isUntraceable is set if mount A cannot read the system calls of this process.
+	isUntraceable bool
 }
 
 // newFixture starts a cluster and mounts it twice, with flags for mount B.
@@ -127,7 +129,7 @@ func newFixtureWithOptions(t *testing.T, options devcluster.Options, flags ...st
 // runCase runs a subtest in a new directory.
 func (f *fixture) runCase(name string, test func(*fixture)) {
 	f.Run(name, func(t *testing.T) {
-		child := &fixture{T: t, cluster: f.cluster, directory: name, rootA: f.rootA, rootB: f.rootB}
+		child := &fixture{T: t, cluster: f.cluster, directory: name, rootA: f.rootA, rootB: f.rootB, isUntraceable: f.isUntraceable}
 		require.NoError(t, os.Mkdir(child.onA(""), 0o755))
 		test(child)
 	})

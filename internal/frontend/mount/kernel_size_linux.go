@@ -1,151 +1,186 @@
 package mount
 
 import (
-	"slices"
-	"sync"
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
 	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 )
+
+// The kernel uses its own size of a file for mappings, sendfile, SEEK_END and a stat during an extension, and it can
+// drop the size in a reply. This file corrects that size before the reply, so that no result depends on the drop.
 
 const (
-	// replyDelay is the time within which a thread is assumed to process a reply, or to send a request
-	// that it has begun. Requests of different threads that are closer than that count as concurrent.
-	replyDelay = time.Second
-	// maxSizeRanges bounds kernelSize.ranges.
-	maxSizeRanges = 8
+	// maxProbeAttempts bounds the probes for one request, which concurrent replies can each defeat.
+	maxProbeAttempts = 100
+	// probePollInterval, times the attempt's number, is how long a READ waits before it reads the kernel's size again.
+	probePollInterval = 500 * time.Microsecond
 )
 
-// requestOrigin orders a request relative to others. The zero value is concurrent with all of them.
-type requestOrigin struct {
-	// threadID is 0 if the thread is outside the mount's PID namespace.
-	threadID uint32
-	arrival  time.Time
+func getPermissions(attributes *fuse.Attr) permissions {
+	return permissions{attributes.Mode, attributes.Uid, attributes.Gid}
 }
 
-func newOrigin(threadID uint32) requestOrigin { return requestOrigin{threadID, time.Now()} }
-
-type sizeRange struct{ low, high uint64 }
-
-// extend returns the smallest range that covers both. A range whose high is 0 counts as empty.
-func (r sizeRange) extend(other sizeRange) sizeRange {
-	if r.high == 0 {
-		return other
+// reportAttributes precedes a reply with attributes that were fetched after origin. The kernel's size is then at
+// least theirs, unless the file is truncated. isDropped is set if the kernel will not apply the reply.
+func (f *fileSystem) reportAttributes(n *node, origin requestOrigin, attributes *fuse.Attr) (isDropped bool) {
+	if !attributes.IsRegular() {
+		return false
 	}
-	return sizeRange{min(r.low, other.low), max(r.high, other.high)}
-}
-
-// kernelSize holds every value that the kernel's size of an inode can have. There can be several,
-// because the kernel drops the attributes in a reply if the inode changed during the request.
-type kernelSize struct {
-	mutex  sync.Mutex
-	ranges []sizeRange
-	// isReportCertain is set if the last event was a reply with reportedSize, and no earlier event was
-	// concurrent with it. The next event that is not concurrent either makes that the only value.
-	isReportCertain bool
-	reportedSize    uint64
-	// truncatingOpenCount is the number of opens with O_TRUNC that may not have returned. Each sets the
-	// size to 0 once more after its reply, as soon as no write is in progress.
-	truncatingOpenCount int
-	// writeEnds spans the ends of the writes since the size was last certain. The kernel can apply one after a
-	// later report of a smaller size, and lateEnds spans those. They are not in ranges, where every overwrite
-	// after a truncate would become ambiguous.
-	writeEnds, lateEnds sizeRange
-	// lastThreadID caused the last event, at lastTime. otherTime is that of the last event of any other.
-	lastThreadID        uint32
-	lastTime, otherTime time.Time
-}
-
-// recordEvent reports whether the kernel had finished all earlier events when a request arrived.
-func (s *kernelSize) recordEvent(origin requestOrigin) (isOrdered bool) {
-	if origin.threadID == 0 || origin.threadID != s.lastThreadID {
-		s.lastThreadID, s.otherTime = origin.threadID, s.lastTime
+	isOutdated := n.kernel.recordReport(origin, attributes.Size, getPermissions(attributes))
+	if isOutdated {
+		f.dropReports(n)
 	}
-	s.lastTime = time.Now()
-	isOrdered = origin.arrival.After(s.otherTime.Add(replyDelay))
-	if isOrdered && s.isReportCertain {
-		s.ranges = append(s.ranges[:0], sizeRange{s.reportedSize, s.reportedSize})
-		s.writeEnds, s.lateEnds = sizeRange{}, sizeRange{}
-	}
-	if s.truncatingOpenCount > 0 {
-		s.add(0)
-	}
-	s.isReportCertain = false
-	return isOrdered
+	isRaised := f.raiseKernelSize(n, origin, attributes.Size)
+	n.kernel.recordWaitingThread(origin.threadID)
+	return isRaised || isOutdated
 }
 
-func (s *kernelSize) contains(size uint64) bool {
-	return slices.ContainsFunc(s.ranges, func(r sizeRange) bool { return r.low <= size && size <= r.high })
+// dropReports makes the kernel ignore the attributes in its unfinished requests for a file.
+func (f *fileSystem) dropReports(file *node) { f.kernel.InodeNotify(file.nodeID, -1, 0) }
+
+// raiseKernelSize makes the kernel's size at least one that was fetched after origin, and reports whether it had to act.
+func (f *fileSystem) raiseKernelSize(file *node, origin requestOrigin, size uint64) bool {
+	if file.kernel.getMinimumSize() >= size {
+		return false
+	}
+	f.synchronizeFile(file) // The last cached page has zeros past the old size.
+	raise := file.kernel.beginRaise(origin, size)
+	f.dropReports(file)
+	var err error
+	if raise.size > 0 {
+		err = f.prober.device.raiseSize(file.nodeID, raise.size)
+	}
+	file.kernel.endRaise(raise, err == nil)
+	// The notification leaves an empty page, which sendfile would fill and use without noticing that it is dropped.
+	f.kernel.InodeNotify(file.nodeID, int64(raise.size)-1, 1)
+	if err != nil && !errors.Is(err, syscall.ENOENT) && f.lifetime.Err() == nil {
+		f.logger.Error("raising the kernel's size failed", "file", file.id, "error", err)
+	}
+	return true
 }
 
-// recordReport precedes a reply that can set the size.
-func (s *kernelSize) recordReport(origin requestOrigin, size uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isReportCertain, s.reportedSize = s.recordEvent(origin), size
-	s.add(size)
-	if !s.isReportCertain && s.writeEnds.high > size {
-		s.lateEnds = s.lateEnds.extend(s.writeEnds)
+// refreshKernelSize raises the kernel's size to that of the file, which it returns.
+func (f *fileSystem) refreshKernelSize(ctx context.Context, file *node, threadID uint32) (uint64, error) {
+	origin := newOrigin(threadID)
+	info, err := f.volume.Stat(ctx, file.id)
+	if err == nil {
+		f.reportAttributes(file, origin, new(encodeAttributes(file.owner.applyTo(info))))
+	}
+	return uint64(info.Size), err
+}
+
+// restoreKernelSize is refreshKernelSize for a caller that does not hold the inode's lock. It first waits for a
+// reply to SETATTR that could undo the refresh.
+func (f *fileSystem) restoreKernelSize(ctx context.Context, file *node, threadID uint32) error {
+	if !file.kernel.mayBeOverwritten() {
+		return nil
+	}
+	startTime := advanceClock()
+	err := f.waitForInodeLock(ctx, file)
+	if err == nil {
+		_, err = f.refreshKernelSize(ctx, file, threadID)
+	}
+	if err == nil {
+		file.kernel.recordRefresh(startTime)
+	}
+	return err
+}
+
+// errOutdatedSize asks the caller of lowerKernelSize to fetch the size again.
+var errOutdatedSize = errors.New("a larger size was recorded during the request")
+
+// retryOutdatedSize repeats attempt while it fails with errOutdatedSize.
+func retryOutdatedSize(attempt func() error) (err error) {
+	for range maxProbeAttempts {
+		if err = attempt(); !errors.Is(err, errOutdatedSize) {
+			break
+		}
+	}
+	return err
+}
+
+// lowerKernelSize makes the kernel's size at most one that was fetched after since. A request that holdsPages
+// locked cannot wait for the probe that sets the size, since that waits for those pages next.
+func (f *fileSystem) lowerKernelSize(ctx context.Context, file *node, since logicalTime, size uint64, holdsPages bool) error {
+	file.kernel.recordCeiling(since, size)
+	if !file.kernel.mayExceed(size, 0) {
+		return nil
+	}
+	if file.kernel.mayExceed(size, since) {
+		return errOutdatedSize
+	}
+	for attempt := range time.Duration(maxProbeAttempts) {
+		kernelSize, err := f.readKernelSize(ctx, file)
+		switch {
+		case err != nil:
+			return err
+		case file.kernel.mayExceed(size, since):
+			return errOutdatedSize
+		case kernelSize <= size:
+			return nil
+		}
+		timeout := probeTimeout
+		if holdsPages {
+			timeout = (attempt + 1) * probePollInterval
+		}
+		f.offerAttributes(ctx, file, timeout, func() (uint64, bool) { return size, file.kernel.recordLowering(since, size) })
+	}
+	return fmt.Errorf("the kernel dropped the size of the file %d times", maxProbeAttempts)
+}
+
+// prepareSeekToEnd follows reportAttributes for SEEK_END, which returns the kernel's size whatever the reply says.
+func (f *fileSystem) prepareSeekToEnd(ctx context.Context, file *node, origin requestOrigin, size uint64) error {
+	return f.lowerKernelSize(ctx, file, origin.time, max(size, file.kernel.getSizeFetchedSince(origin.time)), false)
+}
+
+// applyPermissions gives the kernel the last seen mode and owner of a file, in place of a reply that it will drop.
+// Otherwise a file that keeps growing would keep its old permissions.
+func (f *fileSystem) applyPermissions(ctx context.Context, file *node) error {
+	for range maxProbeAttempts {
+		if file.kernel.hasPermissions(getPermissions(&file.lastSeen.Load().encoded)) {
+			return nil
+		}
+		f.offerAttributes(ctx, file, probeTimeout, func() (uint64, bool) { return file.kernel.getMinimumSize(), true })
+		if _, err := f.readKernelSize(ctx, file); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("the kernel dropped the permissions of the file %d times", maxProbeAttempts)
+}
+
+// finishExtension precedes the reply to FALLOCATE or COPY_FILE_RANGE. end is 0 unless the file now reaches there.
+// It raises the size at once, because stat returns no larger one until the kernel has applied the reply.
+func (f *fileSystem) finishExtension(file *node, end uint64) {
+	f.raiseKernelSize(file, newOrigin(0), end)
+	f.finishWrite(file, end, false)
+}
+
+// finishDirectWrite is finishWrite for a WRITE that is no writeback.
+func (f *fileSystem) finishDirectWrite(file *node, threadID uint32, end uint64, mayBeAppend bool) {
+	file.newHandle.Store(nil)
+	if threadID != 0 || end == 0 { // Otherwise the announcement can be another thread's, and no rollback follows.
+		file.kernel.takeAnnouncement(threadID)
+	}
+	f.finishWrite(file, end, mayBeAppend)
+}
+
+// finishWrite precedes the reply to a request that has written up to end, or has failed if that is 0.
+func (f *fileSystem) finishWrite(file *node, end uint64, mayBeAppend bool) {
+	for isRecorded := false; !isRecorded; {
+		isRecorded = file.kernel.recordWrite(f.dropLastPage(file, end), mayBeAppend)
 	}
 }
 
-func (s *kernelSize) add(size uint64) {
-	if s.contains(size) {
-		return
+// dropLastPage precedes a reply that can raise the kernel's size to size, and so expose the zeros that fill the
+// last cached page. It returns the range from the old size to size, with the time before the drop.
+func (f *fileSystem) dropLastPage(file *node, size uint64) sizeRange {
+	exposed := sizeRange{time: advanceClock(), low: file.kernel.getMinimumSize(), high: size}
+	if exposed.low < size && file.kernel.hasCachedPages.Load() {
+		f.kernel.InodeNotify(file.nodeID, int64(exposed.low), 0)
 	}
-	if s.ranges = append(s.ranges, sizeRange{size, size}); len(s.ranges) > maxSizeRanges {
-		s.ranges[1] = sizeRange{min(s.ranges[0].low, s.ranges[1].low), max(s.ranges[0].high, s.ranges[1].high)}
-		s.ranges = slices.Delete(s.ranges, 0, 1)
-	}
-}
-
-// recordChange precedes a reply or notification that changes the inode, and raises its size to at least end.
-func (s *kernelSize) recordChange(threadID uint32, end uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.recordEvent(newOrigin(threadID))
-	for index, r := range s.ranges {
-		s.ranges[index] = sizeRange{max(r.low, end), max(r.high, end)}
-	}
-	s.ranges = slices.Compact(s.ranges)
-	if end > 0 {
-		s.writeEnds = s.writeEnds.extend(sizeRange{end, end})
-	}
-	if s.truncatingOpenCount > 0 {
-		s.add(0)
-	}
-}
-
-// beginTruncatingOpen precedes the reply to an open with O_TRUNC. The caller calls end at each request on
-// the new handle, since that proves that the open has returned.
-func (s *kernelSize) beginTruncatingOpen(threadID uint32) (end func()) {
-	s.recordReport(newOrigin(threadID), 0)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.truncatingOpenCount++
-	return sync.OnceFunc(func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.truncatingOpenCount--
-	})
-}
-
-// mayBeBelow reports whether the kernel's size can be less than size.
-func (s *kernelSize) mayBeBelow(size uint64) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.ContainsFunc(s.ranges, func(r sizeRange) bool { return r.low < size })
-}
-
-// mayEqual reports whether the kernel can have derived size, in a request that has just arrived, from its own.
-func (s *kernelSize) mayEqual(threadID uint32, size uint64) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.recordEvent(newOrigin(threadID))
-	return s.contains(size)
-}
-
-// mayBeLateEnd reports whether a write that raced a report of a smaller size can have set the kernel's to size.
-func (s *kernelSize) mayBeLateEnd(size uint64) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return size > 0 && s.lateEnds.low <= size && size <= s.lateEnds.high
+	return exposed
 }

@@ -1,17 +1,236 @@
-package mount
+package mount_test
 
 import (
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
+	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
-func TestKernelSizeIncludesAWriteThatEndsAfterATruncatingOpen(t *testing.T) {
-	var size kernelSize
-	size.recordReport(newOrigin(1), 7000)
-	size.recordChange(2, 101)
-	require.False(t, size.mayBeLateEnd(101))
-	size.beginTruncatingOpen(3)
-	require.True(t, size.mayBeLateEnd(101))
-	require.False(t, size.mayBeLateEnd(100))
+func TestKernelSizeUnderRaces(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutTracing(t, nil, map[string]func(*fixture){
+		"StatDuringExtension":            testStatDuringExtension,
+		"LockShowsExtensionToMapping":    testLockShowsExtensionToMapping,
+		"SendfileAfterAppend":            testSendfileAfterAppend,
+		"SendfileAfterTruncate":          testSendfileAfterTruncate,
+		"SendfileDuringAppends":          testSendfileDuringAppends,
+		"SeekToEndAfterTruncate":         testSeekToEndAfterTruncate,
+		"ConcurrentTruncates":            testConcurrentTruncates,
+		"TruncateAfterFallocate":         testTruncateAfterFallocate,
+		"OverwriteAfterRefreshIsApplied": testOverwriteAfterRefreshIsApplied,
+		"GrowingFileGetsNewPermissions":  testGrowingFileGetsNewPermissions,
+	})
+}
+
+// runWithAndWithoutTracing runs each case with two kinds of mount A. One in a PID namespace of its own cannot see
+// its callers, like one that may not trace them.
+func runWithAndWithoutTracing(t *testing.T, flags []string, cases map[string]func(*fixture)) {
+	cluster := startCluster(t)
+	rootB := startMount(t, cluster).path
+	for prefix, cloneFlags := range map[string]uintptr{"SameNamespace": 0, "OwnNamespace": syscall.CLONE_NEWPID} {
+		t.Run(prefix, func(t *testing.T) {
+			if cloneFlags != 0 && os.Geteuid() != 0 {
+				t.Skip("a new PID namespace needs root")
+			}
+			f := &fixture{T: t, cluster: cluster, rootA: startMountWithCloneFlags(t, cluster, cloneFlags, flags...).path, rootB: rootB, isUntraceable: cloneFlags != 0}
+			for name, test := range cases {
+				f.runCase(prefix+name, test)
+			}
+		})
+	}
+}
+
+func TestAppendFlagAtStaleSize(t *testing.T) {
+	t.Parallel()
+	for name, flags := range map[string][]string{"WriteThrough": nil, "WriteBack": {"--write-back"}, "PermissionChecks": {"--allow-other"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if slices.Contains(flags, "--allow-other") && os.Geteuid() != 0 {
+				t.Skip("--allow-other needs root")
+			}
+			runWithAndWithoutTracing(t, flags, map[string]func(*fixture){"AppendFlagAtStaleSize": testAppendFlagAtStaleSize})
+		})
+	}
+}
+
+func testAppendFlagAtStaleSize(f *fixture) {
+	for name, appendByte := range map[string]func(*os.File) error{
+		"pwritev2":  func(file *os.File) error { return writeWithFlags(file, "x", 0, unix.RWF_APPEND) },
+		"io_submit": func(file *os.File) error { return f.submitWrite(file, unsafe.StringData("x"), 0, unix.RWF_APPEND) },
+	} {
+		a, b := f.openOnBothMounts(name)
+		for _, contents := range []string{"from B", "from Bx\x00\x00record", "fr", ""} {
+			f.writeFile(b.Name(), contents)
+			require.NoError(f, retryOnce(func() error { return appendByte(a) }))
+			require.NoError(f, a.Sync())
+			require.Equal(f, contents+"x", readFile(f.T, b.Name()), name)
+		}
+	}
+}
+
+func (f *fixture) getSize(file *os.File) int64 {
+	info, err := file.Stat()
+	require.NoError(f, err)
+	return info.Size()
+}
+
+func testStatDuringExtension(f *fixture) {
+	a, b := f.openOnBothMounts("file")
+	for round := range 60 {
+		require.NoError(f, a.Truncate(1000))
+		f.writeAt(b, "b", 1999)
+		var extension errgroup.Group
+		extension.Go(func() error {
+			if round%2 == 0 {
+				return a.Truncate(3000)
+			}
+			return unix.Fallocate(int(a.Fd()), 0, 0, 3000)
+		})
+		time.Sleep(time.Duration(round) * 50 * time.Microsecond)
+		size := f.getSize(a)
+		require.NoError(f, extension.Wait())
+		require.Contains(f, []int64{2000, 3000}, size)
+	}
+}
+
+func testLockShowsExtensionToMapping(f *fixture) {
+	f.writeFile(f.onB("file"), "old")
+	a, b := f.openOnBothMounts("file")
+	mapping := f.mapShared(a, os.Getpagesize())
+	require.Equal(f, "old", string(mapping[:3]))
+	f.writeAt(b, " new", 3)
+	require.NoError(f, unix.Flock(int(a.Fd()), unix.LOCK_EX))
+	mapping[4] = 'N'
+	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+	require.Equal(f, "old New", readFile(f.T, b.Name()))
+}
+
+// readWithSendfile opens a file and copies it to a local one until sendfile reports the end, or limit is reached.
+func (f *fixture) readWithSendfile(path string, limit int) string {
+	source, destination := f.openFile(path, os.O_RDONLY), f.openFile(filepath.Join(f.TempDir(), "copy"), os.O_WRONLY|os.O_CREATE)
+	defer source.Close()
+	defer destination.Close()
+	for byteCount := -1; byteCount != 0 && limit > 0; limit -= byteCount {
+		var err error
+		byteCount, err = unix.Sendfile(int(destination.Fd()), int(source.Fd()), nil, 1<<20)
+		require.NoError(f, err)
+	}
+	return readFile(f.T, destination.Name())
+}
+
+// keepInodeBusy makes the kernel drop most replies with the file's attributes. It overwrites the first byte with 'x'.
+func (f *fixture) keepInodeBusy(file *os.File) {
+	f.repeatCalls(slices.Repeat([]func() error{
+		func() error { _, err := file.Stat(); return err },
+		func() error { _, err := file.WriteAt([]byte("x"), 0); return err },
+	}, 4)...)
+}
+
+func testSendfileAfterAppend(f *fixture) {
+	a, b := f.openOnBothMounts("file")
+	f.writeString(b, "x")
+	f.keepInodeBusy(a)
+	for size := 101; size < 5000; size += 100 {
+		f.writeString(b, repeatByte('x', 100))
+		require.Equal(f, size, strings.Count(f.readWithSendfile(a.Name(), 1<<20), "x"))
+	}
+}
+
+func testSendfileAfterTruncate(f *fixture) {
+	a, b := f.openOnBothMounts("file")
+	f.writeString(b, "x")
+	f.keepInodeBusy(a)
+	for size := 100; size < 5000; size += 100 {
+		f.writeAt(b, repeatByte('x', 300_000), 0)
+		require.EqualValues(f, 300_000, f.getSize(a))
+		require.NoError(f, b.Truncate(int64(size)))
+		actual := f.readWithSendfile(a.Name(), 1<<20)
+		require.Equal(f, [2]int{size, size}, [2]int{len(actual), strings.Count(actual, "x")})
+	}
+}
+
+func testSendfileDuringAppends(f *fixture) {
+	a, b := f.openOnBothMounts("file")
+	for _, file := range []*os.File{a, b} {
+		log := f.openFile(file.Name(), os.O_WRONLY|os.O_APPEND)
+		f.repeatCalls(func() error { return writeWithFlags(log, "record", 0, 0) }, func() error { _, err := a.Stat(); return err })
+	}
+	for range 200 {
+		size := int(f.getSize(b))
+		actual := f.readWithSendfile(a.Name(), size)
+		require.GreaterOrEqual(f, len(actual), size)
+		require.Zero(f, strings.Count(actual, "\x00"))
+	}
+}
+
+func testSeekToEndAfterTruncate(f *fixture) {
+	a, b := f.openOnBothMounts("file")
+	f.repeatCalls(slices.Repeat([]func() error{func() error { _, err := a.Stat(); return err }}, 8)...)
+	for expected := int64(300); expected >= 0; expected-- {
+		require.NoError(f, b.Truncate(expected))
+		size, err := a.Seek(0, io.SeekEnd)
+		require.NoError(f, err)
+		require.Equal(f, expected, size)
+	}
+}
+
+func testConcurrentTruncates(f *fixture) {
+	a, b := f.openOnBothMounts("log")
+	log := f.openFile(b.Name(), os.O_WRONLY|os.O_APPEND)
+	f.repeatCalls(func() error { return writeWithFlags(log, "record", 0, 0) })
+	var callers errgroup.Group
+	for range 3 {
+		callers.Go(func() (err error) {
+			for index := 0; index < 30 && err == nil; index++ {
+				err = unix.Ftruncate(int(a.Fd()), 0)
+			}
+			return err
+		})
+	}
+	require.NoError(f, callers.Wait())
+}
+
+// testTruncateAfterFallocate sends a truncate that the kernel does not announce.
+func testTruncateAfterFallocate(f *fixture) {
+	a, b := f.openOnBothMounts("file")
+	for _, otherSize := range []int64{20, 5} {
+		require.NoError(f, unix.Fallocate(int(a.Fd()), 0, 0, 10))
+		require.NoError(f, b.Truncate(otherSize))
+		require.NoError(f, retryOnce(func() error { return unix.Ftruncate(int(a.Fd()), 10) }))
+		require.EqualValues(f, 10, f.getSize(b))
+	}
+}
+
+// testOverwriteAfterRefreshIsApplied writes at a former size of the kernel, which must not get EINTR.
+func testOverwriteAfterRefreshIsApplied(f *fixture) {
+	a, b := f.openOnBothMounts("file")
+	require.NoError(f, a.Chmod(0o600))
+	f.writeString(b, "from B")
+	reopened := f.openFile(a.Name(), os.O_WRONLY)
+	require.NoError(f, writeWithFlags(reopened, "F", 0, 0))
+
+	require.NoError(f, reopened.Truncate(8))
+	require.EqualValues(f, 8, f.getSize(a))
+	require.NoError(f, writeWithFlags(reopened, "!!", 6, 0))
+	f.requireContents("file", "From B!!")
+}
+
+func testGrowingFileGetsNewPermissions(f *fixture) {
+	a, b := f.openOnBothMounts("file")
+	require.NoError(f, b.Chmod(0o600))
+	f.writeString(b, "from B")
+	require.EqualValues(f, 6, f.getSize(a))
+	var cached unix.Statx_t
+	require.NoError(f, unix.Statx(int(a.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MODE, &cached))
+	require.EqualValues(f, unix.S_IFREG|0o600, cached.Mode)
 }

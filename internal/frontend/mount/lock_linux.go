@@ -167,7 +167,7 @@ func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*c
 	if change.Mode != client.ExclusiveLock {
 		// This can release bytes, so buffered writes come first, to any file that the lock may guard.
 		// Their handles report a failed commit.
-		f.synchronizeFile(file, in.Pid)
+		f.synchronizeFile(file)
 		if err := f.volume.SyncAll(ctx); ctx.Err() != nil {
 			return nil, cmp.Or(err, ctx.Err())
 		}
@@ -187,17 +187,24 @@ func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*c
 	case conflict != nil && change.IsFlock:
 		// flock(2) releases a lock to convert it, so two upgrades cannot wait for each other.
 		f.releaseLocks(file, use)
-	case conflict == nil && change.Mode != client.Unlocked:
-		f.synchronizeFile(file, in.Pid)
+	case conflict == nil && change.Mode != client.Unlocked && err == nil:
+		err = f.refreshLockedFile(ctx, file, in.Pid)
 	}
 	return conflict, err
 }
 
 // synchronizeFile makes the kernel write back and drop the file's cached pages, so that mappings are
 // coherent across mounts that lock. It fails only if the kernel has no such pages.
-func (f *fileSystem) synchronizeFile(file *node, threadID uint32) {
-	file.kernelSize.recordChange(threadID, 0)
-	f.kernel.InodeNotify(file.nodeID, 0, 0)
+func (f *fileSystem) synchronizeFile(file *node) { f.kernel.InodeNotify(file.nodeID, 0, 0) }
+
+// refreshLockedFile shows the previous holder's changes to existing mappings. The kernel writes back no store
+// past its own size.
+func (f *fileSystem) refreshLockedFile(ctx context.Context, file *node, threadID uint32) error {
+	f.synchronizeFile(file)
+	if _, err := f.refreshKernelSize(ctx, file, threadID); err != nil {
+		return err
+	}
+	return f.restoreKernelSize(ctx, file, threadID)
 }
 
 // releaseLocks ends all locks of the owners in uses.

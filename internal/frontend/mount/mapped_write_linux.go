@@ -70,7 +70,7 @@ func (f *fileSystem) writeMappedPages(ctx context.Context, file *node, opened *o
 	defer func() {
 		if err != nil {
 			// The mapping must not keep showing the stores. Dropping its pages waits for this reply.
-			go f.synchronizeFile(file, 0)
+			go f.synchronizeFile(file)
 		}
 	}()
 	if err := opened.file.Sync(ctx); err != nil { // The baselines include buffered changes.
@@ -115,6 +115,6 @@ func (f *fileSystem) commitStores(ctx context.Context, id format.FileID, firstBl
 func (f *fileSystem) recordCachedRead(file *node, offset uint64, requestSize int, data []byte) {
 	if pages := f.mappings.findPages(file.id); pages != nil {
 		pages.recordRead(offset, requestSize, data)
-		pages.limitBaselines(maxBaselines, func() { f.synchronizeFile(file, 0) })
+		pages.limitBaselines(maxBaselines, func() { f.synchronizeFile(file) })
 	}
 }

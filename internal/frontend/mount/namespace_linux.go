@@ -46,7 +46,7 @@ func (f *fileSystem) addEntry(origin requestOrigin, parent *node, name string, e
 	}
 	n := f.nodes.add(entry.Info, entry.needsAlias, out)
 	f.nodes.addDentry(&dentry{parent, n, name, entry.ChangeIndex})
-	n.kernelSize.recordReport(origin, out.Size)
+	f.reportAttributes(n, origin, &out.Attr)
 	if strings.HasSuffix(name, sharedMemorySuffix) {
 		n.isSharedMemory.Store(true)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 func isOpenForWriting(flags uint32) bool {
-	return flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY
+	return flags&syscall.O_ACCMODE != syscall.O_RDONLY
 }
 
 func (f *fileSystem) openFile(id format.FileID, hold *client.Handle, flags, threadID uint32) fuse.OpenOut {
@@ -22,11 +22,12 @@ func (f *fileSystem) openFile(id format.FileID, hold *client.Handle, flags, thre
 	if isReadWrite {
 		f.mappings.addHandle(id)
 	}
-	return fuse.OpenOut{Fh: f.handles.add(&openHandle{isReadWrite: isReadWrite, openerID: threadID, endOpen: func() {}, hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
+	return fuse.OpenOut{Fh: f.handles.add(&openHandle{isReadWrite: isReadWrite, openerID: threadID, openTime: advanceClock(), hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
 }
 
+// Open never has O_TRUNC, which follows as a SETATTR without a handle.
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) (err error) {
+	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
 		if err := f.checkFilePath(ctx, in.Pid, file, isOpenForWriting(in.Flags)); err != nil {
 			return err
 		}
@@ -35,23 +36,14 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 				return err
 			}
 		}
-		// go-fuse names the field open_flags Mode.
-		if in.Mode&fuse.OPEN_KILL_SUIDGID != 0 {
-			err = f.clearSetID(ctx, file)
-		}
-		if err != nil {
+		if err := f.restoreKernelSize(ctx, file, in.Pid); err != nil {
 			return err
 		}
 		*out = f.openFile(file.id, f.volume.Open(file.id), in.Flags, in.Pid)
-		if in.Flags&syscall.O_TRUNC != 0 {
-			if err = f.handles.get(out.Fh).file.Apply(ctx, client.NewTruncate(0)); err != nil {
-				f.Release(nil, &fuse.ReleaseIn{InHeader: in.InHeader, Fh: out.Fh})
-				return err
-			}
-			f.handles.get(out.Fh).endOpen = file.kernelSize.beginTruncatingOpen(in.Pid)
-			file.announcement.skipNext()
+		if isOpenForWriting(in.Flags) {
+			file.newHandle.Store(f.handles.get(out.Fh))
 		}
-		return err
+		return nil
 	})
 }
 
@@ -110,6 +102,7 @@ func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *
 // Flush follows each close(2), after the kernel has written back mapped pages.
 func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	defer f.releaseProcessLocks(in)
+	f.nodes.get(in.NodeId).newHandle.Store(nil)
 	if !f.options.WriteBack {
 		return fuse.OK
 	}
@@ -119,7 +112,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 }
 
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	f.handles.get(in.Fh).endOpen()
+	f.nodes.get(in.NodeId).newHandle.CompareAndSwap(f.handles.get(in.Fh), nil)
 	if err := f.handles.get(in.Fh).file.Close(); err != nil {
 		f.logger.Error("buffered writes were lost", "error", err)
 	}

@@ -10,18 +10,13 @@ import (
 
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (result fuse.ReadResult, status fuse.Status) {
 	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
-		var tolerance buffered.Tolerance
-		isDirect := in.ReadFlags&fuse.READ_LOCKOWNER != 0
-		if isDirect { // The page cache would keep stale data for longer.
-			tolerance = buffered.Tolerance{MaxAge: f.options.CacheTimeout, Epoch: f.activity.changeCount.Load()}
+		read, isDirect := f.readDirect, in.ReadFlags&fuse.READ_LOCKOWNER != 0
+		if !isDirect {
+			read = f.readPages
 		}
-		byteCount, err := f.handles.get(in.Fh).file.ReadWithTolerance(ctx, buffer[:in.Size], int64(in.Offset), tolerance)
+		byteCount, err := read(ctx, file, in, buffer[:in.Size])
 		if err == nil {
 			err = f.volume.CheckLocks(ctx, file.id)
-		}
-		if err == nil && !isDirect && byteCount < int(in.Size) {
-			// A short read into the page cache can lower the kernel's size.
-			file.kernelSize.recordReport(requestOrigin{}, in.Offset+uint64(byteCount))
 		}
 		if err == nil && !isDirect {
 			f.recordCachedRead(file, in.Offset, int(in.Size), buffer[:byteCount])
@@ -33,4 +28,23 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 		return err
 	})
 	return result, status
+}
+
+func (f *fileSystem) readDirect(ctx context.Context, _ *node, in *fuse.ReadIn, buffer []byte) (int, error) {
+	tolerance := buffered.Tolerance{MaxAge: f.options.CacheTimeout, Epoch: f.activity.changeCount.Load()}
+	return f.handles.get(in.Fh).file.ReadWithTolerance(ctx, buffer, int64(in.Offset), tolerance)
+}
+
+// readPages reads for the page cache, which would keep stale data for longer than any tolerance. The kernel fills
+// a short read with zeros, and returns those below its own size as data.
+func (f *fileSystem) readPages(ctx context.Context, file *node, in *fuse.ReadIn, buffer []byte) (byteCount int, err error) {
+	file.kernel.hasCachedPages.Store(true)
+	err = retryOutdatedSize(func() (err error) {
+		startTime := advanceClock()
+		if byteCount, err = f.handles.get(in.Fh).file.ReadAt(ctx, buffer, int64(in.Offset)); err != nil || byteCount == len(buffer) {
+			return err
+		}
+		return f.lowerKernelSize(ctx, file, startTime, in.Offset+uint64(byteCount), true)
+	})
+	return byteCount, err
 }

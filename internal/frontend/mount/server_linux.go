@@ -40,6 +40,7 @@ const (
 type fileSystem struct {
 	fuse.RawFileSystem
 	kernel  *fuse.Server
+	prober  *prober
 	volume  *buffered.Volume
 	options Options
 
@@ -68,6 +69,7 @@ type fileSystem struct {
 // Server is a mounted volume.
 type Server struct {
 	fuse        *fuse.Server
+	prober      *prober
 	volume      *buffered.Volume
 	mountpoint  string
 	logger      *slog.Logger
@@ -114,17 +116,27 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		f.walks, _ = lru.New[uint32, *pathWalk](maxWalks)
 	}
 	s := &Server{volume: f.volume, mountpoint: mountpoint, logger: f.logger, stopped: make(chan struct{})}
-	if s.fuse, err = fuse.NewServer(f, mountpoint, buildMountOptions(options)); err != nil {
+	if s.prober, err = newProber(mountpoint); err != nil {
+		return nil, err
+	}
+	earlierDescriptors := listFuseDescriptors()
+	if s.fuse, err = fuse.NewServer(probeHandler{f}, mountpoint, buildMountOptions(options)); err != nil {
+		s.prober.close()
 		return nil, fmt.Errorf("mount %s (this needs /dev/fuse, and root or fusermount3): %w", mountpoint, err)
 	}
-	f.kernel = s.fuse
+	f.kernel, f.prober = s.fuse, s.prober
+	s.prober.device, err = openFuseDevice(earlierDescriptors)
 	f.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	go f.activity.releaseMemoryWhenIdle(f.lifetime, volume.TrimCaches)
 	go func() {
 		defer close(s.stopped)
 		s.fuse.Serve()
 	}()
-	if err := s.fuse.WaitMount(); err != nil {
+	if err = errors.Join(err, s.fuse.WaitMount()); err == nil {
+		err = s.prober.cacheDirectory()
+	}
+	if err != nil {
+		defer s.prober.close()
 		return nil, errors.Join(fmt.Errorf("mount %s: %w", mountpoint, err), s.unmount())
 	}
 	s.disableRecovery = volume.EnableSessionRecovery()
@@ -164,7 +176,8 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 		// READDIRPLUS saves no request if its attributes expire on arrival.
 		DisableReadDirPlus: options.CacheTimeout == 0,
 		// CAP_ASYNC_DIO must stay off: it would send the parts of a large append concurrently.
-		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_HANDLE_KILLPRIV_V2,
+		// So must CAP_ATOMIC_O_TRUNC, with which the kernel sets its size to 0 at some time after OPEN, without a request.
+		ExtraCapabilities: fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_HANDLE_KILLPRIV_V2,
 	}
 	if needsPermissionChecks(options) {
 		mountOptions.Options = []string{"default_permissions"}
@@ -179,6 +192,7 @@ func needsPermissionChecks(options Options) bool { return options.AllowOther || 
 // volume. If files are still open then, it detaches the mount, and requests on them fail.
 func (s *Server) Serve(ctx context.Context) (err error) {
 	defer s.disableRecovery()
+	defer s.prober.close()
 	select {
 	case <-s.stopped:
 		s.endLifetime()

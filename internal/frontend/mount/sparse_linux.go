@@ -16,7 +16,9 @@ import (
 func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) (err error) {
 		var end uint64
-		defer func() { file.recordWrite(in.Pid, end) }()
+		file.kernel.recordExclusiveLock()
+		file.kernel.takeAnnouncement(in.Pid)
+		defer func() { f.finishExtension(file, end) }()
 		if err := f.volume.Sync(ctx, file.id); err != nil {
 			return err
 		}
@@ -29,7 +31,7 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 		switch mode := in.Mode &^ unix.FALLOC_FL_KEEP_SIZE; {
 		case mode == unix.FALLOC_FL_PUNCH_HOLE || mode == unix.FALLOC_FL_ZERO_RANGE:
 			err = f.volume.ZeroRange(ctx, file.id, offset, length, mayExtend)
-			f.synchronizeFile(file, in.Pid) // The kernel would keep a partly zeroed page, whose baseline lacks the zeros.
+			f.synchronizeFile(file) // The kernel would keep a partly zeroed page, whose baseline lacks the zeros.
 		case mode != 0:
 			return errnoError(syscall.EOPNOTSUPP)
 		case mayExtend:
@@ -50,7 +52,7 @@ func (f *fileSystem) Lseek(interrupt <-chan struct{}, in *fuse.LseekIn, out *fus
 	}
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
 		// Stores into a mapped hole are data too.
-		f.synchronizeFile(file, in.Pid)
+		f.synchronizeFile(file)
 		if err := f.volume.Sync(ctx, file.id); err != nil {
 			return err
 		}

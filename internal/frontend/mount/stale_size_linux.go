@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -16,8 +15,17 @@ import (
 )
 
 // The kernel derives two requests from its own size of a file, which another mount can have changed: the
-// write of RWF_APPEND, and a truncate after a failed asynchronous write. FUSE marks neither. This file
-// keeps them from destroying other mounts' data (journal/stale-kernel-size.md).
+// write of RWF_APPEND, and a truncate after a failed asynchronous write. FUSE marks neither. A request that may
+// be one of them is applied only if that size is right. Otherwise the mount changes the kernel's size and fails
+// with EINTR. A retry is not ambiguous, since only a derived request moves (journal/kernel-inode.md).
+
+// capabilityAttribute is what the kernel asks the size of before a program's truncate, unless fallocate or
+// copy_file_range has done so since the last stat. It does not ask before a truncate of its own.
+const capabilityAttribute = "security.capability"
+
+// sizeDisplacement is added to a kernel's size that must change and cannot be lowered. It is prime, so that a
+// program's next offset is unlikely to be the result.
+const sizeDisplacement = 4099
 
 // refusedWrite identifies a write that failed with EINTR.
 type refusedWrite struct {
@@ -30,110 +38,94 @@ func newRefusedWrite(offset uint64, data []byte) *refusedWrite {
 	return &refusedWrite{offset, len(data), crc32.ChecksumIEEE(data)}
 }
 
-// hasMovedTo reports whether a write repeats w, which may be nil, at a higher offset.
+// hasMovedTo reports whether a write repeats w, which may be nil, at another offset.
 func (w *refusedWrite) hasMovedTo(offset uint64, data []byte) bool {
-	return w != nil && w.offset < offset && *w == *newRefusedWrite(w.offset, data)
+	return w != nil && w.offset != offset && *w == *newRefusedWrite(w.offset, data)
 }
 
-// applyAmbiguousWrite applies a write at the kernel's size, which may or may not have RWF_APPEND, unless it
-// would replace data. It then corrects the kernel's size and fails with EINTR. A retry tells which it is:
-// only an append moves to the new size.
+// getOrigin returns the origin of a request whose system call began at an unknown time after the open.
+func (h *openHandle) getOrigin(threadID uint32) requestOrigin {
+	return requestOrigin{threadID, h.openTime}
+}
+
+// applyAmbiguousWrite applies a write at the kernel's size, which may or may not have RWF_APPEND.
 func (f *fileSystem) applyAmbiguousWrite(ctx context.Context, file *node, opened *openHandle, in *fuse.WriteIn, data []byte) error {
-	offset := int64(in.Offset)
 	for {
-		if err := f.applyExtension(ctx, file, opened, data, offset); !errors.Is(err, errBelowSize) {
+		if err := f.applyExtension(ctx, file, opened, data, int64(in.Offset)); !errors.Is(err, errNotAtEnd) {
 			return err
 		}
-		replaced := make([]byte, len(data))
-		byteCount, err := opened.file.ReadAt(ctx, replaced, offset)
+		fetchTime := advanceClock()
+		size, err := f.refreshKernelSize(ctx, file, 0)
 		if err != nil {
 			return err
 		}
-		if byteCount == 0 {
-			continue // The file has been truncated since.
+		if size == in.Offset {
+			continue // The file has changed again.
 		}
-		if err := f.refreshKernelSize(ctx, file, in.Fh, in.Pid); err != nil {
-			return err
+		if size < in.Offset {
+			_ = f.lowerKernelSize(ctx, file, fetchTime, size, false) // displaceKernelSize covers a failure.
 		}
-		if slices.Max(replaced) == 0 {
-			return opened.file.Apply(ctx, client.NewWrite(data, offset)) // Another mount has written past this hole.
-		}
+		f.displaceKernelSize(file, in.Offset)
 		opened.refusedWrite.Store(newRefusedWrite(in.Offset, data))
 		return errnoError(syscall.EINTR)
 	}
 }
 
-// errBelowSize is the refusal of applyExtension.
-var errBelowSize = errors.New("the offset is below the size of the file")
+// displaceKernelSize makes it certain that the kernel's size is not staleSize.
+func (f *fileSystem) displaceKernelSize(file *node, staleSize uint64) {
+	if origin := newOrigin(0); file.kernel.mayEqual(origin, staleSize) {
+		f.raiseKernelSize(file, origin, staleSize+sizeDisplacement)
+	}
+}
 
-// applyExtension applies a write, unless the file is longer than offset. Under write-back, only the first
-// extension of a batch is checked at once. The others are checked by the commit, which then fails as a whole.
+// errNotAtEnd is the refusal of applyExtension.
+var errNotAtEnd = errors.New("the offset is not the size of the file")
+
+// applyExtension applies a write if offset is the size of the file. Under write-back, only the first extension of
+// a batch is checked against other clients at once. The commit checks it again, and then fails as a whole.
 func (f *fileSystem) applyExtension(ctx context.Context, file *node, opened *openHandle, data []byte, offset int64) error {
-	if f.options.WriteBack && !opened.file.HasPendingExtension() {
-		info, err := f.volume.Stat(ctx, file.id)
-		if err != nil {
-			return err
+	if f.options.WriteBack {
+		size, isKnown := opened.file.GetPendingSize()
+		if !isKnown {
+			info, err := f.volume.Stat(ctx, file.id)
+			if err != nil {
+				return err
+			}
+			size = info.Size
 		}
-		if info.Size > offset {
-			return errBelowSize
+		if size != offset {
+			return errNotAtEnd
 		}
 	}
 	err := opened.file.Apply(ctx, client.NewExtension(data, offset))
 	if !f.options.WriteBack && errors.Is(err, errcode.Conflict) { // Under write-back, this is an earlier batch's error.
-		return errBelowSize
+		return errNotAtEnd
 	}
 	return err
-}
-
-// refreshKernelSize sets the kernel's size to that of the file, if that is larger.
-func (f *fileSystem) refreshKernelSize(ctx context.Context, file *node, handleID uint64, threadID uint32) error {
-	info, err := f.volume.Stat(ctx, file.id)
-	if err != nil {
-		return err
-	}
-	return f.raiseKernelSize(ctx, file, handleID, threadID, info.Size)
-}
-
-// raiseKernelSize makes the kernel's size at least size. The only notification that does so is one that
-// stores data into the page cache.
-func (f *fileSystem) raiseKernelSize(ctx context.Context, file *node, handleID uint64, threadID uint32, size int64) error {
-	if !file.kernelSize.mayBeBelow(uint64(size)) {
-		return nil
-	}
-	lastByte := make([]byte, 1)
-	if _, err := f.handles.get(handleID).file.ReadAt(ctx, lastByte, size-1); err != nil {
-		return err
-	}
-	// A cached page has zeros past the old size, which must be neither read nor written back.
-	f.synchronizeFile(file, threadID)
-	defer f.synchronizeFile(file, threadID)
-	file.kernelSize.recordChange(threadID, uint64(size))
-	if status := f.kernel.InodeNotifyStoreCache(file.nodeID, size-1, lastByte); !status.Ok() {
-		return fmt.Errorf("raise the kernel's size to %d: %v", size, status)
-	}
-	return nil
-}
-
-// recordWrite precedes the reply to a request that changes contents. end is 0 unless it has written up to there.
-func (n *node) recordWrite(threadID uint32, end uint64) {
-	n.announcement.take(threadID)
-	n.kernelSize.recordChange(threadID, end)
 }
 
 // isWriteRollback reports whether a truncate may be the kernel's reaction to a failed
 // asynchronous write, and so must not be applied. A failed write leaves nothing to remove here, so it could
 // only cut other mounts' data. One that would change the size is refused. The kernel ignores that error.
 func (f *fileSystem) isWriteRollback(ctx context.Context, n *node, in *fuse.SetAttrIn, isAnnounced bool) (bool, error) {
-	if _, hasHandle := in.GetFh(); !hasHandle || !n.kernelSize.mayEqual(in.Pid, in.Size) {
+	if handle, ok := in.GetFh(); !ok || !n.kernel.mayEqual(f.handles.get(handle).getOrigin(in.Pid), in.Size) {
 		return false, nil
 	}
 	call, _ := readSystemCall(in.Pid)
 	if call.number == unix.SYS_FTRUNCATE || isAnnounced && call.number != unix.SYS_IO_SUBMIT {
 		return false, nil
 	}
+	origin := newOrigin(0)
 	info, err := f.volume.Stat(ctx, n.id)
-	if err == nil && uint64(info.Size) != in.Size {
-		err = fmt.Errorf("refused a truncate to the kernel's stale size %d; the size is %d", in.Size, info.Size)
+	if err != nil || uint64(info.Size) == in.Size {
+		return true, err
 	}
-	return true, err
+	if n.kernel.hasCachedPages.Load() {
+		// A raise waits for writeback, which the kernel suspends during a truncate.
+		return true, fmt.Errorf("refused a truncate to the kernel's stale size %d; the size is %d", in.Size, info.Size)
+	}
+	f.raiseKernelSize(n, origin, uint64(info.Size))
+	f.displaceKernelSize(n, in.Size)
+	f.finishWrite(n, 0, false)
+	return true, errnoError(syscall.EINTR)
 }

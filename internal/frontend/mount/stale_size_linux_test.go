@@ -18,53 +18,36 @@ import (
 
 func TestStaleKernelSize(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t)
-	rootB := startMount(t, cluster).path
-	// A mount in a PID namespace of its own cannot see its callers, like one that may not trace them.
-	for name, cloneFlags := range map[string]uintptr{"SameNamespace": 0, "OwnNamespace": syscall.CLONE_NEWPID} {
-		t.Run(name, func(t *testing.T) {
-			if cloneFlags != 0 && os.Geteuid() != 0 {
-				t.Skip("a new PID namespace needs root")
-			}
-			f := &fixture{T: t, cluster: cluster, rootA: startMountWithCloneFlags(t, cluster, cloneFlags).path, rootB: rootB}
-			f.runCase(name+"AppendFlag", testAppendFlag)
-			f.runCase(name+"ContendedAppendFlag", testContendedAppendFlag)
-			f.runCase(name+"AsynchronousAppendFlag", testAsynchronousAppendFlag)
-			f.runCase(name+"NoAppendFlag", testNoAppendFlag)
-			f.runCase(name+"OverwriteAtStaleSize", testOverwriteAtStaleSize)
-			f.runCase(name+"DisjointRegions", testDisjointRegions)
-			f.runCase(name+"CopyTruncate", testCopyTruncate)
-			f.runCase(name+"AppendsRaceWithStatAndTruncate", testAppendsRaceWithStatAndTruncate)
-			f.runCase(name+"SeekToEndRacesWithStat", testSeekToEndRacesWithStat)
-			f.runCase(name+"CopiesReachTheEnd", testCopiesReachTheEnd)
-			f.runCase(name+"FailedAsynchronousWriteCutsNothing", testFailedAsynchronousWriteCutsNothing)
-			f.runCase(name+"TruncateToStaleSize", testTruncateToStaleSize)
-			f.runCase(name+"RandomOperationsMatchModel", testRandomOperationsMatchModel)
-		})
-	}
+	runWithAndWithoutTracing(t, nil, map[string]func(*fixture){
+		"AppendFlag":                         testAppendFlag,
+		"ContendedAppendFlag":                testContendedAppendFlag,
+		"AsynchronousAppendFlag":             testAsynchronousAppendFlag,
+		"NoAppendFlag":                       testNoAppendFlag,
+		"OverwriteAtStaleSize":               testOverwriteAtStaleSize,
+		"DisjointRegions":                    testDisjointRegions,
+		"CopyTruncate":                       testCopyTruncate,
+		"AppendsRaceWithStatAndTruncate":     testAppendsRaceWithStatAndTruncate,
+		"SeekToEndRacesWithStat":             testSeekToEndRacesWithStat,
+		"CopiesReachTheEnd":                  testCopiesReachTheEnd,
+		"FailedAsynchronousWriteCutsNothing": testFailedAsynchronousWriteCutsNothing,
+		"TruncateToStaleSize":                testTruncateToStaleSize,
+		"RandomOperationsMatchModel":         testRandomOperationsMatchModel,
+	})
 }
 
 func TestStaleKernelSizeWithWriteBack(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t)
-	rootB := startMount(t, cluster).path
-	for name, cloneFlags := range map[string]uintptr{"SameNamespace": 0, "OwnNamespace": syscall.CLONE_NEWPID} {
-		t.Run(name, func(t *testing.T) {
-			if cloneFlags != 0 && os.Geteuid() != 0 {
-				t.Skip("a new PID namespace needs root")
-			}
-			f := &fixture{T: t, cluster: cluster, rootA: startMountWithCloneFlags(t, cluster, cloneFlags, "--write-back").path, rootB: rootB}
-			f.runCase(name+"AppendFlag", testAppendFlag)
-			f.runCase(name+"AsynchronousAppendFlag", testAsynchronousAppendFlag)
-			f.runCase(name+"NoAppendFlag", testNoAppendFlag)
-			f.runCase(name+"OverwriteAtStaleSize", testOverwriteAtStaleSize)
-			f.runCase(name+"DisjointRegions", testDisjointRegions)
-			f.runCase(name+"BufferedAppendFlag", testBufferedAppendFlag)
-			f.runCase(name+"BufferedOverwrites", testBufferedOverwrites)
-			f.runCase(name+"BufferedWritesIntoHole", testBufferedWritesIntoHole)
-			f.runCase(name+"AppendsRaceWithStatAndTruncate", testAppendsRaceWithStatAndTruncate)
-		})
-	}
+	runWithAndWithoutTracing(t, []string{"--write-back"}, map[string]func(*fixture){
+		"AppendFlag":                     testAppendFlag,
+		"AsynchronousAppendFlag":         testAsynchronousAppendFlag,
+		"NoAppendFlag":                   testNoAppendFlag,
+		"OverwriteAtStaleSize":           testOverwriteAtStaleSize,
+		"DisjointRegions":                testDisjointRegions,
+		"BufferedAppendFlag":             testBufferedAppendFlag,
+		"BufferedOverwrites":             testBufferedOverwrites,
+		"BufferedWritesIntoHole":         testBufferedWritesIntoHole,
+		"AppendsRaceWithStatAndTruncate": testAppendsRaceWithStatAndTruncate,
+	})
 }
 
 // testBufferedAppendFlag lets B append while A holds an append in its buffer.
@@ -96,6 +79,11 @@ func testBufferedWritesIntoHole(f *fixture) {
 	require.NoError(f, writeWithFlags(a, "aa", 0, 0))
 	require.NoError(f, writeWithFlags(b, "b", 5, 0))
 	require.NoError(f, writeWithFlags(a, "aa", 2, 0))
+	if f.isUntraceable { // Both writes can be appends, so the batch is refused.
+		require.ErrorIs(f, a.Close(), syscall.EIO)
+		f.requireContents("file", "\x00\x00\x00\x00\x00b")
+		return
+	}
 	require.NoError(f, a.Sync())
 	f.requireContents("file", "aaaa\x00b")
 }
@@ -206,6 +194,9 @@ func testDisjointRegions(f *fixture) {
 	a, b := f.openOnBothMounts("file")
 	for index := range int64(recordCount) {
 		require.NoError(f, writeWithFlags(b, repeatByte('b', recordSize), (recordCount+index)*recordSize, 0))
+		if f.isUntraceable && index == 0 {
+			require.ErrorIs(f, writeWithFlags(a, repeatByte('a', recordSize), 0, 0), syscall.EINTR)
+		}
 		require.NoError(f, writeWithFlags(a, repeatByte('a', recordSize), index*recordSize, 0))
 	}
 	require.NoError(f, a.Sync())

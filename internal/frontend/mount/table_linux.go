@@ -26,13 +26,14 @@ type node struct {
 	// isInvalidating is set while former names of the node are being removed from the kernel.
 	isInvalidating atomic.Bool
 	// dentries and lookupCount are guarded by nodeTable.mutex.
-	dentries     []*dentry
-	lookupCount  uint64
-	lastSeen     atomic.Pointer[nodeAttributes]
-	changes      changeRecord
-	kernelSize   kernelSize
-	announcement truncateAnnouncement
-	lockUses     lockUses
+	dentries    []*dentry
+	lookupCount uint64
+	lastSeen    atomic.Pointer[nodeAttributes]
+	changes     changeRecord
+	kernel      kernelInode
+	// newHandle is the last handle that was opened for writing, until the next write or close.
+	newHandle atomic.Pointer[openHandle]
+	lockUses  lockUses
 	// isSharedMemory is set once the node has had a name with sharedMemorySuffix.
 	isSharedMemory atomic.Bool
 	// possibleNames is set for a directory that this mount has made, if Options.CacheTimeout is.
@@ -107,6 +108,18 @@ func (t *nodeTable) add(info client.Info, isAlias bool, out *fuse.EntryOut) *nod
 	return n
 }
 
+// addReference is add with the last seen attributes of n. It reports false if the kernel has forgotten n.
+func (t *nodeTable) addReference(n *node, out *fuse.EntryOut) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if n.lookupCount == 0 {
+		return false
+	}
+	n.lookupCount++
+	out.NodeId, out.Attr = n.nodeID, n.lastSeen.Load().encoded
+	return true
+}
+
 func (t *nodeTable) forget(nodeID, lookupCount uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -130,8 +143,7 @@ func (t *nodeTable) forget(nodeID, lookupCount uint64) {
 type openHandle struct {
 	// openerID is the thread that opened a file.
 	openerID uint32
-	// endOpen is the result of kernelSize.beginTruncatingOpen, or does nothing. It is nil for a directory.
-	endOpen func()
+	openTime logicalTime
 	// refusedWrite is the last write, if that was refused.
 	refusedWrite atomic.Pointer[refusedWrite]
 	splitWrites  splitWrites

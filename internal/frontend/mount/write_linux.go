@@ -12,13 +12,17 @@ import (
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	status := f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
 		var end uint64
-		defer func() { file.recordWrite(in.Pid, end) }()
+		var mayBeAtEnd bool
+		if in.WriteFlags&fuse.WRITE_CACHE == 0 {
+			mayBeAtEnd = file.kernel.beginWrite(f.handles.get(in.Fh).getOrigin(in.Pid), in.Offset, in.Offset+uint64(len(data)))
+			defer func() { f.finishDirectWrite(file, in.Pid, end, mayBeAtEnd) }()
+		}
 		if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 			if err := f.clearSetID(ctx, file); err != nil {
 				return err
 			}
 		}
-		err := f.applyWrite(ctx, file, in, data)
+		err := f.applyWrite(ctx, file, in, data, mayBeAtEnd)
 		if err == nil && in.Flags&syscall.O_DSYNC != 0 { // O_SYNC includes the bit of O_DSYNC.
 			err = f.handles.get(in.Fh).file.Sync(ctx)
 		}
@@ -31,9 +35,8 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 }
 
 // applyWrite applies a write at its offset or at the end of the file, as its caller asked.
-func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteIn, data []byte) error {
+func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteIn, data []byte, mayBeAtEnd bool) error {
 	opened := f.handles.get(in.Fh)
-	opened.endOpen()
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		return f.writeMappedPages(ctx, file, opened, in.Offset, data)
 	}
@@ -41,14 +44,14 @@ func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteI
 		return f.applyLaterPart(ctx, opened, in, remainder, data)
 	}
 	isAppend := in.Flags&syscall.O_APPEND != 0 // in.Flags follows fcntl(F_SETFL).
-	mayBeAtEnd, refused := file.kernelSize.mayEqual(in.Pid, in.Offset), opened.refusedWrite.Swap(nil)
-	// Tracing slows a buffered write, so write-back skips it if the offset fits the descriptor's flag, except
-	// for an append or a synchronous write that the kernel may have split.
-	if !f.options.WriteBack || isAppend != mayBeAtEnd || len(data) >= minSplitSize && in.Flags&(syscall.O_APPEND|syscall.O_DSYNC) != 0 {
+	refused := opened.refusedWrite.Swap(nil)
+	// Tracing slows a buffered write, so write-back skips it for one that cannot be an append, unless it is
+	// synchronous and the kernel may have split it.
+	if !f.options.WriteBack || isAppend || mayBeAtEnd || len(data) >= minSplitSize && in.Flags&syscall.O_DSYNC != 0 {
 		switch call, isKnown := readWriteCall(in.Pid); {
 		case isKnown:
 			return f.applyTracedWrite(ctx, opened, in, call, data)
-		case isAppend && !mayBeAtEnd && !file.kernelSize.mayBeLateEnd(in.Offset):
+		case isAppend && !mayBeAtEnd:
 			return errnoError(syscall.EOPNOTSUPP) // This is RWF_NOAPPEND, and the answer of Linux before 6.9.
 		case !isAppend && mayBeAtEnd && refused.hasMovedTo(in.Offset, data):
 			isAppend = true

@@ -46,8 +46,8 @@ func copyValue(destination, value []byte) (uint32, error) {
 }
 
 func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (size uint32, status fuse.Status) {
-	if name == capabilityAttribute {
-		f.nodes.get(header.NodeId).announcement.record(header.Pid)
+	if name == capabilityAttribute && len(destination) == 0 {
+		f.nodes.get(header.NodeId).kernel.recordAnnouncement(header.Pid)
 	}
 	status = f.handleXAttr(interrupt, header, name, func(ctx context.Context, n *node) error {
 		attributes, err := f.volume.GetExtendedAttributes(ctx, n.id)

@@ -1,0 +1,358 @@
+package mount
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// maxAnnouncements bounds kernelInode.announcements.
+const maxAnnouncements = 1024
+
+// requestOrigin is the thread of a request, and a time that precedes everything that the request observes.
+type requestOrigin struct {
+	// threadID is 0 if the thread is outside the mount's PID namespace.
+	threadID uint32
+	time     logicalTime
+}
+
+func newOrigin(threadID uint32) requestOrigin { return requestOrigin{threadID, advanceClock()} }
+
+func (o requestOrigin) hasThread(threadID uint32) bool {
+	return threadID != 0 && threadID == o.threadID
+}
+
+// kernelInode is what the mount knows of the kernel's inode of a regular file. It makes no system call.
+//
+// The calling thread applies a reply after an unknown delay, so the kernel's size is known only as a set. A value
+// leaves the set when one of these rules excludes it, and never because time has passed (journal/kernel-inode.md):
+//
+//   - The size in a report, which is a reply with an entry or to GETATTR, is dropped if another reply or a
+//     notification has changed the inode since the request was built.
+//   - WRITE, FALLOCATE and COPY_FILE_RANGE raise the size to their end, and SETATTR always sets it.
+//   - Those four requests and SEEK_END hold the inode's lock until they have applied their reply. Only writes
+//     that end within the size share it.
+type kernelInode struct {
+	// hasCachedPages is set by the first READ into the page cache.
+	hasCachedPages atomic.Bool
+
+	mutex sync.Mutex
+	// sizes has every value that the size has now, or can get from a recorded reply.
+	sizes sizeSet
+	// formerSizes has the values that the holder of the inode's lock can have read before they left sizes, with
+	// the time at which they left.
+	formerSizes sizeSet
+	// pendingRaises has the sizes of the notifications in progress.
+	pendingRaises []uint64
+	// pendingSetAttr is the last reply to SETATTR, until it has certainly been applied.
+	pendingSetAttr *sizeReply
+	// pendingWriteEnds spans the ends of the writes that may not have been applied. Its high is 0 if there are none.
+	pendingWriteEnds sizeRange
+	// ceiling limits the sizes of all fetches that began before its time. It is from a truncate or a newer fetch.
+	ceiling sizeReply
+	// lastReport is the last one that was not outdated.
+	lastReport sizeReply
+	// waitingThread was in a request, and so not in a write, at its time.
+	waitingThread requestOrigin
+	// overwriteTime, unless 0, is when a reply to SETATTR was found to overlap a larger size, which may be newer.
+	overwriteTime logicalTime
+
+	// permissions are those that the kernel certainly has, or zero.
+	permissions permissions
+	// announcements has the thread of each read of capabilityAttribute that no change has followed yet.
+	announcements []uint32
+}
+
+type sizeReply struct {
+	requestOrigin
+	size uint64
+}
+
+// permissions are the attributes that the kernel's access checks use.
+type permissions struct{ mode, uid, gid uint32 }
+
+// recordReport precedes a report of a size that was fetched after origin. If isOutdated is set, a newer size may
+// have been recorded, and the caller must make the kernel drop the report.
+func (k *kernelInode) recordReport(origin requestOrigin, size uint64, reported permissions) (isOutdated bool) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if len(k.sizes) == 0 {
+		k.permissions = reported
+	} else if k.permissions != reported {
+		k.permissions = permissions{}
+	}
+	if k.pendingSetAttr != nil && k.pendingSetAttr.hasThread(origin.threadID) {
+		k.confirmSetAttr()
+	}
+	if k.exceedsSince(size, origin.time) || k.applyCeiling(origin, size) < size {
+		return true
+	}
+	k.addLoweredSize(newSingleSize(size))
+	k.lastReport = sizeReply{origin, size}
+	return false
+}
+
+// recordLowering precedes a probe that sets a size that was fetched after since. It reports false if a larger size may be
+// newer, or if the probe could raise the size.
+func (k *kernelInode) recordLowering(since logicalTime, size uint64) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.exceedsSince(size, since) || slices.ContainsFunc(k.sizes, func(r sizeRange) bool { return r.low < size && !k.isPendingSetAttr(r) }) {
+		return false
+	}
+	k.addLoweredSize(newSingleSize(size))
+	return true
+}
+
+// addLoweredSize adds a size that is set without the inode's lock, so that a pending write can still raise it.
+func (k *kernelInode) addLoweredSize(size sizeRange) {
+	k.sizes.add(size)
+	if ends := k.pendingWriteEnds; ends.high > size.low {
+		k.sizes.add(sizeRange{low: max(ends.low, size.low), high: ends.high})
+	}
+}
+
+func (k *kernelInode) exceedsSince(size uint64, since logicalTime) bool {
+	return k.sizes.exceedsSince(size, since) || len(k.pendingRaises) > 0 && slices.Max(k.pendingRaises) > size
+}
+
+// getSizeFetchedSince returns a reported size whose fetch began after since, or 0.
+func (k *kernelInode) getSizeFetchedSince(since logicalTime) uint64 {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.lastReport.time < since {
+		return 0
+	}
+	return k.lastReport.size
+}
+
+// recordCeiling keeps the fetches that began before since from raising the size past size.
+func (k *kernelInode) recordCeiling(since logicalTime, size uint64) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.ceiling.time < since {
+		k.ceiling = sizeReply{requestOrigin{time: since}, size}
+	}
+}
+
+func (k *kernelInode) applyCeiling(origin requestOrigin, size uint64) uint64 {
+	if k.ceiling.time > origin.time {
+		return min(size, k.ceiling.size)
+	}
+	return size
+}
+
+// sizeRaise is a notification that makes the kernel's size at least size.
+type sizeRaise struct {
+	size           uint64
+	startTime      logicalTime
+	pendingSetAttr *sizeReply
+}
+
+// beginRaise precedes the notification for a size that was fetched after origin.
+func (k *kernelInode) beginRaise(origin requestOrigin, size uint64) sizeRaise {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	raise := sizeRaise{k.applyCeiling(origin, size), advanceClock(), k.pendingSetAttr}
+	if raise.size < size || k.pendingSetAttr != nil && k.pendingSetAttr.size < size {
+		k.overwriteTime = raise.startTime
+	}
+	k.pendingRaises = append(k.pendingRaises, raise.size)
+	return raise
+}
+
+// endRaise follows the notification. If isApplied is set, the kernel drops every earlier report.
+func (k *kernelInode) endRaise(raise sizeRaise, isApplied bool) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	index := slices.Index(k.pendingRaises, raise.size)
+	k.pendingRaises = slices.Delete(k.pendingRaises, index, index+1)
+	if !isApplied {
+		return
+	}
+	for _, r := range k.retireSizes(func(r sizeRange) bool { return r.low < raise.size && r.time < raise.startTime }) {
+		k.sizes.add(sizeRange{raise.size, max(r.high, raise.size), r.time})
+	}
+	k.sizes.add(newSingleSize(raise.size))
+	if reply := raise.pendingSetAttr; reply != nil {
+		k.sizes.add(sizeRange{reply.size, reply.size, reply.time})
+	}
+}
+
+// retireSizes moves the ranges that match from sizes to formerSizes, and returns them.
+func (k *kernelInode) retireSizes(matches func(sizeRange) bool) sizeSet {
+	retired := k.sizes.remove(matches)
+	for _, r := range retired {
+		// The next holder of the lock follows SETATTR, and reads no earlier size.
+		if k.pendingSetAttr == nil || r.time > k.pendingSetAttr.time {
+			k.formerSizes.add(sizeRange{r.low, r.high, advanceClock()})
+		}
+	}
+	return retired
+}
+
+// recordProbe follows a probe that began after since, made the kernel drop all earlier reports, and read size.
+func (k *kernelInode) recordProbe(since logicalTime, size uint64, current permissions) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.permissions = current
+	k.retireSizes(func(r sizeRange) bool { return r.time < since })
+	k.addLoweredSize(sizeRange{low: size, high: size})
+	if reply := k.pendingSetAttr; reply != nil {
+		// The reply is applied either before or after the probe, so both sizes outlast confirmSetAttr.
+		k.sizes.add(sizeRange{size, size, reply.time})
+		k.sizes.add(sizeRange{reply.size, reply.size, reply.time})
+	}
+}
+
+// recordWaitingThread notes that a thread is still in a report, so that it reads none of formerSizes later.
+func (k *kernelInode) recordWaitingThread(threadID uint32) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.waitingThread = newOrigin(threadID)
+}
+
+// recordExclusiveLock notes that the caller of the current request holds the inode's lock alone.
+func (k *kernelInode) recordExclusiveLock() { k.recordBarrier(advanceClock()) }
+
+// recordBarrier notes that a thread has acquired the inode's lock exclusively after since.
+func (k *kernelInode) recordBarrier(since logicalTime) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.pendingSetAttr != nil && k.pendingSetAttr.time < since {
+		k.confirmSetAttr()
+	}
+	if k.pendingWriteEnds.time < since {
+		k.pendingWriteEnds = sizeRange{}
+	}
+}
+
+func (k *kernelInode) isPendingSetAttr(r sizeRange) bool {
+	return k.pendingSetAttr != nil && r.low == k.pendingSetAttr.size && r.time == k.pendingSetAttr.time
+}
+
+func (k *kernelInode) confirmSetAttr() {
+	if reply := k.pendingSetAttr; reply != nil {
+		k.sizes.remove(func(r sizeRange) bool { return r.time < reply.time })
+		k.pendingSetAttr = nil
+	}
+}
+
+// beginWrite notes the arrival of a direct write from offset to end, and returns mayEqual for offset.
+func (k *kernelInode) beginWrite(origin requestOrigin, offset, end uint64) bool {
+	k.mutex.Lock()
+	k.confirmSetAttr()
+	if isLockExclusive := !k.exceedsSince(end-1, 0) && !k.formerSizes.exceedsSince(end-1, 0); isLockExclusive {
+		k.pendingWriteEnds = sizeRange{}
+	}
+	k.mutex.Unlock()
+	return k.mayEqual(origin, offset)
+}
+
+// recordWrite precedes the reply to a request that has written up to dropped.high, or has failed if that is 0.
+// dropped is the result of dropLastPage. It reports false, and does nothing, if that must be repeated.
+func (k *kernelInode) recordWrite(dropped sizeRange, mayBeAppend bool) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	end := dropped.high
+	if k.sizes.getMinimum() < min(dropped.low, end) || k.ceiling.time > dropped.time && k.ceiling.size < end {
+		return false
+	}
+	k.formerSizes = nil
+	if end == 0 {
+		return true
+	}
+	written := newSingleSize(end)
+	if mayBeAppend {
+		k.formerSizes.add(written) // The next part of a large append starts there, whatever the size is by then.
+	}
+	for _, r := range k.sizes.remove(func(r sizeRange) bool { return r.low < end }) {
+		k.sizes.add(sizeRange{end, max(r.high, end), written.time})
+	}
+	if k.pendingWriteEnds.high > 0 {
+		written = written.merge(k.pendingWriteEnds)
+	}
+	k.pendingWriteEnds = written
+	return true
+}
+
+// recordSetAttr precedes a reply to SETATTR with size.
+func (k *kernelInode) recordSetAttr(origin requestOrigin, size uint64, reported permissions, isTruncate bool) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	reply := sizeReply{newOrigin(origin.threadID), size}
+	if k.exceedsSince(size, origin.time) {
+		k.overwriteTime = reply.time
+	}
+	if isTruncate {
+		k.ceiling = reply
+	}
+	k.sizes.add(sizeRange{size, size, reply.time})
+	k.pendingSetAttr, k.formerSizes, k.permissions = &reply, nil, reported
+}
+
+// mayBeOverwritten reports whether a reply to SETATTR can have replaced a newer size, or still can.
+func (k *kernelInode) mayBeOverwritten() bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.overwriteTime != 0
+}
+
+// recordRefresh follows a barrier and a raise to the file's size, which both began after since.
+func (k *kernelInode) recordRefresh(since logicalTime) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.overwriteTime < since {
+		k.overwriteTime = 0
+	}
+}
+
+// getMinimumSize returns the lowest size that the kernel has, or can get from a recorded reply.
+func (k *kernelInode) getMinimumSize() uint64 {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.sizes.getMinimum()
+}
+
+// mayExceed reports whether an event after since can make the kernel's size larger than size.
+func (k *kernelInode) mayExceed(size uint64, since logicalTime) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.exceedsSince(size, since)
+}
+
+// mayEqual reports whether the holder of the inode's lock can have read size from the kernel, after origin.
+func (k *kernelInode) mayEqual(origin requestOrigin, size uint64) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.waitingThread.hasThread(origin.threadID) {
+		origin.time = max(origin.time, k.waitingThread.time)
+	}
+	return k.sizes.containsSince(size, 0) || k.formerSizes.containsSince(size, origin.time) || slices.Contains(k.pendingRaises, size)
+}
+
+func (k *kernelInode) hasPermissions(expected permissions) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.permissions == expected
+}
+
+// recordAnnouncement notes that a thread has read capabilityAttribute.
+func (k *kernelInode) recordAnnouncement(threadID uint32) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if threadID == 0 || !slices.Contains(k.announcements, threadID) {
+		k.announcements = append(k.announcements[max(len(k.announcements)+1-maxAnnouncements, 0):], threadID)
+	}
+}
+
+// takeAnnouncement reports whether the current request is the thread's first change since it read capabilityAttribute.
+func (k *kernelInode) takeAnnouncement(threadID uint32) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	index := slices.Index(k.announcements, threadID)
+	if index >= 0 {
+		k.announcements = slices.Delete(k.announcements, index, index+1)
+	}
+	return index >= 0
+}

@@ -1,0 +1,193 @@
+package mount
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// probeDirectoryID is the node ID of the probes' directory. go-fuse reserves the highest one.
+	probeDirectoryID = math.MaxUint64 - 1
+	// probeDirectoryTimeout keeps that directory in the kernel's cache. To look it up again, the kernel needs
+	// the lock of the root, whose holder can be waiting for the request that started the probe.
+	probeDirectoryTimeout = 365 * 24 * time.Hour
+	// probeTimeout turns that deadlock into an error.
+	probeTimeout = 10 * time.Second
+	// overflowID is the owner that statx shows for one outside the user namespace.
+	overflowID = 65534
+)
+
+// prober reads and sets the kernel's attributes of an inode, which no notification can do. A probe is a system
+// call on the mount itself. Its path is an entry, for that inode, of an unlisted directory with a random name.
+type prober struct {
+	device *fuseDevice
+	// parent is the directory of the mountpoint. A descriptor within the mount would prevent an unmount.
+	parent                       *os.File
+	directoryName, directoryPath string
+	// lookups maps the name of each probe in progress to its probeLookup.
+	lookups sync.Map
+}
+
+// probeLookup answers the LOOKUP of a probe, and reports whether the entry exists.
+type probeLookup func(*fuse.EntryOut) bool
+
+// newProber precedes the mount. The caller sets device afterwards, and calls close.
+func newProber(mountpoint string) (*prober, error) {
+	path, err := filepath.Abs(mountpoint)
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p := &prober{directoryName: ".blindfs-" + rand.Text()}
+	if p.parent, err = os.OpenFile(filepath.Dir(path), unix.O_PATH, 0); err != nil {
+		return nil, err
+	}
+	p.directoryPath = fmt.Sprintf("/proc/self/fd/%d/%s/%s", p.parent.Fd(), filepath.Base(path), p.directoryName)
+	return p, nil
+}
+
+func (p *prober) close() {
+	p.parent.Close()
+	if p.device != nil {
+		p.device.file.Close()
+	}
+}
+
+// cacheDirectory makes the kernel look up the probes' directory.
+func (p *prober) cacheDirectory() error {
+	return <-p.device.startDetached(func() error { return statCached(p.directoryPath, new(unix.Statx_t)) })
+}
+
+func statCached(path string, stat *unix.Statx_t) error {
+	return unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, stat)
+}
+
+// startProbe runs call on a path that lookup resolves. The lowest free name bounds the kernel's cached entries.
+func (p *prober) startProbe(lookup probeLookup, call func(path string) error) <-chan error {
+	return p.device.startDetached(func() error {
+		for index := 0; ; index++ {
+			name := strconv.Itoa(index)
+			if _, isTaken := p.lookups.LoadOrStore(name, lookup); isTaken {
+				continue
+			}
+			err := call(p.directoryPath + "/" + name)
+			p.lookups.Delete(name)
+			if err != nil {
+				return fmt.Errorf("probe the kernel's inode through the mountpoint, which may have been moved or detached: %w", err)
+			}
+			return nil
+		}
+	})
+}
+
+func waitForProbe(ctx context.Context, result <-chan error) error {
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("probe the kernel's inode: %w", ctx.Err())
+	}
+}
+
+// newReadingLookup returns a probeLookup whose attributes the kernel drops, like those of all earlier reports.
+func (f *fileSystem) newReadingLookup(ctx context.Context, file *node) probeLookup {
+	return func(out *fuse.EntryOut) bool {
+		f.dropReports(file)
+		return ctx.Err() == nil && f.nodes.addReference(file, out)
+	}
+}
+
+// readKernelSize returns the kernel's size of a file, and records it and the permissions.
+func (f *fileSystem) readKernelSize(ctx context.Context, file *node) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var stat unix.Statx_t
+	startTime := advanceClock()
+	if err := waitForProbe(ctx, f.prober.startProbe(f.newReadingLookup(ctx, file), func(path string) error { return statCached(path, &stat) })); err != nil {
+		return 0, err
+	}
+	if reported := file.lastSeen.Load().encoded; stat.Uid == overflowID || stat.Gid == overflowID {
+		stat.Uid, stat.Gid = reported.Uid, reported.Gid
+	}
+	file.kernel.recordProbe(startTime, stat.Size, permissions{uint32(stat.Mode), stat.Uid, stat.Gid})
+	return stat.Size, nil
+}
+
+// offerAttributes reports the last seen attributes of a file, with the size that recordOffer returns, if any. The
+// kernel can drop them. If it applies them, the probe waits for the file's locked pages, and may outlast timeout.
+// Only a later probe tells the outcome.
+func (f *fileSystem) offerAttributes(ctx context.Context, file *node, timeout time.Duration, recordOffer func() (size uint64, ok bool)) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	lookup := func(out *fuse.EntryOut) (ok bool) {
+		if ctx.Err() != nil || !f.nodes.addReference(file, out) {
+			return false
+		}
+		if out.Size, ok = recordOffer(); !ok {
+			f.dropReports(file)
+		}
+		return true
+	}
+	_ = waitForProbe(ctx, f.prober.startProbe(lookup, func(path string) error { return statCached(path, new(unix.Statx_t)) }))
+}
+
+// waitForInodeLock returns once the kernel has applied all replies to earlier holders of a file's lock. The caller
+// of the current request must not be one.
+func (f *fileSystem) waitForInodeLock(ctx context.Context, file *node) error {
+	startTime := advanceClock()
+	err := waitForProbe(ctx, f.prober.startProbe(f.newReadingLookup(ctx, file), func(path string) error {
+		// This takes the lock, needs no permission in this namespace, and is refused by handleXAttr.
+		if err := unix.Removexattr(path, "system.blindfs"); !errors.Is(err, unix.ENOTSUP) {
+			return err
+		}
+		return nil
+	}))
+	if err == nil {
+		file.kernel.recordBarrier(startTime)
+	}
+	return err
+}
+
+// probeHandler adds the probes' directory to a fileSystem.
+type probeHandler struct{ *fileSystem }
+
+var probeDirectoryAttributes = fuse.Attr{Ino: probeDirectoryID, Mode: syscall.S_IFDIR | 0o111, Nlink: 1}
+
+func (h probeHandler) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	switch {
+	case header.NodeId == fuse.FUSE_ROOT_ID && name == h.prober.directoryName:
+		out.NodeId, out.Attr = probeDirectoryID, probeDirectoryAttributes
+		out.SetEntryTimeout(probeDirectoryTimeout)
+		out.SetAttrTimeout(probeDirectoryTimeout)
+		return fuse.OK
+	case header.NodeId == probeDirectoryID:
+		if lookup, ok := h.prober.lookups.Load(name); ok && lookup.(probeLookup)(out) {
+			return fuse.OK
+		}
+		return fuse.ENOENT
+	}
+	return h.fileSystem.Lookup(interrupt, header, name, out)
+}
+
+func (h probeHandler) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if in.NodeId != probeDirectoryID {
+		return h.fileSystem.GetAttr(interrupt, in, out)
+	}
+	out.Attr = probeDirectoryAttributes
+	out.SetTimeout(probeDirectoryTimeout)
+	return fuse.OK
+}
