@@ -15,7 +15,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/config"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/verify/bench"
@@ -82,6 +81,8 @@ cache, and one operation in flight. The exit code is 7 if any answer was wrong.`
 	flags.Float64Var(&options.Rate, "rate", 0, "offered operations per second, mutations for mixed (default: a closed loop)")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the operations and data (default: random)")
 	flags.Var(&dataSize, "data-size", "total size of the large files")
+	flags.BoolVar(&options.UniformOffsets, "uniform-offsets", false, "choose large files and their blocks uniformly (default: by a Zipf distribution)")
+	flags.Float64Var(&options.SharedFraction, "shared-fraction", bench.DefaultSharedFraction, "fraction of the large files that have four writers")
 	flags.BoolVar(&options.Timeline, "timeline", false, "also report each second")
 	flags.StringVar(&profilePath, "cpu-profile", "", "write a CPU profile of the measurement to this `file`")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
@@ -91,23 +92,7 @@ cache, and one operation in flight. The exit code is 7 if any answer was wrong.`
 // newBenchConnector returns a bench.Config.Connect for the configured volume.
 func newBenchConnector(file *config.File) (func(context.Context, int64) (bench.Volume, func(), error), error) {
 	shared, err := file.ClientConfig()
-	if err != nil {
-		return nil, err
-	}
-	return func(ctx context.Context, cacheBytes int64) (bench.Volume, func(), error) {
-		own := shared
-		own.CacheBytes = cacheBytes
-		connection, err := client.Dial(ctx, own)
-		if err != nil {
-			return nil, nil, err
-		}
-		volume, err := connection.OpenVolume(ctx, file.Volume)
-		if err != nil {
-			connection.Close()
-			return nil, nil, err
-		}
-		return volume, func() { connection.Close() }, nil
-	}, nil
+	return bench.NewConnector(shared, file.Volume), err
 }
 
 func checkAnswers(result *bench.Result) error {
@@ -119,10 +104,11 @@ func checkAnswers(result *bench.Result) error {
 
 func printBenchResult(output io.Writer, result *bench.Result) error {
 	table := newTable(output)
-	fmt.Fprintln(table, "\tOPS/S\tBYTES/S\tP50 MS\tP99 MS\tP99.9 MS\tMAX MS\tERRORS\tWRONG\tBACKLOG")
+	fmt.Fprintln(table, "\tOPS/S\tBYTES/S\tP50 MS\tP99 MS\tP99.9 MS\tMAX MS\tERRORS\tWRONG\tBACKLOG\tSTEPS/OP\tMESSAGES/OP\tBYTES/OP")
 	printRow := func(name string, f bench.Figures) {
-		fmt.Fprintf(table, "%s\t%.0f\t%s\t%.2f\t%.2f\t%.2f\t%.2f\t%d\t%d\t%d\n",
-			name, f.OpsPerSecond, formatBytes(f.BytesPerSecond), f.P50, f.P99, f.P999, f.Max, f.Errors, f.WrongAnswers, f.Backlog)
+		fmt.Fprintf(table, "%s\t%.0f\t%s\t%.2f\t%.2f\t%.2f\t%.2f\t%d\t%d\t%d\t%.2f\t%.2f\t%s\n",
+			name, f.OpsPerSecond, formatBytes(f.BytesPerSecond), f.P50, f.P99, f.P999, f.Max, f.Errors, f.WrongAnswers, f.Backlog,
+			f.StepsPerOp, f.MessagesPerOp, formatBytes(f.WireBytesPerOp))
 	}
 	printRow(result.Workload, result.Figures)
 	for _, name := range slices.Sorted(maps.Keys(result.ByType)) {
@@ -130,6 +116,13 @@ func printBenchResult(output io.Writer, result *bench.Result) error {
 	}
 	for index, figures := range result.Timeline {
 		printRow(fmt.Sprintf("second %d", index+1), figures)
+	}
+	if len(result.ServerLoadPerOp) > 0 {
+		var total bench.MethodLoad
+		for _, load := range result.ServerLoadPerOp {
+			total.Requests, total.Bytes = total.Requests+load.Requests, total.Bytes+load.Bytes
+		}
+		fmt.Fprintf(table, "Per operation, all servers together handled %.2f requests and %s.\n", total.Requests, formatBytes(total.Bytes))
 	}
 	return table.Flush()
 }

@@ -124,7 +124,7 @@ func (d *demo) runLoad(ctx context.Context) (*bench.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := bench.Config{Workload: "mixed", ClientCount: demoClientCount, Warmup: time.Second / 2, Duration: demoDuration, DataSize: demoDataSize}
+	options := bench.Config{Workload: "mixed", ClientCount: demoClientCount, Warmup: time.Second / 2, Duration: demoDuration, DataSize: demoDataSize, SharedFraction: bench.DefaultSharedFraction}
 	if options.Connect, err = newBenchConnector(file); err != nil {
 		return nil, err
 	}

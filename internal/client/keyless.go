@@ -4,12 +4,16 @@ import (
 	"context"
 
 	"github.com/blindfs/blindfs/internal/protocol/replica"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 )
 
 // The methods in this file serve tools that copy ciphertext, and so need a session but no volume's keys.
 
 // Storage returns the connection to the storage servers.
 func (c *Client) Storage() *replica.Client { return c.storage }
+
+// Pool returns the connections to all servers.
+func (c *Client) Pool() *rpc.Pool { return c.pool }
 
 // ShardCount returns the number of the cluster's shards.
 func (c *Client) ShardCount() uint32 { return c.shardCount }

@@ -35,6 +35,8 @@ type pendingCall struct {
 	// complete is nil for a one-way request.
 	complete  func(error)
 	startTick int
+	// step is the pool's Traffic.StepCount once the call is answered, at least.
+	step int64
 	// deadline is zero if there is none, or if the caller enforces it.
 	deadline time.Time
 }
@@ -248,6 +250,7 @@ func (c *clientConn) readResponse(reader *frameReader, h header) error {
 	if !ok {
 		return nil // The call has timed out or was canceled.
 	}
+	c.pool.traffic.recordResponse(h.payloadSize, call.step)
 	var callErr error
 	if h.kind == kindError {
 		remote := new(errorPayload)

@@ -14,7 +14,7 @@ func TestConnectionsLeaveDescriptorsForFiles(t *testing.T) {
 	}
 	server := NewServer(nil)
 	defer server.Close()
-	require.Less(t, uint64(server.maxConnCount), getDescriptorLimit())
+	require.Less(t, uint64(server.maxConnCount), GetDescriptorLimit())
 }
 
 func TestOneIdentityCannotTakeEveryConnection(t *testing.T) {

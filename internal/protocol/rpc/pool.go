@@ -19,6 +19,7 @@ type Pool struct {
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
 	queuedBytes atomic.Int64
+	traffic     trafficCounters
 	isBatching  [RoleClient + 1]atomic.Bool
 
 	mutex sync.RWMutex
@@ -108,6 +109,7 @@ func (p *Pool) startCall(address string, call pendingCall, request Message, time
 	if conn == nil {
 		return nil, 0, newPoolClosedError()
 	}
+	call.step = p.traffic.recordRequest(h.payloadSize, call.complete == nil)
 	callID, callCount, err := conn.addCall(call)
 	if err != nil {
 		return nil, 0, err

@@ -54,7 +54,7 @@ func NewServer(logger *slog.Logger) *Server {
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
 	}
-	s := &Server{logger: logger, accounts: newAccountTable(), maxConnCount: getMaxConnCount(getDescriptorLimit())}
+	s := &Server{logger: logger, accounts: newAccountTable(), maxConnCount: getMaxConnCount(GetDescriptorLimit())}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.handlers.Store(&map[uint16]*handler{})
 	return s

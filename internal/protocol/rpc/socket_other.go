@@ -8,4 +8,5 @@ import "math"
 // takes the blocking path, in the background.
 func (*socket) writeNonblocking([]byte) (written int, err error) { return 0, nil }
 
-func getDescriptorLimit() uint64 { return math.MaxUint64 }
+// GetDescriptorLimit returns how many files and sockets the process may have open.
+func GetDescriptorLimit() uint64 { return math.MaxUint64 }

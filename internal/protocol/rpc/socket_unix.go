@@ -7,7 +7,8 @@ import (
 	"syscall"
 )
 
-func getDescriptorLimit() uint64 {
+// GetDescriptorLimit returns how many files and sockets the process may have open.
+func GetDescriptorLimit() uint64 {
 	var limit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
 		return math.MaxUint64

@@ -24,6 +24,8 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // Limits of a Config.
@@ -33,6 +35,9 @@ const (
 	MaxDataSize    = 1 << 44
 )
 
+// DefaultSharedFraction is the Config.SharedFraction of the documented workloads.
+const DefaultSharedFraction = 0.05
+
 const (
 	// setupConcurrency bounds the parallelism of the phases that are not measured.
 	setupConcurrency = 32
@@ -41,7 +46,7 @@ const (
 	chunkSize      = 1 << 20
 )
 
-// Volume is the part of *client.Volume that the workloads use.
+// Volume is the part of *client.Volume that the workloads use, and the counters of its client and cluster.
 type Volume interface {
 	Create(ctx context.Context, parent format.FileID, name string, inode client.NewInode) (client.Info, error)
 	Lookup(ctx context.Context, parent format.FileID, name string) (client.Info, error)
@@ -53,6 +58,11 @@ type Volume interface {
 	WriteAt(ctx context.Context, file format.FileID, data []byte, offset int64) error
 	Append(ctx context.Context, file format.FileID, data []byte) (int64, error)
 	Truncate(ctx context.Context, file format.FileID, length int64) error
+
+	GetTraffic() rpc.Traffic
+	GetCluster(ctx context.Context) (*wire.ClusterInfo, error)
+	// ReadServerLoad returns the sum of all servers' counters, by method.
+	ReadServerLoad(ctx context.Context) (map[string]MethodLoad, error)
 }
 
 // Config describes a run.
@@ -68,6 +78,12 @@ type Config struct {
 	Seed uint64
 	// DataSize is the total size of the large files.
 	DataSize int64
+	// UniformOffsets makes all of a client's large files, and all their blocks, equally popular.
+	UniformOffsets bool
+	// SharedFraction is the fraction of the large files that have several writers.
+	SharedFraction float64
+	// DescriptorLimit is the number of file descriptors that the run may use. Zero selects the process's limit.
+	DescriptorLimit uint64
 	// Timeline adds the figures of each second to the result.
 	Timeline bool
 	// Log receives a line for each phase, and the first errors and wrong answers. It may be nil.
@@ -90,6 +106,8 @@ func (config *Config) Validate() error {
 		return errcode.New(errcode.InvalidArgument, "warm-up is %v, expected 0 or more", config.Warmup)
 	case config.Rate != 0 && (!(config.Rate >= 1) || config.Rate > MaxRate):
 		return errcode.New(errcode.InvalidArgument, "rate is %v, expected 1 to %d, or 0 for a closed loop", config.Rate, MaxRate)
+	case !(config.SharedFraction >= 0 && config.SharedFraction <= 1):
+		return errcode.New(errcode.InvalidArgument, "shared fraction is %v, expected 0 to 1", config.SharedFraction)
 	case config.DataSize < 1 || config.DataSize > MaxDataSize:
 		return errcode.New(errcode.InvalidArgument, "data size is %d, expected 1 to %d", config.DataSize, int64(MaxDataSize))
 	}
@@ -111,6 +129,8 @@ type run struct {
 	files     []*largeFile
 	logs      []*sharedLog
 	rotation  rotationTimer
+	// serverLoad is the total of the measured phase, or nil.
+	serverLoad map[string]MethodLoad
 }
 
 // Run executes a benchmark. Failed operations and wrong answers are counted in the result. An error
@@ -130,6 +150,13 @@ func Run(ctx context.Context, config Config) (result *Result, err error) {
 		return nil, err
 	}
 	defer closeControl()
+	cluster, err := control.GetCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.checkDescriptorLimit(cluster); err != nil {
+		return nil, err
+	}
 	name := "bench-" + rand.Text()
 	if r.directory, err = createDirectory(ctx, control, format.RootID, name); err != nil {
 		return nil, fmt.Errorf("create directory /%s: %w", name, err)
@@ -149,7 +176,7 @@ func Run(ctx context.Context, config Config) (result *Result, err error) {
 		return nil, err
 	}
 	err = r.verifyAll(ctx)
-	return r.recorder.getResult(&r.Config), err
+	return r.recorder.getResult(&r.Config, r.serverLoad), err
 }
 
 // generateLoad connects the workers, runs the phases up to the measurement and closes the workers.
@@ -180,9 +207,11 @@ func (r *run) generateLoad(ctx context.Context, control Volume) error {
 	if r.OnMeasure != nil {
 		defer r.OnMeasure()()
 	}
-	r.recorder.startMeasurement()
-	r.runPhase(ctx, r.Duration)
-	r.recorder.stopMeasurement(r.Duration)
+	r.serverLoad = measureServerLoad(ctx, control, func() {
+		r.recorder.startMeasurement()
+		r.runPhase(ctx, r.Duration)
+		r.recorder.stopMeasurement(r.Duration)
+	})
 	return ctx.Err()
 }
 

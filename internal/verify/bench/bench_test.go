@@ -346,3 +346,42 @@ func TestPatternHasRandomAccess(t *testing.T) {
 		}
 	}
 }
+
+// prepareRun returns a run of "small-write" whose files exist.
+func prepareRun(t *testing.T, configure func(*Config)) *run {
+	r := &run{Config: newTestConfig("small-write", newMemoryVolume(1)), directory: format.RootID}
+	r.ClientCount = 25
+	configure(&r.Config)
+	synctest.Test(t, func(t *testing.T) {
+		for index := range r.ClientCount {
+			w, err := newWorker(t.Context(), r, index)
+			require.NoError(t, err)
+			r.workers = append(r.workers, w)
+		}
+		require.NoError(t, prepareLargeFiles(t.Context(), r))
+	})
+	return r
+}
+
+func TestSharedFractionSetsTheFilesWithSeveralWriters(t *testing.T) {
+	for fraction, expected := range map[float64]int{0: 0, DefaultSharedFraction: 5, 0.2: 20, 1: 100} {
+		r := prepareRun(t, func(config *Config) { config.SharedFraction = fraction })
+		writerCount := 0
+		for _, w := range r.workers {
+			writerCount += len(w.files)
+		}
+		require.Equal(t, len(r.files)+expected*(sharedFileWriters-1), writerCount, "fraction %v", fraction)
+	}
+}
+
+func TestUniformOffsetsHaveNoPopularBlock(t *testing.T) {
+	for _, isUniform := range []bool{false, true} {
+		w := prepareRun(t, func(config *Config) { config.UniformOffsets = isUniform }).workers[0]
+		const blockCount, meanCount = minFileSize / format.BlockSize, 1000
+		counts := make([]int, blockCount)
+		for range blockCount * meanCount {
+			counts[w.chooseBlockOffset(w.files[0])/format.BlockSize]++
+		}
+		require.Equal(t, isUniform, slices.Max(counts) < 1.2*meanCount)
+	}
+}

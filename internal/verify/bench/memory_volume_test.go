@@ -9,10 +9,14 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // memoryVolume is a linearizable Volume. Each call takes effect between two random delays.
 type memoryVolume struct {
+	cluster *wire.ClusterInfo
+
 	maxDelay time.Duration
 
 	mutex       sync.Mutex
@@ -122,4 +126,12 @@ func (v *memoryVolume) Truncate(_ context.Context, file format.FileID, length in
 	defer v.enter()()
 	v.resize(file, length)
 	return nil
+}
+
+func (*memoryVolume) GetTraffic() rpc.Traffic { return rpc.Traffic{} }
+
+func (v *memoryVolume) GetCluster(context.Context) (*wire.ClusterInfo, error) { return v.cluster, nil }
+
+func (*memoryVolume) ReadServerLoad(context.Context) (map[string]MethodLoad, error) {
+	return map[string]MethodLoad{}, nil
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 )
 
 const (
@@ -28,6 +30,10 @@ type Figures struct {
 	Operations     int64   `json:"operations"`
 	// Backlog is the number of operations that an open loop scheduled but never started.
 	Backlog int64 `json:"backlog"`
+	// These average the traffic of a client during one of its successful operations.
+	StepsPerOp     float64 `json:"steps_per_op"`
+	MessagesPerOp  float64 `json:"messages_per_op"`
+	WireBytesPerOp float64 `json:"wire_bytes_per_op"`
 }
 
 // Result is the outcome of a run. Its Errors and WrongAnswers cover all phases and operation types.
@@ -41,6 +47,8 @@ type Result struct {
 	StartTime     time.Time          `json:"start_time"`
 	Seconds       float64            `json:"seconds"`
 	VerifiedBytes int64              `json:"verified_bytes"`
+	// ServerLoadPerOp divides all that the cluster served during the measurement by Operations, for each method.
+	ServerLoadPerOp map[string]MethodLoad `json:"server_load_per_op,omitempty"`
 	// Timeline has the top-level figures of the operations that ended in each second after StartTime.
 	Timeline []Figures `json:"timeline,omitempty"`
 }
@@ -49,6 +57,7 @@ type Result struct {
 type accumulator struct {
 	counts    Figures
 	byteCount int64
+	traffic   rpc.Traffic
 	latencies *hdrhistogram.Histogram // in microseconds
 }
 
@@ -63,6 +72,9 @@ func (a *accumulator) getFigures(elapsed time.Duration) Figures {
 	getMilliseconds := func(percentile float64) float64 { return float64(a.latencies.ValueAtPercentile(percentile)) / 1000 }
 	figures.P50, figures.P99, figures.P999 = getMilliseconds(50), getMilliseconds(99), getMilliseconds(99.9)
 	figures.Max = float64(a.latencies.Max()) / 1000
+	getAverage := func(total int64) float64 { return float64(total) / float64(max(figures.Operations, 1)) }
+	figures.StepsPerOp, figures.MessagesPerOp = getAverage(a.traffic.StepCount), getAverage(a.traffic.MessageCount)
+	figures.WireBytesPerOp = getAverage(a.traffic.ByteCount)
 	return figures
 }
 
@@ -70,6 +82,7 @@ func (a *accumulator) getFigures(elapsed time.Duration) Figures {
 type sample struct {
 	operations, errors, wrongAnswers, backlog, byteCount int64
 
+	traffic    rpc.Traffic
 	hasLatency bool
 	latency    time.Duration
 }
@@ -80,6 +93,7 @@ func (a *accumulator) add(s sample) {
 	a.counts.WrongAnswers += s.wrongAnswers
 	a.counts.Backlog += s.backlog
 	a.byteCount += s.byteCount
+	a.traffic = a.traffic.Add(s.traffic)
 	if s.hasLatency {
 		_ = a.latencies.RecordValue(min(s.latency, maxLatency).Microseconds()) // The value is in range.
 	}
@@ -136,11 +150,11 @@ func (r *recorder) advanceTimeline(elapsed time.Duration) {
 	}
 }
 
-func (r *recorder) addOperation(kind operationType, scheduled time.Time, byteCount int, err error) {
+func (r *recorder) addOperation(kind operationType, scheduled time.Time, byteCount int, traffic rpc.Traffic, err error) {
 	s := sample{hasLatency: true, latency: time.Since(scheduled)}
 	switch {
 	case err == nil:
-		s.operations, s.byteCount = 1, int64(byteCount)
+		s.operations, s.byteCount, s.traffic = 1, int64(byteCount), traffic
 	case isWrongAnswer(err):
 		s.wrongAnswers = 1
 	default:
@@ -189,16 +203,20 @@ func (r *recorder) add(kind operationType, s sample, err error) {
 	}
 }
 
-func (r *recorder) getResult(config *Config) *Result {
+func (r *recorder) getResult(config *Config, serverLoad map[string]MethodLoad) *Result {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	result := &Result{
-		Figures: r.total.getFigures(r.elapsed), ByType: map[string]Figures{},
+		Figures: r.total.getFigures(r.elapsed), ByType: map[string]Figures{}, ServerLoadPerOp: map[string]MethodLoad{},
 		Workload: config.Workload, ClientCount: config.ClientCount, Rate: config.Rate, Seed: config.Seed,
 		StartTime: r.start, Seconds: r.elapsed.Seconds(), VerifiedBytes: r.verifiedBytes,
 	}
 	for kind, figures := range r.byType {
 		result.ByType[string(kind)] = figures.getFigures(r.elapsed)
+	}
+	for name, total := range serverLoad {
+		operationCount := float64(max(result.Operations, 1))
+		result.ServerLoadPerOp[name] = MethodLoad{total.Requests / operationCount, total.Bytes / operationCount}
 	}
 	if config.Timeline {
 		result.Timeline = r.timeline

@@ -25,10 +25,10 @@ type worker struct {
 
 	operationCount int          // starts at the client's index, so that the clients' reads are staggered
 	files          []*largeFile // those it writes, the most popular first
-	fileRanks      *rand.Zipf
-	allFileRanks   *rand.Zipf
-	blockRanks     *rand.Zipf
-	logRanks       *rand.Zipf
+	fileRanks      rand.Source
+	allFileRanks   rand.Source
+	blockRanks     rand.Source
+	logRanks       rand.Source
 	offset         int64 // of the next sequential operation, or the end of the data that truncates have left
 	smallFiles     *smallFileSet
 }
@@ -101,11 +101,12 @@ func (w *worker) chooseOperation() operation {
 }
 
 func (w *worker) execute(ctx context.Context, next operation, scheduled time.Time) {
+	traffic := w.volume.GetTraffic()
 	byteCount, err := next.execute(w, ctx)
 	if ctx.Err() != nil {
 		return
 	}
-	w.run.recorder.addOperation(next.operationType, scheduled, byteCount, err)
+	w.run.recorder.addOperation(next.operationType, scheduled, byteCount, w.volume.GetTraffic().Sub(traffic), err)
 	if err != nil && w.run.Rate == 0 {
 		sleepUntil(ctx, time.Now().Add(errorDelay))
 	}

@@ -13,7 +13,7 @@ import (
 const (
 	zipfExponent      = 1.05
 	filesPerClient    = 4
-	sharedFileRatio   = 20 // one file in this many has several writers
+	minFileCount      = 20
 	sharedFileWriters = 4
 	minFileSize       = 64 << 10
 	mixedLogCount     = 100
@@ -113,7 +113,17 @@ func (t *rotationTimer) claim() bool {
 	return now > last && t.lastSecond.CompareAndSwap(last, now)
 }
 
-func (w *worker) newZipf(count int) *rand.Zipf {
+// uniformRanks is a rand.Source of values below count.
+type uniformRanks struct {
+	random *rand.Rand
+	count  uint64
+}
+
+func (u uniformRanks) Uint64() uint64 { return u.random.Uint64N(u.count) }
+
+func (w *worker) newUniformRanks(count int) rand.Source { return uniformRanks{w.random, uint64(count)} }
+
+func (w *worker) newZipf(count int) rand.Source {
 	return rand.NewZipf(w.random, zipfExponent, 1, uint64(count-1))
 }
 
@@ -130,13 +140,16 @@ func (r *run) createLargeFiles(ctx context.Context, fileCount int, size int64) e
 }
 
 func prepareLargeFiles(ctx context.Context, r *run) error {
-	fileCount := max(filesPerClient*r.ClientCount, sharedFileRatio)
+	fileCount := max(filesPerClient*r.ClientCount, minFileCount)
 	blockCount := max(r.DataSize/int64(fileCount), minFileSize) / format.BlockSize
 	// The last block is partly filled, so some writes hit the edge block.
 	if err := r.createLargeFiles(ctx, fileCount, blockCount*format.BlockSize-format.BlockSize/4); err != nil {
 		return err
 	}
-	for index := sharedFileRatio - 1; index < fileCount; index += sharedFileRatio {
+	for index := range fileCount {
+		if isShared := int(float64(index+1)*r.SharedFraction) > int(float64(index)*r.SharedFraction); !isShared {
+			continue
+		}
 		for distance := 1; distance < min(sharedFileWriters, r.ClientCount); distance++ {
 			w := r.workers[(index+distance)%r.ClientCount]
 			w.files = append(w.files, r.files[index])
@@ -144,7 +157,11 @@ func prepareLargeFiles(ctx context.Context, r *run) error {
 	}
 	for _, w := range r.workers {
 		w.random.Shuffle(len(w.files), func(i, j int) { w.files[i], w.files[j] = w.files[j], w.files[i] })
-		w.fileRanks, w.allFileRanks, w.blockRanks = w.newZipf(len(w.files)), w.newZipf(fileCount), w.newZipf(int(blockCount))
+		newRanks := w.newZipf
+		if r.UniformOffsets {
+			newRanks = w.newUniformRanks
+		}
+		w.fileRanks, w.allFileRanks, w.blockRanks = newRanks(len(w.files)), newRanks(fileCount), newRanks(int(blockCount))
 	}
 	return nil
 }
@@ -199,7 +216,7 @@ func prepareSmallFiles(ctx context.Context, r *run) error {
 	})
 }
 
-// chooseBlockOffset returns the start of a Zipf-distributed block. The popular blocks are scattered,
+// chooseBlockOffset returns the start of a block drawn from blockRanks. The popular blocks are scattered,
 // differently in each file, and are the same for all clients.
 func (w *worker) chooseBlockOffset(file *largeFile) int64 {
 	blockCount := format.GetBlockCount(file.prefillSize)

@@ -1,0 +1,42 @@
+package bench
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
+)
+
+func TestRunIsRefusedWithoutEnoughDescriptors(t *testing.T) {
+	volume := newMemoryVolume(1)
+	volume.cluster = &wire.ClusterInfo{MetaAddresses: make([]string, 3), Placement: &wire.PlacementMap{Servers: make([]*wire.StorageServer, 6)}}
+	config := newTestConfig("mixed", volume)
+	config.ClientCount, config.DescriptorLimit = 200, 1024
+	_, err := Run(t.Context(), config)
+	require.ErrorIs(t, err, errcode.TooLarge)
+	require.ErrorContains(t, err, "200 clients need 1841 file descriptors")
+	require.Empty(t, volume.directories[format.RootID])
+}
+
+func TestTrafficIsReportedPerOperation(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 1}, func(t *testing.T, cluster *simcluster.Cluster) {
+		// Only the client's link takes time, so the latency counts its round trips.
+		const roundTrip = 2 * time.Millisecond
+		cluster.Net.SetHostFaults("bench", simnet.Faults{MinDelay: roundTrip / 2, MaxDelay: roundTrip / 2})
+		result, err := Run(t.Context(), Config{
+			Connect:  NewConnector(cluster.NewClientConfig("bench"), simcluster.VolumeName),
+			Workload: "small-write", ClientCount: 1, Warmup: time.Second, Duration: time.Second, DataSize: 2 << 20,
+		})
+		require.NoError(t, err)
+		require.InEpsilon(t, 1/result.OpsPerSecond/roundTrip.Seconds(), result.StepsPerOp, 0.1)
+		require.GreaterOrEqual(t, result.MessagesPerOp, 2*result.StepsPerOp)
+		require.Greater(t, result.WireBytesPerOp, float64(format.SealedBlockSize))
+		require.InEpsilon(t, 1, result.ServerLoadPerOp[wire.Commit.Name()].Requests, 0.1)
+	})
+}
