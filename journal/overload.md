@@ -67,6 +67,7 @@ So a few dozen of 9,000 handshakes hung, and the client's own timeout, just rais
 killed process, found by TCP's keepalive after 15 s, fits the time too, but not how sharp it is. A redial's handshake now gets 2 s, which ends before the earliest takeover at 3 s and covers both causes.
 The timeout doubles each time it expires, so a saturated server still completes handshakes: one of 7 s succeeds at the third attempt. First connections keep 20 s.
 Listening only after the database is open was rejected, because a second copy of a server would then talk to its peers before it finds its port taken.
+A [later experiment](hung-handshakes.md) reproduced the hang with lost resets.
 
 ## A slow combiner or a dead one
 

@@ -202,6 +202,8 @@ So the fault outlasts the healing, and a client needs at least 3 s of silence to
 test, which demands progress while delayed frames are still in transit. The test is unchanged. A replacement would have to deliver
 those frames when it heals the network, and be checked by someone else.
 
+The [second reader](forwarding.md#seed-106507) found the system at fault, and fixed it together with the partition above.
+
 ### A later change
 
 `4b245ca` changed only which client gets a log's next lease, on which safety does not depend. With it, chaos seed 207 passed (183,471 calls,

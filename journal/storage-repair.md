@@ -92,3 +92,12 @@ so they show only the order of magnitude.
 
 Repair fetches 32 ranges at a time and waits for each to be durable, which gave some 5,000 small
 fragments a second here. Fetching many small ranges in one request would raise that.
+
+## A missing third copy in a test
+
+`TestBlockSupersededBeforeFeedStartsIsDeleted` failed in 1 of 2,400 runs: `status` was healthy, and a block had two copies. The block was not the one under test,
+but the edge block from the setup. A put returns after two copies, and the feed repairs a missing third. The test moves a feed's cursor by hand, and so
+skipped that record. A real server sets its cursor only at its start or after a trim, and then lists its groups. So the test was wrong.
+
+With that third copy withheld, the old test failed 20 of 20 runs. The new one reads the feed before it skips, and passed 20 of 20. It still fails
+20 of 20 when the fault that it guards against is put back.

@@ -1,0 +1,18 @@
+# Feature levels
+
+During a rolling upgrade, two releases apply one Raft log. An old replica rejects a command that it does not know and ignores an unknown field, so it
+would diverge without an error. A leader must know that every member is upgraded, and must still know it while one is down.
+
+| Option | Verdict |
+| --- | --- |
+| Each leader asks its peers | A new leader cannot ask a server that is down, so features would turn off in a failure. |
+| A new replicated command | It needs a second way to reach clients and storage servers. |
+| Two fields of the placement map | **Chosen.** Old replicas store unknown fields unchanged, and every node already follows the map's epoch. |
+
+One level covers the metadata servers, and the other all servers. A storage server that is down and holds no group is left out, because it may never return.
+
+A downgrade afterwards must fail, although the first release has no code for that. Three of its existing checks serve: a storage server stops when its
+heartbeat is an invalid argument, a metadata server refuses a layout marker that differs from its own, and it does not vote while its peers refuse its survey.
+
+I upgraded a cluster of six processes from the released binary, one at a time, with a released client writing after each step. The level rose after the third
+metadata server. The released storage and metadata servers then both refused to start on it.
