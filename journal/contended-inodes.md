@@ -44,3 +44,13 @@ must still win a round.
 ## Results
 
 In `contention_test.go`, 100 simulated clients sent 5,049 lock updates and 4,458 attribute changes before, and now send under 400 of each.
+
+1,000 SDK clients in one process made one call each at the same moment, on a new `dev up` cluster. The builds alternated, on a 32-core VM
+whose load average from other work was 50 to 73. Each cell has three runs.
+
+| Call | Build | Median, s | Maximum, s | Errors |
+| --- | --- | --- | --- | --- |
+| Shared lock | 7213ce6 | 30.0, 26.0, 30.0 | 30.1, 30.1, 30.0 | 697, 403, 737 |
+| | New | 0.21, 0.29, 0.26 | 0.49, 0.53, 0.59 | 0 |
+| `Chtimes` | 7213ce6 | 6.2, 4.6, 8.4 | 8.6, 6.0, 12.6 | 0 |
+| | New | 0.05, 0.05, 0.07 | 0.06, 0.06, 0.09 | 0 |

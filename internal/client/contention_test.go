@@ -3,6 +3,7 @@ package client_test
 import (
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -135,5 +136,25 @@ func TestContendedLocksAreRefusedOnlyForHeldLocks(t *testing.T) {
 		for index := range volumes {
 			require.NotEqual(t, isGranted[index] || isGranted[index+2], isGranted[index+1], "client %d", index)
 		}
+	})
+}
+
+func TestOwnersOfOneClientShareLockRequests(t *testing.T) {
+	var requestCount, grantCount atomic.Int64
+	simcluster.Run(t, countRequests[*wire.UpdateLocksRequest](&requestCount), func(t *testing.T, cluster *simcluster.Cluster) {
+		volume := cluster.OpenVolume("client")
+		file := createFile(t, volume, nil)
+		cluster.Net.SetFaults(simnet.Faults{MinDelay: 5 * time.Millisecond, MaxDelay: 6 * time.Millisecond})
+		runConcurrently(t, slices.Repeat([]*client.Volume{volume}, contenderCount), func(index int, volume *client.Volume) error {
+			change := newByteLock(client.ExclusiveLock, int64(index/2)) // Two owners contend for each byte.
+			change.Owner = uint64(index)
+			conflict, err := volume.SetLock(t.Context(), file, change)
+			if conflict == nil {
+				grantCount.Add(1)
+			}
+			return err
+		})
+		require.EqualValues(t, contenderCount/2, grantCount.Load())
+		require.Less(t, requestCount.Load(), int64(10))
 	})
 }

@@ -36,7 +36,15 @@ func (v *Volume) SetLock(ctx context.Context, id format.FileID, changes ...Lock)
 	}
 	ctx, cancel := v.client.withTimeout(ctx)
 	defer cancel()
+	if err := v.client.checkOpen(); err != nil {
+		return nil, err
+	}
+	queue, key, call := &v.client.locks.queue, lockKey{v.id, id}, &lockCall{ctx: ctx, changes: changes}
+	queue.addCall(key, call)
 	return v.runUntilDefinite(ctx, id, func(lifetime context.Context, locked *lockedFile) (*LockConflict, error) {
+		if locked.applyBatch(lifetime, call, queue.removeCall(key, call)); call.isApplied {
+			return nil, nil
+		}
 		for getStrongestMode(changes) == Unlocked || ctx.Err() == nil {
 			conflict, err := locked.applyChanges(lifetime, changes)
 			if !errors.Is(err, errcode.Unavailable) && !errors.Is(err, errcode.SessionExpired) || lifetime.Err() != nil {

@@ -36,6 +36,7 @@ type lockTable struct {
 	bySession map[uint64]map[*lockedFile]bool
 	// aborts has a channel for each abandoned operation that can still apply. It is closed afterwards.
 	aborts map[chan struct{}]bool
+	queue  lockQueue
 }
 
 // lockedFile is a client's view of the locks on one file. Its steps run one at a time, in call order.

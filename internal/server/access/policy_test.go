@@ -156,6 +156,9 @@ func listProbes(volume uint64) []probe {
 		newSessionProbe(wire.UpdateLocks, reader, func(id operation) *wire.UpdateLocksRequest {
 			return &wire.UpdateLocksRequest{Volume: volume, Operation: id}
 		}),
+		newSessionProbe(wire.UpdateLocks, writer, func(id operation) *wire.UpdateLocksRequest {
+			return &wire.UpdateLocksRequest{Volume: volume, Operation: id, Freeze: true}
+		}),
 		newSessionProbe(wire.UpdateHolds, reader, func(id operation) *wire.UpdateHoldsRequest {
 			return &wire.UpdateHoldsRequest{Volume: volume, Session: id.Session, Holds: []*wire.UpdateHoldsRequest_Hold{{}}}
 		}),
