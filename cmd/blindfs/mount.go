@@ -68,7 +68,7 @@ func runMount(ctx context.Context, app *application, mountpoint string, options 
 	}
 	defer session.Close()
 
-	options.VolumeName, options.Meta = cmp.Or(options.VolumeName, file.Volume), session.Meta()
+	options.VolumeName = cmp.Or(options.VolumeName, file.Volume)
 	volume, err := session.OpenVolume(startupContext, options.VolumeName)
 	if err != nil {
 		return err

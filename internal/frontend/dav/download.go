@@ -32,6 +32,9 @@ func (e *exchange) serveGet() error {
 	if err != nil {
 		return err
 	}
+	if info.IsDir() {
+		return e.serveIndex()
+	}
 	snapshot, err := file.Pin()
 	if err != nil {
 		return err

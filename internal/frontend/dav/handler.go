@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -41,7 +42,8 @@ type handler struct {
 	logger    *slog.Logger
 	transfers *semaphore.Weighted
 	// bufferedBytes bounds the bodies of conditional PUTs, which are held in memory.
-	bufferedBytes *semaphore.Weighted
+	bufferedBytes  *semaphore.Weighted
+	cachedCapacity atomic.Pointer[capacityReport]
 }
 
 // exchange is one authenticated request and its response.
@@ -58,6 +60,8 @@ type exchange struct {
 	modifyTime time.Time
 	// observed has the files on which the last checkPreconditions depended.
 	observed blindfs.Preconditions
+	// capacity is set by loadCapacity.
+	capacity *capacityReport
 	// locks is set by loadLocks and updateLocks.
 	locks lockTable
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/server/storage"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -22,7 +23,8 @@ const distantDelay = 50 * time.Millisecond
 
 // runWithTwoServers serves one volume from the hosts "distant" and "near".
 func runWithTwoServers(t *testing.T, test func(t *testing.T, cluster *simcluster.Cluster, distant, near *testServer)) {
-	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+	options := simcluster.Options{MetaCount: 1, StorageCount: 3, ConfigureStorage: func(config *storage.Config) { config.CapacityBytes = 64 << 30 }}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		newServer := func(host string) *testServer {
 			volume, err := (*blindfs.Client)(sdkclient.New(cluster.Dial(host, nil), "")).Volume(t.Context(), simcluster.VolumeName)
 			require.NoError(t, err)

@@ -76,12 +76,15 @@ func (e *exchange) servePropfind() error {
 		return err
 	}
 	if info.IsDir() && depth != "0" && depth != "1" {
-		return newStatusError(http.StatusForbidden, "Depth is %q, expected 0 or 1", depth)
+		return e.writeXML(http.StatusForbidden, `<D:error xmlns:D="DAV:"><D:propfind-finite-depth/></D:error>`)
 	}
 	if query.includesAll || query.hasName("lockdiscovery") {
 		if _, err := e.loadLocks(); err != nil {
 			return err
 		}
+	}
+	if err := e.loadCapacity(query); err != nil {
+		return err
 	}
 	own, err := e.describeResource(e.path, info, query)
 	if err != nil {
@@ -98,13 +101,20 @@ func (e *exchange) servePropfind() error {
 	return e.writeXML(http.StatusMultiStatus, multistatusEnd)
 }
 
-// writeEntries describes the files and directories in e.path. WebDAV cannot represent other types.
-func (e *exchange) writeEntries(query propertyQuery) error {
+// listResources returns the files and directories in e.path. WebDAV cannot represent other types.
+func (e *exchange) listResources() ([]fs.FileInfo, error) {
 	infos, err := e.readDirectory(e.path)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(infos, func(info fs.FileInfo) bool { return !info.IsDir() && !info.Mode().IsRegular() }), nil
+}
+
+func (e *exchange) writeEntries(query propertyQuery) error {
+	infos, err := e.listResources()
 	if err != nil {
 		return err
 	}
-	infos = slices.DeleteFunc(infos, func(info fs.FileInfo) bool { return !info.IsDir() && !info.Mode().IsRegular() })
 	for batch := range slices.Chunk(infos, listingConcurrency) {
 		var group errgroup.Group
 		responses := make([]string, len(batch))
@@ -145,6 +155,10 @@ func (e *exchange) listLiveProperties(name string, info fs.FileInfo) (properties
 	}
 	if info.IsDir() {
 		add("resourcetype", "<D:collection/>")
+		if e.capacity != nil {
+			add(availableBytesName, strconv.FormatUint(e.capacity.AvailableBytes, 10))
+			add(usedBytesName, strconv.FormatUint(e.capacity.UsedBytes, 10))
+		}
 	} else {
 		add("resourcetype", "")
 		add("getcontentlength", strconv.FormatInt(info.Size(), 10))

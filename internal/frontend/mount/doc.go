@@ -26,16 +26,12 @@ package mount
 import (
 	"log/slog"
 	"time"
-
-	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 )
 
 // Options configures Mount.
 type Options struct {
 	// VolumeName is the source that the mount table shows.
 	VolumeName string
-	// Meta reports the capacity of the cluster for statfs.
-	Meta *metaclient.Client
 	// AllowOther lets other users access the mount, subject to file modes.
 	AllowOther bool
 	// Owner, unless nil, is shown as the owner of every inode, for machines whose UIDs differ.

@@ -1,0 +1,36 @@
+package client
+
+import (
+	"context"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/placement"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// Capacity describes a volume's quota or, if it has none, the whole cluster after replication.
+type Capacity struct {
+	TotalBlocks, FreeBlocks uint64
+	// AvailableBlocks is below FreeBlocks if the cluster has less space than the quota leaves.
+	AvailableBlocks uint64
+}
+
+// GetCapacity involves every server of the cluster, so frequent callers cache its result.
+func (v *Volume) GetCapacity(ctx context.Context) (Capacity, error) {
+	usage, err := callCluster(ctx, v.client, wire.GetCapacity, &wire.Empty{})
+	if err != nil {
+		return Capacity{}, err
+	}
+	quota, err := callCluster(ctx, v.client, wire.GetQuota, &wire.Quota{Volume: uint64(v.id)})
+	if err != nil {
+		return Capacity{}, err
+	}
+	const bytesPerBlock = placement.ReplicaCount * format.SealedBlockSize
+	freeBlocks := (usage.CapacityBytes - min(usage.CapacityBytes, usage.DiskBytes)) / bytesPerBlock
+	capacity := Capacity{TotalBlocks: usage.CapacityBytes / bytesPerBlock, FreeBlocks: freeBlocks}
+	if limit := quota.LimitBlocks; limit > 0 {
+		capacity.TotalBlocks, capacity.FreeBlocks = limit, limit-min(limit, quota.UsedBlocks)
+	}
+	capacity.AvailableBlocks = min(freeBlocks, capacity.FreeBlocks)
+	return capacity, nil
+}
