@@ -83,7 +83,18 @@ another with 204. litmus uses one server, so it could not notice. Only the last 
 A shared table alone leaves a race: a `PUT` passes its check, a `LOCK` is granted, and the `PUT` lands. So each mutation holds byte-range
 locks on the root, at the hashes of its paths and of their ancestors. They end with the session, and so do the mutation's requests. They are
 taken in one request, because two `MOVE`s would otherwise deadlock. Nested intervals, one range per path, were rejected: 63 bits leave
-about 7 per level, so one sibling in 128 would wait for an unrelated upload. A mutation costs four more round trips, counted from the code.
+about 7 per level, so one sibling in 128 would wait for an unrelated upload.
+
+That has a price. Small `PUT`s per second through one server, in the simulator with a round trip of 100 ms:
+
+| Concurrent uploads | 1 | 4 | 16 |
+| --- | --- | --- | --- |
+| Locks in memory | 2.5 | 10 | 40 |
+| Locks in the cluster | 1.25 | 4.3 | 5.0 |
+| The same, with queued lock calls sent together (`lock_batch.go`) | 1.25 | 4.4 | 18 |
+
+Eight round trips in place of four were expected. The ceiling of 5 came from a client's updates of one lock table running one at a time.
+Not tried: opening the root without a request, returning the root's attributes with the grant, and releasing after the response.
 
 Expiry uses the servers' clocks, which differ. A server deletes an expired lock before it ignores it, so a wrong clock can end a lock
 early, and its holder then gets 412.
