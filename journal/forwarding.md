@@ -43,6 +43,9 @@ In the simulation, three clients append to one log and create files through a pa
 I had added the storage case only to test heartbeats. It showed a second fault: each combiner in turn waited for the relay's timeout, and tried
 the relay again 5 s later. After a failure, the relay now first checks that a quorum of the storage servers is responsive.
 
+With real processes, a routing rule made the leader of the cluster group unreachable for one user. The released `put` failed after its timeout of 5 s,
+and the new one took 0.07 s.
+
 ## Seed 106507
 
 The first reader [blamed the test](promise-check.md#seed-106507), because a delayed frame held back a connection's reset after the network had healed.
@@ -51,3 +54,4 @@ retransmission backoff does the same after a real partition. So it is the fault 
 
 The seed replayed about once in 1,000 runs, so passing replays would prove little. `TestCallProceedsBeforeResetArrives` forces the order instead.
 With forwarding disabled it fails with the seed's error, "meta1 does not lead group".
+Seeds 106,300 to 106,699 pass with forwarding.
