@@ -109,13 +109,9 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		origin, isTruncate := newOrigin(in.Pid), in.Valid&fuse.FATTR_SIZE != 0
 		isAnnounced := in.Valid&(fuse.FATTR_SIZE|fuse.FATTR_UID|fuse.FATTR_GID) != 0 && n.kernel.takeAnnouncement(in.Pid)
 		defer func() {
-			if err != nil || !out.IsRegular() {
-				return
+			if err == nil && out.IsRegular() {
+				f.finishSetAttr(n, origin, &out.Attr, isTruncate)
 			}
-			if !isTruncate { // The kernel suspends writeback during a truncate, so a dirty page would block this.
-				f.dropLastPage(n, out.Size)
-			}
-			n.kernel.recordSetAttr(origin, out.Size, getPermissions(&out.Attr), isTruncate)
 		}()
 		if in.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
 			if err := f.clearSetID(ctx, n); err != nil {

@@ -42,8 +42,9 @@ type kernelInode struct {
 	// formerSizes has the values that the holder of the inode's lock can have read before they left sizes, with
 	// the time at which they left.
 	formerSizes sizeSet
-	// pendingRaises has the sizes of the notifications in progress.
-	pendingRaises []uint64
+	// pendingRaises has the notifications that may not have been applied.
+	pendingRaises  []sizeRaise
+	lastRaisedSize uint64
 	// pendingSetAttr is the last reply to SETATTR, until it has certainly been applied.
 	pendingSetAttr *sizeReply
 	// pendingWriteEnds spans the ends of the writes that may not have been applied. Its high is 0 if there are none.
@@ -54,8 +55,9 @@ type kernelInode struct {
 	lastReport sizeReply
 	// waitingThread was in a request, and so not in a write, at its time.
 	waitingThread requestOrigin
-	// overwriteTime, unless 0, is when a reply to SETATTR was found to overlap a larger size, which may be newer.
-	overwriteTime logicalTime
+	// mismatchTime, unless 0, is when the size was last found to be possibly too large, or to have a raise
+	// that a reply to SETATTR can undo.
+	mismatchTime logicalTime
 
 	// permissions are those that the kernel certainly has, or zero.
 	permissions permissions
@@ -81,8 +83,9 @@ func (k *kernelInode) recordReport(origin requestOrigin, size uint64, reported p
 	} else if k.permissions != reported {
 		k.permissions = permissions{}
 	}
-	if k.pendingSetAttr != nil && k.pendingSetAttr.hasThread(origin.threadID) {
-		k.confirmSetAttr()
+	k.confirmSetAttrOf(origin.threadID)
+	if k.sizes.exceedsSince(size, k.getSetAttrTime()) {
+		k.mismatchTime = advanceClock()
 	}
 	if k.exceedsSince(size, origin.time) || k.applyCeiling(origin, size) < size {
 		return true
@@ -113,7 +116,7 @@ func (k *kernelInode) addLoweredSize(size sizeRange) {
 }
 
 func (k *kernelInode) exceedsSince(size uint64, since logicalTime) bool {
-	return k.sizes.exceedsSince(size, since) || len(k.pendingRaises) > 0 && slices.Max(k.pendingRaises) > size
+	return k.sizes.exceedsSince(size, since) || slices.ContainsFunc(k.pendingRaises, func(r sizeRaise) bool { return r.size > size })
 }
 
 // getSizeFetchedSince returns a reported size whose fetch began after since, or 0.
@@ -155,9 +158,9 @@ func (k *kernelInode) beginRaise(origin requestOrigin, size uint64) sizeRaise {
 	defer k.mutex.Unlock()
 	raise := sizeRaise{k.applyCeiling(origin, size), advanceClock(), k.pendingSetAttr}
 	if raise.size < size || k.pendingSetAttr != nil && k.pendingSetAttr.size < size {
-		k.overwriteTime = raise.startTime
+		k.mismatchTime = raise.startTime
 	}
-	k.pendingRaises = append(k.pendingRaises, raise.size)
+	k.pendingRaises = append(k.pendingRaises, raise)
 	return raise
 }
 
@@ -165,7 +168,11 @@ func (k *kernelInode) beginRaise(origin requestOrigin, size uint64) sizeRaise {
 func (k *kernelInode) endRaise(raise sizeRaise, isApplied bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	index := slices.Index(k.pendingRaises, raise.size)
+	index := slices.Index(k.pendingRaises, raise)
+	if index < 0 {
+		k.sizes.add(sizeRange{raise.size, raise.size, k.getSetAttrTime()}) // recordProbe may have seen another raise.
+		return
+	}
 	k.pendingRaises = slices.Delete(k.pendingRaises, index, index+1)
 	if !isApplied {
 		return
@@ -174,6 +181,7 @@ func (k *kernelInode) endRaise(raise sizeRaise, isApplied bool) {
 		k.sizes.add(sizeRange{raise.size, max(r.high, raise.size), r.time})
 	}
 	k.sizes.add(newSingleSize(raise.size))
+	k.lastRaisedSize = raise.size
 	if reply := raise.pendingSetAttr; reply != nil {
 		k.sizes.add(sizeRange{reply.size, reply.size, reply.time})
 	}
@@ -184,7 +192,7 @@ func (k *kernelInode) retireSizes(matches func(sizeRange) bool) sizeSet {
 	retired := k.sizes.remove(matches)
 	for _, r := range retired {
 		// The next holder of the lock follows SETATTR, and reads no earlier size.
-		if k.pendingSetAttr == nil || r.time > k.pendingSetAttr.time {
+		if r.time >= k.getSetAttrTime() {
 			k.formerSizes.add(sizeRange{r.low, r.high, advanceClock()})
 		}
 	}
@@ -196,6 +204,8 @@ func (k *kernelInode) recordProbe(since logicalTime, size uint64, current permis
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.permissions = current
+	// After a notification has raised the size, it can wait for a page that the probe's request has locked.
+	k.pendingRaises = slices.DeleteFunc(k.pendingRaises, func(r sizeRaise) bool { return r.startTime < since && r.size == size })
 	k.retireSizes(func(r sizeRange) bool { return r.time < since })
 	k.addLoweredSize(sizeRange{low: size, high: size})
 	if reply := k.pendingSetAttr; reply != nil {
@@ -213,17 +223,25 @@ func (k *kernelInode) recordWaitingThread(threadID uint32) {
 }
 
 // recordExclusiveLock notes that the caller of the current request holds the inode's lock alone.
-func (k *kernelInode) recordExclusiveLock() { k.recordBarrier(advanceClock()) }
-
-// recordBarrier notes that a thread has acquired the inode's lock exclusively after since.
-func (k *kernelInode) recordBarrier(since logicalTime) {
+func (k *kernelInode) recordExclusiveLock() {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.pendingSetAttr != nil && k.pendingSetAttr.time < since {
-		k.confirmSetAttr()
+	k.confirmSetAttr()
+	k.pendingWriteEnds = sizeRange{}
+}
+
+// getSetAttrTime returns the time of pendingSetAttr, or 0.
+func (k *kernelInode) getSetAttrTime() logicalTime {
+	if k.pendingSetAttr == nil {
+		return 0
 	}
-	if k.pendingWriteEnds.time < since {
-		k.pendingWriteEnds = sizeRange{}
+	return k.pendingSetAttr.time
+}
+
+// confirmSetAttrOf notes that a thread has returned from its earlier calls.
+func (k *kernelInode) confirmSetAttrOf(threadID uint32) {
+	if k.pendingSetAttr != nil && k.pendingSetAttr.hasThread(threadID) {
+		k.confirmSetAttr()
 	}
 }
 
@@ -276,34 +294,41 @@ func (k *kernelInode) recordWrite(dropped sizeRange, mayBeAppend bool) bool {
 	return true
 }
 
-// recordSetAttr precedes a reply to SETATTR with size.
-func (k *kernelInode) recordSetAttr(origin requestOrigin, size uint64, reported permissions, isTruncate bool) {
+// recordSetAttr precedes a reply to SETATTR, and returns size. If the request is no truncate and a larger size may be
+// newer, it records nothing and returns that one, for the caller to use instead.
+func (k *kernelInode) recordSetAttr(origin requestOrigin, size uint64, reported permissions, isTruncate bool) uint64 {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
+	for _, r := range k.sizes {
+		if r.time > origin.time && r.high > size && !isTruncate {
+			return r.high
+		}
+	}
 	reply := sizeReply{newOrigin(origin.threadID), size}
 	if k.exceedsSince(size, origin.time) {
-		k.overwriteTime = reply.time
+		k.mismatchTime = reply.time
 	}
 	if isTruncate {
 		k.ceiling = reply
 	}
 	k.sizes.add(sizeRange{size, size, reply.time})
 	k.pendingSetAttr, k.formerSizes, k.permissions = &reply, nil, reported
+	return size
 }
 
-// mayBeOverwritten reports whether a reply to SETATTR can have replaced a newer size, or still can.
-func (k *kernelInode) mayBeOverwritten() bool {
+func (k *kernelInode) needsReset() bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return k.overwriteTime != 0
+	return k.mismatchTime != 0
 }
 
-// recordRefresh follows a barrier and a raise to the file's size, which both began after since.
-func (k *kernelInode) recordRefresh(since logicalTime) {
+// recordReset follows a SETATTR that the kernel has applied, for a call that began at origin.
+func (k *kernelInode) recordReset(origin requestOrigin) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.overwriteTime < since {
-		k.overwriteTime = 0
+	k.confirmSetAttrOf(origin.threadID)
+	if k.mismatchTime < origin.time {
+		k.mismatchTime = 0
 	}
 }
 
@@ -314,11 +339,28 @@ func (k *kernelInode) getMinimumSize() uint64 {
 	return k.sizes.getMinimum()
 }
 
+// getNeutralSize returns one of the possible sizes that undoes no raise.
+func (k *kernelInode) getNeutralSize() uint64 {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.sizes.containsSince(k.lastRaisedSize, 0) {
+		return k.lastRaisedSize
+	}
+	return k.sizes.getMinimum()
+}
+
 // mayExceed reports whether an event after since can make the kernel's size larger than size.
 func (k *kernelInode) mayExceed(size uint64, since logicalTime) bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	return k.exceedsSince(size, since)
+}
+
+// hasGrownSince is mayExceed without the raises in progress, which only a probe can find finished.
+func (k *kernelInode) hasGrownSince(size uint64, since logicalTime) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.sizes.exceedsSince(size, since)
 }
 
 // mayEqual reports whether the holder of the inode's lock can have read size from the kernel, after origin.
@@ -328,7 +370,8 @@ func (k *kernelInode) mayEqual(origin requestOrigin, size uint64) bool {
 	if k.waitingThread.hasThread(origin.threadID) {
 		origin.time = max(origin.time, k.waitingThread.time)
 	}
-	return k.sizes.containsSince(size, 0) || k.formerSizes.containsSince(size, origin.time) || slices.Contains(k.pendingRaises, size)
+	return k.sizes.containsSince(size, 0) || k.formerSizes.containsSince(size, origin.time) ||
+		slices.ContainsFunc(k.pendingRaises, func(r sizeRaise) bool { return r.size == size })
 }
 
 func (k *kernelInode) hasPermissions(expected permissions) bool {

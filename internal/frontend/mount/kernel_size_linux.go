@@ -16,7 +16,7 @@ import (
 const (
 	// maxProbeAttempts bounds the probes for one request, which concurrent replies can each defeat.
 	maxProbeAttempts = 100
-	// probePollInterval, times the attempt's number, is how long a READ waits before it reads the kernel's size again.
+	// probePollInterval, times the attempt's number, is the delay between two probes.
 	probePollInterval = 500 * time.Microsecond
 )
 
@@ -73,20 +73,13 @@ func (f *fileSystem) refreshKernelSize(ctx context.Context, file *node, threadID
 	return uint64(info.Size), err
 }
 
-// restoreKernelSize is refreshKernelSize for a caller that does not hold the inode's lock. It first waits for a
-// reply to SETATTR that could undo the refresh.
+// restoreKernelSize precedes the reply to an open or a lock. It resets a size that a raise cannot correct.
 func (f *fileSystem) restoreKernelSize(ctx context.Context, file *node, threadID uint32) error {
-	if !file.kernel.mayBeOverwritten() {
+	if !file.kernel.needsReset() || f.resetKernelSize(ctx, file) == nil {
 		return nil
 	}
-	startTime := advanceClock()
-	err := f.waitForInodeLock(ctx, file)
-	if err == nil {
-		_, err = f.refreshKernelSize(ctx, file, threadID)
-	}
-	if err == nil {
-		file.kernel.recordRefresh(startTime)
-	}
+	// Only the calls that need a lower size have to fail, in lowerKernelSize.
+	_, err := f.refreshKernelSize(ctx, file, threadID)
 	return err
 }
 
@@ -110,7 +103,7 @@ func (f *fileSystem) lowerKernelSize(ctx context.Context, file *node, since logi
 	if !file.kernel.mayExceed(size, 0) {
 		return nil
 	}
-	if file.kernel.mayExceed(size, since) {
+	if file.kernel.hasGrownSince(size, since) {
 		return errOutdatedSize
 	}
 	for attempt := range time.Duration(maxProbeAttempts) {
@@ -123,6 +116,7 @@ func (f *fileSystem) lowerKernelSize(ctx context.Context, file *node, since logi
 		case kernelSize <= size:
 			return nil
 		}
+		time.Sleep(attempt * probePollInterval) // The kernel drops every size during a truncate.
 		timeout := probeTimeout
 		if holdsPages {
 			timeout = (attempt + 1) * probePollInterval
@@ -144,7 +138,7 @@ func (f *fileSystem) applyPermissions(ctx context.Context, file *node) error {
 		if file.kernel.hasPermissions(getPermissions(&file.lastSeen.Load().encoded)) {
 			return nil
 		}
-		f.offerAttributes(ctx, file, probeTimeout, func() (uint64, bool) { return file.kernel.getMinimumSize(), true })
+		f.offerAttributes(ctx, file, probeTimeout, func() (uint64, bool) { return file.kernel.getNeutralSize(), true })
 		if _, err := f.readKernelSize(ctx, file); err != nil {
 			return err
 		}
@@ -172,6 +166,18 @@ func (f *fileSystem) finishDirectWrite(file *node, threadID uint32, end uint64, 
 func (f *fileSystem) finishWrite(file *node, end uint64, mayBeAppend bool) {
 	for isRecorded := false; !isRecorded; {
 		isRecorded = file.kernel.recordWrite(f.dropLastPage(file, end), mayBeAppend)
+	}
+}
+
+// finishSetAttr precedes the reply to SETATTR, whose size it may raise.
+func (f *fileSystem) finishSetAttr(file *node, origin requestOrigin, out *fuse.Attr, isTruncate bool) {
+	for isRecorded := false; !isRecorded; {
+		size := out.Size
+		if !isTruncate { // The kernel suspends writeback during a truncate, so a dirty page would block this.
+			f.dropLastPage(file, size)
+		}
+		out.Size = file.kernel.recordSetAttr(origin, size, getPermissions(out), isTruncate)
+		isRecorded = out.Size == size
 	}
 }
 

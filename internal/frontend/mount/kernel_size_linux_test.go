@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -19,30 +20,37 @@ import (
 func TestKernelSizeUnderRaces(t *testing.T) {
 	t.Parallel()
 	runWithAndWithoutTracing(t, nil, map[string]func(*fixture){
-		"StatDuringExtension":            testStatDuringExtension,
-		"LockShowsExtensionToMapping":    testLockShowsExtensionToMapping,
-		"SendfileAfterAppend":            testSendfileAfterAppend,
-		"SendfileAfterTruncate":          testSendfileAfterTruncate,
-		"SendfileDuringAppends":          testSendfileDuringAppends,
-		"SeekToEndAfterTruncate":         testSeekToEndAfterTruncate,
-		"ConcurrentTruncates":            testConcurrentTruncates,
-		"TruncateAfterFallocate":         testTruncateAfterFallocate,
-		"OverwriteAfterRefreshIsApplied": testOverwriteAfterRefreshIsApplied,
-		"GrowingFileGetsNewPermissions":  testGrowingFileGetsNewPermissions,
+		"StatDuringExtension":              testStatDuringExtension,
+		"LockShowsExtensionToMapping":      testLockShowsExtensionToMapping,
+		"SendfileAfterAppend":              testSendfileAfterAppend,
+		"SendfileAfterTruncate":            testSendfileAfterTruncate,
+		"SendfileDuringAppends":            testSendfileDuringAppends,
+		"SeekToEndAfterTruncate":           testSeekToEndAfterTruncate,
+		"OpenAfterTruncateKeepsAttributes": testOpenAfterTruncateKeepsAttributes,
+		"ConcurrentTruncates":              testConcurrentTruncates,
+		"TruncateAfterFallocate":           testTruncateAfterFallocate,
+		"OverwriteAfterRefreshIsApplied":   testOverwriteAfterRefreshIsApplied,
+		"GrowingFileGetsNewPermissions":    testGrowingFileGetsNewPermissions,
 	})
 }
 
-// runWithAndWithoutTracing runs each case with two kinds of mount A. One in a PID namespace of its own cannot see
-// its callers, like one that may not trace them.
+// runWithAndWithoutTracing runs each case with three kinds of mount A: one that may trace its callers, one that may
+// not, and one in a PID namespace of its own, which cannot even tell their threads apart.
 func runWithAndWithoutTracing(t *testing.T, flags []string, cases map[string]func(*fixture)) {
 	cluster := startCluster(t)
 	rootB := startMount(t, cluster).path
-	for prefix, cloneFlags := range map[string]uintptr{"SameNamespace": 0, "OwnNamespace": syscall.CLONE_NEWPID} {
+	for prefix, cloneFlags := range map[string]uintptr{"SameNamespace": 0, "NoCapability": 0, "OwnNamespace": syscall.CLONE_NEWPID} {
 		t.Run(prefix, func(t *testing.T) {
-			if cloneFlags != 0 && os.Geteuid() != 0 {
-				t.Skip("a new PID namespace needs root")
+			t.Parallel()
+			isUntraceable := prefix != "SameNamespace"
+			if isUntraceable && os.Geteuid() != 0 {
+				t.Skip("a new PID namespace or capability set needs root")
 			}
-			f := &fixture{T: t, cluster: cluster, rootA: startMountWithCloneFlags(t, cluster, cloneFlags, flags...).path, rootB: rootB, isUntraceable: cloneFlags != 0}
+			if prefix == "NoCapability" {
+				runtime.LockOSThread() // The thread ends with the test.
+				require.NoError(t, unix.Prctl(unix.PR_CAPBSET_DROP, unix.CAP_SYS_PTRACE, 0, 0, 0))
+			}
+			f := &fixture{T: t, cluster: cluster, rootA: startMountWithCloneFlags(t, cluster, cloneFlags, flags...).path, rootB: rootB, isUntraceable: isUntraceable}
 			for name, test := range cases {
 				f.runCase(prefix+name, test)
 			}
@@ -182,6 +190,17 @@ func testSeekToEndAfterTruncate(f *fixture) {
 		require.NoError(f, err)
 		require.Equal(f, expected, size)
 	}
+}
+
+// testOpenAfterTruncateKeepsAttributes makes mount A reset the kernel's size, which must not change the file.
+func testOpenAfterTruncateKeepsAttributes(f *fixture) {
+	a, b := f.openOnBothMounts("file")
+	f.writeString(a, "from A")
+	require.NoError(f, b.Truncate(4))
+	require.NoError(f, b.Chmod(os.ModeSetuid|0o755))
+	expected := f.statPath(b.Name())
+	require.Equal(f, "from", f.readWithSendfile(a.Name(), 1<<20))
+	require.Equal(f, expected, f.statPath(b.Name()))
 }
 
 func testConcurrentTruncates(f *fixture) {

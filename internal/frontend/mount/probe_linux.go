@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -38,6 +37,8 @@ type prober struct {
 	directoryName, directoryPath string
 	// lookups maps the name of each probe in progress to its probeLookup.
 	lookups sync.Map
+	// resettingThreads has the ID of each thread of resetKernelSize as a key.
+	resettingThreads sync.Map
 }
 
 // probeLookup answers the LOOKUP of a probe, and reports whether the entry exists.
@@ -145,21 +146,21 @@ func (f *fileSystem) offerAttributes(ctx context.Context, file *node, timeout ti
 	_ = waitForProbe(ctx, f.prober.startProbe(lookup, func(path string) error { return statCached(path, new(unix.Statx_t)) }))
 }
 
-// waitForInodeLock returns once the kernel has applied all replies to earlier holders of a file's lock. The caller
-// of the current request must not be one.
-func (f *fileSystem) waitForInodeLock(ctx context.Context, file *node) error {
+// resetKernelSize makes the kernel's size that of the file, under the inode's lock. So no write or truncate in
+// progress can undo it. The caller of the current request must not hold that lock.
+func (f *fileSystem) resetKernelSize(ctx context.Context, file *node) error {
 	startTime := advanceClock()
-	err := waitForProbe(ctx, f.prober.startProbe(f.newReadingLookup(ctx, file), func(path string) error {
-		// This takes the lock, needs no permission in this namespace, and is refused by handleXAttr.
-		if err := unix.Removexattr(path, "system.blindfs"); !errors.Is(err, unix.ENOTSUP) {
-			return err
+	return waitForProbe(ctx, f.prober.startProbe(f.newReadingLookup(ctx, file), func(path string) error {
+		threadID := uint32(unix.Gettid())
+		f.prober.resettingThreads.Store(threadID, nil)
+		defer f.prober.resettingThreads.Delete(threadID)
+		defer file.kernel.takeAnnouncement(threadID)
+		err := unix.Chown(path, -1, -1) // This sends a SETATTR and needs no permission.
+		if err == nil {
+			file.kernel.recordReset(requestOrigin{threadID, startTime})
 		}
-		return nil
+		return err
 	}))
-	if err == nil {
-		file.kernel.recordBarrier(startTime)
-	}
-	return err
 }
 
 // probeHandler adds the probes' directory to a fileSystem.
@@ -181,6 +182,13 @@ func (h probeHandler) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, n
 		return fuse.ENOENT
 	}
 	return h.fileSystem.Lookup(interrupt, header, name, out)
+}
+
+func (h probeHandler) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if _, isProbe := h.prober.resettingThreads.Load(in.Pid); isProbe {
+		in.Valid = 0 // chown would clear the setuid bit.
+	}
+	return h.fileSystem.SetAttr(interrupt, in, out)
 }
 
 func (h probeHandler) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
