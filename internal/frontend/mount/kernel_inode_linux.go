@@ -49,6 +49,8 @@ type kernelInode struct {
 	pendingSetAttr *sizeReply
 	// pendingWriteEnds spans the ends of the writes that may not have been applied. Its high is 0 if there are none.
 	pendingWriteEnds sizeRange
+	// lockTime is when the inode's lock was last seen to change its holder.
+	lockTime logicalTime
 	// ceiling limits the sizes of all fetches that began before its time. It is from a truncate or a newer fetch.
 	ceiling sizeReply
 	// lastReport is the last one that was not outdated.
@@ -205,8 +207,13 @@ func (k *kernelInode) recordProbe(since logicalTime, size uint64, current permis
 	defer k.mutex.Unlock()
 	k.permissions = current
 	// After a notification has raised the size, it can wait for a page that the probe's request has locked.
+	raiseCount := len(k.pendingRaises)
 	k.pendingRaises = slices.DeleteFunc(k.pendingRaises, func(r sizeRaise) bool { return r.startTime < since && r.size == size })
-	k.retireSizes(func(r sizeRange) bool { return r.time < since })
+	if k.lockTime < since { // Otherwise a reply that is no longer pending can have been applied after the probe.
+		k.retireSizes(func(r sizeRange) bool { return r.time < since })
+	} else if raiseCount == len(k.pendingRaises) {
+		return
+	}
 	k.addLoweredSize(sizeRange{low: size, high: size})
 	if reply := k.pendingSetAttr; reply != nil {
 		// The reply is applied either before or after the probe, so both sizes outlast confirmSetAttr.
@@ -249,7 +256,9 @@ func (k *kernelInode) isPendingSetAttr(r sizeRange) bool {
 	return k.pendingSetAttr != nil && r.low == k.pendingSetAttr.size && r.time == k.pendingSetAttr.time
 }
 
+// confirmSetAttr notes that the previous holder of the lock has released it.
 func (k *kernelInode) confirmSetAttr() {
+	k.lockTime = advanceClock()
 	if reply := k.pendingSetAttr; reply != nil {
 		k.sizes.remove(func(r sizeRange) bool { return r.time < reply.time })
 		k.pendingSetAttr = nil
@@ -339,14 +348,21 @@ func (k *kernelInode) getMinimumSize() uint64 {
 	return k.sizes.getMinimum()
 }
 
-// getNeutralSize returns one of the possible sizes that undoes no raise.
-func (k *kernelInode) getNeutralSize() uint64 {
+// recordNeutralSize precedes a probe that sets other attributes, and returns a size that undoes no change.
+func (k *kernelInode) recordNeutralSize() (size uint64, ok bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.sizes.containsSince(k.lastRaisedSize, 0) {
-		return k.lastRaisedSize
+	if size = k.sizes.getMinimum(); len(k.pendingRaises) > 0 {
+		return size, false
 	}
-	return k.sizes.getMinimum()
+	if k.pendingSetAttr != nil {
+		size = k.pendingSetAttr.size
+	}
+	if k.sizes.containsSince(k.lastRaisedSize, k.getSetAttrTime()) {
+		size = max(size, k.lastRaisedSize)
+	}
+	k.addLoweredSize(newSingleSize(size))
+	return size, true
 }
 
 // mayExceed reports whether an event after since can make the kernel's size larger than size.

@@ -138,7 +138,7 @@ func (f *fileSystem) applyPermissions(ctx context.Context, file *node) error {
 		if file.kernel.hasPermissions(getPermissions(&file.lastSeen.Load().encoded)) {
 			return nil
 		}
-		f.offerAttributes(ctx, file, probeTimeout, func() (uint64, bool) { return file.kernel.getNeutralSize(), true })
+		f.offerAttributes(ctx, file, probeTimeout, file.kernel.recordNeutralSize)
 		if _, err := f.readKernelSize(ctx, file); err != nil {
 			return err
 		}
@@ -169,12 +169,13 @@ func (f *fileSystem) finishWrite(file *node, end uint64, mayBeAppend bool) {
 	}
 }
 
-// finishSetAttr precedes the reply to SETATTR, whose size it may raise.
+// finishSetAttr precedes the reply to SETATTR, whose size it may raise. It gives the kernel that size first, because
+// a reply that changes it also zeroes the rest of the last page, which sendfile may be using.
 func (f *fileSystem) finishSetAttr(file *node, origin requestOrigin, out *fuse.Attr, isTruncate bool) {
 	for isRecorded := false; !isRecorded; {
 		size := out.Size
 		if !isTruncate { // The kernel suspends writeback during a truncate, so a dirty page would block this.
-			f.dropLastPage(file, size)
+			f.raiseKernelSize(file, origin, size)
 		}
 		out.Size = file.kernel.recordSetAttr(origin, size, getPermissions(out), isTruncate)
 		isRecorded = out.Size == size
