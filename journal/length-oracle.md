@@ -17,11 +17,22 @@ them as bases and bisects. `TestRefusedCommitsDoNotRevealTheRecordSize` found th
 | Bound the attempts on one base | Reasoned: the bisection uses each base once. |
 | Let sealed operations expire | Reasoned: it needs synchronized clocks, and the attack takes milliseconds. |
 | **Bound the drafts that one append is part of** | 6 attempts leave 64 candidates for the size. |
-| **Let each client draft another's operation once** | Stops the replay against one combiner. |
+| Let each client draft another's operation once | Built first (`7da4c7f`). It stops the replay against one combiner, but a log with 2,000 writers still offers 2,000 drafts. |
+| **Seal each copy of an operation for one combiner** | With 20 combiners and a server that replays every copy to each, the append is drafted 6 times. |
 
 A draft of one append yields one bit, so the bound on drafts is a bound on information. A draft on the same base as the last is free, so retries of an upload do not count.
-The price is that an append fails, without effect, if it loses its lease six times in a row.
+A combiner draws a random ID for its term, and remembers the copies that it has used. The owner of an operation counts each copy as a draft. It keeps the sixth
+for itself, because no change of combiner can void that one. This needs a combiner that is known before the operations are sealed, and so [one that stays](sticky-combiner.md).
+
+## The price
+
+- A client that does not know the combiner needs one more round trip to the leader.
+- An append fails, without effect, if five combiners and then its own lease are lost. In 300 seeds of the simulation, whose faults are far denser than a real
+  cluster's, 4 appends needed their sixth attempt and none failed.
+
+That count was 41 at first, and the fault test with real processes failed. A commit that was refused for an outdated placement map ended its lease, so after a change of the map
+one combiner after another was lost, five within 30 ms. Nothing had counted attempts before, so nobody had noticed. Such a refusal now keeps the lease.
 
 ## What is left
 
-Every client that writes the file accepts a recorded operation once, so a log with thousands of writers still offers thousands of drafts.
+The bound is per append. A server that knows the sizes of some appends, and can steer them to one version of the file, learns six bits about that version's length from each.

@@ -62,9 +62,8 @@ type Client struct {
 	relay        relayPolicy
 	merges       mergeQueue
 	uploadWindow uploadWindow
-	replays      replayFilter
-	// commitDuration is the time that the last commit request took.
-	commitDuration atomic.Int64
+	// combinerCount is the number of files that this client is combining for.
+	combinerCount atomic.Int32
 
 	// lifetime ends when the client is closed. The mutex orders its end with tasks.Go.
 	mutex       sync.Mutex
@@ -137,12 +136,6 @@ func (c *Client) checkOpen() error {
 		return errcode.New(errcode.Closed, "client is closed")
 	}
 	return nil
-}
-
-// getRoundTrip estimates how slow this client is as a combiner. The last commit counts because the
-// smoothed estimate lags behind a link that has just become slow.
-func (c *Client) getRoundTrip() time.Duration {
-	return max(c.meta.GetRoundTrip(), time.Duration(c.commitDuration.Load()))
 }
 
 // withTimeout applies Config.Timeout to one step of a call.

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -63,9 +62,7 @@ func (o *operation) sendCommit(ctx context.Context, request *wire.CommitRequest)
 	if err := o.markSent(ctx); err != nil {
 		return nil, err
 	}
-	start := time.Now()
 	reply, err := callGroup(ctx, client, o.shard, wire.Commit, request)
-	client.commitDuration.Store(int64(time.Since(start)))
 
 	isPlacementStale := errors.Is(err, errcode.StalePlacement)
 	isObsolete := isPlacementStale || reply.GetStatus() == wire.CommitResponse_NOT_RELAYED

@@ -1,28 +1,26 @@
 package client
 
 import (
+	"fmt"
 	"slices"
-	"sync"
-
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // Every draft discloses whether its appends add a block, even if its commit is then refused. A server that
 // could have one append drafted on many bases, or in many batches, would find its size by bisection. This
 // file bounds those disclosures (journal/length-oracle.md).
 
-const (
-	// maxDisclosureCount leaves at least half of the 12 bits of an append's size within a block unknown.
-	// An honest cluster needs more than two attempts only if leases are lost.
-	maxDisclosureCount = 6
-	// maxFilteredSlotCount bounds a replayFilter.
-	maxFilteredSlotCount = 1 << 16
-)
+// maxDisclosureCount leaves at least half of the 12 bits of an append's size within a block unknown. An
+// honest cluster needs more than three only if combiners or leases are lost.
+const maxDisclosureCount = 6
 
-// disclosures counts the drafts that a transaction's appends may be part of.
+var errDisclosureLimit = errcode.New(errcode.Unavailable, "%d attempts have failed, and more would reveal the size of the data", maxDisclosureCount)
+
+// disclosures counts the drafts that a transaction's mutations may be part of: its own, and one for each
+// copy that it seals for a combiner.
 type disclosures struct {
 	count int
 	// lastEdgeWriteID identifies the base of the last draft. Another draft on it discloses nothing new.
@@ -30,43 +28,41 @@ type disclosures struct {
 }
 
 // recordDraft precedes a draft on start. It fails if that would exceed maxDisclosureCount.
-func (t *transaction) recordDraft(start *base, queued []mutation) error {
+func (t *transaction) recordDraft(start *base) error {
 	hasAppend := slices.ContainsFunc(t.mutations, func(m mutation) bool { return m.kind == kindAppend })
-	if !hasAppend || len(queued) == 0 && start.state.edgeWriteID == t.disclosures.lastEdgeWriteID {
+	if !hasAppend || start.state.edgeWriteID == t.disclosures.lastEdgeWriteID {
 		return nil
 	}
 	if t.disclosures.count == maxDisclosureCount {
-		return errcode.New(errcode.Overloaded, "append to file %v failed in %d attempts, and more would reveal its size", t.file.id, maxDisclosureCount)
+		return fmt.Errorf("append to file %v: %w", t.file.id, errDisclosureLimit)
 	}
 	t.disclosures = disclosures{count: t.disclosures.count + 1, lastEdgeWriteID: start.state.edgeWriteID}
 	return nil
 }
 
-// replayFilter lets a client draft each operation of another client once. The sequence numbers of a slot
-// increase, so it stores one per slot.
-type replayFilter struct {
-	mutex     sync.Mutex
-	sequences *lru.Cache[slotKey, uint64]
-}
+// canSealCopy keeps the last disclosure for the client's own attempt, which no change of combiner can void.
+func (d *disclosures) canSealCopy() bool { return d.count < maxDisclosureCount-1 }
+
+// replayFilter lets a combiner draft each sealed copy once. It holds the latest copy of each slot.
+type replayFilter map[slotKey]copyPosition
 
 type slotKey struct {
 	session uint64
 	slot    uint32
 }
 
-// admitBatch reports whether all operations of batch are new.
-func (f *replayFilter) admitBatch(batch []mutation) bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.sequences == nil {
-		f.sequences = newCache[slotKey, uint64](maxFilteredSlotCount)
+type copyPosition struct {
+	sequence   uint64
+	copyNumber uint32
+}
+
+// admitCopy reports whether an authenticated copy is later than all others of its slot, and records it.
+func (f replayFilter) admitCopy(queued *wire.QueuedOperation) bool {
+	key := slotKey{queued.Operation.GetSession(), queued.Operation.GetSlot()}
+	last, next := f[key], copyPosition{queued.Operation.GetSequence(), queued.CopyNumber}
+	if next.sequence < last.sequence || next.sequence == last.sequence && next.copyNumber <= last.copyNumber {
+		return false
 	}
-	for _, m := range batch {
-		key := slotKey{m.operation.GetSession(), m.operation.GetSlot()}
-		if last, _ := f.sequences.Peek(key); m.operation.GetSequence() <= last {
-			return false
-		}
-		f.sequences.Add(key, m.operation.GetSequence())
-	}
+	f[key] = next
 	return true
 }

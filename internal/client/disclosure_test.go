@@ -2,9 +2,11 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -27,6 +29,7 @@ const (
 type modifiedServer struct {
 	cluster *simcluster.Cluster
 	pool    *rpc.Pool
+	server  *rpc.Server
 
 	mutex        sync.Mutex
 	handleSubmit func(context.Context, *wire.SubmitRequest) (*wire.SubmitResponse, error)
@@ -37,6 +40,7 @@ func startModifiedServer(t *testing.T, cluster *simcluster.Cluster) *modifiedSer
 	s := &modifiedServer{cluster: cluster, pool: rpc.NewPool(cluster.NewClientConfig("forwarder").Network)}
 	s.handleSubmit, s.handleCommit = s.forwardSubmit, s.forwardCommit
 	server := rpc.NewServer(nil)
+	s.server = server
 	forwardMethod(server, s.pool, wire.GetCluster)
 	forwardMethod(server, s.pool, wire.GetVolume)
 	forwardMethod(server, s.pool, wire.OpenSession)
@@ -44,6 +48,7 @@ func startModifiedServer(t *testing.T, cluster *simcluster.Cluster) *modifiedSer
 	forwardMethod(server, s.pool, wire.Lookup)
 	forwardMethod(server, s.pool, wire.Abort)
 	forwardMethod(server, s.pool, wire.UpdateLease)
+	forwardMethod(server, s.pool, wire.CloseSession)
 	wire.Submit.Handle(server, func(ctx context.Context, _ rpc.Peer, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -130,39 +135,73 @@ func TestRefusedCommitsDoNotRevealTheRecordSize(t *testing.T) {
 		_, err := server.openVolume(t, "writer").Append(t.Context(), file, slices.Repeat([]byte("x"), recordSize))
 		require.True(t, minSize <= recordSize && recordSize <= maxSize, "the bisection ended at [%d, %d]", minSize, maxSize)
 		require.GreaterOrEqual(t, maxSize-minSize+1, 64)
-		require.ErrorIs(t, err, errcode.Overloaded)
+		require.ErrorIs(t, err, errcode.Unavailable)
 		require.NotContains(t, string(readFile(t, other, file)), "x")
 	})
 }
 
-// The server records one sealed append, and lists it in later grants, twice as often after each refusal.
-func TestReplayedOperationIsCombinedOnce(t *testing.T) {
+// The server keeps 20 clients as combiners. It asks a writer to seal its append for each, and then lists all the
+// copies that it got in every combiner's grants, twice as often after each attempt.
+func TestReplayedOperationIsDraftedAtMostSixTimes(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{MetaCount: 1}, func(t *testing.T, cluster *simcluster.Cluster) {
 		server := startModifiedServer(t, cluster)
 		file := createFile(t, cluster.OpenVolume("creator"), nil)
-		var recorded *wire.QueuedOperation
-		repetitionCount, combinedCount := 1, 0
+		var (
+			combinerIDs      []uint64
+			copies           []*wire.QueuedOperation
+			state            *wire.FileState
+			combinedCount    int
+			repetitionCounts = map[uint64]int{}
+			recorded         = make(chan struct{})
+		)
 		server.handleSubmit = func(ctx context.Context, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
-			response, err := server.forwardSubmit(ctx, request)
-			if recorded == nil {
-				recorded = request.Queued
-			} else if grant := response.GetGrant(); grant != nil && repetitionCount <= 8 {
-				grant.Batch = slices.Repeat([]*wire.QueuedOperation{recorded}, repetitionCount)
-				repetitionCount *= 2
-			}
-			return response, err
+			combinerIDs = append(combinerIDs, request.CandidateId)
+			return server.forwardSubmit(ctx, request)
 		}
 		server.handleCommit = func(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
 			if combinedCount += len(request.Combined); len(request.Combined) > 0 {
-				return server.refuseCommit(ctx, request)
+				return &wire.CommitResponse{Status: wire.CommitResponse_CONFLICT, Next: &wire.Grant{}}, nil
 			}
-			return server.forwardCommit(ctx, request)
+			response, err := server.forwardCommit(ctx, request)
+			if err == nil {
+				state, response.Next = response.State, &wire.Grant{}
+			}
+			return response, err
 		}
-
-		for _, host := range []string{"writer", "combiner"} {
-			_, err := server.openVolume(t, host).Append(t.Context(), file, []byte(host))
+		wire.AwaitBatch.Handle(server.server, func(ctx context.Context, _ rpc.Peer, request *wire.AwaitBatchRequest) (*wire.AwaitBatchResponse, error) {
+			select {
+			case <-recorded:
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+			server.mutex.Lock()
+			defer server.mutex.Unlock()
+			count := max(2*repetitionCounts[request.CombinerId], 2)
+			if repetitionCounts[request.CombinerId] = count; count > 16 {
+				return &wire.AwaitBatchResponse{}, nil
+			}
+			return &wire.AwaitBatchResponse{Next: &wire.Grant{Lease: uint64(count), Batch: slices.Repeat(copies, count), Current: &wire.LookupResponse{State: state}}}, nil
+		})
+		for index := range 20 {
+			_, err := server.openVolume(t, fmt.Sprint("combiner", index)).Append(t.Context(), file, []byte("record"))
 			require.NoError(t, err)
 		}
-		require.Equal(t, 1, combinedCount)
+
+		server.handleSubmit = func(ctx context.Context, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
+			if len(request.Queued.SealedOperation) > 0 {
+				copies = append(copies, request.Queued)
+			}
+			if request.CandidateId == 0 || len(copies) == len(combinerIDs) {
+				return server.forwardSubmit(ctx, request)
+			}
+			return &wire.SubmitResponse{CombinerId: combinerIDs[len(copies)]}, nil
+		}
+		_, err := server.openVolume(t, "writer").Append(t.Context(), file, []byte("secret"))
+		require.NoError(t, err)
+		close(recorded)
+		time.Sleep(time.Second)
+		server.mutex.Lock()
+		defer server.mutex.Unlock()
+		require.Equal(t, 5, combinedCount, "the sixth draft is the writer's own")
 	})
 }

@@ -10,9 +10,8 @@
 //  3. Seal the draft's blocks under fresh write IDs and put them on a storage quorum (upload.go).
 //  4. Commit the new extents, naming the base's versions as the read set (commit.go).
 //
-// If the commit conflicts, the client submits the mutation to a queue on the shard's leader. One
-// queued client at a time runs the same four steps for a whole batch (combine.go), and on a busy file
-// for the following batches too (standby.go).
+// If the commit conflicts, the client submits the mutation to a queue on the shard's leader (queue.go).
+// One client runs the same four steps for batch after batch of the queued mutations (combiner.go).
 //
 // # The other files
 //

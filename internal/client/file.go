@@ -46,6 +46,8 @@ type file struct {
 	lastState atomic.Pointer[fileState]
 	// isShared is set while other writers seem active, so cached blocks are probably stale.
 	isShared atomic.Bool
+	// combinerID is the combiner that the shard leader last announced, or 0.
+	combinerID atomic.Uint64
 	// noSpaceTime is when a write last failed with NoSpace, or nil.
 	noSpaceTime atomic.Pointer[time.Time]
 	// changeCount counts the generations of other clients that this client has come across.

@@ -2,7 +2,7 @@ package client
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -12,73 +12,87 @@ import (
 const (
 	// leaseRenewalInterval is a quarter of the time after which the leader ends a lease.
 	leaseRenewalInterval = 250 * time.Millisecond
-	// leaseProgressTimeout is how long a combiner keeps its lease without storing a fragment. One
-	// that reaches metadata but not storage must not block the file.
+	// leaseProgressTimeout is how long a client keeps its lease without receiving a grant or storing a
+	// fragment. One that reaches metadata but not storage must not block the file.
 	leaseProgressTimeout = 5 * time.Second
 )
 
-// lease renews a grant for as long as its holder makes progress.
+// lease renews a grant, and a combiner's later ones, for as long as their holder makes progress.
 type lease struct {
-	file      *file
-	id        uint64
-	grantedAt time.Time
-	// progressAt is the time from grantedAt to the last progress.
-	progressAt atomic.Int64
-	timer      *time.Timer
-	isStopped  atomic.Bool
+	file *file
+	// combinerID is the ID under which the holder offered to combine, or 0.
+	combinerID uint64
+
+	mutex      sync.Mutex
+	id         uint64
+	progressAt time.Time
+	// timer is nil once the lease is stopped.
+	timer *time.Timer
 }
 
-func (f *file) holdLease(id uint64) *lease {
-	l := &lease{file: f, id: id, grantedAt: time.Now()}
-	l.timer = time.AfterFunc(leaseRenewalInterval, func() { f.volume.client.startTask(l.renewPeriodically) })
+func (f *file) newLease(combinerID uint64) *lease {
+	l := &lease{file: f, combinerID: combinerID}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.timer = time.AfterFunc(leaseRenewalInterval, l.renewPeriodically)
 	return l
 }
 
-// getID returns 0 for a nil lease.
+// getID returns the ID of the last grant, or 0 for a nil lease.
 func (l *lease) getID() uint64 {
 	if l == nil {
 		return 0
 	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	return l.id
+}
+
+// setID records the arrival of a grant.
+func (l *lease) setID(id uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.id, l.progressAt = id, time.Now()
 }
 
 // noteProgress does nothing on a nil lease.
 func (l *lease) noteProgress() {
 	if l != nil {
-		l.progressAt.Store(int64(time.Since(l.grantedAt)))
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.progressAt = time.Now()
 	}
 }
 
-func (l *lease) renewPeriodically(ctx context.Context) {
-	ticker := time.NewTicker(leaseRenewalInterval)
-	defer ticker.Stop()
-	for !l.isStopped.Load() && time.Since(l.grantedAt)-time.Duration(l.progressAt.Load()) < leaseProgressTimeout {
-		l.sendUpdate(false)
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+// renewPeriodically does not wait for replies, so renewals keep their pace at any round-trip time.
+func (l *lease) renewPeriodically() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.timer == nil {
+		return
+	}
+	l.timer.Reset(leaseRenewalInterval)
+	if time.Since(l.progressAt) < leaseProgressTimeout {
+		l.file.volume.client.startTask(func(ctx context.Context) { l.sendUpdate(ctx, false) })
 	}
 }
 
 // stop ends the renewals. A commit ends the lease by itself; after a failure, release spares the other
 // clients its timeout.
 func (l *lease) stop(release bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	l.timer.Stop()
-	l.isStopped.Store(true)
+	l.timer = nil
 	if release {
-		l.sendUpdate(true)
+		l.file.volume.client.startTask(func(ctx context.Context) { l.sendUpdate(ctx, true) })
 	}
 }
 
-// sendUpdate does not wait for the reply, so renewals keep their pace at any round-trip time.
-func (l *lease) sendUpdate(release bool) {
+func (l *lease) sendUpdate(ctx context.Context, release bool) {
+	ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
+	defer cancel()
 	f := l.file
-	request := &wire.LeaseRequest{Volume: uint64(f.volume.id), File: f.id[:], Lease: l.id, Release: release}
-	f.volume.client.startTask(func(ctx context.Context) {
-		ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
-		defer cancel()
-		_, _ = metaclient.Call(ctx, f.volume.client.meta, f.shard, wire.UpdateLease, request)
-	})
+	request := &wire.LeaseRequest{Volume: uint64(f.volume.id), File: f.id[:], Lease: l.getID(), CombinerId: l.combinerID, Release: release}
+	_, _ = metaclient.Call(ctx, f.volume.client.meta, f.shard, wire.UpdateLease, request)
 }

@@ -20,6 +20,8 @@ type operation struct {
 	id     *wire.OperationID
 	// isSent is set once a request that can apply the operation may have reached a server.
 	isSent bool
+	// hasSuccessor is set once another operation has taken over the slot.
+	hasSuccessor bool
 }
 
 // errSessionReplaced means that an operation's session ended before the operation was sent.
@@ -42,11 +44,22 @@ func (c *Client) newOperation(ctx context.Context, shard uint32, session uint64)
 	if err != nil {
 		return nil, err
 	}
-	// The nonce comes from the kernel, whose generator is reseeded in a cloned virtual machine.
+	id := &wire.OperationID{Session: session, Slot: slot, Sequence: sequence, Nonce: newNonce()}
+	return &operation{client: c, shard: shard, id: id}, nil
+}
+
+// newNonce draws from the kernel, whose generator is reseeded in a cloned virtual machine.
+func newNonce() uint64 {
 	var nonce [8]byte
 	rand.Read(nonce[:])
-	id := &wire.OperationID{Session: session, Slot: slot, Sequence: sequence, Nonce: binary.BigEndian.Uint64(nonce[:])}
-	return &operation{client: c, shard: shard, id: id}, nil
+	return binary.BigEndian.Uint64(nonce[:])
+}
+
+// newSuccessor passes the slot of an operation that has applied to a new one, which so need not wait for one.
+func (o *operation) newSuccessor() *operation {
+	o.hasSuccessor = true
+	id := &wire.OperationID{Session: o.id.Session, Slot: o.id.Slot, Sequence: o.client.slots.issueSequence(), Nonce: newNonce()}
+	return &operation{client: o.client, shard: o.shard, id: id}
 }
 
 // markSent precedes each request that can apply the operation. A client that was paused past its
@@ -67,14 +80,19 @@ func (o *operation) markSent(ctx context.Context) error {
 }
 
 // finish ends an operation whose outcome the shard has recorded.
-func (o *operation) finish() { o.client.slots.release(o.id.Slot) }
+func (o *operation) finish() {
+	if !o.hasSuccessor {
+		o.client.slots.release(o.id.Slot)
+	}
+}
 
 // abandon ends an operation that failed with cause. An earlier request may still be in the network
 // or in a queue, so the failure is definite only once the shard has recorded an abort. abandon
 // returns cause if it is, OutcomeUnknown if the shard cannot be asked, and the sealed result if the
 // operation turns out to have applied.
 func (o *operation) abandon(ctx context.Context, cause error) (sealedResult []byte, err error) {
-	if o.isSent && !errors.Is(cause, errcode.Unavailable) && !errors.Is(cause, errcode.SessionExpired) {
+	isShardReachable := !errors.Is(cause, errcode.Unavailable) || errors.Is(cause, errDisclosureLimit)
+	if o.isSent && isShardReachable && !errors.Is(cause, errcode.SessionExpired) {
 		if reply, err := callGroup(ctx, o.client, o.shard, wire.Abort, o.newAbort()); err == nil {
 			o.finish()
 			if reply.Applied {

@@ -67,23 +67,28 @@ func (m *mutation) isQueueable() bool {
 	return m.kind <= kindTruncate && len(m.data) < maxQueuedSize
 }
 
-// openBatch returns the operations of a grant. It leaves out those that it cannot authenticate, which
-// their own clients then apply.
-func (f *file) openBatch(ctx context.Context, queued []*wire.QueuedOperation) []mutation {
-	batch := make([]mutation, 0, len(queued))
-	for _, next := range queued {
-		_ = f.useKeys(ctx, func(keys *seal.FileKeys) error {
-			encoded, err := keys.OpenMessage(seal.PurposeOperation, next.SealedOperation, getSealContext(next.Operation))
-			if err != nil {
-				return err
-			}
-			m, err := decodeMutation(encoded)
-			if err == nil {
-				m.operation = next.Operation
-				batch = append(batch, m)
-			}
-			return err
-		})
-	}
-	return batch
+// getCopyContext returns the associated data that binds a copy of an operation to its combiner.
+func getCopyContext(id *wire.OperationID, combinerID uint64, copyNumber uint32) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(getSealContext(id), combinerID), copyNumber)
+}
+
+// sealCopy returns the transaction's only mutation, sealed for a combiner. That counts as a disclosure.
+func (t *transaction) sealCopy(combinerID uint64) *wire.QueuedOperation {
+	t.disclosures.count++
+	id, copyNumber := t.operation.id, uint32(t.disclosures.count)
+	sealed := t.file.getKeys().SealMessage(seal.PurposeOperation, encodeMutation(&t.mutations[0]), getCopyContext(id, combinerID, copyNumber))
+	return &wire.QueuedOperation{Operation: id, SealedOperation: sealed, CombinerId: combinerID, CopyNumber: copyNumber}
+}
+
+// openCopy authenticates a result of sealCopy for the given combiner.
+func (f *file) openCopy(ctx context.Context, queued *wire.QueuedOperation, combinerID uint64) (m mutation, err error) {
+	err = f.useKeys(ctx, func(keys *seal.FileKeys) error {
+		encoded, err := keys.OpenMessage(seal.PurposeOperation, queued.SealedOperation, getCopyContext(queued.Operation, combinerID, queued.CopyNumber))
+		if err == nil {
+			m, err = decodeMutation(encoded)
+		}
+		return err
+	})
+	m.operation = queued.Operation
+	return m, err
 }

@@ -40,6 +40,14 @@ func (p *slotPool) acquire(ctx context.Context) (slot uint32, sequence uint64, e
 	return slot, p.sequence, nil
 }
 
+// issueSequence returns a sequence number for a slot that the caller holds.
+func (p *slotPool) issueSequence() uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.sequence++
+	return p.sequence
+}
+
 func (p *slotPool) release(slot uint32) {
 	p.mutex.Lock()
 	p.released = append(p.released, slot)

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -18,7 +17,7 @@ const maxOptimisticAppendSize = 4 << 20
 // takes.
 type transaction struct {
 	file *file
-	// mutations has more than one element only for a Batch, and is empty only for a standby.
+	// mutations has more than one element only for a Batch, and is empty only for a combiner.
 	mutations  []mutation
 	isCreation bool
 	// expectedGeneration, if not 0, is the only plaintext generation that the mutations may follow.
@@ -28,18 +27,18 @@ type transaction struct {
 	disclosures disclosures
 	// interior is the uploaded part of a large write that does not depend on the base, or nil.
 	interior *wire.Extent
-	// isSolo asks the queue for a lease without other clients' mutations.
+	// isSolo keeps the mutations from other clients: this client waits for a lease and applies them itself.
 	isSolo bool
-	// lease is set while this client is the file's combiner.
+	// lease is set while this client holds the file's lease.
 	lease *lease
-	// standbyDeadline is when a standby stops offering to combine further batches.
-	standbyDeadline time.Time
 }
 
 // outcome is what the shard answered. The zero value means that the operation is still pending.
 type outcome struct {
 	isApplied    bool
 	sealedResult []byte
+	// next is set while this client is the file's combiner.
+	next *wire.Grant
 }
 
 func (v *Volume) newTransaction(id format.FileID, mutations ...mutation) *transaction {
@@ -133,7 +132,7 @@ func (t *transaction) selectBase(ctx context.Context) (*base, error) {
 // attemptCommit runs steps 2 to 4 of the package comment: it applies the client's mutations and then the
 // queued ones of others to start, uploads the draft and commits it.
 func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []mutation) (outcome, error) {
-	if err := t.recordDraft(start, queued); err != nil {
+	if err := t.recordDraft(start); err != nil {
 		return outcome{}, err
 	}
 	for {
@@ -147,7 +146,7 @@ func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []m
 		}
 		reply, err := t.commitDraft(ctx, keys, d, request)
 		if !errors.Is(err, errUploadObsolete) {
-			return outcome{isApplied: isApplied(reply), sealedResult: reply.GetSealedResult()}, err
+			return outcome{isApplied: isApplied(reply), sealedResult: reply.GetSealedResult(), next: reply.GetNext()}, err
 		}
 		t.interior = nil
 	}

@@ -1147,8 +1147,10 @@ type CommitResponse struct {
 	State *FileState `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// For COMMITTED, up to 16 of the map pages that the commit wrote and left with too many extents.
 	FragmentedPages []*BlockRange `protobuf:"bytes,6,rep,name=fragmented_pages,json=fragmentedPages,proto3" json:"fragmented_pages,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Present while the client is the file's combiner: its next batch, or an empty grant if there is none yet.
+	Next          *Grant `protobuf:"bytes,10,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
@@ -1216,8 +1218,15 @@ func (x *CommitResponse) GetFragmentedPages() []*BlockRange {
 	return nil
 }
 
+func (x *CommitResponse) GetNext() *Grant {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 // SubmitRequest adds an operation to the in-memory queue of a contended file on the shard leader.
-// The reply comes when the operation has applied or its client is granted the lease.
+// The reply comes when the operation has applied, its client is granted the lease, or it must be sealed again.
 type SubmitRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
@@ -1225,13 +1234,13 @@ type SubmitRequest struct {
 	Queued *QueuedOperation       `protobuf:"bytes,3,opt,name=queued,proto3" json:"queued,omitempty"`
 	// The blocks that a write touches, or the new edge block of a truncate; absent for an append.
 	Range *BlockRange `protobuf:"bytes,4,opt,name=range,proto3" json:"range,omitempty"`
-	// The client's estimate of its round-trip time. The lease prefers low values.
+	// The client's shortest round-trip time. A much nearer client replaces the combiner.
 	RoundTripUs uint32 `protobuf:"varint,5,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
 	// Asks for a grant to carry the edge block and the blocks of its map entries.
 	Relay RelayMode `protobuf:"varint,6,opt,name=relay,proto3,enum=blindfs.RelayMode" json:"relay,omitempty"`
-	// If not 0, nothing is queued: the holder of this lease offers to combine the next batch too, under the
-	// operation ID in queued. An empty response declines the offer.
-	StandbyLease  uint64 `protobuf:"fixed64,7,opt,name=standby_lease,json=standbyLease,proto3" json:"standby_lease,omitempty"`
+	// A random ID under which the client offers to become the combiner. If it is 0, the client only asks for a
+	// lease to apply the operation itself.
+	CandidateId   uint64 `protobuf:"fixed64,8,opt,name=candidate_id,json=candidateId,proto3" json:"candidate_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1308,9 +1317,9 @@ func (x *SubmitRequest) GetRelay() RelayMode {
 	return RelayMode_RELAY_NONE
 }
 
-func (x *SubmitRequest) GetStandbyLease() uint64 {
+func (x *SubmitRequest) GetCandidateId() uint64 {
 	if x != nil {
-		return x.StandbyLease
+		return x.CandidateId
 	}
 	return 0
 }
@@ -1318,10 +1327,13 @@ func (x *SubmitRequest) GetStandbyLease() uint64 {
 type QueuedOperation struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation *OperationID           `protobuf:"bytes,1,opt,name=operation,proto3" json:"operation,omitempty"`
-	// Empty for an operation that is too large to queue. Its client is granted the lease alone.
+	// Empty if the client knows no combiner. The seal binds the other three fields.
 	SealedOperation []byte `protobuf:"bytes,2,opt,name=sealed_operation,json=sealedOperation,proto3" json:"sealed_operation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	CombinerId      uint64 `protobuf:"fixed64,3,opt,name=combiner_id,json=combinerId,proto3" json:"combiner_id,omitempty"`
+	// Counts the sealed copies of the operation. A combiner accepts each copy once.
+	CopyNumber    uint32 `protobuf:"varint,4,opt,name=copy_number,json=copyNumber,proto3" json:"copy_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueuedOperation) Reset() {
@@ -1368,15 +1380,32 @@ func (x *QueuedOperation) GetSealedOperation() []byte {
 	return nil
 }
 
+func (x *QueuedOperation) GetCombinerId() uint64 {
+	if x != nil {
+		return x.CombinerId
+	}
+	return 0
+}
+
+func (x *QueuedOperation) GetCopyNumber() uint32 {
+	if x != nil {
+		return x.CopyNumber
+	}
+	return 0
+}
+
+// SubmitResponse with no field set makes the client send the same request again.
 type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if the operation has applied.
 	Applied      bool   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	SealedResult []byte `protobuf:"bytes,2,opt,name=sealed_result,json=sealedResult,proto3" json:"sealed_result,omitempty"`
-	// Set if the client is now the combiner. If neither is set, the client submits again.
+	// Set if the client is to apply the operation itself. It has no batch.
 	Grant *Grant `protobuf:"bytes,3,opt,name=grant,proto3" json:"grant,omitempty"`
 	// The operation is still queued, and the queue or a large operation in it is making progress.
-	InProgress    bool `protobuf:"varint,4,opt,name=in_progress,json=inProgress,proto3" json:"in_progress,omitempty"`
+	InProgress bool `protobuf:"varint,4,opt,name=in_progress,json=inProgress,proto3" json:"in_progress,omitempty"`
+	// If not 0, the client submits a new copy of the operation, sealed for this combiner.
+	CombinerId    uint64 `protobuf:"fixed64,5,opt,name=combiner_id,json=combinerId,proto3" json:"combiner_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1439,11 +1468,18 @@ func (x *SubmitResponse) GetInProgress() bool {
 	return false
 }
 
-// Grant is a short lease on a file, with the operations to apply under it.
+func (x *SubmitResponse) GetCombinerId() uint64 {
+	if x != nil {
+		return x.CombinerId
+	}
+	return 0
+}
+
+// Grant is a short lease on a file, for one commit.
 type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lease uint64                 `protobuf:"fixed64,1,opt,name=lease,proto3" json:"lease,omitempty"`
-	// The operations to apply after the combiner's own, in queue order.
+	// The operations that a combiner is to apply, in queue order.
 	Batch []*QueuedOperation `protobuf:"bytes,2,rep,name=batch,proto3" json:"batch,omitempty"`
 	// The state, and the map entries of the first and last block of each operation's range.
 	Current       *LookupResponse `protobuf:"bytes,3,opt,name=current,proto3" json:"current,omitempty"`
@@ -1502,6 +1538,122 @@ func (x *Grant) GetCurrent() *LookupResponse {
 	return nil
 }
 
+// AwaitBatchRequest is sent by a combiner that has no batch.
+type AwaitBatchRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Volume     uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	File       []byte                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	CombinerId uint64                 `protobuf:"fixed64,3,opt,name=combiner_id,json=combinerId,proto3" json:"combiner_id,omitempty"`
+	// The last lease that the combiner received. If it has sent no commit under it, the clients of that batch
+	// apply their operations themselves.
+	LastLease     uint64 `protobuf:"fixed64,4,opt,name=last_lease,json=lastLease,proto3" json:"last_lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitBatchRequest) Reset() {
+	*x = AwaitBatchRequest{}
+	mi := &file_file_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitBatchRequest) ProtoMessage() {}
+
+func (x *AwaitBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_file_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitBatchRequest.ProtoReflect.Descriptor instead.
+func (*AwaitBatchRequest) Descriptor() ([]byte, []int) {
+	return file_file_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *AwaitBatchRequest) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *AwaitBatchRequest) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *AwaitBatchRequest) GetCombinerId() uint64 {
+	if x != nil {
+		return x.CombinerId
+	}
+	return 0
+}
+
+func (x *AwaitBatchRequest) GetLastLease() uint64 {
+	if x != nil {
+		return x.LastLease
+	}
+	return 0
+}
+
+type AwaitBatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in CommitResponse.
+	Next          *Grant `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitBatchResponse) Reset() {
+	*x = AwaitBatchResponse{}
+	mi := &file_file_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitBatchResponse) ProtoMessage() {}
+
+func (x *AwaitBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_file_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitBatchResponse.ProtoReflect.Descriptor instead.
+func (*AwaitBatchResponse) Descriptor() ([]byte, []int) {
+	return file_file_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *AwaitBatchResponse) GetNext() *Grant {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 // LeaseRequest renews or releases a lease.
 type LeaseRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1509,14 +1661,16 @@ type LeaseRequest struct {
 	File   []byte                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	Lease  uint64                 `protobuf:"fixed64,3,opt,name=lease,proto3" json:"lease,omitempty"`
 	// Releases the lease without a commit. The batch returns to the queue.
-	Release       bool `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
+	Release bool `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
+	// If not 0, the request applies to any lease of this combiner, and a release also ends its term.
+	CombinerId    uint64 `protobuf:"fixed64,5,opt,name=combiner_id,json=combinerId,proto3" json:"combiner_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_file_proto_msgTypes[18]
+	mi := &file_file_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1682,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[18]
+	mi := &file_file_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1695,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{18}
+	return file_file_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LeaseRequest) GetVolume() uint64 {
@@ -1570,6 +1724,13 @@ func (x *LeaseRequest) GetRelease() bool {
 		return x.Release
 	}
 	return false
+}
+
+func (x *LeaseRequest) GetCombinerId() uint64 {
+	if x != nil {
+		return x.CombinerId
+	}
+	return 0
 }
 
 var File_file_proto protoreflect.FileDescriptor
@@ -1666,13 +1827,15 @@ const file_file_proto_rawDesc = "" +
 	"\rsealed_length\x18\x04 \x01(\fR\fsealedLength\"l\n" +
 	"\x11CombinedOperation\x122\n" +
 	"\toperation\x18\x01 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12#\n" +
-	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"\xf3\x02\n" +
+	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"\x97\x03\n" +
 	"\x0eCommitResponse\x126\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1e.blindfs.CommitResponse.StatusR\x06status\x12#\n" +
 	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\x12%\n" +
 	"\x0erelay_declined\x18\x04 \x01(\bR\rrelayDeclined\x12(\n" +
 	"\x05state\x18\x05 \x01(\v2\x12.blindfs.FileStateR\x05state\x12>\n" +
-	"\x10fragmented_pages\x18\x06 \x03(\v2\x13.blindfs.BlockRangeR\x0ffragmentedPages\"m\n" +
+	"\x10fragmented_pages\x18\x06 \x03(\v2\x13.blindfs.BlockRangeR\x0ffragmentedPages\x12\"\n" +
+	"\x04next\x18\n" +
+	" \x01(\v2\x0e.blindfs.GrantR\x04next\"m\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\r\n" +
@@ -1680,33 +1843,50 @@ const file_file_proto_rawDesc = "" +
 	"\bCONFLICT\x10\x03\x12\x0e\n" +
 	"\n" +
 	"REDIRECTED\x10\x04\x12\x0f\n" +
-	"\vNOT_RELAYED\x10\x05J\x04\b\x03\x10\x04\"\x8b\x02\n" +
+	"\vNOT_RELAYED\x10\x05J\x04\b\x03\x10\x04\"\x8f\x02\n" +
 	"\rSubmitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x120\n" +
 	"\x06queued\x18\x03 \x01(\v2\x18.blindfs.QueuedOperationR\x06queued\x12)\n" +
 	"\x05range\x18\x04 \x01(\v2\x13.blindfs.BlockRangeR\x05range\x12\"\n" +
 	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\x12(\n" +
-	"\x05relay\x18\x06 \x01(\x0e2\x12.blindfs.RelayModeR\x05relay\x12#\n" +
-	"\rstandby_lease\x18\a \x01(\x06R\fstandbyLease\"p\n" +
+	"\x05relay\x18\x06 \x01(\x0e2\x12.blindfs.RelayModeR\x05relay\x12!\n" +
+	"\fcandidate_id\x18\b \x01(\x06R\vcandidateIdJ\x04\b\a\x10\b\"\xb2\x01\n" +
 	"\x0fQueuedOperation\x122\n" +
 	"\toperation\x18\x01 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12)\n" +
-	"\x10sealed_operation\x18\x02 \x01(\fR\x0fsealedOperation\"\x96\x01\n" +
+	"\x10sealed_operation\x18\x02 \x01(\fR\x0fsealedOperation\x12\x1f\n" +
+	"\vcombiner_id\x18\x03 \x01(\x06R\n" +
+	"combinerId\x12\x1f\n" +
+	"\vcopy_number\x18\x04 \x01(\rR\n" +
+	"copyNumber\"\xb7\x01\n" +
 	"\x0eSubmitResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12#\n" +
 	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\x12$\n" +
 	"\x05grant\x18\x03 \x01(\v2\x0e.blindfs.GrantR\x05grant\x12\x1f\n" +
 	"\vin_progress\x18\x04 \x01(\bR\n" +
-	"inProgress\"\x80\x01\n" +
+	"inProgress\x12\x1f\n" +
+	"\vcombiner_id\x18\x05 \x01(\x06R\n" +
+	"combinerId\"\x80\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12.\n" +
 	"\x05batch\x18\x02 \x03(\v2\x18.blindfs.QueuedOperationR\x05batch\x121\n" +
-	"\acurrent\x18\x03 \x01(\v2\x17.blindfs.LookupResponseR\acurrent\"j\n" +
+	"\acurrent\x18\x03 \x01(\v2\x17.blindfs.LookupResponseR\acurrent\"\x7f\n" +
+	"\x11AwaitBatchRequest\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
+	"\x04file\x18\x02 \x01(\fR\x04file\x12\x1f\n" +
+	"\vcombiner_id\x18\x03 \x01(\x06R\n" +
+	"combinerId\x12\x1d\n" +
+	"\n" +
+	"last_lease\x18\x04 \x01(\x06R\tlastLease\"8\n" +
+	"\x12AwaitBatchResponse\x12\"\n" +
+	"\x04next\x18\x01 \x01(\v2\x0e.blindfs.GrantR\x04next\"\x8b\x01\n" +
 	"\fLeaseRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x14\n" +
 	"\x05lease\x18\x03 \x01(\x06R\x05lease\x12\x18\n" +
-	"\arelease\x18\x04 \x01(\bR\arelease*@\n" +
+	"\arelease\x18\x04 \x01(\bR\arelease\x12\x1f\n" +
+	"\vcombiner_id\x18\x05 \x01(\x06R\n" +
+	"combinerId*@\n" +
 	"\tRelayMode\x12\x0e\n" +
 	"\n" +
 	"RELAY_NONE\x10\x00\x12\x10\n" +
@@ -1726,7 +1906,7 @@ func file_file_proto_rawDescGZIP() []byte {
 }
 
 var file_file_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_file_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_file_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_file_proto_goTypes = []any{
 	(RelayMode)(0),             // 0: blindfs.RelayMode
 	(CommitResponse_Status)(0), // 1: blindfs.CommitResponse.Status
@@ -1748,8 +1928,10 @@ var file_file_proto_goTypes = []any{
 	(*QueuedOperation)(nil),    // 17: blindfs.QueuedOperation
 	(*SubmitResponse)(nil),     // 18: blindfs.SubmitResponse
 	(*Grant)(nil),              // 19: blindfs.Grant
-	(*LeaseRequest)(nil),       // 20: blindfs.LeaseRequest
-	(*OperationID)(nil),        // 21: blindfs.OperationID
+	(*AwaitBatchRequest)(nil),  // 20: blindfs.AwaitBatchRequest
+	(*AwaitBatchResponse)(nil), // 21: blindfs.AwaitBatchResponse
+	(*LeaseRequest)(nil),       // 22: blindfs.LeaseRequest
+	(*OperationID)(nil),        // 23: blindfs.OperationID
 }
 var file_file_proto_depIdxs = []int32{
 	4,  // 0: blindfs.LookupRequest.ranges:type_name -> blindfs.BlockRange
@@ -1759,31 +1941,33 @@ var file_file_proto_depIdxs = []int32{
 	2,  // 4: blindfs.LookupResponse.state:type_name -> blindfs.FileState
 	3,  // 5: blindfs.LookupResponse.extents:type_name -> blindfs.Extent
 	7,  // 6: blindfs.LookupResponse.blocks:type_name -> blindfs.SealedBlock
-	21, // 7: blindfs.PinRequest.operation:type_name -> blindfs.OperationID
+	23, // 7: blindfs.PinRequest.operation:type_name -> blindfs.OperationID
 	9,  // 8: blindfs.UnpinRequest.pin:type_name -> blindfs.PinID
-	21, // 9: blindfs.CommitRequest.operation:type_name -> blindfs.OperationID
+	23, // 9: blindfs.CommitRequest.operation:type_name -> blindfs.OperationID
 	5,  // 10: blindfs.CommitRequest.read_set:type_name -> blindfs.BlockVersion
 	3,  // 11: blindfs.CommitRequest.extents:type_name -> blindfs.Extent
 	13, // 12: blindfs.CommitRequest.edge:type_name -> blindfs.EdgeChange
 	14, // 13: blindfs.CommitRequest.combined:type_name -> blindfs.CombinedOperation
 	0,  // 14: blindfs.CommitRequest.relay:type_name -> blindfs.RelayMode
 	4,  // 15: blindfs.CommitRequest.hole:type_name -> blindfs.BlockRange
-	21, // 16: blindfs.CombinedOperation.operation:type_name -> blindfs.OperationID
+	23, // 16: blindfs.CombinedOperation.operation:type_name -> blindfs.OperationID
 	1,  // 17: blindfs.CommitResponse.status:type_name -> blindfs.CommitResponse.Status
 	2,  // 18: blindfs.CommitResponse.state:type_name -> blindfs.FileState
 	4,  // 19: blindfs.CommitResponse.fragmented_pages:type_name -> blindfs.BlockRange
-	17, // 20: blindfs.SubmitRequest.queued:type_name -> blindfs.QueuedOperation
-	4,  // 21: blindfs.SubmitRequest.range:type_name -> blindfs.BlockRange
-	0,  // 22: blindfs.SubmitRequest.relay:type_name -> blindfs.RelayMode
-	21, // 23: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
-	19, // 24: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
-	17, // 25: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
-	8,  // 26: blindfs.Grant.current:type_name -> blindfs.LookupResponse
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	19, // 20: blindfs.CommitResponse.next:type_name -> blindfs.Grant
+	17, // 21: blindfs.SubmitRequest.queued:type_name -> blindfs.QueuedOperation
+	4,  // 22: blindfs.SubmitRequest.range:type_name -> blindfs.BlockRange
+	0,  // 23: blindfs.SubmitRequest.relay:type_name -> blindfs.RelayMode
+	23, // 24: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
+	19, // 25: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
+	17, // 26: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
+	8,  // 27: blindfs.Grant.current:type_name -> blindfs.LookupResponse
+	19, // 28: blindfs.AwaitBatchResponse.next:type_name -> blindfs.Grant
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_file_proto_init() }
@@ -1798,7 +1982,7 @@ func file_file_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_file_proto_rawDesc), len(file_file_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

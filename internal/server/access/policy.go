@@ -167,6 +167,7 @@ func listRules() []rule {
 		}),
 
 		newRoleRule(wire.UpdateLease, writer),
+		newRoleRule(wire.AwaitBatch, writer),
 		newRule(wire.Put, getPutRequirement),
 		newRule(wire.Commit, getCommitRequirement),
 		newRule(wire.Submit, func(r *wire.SubmitRequest) Requirement {

@@ -124,6 +124,7 @@ func listProbes(volume uint64) []probe {
 		newProbe(wire.StageGrants, volumeAdministrator, &wire.StageGrantsRequest{Volume: volume}),
 		newProbe(wire.StartEpoch, volumeAdministrator, &wire.StartEpochRequest{Volume: volume}),
 
+		newProbe(wire.AwaitBatch, writer, &wire.AwaitBatchRequest{Volume: volume}),
 		newProbe(wire.UpdateLease, writer, &wire.LeaseRequest{Volume: volume}),
 		newSessionProbe(wire.Put, writer, func(id operation) *wire.PutRequest { return &wire.PutRequest{Range: blocks, Operation: id} }),
 		newSessionProbe(wire.Commit, writer, func(id operation) *wire.CommitRequest { return &wire.CommitRequest{Volume: volume, Operation: id} }),

@@ -25,10 +25,10 @@ func TestEveryResponseWithAListHasAnEstimate(t *testing.T) {
 		"SyncMetaCredentials": true, "SyncStorageCredentials": true,
 		// A certificate chain is small.
 		"CreateInvitation": true, "RedeemInvitation": true, "RenewMemberCertificate": true,
-		// It reports at most 16 fragmented pages.
+		// It reports at most 16 fragmented pages, and a combiner's next grant.
 		"Commit": true,
 		// A grant shares the memory of the file's queue, and a request waits for it for seconds.
-		"Submit": true,
+		"Submit": true, "AwaitBatch": true,
 	}
 	for _, method := range listMethods(t, rpc.RoleClient) {
 		if containsList(method.responseType.Descriptor()) && !isExempt[method.name] {

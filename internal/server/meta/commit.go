@@ -44,14 +44,10 @@ func (s *Server) handleCommit(_ rpc.Peer, request *wire.CommitRequest, reply fun
 
 // admitCommit redirects a commit that would overtake the file's queue, and passes any other on.
 func (s *Server) admitCommit(target *shard, key content.FileKey, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
-	release, admitted := target.queues.Admit(key, request)
+	finish, admitted := target.queues.Admit(key, request, reply)
 	if !admitted {
 		reply(&wire.CommitResponse{Status: wire.CommitResponse_REDIRECTED}, nil)
 		return
-	}
-	finish := func(response *wire.CommitResponse, err error) {
-		release(response)
-		reply(response, err)
 	}
 	if request.Relay == wire.RelayMode_RELAY_NONE {
 		target.proposeCommit(request, finish)

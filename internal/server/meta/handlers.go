@@ -11,6 +11,7 @@ import (
 func (s *Server) registerHandlers() {
 	wire.Commit.HandleInline(s.rpcServer, s.handleCommit)
 	wire.Submit.Handle(s.rpcServer, s.handleSubmit)
+	wire.AwaitBatch.Handle(s.rpcServer, s.handleAwaitBatch)
 	wire.UpdateLease.Handle(s.rpcServer, s.handleUpdateLease)
 	wire.Lookup.Handle(s.rpcServer, s.handleLookup)
 	wire.Pin.Handle(s.rpcServer, s.handlePin)

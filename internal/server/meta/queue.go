@@ -29,10 +29,21 @@ func (s *Server) handleSubmit(ctx context.Context, _ rpc.Peer, request *wire.Sub
 		// The lease is running, and its holder cannot renew it before it has the grant.
 		ctx, cancel := context.WithTimeout(ctx, combine.LeaseTimeout/2)
 		defer cancel()
-		current := s.addBlocks(ctx, lookup, grant.Current, true, len(grant.Batch) > 0)
-		return &wire.SubmitResponse{Grant: &wire.Grant{Lease: grant.Lease, Batch: grant.Batch, Current: current}}, nil
+		current := s.addBlocks(ctx, lookup, grant.Current, true, false)
+		return &wire.SubmitResponse{Grant: &wire.Grant{Lease: grant.Lease, Current: current}}, nil
 	}
 	return response, err
+}
+
+func (s *Server) handleAwaitBatch(ctx context.Context, _ rpc.Peer, request *wire.AwaitBatchRequest) (*wire.AwaitBatchResponse, error) {
+	target, err := s.parseFileShard(request.Volume, request.File)
+	if err != nil {
+		return nil, err
+	}
+	if err := target.group.CheckLeader(); err != nil {
+		return nil, err
+	}
+	return target.queues.AwaitBatch(ctx, request)
 }
 
 func (s *Server) handleUpdateLease(_ context.Context, _ rpc.Peer, request *wire.LeaseRequest) (*wire.Empty, error) {

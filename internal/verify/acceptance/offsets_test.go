@@ -126,7 +126,7 @@ func describeMessage(message protoreflect.Message) string {
 			switch {
 			case field.Name() == "round_trip_us":
 				continue
-			case slices.Contains([]protoreflect.Name{"volume", "nonce", "lease", "standby_lease", "session"}, field.Name()):
+			case slices.Contains([]protoreflect.Name{"volume", "nonce", "lease", "candidate_id", "combiner_id", "last_lease", "session"}, field.Name()):
 				text = "random"
 			case field.Kind() == protoreflect.BytesKind:
 				text = fmt.Sprint(len(value.Bytes()), " bytes")
@@ -208,7 +208,7 @@ func TestDirectRequestsHideOffsetsWithinBlocks(t *testing.T) {
 func TestQueuedRequestsHideOffsetsWithinBlocks(t *testing.T) {
 	t.Parallel()
 	histories, _ := generateHistories(2, 3, true)
-	require.Contains(t, requireSameRequests(t, 3, histories), "sealed_operation")
+	require.Contains(t, requireSameRequests(t, 3, histories), "SubmitRequest")
 }
 
 // The histories that the previous test leaves out may differ in the conflicting attempt, and in nothing else.
@@ -253,7 +253,9 @@ func TestCombinedRequestsHideOffsetsWithinBlocks(t *testing.T) {
 			histories[index] = append(histories[index], []call{{kind: history.Truncate, offset: step[0].offset}}, step)
 		}
 	}
-	require.Contains(t, requireSameRequests(t, clientCount, histories), "CombinedOperation")
+	requests := requireSameRequests(t, clientCount, histories)
+	require.Contains(t, requests, "sealed_operation")
+	require.Contains(t, requests, "CombinedOperation")
 }
 
 // The control: one more byte, if it lies in the next block, does show.

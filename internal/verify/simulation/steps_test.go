@@ -202,11 +202,16 @@ func interruptTruncate(t *testing.T, role string, relayBudget int, fault interru
 			readFile(victim)
 			readFile(victim) // The second read finds no other writer.
 		case "combiner":
-			// The others queue behind a slow lease holder. The victim has the lowest round-trip time.
+			// The others queue behind a slow lease holder. The victim is the nearest client, so its append makes it
+			// the combiner, and its truncate is part of its first batch.
 			readFile(blocker)
 			readFile(victim)
 			startWrite(func() error { return getError(blocker.Append(ctx, []byte("slow record"))) })
 			time.Sleep(51 * time.Millisecond)
+			truncating.Go(func() {
+				err := getError(victim.Append(ctx, []byte("first record of the term")))
+				assert.True(t, err == nil || limit.disarm() && isTolerated(err), "append: %v", err)
+			})
 			startOtherWriters()
 			time.Sleep(20 * time.Millisecond)
 		}
@@ -227,7 +232,7 @@ func interruptTruncate(t *testing.T, role string, relayBudget int, fault interru
 		}
 		writing.Wait()
 		if role == "combiner" && !isInterrupted {
-			require.NotZero(t, combinedCount.Load(), "the truncate was not combined")
+			require.GreaterOrEqual(t, combinedCount.Load(), int32(2), "the truncate was not combined with another operation")
 		}
 		startOtherWriters()
 		writing.Wait()

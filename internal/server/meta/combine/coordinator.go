@@ -1,10 +1,10 @@
 // Package combine orders the mutations of contended files on a shard's leader.
 //
 // A keyless server cannot merge two changes to one block, and clients that race for the block commit
-// one change per round trip and starve the slowest. So they submit sealed operations to a queue. The
-// coordinator grants one of them a short lease and a batch of the others' operations; that client,
-// the combiner, applies them all and commits them as one generation. A combiner can offer to take the
-// next batch too, without an operation of its own (standby.go).
+// one change per round trip and starve the slowest. So they submit their operations to a queue
+// (queue.go), whose head gets a short lease for one commit (lease.go). The first client becomes the
+// combiner (combiner.go), and the others seal their operations for it. The reply to each of its commits
+// carries the next batch of those, which it applies as one generation.
 //
 // # Invariants
 //
@@ -14,11 +14,14 @@
 //     redirected to the queue. Batches are taken in FIFO order, so no client starves.
 //   - A lease that is not renewed ends after LeaseTimeout and one round trip of another client. So an
 //     overloaded leader does not take its own delay for a crash of the combiner (recall.go).
+//   - The combiner does not change because the leader is slow: a change costs every waiting client a round
+//     trip, and sends the next batches over a connection in TCP slow start.
 //   - The queued bytes are bounded.
 package combine
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -96,7 +99,7 @@ func (c *Coordinator) getQueue(key content.FileKey, create bool) *queue {
 	defer c.mutex.Unlock()
 	q := c.queues[key]
 	if q == nil && create {
-		q = &queue{coordinator: c, key: key, batchByteLimit: minBatchBytes, recall: make(chan struct{})}
+		q = &queue{coordinator: c, key: key, recall: make(chan struct{})}
 		c.queues[key] = q
 	}
 	return q
@@ -112,9 +115,8 @@ func (c *Coordinator) Submit(ctx context.Context, request *wire.SubmitRequest) (
 	var e *entry
 	var recall chan struct{}
 	c.updateQueue(key, true, func(q *queue) {
-		if e, err = q.addEntry(request); request.StandbyLease == 0 {
-			recall = q.recall
-		}
+		e, err = q.addEntry(request)
+		recall = q.recall
 	})
 	if err != nil {
 		return nil, err
@@ -140,8 +142,6 @@ func (c *Coordinator) Submit(ctx context.Context, request *wire.SubmitRequest) (
 	c.updateQueue(key, false, func(q *queue) {
 		if e.waiterCount--; e.isAnswered {
 			response, err = e.response, e.err
-		} else if e == q.standby {
-			q.declineStandby()
 		} else {
 			e.recall, response.InProgress = observedRecall, q.isProgressing()
 		}
@@ -163,47 +163,102 @@ func validateSubmit(request *wire.SubmitRequest) (content.FileKey, error) {
 	return key, session.Validate(request.GetQueued().GetOperation())
 }
 
-// Admit decides whether a valid commit may be proposed. If so, the caller calls the returned function
-// with the response, or nil, once the proposal has ended. That function does not block.
-func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest) (finish func(*wire.CommitResponse), admitted bool) {
+// CommitReply delivers the result of a commit. It does not block.
+type CommitReply = func(*wire.CommitResponse, error)
+
+// Admit decides whether a valid commit may be proposed. If so, the caller passes the proposal's result to
+// finish, which calls reply. A combiner's reply gains its next batch on the way.
+func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest, reply CommitReply) (finish CommitReply, admitted bool) {
 	// Only a lease entitles a client to finish the operations of other sessions.
-	finish, admitted = func(*wire.CommitResponse) {}, len(request.Combined) == 0
+	finish, admitted = reply, len(request.Combined) == 0
 	isDirectEdge := request.Edge != nil && !request.Create
 	c.updateQueue(key, isDirectEdge, func(q *queue) {
 		switch held := q.lease; {
-		case held != nil && held.id == request.Lease && held.covers(request.Combined):
+		case held != nil && held.grant.Lease == request.Lease && held.covers(request.Combined):
 			admitted, held.isCommitting, held.duration = true, true, time.Since(held.grantedAt)
 			q.clearOverdue()
-			finish = func(response *wire.CommitResponse) {
-				// Waking a batch of waiters would delay the shard's apply loop.
-				go c.updateQueue(key, false, func(q *queue) { q.endLease(held, response.GetStatus() == wire.CommitResponse_COMMITTED) })
-			}
+			// Waking a batch of waiters would delay the shard's apply loop.
+			finish = func(response *wire.CommitResponse, err error) { go c.finishLease(key, held, response, err, reply) }
 		case !admitted || q.conflictsWith(request):
 			admitted = false
 		case isDirectEdge:
 			q.directCommitCount++
-			finish = func(*wire.CommitResponse) {
+			finish = func(response *wire.CommitResponse, err error) {
 				c.updateQueue(key, false, func(q *queue) {
 					q.directCommitCount--
 					q.dispatchBatch()
 				})
+				reply(response, err)
 			}
 		}
 	})
 	return finish, admitted
 }
 
-// UpdateLease renews or releases a lease. It does nothing if the lease has ended.
+func (c *Coordinator) finishLease(key content.FileKey, held *lease, response *wire.CommitResponse, err error, reply CommitReply) {
+	c.updateQueue(key, false, func(q *queue) {
+		switch status := response.GetStatus(); {
+		case status == wire.CommitResponse_NOT_RELAYED || errors.Is(err, errcode.StalePlacement):
+			// The holder uploads its blocks again and repeats the commit. Any successor would have to as well.
+			held.isCommitting = false
+			held.timer.Reset(LeaseTimeout)
+			return
+		case status == wire.CommitResponse_COMMITTED || status == wire.CommitResponse_DUPLICATE:
+			q.endLease(held, leaseCommitted)
+		case errors.Is(err, errcode.NoSpace):
+			q.endLease(held, leaseDeclined)
+		default:
+			q.endLease(held, leaseFailed)
+		}
+		if response != nil {
+			response.Next = q.getNextGrant(held.combinerID, held.grant.Lease)
+		}
+	})
+	reply(response, err)
+}
+
+// AwaitBatch waits until a combiner has a batch or its term ends, for at most progressInterval.
+func (c *Coordinator) AwaitBatch(ctx context.Context, request *wire.AwaitBatchRequest) (*wire.AwaitBatchResponse, error) {
+	key, err := content.NewFileKey(request.Volume, request.File)
+	if err != nil {
+		return nil, err
+	}
+	var next *wire.Grant
+	var changed chan struct{}
+	c.updateQueue(key, false, func(q *queue) {
+		if held := q.lease; held != nil && held.grant.Lease == request.LastLease && !held.isCommitting {
+			q.endLease(held, leaseDeclined)
+		}
+		if next = q.getNextGrant(request.CombinerId, request.LastLease); next != nil && next.Lease == 0 {
+			next, changed = nil, q.combiner.changed
+			q.combiner.idleTimer.Reset(idleTimeout)
+		}
+	})
+	if changed != nil {
+		select {
+		case <-changed:
+		case <-time.After(progressInterval):
+		case <-ctx.Done():
+		}
+		c.updateQueue(key, false, func(q *queue) { next = q.getNextGrant(request.CombinerId, request.LastLease) })
+	}
+	return &wire.AwaitBatchResponse{Next: next}, nil
+}
+
+// UpdateLease renews or releases a lease, and releases a combiner's term. It ignores those that have ended.
 func (c *Coordinator) UpdateLease(request *wire.LeaseRequest) error {
 	key, err := content.NewFileKey(request.Volume, request.File)
 	if err != nil {
 		return err
 	}
 	c.updateQueue(key, false, func(q *queue) {
+		if request.Release && q.hasCombiner(request.CombinerId) {
+			q.retireCombiner()
+		}
 		switch held := q.lease; {
-		case held == nil || held.id != request.Lease:
+		case held == nil || !held.isNamedBy(request):
 		case request.Release:
-			q.endLease(held, false)
+			q.endLease(held, leaseFailed)
 		default:
 			held.timer.Reset(LeaseTimeout)
 			q.clearOverdue()

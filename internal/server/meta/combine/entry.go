@@ -12,12 +12,14 @@ type slotKey struct {
 	slot    uint32
 }
 
-// entry is a submitted operation. It is answered once: with its outcome, a grant, an error, or an
-// empty response that asks for a resubmission.
+// entry is a submitted operation. It is answered once: with its outcome, a grant, an error, or a
+// response that asks for a resubmission.
 type entry struct {
 	request *wire.SubmitRequest
 	// isSolo is set if only the operation's own client can apply it.
 	isSolo bool
+	// isConsumed is set once the sealed operation was in a batch. A combiner accepts it only once.
+	isConsumed bool
 	// waiterCount is the number of Submit calls that wait for the answer.
 	waiterCount int
 	// recall is the queue's recall channel that ended the last Submit call, if any.
@@ -34,7 +36,7 @@ func (e *entry) getSlot() slotKey {
 }
 
 func newEntry(request *wire.SubmitRequest) *entry {
-	return &entry{request: request, isSolo: len(request.Queued.SealedOperation) == 0, waiterCount: 1, answered: make(chan struct{})}
+	return &entry{request: request, isSolo: request.CandidateId == 0, waiterCount: 1, answered: make(chan struct{})}
 }
 
 func (e *entry) hasOperation(id *wire.OperationID) bool {

@@ -9,35 +9,37 @@ import (
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
-// Limits of one batch. A combiner cannot renew its lease before the whole grant has arrived, so the limit in
-// bytes starts at minBatchBytes, which takes a link of 1.5 Mbit/s, and follows the durations of the leases.
-const (
-	maxBatchOperations = 1024
-	minBatchBytes      = 128 << 10
-	maxBatchBytes      = 4 << 20
-	// The limit becomes twice the batch of a lease that was faster than fastLeaseDuration, and half the
-	// batch of one that was slower than slowLeaseDuration.
-	fastLeaseDuration = LeaseTimeout / 4
-	slowLeaseDuration = LeaseTimeout / 2
-	// congestedStepCount times the proposal's duration is left out of those durations.
-	congestedStepCount = 3
-)
-
-// lease is the right of one client to commit a batch without competition.
+// lease is the right of one client to make one commit without competition.
 type lease struct {
-	id        uint64
+	grant     *wire.Grant
 	grantedAt time.Time
 	timer     *time.Timer
-	combiner  *entry
-	// batch holds the other clients' entries.
+	// A lease is either for the holder's own operation, owner, or for a batch of other clients' operations.
+	owner *entry
 	batch []*entry
-	// batchBytes is the total size of batch.
-	batchBytes int64
+	// combinerID is 0 unless the holder is, or was, the combiner.
+	combinerID uint64
 	// isCommitting is set once the commit is proposed. The proposal's end then ends the lease.
 	isCommitting bool
-	// duration is the time from the grant to the arrival of its commit. It leaves out the shard's own delay,
-	// which smaller batches would only make worse.
+	// duration is the time from the grant to the arrival of its commit.
 	duration time.Duration
+}
+
+// leaseResult is how a lease ended.
+type leaseResult int
+
+const (
+	leaseCommitted leaseResult = iota
+	// leaseFailed means that another attempt can apply the batch.
+	leaseFailed
+	// leaseDeclined means that the batch cannot be applied as a whole.
+	leaseDeclined
+)
+
+// isNamedBy reports whether request refers to l. A combiner names its term, so that it can renew a lease
+// whose grant it is still receiving.
+func (l *lease) isNamedBy(request *wire.LeaseRequest) bool {
+	return request.Lease == l.grant.Lease || l.combinerID != 0 && request.CombinerId == l.combinerID
 }
 
 // covers reports whether the combined operations are a subsequence of the lease's batch.
@@ -53,40 +55,41 @@ func (l *lease) covers(combined []*wire.CombinedOperation) bool {
 	return len(combined) == 0
 }
 
-// grantLease hands batch to a combiner. If no client is connected, it drops the batch.
+// grantLease hands a result of takeBatch to the client that can apply it. It drops a solo entry whose client
+// is not connected.
 func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
-	combiner := q.selectCombiner(batch)
-	if combiner == nil {
-		for _, e := range batch {
-			q.removeEntry(e, &wire.SubmitResponse{}, nil)
-		}
+	if len(batch) == 0 {
 		return nil
 	}
-	lookup := &wire.LookupRequest{Volume: combiner.request.Volume, File: combiner.request.File, Ranges: getBoundaryRanges(batch)}
+	first := batch[0]
+	if first.isSolo && first.waiterCount == 0 {
+		q.removeEntry(first, &wire.SubmitResponse{}, nil)
+		return nil
+	}
+	lookup := &wire.LookupRequest{Volume: first.request.Volume, File: first.request.File, Ranges: getBoundaryRanges(batch)}
 	current, err := q.coordinator.shard.Lookup(reader, lookup)
 	if err != nil {
 		return err
 	}
-
-	granted := &lease{combiner: combiner}
-	q.startLease(granted)
-	grant := &wire.Grant{Lease: granted.id, Current: current}
-	for _, e := range batch {
-		if e != combiner {
-			granted.batch, grant.Batch = append(granted.batch, e), append(grant.Batch, e.request.Queued)
-			granted.batchBytes += e.getSize()
+	granted := q.startLease(current)
+	if first.isSolo {
+		if granted.owner = first; q.combiner != nil && q.combiner.firstEntry == first {
+			granted.combinerID = q.combiner.id
 		}
+		first.answer(&wire.SubmitResponse{Grant: granted.grant}, nil)
+		return nil
 	}
-	if combiner == q.standby {
-		q.standby = nil
+	granted.batch, granted.combinerID = batch, q.combiner.id
+	for _, e := range batch {
+		granted.grant.Batch = append(granted.grant.Batch, e.request.Queued)
 	}
-	combiner.answer(&wire.SubmitResponse{Grant: grant}, nil)
+	q.combiner.notifyWaiters()
 	return nil
 }
 
-// startLease gives granted its ID and its timeout.
-func (q *queue) startLease(granted *lease) {
-	granted.id, granted.grantedAt = rand.Uint64()|1, time.Now()
+// startLease sets the queue's lease to a new one that has no holder yet.
+func (q *queue) startLease(current *wire.LookupResponse) *lease {
+	granted := &lease{grant: &wire.Grant{Lease: rand.Uint64() | 1, Current: current}, grantedAt: time.Now()}
 	granted.timer = time.AfterFunc(LeaseTimeout, func() {
 		q.coordinator.updateQueue(q.key, false, func(q *queue) {
 			if q.lease == granted && !granted.isCommitting {
@@ -95,22 +98,7 @@ func (q *queue) startLease(granted *lease) {
 		})
 	})
 	q.lease = granted
-}
-
-// selectCombiner returns the connected client of batch with the lowest round-trip time, or else the
-// standby if that is likely to be faster.
-func (q *queue) selectCombiner(batch []*entry) (nearest *entry) {
-	for _, e := range batch {
-		if e.waiterCount > 0 && (nearest == nil || e.getRoundTrip() < nearest.getRoundTrip()) {
-			nearest = e
-		}
-	}
-	// A client that is left alone with the file returns to direct commits only after a grant of its own.
-	isContended := len(batch) > 1 || q.batchLength > 1 && nearest != nil && !nearest.isSolo
-	if nearest != nil && isContended && q.isStandbyFaster(nearest) {
-		return q.standby
-	}
-	return nearest
+	return granted
 }
 
 // getBoundaryRanges returns the first and last block of each entry's range, ascending.
@@ -129,43 +117,28 @@ func getBoundaryRanges(batch []*entry) (ranges []*wire.BlockRange) {
 }
 
 // endLease returns a lease's batch to the head of the queue, where dispatchBatch finds out which operations
-// have applied. An operation that a successful commit left out failed, so its own client runs it and
-// sees the error.
-func (q *queue) endLease(ended *lease, isCommitted bool) {
+// have applied. One that the combiner left out or declined is run by its own client, which sees the error.
+func (q *queue) endLease(ended *lease, result leaseResult) {
 	if q.lease != ended {
 		return
 	}
 	ended.timer.Stop()
 	q.lease = nil
 	q.clearOverdue()
-	q.removeEntry(ended.combiner, nil, nil)
-	if isCommitted {
-		q.recordCommit(ended)
-	} else {
-		q.declineStandby()
+	if result == leaseCommitted {
+		q.committedAt = time.Now()
+		if q.hasCombiner(ended.combinerID) {
+			if q.combiner.recordCommit(ended); q.isTermOver() {
+				q.retireCombiner()
+			}
+		}
+	}
+	if ended.owner != nil {
+		q.removeEntry(ended.owner, nil, nil)
 	}
 	for _, e := range ended.batch {
-		e.isSolo = isCommitted
+		e.isConsumed, e.isSolo = true, result != leaseFailed
 	}
 	q.waiting = append(ended.batch, q.waiting...)
 	q.dispatchBatch()
-	q.scheduleStandbyTimeout()
-}
-
-// recordCommit adapts the queue to the speed of a lease that has committed.
-func (q *queue) recordCommit(committed *lease) {
-	q.committedAt, q.batchLength = time.Now(), len(committed.batch)
-	if q.batchLength == 0 {
-		return
-	}
-	q.batchDuration = committed.duration
-	q.proposalDuration = q.committedAt.Sub(committed.grantedAt) - committed.duration
-	// An overloaded leader delays the grant and the commit as much as the proposal, whatever their size.
-	// Smaller batches would only lower the throughput.
-	switch transferDuration := q.batchDuration - congestedStepCount*q.proposalDuration; {
-	case transferDuration < fastLeaseDuration:
-		q.batchByteLimit = max(q.batchByteLimit, min(2*committed.batchBytes, maxBatchBytes))
-	case transferDuration > slowLeaseDuration:
-		q.batchByteLimit = max(committed.batchBytes/2, minBatchBytes)
-	}
 }

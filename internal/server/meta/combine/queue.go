@@ -24,12 +24,14 @@ type queue struct {
 	// waiting is in FIFO order. It can hold answered entries, which dispatchBatch skips.
 	waiting []*entry
 	lease   *lease
-	// standby is the last combiner's offer to take another batch, or nil. It is not in entries.
-	standby *entry
-	// batchByteLimit bounds the next batch. batchLength, batchDuration and proposalDuration describe the last one.
-	batchByteLimit                  int64
-	batchLength                     int
-	batchDuration, proposalDuration time.Duration
+	// combiner is nil while no queued operation can be combined.
+	combiner *combiner
+	// preemptedAt is when a nearer client last replaced a combiner.
+	preemptedAt time.Time
+	// All operations since lastSlotStart have come from lastSlot.
+	lastSlot        slotKey
+	lastSlotStart   time.Time
+	hasSingleWriter bool
 	// committedAt is when a lease last ended with a commit.
 	committedAt time.Time
 	// directCommitCount is the number of admitted commits to the edge that have not yet applied. A
@@ -44,7 +46,7 @@ type queue struct {
 }
 
 func (q *queue) isIdle() bool {
-	return len(q.entries) == 0 && q.lease == nil && q.standby == nil && q.directCommitCount == 0
+	return len(q.entries) == 0 && q.lease == nil && q.combiner == nil && q.directCommitCount == 0
 }
 
 // isProgressing reports whether, during the last progressInterval, a lease has committed or kept being renewed.
@@ -52,11 +54,9 @@ func (q *queue) isProgressing() bool {
 	return time.Since(q.committedAt) < progressInterval || q.lease != nil && time.Since(q.lease.grantedAt) > progressInterval-LeaseTimeout
 }
 
-// addEntry returns the entry of an operation, which it queues unless an earlier request has.
+// addEntry returns the entry of an operation, which it queues unless an earlier request has. An operation
+// that must be sealed for the combiner first is answered at once.
 func (q *queue) addEntry(request *wire.SubmitRequest) (*entry, error) {
-	if request.StandbyLease != 0 {
-		return q.addStandby(request), nil
-	}
 	e := newEntry(request)
 	q.observeSubmission(e)
 	if old := q.entries[e.getSlot()]; old != nil {
@@ -80,14 +80,32 @@ func (q *queue) addEntry(request *wire.SubmitRequest) (*entry, error) {
 		q.entries = map[slotKey]*entry{}
 	}
 	q.entries[e.getSlot()] = e
-	q.waiting = append(q.waiting, e)
+	if e.getSlot() != q.lastSlot {
+		q.lastSlot, q.lastSlotStart = e.getSlot(), time.Now()
+	}
+	q.hasSingleWriter = time.Since(q.lastSlotStart) > singleWriterTimeout
+	if q.electCombiner(e); !q.removeIfUnusable(e) {
+		q.waiting = append(q.waiting, e)
+	}
 	q.dispatchBatch()
 	return e, nil
+}
+
+// removeIfUnusable returns an entry to its client unless the combiner or that client can apply it.
+func (q *queue) removeIfUnusable(e *entry) bool {
+	if e.isSolo || !e.isConsumed && q.hasCombiner(e.request.Queued.CombinerId) {
+		return false
+	}
+	q.removeEntry(e, q.announceCombiner(), nil)
+	return true
 }
 
 // removeEntry answers an entry, unless it has its answer, and forgets it.
 func (q *queue) removeEntry(e *entry, response *wire.SubmitResponse, err error) {
 	e.answer(response, err)
+	if q.combiner != nil && q.combiner.firstEntry == e {
+		q.retireCombiner()
+	}
 	if q.entries[e.getSlot()] == e {
 		delete(q.entries, e.getSlot())
 		q.coordinator.queuedBytes.Add(-e.getSize())
@@ -141,11 +159,11 @@ func (q *queue) takeBatch(reader kv.Reader) (batch []*entry) {
 	var size int64
 	for ; len(q.waiting) > 0; q.waiting[0], q.waiting = nil, q.waiting[1:] {
 		e := q.waiting[0]
-		if e.isAnswered || q.removeIfFinished(reader, e) {
+		if e.isAnswered || q.removeIfFinished(reader, e) || q.removeIfUnusable(e) {
 			continue
 		}
 		size += e.getSize()
-		if len(batch) > 0 && (e.isSolo || batch[0].isSolo || len(batch) == maxBatchOperations || size > q.batchByteLimit) {
+		if len(batch) > 0 && (e.isSolo || batch[0].isSolo || len(batch) == maxBatchOperations || size > q.combiner.batchByteLimit) {
 			break
 		}
 		batch = append(batch, e)
@@ -166,15 +184,15 @@ func (q *queue) removeIfFinished(reader kv.Reader, e *entry) bool {
 	return true
 }
 
-// answerAll ends the lease and answers every entry: with err, or else with a request to submit again.
+// answerAll ends the lease and the term, and answers every entry: with err, or else with a request to submit again.
 func (q *queue) answerAll(err error) {
 	if q.lease != nil {
 		q.lease.timer.Stop()
 	}
-	q.lease, q.waiting, q.batchByteLimit = nil, nil, minBatchBytes
+	q.lease, q.waiting = nil, nil
 	q.clearOverdue()
 	q.stopRecallTimer()
-	q.declineStandby()
+	q.retireCombiner()
 	for _, e := range q.entries {
 		q.removeEntry(e, &wire.SubmitResponse{}, err)
 	}

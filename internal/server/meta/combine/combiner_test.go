@@ -1,0 +1,57 @@
+package combine
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// offerCandidate reports whether a client with the given round trip becomes the combiner.
+func offerCandidate(q *queue, roundTrip time.Duration) bool {
+	request := newSubmission(1, nil)
+	request.CandidateId, request.RoundTripUs = uint64(roundTrip), uint32(roundTrip.Microseconds())
+	q.electCombiner(newEntry(request))
+	return q.hasCombiner(request.CandidateId)
+}
+
+func TestCombinerYieldsOnlyToAMuchNearerClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newBlockedQueue()
+		require.True(t, offerCandidate(q, 100*time.Millisecond))
+		require.False(t, offerCandidate(q, 50*time.Millisecond))
+		require.True(t, offerCandidate(q, 30*time.Millisecond))
+		require.False(t, offerCandidate(q, 4*time.Millisecond), "the last change was too recent")
+		time.Sleep(preemptionInterval)
+		require.True(t, offerCandidate(q, 4*time.Millisecond))
+		time.Sleep(preemptionInterval)
+		require.False(t, offerCandidate(q, 100*time.Microsecond), "both are on the local network")
+	})
+}
+
+// With a backlog, each batch is as large as the limit. The limit must settle at one value from any start.
+func TestBatchLimitHasOneStableValue(t *testing.T) {
+	for name, test := range map[string]struct {
+		fixedDelay                    time.Duration
+		bytesPerSecond, expectedLimit int64
+	}{
+		"fast link":                       {time.Millisecond, 100 << 20, maxBatchBytes},
+		"slow link":                       {time.Millisecond, 1 << 20, 2 << 20},
+		"overloaded leader":               {1500 * time.Millisecond, 100 << 20, maxBatchBytes},
+		"slow link and overloaded leader": {time.Second, 1 << 20, 1 << 20},
+	} {
+		for _, firstLimit := range []int64{minBatchBytes, maxBatchBytes} {
+			c := &combiner{batchByteLimit: firstLimit, idleTimer: time.NewTimer(time.Hour)}
+			queued := newEntry(newSubmission(1, nil))
+			for range 20 {
+				c.recordCommit(&lease{
+					batch:    slices.Repeat([]*entry{queued}, int(c.batchByteLimit/queued.getSize())),
+					duration: test.fixedDelay + time.Duration(c.batchByteLimit)*time.Second/time.Duration(test.bytesPerSecond),
+				})
+			}
+			require.InEpsilon(t, test.expectedLimit, c.batchByteLimit, 0.02, name)
+		}
+	}
+}
