@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"strconv"
 	"strings"
 	"time"
@@ -60,4 +61,9 @@ func readMemory(threadID uint32, buffers []unix.RemoteIovec, destination []byte)
 	local.SetLen(len(destination))
 	byteCount, err := unix.ProcessVMReadv(int(threadID), []unix.Iovec{local}, buffers, 0)
 	return err == nil && byteCount == len(destination)
+}
+
+// hasExited reports whether a thread is known to have exited.
+func hasExited(threadID uint32) bool {
+	return threadID != 0 && errors.Is(unix.Kill(int(threadID), 0), unix.ESRCH)
 }

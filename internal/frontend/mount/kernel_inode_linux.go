@@ -45,6 +45,8 @@ type kernelInode struct {
 	// pendingRaises has the notifications that may not have been applied.
 	pendingRaises  []sizeRaise
 	lastRaisedSize uint64
+	// pendingShrinks has the reports that can lower the size, until they have certainly been applied.
+	pendingShrinks []sizeReply
 	// pendingSetAttr is the last reply to SETATTR, until it has certainly been applied.
 	pendingSetAttr *sizeReply
 	// pendingWriteEnds spans the ends of the writes that may not have been applied. Its high is 0 if there are none.

@@ -33,6 +33,8 @@ func (f *fileSystem) reportAttributes(n *node, origin requestOrigin, attributes 
 	isOutdated := n.kernel.recordReport(origin, attributes.Size, getPermissions(attributes))
 	if isOutdated {
 		f.dropReports(n)
+	} else {
+		n.kernel.beginShrink(origin.threadID, attributes.Size)
 	}
 	isRaised := f.raiseKernelSize(n, origin, attributes.Size)
 	n.kernel.recordWaitingThread(origin.threadID)

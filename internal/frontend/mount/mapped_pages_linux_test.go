@@ -32,7 +32,7 @@ func TestBaselinesLastUntilTheirPagesAreDropped(t *testing.T) {
 func TestKernelZerosAreNoStores(t *testing.T) {
 	original := new(blockContents)
 	copy(original[:], "head,record")
-	block := dirtyBlock{baseline{intactSize: 5}, original, []byte("\x00ead,\x00\x00\x00\x00\x00\x00")}
+	block := dirtyBlock{baseline{intactSize: 5}, original, []byte("\x00ead,\x00\x00\x00\x00\x00\x00"), 0}
 	current := []byte("head,record,next")
 	require.True(t, block.mergeStores(current))
 	require.Equal(t, "\x00ead,record,next", string(current))

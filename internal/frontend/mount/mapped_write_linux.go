@@ -21,15 +21,20 @@ type dirtyBlock struct {
 	original *blockContents
 	// data ends at the kernel's size of the file.
 	data []byte
+	// cutOffset, unless 0, is where a pending shrink can have caused the zeros that end data.
+	cutOffset int
 }
 
 // mergeStores applies the stores to current, the block's contents in the file. It reports false if another
-// writer has changed a byte that has a store, or may have.
+// writer may have changed a byte that has a store, or if stores cannot be told from the kernel's zeros.
 func (b *dirtyBlock) mergeStores(current []byte) bool {
 	if b.original == nil && !b.recoverOriginal(current) && !b.recoverOriginal(b.data) {
 		return false
 	}
 	data := b.data[:min(len(b.data), len(current))]
+	if 0 < b.cutOffset && b.cutOffset < len(data) && slices.Max(b.original[b.cutOffset:len(data)]) > 0 {
+		return false
+	}
 	if len(data) <= int(b.intactSize) && bytes.Equal(current, b.original[:len(current)]) {
 		copy(current, data)
 		return true
@@ -44,6 +49,20 @@ func (b *dirtyBlock) mergeStores(current []byte) bool {
 		current[index] = value
 	}
 	return true
+}
+
+// findCutOffset returns the cutOffset of the block with data that starts at offset.
+func findCutOffset(shrinks []sizeReply, offset uint64, data []byte) (cutOffset int) {
+	for _, shrink := range shrinks {
+		if shrink.size <= offset || shrink.size >= offset+uint64(len(data)) {
+			continue
+		}
+		start := int(shrink.size - offset)
+		if (cutOffset == 0 || start < cutOffset) && slices.Max(data[start:]) == 0 && !hasExited(shrink.threadID) {
+			cutOffset = start
+		}
+	}
+	return cutOffset
 }
 
 // recoverOriginal sets original to candidate, if that has the baseline's digest.
@@ -77,7 +96,7 @@ func (f *fileSystem) writeMappedPages(ctx context.Context, file *node, opened *o
 		return err
 	}
 	for part := range slices.Chunk(data, client.MaxBatchLength*format.BlockSize) {
-		if err := f.commitStores(ctx, file.id, offset/format.BlockSize, part); err != nil {
+		if err := f.commitStores(ctx, file, offset/format.BlockSize, part); err != nil {
 			return err
 		}
 		offset += uint64(len(part))
@@ -85,8 +104,9 @@ func (f *fileSystem) writeMappedPages(ctx context.Context, file *node, opened *o
 	return nil
 }
 
-func (f *fileSystem) commitStores(ctx context.Context, id format.FileID, firstBlock uint64, data []byte) error {
-	pages := f.mappings.findPages(id) // The request holds the handle of a writable mapping.
+func (f *fileSystem) commitStores(ctx context.Context, file *node, firstBlock uint64, data []byte) error {
+	pages := f.mappings.findPages(file.id) // The request holds the handle of a writable mapping.
+	shrinks := file.kernel.listPendingShrinks()
 	var blocks []dirtyBlock
 	for part := range slices.Chunk(data, format.BlockSize) {
 		index := firstBlock + uint64(len(blocks))
@@ -94,9 +114,9 @@ func (f *fileSystem) commitStores(ctx context.Context, id format.FileID, firstBl
 		if !ok {
 			return fmt.Errorf("the kernel wrote back block %d without having read it", index)
 		}
-		blocks = append(blocks, dirtyBlock{found, original, part})
+		blocks = append(blocks, dirtyBlock{found, original, part, findCutOffset(shrinks, index*format.BlockSize, part)})
 	}
-	err := f.volume.EditBlocks(ctx, id, firstBlock, len(blocks), func(index uint64, current []byte) error {
+	err := f.volume.EditBlocks(ctx, file.id, firstBlock, len(blocks), func(index uint64, current []byte) error {
 		if !blocks[index-firstBlock].mergeStores(current) {
 			return errcode.New(errcode.Conflict, "stores into mapped block %d conflict with a change that the mapping has not seen", index)
 		}

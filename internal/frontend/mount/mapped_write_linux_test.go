@@ -1,12 +1,17 @@
 package mount_test
 
 import (
+	"encoding/binary"
+	"errors"
 	"os"
+	"runtime"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -21,6 +26,9 @@ func TestMappedWriteback(t *testing.T) {
 			f.runCase("RefusesConflict", testWritebackRefusesConflict)
 			f.runCase("StoreRestoresOldValue", testStoreRestoresOldValue)
 			f.runCase("LargeMapping", testLargeMapping)
+			f.runCase("ZerosAfterTruncate", testStoreOfZerosAfterTruncate)
+			f.runCase("RacesWithAppends", func(f *fixture) { testWritebackRaces(f, false) })
+			f.runCase("RacesWithTruncates", func(f *fixture) { testWritebackRaces(f, true) })
 		})
 	}
 }
@@ -90,6 +98,21 @@ func testStoreRestoresOldValue(f *fixture) {
 	}
 }
 
+func testStoreOfZerosAfterTruncate(f *fixture) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	b, mapping := f.mapOnB("header,record", 13)
+	for _, writer := range []*os.File{b, f.openFile(f.onA("file"), os.O_WRONLY)} {
+		require.NoError(f, writer.Truncate(7))
+		f.statPath(f.onB("file"))
+		f.writeAt(writer, "record", 7)
+		f.statPath(f.onB("file"))
+		clear(mapping[7:])
+		require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+		f.requireContents("file", "header,"+repeatByte(0, 6))
+	}
+}
+
 // testLargeMapping reads more pages than the mount keeps copies of.
 func testLargeMapping(f *fixture) {
 	const size = 80 << 20
@@ -104,4 +127,58 @@ func testLargeMapping(f *fixture) {
 	require.ErrorIs(f, unix.Msync(mapping, unix.MS_SYNC), syscall.EIO)
 	require.NoError(f, a.Truncate(1<<16+2))
 	f.requireContents("file", "B..."+repeatByte(0, 1<<16-4)+"A\x00")
+}
+
+// testWritebackRaces updates the mapped header of a log that another mount appends to. After a truncate it appends
+// the same bytes again, so that they do not show as a conflict.
+func testWritebackRaces(f *fixture, isTruncated bool) {
+	const roundCount, recordCount = 30, 20
+	var records string
+	b, mapping := f.mapOnB(repeatByte(0, 8), 4096)
+	a := f.openFile(f.onA("file"), os.O_RDWR|os.O_APPEND)
+	var isDone atomic.Bool
+	var counter uint64
+	var workers errgroup.Group
+	statFile := func() error { return unix.Fstat(int(b.Fd()), new(unix.Stat_t)) }
+	syncMapping := func() error {
+		// A writeback that overlaps the truncate may be refused.
+		if err := unix.Msync(mapping, unix.MS_SYNC); !isTruncated || !errors.Is(err, syscall.EIO) {
+			return err
+		}
+		return nil
+	}
+	for _, step := range []func() error{
+		statFile, statFile,
+		func() error { _, err := unix.Seek(int(b.Fd()), 0, unix.SEEK_END); return err },
+		syncMapping,
+		func() error { counter++; binary.LittleEndian.PutUint64(mapping, counter); return nil },
+	} {
+		workers.Go(func() (err error) {
+			for err == nil && !isDone.Load() {
+				err = step()
+			}
+			return err
+		})
+	}
+	stopWorkers := func() error { isDone.Store(true); return workers.Wait() }
+	f.Cleanup(func() { _ = stopWorkers() })
+	for range roundCount {
+		if isTruncated {
+			require.NoError(f, a.Truncate(8))
+			records = ""
+		}
+		records += strings.Repeat("record\n", recordCount)
+		for range recordCount {
+			f.writeString(a, "record\n")
+		}
+		require.Equal(f, records, readFile(f.T, f.onA("file"))[8:])
+	}
+	require.NoError(f, stopWorkers())
+	require.NoError(f, syncMapping())
+	if isTruncated {
+		require.NoError(f, unix.Flock(int(b.Fd()), unix.LOCK_EX))
+		binary.LittleEndian.PutUint64(mapping, counter)
+	}
+	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+	f.requireContents("file", string(binary.LittleEndian.AppendUint64(nil, counter))+records)
 }

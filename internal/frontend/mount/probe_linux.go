@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -134,16 +135,23 @@ func (f *fileSystem) readKernelSize(ctx context.Context, file *node) (uint64, er
 func (f *fileSystem) offerAttributes(ctx context.Context, file *node, timeout time.Duration, recordOffer func() (size uint64, ok bool)) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	var threadID atomic.Uint32
 	lookup := func(out *fuse.EntryOut) (ok bool) {
 		if ctx.Err() != nil || !f.nodes.addReference(file, out) {
 			return false
 		}
-		if out.Size, ok = recordOffer(); !ok {
+		if out.Size, ok = recordOffer(); ok {
+			file.kernel.beginShrink(threadID.Load(), out.Size)
+		} else {
 			f.dropReports(file)
 		}
 		return true
 	}
-	_ = waitForProbe(ctx, f.prober.startProbe(lookup, func(path string) error { return statCached(path, new(unix.Statx_t)) }))
+	_ = waitForProbe(ctx, f.prober.startProbe(lookup, func(path string) error {
+		threadID.Store(uint32(unix.Gettid()))
+		defer file.kernel.endShrink(threadID.Load())
+		return statCached(path, new(unix.Statx_t))
+	}))
 }
 
 // resetKernelSize makes the kernel's size that of the file, under the inode's lock. So no write or truncate in
