@@ -27,13 +27,20 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 			return err
 		}
 		defer f.copySlots.Release(1)
+		opened := f.handles.get(in.FhIn)
+		progress := continueCopy(opened.copyProgress.Load(), in.OffIn)
+		defer opened.copyProgress.Store(&progress)
 		// The kernel ends a copy at its size of the source. One more byte shows whether that is stale.
 		buffer := make([]byte, min(in.Len, copyChunkSize)+1)
-		byteCount, err := f.handles.get(in.FhIn).file.ReadAt(ctx, buffer, int64(in.OffIn))
+		byteCount, err := opened.file.ReadAt(ctx, buffer, int64(in.OffIn))
 		if err == nil && byteCount == len(buffer) {
-			if byteCount--; source.kernel.mayEqual(f.handles.get(in.FhIn).getOrigin(in.Pid), in.OffIn+uint64(byteCount)) {
+			if byteCount--; !progress.isSizeRefreshed && source.kernel.mayEqual(opened.getOrigin(in.Pid), in.OffIn+uint64(byteCount)) {
 				_, err = f.refreshKernelSize(ctx, source, in.Pid)
+				progress.isSizeRefreshed = err == nil
 			}
+		}
+		if progress.outpacedCount >= maxOutpacedCalls && isOutpaced(source, in) {
+			progress, byteCount = copyProgress{}, 0
 		}
 		if err == nil {
 			err = f.volume.CheckLocks(ctx, source.id)
@@ -47,6 +54,7 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 		}
 		if err = f.handles.get(in.FhOut).file.Apply(ctx, client.NewWrite(buffer[:byteCount], int64(in.OffOut))); err == nil {
 			copiedBytes = uint32(byteCount)
+			progress.recordCall(byteCount, isOutpaced(source, in))
 			end = in.OffOut + uint64(byteCount)
 		}
 		return err

@@ -14,11 +14,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestSplitWrites(t *testing.T) {
-	t.Parallel()
+func skipUnlessMountsMayTrace(t *testing.T) {
 	if scope, _ := os.ReadFile("/proc/sys/kernel/yama/ptrace_scope"); os.Geteuid() != 0 && len(scope) > 0 && scope[0] != '0' {
 		t.Skip("the mount may not trace its callers")
 	}
+}
+
+func TestSplitWrites(t *testing.T) {
+	t.Parallel()
+	skipUnlessMountsMayTrace(t)
 	for name, flags := range map[string][]string{"Default": nil, "WriteBack": {"--write-back"}} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, flags...)

@@ -147,6 +147,7 @@ type openHandle struct {
 	// refusedWrite is the last write, if that was refused.
 	refusedWrite atomic.Pointer[refusedWrite]
 	splitWrites  splitWrites
+	copyProgress atomic.Pointer[copyProgress]
 	// isReadWrite is set if mappingTable counts the handle.
 	isReadWrite bool
 

@@ -1,0 +1,67 @@
+package mount_test
+
+import (
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+func TestCopyOfGrowingLogEnds(t *testing.T) {
+	t.Parallel()
+	skipUnlessMountsMayTrace(t)
+	f := newFixture(t, "--write-back")
+	f.runCase("OtherMountAppends", func(f *fixture) { testCopyEnds(f, f.onA, f.onB) })
+	f.runCase("SameMountAppends", func(f *fixture) { testCopyEnds(f, f.onA, f.onA) })
+	f.runCase("SameMountBuffersAppends", func(f *fixture) { testCopyEnds(f, f.onB, f.onB) })
+	f.rootB = startMount(t, f.cluster).path
+	f.runCase("BothMountsWriteThrough", func(f *fixture) { testCopyEnds(f, f.onA, f.onB) })
+}
+
+// testCopyEnds copies as cp does: until copy_file_range returns 0.
+func testCopyEnds(f *fixture, getAppenderPath, getCopierPath func(string) string) {
+	const record, maxCallCount = "record\n", 50
+	f.writeFile(getAppenderPath("log"), record)
+	var isDone atomic.Bool
+	var appenders errgroup.Group
+	defer func() {
+		isDone.Store(true)
+		require.NoError(f, appenders.Wait())
+	}()
+	for range 4 {
+		log := f.openFile(getAppenderPath("log"), os.O_WRONLY|os.O_APPEND)
+		appenders.Go(func() (err error) {
+			for err == nil && !isDone.Load() {
+				_, err = log.WriteString(record)
+			}
+			return err
+		})
+	}
+	for range 20 {
+		initialSize := f.statPath(getAppenderPath("log")).Size
+		source := f.openFile(getCopierPath("log"), os.O_RDONLY)
+		destination := f.openFile(getCopierPath("copy"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+		for byteCount, callCount := -1, 0; byteCount != 0; callCount++ {
+			require.Less(f, callCount, maxCallCount)
+			var err error
+			byteCount, err = unix.CopyFileRange(int(source.Fd()), nil, int(destination.Fd()), nil, 1<<30, 0)
+			require.NoError(f, err)
+		}
+		copied := readFile(f.T, getCopierPath("copy"))
+		require.GreaterOrEqual(f, int64(len(copied)), initialSize)
+		require.Equal(f, len(copied), strings.Count(copied, record)*len(record))
+	}
+	// A call for an exact byte count is never ended early.
+	source, destination := f.openFile(getCopierPath("log"), os.O_RDONLY), f.openFile(getCopierPath("copy"), os.O_WRONLY)
+	var offset int64
+	for range maxCallCount {
+		expectedCount := int(f.statPath(getCopierPath("log")).Size - offset)
+		byteCount, err := unix.CopyFileRange(int(source.Fd()), &offset, int(destination.Fd()), nil, expectedCount, 0)
+		require.NoError(f, err)
+		require.Equal(f, expectedCount, byteCount)
+	}
+}
