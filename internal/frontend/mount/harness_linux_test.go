@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -58,11 +59,17 @@ func startMount(t *testing.T, cluster *devcluster.Cluster, flags ...string) *mou
 }
 
 func startMountWithCloneFlags(t *testing.T, cluster *devcluster.Cluster, cloneFlags uintptr, flags ...string) *mountProcess {
+	return startMountWithWrapper(t, cluster, cloneFlags, nil, flags...)
+}
+
+// startMountWithWrapper appends the mount's command to wrapper, which must execute it in its own process.
+func startMountWithWrapper(t *testing.T, cluster *devcluster.Cluster, cloneFlags uintptr, wrapper []string, flags ...string) *mountProcess {
 	path, err := os.MkdirTemp("", "blindfs-mount-") //nolint:usetesting // Other users cannot traverse t.TempDir.
 	require.NoError(t, err)
 	m := &mountProcess{path: path, exited: make(chan struct{})}
 	var output bytes.Buffer
-	m.command = exec.Command(devclustertest.GetExecutable(t), append([]string{"mount", "--config", cluster.ConfigPath(), path}, flags...)...)
+	arguments := slices.Concat(wrapper, []string{devclustertest.GetExecutable(t), "mount", "--config", cluster.ConfigPath(), path}, flags)
+	m.command = exec.Command(arguments[0], arguments[1:]...)
 	m.command.Stderr = &output
 	m.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM, Cloneflags: cloneFlags}
 	require.NoError(t, m.command.Start())

@@ -4,7 +4,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -46,11 +45,11 @@ func runWithAndWithoutTracing(t *testing.T, flags []string, cases map[string]fun
 			if isUntraceable && os.Geteuid() != 0 {
 				t.Skip("a new PID namespace or capability set needs root")
 			}
+			var wrapper []string
 			if prefix == "NoCapability" {
-				runtime.LockOSThread() // The thread ends with the test.
-				require.NoError(t, unix.Prctl(unix.PR_CAPBSET_DROP, unix.CAP_SYS_PTRACE, 0, 0, 0))
+				wrapper = []string{"setpriv", "--bounding-set=-sys_ptrace"}
 			}
-			f := &fixture{T: t, cluster: cluster, rootA: startMountWithCloneFlags(t, cluster, cloneFlags, flags...).path, rootB: rootB, isUntraceable: isUntraceable}
+			f := &fixture{T: t, cluster: cluster, rootA: startMountWithWrapper(t, cluster, cloneFlags, wrapper, flags...).path, rootB: rootB, isUntraceable: isUntraceable}
 			for name, test := range cases {
 				f.runCase(prefix+name, test)
 			}
