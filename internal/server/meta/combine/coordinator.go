@@ -30,6 +30,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/retry"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
@@ -198,8 +199,9 @@ func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest, re
 func (c *Coordinator) finishLease(key content.FileKey, held *lease, response *wire.CommitResponse, err error, reply CommitReply) {
 	c.updateQueue(key, false, func(q *queue) {
 		switch status := response.GetStatus(); {
-		case status == wire.CommitResponse_NOT_RELAYED || errors.Is(err, errcode.StalePlacement):
-			// The holder uploads its blocks again and repeats the commit. Any successor would have to as well.
+		case status == wire.CommitResponse_NOT_RELAYED || errors.Is(err, errcode.StalePlacement) || retry.IsTransient(err):
+			// The holder repeats the commit. A successor would meet the same refusal, and each change of the holder
+			// costs the operations one of their few attempts.
 			held.isCommitting = false
 			held.timer.Reset(LeaseTimeout)
 			return
