@@ -1,5 +1,7 @@
 # The kernel's stale size
 
+[Tracking the kernel's inode](kernel-inode.md) has since replaced the check for zeros and the time windows.
+
 ## Problem
 
 [The first POSIX fixes](posix.md) left two ways to lose another mount's acknowledged data, whenever the mount could not read its caller's system

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"io/fs"
+	"math"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -84,7 +85,8 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		if hasHandle {
 			n.kernel.recordExclusiveLock()
 		}
-		return retryOutdatedSize(func() error {
+		// No raise waits for this request, so it can outlast them all.
+		return retryOutdatedSize(math.MaxInt, func() error {
 			origin := newOrigin(in.Pid)
 			info, err := f.statNode(ctx, in.Pid, n)
 			if err != nil {

@@ -43,7 +43,7 @@ type kernelInode struct {
 	// the time at which they left.
 	formerSizes sizeSet
 	// pendingRaises has the notifications that may not have been applied.
-	pendingRaises  []sizeRaise
+	pendingRaises  []*sizeRaise
 	lastRaisedSize uint64
 	// pendingShrinks has the reports that can lower the size, until they have certainly been applied.
 	pendingShrinks []sizeReply
@@ -51,6 +51,8 @@ type kernelInode struct {
 	pendingSetAttr *sizeReply
 	// pendingWriteEnds spans the ends of the writes that may not have been applied. Its high is 0 if there are none.
 	pendingWriteEnds sizeRange
+	// sizeBeforeWrite is the lowest size until the last write is applied, or nil once it certainly is.
+	sizeBeforeWrite *sizeReply
 	// lockTime is when the inode's lock was last seen to change its holder.
 	lockTime logicalTime
 	// ceiling limits the sizes of all fetches that began before its time. It is from a truncate or a newer fetch.
@@ -87,7 +89,7 @@ func (k *kernelInode) recordReport(origin requestOrigin, size uint64, reported p
 	} else if k.permissions != reported {
 		k.permissions = permissions{}
 	}
-	k.confirmSetAttrOf(origin.threadID)
+	k.confirmRepliesTo(origin.threadID)
 	if k.sizes.exceedsSince(size, k.getSetAttrTime()) {
 		k.mismatchTime = advanceClock()
 	}
@@ -120,7 +122,7 @@ func (k *kernelInode) addLoweredSize(size sizeRange) {
 }
 
 func (k *kernelInode) exceedsSince(size uint64, since logicalTime) bool {
-	return k.sizes.exceedsSince(size, since) || slices.ContainsFunc(k.pendingRaises, func(r sizeRaise) bool { return r.size > size })
+	return k.sizes.exceedsSince(size, since) || slices.ContainsFunc(k.pendingRaises, func(r *sizeRaise) bool { return r.size > size && !r.isReached })
 }
 
 // getSizeFetchedSince returns a reported size whose fetch began after since, or 0.
@@ -154,13 +156,15 @@ type sizeRaise struct {
 	size           uint64
 	startTime      logicalTime
 	pendingSetAttr *sizeReply
+	// isReached is set once a probe has read that size or more. The size may then be lowered again.
+	isReached bool
 }
 
 // beginRaise precedes the notification for a size that was fetched after origin.
-func (k *kernelInode) beginRaise(origin requestOrigin, size uint64) sizeRaise {
+func (k *kernelInode) beginRaise(origin requestOrigin, size uint64) *sizeRaise {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	raise := sizeRaise{k.applyCeiling(origin, size), advanceClock(), k.pendingSetAttr}
+	raise := &sizeRaise{size: k.applyCeiling(origin, size), startTime: advanceClock(), pendingSetAttr: k.pendingSetAttr}
 	if raise.size < size || k.pendingSetAttr != nil && k.pendingSetAttr.size < size {
 		k.mismatchTime = raise.startTime
 	}
@@ -169,17 +173,20 @@ func (k *kernelInode) beginRaise(origin requestOrigin, size uint64) sizeRaise {
 }
 
 // endRaise follows the notification. If isApplied is set, the kernel drops every earlier report.
-func (k *kernelInode) endRaise(raise sizeRaise, isApplied bool) {
+func (k *kernelInode) endRaise(raise *sizeRaise, isApplied bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	index := slices.Index(k.pendingRaises, raise)
-	if index < 0 {
-		k.sizes.add(sizeRange{raise.size, raise.size, k.getSetAttrTime()}) // recordProbe may have seen another raise.
-		return
-	}
 	k.pendingRaises = slices.Delete(k.pendingRaises, index, index+1)
 	if !isApplied {
 		return
+	}
+	if raise.isReached {
+		k.sizes.add(sizeRange{raise.size, raise.size, k.getSetAttrTime()})
+		return
+	}
+	if k.sizeBeforeWrite != nil {
+		k.sizeBeforeWrite.size = max(k.sizeBeforeWrite.size, raise.size)
 	}
 	for _, r := range k.retireSizes(func(r sizeRange) bool { return r.low < raise.size && r.time < raise.startTime }) {
 		k.sizes.add(sizeRange{raise.size, max(r.high, raise.size), r.time})
@@ -209,12 +216,14 @@ func (k *kernelInode) recordProbe(since logicalTime, size uint64, current permis
 	defer k.mutex.Unlock()
 	k.permissions = current
 	// After a notification has raised the size, it can wait for a page that the probe's request has locked.
-	raiseCount := len(k.pendingRaises)
-	k.pendingRaises = slices.DeleteFunc(k.pendingRaises, func(r sizeRaise) bool { return r.startTime < since && r.size == size })
+	for _, raise := range k.pendingRaises {
+		raise.isReached = raise.isReached || raise.startTime < since && raise.size <= size
+	}
+	if k.lockTime > since && !slices.ContainsFunc(k.pendingRaises, func(r *sizeRaise) bool { return r.isReached }) {
+		return
+	}
 	if k.lockTime < since { // Otherwise a reply that is no longer pending can have been applied after the probe.
 		k.retireSizes(func(r sizeRange) bool { return r.time < since })
-	} else if raiseCount == len(k.pendingRaises) {
-		return
 	}
 	k.addLoweredSize(sizeRange{low: size, high: size})
 	if reply := k.pendingSetAttr; reply != nil {
@@ -247,8 +256,11 @@ func (k *kernelInode) getSetAttrTime() logicalTime {
 	return k.pendingSetAttr.time
 }
 
-// confirmSetAttrOf notes that a thread has returned from its earlier calls.
-func (k *kernelInode) confirmSetAttrOf(threadID uint32) {
+// confirmRepliesTo notes that a thread has returned from its earlier calls.
+func (k *kernelInode) confirmRepliesTo(threadID uint32) {
+	if k.sizeBeforeWrite != nil && k.sizeBeforeWrite.hasThread(threadID) {
+		k.sizeBeforeWrite = nil
+	}
 	if k.pendingSetAttr != nil && k.pendingSetAttr.hasThread(threadID) {
 		k.confirmSetAttr()
 	}
@@ -260,7 +272,7 @@ func (k *kernelInode) isPendingSetAttr(r sizeRange) bool {
 
 // confirmSetAttr notes that the previous holder of the lock has released it.
 func (k *kernelInode) confirmSetAttr() {
-	k.lockTime = advanceClock()
+	k.lockTime, k.sizeBeforeWrite = advanceClock(), nil
 	if reply := k.pendingSetAttr; reply != nil {
 		k.sizes.remove(func(r sizeRange) bool { return r.time < reply.time })
 		k.pendingSetAttr = nil
@@ -337,7 +349,7 @@ func (k *kernelInode) needsReset() bool {
 func (k *kernelInode) recordReset(origin requestOrigin) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	k.confirmSetAttrOf(origin.threadID)
+	k.confirmRepliesTo(origin.threadID)
 	if k.mismatchTime < origin.time {
 		k.mismatchTime = 0
 	}
@@ -367,6 +379,27 @@ func (k *kernelInode) recordNeutralSize() (size uint64, ok bool) {
 	return size, true
 }
 
+// recordWriter precedes recordWrite for a direct write.
+func (k *kernelInode) recordWriter(threadID uint32) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.sizeBeforeWrite = &sizeReply{requestOrigin{threadID: threadID}, k.sizes.getMinimum()}
+}
+
+// recordClose notes that a thread closes a descriptor, and so has returned from its earlier calls.
+func (k *kernelInode) recordClose(threadID uint32) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.confirmRepliesTo(threadID)
+}
+
+// mayBeBelow reports whether a caller that does not take the inode's lock can find a smaller size.
+func (k *kernelInode) mayBeBelow(size uint64) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.sizes.getMinimum() < size || k.sizeBeforeWrite != nil && k.sizeBeforeWrite.size < size
+}
+
 // mayExceed reports whether an event after since can make the kernel's size larger than size.
 func (k *kernelInode) mayExceed(size uint64, since logicalTime) bool {
 	k.mutex.Lock()
@@ -389,7 +422,7 @@ func (k *kernelInode) mayEqual(origin requestOrigin, size uint64) bool {
 		origin.time = max(origin.time, k.waitingThread.time)
 	}
 	return k.sizes.containsSince(size, 0) || k.formerSizes.containsSince(size, origin.time) ||
-		slices.ContainsFunc(k.pendingRaises, func(r sizeRaise) bool { return r.size == size })
+		slices.ContainsFunc(k.pendingRaises, func(r *sizeRaise) bool { return r.size == size })
 }
 
 func (k *kernelInode) hasPermissions(expected permissions) bool {

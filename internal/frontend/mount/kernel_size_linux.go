@@ -46,7 +46,7 @@ func (f *fileSystem) dropReports(file *node) { f.kernel.InodeNotify(file.nodeID,
 
 // raiseKernelSize makes the kernel's size at least one that was fetched after origin, and reports whether it had to act.
 func (f *fileSystem) raiseKernelSize(file *node, origin requestOrigin, size uint64) bool {
-	if file.kernel.getMinimumSize() >= size {
+	if !file.kernel.mayBeBelow(size) {
 		return false
 	}
 	f.synchronizeFile(file) // The last cached page has zeros past the old size.
@@ -89,8 +89,8 @@ func (f *fileSystem) restoreKernelSize(ctx context.Context, file *node, threadID
 var errOutdatedSize = errors.New("a larger size was recorded during the request")
 
 // retryOutdatedSize repeats attempt while it fails with errOutdatedSize.
-func retryOutdatedSize(attempt func() error) (err error) {
-	for range maxProbeAttempts {
+func retryOutdatedSize(maxAttempts int, attempt func() error) (err error) {
+	for range maxAttempts {
 		if err = attempt(); !errors.Is(err, errOutdatedSize) {
 			break
 		}
@@ -158,6 +158,7 @@ func (f *fileSystem) finishExtension(file *node, end uint64) {
 // finishDirectWrite is finishWrite for a WRITE that is no writeback.
 func (f *fileSystem) finishDirectWrite(file *node, threadID uint32, end uint64, mayBeAppend bool) {
 	file.newHandle.Store(nil)
+	file.kernel.recordWriter(threadID)
 	if threadID != 0 || end == 0 { // Otherwise the announcement can be another thread's, and no rollback follows.
 		file.kernel.takeAnnouncement(threadID)
 	}

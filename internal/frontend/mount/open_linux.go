@@ -102,7 +102,9 @@ func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *
 // Flush follows each close(2), after the kernel has written back mapped pages.
 func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	defer f.releaseProcessLocks(in)
-	f.nodes.get(in.NodeId).newHandle.Store(nil)
+	file := f.nodes.get(in.NodeId)
+	file.newHandle.Store(nil)
+	file.kernel.recordClose(in.Pid)
 	if !f.options.WriteBack {
 		return fuse.OK
 	}

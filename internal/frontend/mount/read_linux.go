@@ -39,7 +39,7 @@ func (f *fileSystem) readDirect(ctx context.Context, _ *node, in *fuse.ReadIn, b
 // a short read with zeros, and returns those below its own size as data.
 func (f *fileSystem) readPages(ctx context.Context, file *node, in *fuse.ReadIn, buffer []byte) (byteCount int, err error) {
 	file.kernel.hasCachedPages.Store(true)
-	err = retryOutdatedSize(func() (err error) {
+	err = retryOutdatedSize(maxProbeAttempts, func() (err error) {
 		startTime := advanceClock()
 		if byteCount, err = f.handles.get(in.Fh).file.ReadAt(ctx, buffer, int64(in.Offset)); err != nil || byteCount == len(buffer) {
 			return err

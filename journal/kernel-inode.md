@@ -1,0 +1,106 @@
+# Tracking the kernel's inode
+
+## Problem
+
+[The first tracker](stale-kernel-size.md) of the kernel's size assumed that a thread applies a reply within a second, and corrected the size
+only for `SEEK_END` and refused writes. The kernel uses it for more, and these tests failed on the first release:
+
+| Input | Result |
+| --- | --- |
+| Another mount extends a file; `fstat` runs during a local `ftruncate` or `fallocate` | The size from before both |
+| Another mount extends a file; lock it, store into the new bytes of an old mapping, `msync` | The store is lost |
+| `sendfile` of a file with busy writers | Too short, or zeros |
+| `SEEK_END` after another mount's truncate, beside `fstat` | The old size |
+| `RWF_APPEND` from an untraceable caller, after a truncate or a record that starts with zeros | A gap, or a lost record |
+| Three untraceable threads call `ftruncate` | `EIO`: one slot held the evidence for all three |
+
+## What the kernel does
+
+I read `fs/fuse/file.c`, `inode.c` and `notify.c` of recent kernels, but not of the tested 7.3. So a daemon of 20 lines, which holds back
+single replies, checked the reading there. The kernel's size starts at 1,000, and `statx` with `AT_STATX_DONT_SYNC` reads it.
+
+| During a `GETATTR` whose reply says 2,000 | `stat` returns | Kernel's size |
+| --- | --- | --- |
+| Nothing, or a write that is still in progress | 2,000 | 2,000 |
+| A write ends, or the daemon invalidates the attributes | 2,000 | 1,000 |
+| A shrinking truncate is in progress | 2,000 | 1,000 |
+| An extending truncate or `fallocate` is in progress | **1,000** | 1,000 |
+
+With a reply of 500, `stat` always returned 500. The last row is not in the source that I read. So `stat` needs only a size that is
+large enough. And an invalidation is a fence: after it, every earlier reply has been applied or never will be.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Hold `GETATTR` replies until a truncate ends (reasoned) | The kernel starts to drop replies before it sends `SETATTR`. |
+| Read the size with `statx` at every write (reasoned) | An append chose its offset earlier, and a reply can have changed the size since. The set of possible sizes is needed anyway. |
+| Keep a descriptor per inode for `statx` and `SEEK_END` (reasoned) | It makes `umount` fail, and `SEEK_END` takes the lock that the caller holds. |
+| **Track the set by the kernel's ordering rules, and correct the size before the reply** | Whether the kernel drops a reply then changes no result. |
+
+`kernelInode` uses a logical clock. A value leaves its set only after a fence, a later holder of the inode's lock, a later request of the
+same thread, or a probe. `FUSE_ATOMIC_O_TRUNC` is now off: with it, the kernel sets the size to 0 at some time after `OPEN`, which no
+request reveals.
+
+**Raising** uses `FUSE_NOTIFY_STORE` with an unreadable byte. The kernel sets the size and then fails the copy, so no page changes.
+
+**Lowering** needs a reply, so the mount sends itself a request: a lookup of the inode under an unlisted directory. That directory stays
+cached, because a lookup in the root would wait for its lock. At an `open` or a lock, `chown(-1, -1)` on that path sets the size under the
+inode's lock. Only a file whose size may have fallen, or whose mode has changed, is probed.
+
+**An ambiguous write** is committed only if its offset is the file's size. Otherwise the kernel's size is moved and the write gets `EINTR`.
+The earlier entry rejected that for the sake of stdio. But a misplaced record is silent, and an error is not.
+
+## What failed
+
+Five stress cases, on each of a default, an untraceable and a write-back mount, copy a file with `sendfile` while other processes append,
+truncate, `stat` and `chmod`. The 32 cores had a load average of 40-80.
+
+| Version | Copies with zeros | Cause that was left |
+| --- | --- | --- |
+| First release | 321 of 2,912 | |
+| Raise before each reply, lower at a short read | 16 of 2,290 | The failed copy leaves an empty page, which `sendfile` fills and then uses without a second lookup (by reading). |
+| Drop that page; repeat a write's invalidation after a concurrent read | 16 of 3,651 | An append in progress restores the size from before a truncate. |
+| Reset the size under the lock at `open` | 12 of 4,804 | All with `chmod`, whose reply always sets the size and zeroes the rest of the last page. |
+| Raise before that reply too | 1 of 5,014, and 1 of 4,634 | See below. |
+
+- A raise makes the kernel drop the reply that follows it, and with it a new mode. A file that keeps growing would have kept its old
+  permissions. A probe now applies them.
+- Counting the end of `fallocate` as applied when its reply was sent brought the old `stat` back in one run.
+- A probe discarded the size of a `SETATTR` that was applied just after it. The stress showed that as `EOPNOTSUPP` for `O_APPEND`, which
+  makes an untraceable appender a good check of the model.
+- A raise can wait for a page whose `READ` waits for that raise to end. The probe now notices that its size has been reached. A truncate
+  can still wait for such a page: the `READ` then fails after 2.5 s, and the kernel repeats it.
+
+## Cost
+
+Medians in microseconds of three alternating runs on that loaded machine, so only the last row is clearly beyond the noise.
+
+| Call | First release | Now |
+| --- | --- | --- |
+| Buffered 4 KiB write at the end, which is now traced | 31-38 | 34-36 |
+| `flock` and unlock, now with a `stat` | 3,667-4,286 | 4,034-4,437 |
+| `open` with `O_TRUNC` | 4,635-5,541 | 4,080-5,306 |
+| `fstat` after another mount's append | 1,254-2,094 | 1,142-1,510 |
+| `open` after another mount's truncate | 1,578-2,171 | 2,754-4,198 |
+
+## What remains
+
+The minimal daemon logged the requests for each of these, at a kernel's size of 5.
+
+| Call | Requests | Why |
+| --- | --- | --- |
+| `sendfile`, `copy_file_range` or an asynchronous read at offset 5 | None | Each compares the offset with the inode's size first. A huge size would force a request, but also be the offset after every append. |
+| `lseek(SEEK_CUR)` after an append | None | The position is the request's offset plus the reply's count. |
+| `RWF_APPEND`, and `pwrite` at 5 | Equal bodies | `fuse_write_flags` sends the descriptor's flags. Hence the `EINTR`. |
+| `RWF_NOAPPEND` at 5, and `O_APPEND` | Equal bodies | The same. Telling them apart would cost an `EINTR` for most appends to a shared log. |
+| The rollback of an asynchronous write, and `ftruncate(5)` | Equal bodies | Only `ftruncate` follows a query for the size of `security.capability`. An untraceable thread that asks for that size itself, and then fails an asynchronous write without a request, defeats the test. |
+
+`sendfile` takes a page and reads the size afterwards. If it is preempted between the two while the size rises, it returns that page's zeros,
+and no request shows that it is there. Refusing its `READ` does work: the daemon's `EINVAL` reached the caller. But only tracing tells that
+`READ` from a page fault, pages that a mapping has read are spliced without one, and it would end `sendfile` for files that nobody changes.
+So this limit is a choice for traced callers. A kernel that uses `copy_splice_read` for direct I/O does not have it.
+
+A mount that gets `SIGKILL` while an invalidation waits for one of its own reads never exits, since that system call keeps the connection open.
+With `sendfile` under truncates, that happened in 1 of 12 kills of the first release and 0 of 12 of this version, which has the same wait. Probes
+avoid it, because their thread closes its copy of the connection.
