@@ -71,6 +71,8 @@ truncate, `stat` and `chmod`. The 32 cores had a load average of 40-80.
   makes an untraceable appender a good check of the model.
 - A raise can wait for a page whose `READ` waits for that raise to end. The probe now notices that its size has been reached. A truncate
   can still wait for such a page: the `READ` then fails after 2.5 s, and the kernel repeats it.
+- Of two concurrent probes, the older could discard the size that the newer had read. I found that by reading, after a mapping wrote zeros back in
+  1 of 14 runs of its race test. With the fix 96 runs passed, which does not prove that this was the cause.
 
 ## Cost
 

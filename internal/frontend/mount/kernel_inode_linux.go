@@ -53,8 +53,8 @@ type kernelInode struct {
 	pendingWriteEnds sizeRange
 	// sizeBeforeWrite is the lowest size until the last write is applied, or nil once it certainly is.
 	sizeBeforeWrite *sizeReply
-	// lockTime is when the inode's lock was last seen to change its holder.
-	lockTime logicalTime
+	// confirmationTime is when a reply or a reached raise last stopped being pending.
+	confirmationTime logicalTime
 	// ceiling limits the sizes of all fetches that began before its time. It is from a truncate or a newer fetch.
 	ceiling sizeReply
 	// lastReport is the last one that was not outdated.
@@ -183,6 +183,7 @@ func (k *kernelInode) endRaise(raise *sizeRaise, isApplied bool) {
 	}
 	if raise.isReached {
 		k.sizes.add(sizeRange{raise.size, raise.size, k.getSetAttrTime()})
+		k.confirmationTime = advanceClock()
 		return
 	}
 	if k.sizeBeforeWrite != nil {
@@ -219,13 +220,17 @@ func (k *kernelInode) recordProbe(since logicalTime, size uint64, current permis
 	for _, raise := range k.pendingRaises {
 		raise.isReached = raise.isReached || raise.startTime < since && raise.size <= size
 	}
-	if k.lockTime > since && !slices.ContainsFunc(k.pendingRaises, func(r *sizeRaise) bool { return r.isReached }) {
+	hasReachedRaise := slices.ContainsFunc(k.pendingRaises, func(r *sizeRaise) bool { return r.isReached })
+	if k.confirmationTime > since && !hasReachedRaise {
 		return
 	}
-	if k.lockTime < since { // Otherwise a reply that is no longer pending can have been applied after the probe.
+	if k.confirmationTime < since { // Otherwise an older size can have been applied after the probe.
 		k.retireSizes(func(r sizeRange) bool { return r.time < since })
 	}
 	k.addLoweredSize(sizeRange{low: size, high: size})
+	for _, raise := range k.pendingRaises {
+		k.sizes.add(sizeRange{raise.size, raise.size, k.getSetAttrTime()})
+	}
 	if reply := k.pendingSetAttr; reply != nil {
 		// The reply is applied either before or after the probe, so both sizes outlast confirmSetAttr.
 		k.sizes.add(sizeRange{size, size, reply.time})
@@ -272,7 +277,7 @@ func (k *kernelInode) isPendingSetAttr(r sizeRange) bool {
 
 // confirmSetAttr notes that the previous holder of the lock has released it.
 func (k *kernelInode) confirmSetAttr() {
-	k.lockTime, k.sizeBeforeWrite = advanceClock(), nil
+	k.confirmationTime, k.sizeBeforeWrite = advanceClock(), nil
 	if reply := k.pendingSetAttr; reply != nil {
 		k.sizes.remove(func(r sizeRange) bool { return r.time < reply.time })
 		k.pendingSetAttr = nil

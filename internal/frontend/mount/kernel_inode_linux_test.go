@@ -42,6 +42,15 @@ func TestSetAttrCanBeAppliedAfterAProbe(t *testing.T) {
 	require.True(t, k.mayEqual(newOrigin(2), 20))
 }
 
+func TestOlderProbeKeepsTheSizeOfARaise(t *testing.T) {
+	k := newKernelInode(8)
+	raise, olderProbeTime := k.beginRaise(newOrigin(1), 15), advanceClock()
+	k.recordProbe(advanceClock(), 15, permissions{})
+	k.endRaise(raise, true)
+	k.recordProbe(olderProbeTime, 8, permissions{})
+	require.True(t, k.mayEqual(newOrigin(2), 15))
+}
+
 func TestSizeSetStaysABoundedSuperset(t *testing.T) {
 	var sizes sizeSet
 	for size := range uint64(100) {
