@@ -69,7 +69,7 @@ truncate, `stat` and `chmod`. The 32 cores had a load average of 40-80.
 - Counting the end of `fallocate` as applied when its reply was sent brought the old `stat` back in one run.
 - A probe discarded the size of a `SETATTR` that was applied just after it. The stress showed that as `EOPNOTSUPP` for `O_APPEND`, which
   makes an untraceable appender a good check of the model.
-- A raise can wait for a page whose `READ` waits for that raise to end. The probe now notices that its size has been reached. A truncate
+- A raise can wait for a page whose `READ` waits for that raise to end. The probe now notices that its size has been reached. By reading, a truncate
   can still wait for such a page: the `READ` then fails after 2.5 s, and the kernel repeats it.
 - Of two concurrent probes, the older could discard the size that the newer had read. I found that by reading, after a mapping wrote zeros back in
   1 of 14 runs of its race test. With the fix 96 runs passed, which does not prove that this was the cause.

@@ -102,11 +102,11 @@ func (k *kernelInode) recordReport(origin requestOrigin, size uint64, reported p
 }
 
 // recordLowering precedes a probe that sets a size that was fetched after since. It reports false if a larger size may be
-// newer, or if the probe could raise the size.
-func (k *kernelInode) recordLowering(since logicalTime, size uint64) bool {
+// newer, or if the probe could raise a smaller one that was recorded after the size was read at readTime.
+func (k *kernelInode) recordLowering(since, readTime logicalTime, size uint64) bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.exceedsSince(size, since) || slices.ContainsFunc(k.sizes, func(r sizeRange) bool { return r.low < size && !k.isPendingSetAttr(r) }) {
+	if k.exceedsSince(size, since) || slices.ContainsFunc(k.sizes, func(r sizeRange) bool { return r.low < size && r.time > readTime }) {
 		return false
 	}
 	k.addLoweredSize(newSingleSize(size))
@@ -269,10 +269,6 @@ func (k *kernelInode) confirmRepliesTo(threadID uint32) {
 	if k.pendingSetAttr != nil && k.pendingSetAttr.hasThread(threadID) {
 		k.confirmSetAttr()
 	}
-}
-
-func (k *kernelInode) isPendingSetAttr(r sizeRange) bool {
-	return k.pendingSetAttr != nil && r.low == k.pendingSetAttr.size && r.time == k.pendingSetAttr.time
 }
 
 // confirmSetAttr notes that the previous holder of the lock has released it.

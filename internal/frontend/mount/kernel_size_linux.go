@@ -109,6 +109,7 @@ func (f *fileSystem) lowerKernelSize(ctx context.Context, file *node, since logi
 		return errOutdatedSize
 	}
 	for attempt := range time.Duration(maxProbeAttempts) {
+		readTime := advanceClock()
 		kernelSize, err := f.readKernelSize(ctx, file)
 		switch {
 		case err != nil:
@@ -123,7 +124,7 @@ func (f *fileSystem) lowerKernelSize(ctx context.Context, file *node, since logi
 		if holdsPages {
 			timeout = (attempt + 1) * probePollInterval
 		}
-		f.offerAttributes(ctx, file, timeout, func() (uint64, bool) { return size, file.kernel.recordLowering(since, size) })
+		f.offerAttributes(ctx, file, timeout, func() (uint64, bool) { return size, file.kernel.recordLowering(since, readTime, size) })
 	}
 	return fmt.Errorf("the kernel dropped the size of the file %d times", maxProbeAttempts)
 }
