@@ -62,7 +62,7 @@ truncate, `stat` and `chmod`. The 32 cores had a load average of 40-80.
 | Raise before each reply, lower at a short read | 16 of 2,290 | The failed copy leaves an empty page, which `sendfile` fills and then uses without a second lookup (by reading). |
 | Drop that page; repeat a write's invalidation after a concurrent read | 16 of 3,651 | An append in progress restores the size from before a truncate. |
 | Reset the size under the lock at `open` | 12 of 4,804 | All with `chmod`, whose reply always sets the size and zeroes the rest of the last page. |
-| Raise before that reply too | 1 of 5,014, and 1 of 4,634 | See below. |
+| Raise before that reply too | 1 of 5,014, and 1 of 4,634 | Both had truncates during the copy. That case alone gave 7 of 5,994, and a longest call of 5.9 s. |
 
 - A raise makes the kernel drop the reply that follows it, and with it a new mode. A file that keeps growing would have kept its old
   permissions. A probe now applies them.
@@ -98,7 +98,8 @@ The minimal daemon logged the requests for each of these, at a kernel's size of 
 | `RWF_NOAPPEND` at 5, and `O_APPEND` | Equal bodies | The same. Telling them apart would cost an `EINTR` for most appends to a shared log. |
 | The rollback of an asynchronous write, and `ftruncate(5)` | Equal bodies | Only `ftruncate` follows a query for the size of `security.capability`. An untraceable thread that asks for that size itself, and then fails an asynchronous write without a request, defeats the test. |
 
-`sendfile` takes a page and reads the size afterwards. If it is preempted between the two while the size rises, it returns that page's zeros,
+I did not isolate the cause of the last zeros. By reading, a truncate zeroes a page that `sendfile` has already taken, as on local
+file systems. `sendfile` also takes a page and reads the size afterwards. If it is preempted between the two while the size rises, it returns that page's zeros,
 and no request shows that it is there. Refusing its `READ` does work: the daemon's `EINVAL` reached the caller. But only tracing tells that
 `READ` from a page fault, pages that a mapping has read are spliced without one, and it would end `sendfile` for files that nobody changes.
 So this limit is a choice for traced callers. A kernel that uses `copy_splice_read` for direct I/O does not have it.
