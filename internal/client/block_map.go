@@ -67,9 +67,30 @@ func (m *blockMap) getVersion(index uint64) extent {
 	if index == m.state.getEdgeIndex() {
 		return extent{first: index, end: index + 1, writeID: m.state.edgeWriteID, keyEpoch: m.state.edgeKeyEpoch}
 	}
-	position := sort.Search(len(m.extents), func(position int) bool { return m.extents[position].end > index })
-	if position < len(m.extents) && m.extents[position].first <= index {
-		return m.extents[position].getPiece(index, 1)
+	if found := clipExtents(m.extents, index, index+1); len(found) > 0 {
+		return found[0]
 	}
 	return extent{}
+}
+
+// getExtents returns the extents of the blocks first to end-1. Each must be the edge block or covered by the lookup.
+func (m *blockMap) getExtents(first, end uint64) []extent {
+	edge := m.state.getEdgeIndex()
+	extents := clipExtents(m.extents, first, min(end, edge))
+	if first <= edge && edge < end {
+		return appendBlock(extents, m.getVersion(edge))
+	}
+	return extents
+}
+
+// clipExtents returns a copy of the parts of ascending extents from block first to end-1.
+func clipExtents(extents []extent, first, end uint64) (clipped []extent) {
+	start := sort.Search(len(extents), func(position int) bool { return extents[position].end > first })
+	for _, next := range extents[start:] {
+		if next.first, next.end = max(next.first, first), min(next.end, end); next.first >= next.end {
+			break
+		}
+		clipped = append(clipped, next)
+	}
+	return clipped
 }

@@ -51,7 +51,7 @@ func (d *draft) apply(m mutation) (offset int64, err error) {
 	case kindEdit:
 		err = d.edit(m)
 	default:
-		err = d.write(m.data, m.offset)
+		err = d.write(m)
 	}
 	if err == nil {
 		d.appliedCount++
@@ -62,9 +62,9 @@ func (d *draft) apply(m mutation) (offset int64, err error) {
 // isPureTruncate reports whether the draft is one truncate and nothing else.
 func (d *draft) isPureTruncate() bool { return d.appliedCount == 1 && d.cutBlockCount != 0 }
 
-func (d *draft) write(data []byte, offset int64) error {
-	first, last := getTouchedBlocks(offset, len(data))
-	end := offset + int64(len(data))
+func (d *draft) write(m mutation) error {
+	first, last := m.getBoundaryBlocks()
+	data, offset, end := m.data, m.offset, m.getEnd()
 	firstBlock, err := d.mergeBlock(first, data, offset)
 	if err != nil {
 		return err

@@ -13,6 +13,13 @@ func getTouchedBlocks(offset int64, byteCount int) (first, last uint64) {
 	return getBlockIndex(offset), getBlockIndex(offset + int64(byteCount) - 1)
 }
 
+// mayReachEdge reports whether a range that ends at offset end may reach the edge block, under a state
+// that can be stale or nil. Such a range includes the block of end even if it has no byte there. Otherwise a
+// range that ends with the file would show servers whether the edge block is empty.
+func mayReachEdge(state *fileState, end int64) bool {
+	return state == nil || getBlockIndex(end) >= state.getEdgeIndex()
+}
+
 // copyOverlap copies the bytes that two ranges of a file have in common.
 func copyOverlap(destination []byte, destinationOffset int64, source []byte, sourceOffset int64) {
 	start := max(destinationOffset, sourceOffset)

@@ -30,6 +30,9 @@ type mutation struct {
 	mayExtend bool
 	// edit changes the block at offset, for a kindEdit.
 	edit BlockEditor
+	// includesEnd is the result of mayReachEdge. It is fixed before the first attempt, because two attempts that
+	// differed in it would reveal an aligned end.
+	includesEnd bool
 	// operation is set for another client's mutation.
 	operation *wire.OperationID
 }
@@ -49,5 +52,10 @@ func (m *mutation) validate() error {
 // getBoundaryBlocks returns the first and last block of a write, or the new edge block of a
 // truncate twice. An append has no position of its own.
 func (m *mutation) getBoundaryBlocks() (first, last uint64) {
-	return getTouchedBlocks(m.offset, max(len(m.data), int(m.zeroCount), 1))
+	if m.includesEnd {
+		return getBlockIndex(m.offset), getBlockIndex(m.getEnd())
+	}
+	return getBlockIndex(m.offset), getBlockIndex(max(m.offset, m.getEnd()-1))
 }
+
+func (m *mutation) getEnd() int64 { return m.offset + int64(len(m.data)) + m.zeroCount }

@@ -55,6 +55,8 @@ func decodeMutation(encoded []byte) (mutation, error) {
 		return mutation{}, errcode.New(errcode.Corrupt, "queued operation has kind %d and an invalid size", m.kind)
 	}
 	m.data = padded[:size]
+	first, last := m.getBoundaryBlocks()
+	m.includesEnd = m.kind == kindWrite && uint64(len(padded))/format.BlockSize > last-first+1
 	return m, m.validate()
 }
 

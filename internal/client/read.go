@@ -12,6 +12,9 @@ import (
 // maxLookupBytes is the most that a read resolves with one lookup. A larger read pins a generation.
 const maxLookupBytes = 32 << 20
 
+// maxLookupBlocks covers maxLookupBytes at any offset.
+const maxLookupBlocks = maxLookupBytes/format.BlockSize + 1
+
 // ReadAt reads from one generation of a file, the current one at some instant during the call. It
 // returns fewer than len(buffer) bytes, with a nil error, only at the end of the file.
 func (v *Volume) ReadAt(ctx context.Context, id format.FileID, buffer []byte, offset int64) (int, error) {
@@ -47,7 +50,12 @@ func (f *file) read(ctx context.Context, buffer []byte, offset int64, pin *wire.
 	}
 	buffer = buffer[:min(int64(len(buffer)), format.MaxFileSize-offset)]
 	first, last := getTouchedBlocks(offset, len(buffer))
-	current, err := f.lookUp(ctx, &wire.LookupRequest{Ranges: []*wire.BlockRange{{FirstBlock: first, BlockCount: uint32(last - first + 1)}}, Pin: pin})
+	requested := &wire.BlockRange{FirstBlock: first, BlockCount: uint32(last - first + 1)}
+	if end := offset + int64(len(buffer)); mayReachEdge(f.lastState.Load(), end) {
+		// The shard clips the range to the file. Its true end would help to locate a read at the end of the file.
+		last, requested.BlockCount = getBlockIndex(end), uint32(min(maxLookupBlocks, format.MaxBlockCount-first))
+	}
+	current, err := f.lookUp(ctx, &wire.LookupRequest{Ranges: []*wire.BlockRange{requested}, Pin: pin})
 	if err != nil {
 		return 0, ContentInfo{}, err
 	}
@@ -55,21 +63,20 @@ func (f *file) read(ctx context.Context, buffer []byte, offset int64, pin *wire.
 		return 0, ContentInfo{}, nil
 	}
 	buffer = buffer[:min(int64(len(buffer)), getBlockOffset(current.state.BlockCount)-offset)]
-	extents := current.extents
-	if edge := current.state.getEdgeIndex(); edge == last+1 {
-		// A reader that knows the length skips an empty edge block, which would reveal that it is empty.
-		extents = append(extents, current.getVersion(edge))
+	if edge := current.state.getEdgeIndex(); last+1 >= edge {
+		last = edge
 	}
-	if err := f.readExtents(ctx, extents, buffer, offset); err != nil {
+	if err := f.readBlocks(ctx, current, first, last, buffer, offset); err != nil {
 		return 0, ContentInfo{}, err
 	}
 	return int(max(0, min(int64(len(buffer)), current.state.Size-offset))), current.state.ContentInfo, nil
 }
 
-// readExtents fills buffer, which starts at offset in the file, from extents and with zeros elsewhere.
-func (f *file) readExtents(ctx context.Context, extents []extent, buffer []byte, offset int64) error {
+// readBlocks fetches the blocks first to last into buffer, which starts at offset in the file, and zeroes the
+// rest of it.
+func (f *file) readBlocks(ctx context.Context, current *blockMap, first, last uint64, buffer []byte, offset int64) error {
 	clear(buffer)
-	first, last := getTouchedBlocks(offset, len(buffer))
+	extents := current.getExtents(first, last+1)
 	if last-first < maxCachedBlocks {
 		blocks, err := f.getBlocks(ctx, extents)
 		for index, found := range blocks {
@@ -78,10 +85,10 @@ func (f *file) readExtents(ctx context.Context, extents []extent, buffer []byte,
 		return err
 	}
 	// Blocks inside the buffer are decrypted in place, and those at its ends are copied.
-	boundary := map[uint64][]byte{first: newPlaintext(), last: newPlaintext(), last + 1: newPlaintext()}
+	boundary := map[uint64][]byte{first: newPlaintext(), last - 1: newPlaintext(), last: newPlaintext()}
 	err := f.fetchBlocks(ctx, extents, func(index uint64) []byte {
-		if index <= first || index >= last {
-			return boundary[min(max(index, first), last+1)]
+		if index == first || index >= last-1 {
+			return boundary[index]
 		}
 		return buffer[getBlockOffset(index)-offset:][:format.BlockSize]
 	})

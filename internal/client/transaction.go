@@ -42,7 +42,15 @@ type outcome struct {
 }
 
 func (v *Volume) newTransaction(id format.FileID, mutations ...mutation) *transaction {
-	return &transaction{file: v.getFile(id), mutations: mutations}
+	f := v.getFile(id)
+	state := f.lastState.Load()
+	isAfterTruncate := false
+	for index := range mutations {
+		m := &mutations[index]
+		m.includesEnd = isAfterTruncate || mayReachEdge(state, m.getEnd())
+		isAfterTruncate = isAfterTruncate || m.kind == kindTruncate
+	}
+	return &transaction{file: f, mutations: mutations}
 }
 
 // run applies the mutations at most once, and returns the offset at which the first took effect.

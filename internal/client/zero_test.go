@@ -27,17 +27,17 @@ func (m *sparseModel) resize(length int) {
 	m.isStored[length/format.BlockSize] = true
 }
 
-func (m *sparseModel) write(data []byte, offset int) {
+func (m *sparseModel) write(data []byte, offset, lastBlock int) {
 	m.data = writeModel(m.data, data, offset)
-	for index := offset / format.BlockSize; index <= (offset+len(data)-1)/format.BlockSize; index++ {
+	for index := offset / format.BlockSize; index <= lastBlock; index++ {
 		m.isStored[index] = true
 	}
 	m.resize(len(m.data))
 }
 
-func (m *sparseModel) zero(offset, size int, mayExtend bool) {
+func (m *sparseModel) zero(offset, size, lastBlock int, mayExtend bool) {
 	clear(m.data[min(offset, len(m.data)):min(offset+size, len(m.data))])
-	for index := offset/format.BlockSize + 1; index < min(offset+size-1, len(m.data))/format.BlockSize; index++ {
+	for index := offset/format.BlockSize + 1; index < min(lastBlock, len(m.data)/format.BlockSize); index++ {
 		delete(m.isStored, index)
 	}
 	if mayExtend {
@@ -80,11 +80,15 @@ func TestZeroRangeMatchesModel(t *testing.T) {
 		drawOffset := func() int { return max(1, random.IntN(7)*format.BlockSize+random.IntN(3)-1) }
 		for step := range 600 {
 			volume, offset, size := volumes[random.IntN(2)], drawOffset()-random.IntN(2), drawOffset()
+			lastBlock := (offset + size - 1) / format.BlockSize
+			if endBlock := (offset + size) / format.BlockSize; endBlock >= volume.GetSeenLength(file)/format.BlockSize {
+				lastBlock = endBlock
+			}
 			switch kind := random.IntN(7); kind {
 			case 0, 1, 2:
 				data := newRandomBytes(uint64(step), size)
 				require.NoError(t, volume.WriteAt(ctx, file, data, int64(offset)))
-				model.write(data, offset)
+				model.write(data, offset, lastBlock)
 			case 3:
 				require.NoError(t, volume.Truncate(ctx, file, int64(offset)))
 				model.resize(offset)
@@ -93,7 +97,7 @@ func TestZeroRangeMatchesModel(t *testing.T) {
 				model.resize(max(len(model.data), offset+size))
 			default:
 				require.NoError(t, volume.ZeroRange(ctx, file, int64(offset), int64(size), kind == 5))
-				model.zero(offset, size, kind == 5)
+				model.zero(offset, size, lastBlock, kind == 5)
 			}
 			require.True(t, bytes.Equal(model.data, readFile(t, reader, file)), "step %d", step)
 			offset, target := drawOffset(), client.SeekTarget(random.IntN(2))

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // The read-ahead doubles with each sequential read.
@@ -73,6 +74,10 @@ func (d *download) ReadAt(destination []byte, offset int64) (int, error) {
 		size := max(minReadAheadBytes, len(destination))
 		if offset >= d.bufferOffset && offset <= bufferEnd {
 			size = max(size, min(2*len(d.buffer), maxReadAheadBytes))
+		}
+		// A further read for the edge block alone would show servers that it is not empty.
+		if (offset+int64(size))/format.BlockSize == d.snapshot.Size()/format.BlockSize {
+			size += format.BlockSize
 		}
 		if cap(d.buffer) < size {
 			d.buffer = make([]byte, size)

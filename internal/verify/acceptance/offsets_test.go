@@ -31,9 +31,13 @@ type call struct {
 }
 
 // getVisiblePart returns what I4 lets servers learn about a call, and the file's length after it: the
-// blocks that it touches, the number of whole blocks in an append, and the resulting edge block.
-func (c call) getVisiblePart(length int64) (visible [3]int64, newLength int64) {
+// blocks that it touches, the number of whole blocks in an append, and the resulting edge block. A range that
+// reaches the edge block of seenLength, the length that the client saw last, touches the block of its end.
+func (c call) getVisiblePart(seenLength, length int64) (visible [3]int64, newLength int64) {
 	first, last := c.offset/format.BlockSize, (c.offset+c.size-1)/format.BlockSize
+	if end := (c.offset + c.size) / format.BlockSize; end >= seenLength/format.BlockSize {
+		last = end
+	}
 	switch c.kind {
 	case history.Write:
 		length = max(length, c.offset+c.size)
@@ -74,13 +78,13 @@ func generateHistories(seed uint64, clientCount int, hasEqualAttempts bool) (his
 		first := generateCall(random, kind, lengths[0])
 		first.clientIndex = random.IntN(clientCount)
 		seen := &seenLengths[first.clientIndex]
-		expected, firstLength := first.getVisiblePart(lengths[0])
-		expectedAttempt, _ := first.getVisiblePart(seen[0])
+		expected, firstLength := first.getVisiblePart(seen[0], lengths[0])
+		expectedAttempt, _ := first.getVisiblePart(seen[0], seen[0])
 		for range 5000 {
 			second := generateCall(random, kind, lengths[1])
 			second.clientIndex = first.clientIndex
-			actual, secondLength := second.getVisiblePart(lengths[1])
-			if actualAttempt, _ := second.getVisiblePart(seen[1]); actual == expected && (actualAttempt == expectedAttempt || !hasEqualAttempts) && second != first {
+			actual, secondLength := second.getVisiblePart(seen[1], lengths[1])
+			if actualAttempt, _ := second.getVisiblePart(seen[1], seen[1]); actual == expected && (actualAttempt == expectedAttempt || !hasEqualAttempts) && second != first {
 				if actualAttempt != expectedAttempt {
 					leakingSteps = append(leakingSteps, len(histories[0]))
 				}
@@ -141,9 +145,9 @@ func describeMessage(message protoreflect.Message) string {
 	return fmt.Sprint(message.Descriptor().Name(), fields)
 }
 
-// traceRequests runs steps, whose calls are concurrent, on a new cluster. For each step it returns the
-// requests that clients sent, sorted.
-func traceRequests(t *testing.T, clientCount int, steps [][]call) (trace []string) {
+// recordRequests returns the options of a cluster, and a function that returns the requests that its clients
+// have sent since the previous call, sorted.
+func recordRequests() (simcluster.Options, func() string) {
 	var mutex sync.Mutex
 	var requests []string
 	takeRequests := func() string {
@@ -161,7 +165,14 @@ func traceRequests(t *testing.T, clientCount int, steps [][]call) (trace []strin
 			requests = append(requests, describeMessage(request.(proto.Message).ProtoReflect()))
 		}
 	}
-	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3, Observe: observe}, func(t *testing.T, cluster *simcluster.Cluster) {
+	return simcluster.Options{MetaCount: 1, StorageCount: 3, Observe: observe}, takeRequests
+}
+
+// traceRequests runs steps, whose calls are concurrent, on a new cluster. For each step it returns the
+// requests that clients sent, sorted.
+func traceRequests(t *testing.T, clientCount int, steps [][]call) (trace []string) {
+	options, takeRequests := recordRequests()
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		info, err := cluster.OpenVolume("creator").Create(t.Context(), format.RootID, "file", client.NewInode{Mode: 0o600})
 		require.NoError(t, err)
 		volumes := make([]*client.Volume, clientCount)
