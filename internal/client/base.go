@@ -86,23 +86,38 @@ func (f *file) loadBase(ctx context.Context, mutations []mutation, current *bloc
 
 // lookUpBase returns the map entries that mutations need.
 func (f *file) lookUpBase(ctx context.Context, mutations []mutation, allowStale bool) (*blockMap, error) {
-	var ranges []*wire.BlockRange
-	for _, index := range getBaseIndices(mutations, nil) {
-		ranges = append(ranges, &wire.BlockRange{FirstBlock: index, BlockCount: 1})
-	}
-	return f.lookUp(ctx, &wire.LookupRequest{Ranges: ranges, AllowStale: allowStale})
+	request := &wire.LookupRequest{Ranges: getBaseRanges(mutations), AllowStale: allowStale}
+	f.requestBlocks(request)
+	return f.lookUp(ctx, request)
 }
 
-// fetchBase reads the blocks that mutations need, at the versions in current. A damaged block is no
-// error yet, because a mutation may replace it whole.
-func (f *file) fetchBase(ctx context.Context, mutations []mutation, current *blockMap) (*base, error) {
-	result := &base{state: current.state, indices: getBaseIndices(mutations, current.state)}
-	var extents []extent
+// getBaseRanges returns the blocks that mutations need whatever the file's length.
+func getBaseRanges(mutations []mutation) (ranges []*wire.BlockRange) {
+	for _, index := range getBaseIndices(mutations, nil) {
+		if last := len(ranges) - 1; last >= 0 && ranges[last].FirstBlock+uint64(ranges[last].BlockCount) == index {
+			ranges[last].BlockCount++
+		} else {
+			ranges = append(ranges, &wire.BlockRange{FirstBlock: index, BlockCount: 1})
+		}
+	}
+	return ranges
+}
+
+// newBase returns the base of mutations under current, without its blocks, and the versions of those.
+func newBase(mutations []mutation, current *blockMap) (result *base, extents []extent) {
+	result = &base{state: current.state, indices: getBaseIndices(mutations, current.state)}
 	for _, index := range result.indices {
 		if version := current.getVersion(index); version != (extent{}) {
 			extents = append(extents, version)
 		}
 	}
+	return result, extents
+}
+
+// fetchBase reads the blocks that mutations need, at the versions in current. A damaged block is no
+// error yet, because a mutation may replace it whole.
+func (f *file) fetchBase(ctx context.Context, mutations []mutation, current *blockMap) (*base, error) {
+	result, extents := newBase(mutations, current)
 	var err error
 	if result.blocks, err = f.getBlocks(ctx, extents); !isDamage(err) {
 		return result, err

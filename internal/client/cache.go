@@ -79,8 +79,16 @@ func (v *Volume) TrimCaches() {
 	cache := v.client.blocks
 	cache.blocks.Resize(min(keptEntryCount, cache.capacity))
 	cache.blocks.Resize(cache.capacity)
+	v.client.maps.trim(keptEntryCount * regionBytes)
 	for v.files.Len() > keptEntryCount {
 		v.files.RemoveOldest()
+	}
+}
+
+// recordUse counts a read of the blocks first to end-1 as a use of those that are cached.
+func (f *file) recordUse(first, end uint64) {
+	for index := first; index < min(end, first+maxCachedBlocks); index++ {
+		f.volume.client.blocks.useBlock(f.getBlockKey(index))
 	}
 }
 
@@ -94,6 +102,7 @@ func (f *file) cacheCommit(d *draft, extents []*wire.Extent, committed *wire.Fil
 	state.Generation, state.CommitTime = committed.GetGeneration(), time.Unix(0, committed.GetCommitTimeNs())
 	state.StoredBlockCount, state.resealCount = committed.GetStoredBlockCount(), 0
 	f.lastState.Store(&state)
+	f.cacheCommittedMap(d, extents, state.Generation)
 
 	for _, written := range extents {
 		end := written.FirstBlock + uint64(written.BlockCount)

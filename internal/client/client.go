@@ -38,7 +38,7 @@ type Config struct {
 	// Timeout bounds how long a call may go without progress. Zero selects 30 s, and a negative
 	// value disables the bound.
 	Timeout time.Duration
-	// CacheBytes bounds the cache of decrypted blocks. Zero selects 32 MiB.
+	// CacheBytes bounds the cache of decrypted blocks. Zero selects 32 MiB. Block maps take a quarter more.
 	CacheBytes int64
 	// DefragmentDelay is how long a fragmented page must go unwritten before the client merges its
 	// extents. Zero selects 1 minute, and a negative value disables background defragmentation.
@@ -59,6 +59,7 @@ type Client struct {
 	slots        *slotPool
 	locks        lockTable
 	blocks       *blockCache
+	maps         *mapCache
 	relay        relayPolicy
 	merges       mergeQueue
 	uploadWindow uploadWindow
@@ -86,6 +87,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		pool:   rpc.NewPool(config.Network),
 		slots:  newSlotPool(),
 		blocks: newBlockCache(config.CacheBytes),
+		maps:   newMapCache(config.CacheBytes / 4),
 	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.meta = metaclient.New(c.pool, config.MetaAddresses)

@@ -91,12 +91,15 @@ func (f *file) openState(ctx context.Context, sealed *wire.FileState) (*fileStat
 // lookUp reads the state and parts of the map at one generation. It fills in the request's file.
 func (f *file) lookUp(ctx context.Context, request *wire.LookupRequest) (*blockMap, error) {
 	request.Volume, request.File = uint64(f.volume.id), f.id[:]
-	f.requestBlocks(request)
 	reply, err := callGroup(ctx, f.volume.client, f.shard, wire.Lookup, request)
 	if err != nil {
 		return nil, err
 	}
-	return f.openMap(ctx, reply)
+	current, err := f.openMap(ctx, reply)
+	if err == nil && request.Pin == nil {
+		f.cacheLookup(request.Ranges, current)
+	}
+	return current, err
 }
 
 // StatContent returns the current size and generation of a file.

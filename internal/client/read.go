@@ -55,28 +55,59 @@ func (f *file) read(ctx context.Context, buffer []byte, offset int64, pin *wire.
 		// The shard clips the range to the file. Its true end would help to locate a read at the end of the file.
 		last, requested.BlockCount = getBlockIndex(end), uint32(min(maxLookupBlocks, format.MaxBlockCount-first))
 	}
-	current, err := f.lookUp(ctx, &wire.LookupRequest{Ranges: []*wire.BlockRange{requested}, Pin: pin})
+	f.recordUse(first, last+1)
+	var speculation *speculativeRead
+	if pin == nil {
+		speculation = f.startSpeculativeRead(ctx, first, last, buffer, offset)
+	}
+	request := &wire.LookupRequest{Ranges: []*wire.BlockRange{requested}, Pin: pin}
+	if speculation == nil {
+		f.requestBlocks(request)
+	}
+	current, err := f.lookUp(ctx, request)
 	if err != nil {
+		speculation.discard()
 		return 0, ContentInfo{}, err
 	}
-	if first >= current.state.BlockCount {
-		return 0, ContentInfo{}, nil
+	plan := planRead(current, first, last, buffer, offset)
+	if speculation.hasPlan(plan) {
+		err = speculation.wait()
+	} else {
+		speculation.discard()
+		err = f.readBlocks(ctx, plan)
 	}
-	buffer = buffer[:min(int64(len(buffer)), getBlockOffset(current.state.BlockCount)-offset)]
-	if edge := current.state.getEdgeIndex(); last+1 >= edge {
-		last = edge
-	}
-	if err := f.readBlocks(ctx, current, first, last, buffer, offset); err != nil {
+	if err != nil || len(plan.buffer) == 0 {
 		return 0, ContentInfo{}, err
 	}
-	return int(max(0, min(int64(len(buffer)), current.state.Size-offset))), current.state.ContentInfo, nil
+	return int(max(0, min(int64(len(plan.buffer)), current.state.Size-offset))), current.state.ContentInfo, nil
 }
 
-// readBlocks fetches the blocks first to last into buffer, which starts at offset in the file, and zeroes the
-// rest of it.
-func (f *file) readBlocks(ctx context.Context, current *blockMap, first, last uint64, buffer []byte, offset int64) error {
+// readPlan is the part of a read that lies within a file's blocks, and the versions that supply it.
+type readPlan struct {
+	first, last uint64
+	extents     []extent
+	// buffer starts at offset in the file.
+	buffer []byte
+	offset int64
+}
+
+// planRead plans a read of the blocks first to last. A read of the block before the edge also fetches the edge.
+func planRead(current *blockMap, first, last uint64, buffer []byte, offset int64) readPlan {
+	edge := current.state.getEdgeIndex()
+	if first > edge {
+		return readPlan{}
+	}
+	if last+1 >= edge {
+		last = edge
+	}
+	buffer = buffer[:min(int64(len(buffer)), getBlockOffset(edge+1)-offset)]
+	return readPlan{first: first, last: last, extents: current.getExtents(first, last+1), buffer: buffer, offset: offset}
+}
+
+// readBlocks fills a plan's buffer from its extents, and with zeros elsewhere.
+func (f *file) readBlocks(ctx context.Context, plan readPlan) error {
+	first, last, extents, buffer, offset := plan.first, plan.last, plan.extents, plan.buffer, plan.offset
 	clear(buffer)
-	extents := current.getExtents(first, last+1)
 	if last-first < maxCachedBlocks {
 		blocks, err := f.getBlocks(ctx, extents)
 		for index, found := range blocks {

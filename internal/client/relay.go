@@ -51,9 +51,12 @@ func (c *Client) getBatchRelayMode(blockCount uint64) wire.RelayMode {
 }
 
 // requestBlocks asks for the blocks of a lookup's ranges to come with its reply, unless they are cached.
-// It also records the use of the cached ones.
+// That loads a metadata server to save a round trip, so only a distant client does it.
 func (f *file) requestBlocks(request *wire.LookupRequest) {
-	ranges := request.Ranges
+	client, ranges := f.volume.client, request.Ranges
+	if client.meta.GetShortestRoundTrip() < distantRoundTrip {
+		return
+	}
 	if state := f.lastState.Load(); state != nil && len(ranges) == 1 && ranges[0].BlockCount > maxCachedBlocks && ranges[0].FirstBlock < state.BlockCount {
 		// Programs read small files into large buffers.
 		first := ranges[0].FirstBlock
@@ -66,11 +69,10 @@ func (f *file) requestBlocks(request *wire.LookupRequest) {
 	if blockCount == 0 || blockCount > maxCachedBlocks {
 		return
 	}
-	client := f.volume.client
-	request.Relay = client.getRelayMode(blockCount)
+	request.Relay = wire.RelayMode_RELAY_DISTANT
 	for _, blocks := range ranges {
 		for index := range uint64(blocks.BlockCount) {
-			if found, ok := client.blocks.useBlock(f.getBlockKey(blocks.FirstBlock + index)); ok && request.Relay != wire.RelayMode_RELAY_NONE {
+			if found, ok := client.blocks.peekBlock(f.getBlockKey(blocks.FirstBlock + index)); ok {
 				request.Cached = append(request.Cached, &wire.BlockVersion{BlockIndex: blocks.FirstBlock + index, WriteId: found.writeID[:]})
 			}
 		}
@@ -81,9 +83,6 @@ func (f *file) requestBlocks(request *wire.LookupRequest) {
 // authentication is dropped, so it is read from the replicas, which finds and reports the bad copy.
 func (f *file) cacheRelayedBlocks(current *blockMap, reply *wire.LookupResponse) {
 	client, keys := f.volume.client, f.getKeys()
-	if reply.RelayDeclined {
-		client.relay.declined.start()
-	}
 	for _, sealed := range reply.Blocks {
 		version := current.getVersion(sealed.BlockIndex)
 		opened := block{writeID: version.writeID, plaintext: newPlaintext()}

@@ -115,6 +115,7 @@ func (t *transaction) apply(ctx context.Context) (sealedResult []byte, err error
 			return result.sealedResult, err
 		}
 		t.file.isShared.Store(true)
+		t.file.volume.client.maps.recordMisprediction(t.file, start.indices)
 	}
 	return t.applyQueued(ctx)
 }
@@ -133,6 +134,9 @@ func (t *transaction) selectBase(ctx context.Context) (*base, error) {
 	// A submission returns the file's state as a lookup does, and nobody can overtake it.
 	if first.kind == kindAppend || first.kind == kindTruncate && isShared {
 		return nil, nil
+	}
+	if predicted, err := t.file.predictBase(ctx, t.mutations); predicted != nil || err != nil {
+		return predicted, err
 	}
 	return t.file.loadBase(ctx, t.mutations, nil)
 }

@@ -1,0 +1,72 @@
+package client_test
+
+import (
+	"bytes"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+func TestWritesByACachedMapNeedNoLookup(t *testing.T) {
+	var lookupCount atomic.Int64
+	options := simcluster.Options{Observe: func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		if _, isLookup := request.(*wire.LookupRequest); isLookup {
+			lookupCount.Add(1)
+		}
+	}}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		creator, other, model := cluster.OpenVolume("creator"), cluster.OpenVolume("other"), newRandomBytes(1, 500*format.BlockSize)
+		file := createFile(t, creator, model)
+		for _, test := range []struct {
+			isCreator     bool
+			expectedCount int64
+		}{{true, 0}, {false, 3}} { // Two misses, and the load of the region.
+			volume := other
+			if lookupCount.Store(0); test.isCreator {
+				volume = creator
+			}
+			for index := range 100 {
+				data, offset := newRandomBytes(uint64(index), format.BlockSize), 4*index*format.BlockSize+7+int(test.expectedCount)
+				require.NoError(t, volume.WriteAt(t.Context(), file, data, int64(offset)))
+				model = writeModel(model, data, offset)
+			}
+			require.Equal(t, test.expectedCount, lookupCount.Load())
+		}
+		require.True(t, bytes.Equal(model, readFile(t, creator, file)))
+	})
+}
+
+// Storage has the superseded versions at first, and lacks them after a minute.
+func TestStaleMapsChangeNoResult(t *testing.T) {
+	for _, delay := range []time.Duration{0, time.Minute} {
+		simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+			ctx, stale, other := t.Context(), cluster.OpenVolume("stale"), cluster.OpenVolume("other")
+			original, replacement := bytes.Repeat([]byte("a"), 200*format.BlockSize), bytes.Repeat([]byte("b"), 200*format.BlockSize)
+			read, written, truncated := createFile(t, stale, original), createFile(t, stale, original), createFile(t, stale, original)
+			require.NoError(t, other.WriteAt(ctx, read, replacement, 0))
+			require.NoError(t, other.WriteAt(ctx, written, replacement, 0))
+			require.NoError(t, other.Truncate(ctx, truncated, 5))
+			time.Sleep(delay)
+
+			buffer := make([]byte, 100*format.BlockSize)
+			byteCount, err := stale.ReadAt(ctx, truncated, buffer, 0)
+			require.NoError(t, err)
+			require.Equal(t, 5, byteCount)
+			require.Equal(t, 5, bytes.Count(buffer, []byte("a")), "truncated bytes in the buffer")
+
+			_, err = stale.ReadAt(ctx, read, buffer[:3], 0)
+			require.NoError(t, err)
+			require.Equal(t, "bbb", string(buffer[:3]))
+
+			require.NoError(t, stale.WriteAt(ctx, written, []byte("c"), 1))
+			require.Equal(t, "bcb", string(readFile(t, other, written)[:3]))
+		})
+	}
+}
