@@ -17,6 +17,8 @@
 //
 //   - Reads: read.go resolves a block map (block_map.go) and fetches its blocks (fetch.go, cache.go).
 //     snapshot.go does so at a pinned generation.
+//   - Cached maps (map_cache.go) let a write skip its lookup (prediction.go), and a read fetch beside
+//     its lookup (speculative_read.go).
 //   - At most once: operation.go, on slot_pool.go and session.go.
 //   - Directories and inodes: namespace*.go, name_hash.go and attributes*.go. Locks: lock*.go.
 //   - Keys: keys.go loads them, member.go changes who has them, and rekey.go retires old ones.

@@ -32,7 +32,8 @@ type mapCache struct {
 }
 
 type mapRegion struct {
-	// extents is ascending and disjoint. Gaps are holes if isComplete is set. Otherwise it is empty.
+	// extents is ascending and disjoint. Gaps are holes if isComplete is set. Otherwise it has only this
+	// client's commits.
 	extents    []extent
 	isComplete bool
 	// generation is that of the newest update.
@@ -87,23 +88,8 @@ func (c *mapCache) applyUpdate(f *file, update mapUpdate) {
 	defer c.evictRegions(c.capacityBytes)
 	for start, count := range format.SplitRange(update.first, update.end-update.first, regionBlocks) {
 		region := c.getRegion(f, start)
-		if update.isObserved && update.generation < region.generation {
-			continue // A commit of this client has overtaken the lookup.
-		}
-		region.generation = max(region.generation, update.generation)
-		if !region.isComplete && count < regionBlocks {
-			continue
-		}
-		extents := clipExtents(update.extents, start, start+count)
-		if region.isComplete && update.isObserved {
-			if slices.Equal(extents, clipExtents(region.extents, start, start+count)) {
-				region.missingConfirmations = max(region.missingConfirmations-1, 0)
-				continue
-			}
-			region.missingConfirmations = requiredConfirmations
-		}
 		c.usedBytes -= region.getSize()
-		region.extents, region.isComplete = replaceExtents(region.extents, start, start+count, extents), true
+		region.applyUpdate(update, start, start+count)
 		c.usedBytes += region.getSize()
 	}
 }
@@ -142,6 +128,28 @@ func (c *mapCache) evictRegions(keptBytes int64) {
 	for c.usedBytes > max(keptBytes, 0) {
 		c.regions.RemoveOldest()
 	}
+}
+
+// applyUpdate applies the part of an update that lies in the region: the blocks first to end-1.
+func (r *mapRegion) applyUpdate(update mapUpdate, first, end uint64) {
+	extents, isWhole := clipExtents(update.extents, first, end), end-first == regionBlocks
+	isOvertaken := update.generation < r.generation
+	switch {
+	case !update.isObserved:
+	case r.isComplete && isOvertaken, !r.isComplete && !isWhole:
+		return
+	case r.isComplete && slices.Equal(extents, clipExtents(r.extents, first, end)):
+		r.missingConfirmations = max(r.missingConfirmations-1, 0)
+		return
+	case r.isComplete:
+		r.missingConfirmations = requiredConfirmations
+	case isOvertaken: // A busy writer's commits overtake every load.
+		for _, committed := range r.extents {
+			extents = replaceExtents(extents, committed.first, committed.end, []extent{committed})
+		}
+	}
+	r.extents = replaceExtents(r.extents, first, end, extents)
+	r.generation, r.isComplete = max(r.generation, update.generation), r.isComplete || isWhole
 }
 
 func (r *mapRegion) getSize() int64 { return regionBytes + int64(cap(r.extents))*extentBytes }

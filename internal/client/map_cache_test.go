@@ -46,3 +46,13 @@ func TestMapCacheStaysWithinItsCapacity(t *testing.T) {
 	require.False(t, isPredicted)
 	require.Equal(t, regionCount, cache.regions.Len())
 }
+
+func TestLoadKeepsTheCommitsThatOvertookIt(t *testing.T) {
+	cache, f := newMapCache(1<<20), &file{volume: &Volume{}}
+	loaded, committed := extent{end: 2, writeID: format.WriteID{1}}, extent{end: 1, writeID: format.WriteID{2}}
+	cache.applyUpdate(f, mapUpdate{end: 1, extents: []extent{committed}, generation: 2})
+	cache.applyUpdate(f, mapUpdate{end: regionBlocks, extents: []extent{loaded}, generation: 1, isObserved: true})
+	actual, isPredicted, _ := cache.predictExtents(f, 0, 2)
+	require.True(t, isPredicted)
+	require.Equal(t, []extent{committed, loaded.getPiece(1, 1)}, actual)
+}

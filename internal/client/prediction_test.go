@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -27,7 +28,7 @@ func TestWritesByACachedMapNeedNoLookup(t *testing.T) {
 		for _, test := range []struct {
 			isCreator     bool
 			expectedCount int64
-		}{{true, 0}, {false, 3}} { // Two misses, and the load of the region.
+		}{{true, 0}, {false, 4}} { // The first for the length, two misses, and the load of the region.
 			volume := other
 			if lookupCount.Store(0); test.isCreator {
 				volume = creator
@@ -36,6 +37,7 @@ func TestWritesByACachedMapNeedNoLookup(t *testing.T) {
 				data, offset := newRandomBytes(uint64(index), format.BlockSize), 4*index*format.BlockSize+7+int(test.expectedCount)
 				require.NoError(t, volume.WriteAt(t.Context(), file, data, int64(offset)))
 				model = writeModel(model, data, offset)
+				synctest.Wait() // for a load in the background
 			}
 			require.Equal(t, test.expectedCount, lookupCount.Load())
 		}
