@@ -48,11 +48,12 @@ func (l *lease) getID() uint64 {
 	return l.id
 }
 
-// setID records the arrival of a grant.
+// setID records the arrival of a grant. A combiner whose grants follow each other quickly sends no renewals.
 func (l *lease) setID(id uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.id, l.progressAt = id, time.Now()
+	l.timer.Reset(leaseRenewalInterval)
 }
 
 // noteProgress does nothing on a nil lease.
