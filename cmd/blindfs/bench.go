@@ -78,6 +78,7 @@ cache, and one operation in flight. The exit code is 7 if any answer was wrong.`
 	flags.IntVar(&options.ClientCount, "clients", 64, "number of clients")
 	flags.DurationVar(&options.Duration, "duration", 20*time.Second, "length of the measurement")
 	flags.DurationVar(&options.Warmup, "warmup", 2*time.Second, "length of the load before the measurement")
+	flags.TimeVar(&options.StartTime, "start-time", time.Time{}, []string{time.RFC3339}, "extend the warm-up until this RFC 3339 `time`, to align several processes")
 	flags.Float64Var(&options.Rate, "rate", 0, "offered operations per second, mutations for mixed (default: a closed loop)")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the operations and data (default: random)")
 	flags.Var(&dataSize, "data-size", "total size of the large files")

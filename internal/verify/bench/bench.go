@@ -73,6 +73,8 @@ type Config struct {
 	ClientCount int
 	Warmup      time.Duration
 	Duration    time.Duration
+	// StartTime extends the warm-up until that time, so that several processes measure the same interval.
+	StartTime time.Time
 	// Rate is the offered operations per second (mutations, for "mixed"). Zero selects a closed loop.
 	Rate float64
 	Seed uint64
@@ -202,7 +204,8 @@ func (r *run) generateLoad(ctx context.Context, control Volume) error {
 	defer checkpoints.Wait()
 	defer stopCheckpoints()
 
-	r.runPhase(ctx, r.Warmup)
+	r.runPhase(ctx, max(r.Warmup, time.Until(r.StartTime)))
+	sleepUntil(ctx, r.StartTime) // An open loop ends with its last scheduled operation.
 	r.recorder.logf("measuring %s for %v", r.Workload, r.Duration)
 	if r.OnMeasure != nil {
 		defer r.OnMeasure()()

@@ -385,3 +385,20 @@ func TestUniformOffsetsHaveNoPopularBlock(t *testing.T) {
 		require.Equal(t, isUniform, slices.Max(counts) < 1.2*meanCount)
 	}
 }
+
+func TestStartTimeExtendsWarmup(t *testing.T) {
+	for _, test := range []struct{ startDelay, expectedDelay time.Duration }{
+		{startDelay: 5 * time.Second, expectedDelay: 5 * time.Second},
+		{startDelay: -time.Hour, expectedDelay: 2 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			config, now := newTestConfig("small-write", newMemoryVolume(1)), time.Now()
+			config.Rate, config.Warmup, config.StartTime = 100, 2*time.Second, now.Add(test.startDelay)
+			result, err := Run(t.Context(), config)
+			require.NoError(t, err)
+			expected := now.Add(test.expectedDelay)
+			require.WithinDuration(t, expected, result.StartTime, 100*time.Millisecond)
+			require.False(t, result.StartTime.Before(config.StartTime))
+		})
+	}
+}
