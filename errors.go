@@ -36,7 +36,8 @@ var (
 	ErrSessionExpired error = errcode.SessionExpired
 	// ErrLockLost means that the client was out of contact for so long that it lost a lock.
 	ErrLockLost error = errcode.LockLost
-	// ErrFileDeleted means that an open file was removed while the client was out of contact.
+	// ErrFileDeleted means that an open file was removed while the client was out of contact, or that
+	// an open snapshot of a volume was deleted.
 	ErrFileDeleted error = errcode.FileDeleted
 )
 

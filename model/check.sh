@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# Model-checks rejoin.pml with spin and gcc: the rule must hold, and must fail without each safeguard.
+# Model-checks the .pml files with spin and gcc: each protocol must hold, and must fail without each safeguard.
 #
 #   check.sh         the quick configurations
 #   check.sh full    also the large ones, which take about 12 minutes and several GB of memory
 set -euo pipefail
 
-model=$(realpath "$(dirname "$0")/rejoin.pml")
+model_directory=$(realpath "$(dirname "$0")")
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 cd "$work_directory"
@@ -29,6 +29,13 @@ check_model() {
   fi
 }
 
+model=$model_directory/snapshot.pml
+check_model none
+for safeguard in BARRIER THAW_CHECK SINGLE_FREEZE FROZEN_DELETION; do
+  check_model cut_is_linearizable "WITHOUT_$safeguard"
+done
+
+model=$model_directory/rejoin.pml
 one_restart=(MAX_TERM=3 MAX_ENTRY=1 MAX_RESTARTS=1)
 five_servers=(SERVERS=5 "${one_restart[@]}" RESTARTABLE=2 CANDIDATES=4)
 two_rollbacks=(SERVERS=5 MAX_TERM=3 MAX_ENTRY=1 RESTARTABLE=3 SURVEYORS=2 CANDIDATES=4)

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
 	"strings"
 	"time"
 
@@ -104,29 +106,33 @@ func callCluster[Request, Response any](ctx context.Context, c *connection, meth
 type location struct {
 	volume     *blindfs.Volume
 	volumeName string
-	path       string
+	// snapshotName is empty for the live volume.
+	snapshotName string
+	path         string
 }
 
-// parseLocation splits /dir/file or VOLUME:/dir/file. The volume name is empty in the first form.
-func parseLocation(argument string) (volumeName, path string, err error) {
-	if strings.HasPrefix(argument, "/") {
-		return "", argument, nil
+// locationPattern matches [VOLUME:][@SNAPSHOT][/dir/file]. Neither name can contain ':' or '/'.
+var locationPattern = regexp.MustCompile(`(?s)^(?:([^:/]+):)?(?:@([^:/]+))?(/.*)?$`)
+
+// parseLocation leaves the names that argument omits empty. Only a snapshot can omit the path, which is then its root.
+func parseLocation(argument string) (location, error) {
+	match := locationPattern.FindStringSubmatch(argument)
+	if match == nil || match[2]+match[3] == "" {
+		return location{}, errcode.New(errcode.InvalidArgument, "path is %q, expected /dir/file or VOLUME:/dir/file", argument)
 	}
-	volumeName, path, _ = strings.Cut(argument, ":")
-	if volumeName == "" || strings.Contains(volumeName, "/") || !strings.HasPrefix(path, "/") {
-		return "", "", errcode.New(errcode.InvalidArgument, "path is %q, expected /dir/file or VOLUME:/dir/file", argument)
-	}
-	return volumeName, path, nil
+	return location{volumeName: match[1], snapshotName: match[2], path: cmp.Or(match[3], "/")}, nil
 }
 
 func (c *connection) openLocation(ctx context.Context, argument string) (l location, err error) {
-	if l.volumeName, l.path, err = parseLocation(argument); err != nil {
+	if l, err = parseLocation(argument); err != nil {
 		return l, err
 	}
 	if l.volumeName == "" {
 		l.volumeName = c.defaultVolume
 	}
-	l.volume, err = c.sdk.Volume(ctx, l.volumeName)
+	if l.volume, err = c.sdk.Volume(ctx, l.volumeName); err == nil && l.snapshotName != "" {
+		l.volume, err = l.volume.OpenSnapshot(ctx, l.snapshotName)
+	}
 	return l, err
 }
 

@@ -38,8 +38,14 @@ func FuzzParseLocation(f *testing.F) {
 	f.Add("legal:/a:b")
 	f.Add("/a:/b")
 	f.Fuzz(func(t *testing.T, argument string) {
-		if volumeName, path, err := parseLocation(argument); err == nil {
+		if parsed, err := parseLocation(argument); err == nil {
+			volumeName, path := parsed.volumeName, parsed.path
 			require.True(t, strings.HasPrefix(path, "/"))
+			if parsed.snapshotName != "" {
+				if path = "@" + parsed.snapshotName + path; !strings.Contains(argument, "/") {
+					argument += "/"
+				}
+			}
 			require.Equal(t, argument, strings.TrimPrefix(volumeName+":"+path, ":"))
 		}
 	})

@@ -43,6 +43,9 @@ func moveFile(ctx context.Context, c *connection, argument string, target locati
 	if err != nil {
 		return err
 	}
+	if target.snapshotName != "" {
+		return errcode.New(errcode.PermissionDenied, "snapshot %q is read-only", target.snapshotName)
+	}
 	if source.volumeName != target.volumeName {
 		return errcode.New(errcode.InvalidArgument, "cannot move from volume %q to volume %q, which has other keys; use get and put",
 			source.volumeName, target.volumeName)

@@ -16,7 +16,7 @@ func newRootCommand() *cobra.Command {
 		Short: "A distributed file system whose servers never see plaintext, keys or true file lengths",
 		Long: `blindfs is a distributed file system whose servers never see plaintext, keys or true file lengths.
 
-PATH is /dir/file in the configured volume, or VOLUME:/dir/file.
+PATH is /dir/file in the configured volume, or VOLUME:/dir/file. [VOLUME:]@SNAPSHOT/dir/file is in a snapshot.
 
 Exit codes: 0 success, 1 other failure, 2 invalid argument, 3 not found, 4 permission denied,
 5 cluster unavailable, 6 outcome of a mutation unknown, 7 damaged data, 8 no space, 130 interrupted.`,
@@ -46,6 +46,7 @@ Exit codes: 0 success, 1 other failure, 2 invalid argument, 3 not found, 4 permi
 	addGroup("Administration",
 		newStatusCommand(app), discardBrokenPipe(newStatusPageCommand(app)), newFsckCommand(app), newBenchCommand(app), newVolumeCommand(app), newDrainCommand(app),
 		newClusterCommand(app), newQuotaCommand(app), newBackupCommand(app), newAuditCommand(app))
+	addGroup("Snapshots", newSnapshotCommand(app), newHoldCommand(app))
 	addGroup("Members", newMemberCommand(app), newJoinCommand(app), newIdentityCommand(app), newRecoverCommand(app))
 	addGroup("Servers", discardBrokenPipe(newMetaCommand(app)), discardBrokenPipe(newStorageCommand(app)))
 	app.addPathCompletion(root)

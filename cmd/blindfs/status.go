@@ -13,6 +13,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -28,6 +29,8 @@ type statusReport struct {
 	MovingGroups             uint32       `json:"moving_groups"`
 	Sessions                 uint64       `json:"sessions"`
 	Volumes                  uint64       `json:"volumes"`
+	Snapshots                uint64       `json:"snapshots"`
+	SnapshotBytes            uint64       `json:"snapshot_bytes"`
 	Problems                 []string     `json:"problems"`
 	Warnings                 []string     `json:"warnings"`
 	Nodes                    []nodeReport `json:"nodes"`
@@ -137,7 +140,7 @@ func (c *connection) getStatus(ctx context.Context) (*statusReport, error) {
 		Healthy: status.Healthy, UnderReplicatedFragments: status.UnderReplicatedFragments,
 		GarbageBytes: status.GarbageBytes, StoredBytes: status.StoredBytes, MovingGroups: status.MovingGroups,
 		Sessions: status.SessionCount, Volumes: status.VolumeCount, Problems: append([]string{}, status.Problems...),
-		Warnings: append([]string{}, status.Warnings...),
+		Warnings: append([]string{}, status.Warnings...), Snapshots: status.SnapshotCount, SnapshotBytes: status.SnapshotBlocks * format.BlockSize,
 	}
 	if expiry := c.config.Credentials.GetCredentials().GetExpiry(); time.Until(expiry) < pki.RenewalPeriod {
 		report.Warnings = append(report.Warnings, "the certificate of this client expires at "+expiry.UTC().Format(time.RFC3339))
@@ -174,6 +177,9 @@ func printStatus(output io.Writer, report *statusReport) error {
 	}
 	for _, warning := range report.Warnings {
 		fmt.Fprintf(table, "Warning: %s\n", escapeText(warning))
+	}
+	if report.Snapshots+report.SnapshotBytes > 0 {
+		fmt.Fprintf(table, "%d snapshots retain %s of file data.\n", report.Snapshots, formatBytes(report.SnapshotBytes))
 	}
 	fmt.Fprintf(table, "%s stored, %s of garbage, %d under-replicated fragments, %d volumes, %d sessions\n\n",
 		formatBytes(report.StoredBytes), formatBytes(report.GarbageBytes), report.UnderReplicatedFragments, report.Volumes, report.Sessions)

@@ -93,6 +93,9 @@ skips what is done.`,
 			if stop(); err == nil {
 				_, err = fmt.Fprintf(command.OutOrStdout(), "%s. All data is under key epoch %d or later.\n", describe(), epoch)
 			}
+			if snapshots, _ := volume.ListSnapshots(command.Context()); err == nil && len(snapshots) > 0 {
+				_, err = fmt.Fprintf(command.ErrOrStderr(), "Warning: the volume's %d snapshots keep their data under the keys of their time.\n", len(snapshots))
+			}
 			return err
 		}),
 	}

@@ -90,7 +90,7 @@ func (f *file) openState(ctx context.Context, sealed *wire.FileState) (*fileStat
 
 // lookUp reads the state and parts of the map at one generation. It fills in the request's file.
 func (f *file) lookUp(ctx context.Context, request *wire.LookupRequest) (*blockMap, error) {
-	request.Volume, request.File = uint64(f.volume.id), f.id[:]
+	request.Volume, request.File, request.Snapshot = uint64(f.volume.id), f.id[:], f.volume.snapshotID
 	f.requestBlocks(request)
 	reply, err := callGroup(ctx, f.volume.client, f.shard, wire.Lookup, request)
 	if err != nil {

@@ -78,8 +78,8 @@ func (v *Volume) reloadKeyring(ctx context.Context, epoch uint32) error {
 // CheckWritable fails with PermissionDenied if the member is a reader. It sends a request only if the
 // member was one when the keyring was last loaded.
 func (v *Volume) CheckWritable(ctx context.Context) error {
-	if !v.isReadOnly.Load() {
-		return nil
+	if err := v.checkLive(); err != nil || !v.isReadOnly.Load() {
+		return err
 	}
 	if err := v.reloadKeyring(ctx, 0); err != nil || !v.isReadOnly.Load() {
 		return err

@@ -206,7 +206,7 @@ func (l *lockedFile) storeRecord(ctx context.Context, session uint64, locks lock
 	if err != nil {
 		return nil, err
 	}
-	op, err := client.beginOperation(ctx, f.shard)
+	op, err := f.beginOperation(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -63,7 +63,7 @@ func (v *Volume) getNameEpochs(ctx context.Context, key epochDirectory) ([]uint3
 	if epochs, ok := v.nameEpochs.Get(key); ok {
 		return epochs, nil
 	}
-	request := &wire.ListNameEpochsRequest{Volume: uint64(v.id), Directory: key.directory[:], KeyEpoch: key.keyEpoch}
+	request := &wire.ListNameEpochsRequest{Volume: uint64(v.id), Snapshot: v.snapshotID, Directory: key.directory[:], KeyEpoch: key.keyEpoch}
 	response, err := metaclient.Call(ctx, v.client.meta, v.shard, wire.ListNameEpochs, request)
 	if err != nil {
 		return nil, err

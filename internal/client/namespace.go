@@ -63,6 +63,9 @@ func (v *Volume) verifyEntry(ctx context.Context, requested entryName, view *wir
 // changeNamespace applies a mutation at most once. build sets the request's change, and is called
 // again if the keys turn out to be retired.
 func (v *Volume) changeNamespace(ctx context.Context, build func(context.Context, *seal.Keys, *wire.ChangeNamespaceRequest) error) (reply *wire.InodeView, err error) {
+	if err := v.checkLive(); err != nil {
+		return nil, err
+	}
 	err = v.client.RunOperation(ctx, v.shard, func(ctx context.Context, operation *wire.OperationID) error {
 		var refusal error
 		err := v.retryStaleKeys(ctx, func() error {

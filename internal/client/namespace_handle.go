@@ -67,7 +67,7 @@ func (v *Volume) openHandle(id format.FileID, token, heldSession uint64) *Handle
 		t.open[id] = &openFile{id: id, token: token, openedAt: time.Now(), requestedSession: heldSession, heldSession: heldSession}
 	}
 	t.open[id].handleCount++
-	if !t.isSyncing {
+	if !t.isSyncing && v.snapshotID == 0 {
 		t.isSyncing = v.client.startTask(v.syncHoldsPeriodically)
 	}
 	return &Handle{table: t, file: t.open[id]}

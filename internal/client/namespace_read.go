@@ -36,7 +36,7 @@ func (v *Volume) Stat(ctx context.Context, id format.FileID) (Info, error) {
 }
 
 func (v *Volume) fetchInode(ctx context.Context, request *wire.GetInodeRequest) (*wire.InodeView, error) {
-	request.Volume = uint64(v.id)
+	request.Volume, request.Snapshot = uint64(v.id), v.snapshotID
 	return callGroup(ctx, v.client, v.shard, wire.GetInode, request)
 }
 
@@ -147,7 +147,7 @@ func (v *Volume) fetchEntries(ctx context.Context, steps []entryName, omitState 
 }
 
 func (v *Volume) resolveKeys(ctx context.Context, keys *seal.Keys, steps []*wire.EntryKey, omitState bool) ([]*wire.InodeView, error) {
-	request := &wire.ResolveNamesRequest{Volume: uint64(v.id), Steps: steps, OmitState: omitState, KeyEpoch: keys.Epoch()}
+	request := &wire.ResolveNamesRequest{Volume: uint64(v.id), Snapshot: v.snapshotID, Steps: steps, OmitState: omitState, KeyEpoch: keys.Epoch()}
 	response, err := metaclient.Call(ctx, v.client.meta, v.shard, wire.ResolveNames, request)
 	return response.GetViews(), err
 }
@@ -179,7 +179,7 @@ func (v *Volume) ReadDirectory(ctx context.Context, id format.FileID, cursor []b
 func (v *Volume) readPage(ctx context.Context, id format.FileID, cursor []byte) (entries []Entry, nameHashes [][]byte, next []byte, err error) {
 	ctx, cancel := v.client.withTimeout(ctx)
 	defer cancel()
-	request := &wire.ListDirectoryRequest{Volume: uint64(v.id), Directory: id[:], PageToken: cursor}
+	request := &wire.ListDirectoryRequest{Volume: uint64(v.id), Snapshot: v.snapshotID, Directory: id[:], PageToken: cursor}
 	page, err := metaclient.Call(ctx, v.client.meta, v.shard, wire.ListDirectory, request)
 	if err != nil {
 		return nil, nil, nil, err

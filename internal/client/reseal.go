@@ -22,7 +22,7 @@ func (f *file) resealBlocks(ctx context.Context, state *fileState, extents []ext
 	if err := f.fetchBlocks(ctx, extents, func(index uint64) []byte { return blocks[index] }); err != nil {
 		return err
 	}
-	op, err := f.volume.client.beginOperation(ctx, f.shard)
+	op, err := f.beginOperation(ctx)
 	if err != nil {
 		return err
 	}

@@ -25,8 +25,12 @@ func (v *Volume) Pin(ctx context.Context, id format.FileID) (*Snapshot, error) {
 	ctx, cancel := v.client.withTimeout(ctx)
 	defer cancel()
 	f := v.getFile(id)
+	if v.snapshotID != 0 { // The file cannot change.
+		info, err := v.StatContent(ctx, id)
+		return &Snapshot{file: f, info: info}, err
+	}
 	for {
-		op, err := v.client.beginOperation(ctx, f.shard)
+		op, err := f.beginOperation(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -93,7 +97,7 @@ func (s *Snapshot) ReadAt(ctx context.Context, buffer []byte, offset int64) (int
 
 // Close releases the pin in the background. The end of the session releases it at the latest.
 func (s *Snapshot) Close() error {
-	if s.isClosed.Swap(true) {
+	if s.isClosed.Swap(true) || s.pin == nil {
 		return nil
 	}
 	f, client := s.file, s.file.volume.client

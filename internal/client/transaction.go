@@ -73,7 +73,7 @@ func (t *transaction) runOperations(ctx context.Context) (int64, error) {
 		}
 	}
 	for {
-		op, err := t.file.volume.client.beginOperation(ctx, t.file.shard)
+		op, err := t.file.beginOperation(ctx)
 		if err != nil {
 			return 0, err
 		}

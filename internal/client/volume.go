@@ -26,6 +26,8 @@ type Volume struct {
 	client *Client
 	name   string
 	id     format.VolumeID
+	// snapshotID is 0 unless the Volume is from OpenSnapshot.
+	snapshotID uint64
 	// shard holds the directory tree.
 	shard uint32
 	keys  atomic.Pointer[seal.Keys]
@@ -114,7 +116,12 @@ func (c *Client) OpenVolume(ctx context.Context, name string) (*Volume, error) {
 	if err != nil {
 		return nil, err
 	}
-	id := format.VolumeID(opened.VolumeID())
+	v := c.newVolume(name, format.VolumeID(opened.VolumeID()), opened.Keys())
+	v.isReadOnly.Store(opened.IsReadOnly())
+	return v, nil
+}
+
+func (c *Client) newVolume(name string, id format.VolumeID, keys *seal.Keys) *Volume {
 	v := &Volume{
 		client: c,
 		name:   name,
@@ -128,9 +135,8 @@ func (c *Client) OpenVolume(ctx context.Context, name string) (*Volume, error) {
 		nameEpochs:     newCache[epochDirectory, []uint32](maxDirectoryHints),
 		retiredHashes:  newCache[epochName, []byte](maxDirectoryHints),
 	}
-	v.keys.Store(opened.Keys())
-	v.isReadOnly.Store(opened.IsReadOnly())
-	return v, nil
+	v.keys.Store(keys)
+	return v
 }
 
 func (v *Volume) getFile(id format.FileID) *file {

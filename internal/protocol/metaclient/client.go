@@ -98,7 +98,7 @@ func (c *Client) loadCluster(ctx context.Context, isFresh func(*clusterCache) bo
 	if cache.info, err = c.fetchCluster(ctx); err != nil {
 		return nil, err
 	}
-	c.setAddresses(cache.info.MetaAddresses)
+	c.SetAddresses(cache.info.MetaAddresses)
 	expectMetaNames(c.pool, cache.info)
 	ExpectStorageNames(c.pool, cache.info.Placement)
 	c.cluster.Store(cache)
@@ -187,7 +187,8 @@ func (c *Client) getAddresses() []string {
 	return c.addresses
 }
 
-func (c *Client) setAddresses(addresses []string) {
+// SetAddresses replaces the list of servers, unless addresses is empty. The caller must not modify it afterwards.
+func (c *Client) SetAddresses(addresses []string) {
 	if len(addresses) == 0 {
 		return
 	}

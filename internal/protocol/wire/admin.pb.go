@@ -511,8 +511,11 @@ type ClusterStatus struct {
 	VolumeCount    uint64   `protobuf:"varint,10,opt,name=volume_count,json=volumeCount,proto3" json:"volume_count,omitempty"`
 	// What needs attention but does not affect healthy.
 	Warnings      []string `protobuf:"bytes,11,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SnapshotCount uint64   `protobuf:"varint,30,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
+	// The sum of ListSnapshotsResponse.retained_blocks over all volumes.
+	SnapshotBlocks uint64 `protobuf:"varint,31,opt,name=snapshot_blocks,json=snapshotBlocks,proto3" json:"snapshot_blocks,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -620,6 +623,20 @@ func (x *ClusterStatus) GetWarnings() []string {
 		return x.Warnings
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetSnapshotCount() uint64 {
+	if x != nil {
+		return x.SnapshotCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetSnapshotBlocks() uint64 {
+	if x != nil {
+		return x.SnapshotBlocks
+	}
+	return 0
 }
 
 type NodeStatus struct {
@@ -999,7 +1016,7 @@ const file_admin_proto_rawDesc = "" +
 	"\rmissing_count\x18\x03 \x01(\x04R\fmissingCount\x12\x1e\n" +
 	"\n" +
 	"reconciled\x18\x04 \x01(\bR\n" +
-	"reconciled\"\xa8\x03\n" +
+	"reconciled\"\xf8\x03\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x12<\n" +
 	"\x1aunder_replicated_fragments\x18\x02 \x01(\x04R\x18underReplicatedFragments\x12#\n" +
@@ -1012,7 +1029,9 @@ const file_admin_proto_rawDesc = "" +
 	"\rsession_count\x18\t \x01(\x04R\fsessionCount\x12!\n" +
 	"\fvolume_count\x18\n" +
 	" \x01(\x04R\vvolumeCount\x12\x1a\n" +
-	"\bwarnings\x18\v \x03(\tR\bwarnings\"\x8c\x03\n" +
+	"\bwarnings\x18\v \x03(\tR\bwarnings\x12%\n" +
+	"\x0esnapshot_count\x18\x1e \x01(\x04R\rsnapshotCount\x12'\n" +
+	"\x0fsnapshot_blocks\x18\x1f \x01(\x04R\x0esnapshotBlocks\"\x8c\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

@@ -33,20 +33,33 @@ const (
 	AuditEntry_REMOVE_DEVICE        AuditEntry_Action = 6
 	AuditEntry_REVOKE_ADMINISTRATOR AuditEntry_Action = 7
 	AuditEntry_CONFIRM_MEMBERS      AuditEntry_Action = 8
+	// Schedules create and delete snapshots without an entry.
+	AuditEntry_CREATE_SNAPSHOT    AuditEntry_Action = 20
+	AuditEntry_DELETE_SNAPSHOT    AuditEntry_Action = 21
+	AuditEntry_SCHEDULE_SNAPSHOTS AuditEntry_Action = 22
+	AuditEntry_PLACE_HOLD         AuditEntry_Action = 23
+	AuditEntry_APPROVE_RELEASE    AuditEntry_Action = 24
+	AuditEntry_RELEASE_HOLD       AuditEntry_Action = 25
 )
 
 // Enum value maps for AuditEntry_Action.
 var (
 	AuditEntry_Action_name = map[int32]string{
-		0: "ACTION_UNSPECIFIED",
-		1: "CREATE_VOLUME",
-		2: "DELETE_VOLUME",
-		3: "ROTATE_KEY",
-		4: "ADD_DEVICE",
-		5: "CHANGE_ROLE",
-		6: "REMOVE_DEVICE",
-		7: "REVOKE_ADMINISTRATOR",
-		8: "CONFIRM_MEMBERS",
+		0:  "ACTION_UNSPECIFIED",
+		1:  "CREATE_VOLUME",
+		2:  "DELETE_VOLUME",
+		3:  "ROTATE_KEY",
+		4:  "ADD_DEVICE",
+		5:  "CHANGE_ROLE",
+		6:  "REMOVE_DEVICE",
+		7:  "REVOKE_ADMINISTRATOR",
+		8:  "CONFIRM_MEMBERS",
+		20: "CREATE_SNAPSHOT",
+		21: "DELETE_SNAPSHOT",
+		22: "SCHEDULE_SNAPSHOTS",
+		23: "PLACE_HOLD",
+		24: "APPROVE_RELEASE",
+		25: "RELEASE_HOLD",
 	}
 	AuditEntry_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED":   0,
@@ -58,6 +71,12 @@ var (
 		"REMOVE_DEVICE":        6,
 		"REVOKE_ADMINISTRATOR": 7,
 		"CONFIRM_MEMBERS":      8,
+		"CREATE_SNAPSHOT":      20,
+		"DELETE_SNAPSHOT":      21,
+		"SCHEDULE_SNAPSHOTS":   22,
+		"PLACE_HOLD":           23,
+		"APPROVE_RELEASE":      24,
+		"RELEASE_HOLD":         25,
 	}
 )
 
@@ -105,10 +124,13 @@ type AuditEntry struct {
 	VolumeName string `protobuf:"bytes,7,opt,name=volume_name,json=volumeName,proto3" json:"volume_name,omitempty"`
 	KeyEpoch   uint32 `protobuf:"varint,8,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
 	// The member or the administrator that the change concerns.
-	MemberName    string `protobuf:"bytes,9,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
-	DeviceName    string `protobuf:"bytes,10,opt,name=device_name,json=deviceName,proto3" json:"device_name,omitempty"`
-	DeviceKey     []byte `protobuf:"bytes,11,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
-	Role          Role   `protobuf:"varint,12,opt,name=role,proto3,enum=blindfs.Role" json:"role,omitempty"`
+	MemberName    string            `protobuf:"bytes,9,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
+	DeviceName    string            `protobuf:"bytes,10,opt,name=device_name,json=deviceName,proto3" json:"device_name,omitempty"`
+	DeviceKey     []byte            `protobuf:"bytes,11,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	Role          Role              `protobuf:"varint,12,opt,name=role,proto3,enum=blindfs.Role" json:"role,omitempty"`
+	SnapshotName  string            `protobuf:"bytes,20,opt,name=snapshot_name,json=snapshotName,proto3" json:"snapshot_name,omitempty"`
+	HoldReason    string            `protobuf:"bytes,21,opt,name=hold_reason,json=holdReason,proto3" json:"hold_reason,omitempty"`
+	Schedule      *SnapshotSchedule `protobuf:"bytes,22,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +249,27 @@ func (x *AuditEntry) GetRole() Role {
 	return Role_NONE
 }
 
+func (x *AuditEntry) GetSnapshotName() string {
+	if x != nil {
+		return x.SnapshotName
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetHoldReason() string {
+	if x != nil {
+		return x.HoldReason
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetSchedule() *SnapshotSchedule {
+	if x != nil {
+		return x.Schedule
+	}
+	return nil
+}
+
 // ReadAuditRequest reads one page of the audit log from the cluster group, linearizably.
 type ReadAuditRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -321,7 +364,7 @@ var File_audit_proto protoreflect.FileDescriptor
 
 const file_audit_proto_rawDesc = "" +
 	"\n" +
-	"\vaudit.proto\x12\ablindfs\x1a\rkeyring.proto\"\xc8\x04\n" +
+	"\vaudit.proto\x12\ablindfs\x1a\rkeyring.proto\x1a\x0esnapshot.proto\"\xbe\x06\n" +
 	"\n" +
 	"AuditEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
@@ -340,7 +383,11 @@ const file_audit_proto_rawDesc = "" +
 	"deviceName\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\v \x01(\fR\tdeviceKey\x12!\n" +
-	"\x04role\x18\f \x01(\x0e2\r.blindfs.RoleR\x04role\"\xb9\x01\n" +
+	"\x04role\x18\f \x01(\x0e2\r.blindfs.RoleR\x04role\x12#\n" +
+	"\rsnapshot_name\x18\x14 \x01(\tR\fsnapshotName\x12\x1f\n" +
+	"\vhold_reason\x18\x15 \x01(\tR\n" +
+	"holdReason\x125\n" +
+	"\bschedule\x18\x16 \x01(\v2\x19.blindfs.SnapshotScheduleR\bschedule\"\xb2\x02\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCREATE_VOLUME\x10\x01\x12\x11\n" +
@@ -352,7 +399,14 @@ const file_audit_proto_rawDesc = "" +
 	"\vCHANGE_ROLE\x10\x05\x12\x11\n" +
 	"\rREMOVE_DEVICE\x10\x06\x12\x18\n" +
 	"\x14REVOKE_ADMINISTRATOR\x10\a\x12\x13\n" +
-	"\x0fCONFIRM_MEMBERS\x10\b\"9\n" +
+	"\x0fCONFIRM_MEMBERS\x10\b\x12\x13\n" +
+	"\x0fCREATE_SNAPSHOT\x10\x14\x12\x13\n" +
+	"\x0fDELETE_SNAPSHOT\x10\x15\x12\x16\n" +
+	"\x12SCHEDULE_SNAPSHOTS\x10\x16\x12\x0e\n" +
+	"\n" +
+	"PLACE_HOLD\x10\x17\x12\x13\n" +
+	"\x0fAPPROVE_RELEASE\x10\x18\x12\x10\n" +
+	"\fRELEASE_HOLD\x10\x19\"9\n" +
 	"\x10ReadAuditRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"B\n" +
 	"\x11ReadAuditResponse\x12-\n" +
@@ -378,16 +432,18 @@ var file_audit_proto_goTypes = []any{
 	(*ReadAuditRequest)(nil),  // 2: blindfs.ReadAuditRequest
 	(*ReadAuditResponse)(nil), // 3: blindfs.ReadAuditResponse
 	(Role)(0),                 // 4: blindfs.Role
+	(*SnapshotSchedule)(nil),  // 5: blindfs.SnapshotSchedule
 }
 var file_audit_proto_depIdxs = []int32{
 	0, // 0: blindfs.AuditEntry.action:type_name -> blindfs.AuditEntry.Action
 	4, // 1: blindfs.AuditEntry.role:type_name -> blindfs.Role
-	1, // 2: blindfs.ReadAuditResponse.entries:type_name -> blindfs.AuditEntry
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 2: blindfs.AuditEntry.schedule:type_name -> blindfs.SnapshotSchedule
+	1, // 3: blindfs.ReadAuditResponse.entries:type_name -> blindfs.AuditEntry
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_audit_proto_init() }
@@ -396,6 +452,7 @@ func file_audit_proto_init() {
 		return
 	}
 	file_keyring_proto_init()
+	file_snapshot_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -763,9 +763,10 @@ type ClusterCommand struct {
 	EndSessions  []uint64 `protobuf:"varint,2,rep,packed,name=end_sessions,json=endSessions,proto3" json:"end_sessions,omitempty"`
 	CreateVolume *Volume  `protobuf:"bytes,3,opt,name=create_volume,json=createVolume,proto3" json:"create_volume,omitempty"`
 	// Applies only if its epoch is one more than the current map's.
-	SetPlacement  *PlacementMap  `protobuf:"bytes,4,opt,name=set_placement,json=setPlacement,proto3" json:"set_placement,omitempty"`
-	SetDowntimes  *Downtimes     `protobuf:"bytes,5,opt,name=set_downtimes,json=setDowntimes,proto3" json:"set_downtimes,omitempty"`
-	Member        *MemberCommand `protobuf:"bytes,10,opt,name=member,proto3" json:"member,omitempty"`
+	SetPlacement  *PlacementMap    `protobuf:"bytes,4,opt,name=set_placement,json=setPlacement,proto3" json:"set_placement,omitempty"`
+	SetDowntimes  *Downtimes       `protobuf:"bytes,5,opt,name=set_downtimes,json=setDowntimes,proto3" json:"set_downtimes,omitempty"`
+	Member        *MemberCommand   `protobuf:"bytes,10,opt,name=member,proto3" json:"member,omitempty"`
+	Snapshot      *SnapshotCommand `protobuf:"bytes,40,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -856,6 +857,13 @@ func (x *ClusterCommand) GetMember() *MemberCommand {
 	return nil
 }
 
+func (x *ClusterCommand) GetSnapshot() *SnapshotCommand {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
 // Downtimes is the part of the eviction delay that has passed for each storage server.
 type Downtimes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -906,7 +914,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\ablindfs\x1a\vquota.proto\x1a\rkeyring.proto\x1a\rmembers.proto\"\xa9\x01\n" +
+	"\rcluster.proto\x12\ablindfs\x1a\vquota.proto\x1a\rkeyring.proto\x1a\rmembers.proto\x1a\x0esnapshot.proto\"\xa9\x01\n" +
 	"\vClusterInfo\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12%\n" +
@@ -969,7 +977,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\rR\n" +
-	"afterEpoch\"\x8c\x03\n" +
+	"afterEpoch\"\xc2\x03\n" +
 	"\x0eClusterCommand\x12+\n" +
 	"\tset_quota\x18\x1e \x01(\v2\x0e.blindfs.QuotaR\bsetQuota\x12\x16\n" +
 	"\x06caller\x18\x1f \x01(\tR\x06caller\x12&\n" +
@@ -979,7 +987,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\rset_placement\x18\x04 \x01(\v2\x15.blindfs.PlacementMapR\fsetPlacement\x127\n" +
 	"\rset_downtimes\x18\x05 \x01(\v2\x12.blindfs.DowntimesR\fsetDowntimes\x12.\n" +
 	"\x06member\x18\n" +
-	" \x01(\v2\x16.blindfs.MemberCommandR\x06memberB\x0f\n" +
+	" \x01(\v2\x16.blindfs.MemberCommandR\x06member\x124\n" +
+	"\bsnapshot\x18( \x01(\v2\x18.blindfs.SnapshotCommandR\bsnapshotB\x0f\n" +
 	"\r_open_session\"%\n" +
 	"\tDowntimes\x12\x18\n" +
 	"\aseconds\x18\x01 \x03(\rR\asecondsB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
@@ -1013,6 +1022,7 @@ var file_cluster_proto_goTypes = []any{
 	(*Member)(nil),            // 12: blindfs.Member
 	(*Quota)(nil),             // 13: blindfs.Quota
 	(*MemberCommand)(nil),     // 14: blindfs.MemberCommand
+	(*SnapshotCommand)(nil),   // 15: blindfs.SnapshotCommand
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: blindfs.ClusterInfo.placement:type_name -> blindfs.PlacementMap
@@ -1024,11 +1034,12 @@ var file_cluster_proto_depIdxs = []int32{
 	2,  // 6: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
 	11, // 7: blindfs.ClusterCommand.set_downtimes:type_name -> blindfs.Downtimes
 	14, // 8: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	15, // 9: blindfs.ClusterCommand.snapshot:type_name -> blindfs.SnapshotCommand
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1039,6 +1050,7 @@ func file_cluster_proto_init() {
 	file_quota_proto_init()
 	file_keyring_proto_init()
 	file_members_proto_init()
+	file_snapshot_proto_init()
 	file_cluster_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

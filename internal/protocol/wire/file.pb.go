@@ -435,7 +435,9 @@ type LookupRequest struct {
 	// follows the last range.
 	Relay RelayMode `protobuf:"varint,6,opt,name=relay,proto3,enum=blindfs.RelayMode" json:"relay,omitempty"`
 	// Versions that the client has, and the relay leaves out.
-	Cached        []*BlockVersion `protobuf:"bytes,7,rep,name=cached,proto3" json:"cached,omitempty"`
+	Cached []*BlockVersion `protobuf:"bytes,7,rep,name=cached,proto3" json:"cached,omitempty"`
+	// If not 0, the ID of the volume's snapshot to read. A deleted snapshot gives FileDeleted.
+	Snapshot      uint64 `protobuf:"varint,30,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +519,13 @@ func (x *LookupRequest) GetCached() []*BlockVersion {
 		return x.Cached
 	}
 	return nil
+}
+
+func (x *LookupRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
 }
 
 type SealedBlock struct {
@@ -1767,7 +1776,7 @@ const file_file_proto_rawDesc = "" +
 	"\fBlockVersion\x12\x1f\n" +
 	"\vblock_index\x18\x01 \x01(\x04R\n" +
 	"blockIndex\x12\x19\n" +
-	"\bwrite_id\x18\x02 \x01(\fR\awriteId\"\x84\x02\n" +
+	"\bwrite_id\x18\x02 \x01(\fR\awriteId\"\xa0\x02\n" +
 	"\rLookupRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12+\n" +
@@ -1776,7 +1785,8 @@ const file_file_proto_rawDesc = "" +
 	"\vallow_stale\x18\x05 \x01(\bR\n" +
 	"allowStale\x12(\n" +
 	"\x05relay\x18\x06 \x01(\x0e2\x12.blindfs.RelayModeR\x05relay\x12-\n" +
-	"\x06cached\x18\a \x03(\v2\x15.blindfs.BlockVersionR\x06cached\"B\n" +
+	"\x06cached\x18\a \x03(\v2\x15.blindfs.BlockVersionR\x06cached\x12\x1a\n" +
+	"\bsnapshot\x18\x1e \x01(\x04R\bsnapshot\"B\n" +
 	"\vSealedBlock\x12\x1f\n" +
 	"\vblock_index\x18\x01 \x01(\x04R\n" +
 	"blockIndex\x12\x12\n" +

@@ -560,8 +560,10 @@ type GetInodeRequest struct {
 	File                      []byte                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	OmitState                 bool                   `protobuf:"varint,3,opt,name=omit_state,json=omitState,proto3" json:"omit_state,omitempty"`
 	IncludeExtendedAttributes bool                   `protobuf:"varint,4,opt,name=include_extended_attributes,json=includeExtendedAttributes,proto3" json:"include_extended_attributes,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// As in LookupRequest.
+	Snapshot      uint64 `protobuf:"varint,30,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetInodeRequest) Reset() {
@@ -622,6 +624,13 @@ func (x *GetInodeRequest) GetIncludeExtendedAttributes() bool {
 	return false
 }
 
+func (x *GetInodeRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
 // ResolveNamesRequest follows a path linearizably. A name's hash depends on the ID of its
 // directory, so the parents of all steps but the first are the client's predictions.
 type ResolveNamesRequest struct {
@@ -631,7 +640,9 @@ type ResolveNamesRequest struct {
 	Steps     []*EntryKey `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
 	OmitState bool        `protobuf:"varint,3,opt,name=omit_state,json=omitState,proto3" json:"omit_state,omitempty"`
 	// The epoch of the name hashes. If it is retired, a missing entry gives StaleKeyEpoch.
-	KeyEpoch      uint32 `protobuf:"varint,4,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	KeyEpoch uint32 `protobuf:"varint,4,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	// As in LookupRequest.
+	Snapshot      uint64 `protobuf:"varint,30,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -694,6 +705,13 @@ func (x *ResolveNamesRequest) GetKeyEpoch() uint32 {
 	return 0
 }
 
+func (x *ResolveNamesRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
 type ResolveNamesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One per step. The list ends before a missing entry, and after a child that is not a directory
@@ -743,10 +761,12 @@ func (x *ResolveNamesResponse) GetViews() []*InodeView {
 // ListNameEpochsRequest asks for the retired epochs under which a directory has entries. It succeeds
 // only while key_epoch is the shard's fence, so no entry can be added under those epochs afterwards.
 type ListNameEpochsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Volume        uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
-	Directory     []byte                 `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
-	KeyEpoch      uint32                 `protobuf:"varint,3,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Volume    uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Directory []byte                 `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	KeyEpoch  uint32                 `protobuf:"varint,3,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	// As in LookupRequest.
+	Snapshot      uint64 `protobuf:"varint,30,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -798,6 +818,13 @@ func (x *ListNameEpochsRequest) GetDirectory() []byte {
 func (x *ListNameEpochsRequest) GetKeyEpoch() uint32 {
 	if x != nil {
 		return x.KeyEpoch
+	}
+	return 0
+}
+
+func (x *ListNameEpochsRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
 	}
 	return 0
 }
@@ -854,7 +881,9 @@ type ListDirectoryRequest struct {
 	Volume    uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	Directory []byte                 `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
 	// The page starts at the first name hash that is not below this.
-	PageToken     []byte `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageToken []byte `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// As in LookupRequest.
+	Snapshot      uint64 `protobuf:"varint,30,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -908,6 +937,13 @@ func (x *ListDirectoryRequest) GetPageToken() []byte {
 		return x.PageToken
 	}
 	return nil
+}
+
+func (x *ListDirectoryRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
 }
 
 type ListDirectoryResponse struct {
@@ -2039,32 +2075,36 @@ const file_namespace_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\v2\x12.blindfs.FileStateR\x05state\x12H\n" +
 	"\x13extended_attributes\x18\x05 \x01(\v2\x17.blindfs.VersionedValueR\x12extendedAttributes\x12!\n" +
 	"\fretired_hash\x18\x06 \x01(\fR\vretiredHash\x12\x1b\n" +
-	"\tname_hash\x18\a \x01(\fR\bnameHash\"\x9c\x01\n" +
+	"\tname_hash\x18\a \x01(\fR\bnameHash\"\xb8\x01\n" +
 	"\x0fGetInodeRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x1d\n" +
 	"\n" +
 	"omit_state\x18\x03 \x01(\bR\tomitState\x12>\n" +
-	"\x1binclude_extended_attributes\x18\x04 \x01(\bR\x19includeExtendedAttributes\"\x92\x01\n" +
+	"\x1binclude_extended_attributes\x18\x04 \x01(\bR\x19includeExtendedAttributes\x12\x1a\n" +
+	"\bsnapshot\x18\x1e \x01(\x04R\bsnapshot\"\xae\x01\n" +
 	"\x13ResolveNamesRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12'\n" +
 	"\x05steps\x18\x02 \x03(\v2\x11.blindfs.EntryKeyR\x05steps\x12\x1d\n" +
 	"\n" +
 	"omit_state\x18\x03 \x01(\bR\tomitState\x12\x1b\n" +
-	"\tkey_epoch\x18\x04 \x01(\rR\bkeyEpoch\"@\n" +
+	"\tkey_epoch\x18\x04 \x01(\rR\bkeyEpoch\x12\x1a\n" +
+	"\bsnapshot\x18\x1e \x01(\x04R\bsnapshot\"@\n" +
 	"\x14ResolveNamesResponse\x12(\n" +
-	"\x05views\x18\x01 \x03(\v2\x12.blindfs.InodeViewR\x05views\"j\n" +
+	"\x05views\x18\x01 \x03(\v2\x12.blindfs.InodeViewR\x05views\"\x86\x01\n" +
 	"\x15ListNameEpochsRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1b\n" +
-	"\tkey_epoch\x18\x03 \x01(\rR\bkeyEpoch\"0\n" +
+	"\tkey_epoch\x18\x03 \x01(\rR\bkeyEpoch\x12\x1a\n" +
+	"\bsnapshot\x18\x1e \x01(\x04R\bsnapshot\"0\n" +
 	"\x16ListNameEpochsResponse\x12\x16\n" +
-	"\x06epochs\x18\x01 \x03(\rR\x06epochs\"k\n" +
+	"\x06epochs\x18\x01 \x03(\rR\x06epochs\"\x87\x01\n" +
 	"\x14ListDirectoryRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\fR\tpageToken\"i\n" +
+	"page_token\x18\x03 \x01(\fR\tpageToken\x12\x1a\n" +
+	"\bsnapshot\x18\x1e \x01(\x04R\bsnapshot\"i\n" +
 	"\x15ListDirectoryResponse\x12(\n" +
 	"\x05views\x18\x01 \x03(\v2\x12.blindfs.InodeViewR\x05views\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xd8\v\n" +

@@ -104,3 +104,6 @@ func (*ResolveFragmentsRequest) EstimateResponseMemory() int64 { return pageMemo
 func (r *ListNameEpochsRequest) EstimateResponseMemory() int64 {
 	return min(8*int64(r.KeyEpoch), pageMemory)
 }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*ListSnapshotsRequest) EstimateResponseMemory() int64 { return pageMemory }

@@ -139,6 +139,7 @@ func listRules() []rule {
 		}),
 		newRoleRule(wire.SkipHole, reader),
 		newRoleRule(wire.GetQuota, reader),
+		newRoleRule(wire.ListSnapshots, reader),
 		newRoleRule(wire.ReadLocks, reader),
 		newRule(wire.UpdateLocks, func(r *wire.UpdateLocksRequest) Requirement {
 			role := reader
@@ -184,6 +185,11 @@ func listRules() []rule {
 		newRoleRule(wire.ListMembers, admin),
 		newRoleRule(wire.StageGrants, admin),
 		newRoleRule(wire.StartEpoch, admin),
+		newRoleRule(wire.CreateSnapshot, admin),
+		newRoleRule(wire.DeleteSnapshot, admin),
+		newRoleRule(wire.SetSnapshotSchedule, admin),
+		newRule(wire.PlaceHold, func(r *wire.PlaceHoldRequest) Requirement { return RequireRole(admin, r.Snapshot.GetVolume()) }),
+		newRule(wire.ReleaseHold, func(r *wire.ReleaseHoldRequest) Requirement { return RequireRole(admin, r.Snapshot.GetVolume()) }),
 		// A resent request finds the volume deleted, so the handler checks the role.
 		newScopeRule(wire.DeleteVolume, ScopeAny),
 	}

@@ -122,6 +122,11 @@ func listProbes(volume uint64) []probe {
 		newProbe(wire.AddMembers, volumeAdministrator, &wire.AddMembersRequest{Volume: volume}),
 		newProbe(wire.ListMembers, volumeAdministrator, &wire.ListMembersRequest{Volume: volume}),
 		newProbe(wire.StageGrants, volumeAdministrator, &wire.StageGrantsRequest{Volume: volume}),
+		newProbe(wire.CreateSnapshot, volumeAdministrator, &wire.CreateSnapshotRequest{Volume: volume}),
+		newProbe(wire.DeleteSnapshot, volumeAdministrator, &wire.SnapshotReference{Volume: volume}),
+		newProbe(wire.SetSnapshotSchedule, volumeAdministrator, &wire.SnapshotSchedule{Volume: volume}),
+		newProbe(wire.PlaceHold, volumeAdministrator, &wire.PlaceHoldRequest{Snapshot: &wire.SnapshotReference{Volume: volume}}),
+		newProbe(wire.ReleaseHold, volumeAdministrator, &wire.ReleaseHoldRequest{Snapshot: &wire.SnapshotReference{Volume: volume}}),
 		newProbe(wire.StartEpoch, volumeAdministrator, &wire.StartEpochRequest{Volume: volume}),
 
 		newProbe(wire.AwaitBatch, writer, &wire.AwaitBatchRequest{Volume: volume}),
@@ -136,6 +141,7 @@ func listProbes(volume uint64) []probe {
 		}),
 
 		newProbe(wire.GetVolume, reader, &wire.GetVolumeRequest{Name: volumeName}),
+		newProbe(wire.ListSnapshots, reader, &wire.ListSnapshotsRequest{Volume: volume}),
 		newProbe(wire.GetQuota, reader, &wire.Quota{Volume: volume}),
 		newProbe(wire.Lookup, reader, &wire.LookupRequest{Volume: volume}),
 		newProbe(wire.SkipHole, reader, &wire.SkipHoleRequest{Volume: volume}),

@@ -25,6 +25,7 @@ func (s *Server) registerHandlers() {
 	wire.ResolveFragments.Handle(s.rpcServer, s.handleResolveFragments)
 	wire.RestoreWindow.Handle(s.rpcServer, s.handleRestoreWindow)
 	wire.RestoreEntries.Handle(s.rpcServer, s.handleRestoreEntries)
+	wire.StepSnapshot.Handle(s.rpcServer, s.handleStepSnapshot)
 	wire.GetQuota.Handle(s.rpcServer, s.handleGetQuota)
 	wire.SyncMetaCredentials.Handle(s.rpcServer, s.config.Credentials.HandleSync)
 	wire.RenewMemberCertificate.Handle(s.rpcServer, s.config.Credentials.HandleMemberRenewal)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -32,7 +33,7 @@ func (s *Server) runSteps(ctx context.Context, group uint32, name string, step s
 		for more := true; more && err == nil && ctx.Err() == nil; {
 			more, err = step(ctx)
 		}
-		if err != nil && ctx.Err() == nil && !errors.Is(err, errcode.NotLeader) {
+		if err != nil && ctx.Err() == nil && !errors.Is(err, errcode.NotLeader) && !errors.Is(err, errcode.Overloaded) {
 			s.config.Logger.Warn("background step failed", "group", group, "task", name, "error", err)
 		}
 	}
@@ -47,10 +48,12 @@ type shardLeader struct {
 	sessionCursor uint64
 	sweepCursor   content.FileKey
 	feedSamples   []feedSample
+	// freezeTimes has, by snapshot ID, when this leader first saw each freeze.
+	freezeTimes map[uint64]time.Time
 }
 
 func (s *Server) leadShard(ctx context.Context, replica *shard) {
-	leader := &shardLeader{shard: replica, server: s}
+	leader := &shardLeader{shard: replica, server: s, freezeTimes: map[uint64]time.Time{}}
 	var tasks sync.WaitGroup
 	startTask := func(name string, step stepFunc) {
 		tasks.Go(func() { s.runSteps(ctx, replica.Index, name, step) })
@@ -63,6 +66,7 @@ func (s *Server) leadShard(ctx context.Context, replica *shard) {
 	startTask("apply tombstones", leader.applyTombstones)
 	startTask("sweep files", leader.sweepFiles)
 	startTask("trim feed", leader.trimFeed)
+	startTask("thaw volumes", leader.thawVolumes)
 	tasks.Wait()
 }
 

@@ -35,6 +35,7 @@ const (
 	kindLimitedCommit  commandKind = 0x30 // wire.LimitedCommitCommand
 	kindRestoreWindow  commandKind = 0x31 // wire.RestoreWindowRequest
 	kindRestoreEntries commandKind = 0x32 // wire.RestoreEntriesRequest
+	kindStepSnapshot   commandKind = 0x38 // wire.SnapshotStep
 
 	// Kinds from this one on belong to package namespace.
 	firstNamespaceKind commandKind = 0x40
@@ -90,6 +91,8 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kin
 		return applyMessage(payload, batch.RestoreWindow)
 	case kindRestoreEntries:
 		return applyMessage(payload, func(request *wire.RestoreEntriesRequest) error { return namespace.RestoreEntries(tx, entry, request) })
+	case kindStepSnapshot:
+		return applyRequest(payload, batch.StepSnapshot)
 	case kindPin:
 		return applyRequest(payload, batch.Pin)
 	case kindUnpin:

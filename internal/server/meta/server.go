@@ -5,8 +5,8 @@
 // Any replica answers reads, linearizably. Only the leader accepts mutations, which it validates before
 // they enter the log.
 //
-// Groups never call each other. A shard's leader reads the other groups in this server's own
-// replicas, which can lag, and proposes only what follows from facts that stay true: a session has
+// Groups call each other only to cut and drop snapshots. A shard's leader reads the other groups in this
+// server's own replicas, which can lag, and proposes only what follows from facts that stay true: a session has
 // expired, a placement epoch was reached, a tombstone exists.
 //
 // handlers.go lists the requests, and leader.go the background tasks. A write passes through commit.go
@@ -169,6 +169,8 @@ func (s *Server) registerServices() {
 		Logger:              config.Logger,
 		IssueCertificate:    config.Credentials.IssueMember,
 		IsAccessApplied:     s.isAccessApplied,
+		CountSnapshotBlocks: s.countSnapshotBlocks,
+		WallClock:           config.WallClock,
 		Options:             config.Cluster,
 	})
 	namespace.Register(s.rpcServer, s.node, namespace.Config{

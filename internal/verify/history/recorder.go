@@ -99,6 +99,13 @@ func (r *Recorder) recordReturn(index int, operation Operation) {
 	r.writeLine(index, result)
 }
 
+// GetTime returns a timestamp that is ordered with those of the recorded operations.
+func (r *Recorder) GetTime() int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.advanceTime()
+}
+
 func (r *Recorder) advanceTime() int64 {
 	r.lastTime = max(r.lastTime+1, time.Now().UnixNano())
 	return r.lastTime

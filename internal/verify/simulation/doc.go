@@ -27,5 +27,7 @@
 //   - I8: a term has one leader, an index and term name one entry, and the replicas end up equal.
 //   - I9, in part: all stored data is freed once the files are deleted, and no goroutine outlives its
 //     server or client. The workload is too small to fill a queue.
+//   - In TestSnapshotSeeds: each snapshot fits the histories as reads during its creation, and has a prefix
+//     of one client's changes to all shards.
 //   - Progress: after healing, status becomes healthy and every client can write.
 package simulation

@@ -37,11 +37,16 @@ const (
 
 var baseNetwork = simnet.Faults{MinDelay: 200 * time.Microsecond, MaxDelay: 2 * time.Millisecond}
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, false) }
+
+func runSeeds(t *testing.T, withSnapshots bool) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := &simulation{seed: seed}
+			if withSnapshots {
+				s.snapshots = &snapshotWorkload{}
+			}
 			defer func() {
 				if t.Failed() {
 					t.Logf("faults:\n%sreplay: go test ./internal/verify/simulation -run Seeds -first-seed %d -seeds 1 -count 20 -failfast -server-logs", s.events.String(), seed)
@@ -66,6 +71,8 @@ type simulation struct {
 	meta       *metaclient.Client
 	background sync.WaitGroup
 	workload
+	// snapshots is nil in a run without snapshots.
+	snapshots *snapshotWorkload
 }
 
 func (s *simulation) run(t *testing.T) {
@@ -73,12 +80,18 @@ func (s *simulation) run(t *testing.T) {
 	s.startCluster()
 	s.startWorkload()
 	s.startFragmenters()
+	if s.snapshots != nil {
+		s.startSnapshots()
+	}
 	s.injectFaults()
 	s.logEvent("heal")
 	s.background.Wait()
 	s.checkHealth()
 	s.finishWorkload()
 	s.cluster.RequireEqualReplicas(s.pool, s.syncDelay, recoveryTimeout)
+	if s.snapshots != nil {
+		s.finishSnapshots()
+	}
 	s.checkNoOrphans()
 }
 

@@ -217,6 +217,9 @@ func (s *simulation) checkHistories(t *testing.T) {
 		countsByOutcome[operation.Outcome]++
 	}
 	t.Logf("file calls: %v, name calls: %d", countsByOutcome, len(s.names.operations))
+	if s.snapshots != nil {
+		operations = append(operations, s.snapshots.reads...)
+	}
 	assert.NoError(t, history.Check(operations, history.Options{}))
 	assert.NoError(t, s.names.check())
 }

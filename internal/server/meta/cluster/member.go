@@ -181,7 +181,7 @@ func applyMemberCommand(tx kv.Writer, now time.Time, command *wire.MemberCommand
 	case command.StartEpoch != nil:
 		return applyStartEpoch(tx, command.StartEpoch)
 	case command.DeleteVolume != nil:
-		applyDeleteVolume(tx, command.DeleteVolume.Volume)
+		return applyDeleteVolume(tx, command.DeleteVolume.Volume)
 	case command.RevokeAdministrator != nil:
 		appendAccessChange(tx, &wire.AccessChange{Principals: []string{command.RevokeAdministrator.Name}})
 	default:

@@ -1,5 +1,5 @@
 // Package cluster implements Raft group 0 of the metadata service: client sessions, volumes and
-// their members, the access log, the placement map and the cluster's status.
+// their members and snapshots, the access log, the placement map and the cluster's status.
 //
 // The replicated state changes only by commands. Session renewals and storage heartbeats are kept in
 // the leader's memory, so they cost no log entry, and a new leader starts their timeouts afresh.
@@ -59,10 +59,20 @@ type Config struct {
 	// IsAccessApplied reports whether every shard enforces the access log through version. It is nil
 	// if there are no shards.
 	IsAccessApplied func(version uint64) bool
+	// CountSnapshotBlocks returns the number of blocks that the snapshots of a volume retain, or of all for 0.
+	CountSnapshotBlocks func(volume uint64) uint64
+	// WallClock is the clock of the entries that this server proposes. The default is time.Now.
+	WallClock func() time.Time
 	Options
 }
 
 func (config *Config) setDefaults() {
+	if config.CountSnapshotBlocks == nil {
+		config.CountSnapshotBlocks = func(uint64) uint64 { return 0 }
+	}
+	if config.WallClock == nil {
+		config.WallClock = time.Now
+	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.StorageServerCount = max(config.StorageServerCount, placement.ReplicaCount)
 	config.SessionTimeout = cmp.Or(config.SessionTimeout, 15*time.Second)
@@ -80,12 +90,20 @@ type service struct {
 	leader       atomic.Pointer[leader]            // nil unless this server leads the group
 	placementMap atomic.Pointer[wire.PlacementMap] // the map decoded last; immutable
 	namedEpoch   atomic.Uint64                     // the epoch of the map whose server names the pool has
+
+	features      *FeatureGate
+	shardClient   *metaclient.Client
+	creationLocks [creationLockCount]chan struct{}
 }
 
 // Register adds the handlers of the cluster group to server, and its leader task to node.
 func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	config.setDefaults()
 	s := &service{config: config, node: node, group: node.Group(format.ClusterGroup)}
+	s.features, s.shardClient = NewFeatureGate(node), metaclient.New(config.Pool, nil)
+	for index := range s.creationLocks {
+		s.creationLocks[index] = make(chan struct{}, 1)
+	}
 	wire.GetCluster.Handle(server, s.handleGetCluster)
 	wire.OpenSession.Handle(server, s.handleOpenSession)
 	wire.RenewSession.Handle(server, s.handleRenewSession)
@@ -112,7 +130,15 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.RemoveServer.Handle(server, s.handleRemoveServer)
 	wire.GetCapacity.Handle(server, s.handleGetCapacity)
 	wire.GetStatus.Handle(server, s.handleGetStatus)
+	wire.CreateSnapshot.Handle(server, s.handleCreateSnapshot)
+	wire.ListSnapshots.Handle(server, s.handleListSnapshots)
+	wire.DeleteSnapshot.Handle(server, s.handleDeleteSnapshot)
+	wire.PlaceHold.Handle(server, s.handlePlaceHold)
+	wire.ReleaseHold.Handle(server, s.handleReleaseHold)
+	wire.SetSnapshotSchedule.Handle(server, s.handleSetSnapshotSchedule)
 	s.group.RunAsLeader(s.runLeader)
+	s.group.RunAsLeader(func(ctx context.Context) { s.runSnapshotJobs(ctx, (&scheduler{service: s}).listJobs) })
+	s.group.RunAsLeader(func(ctx context.Context) { s.runSnapshotJobs(ctx, s.listDueDrops) })
 	s.group.RunAsLeader(s.raiseMetaFeatureLevel)
 }
 

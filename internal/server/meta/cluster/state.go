@@ -31,6 +31,12 @@ const (
 	prefixInvitation       = 21 // volume ID, hash of the member name, invitation key -> wire.Invitation
 	prefixInvitationExpiry = 22 // expiry, the invitation's key in this table -> empty
 	prefixAccessChange     = 23 // version -> wire.AccessChange
+
+	prefixSnapshot        = 40 // volume ID, name -> wire.SnapshotInfo
+	prefixPendingSnapshot = 41 // snapshot ID -> wire.PendingSnapshot
+	prefixSchedule        = 42 // volume ID, interval -> wire.SnapshotSchedule
+	prefixDueSchedule     = 43 // due time, the schedule's key -> wire.SnapshotSchedule
+	prefixHoldApprover    = 44 // hold ID, device key -> member name
 )
 
 // counter names a stored integer that starts at 0.
@@ -45,6 +51,8 @@ const (
 	accessVersion
 	invitationCount
 	auditSequence
+	snapshotSequence
+	snapshotCount
 )
 
 func (c counter) get(reader kv.Reader) uint64 {
@@ -78,6 +86,7 @@ func (StateMachine) Apply(tx kv.Writer, entry consensus.Entry, commands [][]byte
 type commandResult struct {
 	sessionID uint64
 	isResumed bool
+	snapshot  *wire.SnapshotInfo
 	err       error
 }
 
@@ -87,7 +96,8 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result c
 	}
 	var command wire.ClusterCommand
 	err := command.UnmarshalVTUnsafe(encoded)
-	tx = &auditWriter{Writer: tx, time: entry.Time, caller: command.Caller}
+	audited := &auditWriter{Writer: tx, time: entry.Time, caller: command.Caller}
+	tx = audited
 	switch {
 	case err != nil:
 		result.err = errcode.New(errcode.InvalidArgument, "decode cluster command: %v", err)
@@ -101,6 +111,8 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result c
 		result.err = applyCreateVolume(tx, command.CreateVolume)
 	case command.Member != nil:
 		result.err = applyMemberCommand(tx, entry.Time, command.Member)
+	case command.Snapshot != nil:
+		result.snapshot, result.err = applySnapshotCommand(audited, command.Snapshot)
 	case command.SetPlacement != nil:
 		result.err = applySetPlacement(tx, command.SetPlacement)
 	case command.SetDowntimes != nil:

@@ -27,9 +27,10 @@ func (s *service) handleGetStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty
 	if err != nil {
 		return nil, err
 	}
-	status := &wire.ClusterStatus{PlacementEpoch: placementMap.Epoch}
+	status := &wire.ClusterStatus{PlacementEpoch: placementMap.Epoch, SnapshotBlocks: s.config.CountSnapshotBlocks(0)}
 	err = s.group.ReadLocal(func(reader kv.Reader) error {
 		status.SessionCount, status.VolumeCount = sessionCount.get(reader), volumeCount.get(reader)
+		status.SnapshotCount = snapshotCount.get(reader)
 		return nil
 	})
 	if err != nil {

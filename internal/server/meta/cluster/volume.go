@@ -136,10 +136,13 @@ func applyCreateVolume(tx kv.Writer, request *wire.Volume) error {
 
 // applyDeleteVolume keeps the ID reserved, so that a delayed CreateVolume cannot revive the volume.
 // The shards delete its files when they read the access log.
-func applyDeleteVolume(tx kv.Writer, id uint64) {
+func applyDeleteVolume(tx kv.Writer, id uint64) error {
 	volume := findVolume(tx, id)
 	if volume == nil {
-		return
+		return nil
+	}
+	if err := deleteAllSnapshots(tx, id); err != nil {
+		return err
 	}
 	for _, stored := range listApprovals(tx, id) {
 		tx.Delete(encodeRoleKey(stored.deviceKey, volume.Name))
@@ -148,6 +151,7 @@ func applyDeleteVolume(tx kv.Writer, id uint64) {
 	tx.Delete(encodeSuspensionKey(volume.Name))
 	volumeCount.add(tx, -1)
 	retireVolumeID(tx, id)
+	return nil
 }
 
 func retireVolumeID(tx kv.Writer, id uint64) {

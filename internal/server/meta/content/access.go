@@ -2,7 +2,6 @@ package content
 
 import (
 	"encoding/binary"
-	"math"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -34,10 +33,11 @@ func (b *Batch) FollowAccess(command *wire.FollowAccessCommand) error {
 	for _, change := range command.Changes {
 		epoch := uint64(change.KeyEpoch)
 		if change.Deleted {
-			epoch = math.MaxUint64
+			epoch = deletedKeyEpoch
 		}
-		if epoch > GetKeyEpochFence(b.tx, format.VolumeID(change.Volume)) {
-			b.tx.Set(makeIntegerKey(prefixKeyFence, change.Volume), binary.BigEndian.AppendUint64(nil, epoch))
+		if fence := LoadVolumeFence(b.tx, format.VolumeID(change.Volume)); epoch > fence.KeyEpoch {
+			fence.KeyEpoch = epoch
+			fence.store(b.tx, format.VolumeID(change.Volume))
 		}
 		FenceCursor.Advance(b.tx, change.Version)
 	}

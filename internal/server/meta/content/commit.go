@@ -36,7 +36,11 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	if err := e.checkNotFrozen(); err != nil {
 		return nil, err
 	}
-	if err := e.checkFences(request.Extents); err != nil {
+	fence := LoadVolumeFence(b.tx, key.Volume)
+	if err := fence.CheckNotFrozen(); err != nil {
+		return nil, err
+	}
+	if err := e.checkFences(request.Extents, fence.KeyEpoch); err != nil {
 		return nil, err
 	}
 	if e.hasConflict(request) {
@@ -49,6 +53,7 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 		return nil, err
 	}
 
+	e.preserveState(&fence)
 	e.applyCommit(request)
 	session.Record(b.tx, request.Operation, request.SealedResult)
 	for _, combined := range request.Combined {

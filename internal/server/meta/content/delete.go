@@ -28,6 +28,9 @@ func (b *Batch) DeleteFiles(command *wire.DeleteFilesCommand) error {
 	if err != nil {
 		return err
 	}
+	if err := b.checkDeletable(keys); err != nil {
+		return err
+	}
 	for _, key := range keys {
 		b.deleteFile(key)
 	}
@@ -43,7 +46,8 @@ func (b *Batch) deleteFile(key FileKey) {
 	if e.checkExists() != nil {
 		return
 	}
-	state := e.record.State
+	state, fence := e.record.State, LoadVolumeFence(b.tx, key.Volume)
+	e.preserveState(&fence)
 	e.cutBlocks(0, state.Generation+1)
 	e.recordResize(0)
 	e.record.State, e.record.Deleted = &wire.FileState{Generation: state.Generation + 1}, true
@@ -64,6 +68,9 @@ func (b *Batch) CleanSession(command *wire.CleanSessionCommand) error {
 	}
 	keys, err := parseFileKeys(slices.Concat(command.Unlinked, command.Linked))
 	if err != nil {
+		return err
+	}
+	if err := b.checkDeletable(keys[:len(command.Unlinked)]); err != nil {
 		return err
 	}
 	for i, key := range keys {

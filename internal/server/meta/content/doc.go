@@ -25,16 +25,17 @@
 //	0x10 file                          wire.FileRecord
 //	0x11 group file block              the page that starts at block
 //	0x11 group file block died offset  a retained extent of that page, removed by generation died
-//	0x12 file died block               the same extent and its wire.Change_Kind, in release order
-//	0x13 file                          the pinned generations, ascending, one for each pin
+//	0x12 file died block               the same extent and its wire.Change_Kind, in release order; one more byte if 0x3d counts it
+//	0x13 file                          the pinned generations, ascending, one for each pin and each version of package snapshot
 //	0x14 session file sequence         a pin's wire.FileState
 //	0x15 session file                  a creation that no directory is known to link
 //	0x16 file                          wire.SweepRecord
 //	0x17 sequence                      a record of the change feed
 //	0x18                               the feed's bounds and the number of referenced blocks
 //	0x19                               the placement map's epoch and each group's
-//	0x1a volume                        the lowest key epoch that is accepted
+//	0x1a volume                        VolumeFence
 //	0x1b shard                         the last tombstone applied from that shard's namespace
 //	0x1c cursor                        a position in the access log
 //	0x30 volume                        the sum of the files' block counts
+//	0x3d volume                        the number of blocks that are retained for snapshots
 package content

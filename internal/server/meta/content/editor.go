@@ -23,6 +23,8 @@ type editor struct {
 	// pinnedGenerations is loaded on first use.
 	pinnedGenerations []uint64
 	fragmentedPages   []*wire.BlockRange
+	// snapshotBlockDelta is the change of GetSnapshotBlocks since the last save.
+	snapshotBlockDelta int64
 }
 
 func (b *Batch) editFile(key FileKey) editor {
@@ -31,6 +33,10 @@ func (b *Batch) editFile(key FileKey) editor {
 
 // save stores the file's record, or deletes it once nothing remains of a deleted file.
 func (e *editor) save() {
+	if e.snapshotBlockDelta != 0 {
+		e.batch.addSnapshotBlocks(e.key.Volume, e.snapshotBlockDelta)
+		e.snapshotBlockDelta = 0
+	}
 	key, record := makeFileKey(prefixFile, e.key), e.record
 	if record.Deleted && len(record.Cuts) == 0 && record.NewestPin == 0 && record.RetainedCount == 0 {
 		e.batch.tx.Delete(key)
@@ -138,7 +144,12 @@ func (e *editor) retireExtent(removed extent, died uint64, kind wire.Change_Kind
 		return
 	}
 	e.batch.tx.Set(e.makeRetainedKey(removed, died), removed.appendTo(nil))
-	e.batch.tx.Set(makeReleaseKey(e.key, died, removed.first), append(removed.appendTo(nil), byte(kind)))
+	release := append(removed.appendTo(nil), byte(kind))
+	if fence := LoadVolumeFence(e.reader, e.key.Volume); fence.HasSnapshots() {
+		release = append(release, 1)
+		e.snapshotBlockDelta += int64(removed.end - removed.first)
+	}
+	e.batch.tx.Set(makeReleaseKey(e.key, died, removed.first), release)
 	e.record.RetainedCount++
 }
 

@@ -2,11 +2,13 @@ package content
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/snapshot"
 )
 
 var placementFenceKey = []byte{prefixPlacementFence}
@@ -44,16 +46,39 @@ func (b *Batch) FencePlacement(command *wire.FencePlacementCommand) error {
 	return nil
 }
 
+// deletedKeyEpoch is the fence of a deleted volume.
+const deletedKeyEpoch = math.MaxUint64
+
+// VolumeFence is what a shard checks each change of a volume against. It is one record, so that a volume
+// without snapshots spends no read on them.
+type VolumeFence struct {
+	// KeyEpoch is the lowest that is accepted.
+	KeyEpoch uint64
+	snapshot.State
+}
+
+// LoadVolumeFence returns the fence of a volume, which is zero at first.
+func LoadVolumeFence(reader kv.Reader, volume format.VolumeID) VolumeFence {
+	value := reader.Get(makeIntegerKey(prefixVolumeFence, uint64(volume)))
+	if value == nil {
+		return VolumeFence{}
+	}
+	return VolumeFence{decodeInteger(value), snapshot.DecodeState(value[8:])}
+}
+
+func (fence *VolumeFence) store(tx kv.Writer, volume format.VolumeID) {
+	tx.Set(makeIntegerKey(prefixVolumeFence, uint64(volume)), fence.AppendTo(binary.BigEndian.AppendUint64(nil, fence.KeyEpoch)))
+}
+
 // GetKeyEpochFence returns the lowest key epoch that a shard accepts for a volume.
 func GetKeyEpochFence(reader kv.Reader, volume format.VolumeID) uint64 {
-	return decodeInteger(reader.Get(makeIntegerKey(prefixKeyFence, uint64(volume))))
+	return LoadVolumeFence(reader, volume).KeyEpoch
 }
 
 // checkFences refuses extents that were sealed under a retired key epoch, or put before the
 // servers of one of their placement groups changed.
-func (f *file) checkFences(extents []*wire.Extent) error {
+func (f *file) checkFences(extents []*wire.Extent, keyEpoch uint64) error {
 	fence := loadPlacementFence(f.reader)
-	keyEpoch := GetKeyEpochFence(f.reader, f.key.Volume)
 	for _, e := range extents {
 		if uint64(e.KeyEpoch) < keyEpoch {
 			return errcode.New(errcode.StaleKeyEpoch, "extent at block %d has key epoch %d, expected at least %d", e.FirstBlock, e.KeyEpoch, keyEpoch)

@@ -20,12 +20,15 @@ const (
 	prefixFeed
 	prefixSummary
 	prefixPlacementFence
-	prefixKeyFence
+	prefixVolumeFence
 	prefixTombstoneCursor
 	prefixAccessCursor
 )
 
-const prefixUsage byte = 0x30
+const (
+	prefixUsage          byte = 0x30
+	prefixSnapshotBlocks byte = 0x3d
+)
 
 const (
 	fileKeySize     = 8 + format.IDSize

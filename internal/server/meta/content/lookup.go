@@ -11,7 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
 
-// Lookup returns the state of a file and parts of its map, at the current or a pinned generation.
+// Lookup returns the state of a file and parts of its map, at the current generation, or that of a pin or snapshot.
 func (s Shard) Lookup(reader kv.Reader, request *wire.LookupRequest) (*wire.LookupResponse, error) {
 	key, err := s.parseFileKey(request.Volume, request.File)
 	if err != nil {
@@ -21,6 +21,17 @@ func (s Shard) Lookup(reader kv.Reader, request *wire.LookupRequest) (*wire.Look
 		return nil, err
 	}
 	f := s.loadFile(reader, key)
+	if request.Snapshot != 0 {
+		past, err := OpenSnapshot(reader, key.Volume, request.Snapshot)
+		if err != nil {
+			return nil, err
+		}
+		preserved := s.loadFile(past, key)
+		if err := preserved.checkExists(); err != nil {
+			return nil, err
+		}
+		return f.readMap(preserved.record.State, request.Ranges), nil
+	}
 	pin := request.Pin
 	if pin == nil {
 		if err := f.checkExists(); err != nil {

@@ -66,20 +66,24 @@ func (b *Batch) Unpin(request *wire.UnpinRequest) error {
 	b.tx.Delete(makePinKey(request.Pin.Session, key, request.Pin.Sequence))
 	session.AddUsage(b.tx, request.Volume, -session.RecordBytes)
 	e := b.editFile(key)
+	e.unpinGeneration(pinned.Generation)
+	e.save()
+	return nil
+}
+
+func (e *editor) unpinGeneration(generation uint64) {
 	generations := e.getPinnedGenerations()
-	if index, found := slices.BinarySearch(generations, pinned.Generation); found {
+	if index, found := slices.BinarySearch(generations, generation); found {
 		e.setPinnedGenerations(slices.Delete(generations, index, index+1))
 	}
-	if e.record.RetainedCount > 0 && !e.isPinned(pinned.Generation, pinned.Generation+1) {
+	if e.record.RetainedCount > 0 && !e.isPinned(generation, generation+1) {
 		// The pin covered only extents that died after its generation.
-		progress, cursor := e.loadSweep(), makeReleaseKey(key, pinned.Generation+1, 0)
+		progress, cursor := e.loadSweep(), makeReleaseKey(e.key, generation+1, 0)
 		if len(progress.ReleaseCursor) == 0 || bytes.Compare(cursor, progress.ReleaseCursor) < 0 {
 			progress.ReleaseCursor = cursor
 			e.storeSweep(progress)
 		}
 	}
-	e.save()
-	return nil
 }
 
 // ListPins returns up to limit pins of a session, each as the request that releases it.

@@ -47,7 +47,7 @@ func (b *Batch) RestoreWindow(request *wire.RestoreWindowRequest) error {
 		return err
 	}
 	e, window := b.editFile(key), request.Window
-	for _, err := range []error{b.shard.checkOwner(key), CheckUnpublished(b.tx, key.Volume), e.checkFences(window.Extents)} {
+	for _, err := range []error{b.shard.checkOwner(key), CheckUnpublished(b.tx, key.Volume), e.checkFences(window.Extents, 0)} {
 		if err != nil {
 			return err
 		}

@@ -134,6 +134,9 @@ func (e *editor) releaseExtents(cursor []byte, budget *int) []byte {
 		e.batch.tx.Delete(e.makeRetainedKey(retained, died))
 		e.addChange(wire.Change_Kind(record.value[encodedExtentSize]), retained)
 		e.record.RetainedCount--
+		if len(record.value) > encodedExtentSize+1 {
+			e.snapshotBlockDelta -= int64(retained.end - retained.first)
+		}
 	}
 	return next
 }

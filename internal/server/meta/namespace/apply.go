@@ -8,6 +8,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
 	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
 
@@ -32,6 +33,7 @@ func Apply(tx kv.Writer, entry consensus.Entry, encoded []byte) any {
 	if len(encoded) == 0 || encoded[0] != commandKind || command.UnmarshalVTUnsafe(encoded[1:]) != nil {
 		return result{err: errcode.New(errcode.InvalidArgument, "namespace command of %d bytes is malformed", len(encoded))}
 	}
+	tx = &preservingWriter{Writer: tx}
 	switch command := command.Command.(type) {
 	case *wire.NamespaceCommand_Change:
 		return applyChange(tx, entry, command.Change)
@@ -60,6 +62,10 @@ func applyChange(tx kv.Writer, entry consensus.Entry, request *wire.ChangeNamesp
 	// refuses every delayed copy of this request.
 	if err := (treeReader{tx, format.VolumeID(request.Volume)}).checkKeyEpoch(request.KeyEpoch); !duplicate && err != nil {
 		return result{err: err}
+	}
+	fence := content.LoadVolumeFence(tx, format.VolumeID(request.Volume))
+	if err := fence.CheckNotFrozen(); !duplicate && err != nil {
+		return result{err: err} // The operation stays pending, as if the request were lost.
 	}
 
 	outcome := &wire.NamespaceOutcome{}

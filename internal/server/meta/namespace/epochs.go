@@ -9,7 +9,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 )
 
@@ -25,11 +24,11 @@ func (s *service) listNameEpochs(ctx context.Context, _ rpc.Peer, request *wire.
 	if err := cmp.Or(validateVolume(request.Volume), validateID(request.Directory)); err != nil {
 		return nil, err
 	}
-	response := &wire.ListNameEpochsResponse{}
-	return response, s.node.Group(s.getVolumeShard(request.Volume)).Read(ctx, func(r kv.Reader) (err error) {
-		response.Epochs, err = treeReader{r, format.VolumeID(request.Volume)}.scanNameEpochs(format.FileID(request.Directory), request.KeyEpoch)
+	response, version := &wire.ListNameEpochsResponse{}, treeVersion{request.Volume, request.Snapshot}
+	return response, s.node.Group(s.getVolumeShard(request.Volume)).Read(ctx, version.bindReader(func(t treeReader) (err error) {
+		response.Epochs, err = t.scanNameEpochs(format.FileID(request.Directory), request.KeyEpoch)
 		return err
-	})
+	}))
 }
 
 // scanNameEpochs returns the epochs below keyEpoch under which directory has entries, with one seek for each.

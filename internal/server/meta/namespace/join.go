@@ -21,11 +21,11 @@ const viewsPerLock = 32
 // treeQuery reads a path of inodes. Only the last one can be a regular file.
 type treeQuery func(treeReader) ([]*wire.InodeView, error)
 
-func (query treeQuery) bindResult(volume uint64, views *[]*wire.InodeView) func(kv.Reader) error {
-	return func(r kv.Reader) (err error) {
-		*views, err = query(treeReader{r, format.VolumeID(volume)})
+func (query treeQuery) bindResult(version treeVersion, views *[]*wire.InodeView) func(kv.Reader) error {
+	return version.bindReader(func(t treeReader) (err error) {
+		*views, err = query(t)
 		return err
-	}
+	})
 }
 
 // findLastFile returns the last view if it is of a regular file, or else nil.
@@ -42,21 +42,21 @@ func findLastFile(views []*wire.InodeView) *wire.InodeView {
 // that was then renamed into place. To overlap the two quorum rounds, runQuery predicts the inode
 // from the local replica. If the linearizable read finds that inode unchanged, it had its value
 // before the read of the state began.
-func (s *service) runQuery(ctx context.Context, volume uint64, omitState bool, query treeQuery) ([]*wire.InodeView, error) {
-	group := s.node.Group(s.getVolumeShard(volume))
+func (s *service) runQuery(ctx context.Context, version treeVersion, omitState bool, query treeQuery) ([]*wire.InodeView, error) {
+	group := s.node.Group(s.getVolumeShard(version.volume))
 	var predictedViews, views []*wire.InodeView
 	if omitState {
-		err := group.Read(ctx, query.bindResult(volume, &views))
+		err := group.Read(ctx, query.bindResult(version, &views))
 		return views, err
 	}
 
-	_ = group.ReadLocal(query.bindResult(volume, &predictedViews)) // A failure only loses the prediction.
+	_ = group.ReadLocal(query.bindResult(version, &predictedViews)) // A failure only loses the prediction.
 	predicted := findLastFile(predictedViews)
 	var prefetch errgroup.Group
 	if predicted != nil {
-		prefetch.Go(func() error { return s.readStates(ctx, volume, []*wire.InodeView{predicted}) })
+		prefetch.Go(func() error { return s.readStates(ctx, version, []*wire.InodeView{predicted}) })
 	}
-	err := group.Read(ctx, query.bindResult(volume, &views))
+	err := group.Read(ctx, query.bindResult(version, &views))
 	prefetchErr := prefetch.Wait()
 	actual := findLastFile(views)
 	if err != nil || actual == nil {
@@ -66,14 +66,14 @@ func (s *service) runQuery(ctx context.Context, volume uint64, omitState bool, q
 		actual.State = predicted.State
 		return views, nil
 	}
-	if err := s.joinStates(ctx, volume, actual); err != nil {
+	if err := s.joinStates(ctx, version, actual); err != nil {
 		return nil, err
 	}
-	return views, s.checkNotReclaimed(ctx, volume, actual)
+	return views, s.checkNotReclaimed(ctx, version, actual)
 }
 
 // joinStates linearizably reads the states of the regular files among views, all shards in parallel.
-func (s *service) joinStates(ctx context.Context, volume uint64, views ...*wire.InodeView) error {
+func (s *service) joinStates(ctx context.Context, version treeVersion, views ...*wire.InodeView) error {
 	byShard := make([][]*wire.InodeView, s.ShardCount+1)
 	for _, view := range views {
 		if view.Inode.GetType() == wire.Inode_FILE {
@@ -84,38 +84,38 @@ func (s *service) joinStates(ctx context.Context, volume uint64, views ...*wire.
 	var reads errgroup.Group
 	for _, files := range byShard {
 		if len(files) > 0 {
-			reads.Go(func() error { return s.readStates(ctx, volume, files) })
+			reads.Go(func() error { return s.readStates(ctx, version, files) })
 		}
 	}
 	return reads.Wait()
 }
 
 // readStates linearizably reads the states of files, which are all in one shard.
-func (s *service) readStates(ctx context.Context, volume uint64, files []*wire.InodeView) error {
+func (s *service) readStates(ctx context.Context, version treeVersion, files []*wire.InodeView) error {
 	group := s.node.Group(format.GetFileShard(format.FileID(files[0].File), s.ShardCount))
-	readState := func(r kv.Reader, view *wire.InodeView) {
-		view.State = content.GetState(r, content.FileKey{Volume: format.VolumeID(volume), File: format.FileID(view.File)})
+	readState := func(t treeReader, view *wire.InodeView) {
+		view.State = content.GetState(t.reader, content.FileKey{Volume: t.volume, File: format.FileID(view.File)})
 	}
-	err := group.Read(ctx, func(r kv.Reader) error {
-		readState(r, files[0])
+	err := group.Read(ctx, version.bindReader(func(t treeReader) error {
+		readState(t, files[0])
 		return nil
-	})
+	}))
 	if err != nil {
 		return err
 	}
-	return readLocalInBatches(group, files[1:], readState)
+	return readLocalInBatches(group, version, files[1:], readState)
 }
 
 // readLocalInBatches calls read for each view. After a linearizable read of group, the local replica
 // is at least as new as that read.
-func readLocalInBatches(group *consensus.Group, views []*wire.InodeView, read func(kv.Reader, *wire.InodeView)) error {
+func readLocalInBatches(group *consensus.Group, version treeVersion, views []*wire.InodeView, read func(treeReader, *wire.InodeView)) error {
 	for batch := range slices.Chunk(views, viewsPerLock) {
-		err := group.ReadLocal(func(r kv.Reader) error {
+		err := group.ReadLocal(version.bindReader(func(t treeReader) error {
 			for _, view := range batch {
-				read(r, view)
+				read(t, view)
 			}
 			return nil
-		})
+		}))
 		if err != nil {
 			return err
 		}
@@ -125,14 +125,14 @@ func readLocalInBatches(group *consensus.Group, views []*wire.InodeView, read fu
 
 // checkNotReclaimed tells a file that was reclaimed between the reads of its inode and its state,
 // for which the client resends the request, from one whose contents are lost.
-func (s *service) checkNotReclaimed(ctx context.Context, volume uint64, view *wire.InodeView) error {
+func (s *service) checkNotReclaimed(ctx context.Context, version treeVersion, view *wire.InodeView) error {
 	if view.Inode.Type != wire.Inode_FILE || view.State != nil {
 		return nil
 	}
-	return s.node.Group(s.getVolumeShard(volume)).Read(ctx, func(r kv.Reader) error {
-		if !HasInode(r, format.VolumeID(volume), format.FileID(view.File)) {
+	return s.node.Group(s.getVolumeShard(version.volume)).Read(ctx, version.bindReader(func(t treeReader) error {
+		if t.findInode(format.FileID(view.File)) == nil {
 			return errcode.New(errcode.Unavailable, "inode %x was reclaimed during the read", view.File)
 		}
 		return nil
-	})
+	}))
 }

@@ -16,11 +16,14 @@ import (
 // attributes, a page has 4.5 MiB.
 const pageSize = 512
 
+// snapshotPageSize is lower because each key of a snapshot costs up to three seeks, during which the shard applies nothing.
+const snapshotPageSize = 128
+
 func (s *service) getInode(ctx context.Context, _ rpc.Peer, request *wire.GetInodeRequest) (*wire.InodeView, error) {
 	if err := cmp.Or(validateVolume(request.Volume), validateID(request.File)); err != nil {
 		return nil, err
 	}
-	views, err := s.runQuery(ctx, request.Volume, request.OmitState, func(t treeReader) ([]*wire.InodeView, error) {
+	views, err := s.runQuery(ctx, treeVersion{request.Volume, request.Snapshot}, request.OmitState, func(t treeReader) ([]*wire.InodeView, error) {
 		inode, err := t.getInode(format.FileID(request.File))
 		if err != nil {
 			return nil, err
@@ -41,7 +44,7 @@ func (s *service) resolveNames(ctx context.Context, _ rpc.Peer, request *wire.Re
 	if err := cmp.Or(validateVolume(request.Volume), validateSteps(request.Steps)); err != nil {
 		return nil, err
 	}
-	views, err := s.runQuery(ctx, request.Volume, request.OmitState, func(t treeReader) ([]*wire.InodeView, error) {
+	views, err := s.runQuery(ctx, treeVersion{request.Volume, request.Snapshot}, request.OmitState, func(t treeReader) ([]*wire.InodeView, error) {
 		views, err := t.followSteps(request.Steps)
 		if err == nil && len(views) < len(request.Steps) {
 			err = t.checkKeyEpoch(request.KeyEpoch) // The entry may have the hash of a later epoch.
@@ -70,28 +73,32 @@ func (s *service) listDirectory(ctx context.Context, _ rpc.Peer, request *wire.L
 	if err != nil {
 		return nil, err
 	}
-	volume, group := format.VolumeID(request.Volume), s.node.Group(s.getVolumeShard(request.Volume))
+	version, group := treeVersion{request.Volume, request.Snapshot}, s.node.Group(s.getVolumeShard(request.Volume))
 	var page *wire.ListDirectoryResponse
-	err = group.Read(ctx, func(r kv.Reader) (err error) {
-		page, err = treeReader{r, volume}.scanEntries(format.FileID(request.Directory), request.PageToken)
+	keyLimit := pageSize
+	if request.Snapshot != 0 {
+		keyLimit = snapshotPageSize
+	}
+	err = group.Read(ctx, version.bindReader(func(t treeReader) (err error) {
+		page, err = t.scanEntries(format.FileID(request.Directory), request.PageToken, keyLimit)
 		return err
-	})
+	}))
 	if err != nil {
 		return nil, err
 	}
-	err = readLocalInBatches(group, page.Views, func(r kv.Reader, view *wire.InodeView) {
-		view.Inode = treeReader{r, volume}.findInode(format.FileID(view.File))
+	err = readLocalInBatches(group, version, page.Views, func(t treeReader, view *wire.InodeView) {
+		view.Inode = t.findInode(format.FileID(view.File))
 	})
 	if err != nil {
 		return nil, err
 	}
 	// An inode that is gone by now lost its entry during the listing, which may therefore omit it.
 	page.Views = slices.DeleteFunc(page.Views, func(view *wire.InodeView) bool { return view.Inode == nil })
-	if err := s.joinStates(ctx, request.Volume, page.Views...); err != nil {
+	if err := s.joinStates(ctx, version, page.Views...); err != nil {
 		return nil, err
 	}
 	for _, view := range page.Views {
-		if err := s.checkNotReclaimed(ctx, request.Volume, view); err != nil {
+		if err := s.checkNotReclaimed(ctx, version, view); err != nil {
 			return nil, err
 		}
 	}
@@ -99,18 +106,21 @@ func (s *service) listDirectory(ctx context.Context, _ rpc.Peer, request *wire.L
 }
 
 // scanEntries returns a page without inodes. A page token is the name hash of the page's first entry.
-func (t treeReader) scanEntries(directory format.FileID, pageToken []byte) (*wire.ListDirectoryResponse, error) {
+func (t treeReader) scanEntries(directory format.FileID, pageToken []byte, keyLimit int) (*wire.ListDirectoryResponse, error) {
 	if err := t.checkDirectory(directory); err != nil {
 		return nil, err
 	}
 	page := &wire.ListDirectoryResponse{}
 	prefix := t.encodeKey(prefixEntry, directory)
 	t.reader.Scan(slices.Concat(prefix, pageToken), kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
-		if len(page.Views) == pageSize {
+		if keyLimit--; keyLimit < 0 {
 			page.NextPageToken = key[len(prefix):]
 			return false
 		}
 		entry := wire.DecodeStored[wire.EntryValue](value)
+		if entry == nil {
+			return true // The snapshot lacks this entry.
+		}
 		page.Views = append(page.Views, &wire.InodeView{File: entry.Child, SealedName: entry.SealedName, NameHash: key[len(prefix):]})
 		return true
 	})

@@ -80,7 +80,7 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 	}
 	view := cmp.Or(applied.view, &wire.InodeView{})
 	if request.GetLink() != nil || request.GetSetAttributes() != nil && !request.GetSetAttributes().Extended {
-		if err := s.joinStates(ctx, request.Volume, view); err != nil {
+		if err := s.joinStates(ctx, treeVersion{volume: request.Volume}, view); err != nil {
 			// The change has applied, and any other code would tell the client that it has not.
 			return nil, errcode.New(errcode.Unavailable, "read the state of inode %x: %v", view.File, err)
 		}

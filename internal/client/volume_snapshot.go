@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// CallSnapshotMethod calls the cluster group, or fails with UnsupportedVersion if a metadata server may not
+// know snapshots.
+func CallSnapshotMethod[Request, Response any](ctx context.Context, c *Client, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	for _, getCluster := range []func(context.Context) (*wire.ClusterInfo, error){c.meta.GetCluster, c.meta.RefreshCluster} {
+		if info, err := getCluster(ctx); err != nil {
+			return nil, err
+		} else if info.Placement.MetaFeatureLevel >= format.FeatureLevel1 {
+			return callCluster(ctx, c, method, request)
+		}
+	}
+	return nil, errcode.New(errcode.UnsupportedVersion, "snapshots need feature level %d; upgrade every metadata server", format.FeatureLevel1)
+}
+
+// GetSnapshot describes the snapshot of a volume that has the given name.
+func (c *Client) GetSnapshot(ctx context.Context, volume uint64, name string) (*wire.SnapshotInfo, error) {
+	response, err := CallSnapshotMethod(ctx, c, wire.ListSnapshots, &wire.ListSnapshotsRequest{Volume: volume, Name: name})
+	if err != nil {
+		return nil, err
+	}
+	if len(response.Snapshots) != 1 || response.Snapshots[0].Name != name || response.Snapshots[0].Id == 0 {
+		return nil, errcode.New(errcode.NotFound, "snapshot %q", name)
+	}
+	return response.Snapshots[0], nil
+}
+
+// CreateSnapshot records the whole volume as it is at one instant during the call.
+func (v *Volume) CreateSnapshot(ctx context.Context, name string) (*wire.SnapshotInfo, error) {
+	if err := v.checkLive(); err != nil {
+		return nil, err
+	}
+	return CallSnapshotMethod(ctx, v.client, wire.CreateSnapshot, &wire.CreateSnapshotRequest{Volume: uint64(v.id), Name: name, Token: rand.Uint64()})
+}
+
+// ListSnapshots returns the volume's snapshots, oldest first.
+func (v *Volume) ListSnapshots(ctx context.Context) ([]*wire.SnapshotInfo, error) {
+	response, err := CallSnapshotMethod(ctx, v.client, wire.ListSnapshots, &wire.ListSnapshotsRequest{Volume: uint64(v.id)})
+	return response.GetSnapshots(), err
+}
+
+// DeleteSnapshot deletes a snapshot. The blocks that only it has are collected in the background.
+func (v *Volume) DeleteSnapshot(ctx context.Context, name string) error {
+	info, err := v.client.GetSnapshot(ctx, uint64(v.id), name)
+	if err == nil {
+		_, err = CallSnapshotMethod(ctx, v.client, wire.DeleteSnapshot, &wire.SnapshotReference{Volume: uint64(v.id), Name: name, Id: info.Id})
+	}
+	return err
+}
+
+// OpenSnapshot returns a read-only Volume. Its calls fail with FileDeleted once the snapshot is dropped.
+func (v *Volume) OpenSnapshot(ctx context.Context, name string) (*Volume, error) {
+	info, err := v.client.GetSnapshot(ctx, uint64(v.id), name)
+	if err != nil {
+		return nil, err
+	}
+	view := v.client.newVolume(v.name, v.id, v.keys.Load())
+	view.snapshotID = info.Id
+	return view, nil
+}
+
+// GetSnapshotID returns the ID of the snapshot that v reads, or 0 if v is live.
+func (v *Volume) GetSnapshotID() uint64 { return v.snapshotID }
+
+// checkLive must precede every operation.
+func (v *Volume) checkLive() error {
+	if v.snapshotID != 0 {
+		return errcode.New(errcode.PermissionDenied, "a snapshot of volume %q is read-only", v.name)
+	}
+	return nil
+}
+
+// beginOperation starts an operation in the file's shard.
+func (f *file) beginOperation(ctx context.Context) (*operation, error) {
+	if err := f.volume.checkLive(); err != nil {
+		return nil, err
+	}
+	return f.volume.client.beginOperation(ctx, f.shard)
+}

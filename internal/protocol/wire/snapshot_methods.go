@@ -1,0 +1,14 @@
+package wire
+
+import "github.com/blindfs/blindfs/internal/protocol/rpc"
+
+// Methods on the snapshots of a volume. The cluster group serves all but StepSnapshot.
+var (
+	CreateSnapshot      = rpc.NewMethod[CreateSnapshotRequest, SnapshotInfo](210, "CreateSnapshot", rpc.RoleMeta, rpc.RoleClient)
+	ListSnapshots       = rpc.NewMethod[ListSnapshotsRequest, ListSnapshotsResponse](211, "ListSnapshots", rpc.RoleMeta, rpc.RoleClient)
+	DeleteSnapshot      = rpc.NewMethod[SnapshotReference, Empty](212, "DeleteSnapshot", rpc.RoleMeta, rpc.RoleClient)
+	PlaceHold           = rpc.NewMethod[PlaceHoldRequest, SnapshotInfo](213, "PlaceHold", rpc.RoleMeta, rpc.RoleClient)
+	ReleaseHold         = rpc.NewMethod[ReleaseHoldRequest, SnapshotInfo](214, "ReleaseHold", rpc.RoleMeta, rpc.RoleClient)
+	SetSnapshotSchedule = rpc.NewMethod[SnapshotSchedule, Empty](215, "SetSnapshotSchedule", rpc.RoleMeta, rpc.RoleClient)
+	StepSnapshot        = rpc.NewMethod[SnapshotStep, SnapshotStepResponse](216, "StepSnapshot", rpc.RoleMeta, rpc.RoleMeta)
+)

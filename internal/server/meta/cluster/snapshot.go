@@ -1,0 +1,214 @@
+package cluster
+
+// The catalog of snapshots. A snapshot is pending while the shards cut it, then published under its name, and
+// pending again, as discarded, until every shard has dropped it.
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// MaxSnapshots is the number of snapshots that a volume can have.
+const MaxSnapshots = 1024
+
+func encodeSnapshotKey(volume uint64, name string) []byte {
+	return append(encodeIDKey(prefixSnapshot, volume), name...)
+}
+
+func findSnapshot(reader kv.Reader, volume uint64, name string) *wire.SnapshotInfo {
+	return wire.DecodeStored[wire.SnapshotInfo](reader.Get(encodeSnapshotKey(volume, name)))
+}
+
+func loadSnapshot(reader kv.Reader, reference *wire.SnapshotReference) (*wire.SnapshotInfo, error) {
+	info := findSnapshot(reader, reference.GetVolume(), reference.GetName())
+	if info == nil || info.Id != reference.Id {
+		return nil, errcode.New(errcode.NotFound, "snapshot %q", reference.GetName())
+	}
+	return info, nil
+}
+
+func storeSnapshot(tx kv.Writer, volume uint64, info *wire.SnapshotInfo) {
+	tx.Set(encodeSnapshotKey(volume, info.Name), wire.MustMarshal(info))
+}
+
+// listSnapshots returns the published snapshots of a volume, oldest first.
+func listSnapshots(reader kv.Reader, volume uint64) (infos []*wire.SnapshotInfo) {
+	scanPrefix(reader, encodeSnapshotKey(volume, ""), nil, func(_, value []byte) bool {
+		infos = append(infos, wire.DecodeStored[wire.SnapshotInfo](value))
+		return true
+	})
+	slices.SortFunc(infos, func(a, b *wire.SnapshotInfo) int { return cmp.Compare(a.Id, b.Id) })
+	return infos
+}
+
+func findPendingSnapshot(reader kv.Reader, id uint64) *wire.PendingSnapshot {
+	return wire.DecodeStored[wire.PendingSnapshot](reader.Get(encodeIDKey(prefixPendingSnapshot, id)))
+}
+
+func discardSnapshot(tx kv.Writer, volume uint64, info *wire.SnapshotInfo) {
+	tx.Set(encodeIDKey(prefixPendingSnapshot, info.Id), wire.MustMarshal(&wire.PendingSnapshot{Volume: volume, Info: info, Discarded: true}))
+}
+
+func unpublishSnapshot(tx kv.Writer, volume uint64, info *wire.SnapshotInfo) {
+	tx.Delete(encodeSnapshotKey(volume, info.Name))
+	snapshotCount.add(tx, -1)
+	discardSnapshot(tx, volume, info)
+}
+
+// applySnapshotCommand returns the snapshot that the command concerns, if any.
+func applySnapshotCommand(tx *auditWriter, command *wire.SnapshotCommand) (*wire.SnapshotInfo, error) {
+	switch command := command.Command.(type) {
+	case *wire.SnapshotCommand_Begin:
+		return applyBeginSnapshot(tx, command.Begin)
+	case *wire.SnapshotCommand_Publish:
+		return applyPublishSnapshot(tx, command.Publish)
+	case *wire.SnapshotCommand_Discard:
+		if pending := findPendingSnapshot(tx, command.Discard); pending != nil {
+			discardSnapshot(tx, pending.Volume, pending.Info)
+		}
+	case *wire.SnapshotCommand_Forget:
+		tx.Delete(encodeIDKey(prefixPendingSnapshot, command.Forget))
+	case *wire.SnapshotCommand_Delete:
+		return nil, applyDeleteSnapshot(tx, command.Delete)
+	case *wire.SnapshotCommand_PlaceHold:
+		return applyPlaceHold(tx, command.PlaceHold)
+	case *wire.SnapshotCommand_ReleaseHold:
+		return applyReleaseHold(tx, command.ReleaseHold)
+	case *wire.SnapshotCommand_SetSchedule:
+		return nil, applySetSchedule(tx, command.SetSchedule)
+	default:
+		return nil, errcode.New(errcode.UnsupportedVersion, "snapshot command has no known field")
+	}
+	return nil, nil
+}
+
+func applyBeginSnapshot(tx *auditWriter, pending *wire.PendingSnapshot) (*wire.SnapshotInfo, error) {
+	info := pending.Info
+	if info == nil {
+		return nil, errcode.New(errcode.InvalidArgument, "pending snapshot has no info")
+	}
+	postponeSchedule(tx, pending.Volume, info.IntervalSeconds)
+	if _, err := checkPublishable(tx, pending); err != nil {
+		return nil, err
+	}
+	info.Id, info.TimeNs = snapshotSequence.add(tx, 1), tx.time.UnixNano()
+	tx.Set(encodeIDKey(prefixPendingSnapshot, info.Id), wire.MustMarshal(pending))
+	return info, nil
+}
+
+// checkPublishable returns the snapshot that another copy of the same request has published, if any.
+func checkPublishable(reader kv.Reader, pending *wire.PendingSnapshot) (duplicate *wire.SnapshotInfo, err error) {
+	volume, err := loadVolume(reader, pending.Volume)
+	if err != nil {
+		return nil, err
+	}
+	switch existing := findSnapshot(reader, pending.Volume, pending.Info.Name); {
+	case existing != nil && existing.Token == pending.Info.Token:
+		return existing, nil
+	case existing != nil:
+		return nil, errcode.New(errcode.Exists, "snapshot %q", existing.Name)
+	case len(listKeys(reader, encodeSnapshotKey(pending.Volume, ""))) >= MaxSnapshots:
+		return nil, errcode.New(errcode.TooLarge, "volume %q has %d snapshots, which is the limit", volume.Name, MaxSnapshots)
+	}
+	return nil, nil
+}
+
+func applyPublishSnapshot(tx *auditWriter, id uint64) (*wire.SnapshotInfo, error) {
+	pending := findPendingSnapshot(tx, id)
+	if pending == nil || pending.Discarded {
+		return nil, errcode.New(errcode.Unavailable, "snapshot %d was discarded during its creation", id)
+	}
+	if duplicate, err := checkPublishable(tx, pending); duplicate != nil || err != nil {
+		discardSnapshot(tx, pending.Volume, pending.Info)
+		return duplicate, err
+	}
+	tx.Delete(encodeIDKey(prefixPendingSnapshot, id))
+	storeSnapshot(tx, pending.Volume, pending.Info)
+	snapshotCount.add(tx, 1)
+	if interval := pending.Info.IntervalSeconds; interval != 0 {
+		advanceSchedule(tx, pending.Volume, interval)
+	} else {
+		tx.recordSnapshot(wire.AuditEntry_CREATE_SNAPSHOT, pending.Volume, pending.Info)
+	}
+	return pending.Info, nil
+}
+
+// applyDeleteSnapshot ignores a snapshot that does not exist, because the request may be a duplicate.
+func applyDeleteSnapshot(tx *auditWriter, reference *wire.SnapshotReference) error {
+	info := findSnapshot(tx, reference.Volume, reference.Name)
+	if info == nil || info.Id != reference.Id {
+		return nil
+	}
+	if err := checkNotHeld(info); err != nil {
+		return err
+	}
+	unpublishSnapshot(tx, reference.Volume, info)
+	tx.recordSnapshot(wire.AuditEntry_DELETE_SNAPSHOT, reference.Volume, info)
+	return nil
+}
+
+// deleteAllSnapshots deletes the snapshots and schedules of a volume or, if it has a hold, nothing.
+func deleteAllSnapshots(tx kv.Writer, volume uint64) error {
+	infos := listSnapshots(tx, volume)
+	if err := checkNotHeld(infos...); err != nil {
+		return err
+	}
+	for _, info := range infos {
+		unpublishSnapshot(tx, volume, info)
+	}
+	for _, schedule := range listSchedules(tx, volume) {
+		deleteSchedule(tx, schedule)
+	}
+	return nil
+}
+
+func (w *auditWriter) recordSnapshot(action wire.AuditEntry_Action, volume uint64, info *wire.SnapshotInfo) {
+	w.appendEntry(&wire.AuditEntry{
+		Action: action, Volume: volume, VolumeName: findVolume(w, volume).GetName(), SnapshotName: info.Name, HoldReason: info.Hold.GetReason(),
+	})
+}
+
+func (s *service) proposeSnapshotCommand(ctx context.Context, caller string, command *wire.SnapshotCommand) (*wire.SnapshotInfo, error) {
+	if err := s.features.RequireLevel(ctx, format.FeatureLevel1); err != nil {
+		return nil, err
+	}
+	if size := command.SizeVT(); size > 4*MaxNameSize {
+		return nil, errcode.New(errcode.InvalidArgument, "snapshot request has %d bytes, limit %d", size, 4*MaxNameSize)
+	}
+	result := s.proposeCommand(ctx, &wire.ClusterCommand{Snapshot: command, Caller: caller})
+	return result.snapshot, result.err
+}
+
+func (s *service) handleDeleteSnapshot(ctx context.Context, peer rpc.Peer, reference *wire.SnapshotReference) (*wire.Empty, error) {
+	_, err := s.proposeSnapshotCommand(ctx, peer.Name, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Delete{Delete: reference}})
+	return &wire.Empty{}, err
+}
+
+func (s *service) handleListSnapshots(ctx context.Context, _ rpc.Peer, request *wire.ListSnapshotsRequest) (*wire.ListSnapshotsResponse, error) {
+	response := &wire.ListSnapshotsResponse{}
+	if request.Name == "" {
+		response.RetainedBlocks = s.config.CountSnapshotBlocks(request.Volume)
+	} else if err := validateName("snapshot name", request.Name); err != nil {
+		return nil, err
+	}
+	return response, s.group.Read(ctx, func(reader kv.Reader) error {
+		if _, err := loadVolume(reader, request.Volume); err != nil {
+			return err
+		}
+		if request.Name == "" {
+			response.Snapshots, response.Schedules = listSnapshots(reader, request.Volume), listSchedules(reader, request.Volume)
+		} else if info := findSnapshot(reader, request.Volume, request.Name); info != nil {
+			response.Snapshots = []*wire.SnapshotInfo{info}
+		} else {
+			return errcode.New(errcode.NotFound, "snapshot %q", request.Name)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,156 @@
+package cluster
+
+// The leader of the cluster group takes the shards through the steps of package snapshot. Safety rests on the
+// checks of the shards and the catalog, so a deposed leader may keep sending.
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+const (
+	// FreezeTimeout is the time after which a shard ends a freeze by itself.
+	FreezeTimeout = time.Second
+	// creationTimeout is the age at which a snapshot that is not published is discarded.
+	creationTimeout = 10 * time.Second
+	// maxSnapshotJobs is the number of scheduled creations, and of drops, that run at once.
+	maxSnapshotJobs = 8
+	// creationLockCount is the number of locks over which volumes are spread.
+	creationLockCount = 64
+)
+
+func (s *service) handleCreateSnapshot(ctx context.Context, peer rpc.Peer, request *wire.CreateSnapshotRequest) (*wire.SnapshotInfo, error) {
+	if err := validateName("snapshot name", request.Name); err != nil {
+		return nil, err
+	}
+	if strings.ContainsAny(request.Name, ":/") || request.Name[0] == '.' {
+		return nil, errcode.New(errcode.InvalidArgument, "snapshot name %q contains ':' or '/', or starts with '.'", request.Name)
+	}
+	return s.createSnapshot(ctx, peer.Name, request.Volume, &wire.SnapshotInfo{Name: request.Name, Token: request.Token})
+}
+
+// createSnapshot makes one attempt. If that fails with a transient error, the caller makes the next.
+func (s *service) createSnapshot(ctx context.Context, caller string, volume uint64, info *wire.SnapshotInfo) (*wire.SnapshotInfo, error) {
+	ctx, cancel := context.WithTimeout(ctx, creationTimeout)
+	defer cancel()
+	// A later freeze of the same volume would end this one.
+	select {
+	case s.creationLocks[volume%creationLockCount] <- struct{}{}:
+		defer func() { <-s.creationLocks[volume%creationLockCount] }()
+	case <-ctx.Done():
+		return nil, errcode.New(errcode.Overloaded, "other snapshots are being created")
+	}
+	info, err := s.proposeSnapshotCommand(ctx, caller, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Begin{Begin: &wire.PendingSnapshot{Volume: volume, Info: info}}})
+	if err == nil {
+		info, err = s.cutSnapshot(ctx, caller, volume, info.Id)
+	}
+	if err != nil && ctx.Err() != nil {
+		return nil, errcode.New(errcode.Unavailable, "create a snapshot of volume %016x: %v", volume, err)
+	}
+	return info, err
+}
+
+func (s *service) cutSnapshot(ctx context.Context, caller string, volume, id uint64) (*wire.SnapshotInfo, error) {
+	// The probe keeps a shard without a leader from freezing the others.
+	for _, action := range []wire.SnapshotStep_Action{wire.SnapshotStep_PROBE, wire.SnapshotStep_FREEZE, wire.SnapshotStep_CUT} {
+		if _, err := s.stepShards(ctx, volume, id, action); err != nil {
+			_ = s.proposeDiscard(ctx, id) // Otherwise it is discarded after creationTimeout.
+			if errors.Is(err, errcode.Conflict) {
+				err = errcode.New(errcode.Unavailable, "the shards did not cut snapshot %d within %v", id, FreezeTimeout)
+			}
+			return nil, err
+		}
+	}
+	return s.proposeSnapshotCommand(ctx, caller, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Publish{Publish: id}})
+}
+
+func (s *service) proposeDiscard(ctx context.Context, id uint64) error {
+	_, err := s.proposeSnapshotCommand(ctx, "", &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Discard{Discard: id}})
+	return err
+}
+
+// stepShards applies one step in all shards in parallel.
+func (s *service) stepShards(ctx context.Context, volume, id uint64, action wire.SnapshotStep_Action) (more bool, err error) {
+	client, responses := s.getShardClient(), make([]*wire.SnapshotStepResponse, s.config.ShardCount)
+	var calls errgroup.Group
+	for index := range s.config.ShardCount {
+		calls.Go(func() (err error) {
+			responses[index], err = metaclient.Call(ctx, client, index+1, wire.StepSnapshot, &wire.SnapshotStep{Shard: index + 1, Volume: volume, Id: id, Action: action})
+			return err
+		})
+	}
+	err = calls.Wait()
+	for _, response := range responses {
+		more = more || response.GetMore()
+	}
+	return more, err
+}
+
+func (s *service) getShardClient() *metaclient.Client {
+	var addresses []string
+	for _, member := range s.node.GetMembers() {
+		addresses = append(addresses, member.Address)
+	}
+	s.shardClient.SetAddresses(addresses)
+	return s.shardClient
+}
+
+// snapshotJob is a bounded amount of the leader's background work.
+type snapshotJob func(context.Context) error
+
+// runSnapshotJobs runs the jobs that list finds, in batches, until the term ends. After an empty or failed batch
+// it waits for the next tick.
+func (s *service) runSnapshotJobs(ctx context.Context, list func(kv.Reader) []snapshotJob) {
+	for range periodic.Ticks(ctx, s.config.TickInterval) {
+		for more := true; more; {
+			var jobs []snapshotJob
+			_ = s.group.ReadLocal(func(reader kv.Reader) error { // A failure stops the node.
+				jobs = list(reader)
+				return nil
+			})
+			var batch errgroup.Group
+			for _, job := range jobs {
+				batch.Go(func() error { return job(ctx) })
+			}
+			err := batch.Wait()
+			if err != nil && ctx.Err() == nil {
+				s.config.Logger.Warn("snapshot job failed", "error", err)
+			}
+			more = err == nil && len(jobs) > 0
+		}
+	}
+}
+
+// listDueDrops returns a job for each of the oldest snapshots that are discarded, or whose creation has timed out.
+func (s *service) listDueDrops(reader kv.Reader) (jobs []snapshotJob) {
+	scanPrefix(reader, []byte{prefixPendingSnapshot}, nil, func(_, value []byte) bool {
+		if pending := wire.DecodeStored[wire.PendingSnapshot](value); pending.Discarded {
+			jobs = append(jobs, func(ctx context.Context) error { return s.dropBatch(ctx, pending) })
+		} else if s.config.WallClock().Sub(time.Unix(0, pending.Info.TimeNs)).Abs() > creationTimeout {
+			jobs = append(jobs, func(ctx context.Context) error { return s.proposeDiscard(ctx, pending.Info.Id) })
+		}
+		return len(jobs) < maxSnapshotJobs
+	})
+	return jobs
+}
+
+func (s *service) dropBatch(ctx context.Context, pending *wire.PendingSnapshot) error {
+	ctx, cancel := context.WithTimeout(ctx, creationTimeout)
+	defer cancel()
+	more, err := s.stepShards(ctx, pending.Volume, pending.Info.Id, wire.SnapshotStep_DROP)
+	if err == nil && !more {
+		_, err = s.proposeSnapshotCommand(ctx, "", &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Forget{Forget: pending.Info.Id}})
+	}
+	return err
+}

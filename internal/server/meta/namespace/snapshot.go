@@ -1,0 +1,53 @@
+package namespace
+
+import (
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+)
+
+// treeVersion selects a snapshot of a volume or, if snapshot is 0, its live state.
+type treeVersion struct{ volume, snapshot uint64 }
+
+// bindReader adapts read to a read of a shard.
+func (v treeVersion) bindReader(read func(treeReader) error) func(kv.Reader) error {
+	return func(live kv.Reader) error {
+		reader, err := content.OpenSnapshot(live, format.VolumeID(v.volume), v.snapshot)
+		if err != nil {
+			return err
+		}
+		return read(treeReader{reader, format.VolumeID(v.volume)})
+	}
+}
+
+// preservingWriter keeps the inodes, entries and extended attributes that snapshots have. It serves one command.
+type preservingWriter struct {
+	kv.Writer
+	// fence is that of volume, which was written last.
+	volume format.VolumeID
+	fence  content.VolumeFence
+}
+
+// Set implements kv.Writer.
+func (w *preservingWriter) Set(key, value []byte) {
+	w.preserveValue(key)
+	w.Writer.Set(key, value)
+}
+
+// Delete implements kv.Writer.
+func (w *preservingWriter) Delete(key []byte) {
+	w.preserveValue(key)
+	w.Writer.Delete(key)
+}
+
+func (w *preservingWriter) preserveValue(key []byte) {
+	if key[0] != prefixInode && key[0] != prefixEntry && key[0] != prefixExtendedAttributes {
+		return
+	}
+	if volume := decodeAddress(key[1:]).volume; volume != w.volume {
+		w.volume, w.fence = volume, content.LoadVolumeFence(w.Writer, volume)
+	}
+	if w.fence.NeedsVersion(w.Writer, key) {
+		w.fence.Preserve(w.Writer, key, w.Get(key))
+	}
+}

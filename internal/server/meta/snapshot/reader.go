@@ -1,0 +1,76 @@
+package snapshot
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// reader reads a volume's keys as they were in a snapshot. A key that never gets versions has its live value.
+type reader struct {
+	live kv.Reader
+	id   uint64
+}
+
+// NewReader returns a reader of a snapshot, or FileDeleted. Its Scan also visits, with a nil value, the keys
+// that only other snapshots or the live volume have, so that the caller can bound its time.
+func NewReader(live kv.Reader, volume, id uint64) (kv.Reader, error) {
+	if !slices.Contains(loadIDs(live, volume), id) {
+		// NotFound would tell a client that the snapshot lacks a name.
+		return nil, errcode.New(errcode.FileDeleted, "snapshot %d of volume %016x does not exist", id, volume)
+	}
+	return reader{live, id}, nil
+}
+
+// Get implements kv.Reader.
+func (r reader) Get(key []byte) (value []byte) {
+	hasVersion := false
+	r.live.Scan(makeVersionKey(key, r.id), makeVersionKey(key, math.MaxUint64), func(_, version []byte) bool {
+		if hasVersion = true; len(version) > 0 {
+			value = version
+		}
+		return false
+	})
+	if !hasVersion {
+		return r.live.Get(key)
+	}
+	return value
+}
+
+// Scan implements kv.Reader for an upper bound that is not nil.
+func (r reader) Scan(lower, upper []byte, visit func(key, value []byte) bool) {
+	versionUpper := slices.Concat([]byte{prefixVersion}, upper)
+	findVersioned := func(versionLower []byte) []byte {
+		if key := r.findFirstKey(versionLower, versionUpper); key != nil {
+			return key[1 : len(key)-8]
+		}
+		return nil
+	}
+	liveKey, versionedKey := r.findFirstKey(lower, upper), findVersioned(slices.Concat([]byte{prefixVersion}, lower))
+	for liveKey != nil || versionedKey != nil {
+		key := liveKey
+		if key == nil || versionedKey != nil && bytes.Compare(versionedKey, key) < 0 {
+			key = versionedKey
+		}
+		if !visit(key, r.Get(key)) {
+			return
+		}
+		if bytes.Equal(key, liveKey) {
+			liveKey = r.findFirstKey(slices.Concat(key, []byte{0}), upper)
+		}
+		if bytes.Equal(key, versionedKey) {
+			versionedKey = findVersioned(makeVersionKey(key, math.MaxUint64))
+		}
+	}
+}
+
+func (r reader) findFirstKey(lower, upper []byte) (first []byte) {
+	r.live.Scan(lower, upper, func(key, _ []byte) bool {
+		first = key
+		return false
+	})
+	return first
+}

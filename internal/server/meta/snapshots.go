@@ -1,0 +1,55 @@
+package meta
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/snapshot"
+)
+
+func (s *Server) handleStepSnapshot(ctx context.Context, _ rpc.Peer, step *wire.SnapshotStep) (*wire.SnapshotStepResponse, error) {
+	target, err := s.parseShard(step.Shard)
+	if err != nil {
+		return nil, err
+	}
+	if step.Action == wire.SnapshotStep_PROBE {
+		return &wire.SnapshotStepResponse{}, target.group.AwaitLeader(ctx)
+	}
+	return proposeCommand[wire.SnapshotStepResponse](ctx, target, kindStepSnapshot, step)
+}
+
+// thawVolumes ends the freezes whose coordinator has failed or is slow. Their snapshots are never published.
+func (l *shardLeader) thawVolumes(ctx context.Context) (bool, error) {
+	volumes, err := readLocal(l.group, func(reader kv.Reader) map[uint64]uint64 { return snapshot.ListFrozen(reader, maxStepChanges) })
+	if err != nil {
+		return false, err
+	}
+	maps.DeleteFunc(l.freezeTimes, func(id uint64, _ time.Time) bool { return volumes[id] == 0 })
+	for id, volume := range volumes {
+		if start, isKnown := l.freezeTimes[id]; !isKnown {
+			l.freezeTimes[id] = time.Now()
+		} else if time.Since(start) >= cluster.FreezeTimeout {
+			if err := l.proposeStep(ctx, kindStepSnapshot, &wire.SnapshotStep{Volume: volume, Id: id, Action: wire.SnapshotStep_THAW}); err != nil {
+				return false, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// countSnapshotBlocks sums content.GetSnapshotBlocks over the local replicas.
+func (s *Server) countSnapshotBlocks(volume uint64) (total uint64) {
+	for _, replica := range s.shards {
+		// A failure stops the node.
+		count, _ := readLocal(replica.group, func(reader kv.Reader) uint64 { return content.GetSnapshotBlocks(reader, format.VolumeID(volume)) })
+		total += count
+	}
+	return total
+}
