@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,8 +12,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/rpc"
-	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -83,14 +80,8 @@ func TestCombinerStaysUntilItStops(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var lastSession, handoverCount atomic.Uint64
-			options := simcluster.Options{Observe: func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
-				if commit, ok := request.(*wire.CommitRequest); ok && len(commit.Combined) > 0 && lastSession.Swap(commit.Operation.Session) != commit.Operation.Session {
-					handoverCount.Add(1)
-				}
-			}}
-			simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
-				// A commit that took no time could overtake the offer that is sent just before it.
+			var observer queueObserver
+			simcluster.Run(t, simcluster.Options{Observe: observer.observeRequest}, func(t *testing.T, cluster *simcluster.Cluster) {
 				cluster.Net.SetFaults(simnet.Faults{MinDelay: 200 * time.Microsecond, MaxDelay: 200 * time.Microsecond})
 				reader := cluster.OpenVolume("reader")
 				file := createFile(t, reader, nil)
@@ -107,15 +98,15 @@ func TestCombinerStaysUntilItStops(t *testing.T) {
 					require.NoError(t, err)
 					a.addRecord(offset, []byte("combiner\n"), 0)
 				}
-				handoverCount.Store(0)
+				observer.resetCounts()
 				time.Sleep(time.Second)
-				require.Zero(t, handoverCount.Load())
+				require.Zero(t, observer.handoverCount.Load())
 
 				test.stop(cluster, connection)
 				time.Sleep(2 * time.Second)
 				a.stop()
 				cluster.Net.Resume("combiner")
-				require.NotZero(t, handoverCount.Load(), "the stopped client was not the combiner")
+				require.NotZero(t, observer.handoverCount.Load(), "the stopped client was not the combiner")
 				require.Less(t, a.longestWait, test.maxWait)
 				a.requireExactly(t, readFile(t, reader, file))
 			})
