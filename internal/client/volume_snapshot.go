@@ -10,6 +10,9 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
+// SnapshotsDirectoryName is the entry of the root under which front ends show snapshots.
+const SnapshotsDirectoryName = ".snapshots"
+
 // CallSnapshotMethod calls the cluster group, or fails with UnsupportedVersion if a metadata server may not
 // know snapshots.
 func CallSnapshotMethod[Request, Response any](ctx context.Context, c *Client, method *rpc.Method[Request, Response], request *Request) (*Response, error) {

@@ -49,6 +49,8 @@ type handler struct {
 // exchange is one authenticated request and its response.
 type exchange struct {
 	*handler
+	// volume is set by routeRequest.
+	volume   routedVolume
 	ctx      context.Context
 	request  *http.Request
 	response http.ResponseWriter
@@ -112,6 +114,9 @@ func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request)
 
 func (e *exchange) serveMethod() (err error) {
 	if e.conditionLists, err = parseIfHeader(e.request.Header.Get("If")); err != nil {
+		return err
+	}
+	if err := e.routeRequest(); err != nil {
 		return err
 	}
 	switch e.request.Method {

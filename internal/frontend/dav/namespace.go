@@ -95,7 +95,10 @@ func (e *exchange) parseDestination() (mayOverwrite bool, err error) {
 		return false, newStatusError(http.StatusBadRequest, "Overwrite is %q, expected T or F", overwrite)
 	}
 	e.destination = cleanPath(destination.Path)
-	return overwrite != "F", nil
+	if e.volume.root == snapshotsPath || e.volume.snapshot != nil && e.destination == "/" {
+		return false, newStatusError(http.StatusForbidden, "%q cannot be copied to %q", e.path, e.destination)
+	}
+	return overwrite != "F", e.checkLive(e.destination)
 }
 
 func (e *exchange) serveCopyOrMove() error {
@@ -193,6 +196,9 @@ func (e *exchange) prepareDestination(source fs.FileInfo, mayOverwrite bool) (is
 // checkOutside fails if name is the file that excluded describes, or lies below it. It compares IDs,
 // because symbolic links give a directory several paths.
 func (e *exchange) checkOutside(name string, excluded fs.FileInfo) error {
+	if e.volume.snapshot != nil {
+		return nil // The source cannot change, although it has the IDs of live files.
+	}
 	// The first walk starts at what name resolves to, and the others at the directories on its path.
 	visited := map[format.FileID]bool{}
 	for start := name; ; start = path.Dir(start) {

@@ -120,7 +120,7 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		return nil, err
 	}
 	earlierDescriptors := listFuseDescriptors()
-	if s.fuse, err = fuse.NewServer(probeHandler{f}, mountpoint, buildMountOptions(options)); err != nil {
+	if s.fuse, err = fuse.NewServer(newSnapshotHandler(probeHandler{f}), mountpoint, buildMountOptions(options)); err != nil {
 		s.prober.close()
 		return nil, fmt.Errorf("mount %s (this needs /dev/fuse, and root or fusermount3): %w", mountpoint, err)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // Fallocate reserves no space in any mode, because every write goes to new blocks.
@@ -46,21 +47,25 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 
 // Lseek is sent only for SEEK_DATA and SEEK_HOLE.
 func (f *fileSystem) Lseek(interrupt <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
-	target := client.SeekData
-	if in.Whence == unix.SEEK_HOLE {
-		target = client.SeekHole
-	}
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
 		// Stores into a mapped hole are data too.
 		f.synchronizeFile(file)
 		if err := f.volume.Sync(ctx, file.id); err != nil {
 			return err
 		}
-		offset, err := f.volume.Seek(ctx, file.id, int64(in.Offset), target)
-		if errors.Is(err, errcode.NotFound) {
-			return errnoError(syscall.ENXIO)
-		}
-		out.Offset = uint64(offset)
-		return err
+		return seekFile(ctx, f.volume.Volume, file.id, in, out)
 	})
+}
+
+func seekFile(ctx context.Context, volume *client.Volume, id format.FileID, in *fuse.LseekIn, out *fuse.LseekOut) error {
+	target := client.SeekData
+	if in.Whence == unix.SEEK_HOLE {
+		target = client.SeekHole
+	}
+	offset, err := volume.Seek(ctx, id, int64(in.Offset), target)
+	if errors.Is(err, errcode.NotFound) {
+		return errnoError(syscall.ENXIO)
+	}
+	out.Offset = uint64(offset)
+	return err
 }

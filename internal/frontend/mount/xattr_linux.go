@@ -13,6 +13,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // userNamespace is the only supported namespace of extended attributes. The others hold ACLs,
@@ -49,34 +50,16 @@ func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, 
 	if name == capabilityAttribute && len(destination) == 0 {
 		f.nodes.get(header.NodeId).kernel.recordAnnouncement(header.Pid)
 	}
-	status = f.handleXAttr(interrupt, header, name, func(ctx context.Context, n *node) error {
-		attributes, err := f.volume.GetExtendedAttributes(ctx, n.id)
-		if err != nil {
-			return err
-		}
-		value, ok := attributes[name]
-		if !ok {
-			return errcode.NotFound
-		}
-		size, err = copyValue(destination, value)
+	status = f.handleXAttr(interrupt, header, name, func(ctx context.Context, n *node) (err error) {
+		size, err = copyXAttr(ctx, f.volume.Volume, n.id, name, destination)
 		return err
 	})
 	return size, status
 }
 
 func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, header *fuse.InHeader, destination []byte) (size uint32, status fuse.Status) {
-	status = f.handle(interrupt, header, func(ctx context.Context, n *node) error {
-		attributes, err := f.volume.GetExtendedAttributes(ctx, n.id)
-		if err != nil {
-			return err
-		}
-		var names []byte
-		for _, name := range slices.Sorted(maps.Keys(attributes)) {
-			if strings.HasPrefix(name, userNamespace) {
-				names = append(append(names, name...), 0)
-			}
-		}
-		size, err = copyValue(destination, names)
+	status = f.handle(interrupt, header, func(ctx context.Context, n *node) (err error) {
+		size, err = copyXAttrNames(ctx, f.volume.Volume, n.id, destination)
 		return err
 	})
 	return size, status
@@ -99,4 +82,30 @@ func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeade
 	return f.handleXAttr(interrupt, header, name, func(ctx context.Context, n *node) error {
 		return f.volume.RemoveExtendedAttribute(ctx, n.id, name)
 	})
+}
+
+func copyXAttr(ctx context.Context, volume *client.Volume, id format.FileID, name string, destination []byte) (uint32, error) {
+	attributes, err := volume.GetExtendedAttributes(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	value, ok := attributes[name]
+	if !ok {
+		return 0, errnoError(syscall.ENODATA)
+	}
+	return copyValue(destination, value)
+}
+
+func copyXAttrNames(ctx context.Context, volume *client.Volume, id format.FileID, destination []byte) (uint32, error) {
+	attributes, err := volume.GetExtendedAttributes(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	var names []byte
+	for _, name := range slices.Sorted(maps.Keys(attributes)) {
+		if strings.HasPrefix(name, userNamespace) {
+			names = append(append(names, name...), 0)
+		}
+	}
+	return copyValue(destination, names)
 }

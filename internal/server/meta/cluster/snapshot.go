@@ -195,8 +195,8 @@ func (s *service) handleListSnapshots(ctx context.Context, _ rpc.Peer, request *
 	response := &wire.ListSnapshotsResponse{}
 	if request.Name == "" {
 		response.RetainedBlocks = s.config.CountSnapshotBlocks(request.Volume)
-	} else if err := validateName("snapshot name", request.Name); err != nil {
-		return nil, err
+	} else if len(request.Name) > MaxNameSize {
+		return nil, errcode.New(errcode.NameTooLong, "snapshot name has %d bytes, limit %d", len(request.Name), MaxNameSize)
 	}
 	return response, s.group.Read(ctx, func(reader kv.Reader) error {
 		if _, err := loadVolume(reader, request.Volume); err != nil {

@@ -1,0 +1,43 @@
+package dav
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSnapshotsDirectory(t *testing.T) {
+	t.Parallel()
+	s := startServer(t)
+	s.requireStatus(http.StatusCreated, "MKCOL", "/directory", "")
+	s.requireStatus(http.StatusCreated, "PUT", "/directory/file", "old")
+	s.requireStatus(http.StatusNotFound, "PROPFIND", "/.snapshots", "", "Depth", "0")
+	require.NoError(t, s.volume.CreateSnapshot(t.Context(), "monday"))
+	require.NoError(t, s.volume.WriteFile(t.Context(), "/directory/file", []byte("newer"), 0))
+
+	const past = "/.snapshots/monday/directory/file"
+	for path, expected := range map[string]string{
+		"/.snapshots": "/.snapshots/monday/<", "/.snapshots/monday": "/.snapshots/monday/directory/<", "/.snapshots/monday/directory": "getcontentlength>3<",
+	} {
+		body, _ := s.requireStatus(http.StatusMultiStatus, "PROPFIND", path, "", "Depth", "1")
+		require.Contains(t, body, expected)
+	}
+	body, _ := s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/", "", "Depth", "1")
+	require.NotContains(t, body, ".snapshots")
+	body, _ = s.requireStatus(http.StatusOK, "GET", past, "")
+	require.Equal(t, "old", body)
+	s.requireStatus(http.StatusNotFound, "GET", "/.snapshots/tuesday/directory/file", "")
+	for _, method := range []string{"PUT", "DELETE", "MKCOL", "MOVE", "PROPPATCH", "LOCK"} {
+		s.requireStatus(http.StatusForbidden, method, past, "", "Destination", "/moved")
+	}
+	s.requireStatus(http.StatusForbidden, "COPY", "/directory/file", "", "Destination", past)
+	s.requireStatus(http.StatusForbidden, "COPY", "/.snapshots", "", "Destination", "/copy")
+	s.requireStatus(http.StatusForbidden, "COPY", "/.snapshots/monday", "", "Destination", "/")
+	s.requireContent("/directory/file", "newer")
+	s.requireStatus(http.StatusNoContent, "COPY", "/.snapshots/monday/directory", "", "Destination", "/directory")
+	s.requireContent("/directory/file", "old")
+
+	require.NoError(t, s.volume.Mkdir(t.Context(), "/.snapshots", 0o755))
+	s.requireStatus(http.StatusCreated, "PUT", "/.snapshots/stored", "")
+}

@@ -1,0 +1,312 @@
+package mount
+
+// A volume with snapshots shows them in the directory .snapshots of its root, unless it has an entry of that name.
+// The root does not list it, so that a copy of the volume does not copy every snapshot.
+//
+// A snapshot never changes, so its nodes need none of the coherence of fileSystem, and have a table of their own.
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+const (
+	// snapshotsNodeID is the node of .snapshots. The nodes below it have the following IDs.
+	snapshotsNodeID = 1 << 62
+	// snapshotCacheTimeout is how long the kernel reuses the entries and attributes within a snapshot.
+	snapshotCacheTimeout = time.Minute
+)
+
+func isSnapshotNode(nodeID uint64) bool { return nodeID/snapshotsNodeID == 1 }
+
+// snapshotHandler adds .snapshots to a file system. It must answer every request that can name such a node.
+type snapshotHandler struct {
+	probeHandler
+
+	mutex     sync.Mutex
+	byNodeID  map[uint64]*snapshotNode
+	byKey     map[snapshotNodeKey]*snapshotNode
+	nodeCount uint64
+}
+
+type snapshotNodeKey struct {
+	snapshotID uint64
+	file       format.FileID
+}
+
+type snapshotNode struct {
+	view                *client.Volume
+	info                client.Info
+	nodeID, lookupCount uint64
+}
+
+func (n *snapshotNode) getKey() snapshotNodeKey {
+	return snapshotNodeKey{n.view.GetSnapshotID(), n.info.ID}
+}
+
+// getInodeNumber differs between snapshots, or diff and cp would take two versions for the same file.
+func (k snapshotNodeKey) getInodeNumber() uint64 {
+	return (getInodeNumber(k.file) + k.snapshotID*0x9e3779b97f4a7c15) &^ (1 << 63)
+}
+
+func newSnapshotHandler(live probeHandler) *snapshotHandler {
+	return &snapshotHandler{probeHandler: live, byNodeID: map[uint64]*snapshotNode{}, byKey: map[snapshotNodeKey]*snapshotNode{}}
+}
+
+// getNode returns nil for .snapshots itself.
+func (h *snapshotHandler) getNode(nodeID uint64) *snapshotNode {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.byNodeID[nodeID]
+}
+
+func (h *snapshotHandler) addNode(found *snapshotNode, out *fuse.EntryOut) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	n := h.byKey[found.getKey()]
+	if n == nil {
+		h.nodeCount++
+		n, found.nodeID = found, snapshotsNodeID+h.nodeCount
+		h.byKey[n.getKey()], h.byNodeID[n.nodeID] = n, n
+	}
+	n.lookupCount++
+	out.NodeId, out.Attr = n.nodeID, h.describeNode(n)
+	out.SetAttrTimeout(snapshotCacheTimeout)
+}
+
+func (h *snapshotHandler) Forget(nodeID, lookupCount uint64) {
+	if !isSnapshotNode(nodeID) {
+		h.probeHandler.Forget(nodeID, lookupCount)
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if n := h.byNodeID[nodeID]; n != nil {
+		if n.lookupCount -= lookupCount; n.lookupCount == 0 {
+			delete(h.byNodeID, nodeID)
+			delete(h.byKey, n.getKey())
+		}
+	}
+}
+
+func (h *snapshotHandler) describeNode(n *snapshotNode) fuse.Attr {
+	if n == nil {
+		return fuse.Attr{Ino: snapshotsNodeID, Mode: syscall.S_IFDIR | 0o555, Nlink: 1}
+	}
+	attributes := encodeAttributes(h.options.Owner.applyTo(n.info))
+	attributes.Ino = n.getKey().getInodeNumber()
+	return attributes
+}
+
+func redirectToRoot(header *fuse.InHeader) *fuse.InHeader {
+	redirected := *header
+	redirected.NodeId = fuse.FUSE_ROOT_ID
+	return &redirected
+}
+
+// handleNode is fileSystem.handle for a node of this table.
+func (h *snapshotHandler) handleNode(interrupt <-chan struct{}, header *fuse.InHeader, handler func(context.Context, *snapshotNode) error) fuse.Status {
+	return h.handle(interrupt, redirectToRoot(header), func(ctx context.Context, _ *node) error { return handler(ctx, h.getNode(header.NodeId)) })
+}
+
+func (h *snapshotHandler) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if !isSnapshotNode(header.NodeId) {
+		status := h.probeHandler.Lookup(interrupt, header, name, out)
+		if isMissing := status == fuse.ENOENT || status.Ok() && out.NodeId == 0; isMissing && header.NodeId == fuse.FUSE_ROOT_ID && name == client.SnapshotsDirectoryName {
+			return h.lookUpSnapshotsDirectory(interrupt, header, out)
+		}
+		return status
+	}
+	return h.handleNode(interrupt, header, func(ctx context.Context, parent *snapshotNode) (err error) {
+		child := &snapshotNode{}
+		if parent != nil {
+			child.view = parent.view
+			child.info, err = parent.view.Lookup(ctx, parent.info.ID, name)
+			out.SetEntryTimeout(snapshotCacheTimeout)
+		} else if child.view, err = h.volume.OpenSnapshot(ctx, name); err == nil {
+			child.info, err = child.view.Stat(ctx, format.RootID)
+		}
+		if err == nil {
+			h.addNode(child, out)
+		}
+		return err
+	})
+}
+
+func (h *snapshotHandler) lookUpSnapshotsDirectory(interrupt <-chan struct{}, header *fuse.InHeader, out *fuse.EntryOut) fuse.Status {
+	return h.handleNode(interrupt, header, func(ctx context.Context, _ *snapshotNode) error {
+		infos, err := h.volume.ListSnapshots(ctx)
+		if err == nil && len(infos) == 0 || errors.Is(err, errcode.UnsupportedVersion) {
+			return errcode.NotFound
+		}
+		*out = fuse.EntryOut{NodeId: snapshotsNodeID, Attr: h.describeNode(nil)}
+		return err
+	})
+}
+
+func (h *snapshotHandler) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if !isSnapshotNode(in.NodeId) {
+		return h.probeHandler.GetAttr(interrupt, in, out)
+	}
+	out.Attr = h.describeNode(h.getNode(in.NodeId))
+	out.SetTimeout(snapshotCacheTimeout)
+	return fuse.OK
+}
+
+// Access is requested only of a mount without permission checks.
+func (h *snapshotHandler) Access(interrupt <-chan struct{}, in *fuse.AccessIn) fuse.Status {
+	if !isSnapshotNode(in.NodeId) {
+		return h.probeHandler.Access(interrupt, in)
+	}
+	switch n := h.getNode(in.NodeId); {
+	case in.Mask&unix.W_OK != 0:
+		return fuse.EROFS
+	case in.Mask&unix.X_OK != 0 && n != nil && n.info.Mode&(fs.ModeDir|0o111) == 0:
+		return fuse.EACCES
+	}
+	return fuse.OK
+}
+
+func (h *snapshotHandler) Readlink(interrupt <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
+	if !isSnapshotNode(header.NodeId) {
+		return h.probeHandler.Readlink(interrupt, header)
+	}
+	return []byte(h.getNode(header.NodeId).info.Target), fuse.OK
+}
+
+// Open uses direct I/O because the page cache would stop at the length, and so show servers an empty edge block.
+func (h *snapshotHandler) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	switch {
+	case !isSnapshotNode(in.NodeId):
+		return h.probeHandler.Open(interrupt, in, out)
+	case isOpenForWriting(in.Flags):
+		return fuse.EROFS
+	}
+	out.OpenFlags = fuse.FOPEN_DIRECT_IO
+	return fuse.OK
+}
+
+func (h *snapshotHandler) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	if !isSnapshotNode(in.NodeId) {
+		return h.probeHandler.Read(interrupt, in, buffer)
+	}
+	var byteCount int
+	status := h.handleNode(interrupt, &in.InHeader, func(ctx context.Context, n *snapshotNode) (err error) {
+		byteCount, err = n.view.ReadAt(ctx, n.info.ID, buffer[:in.Size], int64(in.Offset))
+		return err
+	})
+	return fuse.ReadResultData(buffer[:byteCount]), status
+}
+
+func (h *snapshotHandler) Lseek(interrupt <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	if !isSnapshotNode(in.NodeId) {
+		return h.probeHandler.Lseek(interrupt, in, out)
+	}
+	return h.handleNode(interrupt, &in.InHeader, func(ctx context.Context, n *snapshotNode) error { return seekFile(ctx, n.view, n.info.ID, in, out) })
+}
+
+func (h *snapshotHandler) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (size uint32, status fuse.Status) {
+	switch {
+	case !isSnapshotNode(header.NodeId):
+		return h.probeHandler.GetXAttr(interrupt, header, name, destination)
+	case header.NodeId == snapshotsNodeID || !strings.HasPrefix(name, userNamespace):
+		return 0, fuse.ENOTSUP
+	}
+	status = h.handleNode(interrupt, header, func(ctx context.Context, n *snapshotNode) (err error) {
+		size, err = copyXAttr(ctx, n.view, n.info.ID, name, destination)
+		return err
+	})
+	return size, status
+}
+
+func (h *snapshotHandler) ListXAttr(interrupt <-chan struct{}, header *fuse.InHeader, destination []byte) (size uint32, status fuse.Status) {
+	if !isSnapshotNode(header.NodeId) {
+		return h.probeHandler.ListXAttr(interrupt, header, destination)
+	}
+	status = h.handleNode(interrupt, header, func(ctx context.Context, n *snapshotNode) (err error) {
+		if n != nil {
+			size, err = copyXAttrNames(ctx, n.view, n.info.ID, destination)
+		}
+		return err
+	})
+	return size, status
+}
+
+func (h *snapshotHandler) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	if !isSnapshotNode(in.NodeId) {
+		return h.probeHandler.ReadDir(interrupt, in, out)
+	}
+	return h.listNode(interrupt, in, out.AddDirEntry)
+}
+
+func (h *snapshotHandler) ReadDirPlus(interrupt <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	if !isSnapshotNode(in.NodeId) {
+		return h.probeHandler.ReadDirPlus(interrupt, in, out)
+	}
+	return h.listNode(interrupt, in, func(entry fuse.DirEntry) bool { return out.AddDirLookupEntry(entry) != nil })
+}
+
+// listNode keeps no state between requests. The position of a snapshot is its ID.
+func (h *snapshotHandler) listNode(interrupt <-chan struct{}, in *fuse.ReadIn, add func(fuse.DirEntry) bool) fuse.Status {
+	return h.handleNode(interrupt, &in.InHeader, func(ctx context.Context, n *snapshotNode) (err error) {
+		var entries []fuse.DirEntry
+		if n == nil {
+			entries, err = h.listSnapshots(ctx)
+		} else {
+			entries, err = n.listPage(ctx, in.Offset)
+		}
+		for _, entry := range entries {
+			if entry.Off > in.Offset && !add(entry) {
+				break
+			}
+		}
+		return err
+	})
+}
+
+func listDotEntries(inodeNumber, parentNumber uint64) []fuse.DirEntry {
+	return []fuse.DirEntry{{Name: ".", Ino: inodeNumber, Mode: syscall.S_IFDIR, Off: 1}, {Name: "..", Ino: parentNumber, Mode: syscall.S_IFDIR, Off: dotCount}}
+}
+
+func (h *snapshotHandler) listSnapshots(ctx context.Context) ([]fuse.DirEntry, error) {
+	infos, err := h.volume.ListSnapshots(ctx)
+	entries := listDotEntries(snapshotsNodeID, getInodeNumber(format.RootID))
+	for _, info := range infos {
+		entries = append(entries, fuse.DirEntry{Name: info.Name, Ino: snapshotNodeKey{info.Id, format.RootID}.getInodeNumber(), Mode: syscall.S_IFDIR, Off: dotCount + info.Id})
+	}
+	return entries, err
+}
+
+// listPage returns the dot entries, and the first page from offset on that is not empty.
+func (n *snapshotNode) listPage(ctx context.Context, offset uint64) ([]fuse.DirEntry, error) {
+	id, parentNumber := n.view.GetSnapshotID(), uint64(snapshotsNodeID)
+	if n.info.ID != format.RootID {
+		parentNumber = snapshotNodeKey{id, n.info.Parent}.getInodeNumber()
+	}
+	entries := listDotEntries(n.getKey().getInodeNumber(), parentNumber)
+	for cursor := client.NewDirectoryCursor(max(offset, dotCount) - dotCount); cursor != nil && len(entries) == dotCount; {
+		page, next, err := n.view.ReadDirectoryWithPositions(ctx, n.info.ID, cursor)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range page {
+			entries = append(entries, fuse.DirEntry{
+				Name: entry.Name, Ino: snapshotNodeKey{id, entry.Info.ID}.getInodeNumber(), Mode: encodeMode(entry.Info.Mode), Off: dotCount + entry.Position + 1,
+			})
+		}
+		cursor = next
+	}
+	return entries, nil
+}
