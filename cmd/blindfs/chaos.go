@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,10 +25,11 @@ func newChaosCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "chaos",
 		Short: "Check the promises on a temporary cluster while its processes fail",
-		Long: `Chaos starts a cluster and clients on this machine, each as its own process. While the clients record
-their calls, it kills and pauses clients and servers, restarts servers on old and empty disks, and adds
-and drains servers. It then checks the records as 'chaos check' does. After a failure it keeps the
-cluster's directory, with all logs and histories.`,
+		Long: `Chaos starts a cluster and clients on this machine, each as its own process. The clients use the SDK,
+WebDAV servers and, if FUSE is available, mounts. While they record their calls, it kills and pauses
+clients, front ends and servers, restarts servers on old and empty disks, and adds and drains servers.
+It then checks the records as 'chaos check' does. After a failure it keeps the cluster's directory,
+with all logs and histories.`,
 		Example: "  blindfs chaos\n  blindfs chaos --seed 7 --meta 3 --storage 4 --clients 16 --duration 20s",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -57,6 +61,7 @@ cluster's directory, with all logs and histories.`,
 	flags.IntVar(&options.MetaCount, "meta", 5, "number of metadata servers")
 	flags.IntVar(&options.StorageCount, "storage", 40, "number of storage servers")
 	flags.IntVar(&options.ClientCount, "clients", 160, "number of client processes")
+	flags.StringVar(&options.FrontEndExecutable, "front-end-binary", "", "blindfs `executable` of the mounts and WebDAV servers, to check another version (default: this one)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "selects the faults and the calls")
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "how long to inject faults at least")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
@@ -68,19 +73,27 @@ func newChaosLoadCommand(app *application) *cobra.Command {
 	var options chaos.LoadOptions
 	var historyPath string
 	var duration time.Duration
-	var exitsWithInput bool
+	var exitsWithInput, usesWebDAV bool
 	command := &cobra.Command{
 		Use:   "load --name NAME --history FILE",
 		Short: "Make racing calls on an existing cluster and record them",
 		Long: `Load creates files whose names start with NAME in the root of the configured volume, and records every
 call on them. Processes on several machines share the files if they have the same NAME and
---process-count, and synchronized clocks. Histories are not synced, so those machines must keep power.`,
+--process-count, and synchronized clocks. Histories are not synced, so those machines must keep power.
+
+With --mount or --webdav, the calls go through that front end of the configured volume. Number up to
+six such processes among themselves, and give a --write-back mount --clients 1.`,
 		Example: "  blindfs chaos load --name run1 --history 0.jsonl --process-index 0 --process-count 2 --timeout 5m",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			file, clientConfig, err := app.loadClientConfig()
 			if err != nil {
 				return err
+			}
+			if usesWebDAV {
+				if options.WebDAVURL = os.Getenv(chaos.WebDAVVariable); options.WebDAVURL == "" {
+					return errcode.New(errcode.InvalidArgument, "--webdav needs %s=http://USER:PASSWORD@ADDRESS/", chaos.WebDAVVariable)
+				}
 			}
 			if info, err := os.Stat(historyPath); err == nil && info.Size() > 0 {
 				return errcode.New(errcode.Exists, "history %s is not empty", historyPath)
@@ -110,6 +123,11 @@ call on them. Processes on several machines share the files if they have the sam
 	flags.Uint64Var(&options.Seed, "seed", 1, "selects the calls")
 	flags.DurationVar(&duration, "duration", time.Minute, "how long to run; 0 runs until interrupted")
 	flags.BoolVar(&exitsWithInput, "exit-on-stdin-close", false, "stop at the end of standard input, to end with a supervisor")
+	flags.StringVar(&options.ClientName, "client-name", chaos.DefaultClientName, "`prefix` of the clients' names in the history")
+	flags.StringVar(&options.Mountpoint, "mount", "", "make system calls on the mount at this `directory`")
+	flags.BoolVar(&options.IsUntraceable, "untraceable", false, "hide the system calls from a mount that lacks CAP_SYS_PTRACE")
+	flags.BoolVar(&usesWebDAV, "webdav", false, "send requests to the URL in $"+chaos.WebDAVVariable+", which includes the user and password")
+	command.MarkFlagsMutuallyExclusive("mount", "webdav")
 	requireFlags(command, "name", "history")
 	return command
 }
@@ -145,6 +163,14 @@ than --max-delay, and that fsck finds three good copies of every block.`,
 	return command
 }
 
+func formatCounts(counts map[string]int) string {
+	var parts []string
+	for _, method := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%d %s", counts[method], escapeText(method)))
+	}
+	return cmp.Or(strings.Join(parts, ", "), "none")
+}
+
 // printChaosReport returns an error if a promise was broken.
 func printChaosReport(output io.Writer, report *chaos.Report, asJSON bool) (err error) {
 	if len(report.Violations) > 0 {
@@ -157,6 +183,10 @@ func printChaosReport(output io.Writer, report *chaos.Report, asJSON bool) (err 
 	fmt.Fprintf(table, "Clients\t%d, with up to %d calls at once on one of %d files\n", report.ClientCount, report.PeakConcurrency, report.FileCount)
 	fmt.Fprintf(table, "Successful calls\t%d appends, %d writes, %d truncates, %d reads, %d stats\n",
 		counts[history.Append], counts[history.Write], counts[history.Truncate], counts[history.Read], counts[history.Stat])
+	if len(report.MethodCounts) > 0 {
+		fmt.Fprintf(table, "Through front ends\t%s\n", formatCounts(report.MethodCounts))
+		fmt.Fprintf(table, "  refused in a race\t%s\n", formatCounts(report.RefusalCounts))
+	}
 	fmt.Fprintf(table, "Other calls\t%d returned an error, %d never returned\n", report.ErrorCount, report.InterruptedCount)
 	fmt.Fprintf(table, "Longest call\t%v\n", report.LongestCall.Round(time.Millisecond))
 	if len(report.Faults) > 0 {
@@ -164,6 +194,9 @@ func printChaosReport(output io.Writer, report *chaos.Report, asJSON bool) (err 
 		fmt.Fprintf(table, "Faults\t%d\n", len(report.Faults))
 	}
 	fmt.Fprintf(table, "Blocks checked by fsck\t%d\n\n", report.CheckedBlockCount)
+	for _, omission := range report.Omissions {
+		fmt.Fprintln(table, "NOT CHECKED", omission)
+	}
 	for _, violation := range report.Violations {
 		for line := range strings.SplitSeq("FAILED "+violation, "\n") {
 			fmt.Fprintln(table, escapeText(line))

@@ -18,7 +18,9 @@ type Process struct {
 // StartProcess starts command, which must exit at the end of its standard input. It then ends with
 // this process, as an attached node does.
 func StartProcess(command *exec.Cmd) (*Process, error) {
-	command.SysProcAttr = getProcessAttributes(true)
+	if command.SysProcAttr == nil {
+		command.SysProcAttr = getProcessAttributes(true)
+	}
 	input, err := command.StdinPipe()
 	if err != nil {
 		return nil, err

@@ -39,6 +39,15 @@ func TestRacingClientProcessesAreLinearizableUnderFaults(t *testing.T) {
 		require.Positive(t, report.CallCounts[kind], kind)
 	}
 	require.Positive(t, report.CheckedBlockCount)
+	for _, method := range []string{"GET", "PUT", "MOVE"} {
+		require.Positive(t, report.MethodCounts[method], method)
+	}
+	if len(report.Omissions) > 0 {
+		t.Skipf("not checked: %v", report.Omissions)
+	}
+	for _, method := range []string{"pread", "pwrite", "O_APPEND", "ftruncate", "stat", "rename", "mmap load", "mmap store", "sendfile"} {
+		require.Positive(t, report.MethodCounts[method], method)
+	}
 }
 
 // load is chaos.RunLoad in the test's process.

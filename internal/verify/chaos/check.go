@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"os/exec"
@@ -137,10 +138,14 @@ func waitForStatus(ctx context.Context, connection *client.Client, isReady func(
 	}
 }
 
-// readBack records the size of every file that was opened, and every chunk that may hold data.
+// readBack records the size of every file that was opened, every chunk that may hold data, and every entry.
 func readBack(ctx context.Context, volume *client.Volume, operations []history.Operation) ([]history.Operation, error) {
-	chunksByFile := map[string]map[int64]bool{}
+	chunksByFile, entryGroups := map[string]map[int64]bool{}, map[string]bool{}
 	for _, operation := range operations {
+		if operation.Kind.IsOnEntries() {
+			entryGroups[operation.File] = true
+			continue
+		}
 		if chunksByFile[operation.File] == nil && operation.Outcome == history.Succeeded {
 			chunksByFile[operation.File] = map[int64]bool{}
 		}
@@ -161,8 +166,28 @@ func readBack(ctx context.Context, volume *client.Volume, operations []history.O
 			return nil
 		})
 	}
+	for name := range entryGroups {
+		for _, entry := range entryNames {
+			group.Go(func() error { return readBackEntry(ctx, volume, recorder, name, entry) })
+		}
+	}
 	err := group.Wait()
 	return recorder.GetOperations(), err
+}
+
+func readBackEntry(ctx context.Context, volume *client.Volume, recorder *history.Recorder, group, entry string) error {
+	return recorder.Record(history.Operation{Client: "read-back", File: group, Kind: history.Lookup, Entry: entry}, func(operation *history.Operation) error {
+		info, err := volume.Lookup(ctx, format.RootID, getEntryName(group, entry))
+		if operation.IsMissing = errors.Is(err, fs.ErrNotExist); operation.IsMissing {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		buffer := make([]byte, format.BlockSize)
+		byteCount, err := volume.ReadAt(ctx, info.ID, buffer, 0)
+		operation.Data = buffer[:byteCount]
+		return err
+	})
 }
 
 func readBackFile(ctx context.Context, volume *client.Volume, recorder *history.Recorder, name string, chunks map[int64]bool) error {

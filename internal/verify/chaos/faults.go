@@ -22,6 +22,7 @@ import (
 // The roles of faults, beside process.RoleMeta and process.RoleStorage.
 const (
 	roleClient     = "client"
+	roleFrontEnd   = "front end"
 	roleAllServers = "all servers"
 )
 
@@ -41,6 +42,8 @@ const (
 	maxKilledClients = 3
 	// maxPrintedTargets bounds a line of progress.
 	maxPrintedTargets = 4
+	maxShortPause     = 3 * time.Second
+	longPause         = sessionTimeout * 13 / 10
 )
 
 // Fault is an injected fault. For a server it lasts until the cluster has recovered.
@@ -60,7 +63,7 @@ type injector struct {
 }
 
 // injectFaults starts with client faults alone, to measure the delay that they cause. It then adds
-// metadata and storage faults, all at once, and ends by killing every server.
+// front end, metadata and storage faults, all at once, and ends by killing every server.
 func (r *runner) injectFaults(ctx context.Context) error {
 	newInjector := func(role string, stream uint64) *injector {
 		return &injector{runner: r, role: role, random: rand.New(rand.NewPCG(r.Seed, stream))}
@@ -81,12 +84,14 @@ func (r *runner) injectFaults(ctx context.Context) error {
 		return storage.repeatFaults(serverContext, isOver, kindKill, kindPause, kindOldDisk, kindEmptyDisk, kindAdd, kindDrain)
 	})
 	group.Go(servers.Wait)
-	group.Go(func() error {
-		if err := clients.injectFault(groupContext, kindLongPause); err != nil {
-			return err
-		}
-		return clients.repeatFaults(groupContext, func() bool { return serverContext.Err() != nil }, kindKill, kindPause)
-	})
+	for _, i := range []*injector{clients, newInjector(roleFrontEnd, 5)} {
+		group.Go(func() error {
+			if err := i.injectFault(groupContext, kindLongPause); err != nil {
+				return err
+			}
+			return i.repeatFaults(groupContext, func() bool { return serverContext.Err() != nil }, kindKill, kindPause)
+		})
+	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
@@ -118,6 +123,8 @@ func (i *injector) injectFault(ctx context.Context, kind string) (err error) {
 	switch i.role {
 	case roleClient:
 		fault.Targets, err = i.injectClientFault(ctx, kind)
+	case roleFrontEnd:
+		fault.Targets, err = i.injectFrontEndFault(ctx, kind)
 	case roleAllServers:
 		err = i.restartAllServers(ctx)
 	default:
@@ -150,14 +157,14 @@ func (i *injector) injectClientFault(ctx context.Context, kind string) (targets 
 	case kindKill:
 		inject, undo = (*devcluster.Process).Kill, i.startClient
 	case kindPause:
-		count, duration = (i.ClientCount+3)/4, time.Duration(i.random.Int64N(int64(3*time.Second)))
+		count, duration = (i.ClientCount+3)/4, time.Duration(i.random.Int64N(int64(maxShortPause)))
 	case kindLongPause:
-		duration = sessionTimeout * 13 / 10
+		duration = longPause
 	}
 	indices := i.random.Perm(i.ClientCount)[:count]
 	for _, index := range indices {
 		if err := inject(i.clients[index]); err != nil {
-			return nil, i.describeClientError(index, err)
+			return nil, i.describeClientError(getClientName(index), err)
 		}
 		targets = append(targets, getClientName(index))
 	}

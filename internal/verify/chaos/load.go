@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,7 +43,17 @@ type LoadOptions struct {
 	Seed   uint64
 	// ClientCount is the number of clients in each of ProcessCount processes.
 	ClientCount, ProcessIndex, ProcessCount int
+	// ClientName is the prefix of the clients' names. The empty string selects DefaultClientName.
+	ClientName string
+	// Mountpoint or WebDAVURL, which includes the credential, makes the clients use that front end instead
+	// of the SDK. Such processes have a ProcessIndex and ProcessCount among themselves.
+	Mountpoint, WebDAVURL string
+	// IsUntraceable hides this process's system calls from a mount that lacks CAP_SYS_PTRACE.
+	IsUntraceable bool
 }
+
+// DefaultClientName is the default of LoadOptions.ClientName.
+const DefaultClientName = "client"
 
 // RunLoad makes recorded calls until ctx ends and the calls in progress have returned. A call that
 // fails is recorded, and is no error of RunLoad.
@@ -55,29 +66,40 @@ func RunLoad(ctx context.Context, config client.Config, recorder *history.Record
 	group, ctx := errgroup.WithContext(ctx)
 	for localIndex := range options.ClientCount {
 		group.Go(func() error {
-			callContext := context.WithoutCancel(ctx)
-			connection, err := client.Dial(callContext, config)
-			if err != nil {
-				return err
-			}
-			defer connection.Close()
 			w := &worker{options: options, recorder: recorder, index: options.ProcessIndex*options.ClientCount + localIndex}
-			if w.volume, err = connection.OpenVolume(callContext, options.Volume); err != nil {
-				return err
-			}
-			w.name = fmt.Sprintf("%s-%d", getClientName(w.index), time.Now().UnixMilli())
+			w.name = fmt.Sprintf("%s-%d-%d", cmp.Or(options.ClientName, DefaultClientName), w.index, time.Now().UnixMilli())
 			w.random = rand.New(rand.NewPCG(options.Seed, uint64(w.index)))
-			for waitForBurst(ctx) == nil && recorder.Err() == nil {
-				w.runBurst(callContext)
+			switch {
+			case options.Mountpoint != "":
+				return w.runMountClient(ctx)
+			case options.WebDAVURL != "":
+				return w.runWebDAVClient(ctx)
+			default:
+				return w.runSDKClient(ctx, config)
 			}
-			return recorder.Err()
 		})
 	}
 	return group.Wait()
 }
 
+func (w *worker) runSDKClient(ctx context.Context, config client.Config) error {
+	callContext := context.WithoutCancel(ctx)
+	connection, err := client.Dial(callContext, config)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	if w.volume, err = connection.OpenVolume(callContext, w.options.Volume); err != nil {
+		return err
+	}
+	for waitForBurst(ctx) == nil && w.recorder.Err() == nil {
+		w.runBurst(callContext)
+	}
+	return w.recorder.Err()
+}
+
 // getClientName returns the name of a client. Its operations carry that name, a hyphen and its start time.
-func getClientName(index int) string { return fmt.Sprintf("client-%d", index) }
+func getClientName(index int) string { return fmt.Sprintf("%s-%d", DefaultClientName, index) }
 
 func waitForBurst(ctx context.Context) error {
 	return sleep(ctx, time.Until(time.Now().Truncate(burstInterval).Add(burstInterval)))
@@ -112,20 +134,20 @@ type openFile struct {
 // runBurst races on the edge file, and then uses the shared log or a private file. Results
 // and errors are in the record, so it ignores them.
 func (w *worker) runBurst(ctx context.Context) {
-	now := time.Now().UnixNano()
-	round := now / int64(edgeFileLifetime)
-	if w.ensureOpen(ctx, &w.edge, fmt.Sprint("edge-", round)) {
+	now := time.Now()
+	round := now.UnixNano() / int64(edgeFileLifetime)
+	if w.ensureOpen(ctx, &w.edge, w.getRoundName("edge", now, edgeFileLifetime)) {
 		isWriter := (int64(w.index)+round*writersPerEdgeFile)%int64(w.options.ClientCount*w.options.ProcessCount) < writersPerEdgeFile
 		for range edgeCallsPerBurst {
 			w.callEdgeFile(ctx, isWriter)
 		}
 	}
 	switch choice := w.random.IntN(4); {
-	case choice == 0 && w.ensureOpen(ctx, &w.log, fmt.Sprint("log-", now/int64(logFileLifetime))):
+	case choice == 0 && w.ensureOpen(ctx, &w.log, w.getRoundName("log", now, logFileLifetime)):
 		_, _ = w.log.Append(ctx, w.newPayload(100))
-	case choice == 1 && w.ensureOpen(ctx, &w.private, w.name):
+	case choice == 1 && w.ensureOpen(ctx, &w.private, w.options.Name+"-"+w.name):
 		w.callPrivateFile(ctx)
-	case choice == 2 && w.ensureOpen(ctx, &w.fragmented, w.name+"-fragmented"):
+	case choice == 2 && w.ensureOpen(ctx, &w.fragmented, w.options.Name+"-"+w.name+"-fragmented"):
 		w.callFragmentedFile(ctx)
 	}
 }
@@ -145,9 +167,16 @@ func (w *worker) callFragmentedFile(ctx context.Context) {
 	_, _ = w.fragmented.ReadAt(ctx, make([]byte, 3*format.BlockSize), position)
 }
 
-// callEdgeFile keeps the size near the first block boundary, so that the edge crosses it both ways.
+// getRoundName returns the name that all clients use at the time now, and which changes after each lifetime.
+func (w *worker) getRoundName(purpose string, now time.Time, lifetime time.Duration) string {
+	return fmt.Sprintf("%s-%s-%d", w.options.Name, purpose, now.UnixNano()/int64(lifetime))
+}
+
+// getEdgePosition keeps a size near the first block boundary, so that the edge crosses it both ways.
+func (w *worker) getEdgePosition() int64 { return format.BlockSize - 1500 + w.random.Int64N(2000) }
+
 func (w *worker) callEdgeFile(ctx context.Context, isWriter bool) {
-	position := format.BlockSize - 1500 + w.random.Int64N(2000)
+	position := w.getEdgePosition()
 	switch choice := w.random.IntN(10); {
 	case isWriter && choice < 6:
 		_ = w.edge.WriteAt(ctx, w.newPayload(200), position)
@@ -189,8 +218,7 @@ func (w *worker) newPayload(sizeRange int) []byte {
 
 // ensureOpen points file at the named file, which it creates if needed, and reports whether it could.
 // Opening returns the size, so it is recorded as a stat.
-func (w *worker) ensureOpen(ctx context.Context, file *openFile, suffix string) bool {
-	name := w.options.Name + "-" + suffix
+func (w *worker) ensureOpen(ctx context.Context, file *openFile, name string) bool {
 	if file.name == name {
 		return true
 	}

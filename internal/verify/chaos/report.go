@@ -16,6 +16,12 @@ type Report struct {
 	FileCount   int `json:"file_count"`
 	// CallCounts counts the successful calls.
 	CallCounts map[history.Kind]int `json:"call_counts"`
+	// MethodCounts counts those through a front end, by system call or HTTP method.
+	MethodCounts map[string]int `json:"method_counts"`
+	// RefusalCounts counts the documented refusals of racing calls likewise. They must have changed nothing.
+	RefusalCounts map[string]int `json:"refusal_counts"`
+	// Omissions lists what could not be checked on this machine.
+	Omissions []string `json:"omissions"`
 	// ErrorCount counts the calls that returned an error, and InterruptedCount those that never returned.
 	ErrorCount       int `json:"error_count"`
 	InterruptedCount int `json:"interrupted_count"`
@@ -43,7 +49,7 @@ func (r *Report) addViolation(check string, err error) {
 }
 
 func newReport(operations []history.Operation, faults []Fault) *Report {
-	r := &Report{CallCounts: map[history.Kind]int{}, Faults: faults}
+	r := &Report{CallCounts: map[history.Kind]int{}, MethodCounts: map[string]int{}, RefusalCounts: map[string]int{}, Faults: faults}
 	clients, callTimes, returnTimes := map[string]bool{}, map[string][]int64{}, map[string][]int64{}
 	for _, operation := range operations {
 		clients[operation.Client] = true
@@ -52,7 +58,11 @@ func newReport(operations []history.Operation, faults []Fault) *Report {
 			r.InterruptedCount++
 			continue
 		case operation.Outcome == history.Succeeded:
-			r.CallCounts[operation.Kind]++
+			if r.CallCounts[operation.Kind]++; operation.Method != "" {
+				r.MethodCounts[operation.Method]++
+			}
+		case operation.Outcome == history.Refused:
+			r.RefusalCounts[operation.Method]++
 		default:
 			r.ErrorCount++
 		}
@@ -71,7 +81,16 @@ func newReport(operations []history.Operation, faults []Fault) *Report {
 	return r
 }
 
-// checkCalls demands that every call succeeded within maxDelay, unless its own client was paused or killed.
+// isReadDuringRefusedStore reports whether a read may have failed because the kernel first wrote back a store
+// that was refused.
+func isReadDuringRefusedStore(read *history.Operation, operations []history.Operation) bool {
+	return read.Method == "pread" && slices.ContainsFunc(operations, func(store history.Operation) bool {
+		return store.Kind == history.Store && store.Outcome == history.Refused && store.File == read.File &&
+			store.CallTime < read.ReturnTime && read.CallTime < store.ReturnTime
+	})
+}
+
+// checkCalls demands that every call succeeded within maxDelay, unless its own client or front end was paused or killed.
 func (r *Report) checkCalls(operations []history.Operation, maxDelay time.Duration, allowErrors bool) {
 	var failed []*history.Operation
 	var longest *history.Operation
@@ -82,15 +101,15 @@ func (r *Report) checkCalls(operations []history.Operation, maxDelay time.Durati
 			if fault.Start.UnixNano() > operation.ReturnTime || fault.End.UnixNano() < operation.CallTime {
 				continue
 			}
-			hasServerFault = hasServerFault || fault.Role != roleClient
-			isExempt = isExempt || fault.Kind != kindKill && slices.ContainsFunc(fault.Targets, func(target string) bool {
+			hasServerFault = hasServerFault || fault.Role != roleClient && fault.Role != roleFrontEnd
+			isExempt = isExempt || (fault.Kind != kindKill || fault.Role == roleFrontEnd) && slices.ContainsFunc(fault.Targets, func(target string) bool {
 				return strings.HasPrefix(operation.Client, target+"-")
 			})
 		}
 		if isExempt {
 			continue
 		}
-		if operation.Outcome != history.Succeeded {
+		if operation.Outcome != history.Succeeded && operation.Outcome != history.Refused && !isReadDuringRefusedStore(operation, operations) {
 			failed = append(failed, operation)
 		}
 		duration := time.Duration(operation.ReturnTime - operation.CallTime)

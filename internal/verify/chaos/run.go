@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -35,6 +36,8 @@ type Options struct {
 	// Executable is the blindfs binary. Directory is empty or absent, and receives the cluster and the histories.
 	Executable, Directory                string
 	MetaCount, StorageCount, ClientCount int
+	// FrontEndExecutable is the binary of the mounts and WebDAV servers. The empty string selects Executable.
+	FrontEndExecutable string
 	// Seed selects the order, targets and durations of the faults, and the clients' calls.
 	Seed uint64
 	// Duration is how long faults are injected at least. The run goes on until each kind has occurred.
@@ -49,12 +52,14 @@ type runner struct {
 	cluster    *devcluster.Cluster
 	connection *client.Client
 	start      time.Time
-	// clients and historyPaths belong to the goroutine that injects client faults.
-	clients      []*devcluster.Process
-	historyPaths []string
+	// clients and frontEnds each belong to the goroutine that injects their faults.
+	clients   []*devcluster.Process
+	frontEnds []*frontEnd
+	omissions []string
 
-	mutex  sync.Mutex
-	faults []Fault
+	mutex        sync.Mutex
+	faults       []Fault
+	historyPaths []string
 }
 
 // Run starts a cluster and clients, injects faults, and checks the result as Check does. No process
@@ -81,7 +86,10 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 		return nil, err
 	}
 	r.printProgress("checking %d histories", len(r.historyPaths))
-	return Check(ctx, CheckOptions{Executable: r.Executable, ConfigPath: r.cluster.ConfigPath(), HistoryPaths: r.historyPaths, Faults: r.faults})
+	if report, err = Check(ctx, CheckOptions{Executable: r.Executable, ConfigPath: r.cluster.ConfigPath(), HistoryPaths: r.historyPaths, Faults: r.faults}); err == nil {
+		report.Omissions = r.omissions
+	}
+	return report, err
 }
 
 func (r *runner) getClusterOptions(metaCount, storageCount int) devcluster.Options {
@@ -101,10 +109,16 @@ func (r *runner) runLoadWithFaults(ctx context.Context) error {
 			return err
 		}
 	}
+	r.frontEnds = r.selectFrontEnds()
+	for index := range r.frontEnds {
+		if err := r.startFrontEnd(ctx, index); err != nil {
+			return err
+		}
+	}
 	if err := r.waitUntilLoadRuns(ctx); err != nil {
 		return err
 	}
-	r.printProgress("%d metadata servers, %d storage servers and %d clients are running", r.MetaCount, r.StorageCount, r.ClientCount)
+	r.printProgress("%d metadata servers, %d storage servers, %d clients and %d front ends are running", r.MetaCount, r.StorageCount, r.ClientCount, len(r.frontEnds))
 	if err := r.injectFaults(ctx); err != nil {
 		return err
 	}
@@ -113,12 +127,13 @@ func (r *runner) runLoadWithFaults(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, r.killClients)()
-	for _, process := range r.clients {
+	names, loads := r.getLoads()
+	for _, process := range loads {
 		process.CloseInput()
 	}
-	for index, process := range r.clients {
+	for index, process := range loads {
 		if err := process.Wait(); err != nil {
-			return r.describeClientError(index, err)
+			return r.describeClientError(names[index], err)
 		}
 	}
 	return nil
@@ -128,34 +143,54 @@ func (r *runner) runLoadWithFaults(ctx context.Context) error {
 func (r *runner) waitUntilLoadRuns(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
+	names, _ := r.getLoads()
 	for index, path := range r.historyPaths {
 		for _, err := ReadHistories([]string{path}); err != nil; _, err = ReadHistories([]string{path}) {
 			if sleep(ctx, burstInterval) != nil {
-				return r.describeClientError(index, err)
+				return r.describeClientError(names[index], err)
 			}
 		}
 	}
 	return nil
 }
 
-func (r *runner) startClient(index int) error {
-	output, err := os.OpenFile(r.getClientPath(index, ".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+func (r *runner) startClient(index int) (err error) {
+	r.clients[index], err = r.startLoad(getClientName(index), []string{"--clients", "1", "--process-index", strconv.Itoa(index), "--process-count", strconv.Itoa(r.ClientCount)})
+	return err
+}
+
+// startLoad starts 'chaos load' with a new history.
+func (r *runner) startLoad(name string, arguments []string, environment ...string) (*devcluster.Process, error) {
+	output, err := r.openClientLog(name)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer output.Close()
+	r.mutex.Lock()
+	historyIndex := len(r.historyPaths)
+	historyPath := r.getClientPath(name, fmt.Sprintf("-%d.jsonl", historyIndex))
+	r.historyPaths = append(r.historyPaths, historyPath)
+	r.mutex.Unlock()
 	// The history exists even if the process is killed before it opens it.
-	historyPath := r.getClientPath(index, fmt.Sprintf("-%d.jsonl", len(r.historyPaths)))
 	if err := os.WriteFile(historyPath, nil, 0o600); err != nil {
-		return err
+		return nil, err
 	}
 	command := exec.Command(r.Executable, "chaos", "load", "--config", r.cluster.ConfigPath(), "--name", "chaos", "--history", historyPath,
-		"--seed", strconv.FormatUint(r.Seed+uint64(len(r.historyPaths)), 10), "--clients", "1", "--duration", "0", "--exit-on-stdin-close",
-		"--process-index", strconv.Itoa(index), "--process-count", strconv.Itoa(r.ClientCount))
-	command.Stdout, command.Stderr, command.Env = output, output, append(os.Environ(), getEnvironment()...)
-	r.historyPaths = append(r.historyPaths, historyPath)
-	r.clients[index], err = devcluster.StartProcess(command)
-	return err
+		"--seed", strconv.FormatUint(r.Seed+uint64(historyIndex), 10), "--duration", "0", "--exit-on-stdin-close")
+	command.Args = append(command.Args, arguments...)
+	command.Stdout, command.Stderr, command.Env = output, output, slices.Concat(os.Environ(), getEnvironment(), environment)
+	return devcluster.StartProcess(command)
+}
+
+// getLoads returns the processes that record calls, and their names, in the order of their first start.
+func (r *runner) getLoads() (names []string, loads []*devcluster.Process) {
+	for index, process := range r.clients {
+		names, loads = append(names, getClientName(index)), append(loads, process)
+	}
+	for _, f := range r.frontEnds {
+		names, loads = append(names, f.name), append(loads, f.load)
+	}
+	return names, loads
 }
 
 func (r *runner) killClients() {
@@ -164,15 +199,22 @@ func (r *runner) killClients() {
 			_ = process.Kill()
 		}
 	}
+	for _, f := range r.frontEnds {
+		_ = r.killFrontEnd(f)
+	}
 }
 
-func (r *runner) getClientPath(index int, suffix string) string {
-	return filepath.Join(r.cluster.Directory(), "clients", getClientName(index)+suffix)
+func (r *runner) getClientPath(name, suffix string) string {
+	return filepath.Join(r.cluster.Directory(), "clients", name+suffix)
 }
 
-func (r *runner) describeClientError(index int, err error) error {
-	output, _ := os.ReadFile(r.getClientPath(index, ".log"))
-	return fmt.Errorf("%s: %w; its output: %s", getClientName(index), err, output)
+func (r *runner) openClientLog(name string) (*os.File, error) {
+	return os.OpenFile(r.getClientPath(name, ".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+}
+
+func (r *runner) describeClientError(name string, err error) error {
+	output, _ := os.ReadFile(r.getClientPath(name, ".log"))
+	return fmt.Errorf("%s: %w; its output: %s", name, err, output)
 }
 
 func (r *runner) printProgress(format string, arguments ...any) {

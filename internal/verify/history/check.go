@@ -61,6 +61,9 @@ func Check(operations []Operation, options Options) error {
 // usually have, and each one that may multiplies the search.
 func checkFile(operations []*Operation, options Options) error {
 	maxStates := cmp.Or(options.MaxStates, defaultMaxStates)
+	if operations[0].Kind.IsOnEntries() {
+		return checkEntries(operations, options.ClockSkew, maxStates)
+	}
 	m := newModel(operations, options.ClockSkew, maxStates)
 	for budget := 0; !m.search(budget); budget = max(budget+1, budget*3/2) {
 		if m.remainingStates <= 0 {

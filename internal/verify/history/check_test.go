@@ -36,28 +36,43 @@ func makeAppend(data string, offset int64, outcome Outcome) Operation {
 
 func makeRead(data string) Operation    { return Operation{Kind: Read, Length: 100, Data: []byte(data)} }
 func makeTruncate(size int64) Operation { return Operation{Kind: Truncate, Length: size} }
-func makeStat(size int64) Operation     { return Operation{Kind: Stat, Length: size} }
+func makeStore(offset int64) Operation {
+	return Operation{Kind: Store, Data: []byte("x"), Offset: offset}
+}
+func makeStat(size int64) Operation { return Operation{Kind: Stat, Length: size} }
 
 func TestCheckRejectsWrongHistories(t *testing.T) {
 	write := makeWrite("abcd", 0, Succeeded)
 	for name, operations := range map[string][]Operation{
-		"lost write":              {write, makeRead("")},
-		"stale read":              {write, makeWrite("xy", 1, Succeeded), makeRead("abcd")},
-		"torn write":              {write, makeWrite("xy", 1, Unknown), makeRead("axcd")},
-		"failed write applied":    {makeWrite("abcd", 0, Failed), makeRead("abcd")},
-		"unknown write reverted":  {makeWrite("abcd", 0, Unknown), makeRead("abcd"), makeRead("")},
-		"read before call":        {makeRead("abcd"), makeWrite("abcd", 0, Unknown)},
-		"append applied twice":    {makeAppend("ab", 0, Unknown), makeRead("abab")},
-		"appends at one offset":   {makeAppend("ab", 0, Succeeded), makeAppend("cd", 0, Succeeded)},
-		"append past the end":     {write, makeAppend("ab", 5, Succeeded)},
-		"bytes past a truncate":   {write, makeTruncate(2), makeRead("abcd")},
-		"truncated bytes return":  {write, makeTruncate(2), makeTruncate(4), makeRead("abcd")},
-		"size before a truncate":  {write, makeTruncate(2), makeStat(4)},
-		"short read in the file":  {write, makeRead("abc")},
-		"hole that is not zeroed": {makeWrite("b", 1, Succeeded), makeRead("ab")},
+		"lost write":               {write, makeRead("")},
+		"stale read":               {write, makeWrite("xy", 1, Succeeded), makeRead("abcd")},
+		"torn write":               {write, makeWrite("xy", 1, Unknown), makeRead("axcd")},
+		"failed write applied":     {makeWrite("abcd", 0, Failed), makeRead("abcd")},
+		"unknown write reverted":   {makeWrite("abcd", 0, Unknown), makeRead("abcd"), makeRead("")},
+		"read before call":         {makeRead("abcd"), makeWrite("abcd", 0, Unknown)},
+		"append applied twice":     {makeAppend("ab", 0, Unknown), makeRead("abab")},
+		"appends at one offset":    {makeAppend("ab", 0, Succeeded), makeAppend("cd", 0, Succeeded)},
+		"append past the end":      {write, makeAppend("ab", 5, Succeeded)},
+		"bytes past a truncate":    {write, makeTruncate(2), makeRead("abcd")},
+		"truncated bytes return":   {write, makeTruncate(2), makeTruncate(4), makeRead("abcd")},
+		"size before a truncate":   {write, makeTruncate(2), makeStat(4)},
+		"short read in the file":   {write, makeRead("abc")},
+		"hole that is not zeroed":  {makeWrite("b", 1, Succeeded), makeRead("ab")},
+		"refused write applied":    {makeWrite("abcd", 0, Refused), makeRead("abcd")},
+		"store that extends":       {write, makeStore(4), makeRead("abcdx")},
+		"lost store":               {write, makeStore(3), makeRead("abcd")},
+		"bytes past a replace":     {write, {Kind: Replace, Data: []byte("x")}, makeRead("xbcd")},
+		"O_APPEND that overwrites": {write, {Kind: Append, Data: []byte("x"), IsOffsetUnknown: true}, makeRead("xbcd")},
 	} {
 		require.ErrorIs(t, Check(makeSequence(operations...), Options{}), ErrNotLinearizable, name)
 	}
+}
+
+func TestCheckAcceptsMutationsOfFrontEnds(t *testing.T) {
+	require.NoError(t, Check(makeSequence(
+		makeWrite("abcd", 0, Succeeded), Operation{Kind: Replace, Data: []byte("ef")}, makeStore(1), makeStore(2),
+		Operation{Kind: Append, Data: []byte("g"), IsOffsetUnknown: true}, makeRead("exg"),
+	), Options{}))
 }
 
 func TestCheckAcceptsUnknownOutcomes(t *testing.T) {

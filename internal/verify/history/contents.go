@@ -96,10 +96,17 @@ func (c contents) apply(operation *Operation) (next contents, isLegal bool) {
 	case Write:
 		return c.write(operation.Data, operation.Offset), true
 	case Append:
-		if operation.Outcome == Succeeded && operation.Offset != c.size {
+		if operation.hasKnownOffset() && operation.Offset != c.size {
 			return c, false
 		}
 		return c.write(operation.Data, c.size), true
+	case Store:
+		if operation.Offset >= c.size {
+			return c, true
+		}
+		return c.write(operation.Data, operation.Offset), true
+	case Replace:
+		return contents{}.write(operation.Data, 0), true
 	case Truncate:
 		return c.truncate(operation.Length), true
 	case Read:

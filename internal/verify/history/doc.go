@@ -1,7 +1,8 @@
 // Package history records what clients call and get back, and checks that the record of each file is
-// linearizable, sizes included. It sees only the client's API and shares no logic with the product.
+// linearizable, sizes included, and likewise that of each group of directory entries. It sees only calls
+// and their results, and shares no logic with the product.
 //
-// Every file starts empty, and every mutation of it must be recorded. A call is logged before it is
+// Every file or group starts empty, and every mutation of it must be recorded. A call is logged before it is
 // made, so the log of a killed process shows its last mutation with an unknown outcome.
 //
 // # Cost

@@ -45,7 +45,7 @@ func addLine(operations []Operation, text []byte) ([]Operation, error) {
 		return nil, fmt.Errorf("offset %d or length %d is outside the largest file", line.Offset, line.Length)
 	}
 	if line.ReturnTime == 0 {
-		if line.Index != len(operations) || line.Outcome != Unknown || !slices.Contains([]Kind{Write, Append, Truncate, Read, Stat}, line.Kind) {
+		if line.Index != len(operations) || line.Outcome != Unknown || !slices.Contains(contentKinds, line.Kind) && !line.Kind.IsOnEntries() {
 			return nil, fmt.Errorf("invalid call with index %d, kind %q and outcome %q after %d calls", line.Index, line.Kind, line.Outcome, len(operations))
 		}
 		return append(operations, line.Operation), nil
@@ -54,11 +54,11 @@ func addLine(operations []Operation, text []byte) ([]Operation, error) {
 		return nil, fmt.Errorf("return with index %d has no call", line.Index)
 	}
 	call := &operations[line.Index]
-	if call.ReturnTime != 0 || line.ReturnTime < call.CallTime || !slices.Contains([]Outcome{Succeeded, Failed, Unknown}, line.Outcome) {
+	if call.ReturnTime != 0 || line.ReturnTime < call.CallTime || !slices.Contains([]Outcome{Succeeded, Failed, Unknown, Refused}, line.Outcome) {
 		return nil, fmt.Errorf("invalid return at %d with outcome %q of %v", line.ReturnTime, line.Outcome, call)
 	}
 	call.Offset, call.Length, call.ReturnTime, call.Outcome, call.Error = line.Offset, line.Length, line.ReturnTime, line.Outcome, line.Error
-	if call.Kind == Read {
+	if call.IsMissing = line.IsMissing; call.Kind.returnsData() {
 		call.Data = line.Data
 	}
 	return operations, nil

@@ -30,7 +30,7 @@ func (o *Operation) getByte(offset int64) (value byte, isCovered bool) {
 
 // hasKnownOffset reports whether the operation puts Data at Offset.
 func (o *Operation) hasKnownOffset() bool {
-	return o.Kind == Write || o.Kind == Append && o.Outcome == Succeeded
+	return o.Kind == Write || o.Kind == Store || o.Kind == Replace || o.Kind == Append && o.Outcome == Succeeded && !o.IsOffsetUnknown
 }
 
 // addMarkers fills in the erased markers and the predecessors of events.

@@ -73,8 +73,10 @@ func newModel(operations []*Operation, clockSkew time.Duration, maxStates int) *
 		}
 		switch {
 		case e.Outcome == Succeeded:
-			lastByClient[e.Client] = e
-		case e.Outcome == Failed || !e.Kind.IsMutation():
+			if lastByClient[e.Client] = e; e.IsOffsetUnknown {
+				m.unknownAppends = append(m.unknownAppends, e)
+			}
+		case !e.isRelevant():
 			continue
 		default:
 			e.deadline = math.MaxInt64
@@ -224,7 +226,7 @@ func (s *state) isAvailable(e *event, deadline int64) bool {
 	return !s.isApplied(e) && e.CallTime <= deadline
 }
 
-// canAppendUpTo reports whether appends with an unknown outcome might give the file the size by deadline.
+// canAppendUpTo reports whether appends with an unknown outcome or offset might give the file the size by deadline.
 func (m *model) canAppendUpTo(s *state, size, deadline int64) bool {
 	isAvailable := func(e *event) bool { return s.isAvailable(e, deadline) }
 	// costs maps each size from which those appends lead to size to the least budget that they take.
@@ -235,7 +237,7 @@ func (m *model) canAppendUpTo(s *state, size, deadline int64) bool {
 		}
 		for end, cost := range maps.Clone(costs) {
 			start := end - int64(len(e.Data))
-			if e.likelyOffset != start {
+			if e.Outcome == Unknown && e.likelyOffset != start {
 				cost++
 			}
 			if least, ok := costs[start]; start < 0 || cost > s.unknownBudget || ok && cost >= least {

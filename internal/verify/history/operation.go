@@ -1,21 +1,50 @@
 package history
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
 
 // Kind is the call that an operation made.
 type Kind string
 
-// The kinds of operation.
+// The kinds of operation on the contents of a file.
 const (
 	Write    Kind = "write"
 	Append   Kind = "append"
 	Truncate Kind = "truncate"
 	Read     Kind = "read"
 	Stat     Kind = "stat"
+	// Store is a write of one byte through a mapping. It has no effect past the end of the file.
+	Store Kind = "store"
+	// Replace sets the whole contents to Data.
+	Replace Kind = "replace"
 )
 
-// IsMutation reports whether operations of this kind change a file.
-func (k Kind) IsMutation() bool { return k == Write || k == Append || k == Truncate }
+// The kinds of operation on a group of directory entries. Each entry's file has unique, constant contents.
+const (
+	// Publish makes Entry refer to a new file that holds Data.
+	Publish  Kind = "publish"
+	Rename   Kind = "rename"
+	Exchange Kind = "exchange"
+	Remove   Kind = "remove"
+	// Lookup returns the contents of Entry's file in Data.
+	Lookup Kind = "lookup"
+)
+
+var (
+	contentKinds = []Kind{Write, Append, Truncate, Read, Stat, Store, Replace}
+	entryKinds   = []Kind{Publish, Rename, Exchange, Remove, Lookup}
+)
+
+// IsOnEntries reports whether operations of this kind act on directory entries.
+func (k Kind) IsOnEntries() bool { return slices.Contains(entryKinds, k) }
+
+func (k Kind) returnsData() bool { return k == Read || k == Lookup }
+
+// IsMutation reports whether operations of this kind change a file or an entry.
+func (k Kind) IsMutation() bool { return k != Stat && !k.returnsData() }
 
 // Outcome says whether an operation took effect.
 type Outcome string
@@ -28,13 +57,28 @@ const (
 	Failed Outcome = "failed"
 	// Unknown means that it takes effect at some time after its call, or never.
 	Unknown Outcome = "unknown"
+	// Refused is Failed with an error that the documentation allows in a race, such as HTTP status 412.
+	Refused Outcome = "refused"
 )
+
+// ErrRefused is wrapped by the error of a call whose outcome is Refused.
+var ErrRefused = errors.New("refused")
 
 // Operation is one call and its result.
 type Operation struct {
 	Client string `json:"client,omitempty"`
-	File   string `json:"file,omitempty"`
-	Kind   Kind   `json:"kind,omitempty"`
+	// File names the file, or the group of entries.
+	File string `json:"file,omitempty"`
+	Kind Kind   `json:"kind,omitempty"`
+	// Method is the system call or HTTP method. It is empty for a call of the SDK.
+	Method string `json:"method,omitempty"`
+	// Entry is the argument of an operation on entries, and Target the second one of a rename or an exchange.
+	Entry  string `json:"entry,omitempty"`
+	Target string `json:"target,omitempty"`
+	// IsMissing is the result of an operation that changed nothing because an entry did not exist.
+	IsMissing bool `json:"missing,omitempty"`
+	// IsOffsetUnknown marks an append that returns no offset, as with O_APPEND.
+	IsOffsetUnknown bool `json:"offset_unknown,omitempty"`
 	// Offset is the argument of a write or a read, and the result of an append.
 	Offset int64 `json:"offset,omitempty"`
 	// Length is the argument of a truncate, the buffer size of a read, and the result of a stat.
@@ -51,18 +95,35 @@ type Operation struct {
 func (o *Operation) String() string {
 	var call string
 	switch o.Kind {
-	case Write:
-		call = fmt.Sprintf("write(%d bytes, offset %d)", len(o.Data), o.Offset)
+	case Write, Store, Replace:
+		call = fmt.Sprintf("%s(%d bytes, offset %d)", o.Kind, len(o.Data), o.Offset)
 	case Append:
-		call = fmt.Sprintf("append(%d bytes) = offset %d", len(o.Data), o.Offset)
+		if call = fmt.Sprintf("append(%d bytes)", len(o.Data)); o.hasKnownOffset() {
+			call += fmt.Sprintf(" = offset %d", o.Offset)
+		}
 	case Truncate:
 		call = fmt.Sprintf("truncate(%d)", o.Length)
 	case Read:
 		call = fmt.Sprintf("read(%d bytes, offset %d) = %d bytes", o.Length, o.Offset, len(o.Data))
 	case Stat:
 		call = fmt.Sprintf("stat = size %d", o.Length)
+	case Rename, Exchange:
+		call = fmt.Sprintf("%s(%s, %s)", o.Kind, o.Entry, o.Target)
+	case Publish, Remove, Lookup:
+		call = fmt.Sprintf("%s(%s) %x", o.Kind, o.Entry, o.Data)
+	}
+	if o.IsMissing {
+		call += " = missing"
+	}
+	if o.Method != "" {
+		call += " by " + o.Method
 	}
 	return fmt.Sprintf("%s: %s on %s, %s, [%d, %d]", o.Client, call, o.File, o.Outcome, o.CallTime, o.ReturnTime)
+}
+
+// isRelevant reports whether the operation returned a result or may have changed something.
+func (o *Operation) isRelevant() bool {
+	return o.Outcome == Succeeded || o.Outcome == Unknown && o.Kind.IsMutation()
 }
 
 // getObservedSize returns the size that the file had just before the operation, if its result tells.
@@ -71,7 +132,7 @@ func (o *Operation) getObservedSize() (size int64, isKnown bool) {
 	case o.Outcome != Succeeded:
 		return 0, false
 	case o.Kind == Append:
-		return o.Offset, true
+		return o.Offset, !o.IsOffsetUnknown
 	case o.Kind == Stat:
 		return o.Length, true
 	}
@@ -80,7 +141,7 @@ func (o *Operation) getObservedSize() (size int64, isKnown bool) {
 }
 
 // getResultingSize returns the size that the operation sets if it changes the size at all. That of an
-// append with an unknown outcome is not known.
+// append with an unknown outcome or offset is not known.
 func (o *Operation) getResultingSize() (size int64, isKnown bool) {
 	if o.Kind == Truncate {
 		return o.Length, true

@@ -61,6 +61,8 @@ func (r *Recorder) Record(operation Operation, call func(*Operation) error) erro
 	switch {
 	case err == nil:
 		operation.Outcome = Succeeded
+	case errors.Is(err, ErrRefused):
+		operation.Outcome = Refused
 	case !errors.Is(err, errcode.OutcomeUnknown):
 		operation.Outcome = Failed
 	}
@@ -93,7 +95,7 @@ func (r *Recorder) recordReturn(index int, operation Operation) {
 		return
 	}
 	result := Operation{Offset: operation.Offset, Length: operation.Length, ReturnTime: operation.ReturnTime, Outcome: operation.Outcome, Error: operation.Error}
-	if operation.Kind == Read {
+	if result.IsMissing = operation.IsMissing; operation.Kind.returnsData() {
 		result.Data = operation.Data
 	}
 	r.writeLine(index, result)

@@ -1,0 +1,157 @@
+package chaos
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"os/exec"
+	"strconv"
+
+	"github.com/blindfs/blindfs/internal/admin/devcluster"
+)
+
+// WebDAVVariable is the environment variable that gives 'chaos load' the URL, which contains a password.
+const WebDAVVariable = "BLINDFS_WEBDAV_URL"
+
+// frontEnd is a mount or a WebDAV server, and the process that makes calls through it.
+type frontEnd struct {
+	name          string
+	isMount       bool
+	isUntraceable bool
+	mountFlags    []string
+	clientCount   int
+
+	daemon, load *devcluster.Process
+}
+
+// selectFrontEnds returns two WebDAV servers, and the mounts if this machine has FUSE.
+func (r *runner) selectFrontEnds() []*frontEnd {
+	frontEnds := []*frontEnd{{name: "webdav-0", clientCount: 1}, {name: "webdav-1", clientCount: 1}}
+	if err := checkFUSE(); err != nil {
+		r.omissions = append(r.omissions, fmt.Sprintf("mounts, because FUSE is not available: %v", err))
+		return frontEnds
+	}
+	return append(frontEnds,
+		&frontEnd{name: "mount-0", isMount: true, clientCount: 3},
+		&frontEnd{name: "mount-1", isMount: true, clientCount: 3},
+		&frontEnd{name: "mount-untraceable", isMount: true, isUntraceable: true, clientCount: 3},
+		// A second client would see buffered changes before other mounts do, which the option allows.
+		&frontEnd{name: "mount-write-back", isMount: true, mountFlags: []string{"--write-back"}, clientCount: 1},
+	)
+}
+
+func (r *runner) startFrontEnd(ctx context.Context, index int) (err error) {
+	f := r.frontEnds[index]
+	arguments := []string{"--client-name", f.name, "--clients", strconv.Itoa(f.clientCount), "--process-index", strconv.Itoa(index), "--process-count", strconv.Itoa(len(r.frontEnds))}
+	var address string
+	if f.isMount {
+		err = r.startMount(ctx, f)
+		arguments = append(arguments, "--mount", r.getClientPath(f.name, ""), "--untraceable="+strconv.FormatBool(f.isUntraceable))
+	} else {
+		address, err = r.startWebDAV(ctx, f)
+		arguments = append(arguments, "--webdav")
+	}
+	if err != nil {
+		return r.describeClientError(f.name, err)
+	}
+	f.load, err = r.startLoad(f.name, arguments, WebDAVVariable+"="+address)
+	return err
+}
+
+func (r *runner) startMount(ctx context.Context, f *frontEnd) error {
+	mountpoint := r.getClientPath(f.name, "")
+	if err := os.MkdirAll(mountpoint, 0o700); err != nil {
+		return err
+	}
+	return r.runDaemon(ctx, f, append([]string{"mount", mountpoint}, f.mountFlags...), func([]byte) bool { return isMounted(mountpoint) })
+}
+
+// startWebDAV returns the server's URL, with the user name and the password.
+func (r *runner) startWebDAV(ctx context.Context, f *frontEnd) (string, error) {
+	var server struct{ URL, User, Password string }
+	isReady := func(output []byte) bool { return json.Unmarshal(output, &server) == nil }
+	if err := r.runDaemon(ctx, f, []string{"serve", "webdav", "--listen", "127.0.0.1:0", "--json"}, isReady); err != nil {
+		return "", err
+	}
+	address, err := url.Parse(server.URL)
+	if err != nil {
+		return "", err
+	}
+	address.User = url.UserPassword(server.User, server.Password)
+	return address.String(), nil
+}
+
+// runDaemon starts the daemon of f, and polls isReady with its standard output.
+func (r *runner) runDaemon(ctx context.Context, f *frontEnd, arguments []string, isReady func(output []byte) bool) error {
+	log, err := r.openClientLog(f.name)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	output, err := os.OpenFile(r.getClientPath(f.name, ".stdout"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer output.Close()
+	command := exec.Command(cmp.Or(r.FrontEndExecutable, r.Executable), append(arguments, "--config", r.cluster.ConfigPath())...)
+	command.Stdout, command.Stderr, command.Env = output, log, append(os.Environ(), getEnvironment()...)
+	daemon, err := startDaemon(command, f.isUntraceable)
+	if err != nil {
+		return err
+	}
+	f.daemon = daemon
+
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	go func() {
+		_ = daemon.Wait()
+		cancel()
+	}()
+	for sleep(ctx, statusPollInterval) == nil {
+		if text, _ := os.ReadFile(output.Name()); isReady(text) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%q exited or was not ready within %v", command, recoveryTimeout)
+}
+
+// killFrontEnd pauses the load, so that it makes no calls on a dead daemon. It kills the load last, because
+// a process cannot exit while a mount has one of its requests.
+func (r *runner) killFrontEnd(f *frontEnd) (err error) {
+	if f.load != nil {
+		err = f.load.Pause()
+	}
+	if f.daemon != nil {
+		if err = errors.Join(err, f.daemon.Kill()); f.isMount {
+			err = errors.Join(err, detachMount(r.getClientPath(f.name, "")))
+		}
+	}
+	if f.load != nil {
+		err = errors.Join(err, f.load.Kill())
+	}
+	return err
+}
+
+// injectFrontEndFault kills or pauses one daemon.
+func (i *injector) injectFrontEndFault(ctx context.Context, kind string) (targets []string, err error) {
+	index := i.random.IntN(len(i.frontEnds))
+	f := i.frontEnds[index]
+	switch kind {
+	case kindKill:
+		if err = errors.Join(i.killFrontEnd(f), sleep(ctx, edgeFileLifetime)); err == nil {
+			err = i.startFrontEnd(ctx, index)
+		}
+	case kindPause:
+		err = errors.Join(f.daemon.Pause(), i.sleepUpTo(ctx, maxShortPause), f.daemon.Resume())
+	default:
+		err = errors.Join(f.daemon.Pause(), sleep(ctx, longPause), f.daemon.Resume())
+	}
+	if err != nil {
+		err = i.describeClientError(f.name, err)
+	}
+	return []string{f.name}, err
+}

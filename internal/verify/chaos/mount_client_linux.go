@@ -1,0 +1,184 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/history"
+)
+
+// observationsPerBurst lets an observer's calls, which are faster, last as long as the mutations of a burst.
+const observationsPerBurst = 12
+
+// mountClient is a frontEndClient that makes system calls. It uses raw descriptors, because package os
+// hides EINTR and continues short reads and writes.
+type mountClient struct {
+	*worker
+	// descriptors stay open for a round, so that the kernel's sizes of their files become outdated.
+	descriptors map[descriptorKey]int
+	round       int64
+}
+
+type descriptorKey struct {
+	name  string
+	flags int
+}
+
+func (w *worker) runMountClient(ctx context.Context) error {
+	if w.options.IsUntraceable {
+		if err := unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0); err != nil {
+			return err
+		}
+	}
+	return w.runFrontEndClient(ctx, &mountClient{worker: w, descriptors: map[descriptorKey]int{}})
+}
+
+func (c *mountClient) getPath(name string) string { return filepath.Join(c.options.Mountpoint, name) }
+
+func (c *mountClient) openFile(name string, flags int) (descriptor int, err error) {
+	descriptor, err = unix.Open(c.getPath(name), unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC|flags, 0o600)
+	return descriptor, os.NewSyscallError("open", err)
+}
+
+func (c *mountClient) closeFiles() {
+	for _, descriptor := range c.descriptors {
+		_ = unix.Close(descriptor)
+	}
+	clear(c.descriptors)
+}
+
+// recordOnDescriptor records call, which gets the round's descriptor with the given flags.
+func (c *mountClient) recordOnDescriptor(operation history.Operation, flags int, call func(int, *history.Operation) error) error {
+	return c.recordFrontEndCall(operation, func(operation *history.Operation) (err error) {
+		key := descriptorKey{operation.File, flags}
+		descriptor, isOpen := c.descriptors[key]
+		if !isOpen {
+			if descriptor, err = c.openFile(operation.File, flags); err != nil {
+				return err
+			}
+			c.descriptors[key] = descriptor
+		}
+		return call(descriptor, operation)
+	})
+}
+
+func (c *mountClient) callEntries(operation history.Operation) {
+	path, target := c.getPath(getEntryName(operation.File, operation.Entry)), c.getPath(getEntryName(operation.File, operation.Target))
+	operation.Method = map[history.Kind]string{
+		history.Publish: "rename", history.Rename: "rename", history.Exchange: "RENAME_EXCHANGE", history.Remove: "unlink", history.Lookup: "open",
+	}[operation.Kind]
+	_ = c.recordFrontEndCall(operation, func(operation *history.Operation) (err error) {
+		switch operation.Kind {
+		case history.Publish:
+			temporaryPath := c.getPath(getEntryName(operation.File, c.name))
+			if err := os.WriteFile(temporaryPath, operation.Data, 0o600); err != nil {
+				return err
+			}
+			return unix.Rename(temporaryPath, path)
+		case history.Rename:
+			return unix.Rename(path, target)
+		case history.Exchange:
+			return unix.Renameat2(unix.AT_FDCWD, path, unix.AT_FDCWD, target, unix.RENAME_EXCHANGE)
+		case history.Remove:
+			return unix.Unlink(path)
+		default:
+			operation.Data, err = os.ReadFile(path)
+			return err
+		}
+	})
+}
+
+// callFiles races with the other front ends on the shared file, observes the SDK's edge file, and then
+// reads through the page cache.
+func (c *mountClient) callFiles(now time.Time) {
+	if round := now.UnixNano() / int64(edgeFileLifetime); round != c.round {
+		c.closeFiles()
+		c.round = round
+	}
+	shared := c.getRoundName("shared", now, edgeFileLifetime)
+	for index := range observationsPerBurst {
+		if c.isMutator() && index < edgeCallsPerBurst {
+			c.mutateFile(shared)
+		}
+		c.observeFile(shared)
+	}
+	c.observeFile(c.getRoundName("edge", now, edgeFileLifetime))
+	c.readLog(c.getRoundName("log", now, logFileLifetime))
+	c.callPatternFile(c.getRoundName("pattern", now, edgeFileLifetime))
+}
+
+func (c *mountClient) mutateFile(name string) {
+	switch position := c.getEdgePosition(); c.random.IntN(7) {
+	case 0, 1:
+		_ = c.truncateFile(name, position)
+	case 2, 3:
+		_ = c.writeFile(history.Operation{File: name, Kind: history.Write, Method: "pwrite", Offset: position, Data: c.newPayload(200)}, 0, 0)
+	case 4:
+		_ = c.writeFile(history.Operation{File: name, Kind: history.Append, Method: "O_APPEND", IsOffsetUnknown: true, Data: c.newPayload(32)}, unix.O_APPEND, 0)
+	case 5:
+		_ = c.writeFile(history.Operation{File: name, Kind: history.Append, Method: "RWF_APPEND", IsOffsetUnknown: true, Data: c.newPayload(32)}, 0, unix.RWF_APPEND)
+	default:
+		c.storeByte(name, position)
+	}
+}
+
+// writeFile includes fsync in the operation, as truncateFile does: it is a write-back mount's acknowledgement.
+func (c *mountClient) writeFile(operation history.Operation, openFlags, writeFlags int) error {
+	return c.recordOnDescriptor(operation, openFlags, func(descriptor int, _ *history.Operation) error {
+		switch byteCount, err := unix.Pwritev2(descriptor, [][]byte{operation.Data}, operation.Offset, writeFlags); {
+		case errors.Is(err, unix.EINTR):
+			return fmt.Errorf("%w: %w", history.ErrRefused, err)
+		case err != nil:
+			return err
+		case byteCount < len(operation.Data):
+			return io.ErrShortWrite
+		}
+		return os.NewSyscallError("fsync", unix.Fsync(descriptor))
+	})
+}
+
+func (c *mountClient) truncateFile(name string, length int64) error {
+	return c.recordOnDescriptor(history.Operation{File: name, Kind: history.Truncate, Method: "ftruncate", Length: length}, 0, func(descriptor int, _ *history.Operation) error {
+		if err := unix.Ftruncate(descriptor, length); err != nil {
+			return err
+		}
+		return os.NewSyscallError("fsync", unix.Fsync(descriptor))
+	})
+}
+
+func (c *mountClient) observeFile(name string) {
+	if method := []string{"fstat", "stat", "pread"}[c.random.IntN(3)]; method != "pread" {
+		_, _ = c.getSize(name, method)
+		return
+	}
+	operation := history.Operation{File: name, Kind: history.Read, Method: "pread", Offset: c.getEdgePosition() / 2, Length: 2 * format.BlockSize}
+	_ = c.recordOnDescriptor(operation, 0, func(descriptor int, operation *history.Operation) error {
+		buffer := make([]byte, operation.Length)
+		byteCount, err := unix.Pread(descriptor, buffer, operation.Offset)
+		operation.Data = buffer[:max(0, byteCount)]
+		return err
+	})
+}
+
+// getSize records a call of method, which is "stat" or "fstat".
+func (c *mountClient) getSize(name, method string) (size int64, err error) {
+	err = c.recordOnDescriptor(history.Operation{File: name, Kind: history.Stat, Method: method}, 0, func(descriptor int, operation *history.Operation) (err error) {
+		var status unix.Stat_t
+		if method == "stat" {
+			err = unix.Stat(c.getPath(name), &status)
+		} else {
+			err = unix.Fstat(descriptor, &status)
+		}
+		size, operation.Length = status.Size, status.Size
+		return err
+	})
+	return size, err
+}
