@@ -25,10 +25,12 @@ import (
 var shouldWrite = flag.Bool("write", false, "write the archive of the current format, which must not exist yet")
 
 // TestWriteArchive stops the cluster cleanly after the first key epoch and kills it after the second.
-// So the archive has data both in the databases and in logs that must be replayed.
+// So the archive has data both in the databases and in logs that must be replayed. Without -write
+// the archive is temporary, which shows that the commands that produce it still succeed.
 func TestWriteArchive(t *testing.T) {
-	if !*shouldWrite {
-		t.Skip("needs -write")
+	archivePath := filepath.Join(t.TempDir(), "archive.tar.gz")
+	if *shouldWrite {
+		archivePath = getArchivePath(format.Version)
 	}
 	directory := t.TempDir()
 	cluster := startCluster(t, directory)
@@ -50,7 +52,7 @@ func TestWriteArchive(t *testing.T) {
 
 	removeRunTraces(t, cluster)
 	extendCertificates(t, directory)
-	writeArchive(t, directory, getArchivePath(format.Version))
+	writeArchive(t, directory, archivePath)
 }
 
 // removeRunTraces removes the logs and the absolute paths, which Up does not need.
