@@ -124,7 +124,13 @@ func (v *Volume) removePath(ctx context.Context, path string) error {
 
 // RemoveAll removes path and everything below it, without following symbolic links. It succeeds if
 // path does not exist. It is not atomic.
-func (v *Volume) RemoveAll(ctx context.Context, path string) (err error) {
+func (v *Volume) RemoveAll(ctx context.Context, path string) error {
+	return v.RemoveAllIfSame(ctx, path, nil)
+}
+
+// RemoveAllIfSame is like RemoveAll, but fails with [ErrModified] if path is not the file that Lstat returned
+// as expected. So it never empties a directory that has been moved to path since. A nil expected matches any file.
+func (v *Volume) RemoveAllIfSame(ctx context.Context, path string, expected fs.FileInfo) (err error) {
 	defer wrapPathError(ctx, "remove", path, &err)
 	target, err := v.resolveExisting(ctx, path, keepSymlink)
 	if err != nil {
@@ -132,6 +138,9 @@ func (v *Volume) RemoveAll(ctx context.Context, path string) (err error) {
 	}
 	if err := target.checkNamed(); err != nil {
 		return err
+	}
+	if known, isKnown := expected.(*fileInfo); expected != nil && (!isKnown || known.info.ID != target.info.ID) {
+		return errcode.New(errcode.Conflict, "%q was replaced", path)
 	}
 	return v.removeTree(ctx, target.parent, client.Entry{Name: target.name, Info: target.info})
 }

@@ -124,11 +124,7 @@ func (e *exchange) serveCopyOrMove() error {
 			return err
 		}
 	}
-	source, err := e.volume.Stat(e.ctx, e.path)
-	if err != nil {
-		return err
-	}
-	isCreated, err := e.prepareDestination(source, mayOverwrite)
+	source, isCreated, err := e.prepareCopyOrMove(mayOverwrite)
 	switch {
 	case err != nil:
 		return err
@@ -140,6 +136,11 @@ func (e *exchange) serveCopyOrMove() error {
 		err = e.copyTree(e.path, e.destination, source, isRecursive, mayOverwrite)
 	default:
 		err = e.changeIfUnchanged(func() error { return e.moveResource(mayOverwrite) })
+	}
+	if isMissing(err) {
+		if parent, parentError := e.volume.Stat(e.ctx, path.Dir(e.destination)); parentError == nil && parent.IsDir() {
+			return err // Another client has moved or removed the source.
+		}
 	}
 	if err != nil {
 		return translateCreationError(err)
@@ -166,13 +167,37 @@ func (e *exchange) moveResource(mayOverwrite bool) error {
 	return e.volume.RenameIfUnchanged(e.ctx, e.path, e.destination, e.observed)
 }
 
+// prepareCopyOrMove looks up the source and prepares the destination. Another client's rename between those
+// lookups looks like an overlap, so only a persistent overlap is reported.
+func (e *exchange) prepareCopyOrMove(mayOverwrite bool) (source fs.FileInfo, isVacant bool, err error) {
+	for range maxConditionalAttempts {
+		if source, err = e.volume.Stat(e.ctx, e.path); err == nil {
+			isVacant, err = e.prepareDestination(source, mayOverwrite)
+		}
+		if !errors.Is(err, errOverlap) && !errors.Is(err, blindfs.ErrNotEmpty) && !errors.Is(err, blindfs.ErrModified) {
+			break
+		}
+	}
+	return source, isVacant, err
+}
+
+var errOverlap = newStatusError(http.StatusForbidden, "the source and Destination overlap")
+
 // prepareDestination refuses a destination that overlaps source, and removes one that cannot be
 // replaced atomically.
 func (e *exchange) prepareDestination(source fs.FileInfo, mayOverwrite bool) (isVacant bool, err error) {
-	if err := e.checkOutside(e.destination, source); err != nil {
+	// This lookup precedes the checks, so that only what they have covered is removed.
+	entry, err := e.volume.Lstat(e.ctx, e.destination)
+	if isVacant = isMissing(err); err != nil && !isVacant {
 		return false, err
 	}
-	existing, err := e.volume.Stat(e.ctx, e.destination)
+	if err := e.checkOutside(e.destination, source); err != nil || isVacant {
+		return isVacant, err
+	}
+	existing := entry
+	if entry.Mode().Type() == fs.ModeSymlink {
+		existing, err = e.volume.Stat(e.ctx, e.destination)
+	}
 	if isMissing(err) {
 		return true, nil
 	} else if err != nil {
@@ -186,7 +211,7 @@ func (e *exchange) prepareDestination(source fs.FileInfo, mayOverwrite bool) (is
 	}
 	if source.IsDir() || existing.IsDir() {
 		maps.DeleteFunc(e.observed, func(name string, _ fs.FileInfo) bool { return scope{name, true}.overlaps(scope{e.destination, true}) })
-		if err = e.volume.RemoveAll(e.ctx, e.destination); err == nil {
+		if err = e.volume.RemoveAllIfSame(e.ctx, e.destination, entry); err == nil {
 			err = e.removeLocksBelow(e.destination, false)
 		}
 	}
@@ -210,7 +235,7 @@ func (e *exchange) checkOutside(name string, excluded fs.FileInfo) error {
 				return err
 			}
 			if blindfs.SameFile(info, excluded) {
-				return newStatusError(http.StatusForbidden, "source and destination overlap at %q", name)
+				return errOverlap
 			}
 			visited[getAttributes(info).ID] = true
 		}
