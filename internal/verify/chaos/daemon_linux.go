@@ -55,10 +55,14 @@ func isMounted(mountpoint string) bool {
 	return unix.Stat(mountpoint, &root) == nil && unix.Stat(filepath.Dir(mountpoint), &parent) == nil && root.Dev != parent.Dev
 }
 
-// detachMount removes the mount that a killed process has left.
+// detachMount aborts and removes the mount of a killed process.
 func detachMount(mountpoint string) error {
 	if os.Geteuid() == 0 {
-		return os.NewSyscallError("umount "+mountpoint, unix.Unmount(mountpoint, unix.MNT_DETACH))
+		return os.NewSyscallError("umount "+mountpoint, unix.Unmount(mountpoint, unix.MNT_FORCE|unix.MNT_DETACH))
+	}
+	var root unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, mountpoint, unix.AT_STATX_DONT_SYNC, 0, &root) == nil {
+		_ = os.WriteFile(fmt.Sprintf("/sys/fs/fuse/connections/%d/abort", root.Dev_minor), []byte("1"), 0)
 	}
 	if output, err := exec.Command("fusermount3", "-uz", mountpoint).CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, output)

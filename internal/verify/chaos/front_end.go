@@ -11,6 +11,8 @@ import (
 	"os/exec"
 	"strconv"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
 )
 
@@ -126,9 +128,14 @@ func (r *runner) killFrontEnd(f *frontEnd) (err error) {
 		err = f.load.Pause()
 	}
 	if f.daemon != nil {
-		if err = errors.Join(err, f.daemon.Kill()); f.isMount {
+		// A mount that is killed during a page invalidation exits only after the abort. The pause keeps it from
+		// shutting down in order if the abort comes first.
+		var kill errgroup.Group
+		err = errors.Join(err, f.daemon.Pause())
+		if kill.Go(f.daemon.Kill); f.isMount {
 			err = errors.Join(err, detachMount(r.getClientPath(f.name, "")))
 		}
+		err = errors.Join(err, kill.Wait())
 	}
 	if f.load != nil {
 		err = errors.Join(err, f.load.Kill())

@@ -81,15 +81,6 @@ func newReport(operations []history.Operation, faults []Fault) *Report {
 	return r
 }
 
-// isReadDuringRefusedStore reports whether a read may have failed because the kernel first wrote back a store
-// that was refused.
-func isReadDuringRefusedStore(read *history.Operation, operations []history.Operation) bool {
-	return read.Method == "pread" && slices.ContainsFunc(operations, func(store history.Operation) bool {
-		return store.Kind == history.Store && store.Outcome == history.Refused && store.File == read.File &&
-			store.CallTime < read.ReturnTime && read.CallTime < store.ReturnTime
-	})
-}
-
 // checkCalls demands that every call succeeded within maxDelay, unless its own client or front end was paused or killed.
 func (r *Report) checkCalls(operations []history.Operation, maxDelay time.Duration, allowErrors bool) {
 	var failed []*history.Operation
