@@ -121,7 +121,7 @@ func (r *runner) runDaemon(ctx context.Context, f *frontEnd, arguments []string,
 	return fmt.Errorf("%q exited or was not ready within %v", command, recoveryTimeout)
 }
 
-// killFrontEnd pauses the load, so that it makes no calls on a dead daemon. It kills the load last, because
+// killFrontEnd pauses the load, so that it stops calling a dead daemon. It kills the load last, because
 // a process cannot exit while a mount has one of its requests.
 func (r *runner) killFrontEnd(f *frontEnd) (err error) {
 	if f.load != nil {

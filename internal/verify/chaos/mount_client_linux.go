@@ -22,6 +22,8 @@ const observationsPerBurst = 12
 // hides EINTR and continues short reads and writes.
 type mountClient struct {
 	*worker
+	// rootPath leads through a descriptor, so that no call reaches the directory below a detached mount.
+	rootPath string
 	// descriptors stay open for a round, so that the kernel's sizes of their files become outdated.
 	descriptors map[descriptorKey]int
 	round       int64
@@ -38,10 +40,15 @@ func (w *worker) runMountClient(ctx context.Context) error {
 			return err
 		}
 	}
-	return w.runFrontEndClient(ctx, &mountClient{worker: w, descriptors: map[descriptorKey]int{}})
+	root, err := os.OpenFile(w.options.Mountpoint, unix.O_PATH|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return w.runFrontEndClient(ctx, &mountClient{worker: w, rootPath: fmt.Sprint("/proc/self/fd/", root.Fd()), descriptors: map[descriptorKey]int{}})
 }
 
-func (c *mountClient) getPath(name string) string { return filepath.Join(c.options.Mountpoint, name) }
+func (c *mountClient) getPath(name string) string { return filepath.Join(c.rootPath, name) }
 
 func (c *mountClient) openFile(name string, flags int) (descriptor int, err error) {
 	descriptor, err = unix.Open(c.getPath(name), unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC|flags, 0o600)
