@@ -1,8 +1,10 @@
 // Package replica writes fragments to, and reads them from, the storage servers of a placement group.
 //
 // A put succeeds only when two distinct servers of the group, in one placement map, have confirmed it.
-// A read returns only data that the caller's check has accepted. One dead or hung server delays a put
-// not at all, and a read by the hedge delay. No key is needed here.
+// A read returns only data that the caller's check has accepted. A small fragment is sent to each
+// server, and a large one to one server that forwards it (forward.go). One dead or hung server delays a
+// small put not at all, a large one by about 200 ms, and a read by the hedge delay. No volume key is
+// needed here.
 package replica
 
 import (
@@ -33,20 +35,22 @@ const (
 type Client struct {
 	pool *rpc.Pool
 	meta *metaclient.Client
-	// readCount spreads reads over equally ranked replicas.
-	readCount atomic.Uint32
+	// readCount and forwardCount spread reads and forwarded puts over equally ranked replicas.
+	readCount, forwardCount atomic.Uint32
 	// latency covers the puts that reached a quorum and the successful gets.
 	latency retry.LatencyPeak
 
 	mutex     sync.Mutex
 	latencies [sizeClassCount]latencyEstimate
-	// slowUntil is keyed by the addresses of servers that have lost a hedged read.
+	// slowUntil is keyed by the addresses of servers that have lost a hedged read or delayed a put.
 	slowUntil map[string]time.Time
+	// receiptKeys is keyed by server name.
+	receiptKeys map[string]*wire.ReceiptKey
 }
 
 // New returns a Client that takes placement maps from meta.
 func New(pool *rpc.Pool, meta *metaclient.Client) *Client {
-	return &Client{pool: pool, meta: meta, slowUntil: map[string]time.Time{}}
+	return &Client{pool: pool, meta: meta, slowUntil: map[string]time.Time{}, receiptKeys: map[string]*wire.ReceiptKey{}}
 }
 
 func (c *Client) getStatus(address string) rpc.ServerStatus {

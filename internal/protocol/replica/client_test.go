@@ -43,8 +43,10 @@ type fakeStorage struct {
 	// putLatency delays the reply to a successful put.
 	putLatency time.Duration
 	// stalled makes the server answer pings but no request.
-	stalled                         bool
-	putCount, getCount, reportCount int
+	stalled                                       bool
+	putCount, getCount, reportCount, forwardCount int
+	// computeReceipt, if set, supplies the receipts for a put with forwards. Nothing is forwarded.
+	computeReceipt func(authenticator []byte) []byte
 }
 
 func runWithCluster(t *testing.T, test func(*testing.T, *fakeCluster)) {
@@ -56,7 +58,7 @@ func runWithCluster(t *testing.T, test func(*testing.T, *fakeCluster)) {
 			c.withLock(func() { reply(&wire.ClusterInfo{Placement: c.placement}, nil) })
 		})
 		for index, name := range storageNames {
-			c.registerStorage(c.startServer(t, name, rpc.RoleStorage), &c.servers[index])
+			c.registerStorage(c.startServer(t, name, rpc.RoleStorage), name, &c.servers[index])
 		}
 		pool := rpc.NewPool(c.net.NewHost("client", rpc.Peer{Role: rpc.RoleClient, Name: "client"}))
 		t.Cleanup(pool.Close)
@@ -77,14 +79,21 @@ func (c *fakeCluster) startServer(t *testing.T, name string, role rpc.Role) *rpc
 	return server
 }
 
-func (c *fakeCluster) registerStorage(server *rpc.Server, s *fakeStorage) {
+func (c *fakeCluster) registerStorage(server *rpc.Server, name string, s *fakeStorage) {
+	wire.GetReceiptKey.HandleInline(server, func(_ rpc.Peer, _ *wire.Empty, reply func(*wire.ReceiptKey, error)) {
+		reply(&wire.ReceiptKey{Key: []byte(name)}, nil)
+	})
 	s.fragments = map[uint64][]byte{}
-	wire.Put.HandleInline(server, func(_ rpc.Peer, request *wire.PutRequest, reply func(*wire.Empty, error)) {
+	wire.Put.HandleInline(server, func(_ rpc.Peer, request *wire.PutRequest, reply func(*wire.PutResponse, error)) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		s.putCount++
+		s.forwardCount += min(len(request.Forwards), 1)
 		switch {
 		case s.stalled:
+		case len(request.Forwards) > 0 && s.computeReceipt != nil:
+			result := &wire.ForwardResult{Receipt: s.computeReceipt(request.Forwards[0].Authenticator)}
+			reply(&wire.PutResponse{Forwards: []*wire.ForwardResult{result, result, result}}, nil)
 		case s.putErr != nil:
 			reply(nil, s.putErr)
 		case request.PlacementEpoch < c.placement.Epoch:

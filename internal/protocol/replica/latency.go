@@ -16,7 +16,7 @@ const (
 	minHedgeDelay  = 5 * time.Millisecond
 	// maxHedgeDelay keeps the stall on a hung server short, unless reads usually take over half as long.
 	maxHedgeDelay = 100 * time.Millisecond
-	// slowPenalty is how long a server that has lost a hedged read is asked last.
+	// slowPenalty is how long a server that was late is asked last for reads, and not asked to forward.
 	slowPenalty = time.Second
 )
 
@@ -56,6 +56,16 @@ func (c *Client) recordRead(blockCount int, latency time.Duration, earlier []rea
 			c.slowUntil[attempt.server.Address] = time.Now().Add(slowPenalty)
 		}
 	}
+}
+
+func (c *Client) markSlow(address string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.slowUntil[address] = time.Now().Add(slowPenalty)
+}
+
+func (c *Client) isHealthy(server *wire.StorageServer) bool {
+	return !server.Down && !c.getStatus(server.Address).Unresponsive && !c.isSlow(server.Address)
 }
 
 func (c *Client) isSlow(address string) bool {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/retry"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -21,7 +22,7 @@ const (
 )
 
 // Put stores a fragment on two of its three servers, and returns the epoch of the placement map that it
-// used. The third request stays in the connection's bounded send queue; if it fails, repair supplies
+// used. The third request stays in a connection's bounded send queue; if it fails, repair supplies
 // that copy. Put sets request.PlacementEpoch, and does not use request after it returns.
 //
 // It retries until ctx ends, unless two servers refuse for a lasting reason, such as NoSpace.
@@ -33,6 +34,7 @@ func (c *Client) Put(ctx context.Context, request *wire.PutRequest) (placementEp
 	cluster, err := c.meta.GetCluster(ctx)
 	for err == nil {
 		p := &quorumPut{client: c, request: request, location: locateRange(cluster, request.Range), changed: make(chan struct{}, 1)}
+		p.canForward = request.Range.BlockCount >= minForwardedBlocks && cluster.GetPlacement().GetFeatureLevel() >= format.FeatureLevel1
 		if len(p.location.current) != replicaCount {
 			err = newUnplacedError()
 		} else if err = p.run(ctx); err == nil {
@@ -55,9 +57,10 @@ func (c *Client) Put(ctx context.Context, request *wire.PutRequest) (placementEp
 
 // quorumPut is a put under one placement map.
 type quorumPut struct {
-	client   *Client
-	request  *wire.PutRequest
-	location location
+	client     *Client
+	request    *wire.PutRequest
+	location   location
+	canForward bool
 	// changed is signalled by a failure or a quorum, so that the first confirmation wakes nobody.
 	changed chan struct{}
 
@@ -77,12 +80,10 @@ type putTarget struct {
 // run returns StalePlacement if the put must start again under a newer map, and Unavailable if ctx ends.
 func (p *quorumPut) run(ctx context.Context) error {
 	p.request.PlacementEpoch = p.location.epoch
-	deferredIndex := p.findOnlyDownServer()
-	for index := range p.targets {
-		if index != deferredIndex {
-			p.send(ctx, index)
-		}
+	if p.canForward && p.putThroughReplica(ctx) {
+		return nil
 	}
+	p.sendToRemaining(ctx, nil)
 	backoff := newBackoff()
 	timer := time.NewTimer(pollInterval)
 	defer timer.Stop()
@@ -134,31 +135,54 @@ func (p *quorumPut) findOnlyDownServer() int {
 	return index
 }
 
+// sendToRemaining sends the fragment to the servers that have not been sent it, except skippedIndices.
+func (p *quorumPut) sendToRemaining(ctx context.Context, skippedIndices []int) {
+	deferredIndex := p.findOnlyDownServer()
+	targets, _ := p.getProgress()
+	for index, target := range targets {
+		if !target.confirmed && target.sendTime.IsZero() && index != deferredIndex && !slices.Contains(skippedIndices, index) {
+			p.send(ctx, index)
+		}
+	}
+}
+
 func (p *quorumPut) send(ctx context.Context, index int) {
-	sendTime := time.Now()
-	p.mutex.Lock()
-	p.targets[index].err, p.targets[index].sendTime = nil, sendTime
-	p.mutex.Unlock()
-	wire.Put.Start(p.client.pool, p.location.current[index].Address, p.request, retry.GetAttemptTimeout(ctx), func(_ *wire.Empty, err error) {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		target := &p.targets[index]
-		if target.confirmed {
-			return
-		}
-		target.confirmed, target.err, target.lastErr = err == nil, err, err
-		if target.confirmed {
-			if p.confirmedCount++; p.confirmedCount == quorumSize {
-				p.client.latency.Record(time.Since(sendTime))
-			}
-		}
-		if err != nil || p.confirmedCount == quorumSize {
-			select {
-			case p.changed <- struct{}{}:
-			default:
-			}
-		}
+	sendTime := p.recordSend(index)
+	wire.Put.Start(p.client.pool, p.location.current[index].Address, p.request, retry.GetAttemptTimeout(ctx), func(response *wire.PutResponse, err error) {
+		p.recordResult(index, sendTime, response.GetIncarnation(), err)
 	})
+}
+
+func (p *quorumPut) recordSend(index int) (sendTime time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.targets[index].err, p.targets[index].sendTime = nil, time.Now()
+	return p.targets[index].sendTime
+}
+
+// recordResult takes a server's own answer, or its verified receipt.
+func (p *quorumPut) recordResult(index int, sendTime time.Time, incarnation uint64, err error) {
+	if err == nil {
+		p.client.dropStaleKey(p.location.current[index], incarnation)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	target := &p.targets[index]
+	if target.confirmed {
+		return
+	}
+	target.confirmed, target.err, target.lastErr = err == nil, err, err
+	if target.confirmed {
+		if p.confirmedCount++; p.confirmedCount == quorumSize {
+			p.client.latency.Record(time.Since(sendTime))
+		}
+	}
+	if err != nil || p.confirmedCount == quorumSize {
+		select {
+		case p.changed <- struct{}{}:
+		default:
+		}
+	}
 }
 
 func (p *quorumPut) getProgress() (targets [replicaCount]putTarget, confirmedCount int) {

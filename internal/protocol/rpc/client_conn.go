@@ -214,6 +214,7 @@ func (c *clientConn) takeCall(callID uint64) (pendingCall, bool) {
 func (c *clientConn) Read(destination []byte) (int, error) {
 	size, err := c.conn.Read(destination)
 	c.received.Store(true)
+	c.receivedBytes.Add(int64(size))
 	return size, err
 }
 

@@ -33,6 +33,9 @@ const (
 	roundTripSampleTicks = 50
 )
 
+// ProbeInterval is the period of Pool.ProbeServer, and of a server's pongs while it receives one long frame.
+const ProbeInterval = 50 * time.Millisecond
+
 // liveness is the part of a clientConn that tells a silent server from a slow call. One timer per
 // connection drives it and also expires calls, so a call needs no timer of its own.
 type liveness struct {
@@ -45,7 +48,9 @@ type liveness struct {
 	roundTrip         atomic.Int64
 	shortestRoundTrip atomic.Int64
 	// acknowledgedAge is the connection's age when the last answered ping was sent.
-	acknowledgedAge atomic.Int64
+	acknowledgedAge    atomic.Int64
+	receivedBytes      atomic.Int64
+	lastProbeTimestamp atomic.Uint64
 
 	// The remaining fields are guarded by clientConn.mutex.
 	timer         *time.Timer
@@ -64,6 +69,7 @@ func (l *liveness) getStatus() ServerStatus {
 		ShortestRoundTrip: time.Duration(l.shortestRoundTrip.Load()),
 		RoundTrip:         time.Duration(l.roundTrip.Load()),
 		AcknowledgedTime:  l.startTime.Add(time.Duration(l.acknowledgedAge.Load())),
+		ReceivedBytes:     l.receivedBytes.Load(),
 	}
 }
 
@@ -176,6 +182,13 @@ func (c *clientConn) sendPing() {
 	if c.sender.queuedBytes.Load() < 2*maxClientQueuedBytes {
 		_ = c.sender.enqueue(header{kind: kindPing, callID: c.getTimestamp()}, nil) // No payload can fail to encode.
 		c.sender.flush(0)
+	}
+}
+
+func (c *clientConn) sendProbe() {
+	last, now := c.lastProbeTimestamp.Load(), c.getTimestamp()
+	if c.established.Load() && time.Duration(now-last) >= ProbeInterval/2 && c.lastProbeTimestamp.CompareAndSwap(last, now) {
+		c.sendPing()
 	}
 }
 

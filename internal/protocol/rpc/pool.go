@@ -69,6 +69,8 @@ type ServerStatus struct {
 	// still in flight, its request and response are not waiting behind other traffic: the server has
 	// held it for at least the difference, or a frame was lost.
 	AcknowledgedTime time.Time
+	// ReceivedBytes counts what the server has sent on the current connection.
+	ReceivedBytes int64
 }
 
 // GetServerStatus does not block. If the connection has failed, it begins a new one, so a caller that
@@ -78,6 +80,15 @@ func (p *Pool) GetServerStatus(address string, role Role) ServerStatus {
 		return conn.getStatus()
 	}
 	return ServerStatus{}
+}
+
+// ProbeServer pings a connected server, for a caller that must notice silence sooner than Unresponsive
+// does. Called every ProbeInterval, it keeps the ReceivedBytes of a live server growing, even during an
+// upload. Concurrent callers share pings.
+func (p *Pool) ProbeServer(address string, role Role) {
+	if conn := p.getConn(endpoint{address, role}, false); conn != nil {
+		conn.sendProbe()
+	}
 }
 
 // getConn returns the connection to target, and replaces it if it has failed and its backoff is over.

@@ -55,12 +55,16 @@ func serveConn(server *Server, conn Conn, peer Peer, observer Observer) error {
 	return c.readRequests()
 }
 
-// Read reports progress to a client that has been sending for progressInterval without an answer.
+// Read reports progress to a client that has been sending for some time without an answer.
 func (c *serverConn) Read(destination []byte) (int, error) {
 	size, err := c.conn.Read(destination)
+	interval := progressInterval
+	if size < len(destination) { // The rest of the frame is still in transit.
+		interval = ProbeInterval
+	}
 	if c.sent.Swap(false) {
 		c.unansweredTime = time.Now()
-	} else if err == nil && time.Since(c.unansweredTime) >= progressInterval {
+	} else if err == nil && time.Since(c.unansweredTime) >= interval {
 		c.sendControlFrame(header{kind: kindPong}, nil)
 	}
 	return size, err

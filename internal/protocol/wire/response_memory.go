@@ -30,6 +30,9 @@ func (r *LookupRequest) EstimateResponseMemory() int64 {
 }
 
 // EstimateResponseMemory implements rpc.ResponseEstimator.
+func (r *PutRequest) EstimateResponseMemory() int64 { return int64(len(r.Forwards)) * entryMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
 func (r *GetRequest) EstimateResponseMemory() int64 {
 	var blockCount int64
 	for _, blocks := range r.Ranges {

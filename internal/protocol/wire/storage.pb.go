@@ -115,8 +115,12 @@ type PutRequest struct {
 	Operation      *OperationID `protobuf:"bytes,2,opt,name=operation,proto3" json:"operation,omitempty"`
 	PlacementEpoch uint64       `protobuf:"varint,3,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
 	// Set for the edge block of a truncate, which must succeed on a full disk.
-	UseReserve    bool   `protobuf:"varint,4,opt,name=use_reserve,json=useReserve,proto3" json:"use_reserve,omitempty"`
-	SealedBlocks  []byte `protobuf:"bytes,5,opt,name=sealed_blocks,json=sealedBlocks,proto3" json:"sealed_blocks,omitempty"`
+	UseReserve   bool   `protobuf:"varint,4,opt,name=use_reserve,json=useReserve,proto3" json:"use_reserve,omitempty"`
+	SealedBlocks []byte `protobuf:"bytes,5,opt,name=sealed_blocks,json=sealedBlocks,proto3" json:"sealed_blocks,omitempty"`
+	// Other servers of the group to which the receiver forwards the put. Requires feature level 1.
+	Forwards []*PutForward `protobuf:"bytes,6,rep,name=forwards,proto3" json:"forwards,omitempty"`
+	// Set if and only if the caller is a storage server.
+	Origin        *PutOrigin `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +190,320 @@ func (x *PutRequest) GetSealedBlocks() []byte {
 	return nil
 }
 
+func (x *PutRequest) GetForwards() []*PutForward {
+	if x != nil {
+		return x.Forwards
+	}
+	return nil
+}
+
+func (x *PutRequest) GetOrigin() *PutOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+type PutForward struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Server string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
+	// Proves to that server that the caller made this put; see package receipt.
+	Authenticator []byte `protobuf:"bytes,2,opt,name=authenticator,proto3" json:"authenticator,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutForward) Reset() {
+	*x = PutForward{}
+	mi := &file_storage_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutForward) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutForward) ProtoMessage() {}
+
+func (x *PutForward) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutForward.ProtoReflect.Descriptor instead.
+func (*PutForward) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PutForward) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
+func (x *PutForward) GetAuthenticator() []byte {
+	if x != nil {
+		return x.Authenticator
+	}
+	return nil
+}
+
+// PutOrigin is the identity that a forwarded put came from.
+type PutOrigin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Role          uint32                 `protobuf:"varint,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	IsMember      bool                   `protobuf:"varint,3,opt,name=is_member,json=isMember,proto3" json:"is_member,omitempty"`
+	Authenticator []byte                 `protobuf:"bytes,4,opt,name=authenticator,proto3" json:"authenticator,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutOrigin) Reset() {
+	*x = PutOrigin{}
+	mi := &file_storage_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutOrigin) ProtoMessage() {}
+
+func (x *PutOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutOrigin.ProtoReflect.Descriptor instead.
+func (*PutOrigin) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PutOrigin) GetRole() uint32 {
+	if x != nil {
+		return x.Role
+	}
+	return 0
+}
+
+func (x *PutOrigin) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PutOrigin) GetIsMember() bool {
+	if x != nil {
+		return x.IsMember
+	}
+	return false
+}
+
+func (x *PutOrigin) GetAuthenticator() []byte {
+	if x != nil {
+		return x.Authenticator
+	}
+	return nil
+}
+
+type PutResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random for each start of the server's process. A server of feature level 0 sends none.
+	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// For a request with an origin: proves to the origin that the fragment is durable here.
+	Receipt []byte `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// One for each of the request's forwards.
+	Forwards []*ForwardResult `protobuf:"bytes,3,rep,name=forwards,proto3" json:"forwards,omitempty"`
+	// Only for a request with forwards: the server's own copy has failed, or is not durable yet.
+	IsUnconfirmed bool `protobuf:"varint,4,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutResponse) Reset() {
+	*x = PutResponse{}
+	mi := &file_storage_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutResponse) ProtoMessage() {}
+
+func (x *PutResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
+func (*PutResponse) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PutResponse) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *PutResponse) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *PutResponse) GetForwards() []*ForwardResult {
+	if x != nil {
+		return x.Forwards
+	}
+	return nil
+}
+
+func (x *PutResponse) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
+}
+
+// ForwardResult is empty if the server has not answered yet.
+type ForwardResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Receipt       []byte                 `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	HasFailed     bool                   `protobuf:"varint,2,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardResult) Reset() {
+	*x = ForwardResult{}
+	mi := &file_storage_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardResult) ProtoMessage() {}
+
+func (x *ForwardResult) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardResult.ProtoReflect.Descriptor instead.
+func (*ForwardResult) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ForwardResult) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *ForwardResult) GetHasFailed() bool {
+	if x != nil {
+		return x.HasFailed
+	}
+	return false
+}
+
+// ReceiptKey is a secret of the caller and one incarnation of a storage server.
+type ReceiptKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReceiptKey) Reset() {
+	*x = ReceiptKey{}
+	mi := &file_storage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceiptKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceiptKey) ProtoMessage() {}
+
+func (x *ReceiptKey) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceiptKey.ProtoReflect.Descriptor instead.
+func (*ReceiptKey) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReceiptKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ReceiptKey) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // GetRequest reads exact block versions. It fails with DataMissing or Corrupt unless the server has
 // every block of every range.
 type GetRequest struct {
@@ -198,7 +516,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_storage_proto_msgTypes[2]
+	mi := &file_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +528,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[2]
+	mi := &file_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +541,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{2}
+	return file_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetRequest) GetRanges() []*FragmentRange {
@@ -243,7 +561,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_storage_proto_msgTypes[3]
+	mi := &file_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +573,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[3]
+	mi := &file_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +586,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{3}
+	return file_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetResponse) GetSealedBlocks() []byte {
@@ -288,7 +606,7 @@ type ReportDamageRequest struct {
 
 func (x *ReportDamageRequest) Reset() {
 	*x = ReportDamageRequest{}
-	mi := &file_storage_proto_msgTypes[4]
+	mi := &file_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +618,7 @@ func (x *ReportDamageRequest) String() string {
 func (*ReportDamageRequest) ProtoMessage() {}
 
 func (x *ReportDamageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[4]
+	mi := &file_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +631,7 @@ func (x *ReportDamageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageRequest.ProtoReflect.Descriptor instead.
 func (*ReportDamageRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{4}
+	return file_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReportDamageRequest) GetRange() *FragmentRange {
@@ -336,7 +654,7 @@ const file_storage_proto_rawDesc = "" +
 	"firstBlock\x12\x1f\n" +
 	"\vblock_count\x18\x05 \x01(\rR\n" +
 	"blockCount\x12\x1b\n" +
-	"\tkey_epoch\x18\x06 \x01(\rR\bkeyEpoch\"\xdd\x01\n" +
+	"\tkey_epoch\x18\x06 \x01(\rR\bkeyEpoch\"\xba\x02\n" +
 	"\n" +
 	"PutRequest\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.blindfs.FragmentRangeR\x05range\x122\n" +
@@ -344,7 +662,31 @@ const file_storage_proto_rawDesc = "" +
 	"\x0fplacement_epoch\x18\x03 \x01(\x04R\x0eplacementEpoch\x12\x1f\n" +
 	"\vuse_reserve\x18\x04 \x01(\bR\n" +
 	"useReserve\x12#\n" +
-	"\rsealed_blocks\x18\x05 \x01(\fR\fsealedBlocks\"<\n" +
+	"\rsealed_blocks\x18\x05 \x01(\fR\fsealedBlocks\x12/\n" +
+	"\bforwards\x18\x06 \x03(\v2\x13.blindfs.PutForwardR\bforwards\x12*\n" +
+	"\x06origin\x18\a \x01(\v2\x12.blindfs.PutOriginR\x06origin\"J\n" +
+	"\n" +
+	"PutForward\x12\x16\n" +
+	"\x06server\x18\x01 \x01(\tR\x06server\x12$\n" +
+	"\rauthenticator\x18\x02 \x01(\fR\rauthenticator\"v\n" +
+	"\tPutOrigin\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\rR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
+	"\tis_member\x18\x03 \x01(\bR\bisMember\x12$\n" +
+	"\rauthenticator\x18\x04 \x01(\fR\rauthenticator\"\xa4\x01\n" +
+	"\vPutResponse\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
+	"\areceipt\x18\x02 \x01(\fR\areceipt\x122\n" +
+	"\bforwards\x18\x03 \x03(\v2\x16.blindfs.ForwardResultR\bforwards\x12%\n" +
+	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\"H\n" +
+	"\rForwardResult\x12\x18\n" +
+	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x1d\n" +
+	"\n" +
+	"has_failed\x18\x02 \x01(\bR\thasFailed\"@\n" +
+	"\n" +
+	"ReceiptKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"<\n" +
 	"\n" +
 	"GetRequest\x12.\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x16.blindfs.FragmentRangeR\x06ranges\"2\n" +
@@ -365,25 +707,33 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_storage_proto_goTypes = []any{
 	(*FragmentRange)(nil),       // 0: blindfs.FragmentRange
 	(*PutRequest)(nil),          // 1: blindfs.PutRequest
-	(*GetRequest)(nil),          // 2: blindfs.GetRequest
-	(*GetResponse)(nil),         // 3: blindfs.GetResponse
-	(*ReportDamageRequest)(nil), // 4: blindfs.ReportDamageRequest
-	(*OperationID)(nil),         // 5: blindfs.OperationID
+	(*PutForward)(nil),          // 2: blindfs.PutForward
+	(*PutOrigin)(nil),           // 3: blindfs.PutOrigin
+	(*PutResponse)(nil),         // 4: blindfs.PutResponse
+	(*ForwardResult)(nil),       // 5: blindfs.ForwardResult
+	(*ReceiptKey)(nil),          // 6: blindfs.ReceiptKey
+	(*GetRequest)(nil),          // 7: blindfs.GetRequest
+	(*GetResponse)(nil),         // 8: blindfs.GetResponse
+	(*ReportDamageRequest)(nil), // 9: blindfs.ReportDamageRequest
+	(*OperationID)(nil),         // 10: blindfs.OperationID
 }
 var file_storage_proto_depIdxs = []int32{
-	0, // 0: blindfs.PutRequest.range:type_name -> blindfs.FragmentRange
-	5, // 1: blindfs.PutRequest.operation:type_name -> blindfs.OperationID
-	0, // 2: blindfs.GetRequest.ranges:type_name -> blindfs.FragmentRange
-	0, // 3: blindfs.ReportDamageRequest.range:type_name -> blindfs.FragmentRange
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0,  // 0: blindfs.PutRequest.range:type_name -> blindfs.FragmentRange
+	10, // 1: blindfs.PutRequest.operation:type_name -> blindfs.OperationID
+	2,  // 2: blindfs.PutRequest.forwards:type_name -> blindfs.PutForward
+	3,  // 3: blindfs.PutRequest.origin:type_name -> blindfs.PutOrigin
+	5,  // 4: blindfs.PutResponse.forwards:type_name -> blindfs.ForwardResult
+	0,  // 5: blindfs.GetRequest.ranges:type_name -> blindfs.FragmentRange
+	0,  // 6: blindfs.ReportDamageRequest.range:type_name -> blindfs.FragmentRange
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -398,7 +748,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -119,7 +119,7 @@ func listRules() []rule {
 		newScopeRule(wire.ListGroup, ScopeCluster),
 		newScopeRule(wire.ResolveFragments, ScopeCluster),
 
-		// The handlers restrict these to the caller's own sessions, volumes and invitation.
+		// The handlers restrict these to the caller's own sessions, volumes, key and invitation.
 		newScopeRule(wire.GetCluster, ScopeEnrolled),
 		newScopeRule(wire.GetCapacity, ScopeEnrolled),
 		newScopeRule(wire.RenewMemberCertificate, ScopeEnrolled),
@@ -128,6 +128,7 @@ func listRules() []rule {
 		newScopeRule(wire.GetVolume, ScopeEnrolled),
 		newScopeRule(wire.ListVolumes, ScopeEnrolled),
 		newScopeRule(wire.CloseSession, ScopeAny),
+		newScopeRule(wire.GetReceiptKey, ScopeAny),
 		newScopeRule(wire.RedeemInvitation, ScopeAny),
 		// A device that was just revoked can still learn the outcome of its last operation.
 		newRule(wire.Abort, func(r *wire.AbortRequest) Requirement {

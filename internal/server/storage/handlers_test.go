@@ -83,7 +83,7 @@ func TestDeferredPutCopiesBorrowedRequest(t *testing.T) {
 
 		borrowed, result := proto.CloneOf(put), make(chan error, 1)
 		require.NoError(c, server.heartbeats.lock.Acquire(c.newContext(), 1))
-		server.handlePut(rpc.Peer{}, borrowed, func(_ *wire.Empty, err error) { result <- err })
+		server.handlePut(rpc.Peer{}, borrowed, func(_ *wire.PutResponse, err error) { result <- err })
 		clear(borrowed.SealedBlocks)
 		clear(borrowed.Range.WriteId)
 		require.Empty(c, result)

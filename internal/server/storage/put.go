@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,39 +13,64 @@ import (
 	"github.com/blindfs/blindfs/internal/server/storage/fragment"
 )
 
-// maxDeferredBytes bounds the puts that wait for a newer map.
+// maxDeferredBytes bounds the puts that wait for the metadata servers.
 const maxDeferredBytes = 64 << 20
 
 // handlePut borrows request on the connection's reader, and the store replies from its log's goroutine.
-func (s *Server) handlePut(_ rpc.Peer, request *wire.PutRequest, reply func(*wire.Empty, error)) {
+func (s *Server) handlePut(caller rpc.Peer, request *wire.PutRequest, reply func(*wire.PutResponse, error)) {
+	if caller.Role == rpc.RoleStorage {
+		s.acceptForwardedPut(request, reply)
+	} else {
+		s.acceptPut(caller, request, reply)
+	}
+}
+
+// acceptPut borrows a request that caller is authorized to make.
+func (s *Server) acceptPut(caller rpc.Peer, request *wire.PutRequest, reply func(*wire.PutResponse, error)) {
 	if err := validatePut(request); err != nil {
 		reply(nil, err)
 		return
 	}
 	if current := s.assignment.Load(); current != nil && request.PlacementEpoch <= current.Epoch {
-		s.storePut(current, request, reply)
+		s.replicatePut(current, caller, request, reply)
 		return
 	}
-	size := int64(len(request.SealedBlocks))
-	if !s.deferredBytes.TryAcquire(size) {
-		reply(nil, errcode.New(errcode.Overloaded, "%d bytes of puts already wait for the placement map", maxDeferredBytes))
-		return
-	}
-	request = proto.CloneOf(request)
-	s.tasks.Go(func() {
-		defer s.deferredBytes.Release(size)
-		ctx, cancel := context.WithTimeout(s.ctx, s.config.CallTimeout)
-		defer cancel()
+	s.deferPut(request, reply, func(ctx context.Context, request *wire.PutRequest) {
 		err := s.refreshAssignment(ctx)
 		switch current := s.assignment.Load(); {
 		case current != nil && request.PlacementEpoch <= current.Epoch:
-			s.storePut(current, request, reply)
+			s.replicatePut(current, caller, request, reply)
 		case err != nil:
 			reply(nil, err)
 		default:
 			reply(nil, errcode.New(errcode.StalePlacement, "put has placement_epoch %d, but the newest map has %d", request.PlacementEpoch, current.Epoch))
 		}
 	})
+}
+
+// deferPut runs resume in the background on a copy of request, or else replies with Overloaded.
+func (s *Server) deferPut(request *wire.PutRequest, reply func(*wire.PutResponse, error), resume func(context.Context, *wire.PutRequest)) {
+	size := int64(len(request.SealedBlocks))
+	if !s.deferredBytes.TryAcquire(size) {
+		reply(nil, errcode.New(errcode.Overloaded, "%d bytes of puts already wait for the placement map or access rights", maxDeferredBytes))
+		return
+	}
+	request = clonePut(request)
+	s.tasks.Go(func() {
+		defer s.deferredBytes.Release(size)
+		ctx, cancel := context.WithTimeout(s.ctx, s.config.CallTimeout)
+		defer cancel()
+		resume(ctx, request)
+	})
+}
+
+// clonePut also copies the strings, which in a borrowed request alias the connection's buffer.
+func clonePut(request *wire.PutRequest) *wire.PutRequest {
+	request = proto.CloneOf(request)
+	for _, forward := range request.Forwards {
+		forward.Server = strings.Clone(forward.Server)
+	}
+	return request
 }
 
 func validatePut(request *wire.PutRequest) error {
@@ -56,12 +82,16 @@ func validatePut(request *wire.PutRequest) error {
 		return errcode.New(errcode.InvalidArgument, "put of %d blocks has %d bytes, expected %d", blockCount, len(request.SealedBlocks), blockCount*format.SealedBlockSize)
 	case operation.GetSession() == 0 || operation.Slot >= format.MaxSlots:
 		return errcode.New(errcode.InvalidArgument, "put has session %d and slot %d, expected a session and a slot below %d", operation.GetSession(), operation.GetSlot(), format.MaxSlots)
+	case len(request.Forwards) > maxForwardCount:
+		return errcode.New(errcode.InvalidArgument, "put has %d forwards, expected at most %d", len(request.Forwards), maxForwardCount)
+	case request.Origin != nil:
+		return errcode.New(errcode.InvalidArgument, "put has an origin, but its caller is not a storage server")
 	}
 	return nil
 }
 
 // storePut replies once the blocks are durable, if this server serves their group.
-func (s *Server) storePut(current *assignment, request *wire.PutRequest, reply func(*wire.Empty, error)) {
+func (s *Server) storePut(current *assignment, request *wire.PutRequest, reply func(*wire.PutResponse, error)) {
 	r, err := current.parseRange(request.Range)
 	if err == nil && current.roles[r.Group] != roleServing {
 		err = errcode.New(errcode.StalePlacement, "server %q does not serve group %d at placement epoch %d", s.config.Name, r.Group, current.Epoch)
@@ -77,6 +107,6 @@ func (s *Server) storePut(current *assignment, request *wire.PutRequest, reply f
 	s.store.Put(r, operation, request.SealedBlocks, request.UseReserve, func(err error) {
 		s.activePuts.Add(-1)
 		cohort.finishPut()
-		reply(&wire.Empty{}, err)
+		reply(&wire.PutResponse{Incarnation: s.incarnation}, err)
 	})
 }

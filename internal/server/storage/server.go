@@ -24,6 +24,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +35,7 @@ import (
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/receipt"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/access"
@@ -48,6 +50,12 @@ type Server struct {
 	pool      *rpc.Pool
 	meta      *metaclient.Client
 	address   string
+	gate      *access.Gate
+	// forwardPool keeps forwarded puts from delaying the reads of repair.
+	forwardPool *rpc.Pool
+	// incarnation and receiptSecret are random, and last as long as the process.
+	incarnation   uint64
+	receiptSecret receipt.Secret
 
 	ctx       context.Context // ends when the server closes or fails
 	cancel    context.CancelFunc
@@ -96,6 +104,9 @@ func Start(config Config) (*Server, error) {
 		store:          store,
 		rpcServer:      rpc.NewServer(config.Logger),
 		pool:           rpc.NewPool(config.Network),
+		forwardPool:    rpc.NewPool(config.Network),
+		incarnation:    max(rand.Uint64(), 1),
+		receiptSecret:  receipt.NewSecret(),
 		address:        cmp.Or(config.AdvertiseAddress, listener.Address()),
 		failed:         make(chan error, 1),
 		assignmentLock: semaphore.NewWeighted(1),
@@ -111,12 +122,14 @@ func Start(config Config) (*Server, error) {
 	s.meta = metaclient.New(s.pool, config.MetaAddresses)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.stalls.initialize()
+	s.forwardPool.EnableBatching(rpc.RoleStorage)
 	s.closeOnce = sync.OnceValue(s.close)
 
-	gate := access.NewGate(s.rpcServer, s.readAccess, config.Logger)
-	s.tasks.Go(func() { gate.Run(s.ctx) })
-	wire.RefreshStorageAccess.Handle(s.rpcServer, gate.HandleRefresh)
+	s.gate = access.NewGate(s.rpcServer, s.readAccess, config.Logger)
+	s.tasks.Go(func() { s.gate.Run(s.ctx) })
+	wire.RefreshStorageAccess.Handle(s.rpcServer, s.gate.HandleRefresh)
 	wire.Put.HandleBorrowed(s.rpcServer, s.handlePut)
+	wire.GetReceiptKey.HandleInline(s.rpcServer, s.handleGetReceiptKey)
 	wire.Get.HandleInline(s.rpcServer, s.handleGet)
 	wire.ReportDamage.Handle(s.rpcServer, s.handleReportDamage)
 	wire.GetStorageStatus.Handle(s.rpcServer, s.handleGetStatus)
@@ -201,6 +214,7 @@ func (s *Server) close() error {
 	s.rpcServer.Close()
 	s.tasks.Wait()
 	s.pool.Close()
+	s.forwardPool.Close()
 	return s.store.Close()
 }
 

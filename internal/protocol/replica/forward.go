@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"context"
+	"crypto/hmac"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/receipt"
+	"github.com/blindfs/blindfs/internal/protocol/retry"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+const (
+	// minForwardedBlocks is the size from which one upload is worth an extra hop (journal/one-upload.md).
+	minForwardedBlocks = 8
+	// maxForwarderSilence is how long, beyond a round trip, a forwarder may send nothing at all.
+	maxForwarderSilence = 3 * rpc.ProbeInterval
+	// maxForwarderHold is how long it may hold a fragment that has arrived, unless all puts are slow.
+	maxForwarderHold = 2 * rpc.ProbeInterval
+	// maxForwarderUpload is how long it may claim to be receiving, beyond what recent puts explain.
+	maxForwarderUpload = 5 * time.Second
+)
+
+// putThroughReplica uploads the fragment to one server, the forwarder, which sends it to the others and
+// returns their receipts. It reports whether that reached a quorum. If not, the caller sends the missing
+// copies itself, so forwarding has no retries of its own.
+func (p *quorumPut) putThroughReplica(ctx context.Context) bool {
+	keys := p.client.loadKeys(ctx, p.location)
+	forwarderIndex, peerIndices := p.selectForwarder(keys)
+	if forwarderIndex < 0 || len(peerIndices) == 0 {
+		return false
+	}
+	answered := p.sendToForwarder(ctx, forwarderIndex, peerIndices, keys)
+	p.sendToRemaining(ctx, peerIndices)
+	address := p.location.current[forwarderIndex].Address
+	p.client.awaitForwarder(ctx, address, answered)
+	_, confirmedCount := p.getProgress()
+	if confirmedCount < quorumSize && ctx.Err() == nil {
+		p.client.markSlow(address)
+	}
+	return confirmedCount >= quorumSize
+}
+
+// selectForwarder divides the servers that have keys. forwarderIndex is -1 if none of them is healthy.
+func (p *quorumPut) selectForwarder(keys groupKeys) (forwarderIndex int, peerIndices []int) {
+	forwarderIndex = -1
+	rotation := int(p.client.forwardCount.Add(1) % replicaCount)
+	for offset := range replicaCount {
+		switch index := (rotation + offset) % replicaCount; {
+		case keys[index] == nil:
+		case forwarderIndex < 0 && p.client.isHealthy(p.location.current[index]):
+			forwarderIndex = index
+		case !p.location.current[index].Down:
+			peerIndices = append(peerIndices, index)
+		}
+	}
+	return forwarderIndex, peerIndices
+}
+
+// sendToForwarder returns a channel that is closed once the forwarder's answer is recorded.
+func (p *quorumPut) sendToForwarder(ctx context.Context, forwarderIndex int, peerIndices []int, keys groupKeys) <-chan struct{} {
+	request, digest := receipt.CopyPut(p.request), receipt.HashPut(p.request)
+	var expectedReceipts [replicaCount][]byte
+	for _, index := range peerIndices {
+		key := receipt.Key(keys[index].Key)
+		authenticator := key.ComputeAuthenticator(digest)
+		expectedReceipts[index] = key.ComputeReceipt(authenticator)
+		request.Forwards = append(request.Forwards, &wire.PutForward{Server: p.location.current[index].Name, Authenticator: authenticator})
+	}
+	answered, sendTime := make(chan struct{}), p.recordSend(forwarderIndex)
+	wire.Put.Start(p.client.pool, p.location.current[forwarderIndex].Address, request, retry.GetAttemptTimeout(ctx), func(response *wire.PutResponse, err error) {
+		defer close(answered)
+		results := response.GetForwards()
+		for resultIndex, result := range results[:min(len(results), len(peerIndices))] {
+			if index := peerIndices[resultIndex]; hmac.Equal(result.Receipt, expectedReceipts[index]) {
+				p.recordResult(index, sendTime, keys[index].Incarnation, nil)
+			} else if result.HasFailed {
+				// The peer may have restarted. The failure is not recorded, because the forwarder could invent it.
+				p.client.dropKey(p.location.current[index])
+			}
+		}
+		if response.GetIsUnconfirmed() {
+			p.forgetSend(forwarderIndex)
+		} else {
+			p.recordResult(forwarderIndex, sendTime, response.GetIncarnation(), err)
+		}
+	})
+	return answered
+}
+
+// forgetSend makes a server due for a direct put, whose answer tells why its copy failed.
+func (p *quorumPut) forgetSend(index int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.targets[index].sendTime = time.Time{}
+}
+
+// awaitForwarder returns once the forwarder has answered or is late. A fixed timeout cannot tell a hung
+// server from a slow link, so it watches the connection: a live server reports progress during the upload,
+// and answers a later ping only when the fragment has arrived. Time is counted in ticks, so that a client
+// that was itself suspended does not blame the server.
+func (c *Client) awaitForwarder(ctx context.Context, address string, answered <-chan struct{}) {
+	ticker := time.NewTicker(rpc.ProbeInterval)
+	defer ticker.Stop()
+	sendTime, previous := time.Now(), c.getStatus(address)
+	var age, silence, holdTime time.Duration
+	for {
+		select {
+		case <-answered:
+			return
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		status, slowThreshold := c.getStatus(address), c.GetSlowThreshold()
+		age += rpc.ProbeInterval
+		if silence += rpc.ProbeInterval; status.ReceivedBytes != previous.ReceivedBytes {
+			silence = 0
+		}
+		if previous.AcknowledgedTime.After(sendTime) {
+			holdTime += rpc.ProbeInterval
+		}
+		if silence >= maxForwarderSilence+status.RoundTrip || holdTime >= max(maxForwarderHold, slowThreshold) || age >= maxForwarderUpload+slowThreshold {
+			return
+		}
+		previous = status
+		c.pool.ProbeServer(address, rpc.RoleStorage)
+	}
+}

@@ -1,0 +1,65 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/receipt"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+func (c *fakeCluster) putFragment(t *testing.T) error {
+	request := &wire.PutRequest{Range: newRange(0, format.FragmentBlocks), SealedBlocks: make([]byte, format.FragmentBlocks*format.SealedBlockSize)}
+	_, err := c.client.Put(newContext(t), request)
+	return err
+}
+
+func (c *fakeCluster) raiseFeatureLevel(t *testing.T) {
+	c.moveGroup([]uint32{0, 1, 2}, nil)
+	c.withLock(func() { c.placement.FeatureLevel = format.FeatureLevel1 })
+	_, err := c.putBlock(t, 0) // It learns of the new map.
+	require.NoError(t, err)
+	time.Sleep(roundTrip)
+}
+
+func countForwards(s *fakeStorage) int { return s.forwardCount }
+
+func TestForwardingRequiresFeatureLevel(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		require.NoError(t, c.putFragment(t))
+		require.Equal(t, []int{0, 0, 0, 0, 0}, c.getCounts(countForwards))
+		c.raiseFeatureLevel(t)
+		require.NoError(t, c.putFragment(t))
+		require.Equal(t, []int{0, 1, 0, 0, 0}, c.getCounts(countForwards))
+	})
+}
+
+func TestOnlyValidReceiptsCountTowardQuorum(t *testing.T) {
+	// The forwarder is s1, and its first peer is s2.
+	for name, test := range map[string]struct {
+		computeReceipt func(authenticator []byte) []byte
+		expected       error
+	}{
+		"valid":             {receipt.Key("s2").ComputeReceipt, nil},
+		"empty":             {func([]byte) []byte { return nil }, errcode.NoSpace},
+		"the authenticator": {func(authenticator []byte) []byte { return authenticator }, errcode.NoSpace},
+		"forwarder's key":   {receipt.Key("s1").ComputeReceipt, errcode.NoSpace},
+		"another put":       {func([]byte) []byte { return receipt.Key("s2").ComputeReceipt(make([]byte, 32)) }, errcode.NoSpace},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+				c.raiseFeatureLevel(t)
+				c.withLock(func() {
+					c.servers[0].putErr, c.servers[2].putErr = errcode.NoSpace, errcode.NoSpace
+					c.servers[1].computeReceipt = test.computeReceipt
+				})
+				require.ErrorIs(t, c.putFragment(t), test.expected)
+				require.Equal(t, []int{0, 1, 0, 0, 0}, c.getCounts(countForwards))
+			})
+		})
+	}
+}

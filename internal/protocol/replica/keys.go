@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/retry"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+const (
+	// keyTimeout bounds a put's wait for receipt keys, which includes the first handshakes.
+	keyTimeout = time.Second
+	// lastKeyTimeout replaces it once a quorum of keys is known.
+	lastKeyTimeout = 200 * time.Millisecond
+)
+
+// groupKeys has the receipt key of each current server of a location, or nil.
+type groupKeys [replicaCount]*wire.ReceiptKey
+
+func (c *Client) getCachedKeys(l location) (keys groupKeys, keyCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, server := range l.current {
+		if keys[index] = c.receiptKeys[server.Name]; keys[index] != nil {
+			keyCount++
+		}
+	}
+	return keys, keyCount
+}
+
+// loadKeys asks the healthy servers for the keys that are not cached. Waiting a round trip for a key costs
+// less than uploading another copy.
+func (c *Client) loadKeys(ctx context.Context, l location) groupKeys {
+	keys, keyCount := c.getCachedKeys(l)
+	pending, answered := map[string]bool{}, make(chan string, replicaCount)
+	for index, server := range l.current {
+		if keys[index] == nil && c.isHealthy(server) {
+			pending[server.Address] = true
+			c.fetchKey(ctx, server, answered)
+		}
+	}
+	for deadline := time.Now().Add(keyTimeout); len(pending) > 0; keys, keyCount = c.getCachedKeys(l) {
+		timeout := time.Until(deadline)
+		if keyCount >= quorumSize {
+			timeout = min(timeout, lastKeyTimeout)
+		}
+		select {
+		case address := <-answered:
+			delete(pending, address)
+		case <-time.After(timeout):
+			for address := range pending {
+				c.markSlow(address)
+			}
+			return keys
+		case <-ctx.Done():
+			return keys
+		}
+	}
+	return keys
+}
+
+// fetchKey sends the server's address to answered once its key is cached or the request has failed.
+func (c *Client) fetchKey(ctx context.Context, server *wire.StorageServer, answered chan<- string) {
+	wire.GetReceiptKey.Start(c.pool, server.Address, &wire.Empty{}, retry.GetAttemptTimeout(ctx), func(key *wire.ReceiptKey, err error) {
+		if err == nil {
+			c.mutex.Lock()
+			c.receiptKeys[server.Name] = key
+			c.mutex.Unlock()
+		}
+		answered <- server.Address
+	})
+}
+
+func (c *Client) dropKey(server *wire.StorageServer) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.receiptKeys, server.Name)
+}
+
+// dropStaleKey drops the key of a server that has restarted.
+func (c *Client) dropStaleKey(server *wire.StorageServer, incarnation uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.receiptKeys[server.Name].GetIncarnation() != incarnation {
+		delete(c.receiptKeys, server.Name)
+	}
+}

@@ -1,0 +1,145 @@
+package storage
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/receipt"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
+)
+
+// putConcurrently puts large fragments, and returns how many copies the client uploaded in total.
+func (c *testCluster) putConcurrently(putCount int, blockCount uint32) (puts []*wire.PutRequest, uploadCount int) {
+	for range putCount {
+		puts = append(puts, c.newPut(format.FileID{1}, 0, blockCount))
+	}
+	before := c.pool.GetTraffic()
+	var tasks sync.WaitGroup
+	for _, put := range puts {
+		tasks.Go(func() {
+			_, err := c.replicas.Put(c.newContext(), put)
+			assert.NoError(c, err)
+		})
+	}
+	tasks.Wait()
+	return puts, int(c.pool.GetTraffic().Sub(before).ByteCount) / len(puts[0].SealedBlocks)
+}
+
+func TestLargePutIsUploadedOnceAndStoredThreeTimes(t *testing.T) {
+	for name, link := range map[string]simnet.Faults{
+		"LAN":       {},
+		"50 Mbit/s": {MinDelay: 15 * time.Millisecond, BytesPerSecond: 6 << 20},
+		"3 Mbit/s":  {MinDelay: 50 * time.Millisecond, BytesPerSecond: 400 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, nil, func(c *testCluster) {
+				c.net.SetHostFaults("client", link)
+				puts, uploadCount := c.putConcurrently(6, format.FragmentBlocks)
+				require.Equal(c, len(puts), uploadCount)
+				time.Sleep(10 * time.Millisecond)
+				for _, put := range puts {
+					require.Equal(c, 3, c.countCopies(put.Range))
+				}
+			})
+		})
+	}
+}
+
+func TestOneFailedServerDelaysLargePutBriefly(t *testing.T) {
+	for name, inject := range map[string]func(*testCluster){
+		"paused":              func(c *testCluster) { c.net.Pause("s1") },
+		"stopped":             func(c *testCluster) { require.NoError(c, c.servers["s1"].Close()) },
+		"cut off from client": func(c *testCluster) { c.net.Partition([]string{"s1"}, []string{"client"}) },
+		"cut off from peers":  func(c *testCluster) { c.net.Partition([]string{"s1"}, []string{"s0", "s2"}) },
+	} {
+		for state, warmupCount := range map[string]int{"without keys": 0, "with keys": 3} {
+			t.Run(name+" "+state, func(t *testing.T) {
+				runCluster(t, 3, nil, func(c *testCluster) {
+					defer c.net.Resume("s1")
+					for index := range 12 {
+						if index == warmupCount {
+							inject(c)
+						}
+						start := time.Now()
+						c.putConcurrently(1, 64)
+						require.LessOrEqual(c, time.Since(start), 250*time.Millisecond, "put %d, on the virtual clock", index)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestForwardingResumesAfterPeersRestart(t *testing.T) {
+	runCluster(t, 3, nil, func(c *testCluster) {
+		c.putConcurrently(1, 64)
+		for _, name := range []string{"s0", "s1", "s2"} {
+			require.NoError(c, c.servers[name].Close())
+			c.startServer(name, c.disks[name])
+		}
+		c.waitUntilHealthy()
+		_, uploadCount := c.putConcurrently(1, 64)
+		require.Equal(c, 3, uploadCount, "the cached keys are stale")
+		_, uploadCount = c.putConcurrently(3, 64)
+		require.Equal(c, 3, uploadCount)
+	})
+}
+
+func TestForwardedPutNeedsAuthenticatorAndAccess(t *testing.T) {
+	runCluster(t, 3, nil, func(c *testCluster) {
+		forwarder := rpc.NewPool(c.net.NewHost("forwarder", rpc.Peer{Role: rpc.RoleStorage, Name: "forwarder"}))
+		defer forwarder.Close()
+		forwardPut := func(origin rpc.Peer, modify func(*wire.PutRequest)) (copyCount int, err error) {
+			put := c.newPut(format.FileID{1}, 0, 1)
+			authenticator := c.servers["s0"].receiptSecret.DeriveKey(origin).ComputeAuthenticator(receipt.HashPut(put))
+			put.Origin = &wire.PutOrigin{Role: uint32(origin.Role), Name: origin.Name, IsMember: origin.IsMember, Authenticator: authenticator}
+			modify(put)
+			_, err = wire.Put.Call(c.newContext(), forwarder, "s0:1", put)
+			return c.countCopies(put.Range), err
+		}
+		owner, keepPut := rpc.Peer{Role: rpc.RoleClient, Name: "client"}, func(*wire.PutRequest) {}
+		copyCount, err := forwardPut(owner, keepPut)
+		require.NoError(c, err)
+		require.Equal(c, 1, copyCount)
+
+		for name, modify := range map[string]func(*wire.PutRequest){
+			"no origin":     func(put *wire.PutRequest) { put.Origin = nil },
+			"other role":    func(put *wire.PutRequest) { put.Origin.Role = uint32(rpc.RoleMeta) },
+			"other content": func(put *wire.PutRequest) { put.SealedBlocks[100]++ },
+			"other block":   func(put *wire.PutRequest) { put.Range.FirstBlock++ },
+		} {
+			copyCount, err := forwardPut(owner, modify)
+			require.ErrorIs(c, err, errcode.PermissionDenied, name)
+			require.Zero(c, copyCount, name)
+		}
+		for expected, origin := range map[string]rpc.Peer{
+			"not a member of volume": {Role: rpc.RoleClient, Name: "client", IsMember: true},
+			"does not belong to":     {Role: rpc.RoleClient, Name: "other"},
+		} {
+			copyCount, err := forwardPut(origin, keepPut)
+			require.ErrorContains(c, err, expected)
+			require.Zero(c, copyCount, expected)
+		}
+	})
+}
+
+func TestPutIsForwardedOnlyWithinItsGroup(t *testing.T) {
+	runCluster(t, 3, nil, func(c *testCluster) {
+		put := c.newPut(format.FileID{1}, 0, 1)
+		for _, name := range []string{"s0", "meta", ""} {
+			put.Forwards = []*wire.PutForward{{Server: name}}
+			require.ErrorIs(c, c.sendPut(put, "s0"), errcode.StalePlacement)
+		}
+		put.Forwards = []*wire.PutForward{{Server: "s1"}, {Server: "s2"}, {Server: "s1"}}
+		require.ErrorIs(c, c.sendPut(put, "s0"), errcode.InvalidArgument)
+		require.Zero(c, c.countCopies(put.Range))
+	})
+}
