@@ -21,8 +21,8 @@ func newClusterCommand(app *application) *cobra.Command {
 
 func addLayoutFlags(command *cobra.Command, layout *deployment.Layout) {
 	flags := command.Flags()
-	flags.Uint32Var(&layout.ShardCount, "shards", 0, "number of metadata shards; never changes (default 4)")
-	flags.Uint32Var(&layout.PlacementGroupCount, "placement-groups", 0, "number of placement groups; never changes (default 256)")
+	flags.Uint32Var(&layout.ShardCount, "shards", 0, "number of metadata shards; never changes (default 4, or 9 for five metadata servers)")
+	flags.Uint32Var(&layout.PlacementGroupCount, "placement-groups", 0, "number of placement groups; never changes (default: 25 to 50 per storage server, and at least 256)")
 	flags.Var((*sizeFlag)(&layout.CapacityBytes), "capacity", "limit of each storage server's disk use (default: the disk)")
 	flags.DurationVar(&layout.SessionTimeout, "session-timeout", 0, "time after which a silent client's session ends (default 15s)")
 	flags.DurationVar(&layout.EvictionDelay, "eviction-delay", 0, "time after which the data of a storage server that is down is copied elsewhere (default 1m)")

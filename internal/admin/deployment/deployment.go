@@ -153,8 +153,8 @@ func Create(directory string, plan Plan) (servers []*process.Config, err error) 
 	}
 	layout := plan.Layout
 	metaTemplate := process.Config{Role: process.RoleMeta, MetaServers: members, CacheBytes: layout.CacheBytes, Cluster: &process.Cluster{
-		ShardCount:          cmp.Or(layout.ShardCount, meta.DefaultShardCount),
-		PlacementGroupCount: cmp.Or(layout.PlacementGroupCount, meta.DefaultPlacementGroupCount),
+		ShardCount:          cmp.Or(layout.ShardCount, getDefaultShardCount(len(plan.Meta))),
+		PlacementGroupCount: cmp.Or(layout.PlacementGroupCount, getDefaultGroupCount(len(plan.Storage))),
 		StorageServerCount:  len(plan.Storage),
 		SessionTimeout:      configfile.Duration{Duration: layout.SessionTimeout},
 		EvictionDelay:       configfile.Duration{Duration: layout.EvictionDelay},

@@ -97,3 +97,8 @@ func TestLoadServer(t *testing.T) {
 		require.ErrorContains(t, err, message)
 	}
 }
+
+func TestDefaultCountsGrowWithTheCluster(t *testing.T) {
+	require.Equal(t, []uint32{4, 4, 9}, []uint32{getDefaultShardCount(1), getDefaultShardCount(3), getDefaultShardCount(5)})
+	require.Equal(t, []uint32{256, 2048, 65536}, []uint32{getDefaultGroupCount(6), getDefaultGroupCount(80), getDefaultGroupCount(4096)})
+}
