@@ -35,20 +35,21 @@ const dedicatedRelayRate = 200
 
 // Config is the content of server.toml. A zero value selects the default of an optional key.
 type Config struct {
-	Version        int            `toml:"version"`
-	Role           string         `toml:"role"`
-	Name           string         `toml:"name" comment:"The name in the server's certificate."`
-	Address        string         `toml:"address" comment:"The host:port that other nodes dial."`
-	ListenAddress  string         `toml:"listen_address,omitempty"`
-	ProfileAddress string         `toml:"pprof_address,omitempty" comment:"Serves Go profiles, on loopback only."`
-	MetricsAddress string         `toml:"metrics_address,omitempty" comment:"Serves /metrics to Prometheus, without authentication."`
-	DataDirectory  string         `toml:"data_directory" comment:"Paths are relative to this file."`
-	FailureDomain  string         `toml:"failure_domain,omitempty" comment:"The copies of a block go to different failure domains."`
-	CapacityBytes  int64          `toml:"capacity_bytes,omitempty"`
-	CacheBytes     int64          `toml:"cache_bytes,omitempty"`
-	TLS            configfile.TLS `toml:"tls"`
-	Cluster        *Cluster       `toml:"cluster,omitempty" comment:"The same on every metadata server."`
-	MetaServers    []Member       `toml:"meta_servers"`
+	Version        int                 `toml:"version"`
+	Role           string              `toml:"role"`
+	Name           string              `toml:"name" comment:"The name in the server's certificate."`
+	Address        string              `toml:"address" comment:"The host:port that other nodes dial."`
+	ListenAddress  string              `toml:"listen_address,omitempty"`
+	ProfileAddress string              `toml:"pprof_address,omitempty" comment:"Serves Go profiles, on loopback only."`
+	MetricsAddress string              `toml:"metrics_address,omitempty" comment:"Serves /metrics to Prometheus, without authentication."`
+	DataDirectory  string              `toml:"data_directory" comment:"Paths are relative to this file."`
+	FailureDomain  string              `toml:"failure_domain,omitempty" comment:"The copies of a block go to different failure domains."`
+	CapacityBytes  int64               `toml:"capacity_bytes,omitempty"`
+	MaxGarbageAge  configfile.Duration `toml:"max_garbage_age,omitempty"`
+	CacheBytes     int64               `toml:"cache_bytes,omitempty"`
+	TLS            configfile.TLS      `toml:"tls"`
+	Cluster        *Cluster            `toml:"cluster,omitempty" comment:"The same on every metadata server."`
+	MetaServers    []Member            `toml:"meta_servers"`
 }
 
 // Member is a metadata server.
@@ -106,6 +107,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("role is %q, expected %q or %q", c.Role, RoleMeta, RoleStorage)
 	case len(c.MetaServers) == 0:
 		return errors.New("meta_servers is missing or empty")
+	case c.MaxGarbageAge.Duration < 0:
+		return fmt.Errorf("max_garbage_age is %v, expected a positive duration", c.MaxGarbageAge.Duration)
 	case c.CapacityBytes < 0 || c.CacheBytes < 0:
 		return fmt.Errorf("capacity_bytes is %d and cache_bytes is %d, expected at least 0", c.CapacityBytes, c.CacheBytes)
 	case (c.Role == RoleMeta) != (c.Cluster != nil):
@@ -153,6 +156,7 @@ func (c *Config) getStorageConfig(network rpc.Network, logger *slog.Logger) stor
 	storageConfig := storage.Config{
 		Name: c.Name, FailureDomain: c.FailureDomain, ListenAddress: cmp.Or(c.ListenAddress, c.Address), AdvertiseAddress: c.Address,
 		Directory: c.DataDirectory, Network: network, Logger: logger, CapacityBytes: c.CapacityBytes, CacheBytes: c.CacheBytes,
+		MaxGarbageAge: c.MaxGarbageAge.Duration,
 	}
 	for _, member := range c.MetaServers {
 		storageConfig.MetaAddresses = append(storageConfig.MetaAddresses, member.Address)

@@ -29,6 +29,6 @@ func TestClockJumpDoesNotDelayGarbageCollection(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, unconfirmed, 1)
 		time.Sleep(2 * time.Hour)
-		require.Zero(t, s.GetStats().GarbageBytes)
+		require.False(t, isOnDisk(t, s, deleted))
 	})
 }

@@ -72,6 +72,10 @@ type candidate struct {
 	segmentlog.Segment
 	usedBytes int64
 	isExpired bool
+	// isInterrupted is set if a compaction of the segment has begun.
+	isInterrupted bool
+	// isErasedInPlace is set for a victim that is not compacted.
+	isErasedInPlace bool
 }
 
 // getFreeableBytes returns the disk space that compacting the segment would free.
@@ -164,6 +168,16 @@ func (s *Store) compactSegments(ctx context.Context, policy reclaimPolicy) (isCo
 	}
 	c, deadline := s.newCompactor(policy.usesReserveFiles), time.Now().Add(reclaimInterval)
 	for _, victim := range s.selectVictims(policy) {
+		if victim.isErasedInPlace {
+			if time.Now().After(deadline) {
+				return false, nil
+			}
+			if isQueued, err := s.queueDeadBlocks(ctx, victim); err != nil {
+				return false, err
+			} else if isQueued {
+				continue
+			}
+		}
 		if victim.usedBytes > max(policy.maxMovedBytes, 0) {
 			continue // A partial copy frees nothing, and takes the space that truncates and the index need.
 		}
@@ -230,7 +244,7 @@ func (s *Store) listCandidates() (sealed []candidate, active candidate) {
 	for index, segment := range segments {
 		s.mutex.Lock()
 		usage := s.counters.segments[segment.Number]
-		hasGarbage := usage.usedBytes < segment.Size
+		hasGarbage := usage.usedBytes < segment.Size && usage.garbageTime != erasedGarbageTime+usage.usedBytes
 		// An age that started in the future, before the clock jumped back, starts again.
 		if usage.usedBytes > 0 && hasGarbage && (usage.garbageTime == 0 || usage.garbageTime > now) {
 			usage.garbageTime = now
@@ -238,7 +252,7 @@ func (s *Store) listCandidates() (sealed []candidate, active candidate) {
 		}
 		s.mutex.Unlock()
 		isExpired := hasGarbage && (usage.usedBytes == 0 || now-usage.garbageTime >= int64(s.options.MaxGarbageAge/time.Second))
-		candidates[index] = candidate{Segment: segment, usedBytes: usage.usedBytes, isExpired: isExpired}
+		candidates[index] = candidate{Segment: segment, usedBytes: usage.usedBytes, isExpired: isExpired, isInterrupted: usage.garbageTime == interruptedCompactionTime}
 	}
 	return candidates[:len(candidates)-1], candidates[len(candidates)-1]
 }
@@ -261,7 +275,7 @@ func (p reclaimPolicy) isWorthCopying(freeableBytes, size int64) bool {
 	return freeableBytes > 0 && (p.isExhaustive || freeableBytes >= size/minGainDivisor)
 }
 
-// selectVictims returns the segments to compact: those with expired garbage, then the emptiest ones
+// selectVictims returns the segments to compact or erase: those with expired garbage, then the emptiest ones
 // until the remaining garbage is tolerable.
 func (s *Store) selectVictims(policy reclaimPolicy) (victims []candidate) {
 	sealed, _ := s.listCandidates()
@@ -269,7 +283,7 @@ func (s *Store) selectVictims(policy reclaimPolicy) (victims []candidate) {
 	excessBytes, smallCount := -policy.toleratedBytes, 0
 	var others []candidate
 	for _, c := range sealed {
-		if c.isExpired || c.usedBytes == 0 {
+		if c.isExpired && !c.isCheaperToErase() || c.usedBytes == 0 {
 			victims = append(victims, c)
 			continue
 		}
@@ -284,7 +298,13 @@ func (s *Store) selectVictims(policy reclaimPolicy) (victims []candidate) {
 		if excessBytes > 0 && policy.isWorthCopying(c.getFreeableBytes(), c.FileSize) || smallCount > maxSmallSegments && isSmall(c) {
 			victims = append(victims, c)
 			excessBytes -= c.getFreeableBytes()
+		} else if c.isExpired {
+			c.isErasedInPlace = true
+			victims = append(victims, c)
 		}
 	}
-	return victims
+	// The deadline of expired garbage must not wait for a compaction that never catches up.
+	isUnexpired := func(c candidate) bool { return !c.isExpired }
+	expired := slices.DeleteFunc(slices.Clone(victims), isUnexpired)
+	return append(expired, slices.DeleteFunc(victims, func(c candidate) bool { return c.isExpired })...)
 }

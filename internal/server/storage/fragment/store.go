@@ -61,8 +61,8 @@ type Options struct {
 	// CacheBytes is the memory for the index. The default is 512 MiB. The key filter of a large index
 	// takes up to an eighth more, and twice that while it is rebuilt.
 	CacheBytes int64
-	// MaxGarbageAge is the time after which deleted blocks are compacted away even if that frees
-	// little space. The default is 7 days.
+	// MaxGarbageAge is the time after which deleted blocks are overwritten or compacted away,
+	// whichever is cheaper. The default is 7 days.
 	MaxGarbageAge time.Duration
 	// ScrubInterval is the time within which every block is verified. The default is 14 days.
 	ScrubInterval time.Duration

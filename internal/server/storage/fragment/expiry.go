@@ -1,0 +1,55 @@
+package fragment
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/blindfs/blindfs/internal/server/segmentlog"
+)
+
+// erasedGarbageTime plus a segment's usedBytes is its garbageTime while all its dead blocks are erased. Any
+// further deletion lowers usedBytes, which leaves a time in the future, and that restarts the age.
+const erasedGarbageTime = 1 << 62
+
+// isCheaperToErase reports whether an expired segment's dead blocks should be overwritten in place. That
+// writes about two pages for each and frees nothing, whereas compaction writes every live block.
+func (c candidate) isCheaperToErase() bool {
+	return c.isExpired && !c.isInterrupted && c.Size-c.usedBytes < c.usedBytes/garbageDivisor
+}
+
+// queueDeadBlocks adds the dead blocks of a sealed segment to the erasure queue. It reports false if damaged
+// record headers may hide some.
+func (s *Store) queueDeadBlocks(ctx context.Context, c candidate) (isQueued bool, err error) {
+	// A record that the index does not reflect yet would look dead.
+	if err := s.log.Sync(); err != nil {
+		return false, err
+	}
+	var scannedBytes int64
+	err = s.log.ScanSegment(segmentlog.Position{Segment: c.Number}, recordHeaderSize, func(position segmentlog.Position, prefix []byte) error {
+		h, ok := decodeRecordHeader(prefix)
+		if !ok {
+			return nil
+		}
+		scannedBytes += getRecordSize(h.blocks)
+		e, err := s.getEntry(h.key)
+		if err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		s.queueErasure([]location{{position: position, stored: h.blocks, live: h.blocks}}, h.blocks.AndNot(e.getLiveAt(position)))
+		s.mutex.Unlock()
+		return cmp.Or(s.checkpointIfFull(), ctx.Err())
+	})
+	if err != nil && !isDataLoss(err) {
+		return false, err
+	}
+	if scannedBytes != c.Size {
+		return false, nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	usage := s.counters.segments[c.Number]
+	usage.garbageTime = erasedGarbageTime + c.usedBytes
+	s.counters.setSegment(c.Number, usage)
+	return true, nil
+}
