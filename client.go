@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/blindfs/blindfs/internal/client"
-	"github.com/blindfs/blindfs/internal/client/config"
 	"github.com/blindfs/blindfs/internal/client/sdkclient"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -22,24 +20,6 @@ const (
 type Client sdkclient.Client
 
 func (c *Client) unwrap() *sdkclient.Client { return (*sdkclient.Client)(c) }
-
-// Connect reads the client.toml at configPath and connects to its cluster. An empty configPath
-// selects $BLINDFS_CONFIG, or else blindfs/client.toml in [os.UserConfigDir]. ctx bounds only this call.
-func Connect(ctx context.Context, configPath string) (*Client, error) {
-	file, err := config.Load(configPath)
-	if err != nil {
-		return nil, err
-	}
-	clientConfig, err := file.ClientConfig()
-	if err != nil {
-		return nil, err
-	}
-	session, err := client.Dial(ctx, clientConfig)
-	if err != nil {
-		return nil, addContextError(ctx, err)
-	}
-	return (*Client)(sdkclient.New(session, file.Volume)), nil
-}
 
 // Volume verifies the keyring of a volume and opens it. An empty name selects the configured volume.
 func (c *Client) Volume(ctx context.Context, name string) (*Volume, error) {

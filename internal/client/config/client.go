@@ -4,6 +4,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/protocol/configfile"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -14,6 +15,22 @@ func (f *File) ClientConfig() (client.Config, error) {
 	if err != nil {
 		return client.Config{}, err
 	}
+	return f.buildClientConfig(identity, trust)
+}
+
+// ClientConfigWithIdentity is ClientConfig for a File that was not loaded, and names no identity file.
+func (f *File) ClientConfigWithIdentity(identity *keyring.Identity) (client.Config, error) {
+	if err := f.validateSettings(); err != nil {
+		return client.Config{}, errcode.New(errcode.InvalidArgument, "%v", err)
+	}
+	trust, err := f.Keys.loadTrust()
+	if err != nil {
+		return client.Config{}, err
+	}
+	return f.buildClientConfig(identity, trust)
+}
+
+func (f *File) buildClientConfig(identity *keyring.Identity, trust keyring.Trust) (client.Config, error) {
 	credentials, err := openStore(f.TLS, identity)
 	if err != nil {
 		return client.Config{}, err

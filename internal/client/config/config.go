@@ -112,16 +112,8 @@ func (f *File) validate() error {
 	if f.Version != format.Version {
 		return fmt.Errorf("version is %d, expected %d", f.Version, format.Version)
 	}
-	if len(f.MetaAddresses) == 0 {
-		return errors.New("meta_addresses is missing or empty")
-	}
-	for _, address := range f.MetaAddresses {
-		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
-			return fmt.Errorf("meta_addresses has %q, expected host:port", address)
-		}
-	}
-	if f.CacheBytes < 0 {
-		return fmt.Errorf("cache_bytes is %d, expected at least 0", f.CacheBytes)
+	if err := f.validateSettings(); err != nil {
+		return err
 	}
 	for _, field := range []struct{ key, value string }{
 		{"tls.authority", f.TLS.Authority},
@@ -142,6 +134,22 @@ func (f *File) validate() error {
 	}
 	if _, err := keyring.ParseVerifyingKey(f.Keys.RootKey); err != nil {
 		return fmt.Errorf("keys.root_key: %w", err)
+	}
+	return nil
+}
+
+// validateSettings checks the fields other than keys and certificates.
+func (f *File) validateSettings() error {
+	if len(f.MetaAddresses) == 0 {
+		return errors.New("meta_addresses is missing or empty")
+	}
+	for _, address := range f.MetaAddresses {
+		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+			return fmt.Errorf("meta_addresses has %q, expected host:port", address)
+		}
+	}
+	if f.CacheBytes < 0 {
+		return fmt.Errorf("cache_bytes is %d, expected at least 0", f.CacheBytes)
 	}
 	return nil
 }

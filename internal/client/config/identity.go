@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"runtime"
@@ -41,6 +42,15 @@ func LoadIdentity(path string) (*keyring.Identity, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return identity, nil
+}
+
+// ParseIdentity is LoadIdentity for the contents of an identity file.
+func ParseIdentity(contents []byte, passphrase string) (*keyring.Identity, error) {
+	text, err := configfile.DecodeText("identity", bytes.NewReader(contents))
+	if err != nil {
+		return nil, err
+	}
+	return keyring.UnlockIdentity(text, func() (string, error) { return passphrase, nil })
 }
 
 // NeedsPassphrasePrompt reports whether LoadIdentity would ask for a passphrase on the terminal.

@@ -75,19 +75,24 @@ func (k Keys) Load() (*keyring.Identity, keyring.Trust, error) {
 	if err != nil {
 		return nil, keyring.Trust{}, fmt.Errorf("keys.identity: %w", err)
 	}
-	trust := keyring.Trust{HeadDirectory: k.HeadDirectory}
+	trust, err := k.loadTrust()
+	return identity, trust, err
+}
+
+func (k Keys) loadTrust() (trust keyring.Trust, err error) {
+	trust.HeadDirectory = k.HeadDirectory
 	if trust.Root, err = keyring.ParseVerifyingKey(k.RootKey); err != nil {
-		return nil, keyring.Trust{}, fmt.Errorf("keys.root_key: %w", err)
+		return keyring.Trust{}, fmt.Errorf("keys.root_key: %w", err)
 	}
 	if trust.CreatorApproval, err = base64.StdEncoding.DecodeString(k.CreatorApproval); err != nil {
-		return nil, keyring.Trust{}, errcode.New(errcode.InvalidArgument, "keys.creator_approval: %v", err)
+		return keyring.Trust{}, errcode.New(errcode.InvalidArgument, "keys.creator_approval: %v", err)
 	}
 	if k.RecoveryRecipient != "" {
 		if trust.Recovery, err = parseFile("keys.recovery_recipient", k.RecoveryRecipient, keyring.ParseRecipient); err != nil {
-			return nil, keyring.Trust{}, err
+			return keyring.Trust{}, err
 		}
 	}
-	return identity, trust, nil
+	return trust, nil
 }
 
 // parseFile parses the text file at path, which is the value of key.

@@ -1,0 +1,96 @@
+package blindfs
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/config"
+	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/protocol/configfile"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+// Config holds the settings of a client.toml as values, for a program that keeps its identity in a secret
+// store. The client updates its certificate and keyring heads, which are not secret, so those stay in files.
+type Config struct {
+	// MetaAddresses lists metadata servers as host:port. One that is reachable is enough.
+	MetaAddresses []string
+	// Identity is the contents of an identity file. Passphrase unlocks it, if it is protected.
+	Identity   []byte
+	Passphrase string
+	// RootKey is the organization's key, as in keys.root_key.
+	RootKey string
+	// HeadDirectory stores the newest keyring hash of each volume, to detect rollback.
+	HeadDirectory string
+	// AuthorityPath and CertificatePath are tls.authority and tls.certificate.
+	AuthorityPath, CertificatePath string
+
+	// The remaining fields are optional.
+
+	// KeyPath, RecoveryRecipientPath and CreatorApproval are an administrator's tls.key,
+	// keys.recovery_recipient and keys.creator_approval.
+	KeyPath, RecoveryRecipientPath, CreatorApproval string
+	// Volume is the volume that an empty name selects. The default is "default".
+	Volume string
+	// Timeout is how long a call retries. The default is 30 s, and a negative value means no limit.
+	Timeout time.Duration
+	// CacheBytes is the size of the block cache. The default is 32 MiB.
+	CacheBytes int64
+	// Logger receives the failures of background work. By default they are discarded.
+	Logger *slog.Logger
+}
+
+// Connect reads the client.toml at configPath and connects to its cluster. An empty configPath
+// selects $BLINDFS_CONFIG, or else blindfs/client.toml in [os.UserConfigDir]. ctx bounds only this call.
+func Connect(ctx context.Context, configPath string) (*Client, error) {
+	file, err := config.Load(configPath)
+	if err != nil {
+		return nil, err
+	}
+	clientConfig, err := file.ClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	return dialSession(ctx, clientConfig, file.Volume)
+}
+
+// Dial is like [Connect], but reads neither client.toml nor an identity file, and never prompts.
+func Dial(ctx context.Context, c Config) (*Client, error) {
+	for _, field := range []struct {
+		name   string
+		length int
+	}{
+		{"MetaAddresses", len(c.MetaAddresses)}, {"Identity", len(c.Identity)}, {"RootKey", len(c.RootKey)},
+		{"HeadDirectory", len(c.HeadDirectory)}, {"AuthorityPath", len(c.AuthorityPath)}, {"CertificatePath", len(c.CertificatePath)},
+	} {
+		if field.length == 0 {
+			return nil, errcode.New(errcode.InvalidArgument, "Config.%s is empty", field.name)
+		}
+	}
+	identity, err := config.ParseIdentity(c.Identity, c.Passphrase)
+	if err != nil {
+		return nil, err
+	}
+	file := config.File{
+		MetaAddresses: c.MetaAddresses, Timeout: configfile.Duration{Duration: c.Timeout}, CacheBytes: c.CacheBytes,
+		Keys: config.Keys{RootKey: c.RootKey, RecoveryRecipient: c.RecoveryRecipientPath, CreatorApproval: c.CreatorApproval, HeadDirectory: c.HeadDirectory},
+		TLS:  configfile.TLS{Authority: c.AuthorityPath, Certificate: c.CertificatePath, Key: c.KeyPath},
+	}
+	clientConfig, err := file.ClientConfigWithIdentity(identity)
+	if err != nil {
+		return nil, err
+	}
+	clientConfig.Logger = c.Logger
+	return dialSession(ctx, clientConfig, cmp.Or(c.Volume, config.DefaultVolume))
+}
+
+func dialSession(ctx context.Context, clientConfig client.Config, defaultVolume string) (*Client, error) {
+	session, err := client.Dial(ctx, clientConfig)
+	if err != nil {
+		return nil, addContextError(ctx, err)
+	}
+	return (*Client)(sdkclient.New(session, defaultVolume)), nil
+}
