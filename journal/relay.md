@@ -66,3 +66,19 @@ nearly doubles the metadata servers' TCP segments outside Raft, and multiplies t
 "Distant" first used the smoothed ping time. On separate machines an overloaded leader answered pings in more than 5 ms, so
 every client exempted itself from the budget just when the budget was needed. It now uses the connection's shortest round
 trip, and `TestSlowRepliesDoNotExemptAClientFromTheRelayBudget` fails with the old rule.
+
+## Budgets removed
+
+The budgets had three faults. A client's path depended on the load, so a distant one lost its round-trip counts above 2,000 requests/s
+per server. Nearby clients alternated between two paths every 5 s. And the default differed on loopback, so figures from one machine
+measured a path that real clusters hardly used.
+
+One rule replaced the two budgets, two pauses and two defaults: a small transfer is relayed if the client is distant, or if it is a
+combiner's batch. A failure affects only the transaction that met it. `relay_rate = -1` still turns the relay off; clients learn that
+when they connect, since finding out at each commit cost a distant client one more round trip.
+
+Relaying every small commit that changes the edge, at any distance, would have needed no notion of distance. It was not chosen: on
+separate machines the metadata servers' network is nearly as saturated as the clients', and the table above shows no gain for a lone writer.
+
+Nearby clients of the first release still ask for the relay. Without a budget all their blocks would pass through the metadata servers, which
+[halves the rate](scale.md), so every reply tells them to go direct.

@@ -43,7 +43,10 @@ type Config struct {
 	// DefragmentDelay is how long a fragmented page must go unwritten before the client merges its
 	// extents. Zero selects 1 minute, and a negative value disables background defragmentation.
 	DefragmentDelay time.Duration
-	Logger          *slog.Logger
+	// DistantRoundTrip is the round-trip time from which small transfers go through the metadata servers.
+	// Zero selects 5 ms.
+	DistantRoundTrip time.Duration
+	Logger           *slog.Logger
 	// WallClock reveals that the machine was suspended. The default is time.Now.
 	WallClock func() time.Time
 }
@@ -55,12 +58,12 @@ type Client struct {
 	meta         *metaclient.Client
 	storage      *replica.Client
 	shardCount   uint32
+	hasRelay     bool
 	sessions     *sessionKeeper
 	slots        *slotPool
 	locks        lockTable
 	blocks       *blockCache
 	maps         *mapCache
-	relay        relayPolicy
 	merges       mergeQueue
 	uploadWindow uploadWindow
 	// combinerCount is the number of files that this client is combining for.
@@ -78,6 +81,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
 	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
 	config.DefragmentDelay = cmp.Or(config.DefragmentDelay, defaultDefragmentDelay)
+	config.DistantRoundTrip = cmp.Or(config.DistantRoundTrip, defaultDistantRoundTrip)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.WallClock == nil {
 		config.WallClock = time.Now
@@ -101,7 +105,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		c.Close()
 		return nil, fmt.Errorf("connect to %v: %w", config.MetaAddresses, err)
 	}
-	c.shardCount = cluster.ShardCount
+	c.shardCount, c.hasRelay = cluster.ShardCount, !cluster.IsRelayDisabled
 	if config.Credentials != nil {
 		c.maintainCredentials(ctx, cluster.MetaAddresses)
 	}

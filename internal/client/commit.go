@@ -9,7 +9,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// errUploadObsolete means that a commit was not checked, because the relay failed to store its blocks
+// errUploadObsolete means that a commit did not apply, because the relay failed to store its blocks
 // or they were put under an old placement map. A new upload can succeed.
 var errUploadObsolete = errors.New("the blocks of the commit must be uploaded again")
 
@@ -65,12 +65,6 @@ func (o *operation) sendCommit(ctx context.Context, request *wire.CommitRequest)
 	reply, err := callGroup(ctx, client, o.shard, wire.Commit, request)
 
 	isPlacementStale := errors.Is(err, errcode.StalePlacement)
-	isObsolete := isPlacementStale || reply.GetStatus() == wire.CommitResponse_NOT_RELAYED
-	if isObsolete {
-		client.relay.failed.start()
-	} else if reply.GetRelayDeclined() {
-		client.relay.declined.start()
-	}
 	if isPlacementStale {
 		ctx, cancel := client.withTimeout(ctx)
 		defer cancel()
@@ -78,7 +72,7 @@ func (o *operation) sendCommit(ctx context.Context, request *wire.CommitRequest)
 			return nil, err
 		}
 	}
-	if isObsolete {
+	if isPlacementStale || reply.GetStatus() == wire.CommitResponse_NOT_RELAYED {
 		return nil, errUploadObsolete
 	}
 	return reply, err

@@ -62,7 +62,7 @@ func (t *transaction) newSubmission(ctx context.Context, combinerID uint64) *wir
 		File:        f.id[:],
 		Queued:      &wire.QueuedOperation{Operation: t.operation.id},
 		Range:       getCoveringRange(t.mutations),
-		Relay:       client.getBatchRelayMode(1),
+		Relay:       client.getRelayMode(),
 		RoundTripUs: uint32(min(client.meta.GetShortestRoundTrip().Microseconds(), math.MaxUint32)),
 	}
 	isSupported, _ := client.hasMetaFeatureLevel(ctx, format.FeatureLevel1)

@@ -1,60 +1,37 @@
 package client
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-const (
-	// distantRoundTrip is the round-trip time from which a saved round trip outweighs the relay's load.
-	distantRoundTrip = 5 * time.Millisecond
-	// relayPauseDuration is how long a client goes to the storage servers itself after the relay declined.
-	relayPauseDuration = 5 * time.Second
-)
+// defaultDistantRoundTrip is the round-trip time from which a saved round trip outweighs the relay's load.
+const defaultDistantRoundTrip = 5 * time.Millisecond
 
-// relayPolicy decides whether small transfers go through the metadata servers' relay.
-type relayPolicy struct {
-	// declined is set when the relay is over its budget, and failed when it could not store a commit.
-	declined, failed relayPause
-}
-
-type relayPause struct{ end atomic.Pointer[time.Time] }
-
-func (p *relayPause) start() { p.end.Store(new(time.Now().Add(relayPauseDuration))) }
-
-func (p *relayPause) isActive() bool {
-	end := p.end.Load()
-	return end != nil && time.Now().Before(*end)
-}
-
-// getRelayMode returns how to ask for a transfer of blockCount blocks.
-func (c *Client) getRelayMode(blockCount uint64) wire.RelayMode {
-	if c.relay.declined.isActive() {
+// getRelayMode asks for the relay if the client is distant. It goes by the shortest round trip, because overload
+// lengthens the others.
+func (c *Client) getRelayMode() wire.RelayMode {
+	if !c.hasRelay || c.meta.GetShortestRoundTrip() < c.config.DistantRoundTrip {
 		return wire.RelayMode_RELAY_NONE
 	}
-	return c.getBatchRelayMode(blockCount)
+	return wire.RelayMode_RELAY_BLOCKS
 }
 
-// getBatchRelayMode is getRelayMode for a transfer that other clients may be waiting for. The relay
-// serves it beyond its budget.
-func (c *Client) getBatchRelayMode(blockCount uint64) wire.RelayMode {
-	switch {
-	case blockCount == 0 || blockCount > format.MaxRelayBlocks || c.relay.failed.isActive():
-		return wire.RelayMode_RELAY_NONE
-	case c.meta.GetShortestRoundTrip() >= distantRoundTrip:
-		return wire.RelayMode_RELAY_DISTANT
-	}
-	return wire.RelayMode_RELAY_NEARBY
+// shouldRelay reports whether a commit carries its blocks to the leader. A batch does at any
+// distance, because its clients would otherwise wait while the combiner connects to storage servers.
+func (t *transaction) shouldRelay(request *wire.CommitRequest, blockCount int) bool {
+	client := t.file.volume.client
+	return client.hasRelay && blockCount > 0 && blockCount <= format.MaxRelayBlocks && !t.hasRelayFailed &&
+		(len(request.Combined) > 0 || client.getRelayMode() != wire.RelayMode_RELAY_NONE)
 }
 
 // requestBlocks asks for the blocks of a lookup's ranges to come with its reply, unless they are cached.
 // That loads a metadata server to save a round trip, so only a distant client does it.
 func (f *file) requestBlocks(request *wire.LookupRequest) {
 	client, ranges := f.volume.client, request.Ranges
-	if client.meta.GetShortestRoundTrip() < distantRoundTrip {
+	if client.getRelayMode() == wire.RelayMode_RELAY_NONE {
 		return
 	}
 	if state := f.lastState.Load(); state != nil && len(ranges) == 1 && ranges[0].BlockCount > maxCachedBlocks && ranges[0].FirstBlock < state.BlockCount {
@@ -69,7 +46,7 @@ func (f *file) requestBlocks(request *wire.LookupRequest) {
 	if blockCount == 0 || blockCount > maxCachedBlocks {
 		return
 	}
-	request.Relay = wire.RelayMode_RELAY_DISTANT
+	request.Relay = wire.RelayMode_RELAY_BLOCKS
 	for _, blocks := range ranges {
 		for index := range uint64(blocks.BlockCount) {
 			if found, ok := client.blocks.peekBlock(f.getBlockKey(blocks.FirstBlock + index)); ok {

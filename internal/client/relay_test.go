@@ -16,13 +16,12 @@ import (
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
-// Overload lengthens round trips. If clients then counted as distant, the relay would never be shed.
-func TestSlowRepliesDoNotExemptAClientFromTheRelayBudget(t *testing.T) {
+// Overload lengthens round trips. If clients then counted as distant, the relay would add to it.
+func TestSlowRepliesDoNotMakeAClientDistant(t *testing.T) {
 	var distantCount, directCount atomic.Int64
 	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) {
-		config.RelayRate = 1
 		config.Network = rpc.ObserveRequests(config.Network, func(_ rpc.Peer, _ string, request rpc.Message) {
-			if commit, ok := request.(*wire.CommitRequest); ok && commit.Relay == wire.RelayMode_RELAY_DISTANT {
+			if commit, ok := request.(*wire.CommitRequest); ok && commit.Relay == wire.RelayMode_RELAY_BLOCKS {
 				distantCount.Add(1)
 			} else if ok && commit.Relay == wire.RelayMode_RELAY_NONE {
 				directCount.Add(1)
@@ -43,10 +42,9 @@ func TestSlowRepliesDoNotExemptAClientFromTheRelayBudget(t *testing.T) {
 
 // Otherwise every client of a shared log, as its combiner, would connect to every storage server while
 // the others wait.
-func TestBatchesAreRelayedBeyondTheBudget(t *testing.T) {
+func TestBatchesOfNearbyClientsAreRelayed(t *testing.T) {
 	var relayedCount, directCount atomic.Int64
 	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) {
-		config.RelayRate = 1
 		config.Network = rpc.ObserveRequests(config.Network, func(_ rpc.Peer, _ string, request rpc.Message) {
 			if commit, _ := request.(*wire.CommitRequest); len(commit.GetCombined()) > 0 && commit.Relay == wire.RelayMode_RELAY_NONE {
 				directCount.Add(1)

@@ -18,15 +18,15 @@ func TestRoundTripsOfADistantClient(t *testing.T) {
 	const roundTrip = 30 * time.Millisecond
 	type counts struct{ read, write, cachedWrite, truncate, cachedTruncate, append, cachedAppend int }
 	for name, test := range map[string]struct {
-		relayRate int
-		expected  counts
+		isRelayDisabled bool
+		expected        counts
 	}{
-		"relay":    {1, counts{read: 1, write: 2, cachedWrite: 1, truncate: 2, cachedTruncate: 1, append: 2, cachedAppend: 1}},
-		"no relay": {-1, counts{read: 1, write: 3, cachedWrite: 2, truncate: 3, cachedTruncate: 2, append: 4, cachedAppend: 2}},
+		"relay":    {false, counts{read: 1, write: 2, cachedWrite: 1, truncate: 2, cachedTruncate: 1, append: 2, cachedAppend: 1}},
+		"no relay": {true, counts{read: 1, write: 3, cachedWrite: 2, truncate: 3, cachedTruncate: 2, append: 4, cachedAppend: 2}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.RelayRate = test.relayRate }}
+			options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.DisableRelay = test.isRelayDisabled }}
 			simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 				ctx, data := t.Context(), newRandomBytes(1, 100)
 				nearby := cluster.OpenVolume("nearby")

@@ -29,6 +29,8 @@ type transaction struct {
 	interior *wire.Extent
 	// isSolo keeps the mutations from other clients: this client waits for a lease and applies them itself.
 	isSolo bool
+	// hasRelayFailed keeps later attempts from using the relay.
+	hasRelayFailed bool
 	// lease is set while this client holds the file's lease.
 	lease *lease
 }
@@ -160,7 +162,7 @@ func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []m
 		if !errors.Is(err, errUploadObsolete) {
 			return outcome{isApplied: isApplied(reply), sealedResult: reply.GetSealedResult(), next: reply.GetNext()}, err
 		}
-		t.interior = nil
+		t.interior, t.hasRelayFailed = nil, true
 	}
 }
 

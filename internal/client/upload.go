@@ -16,8 +16,8 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// uploadDraft sets a commit's extents. It makes the draft's blocks durable, or attaches them for the
-// relay to do so. The blocks strictly inside a write that is too large to be combined are uploaded
+// uploadDraft sets a commit's extents. It makes the draft's blocks durable, or leaves that to
+// the relay. The blocks strictly inside a write that is too large to be combined are uploaded
 // once, however often its boundary blocks conflict.
 func (t *transaction) uploadDraft(ctx context.Context, keys *fileKeys, d *draft, request *wire.CommitRequest) error {
 	transfer := upload{file: t.file, keys: keys, blocks: d.blocks, commit: request, lease: t.lease}
@@ -25,11 +25,7 @@ func (t *transaction) uploadDraft(ctx context.Context, keys *fileKeys, d *draft,
 		return transfer.putBoundary(ctx, t.interior)
 	}
 	transfer.assignExtents()
-	getRelayMode := t.file.volume.client.getRelayMode
-	if len(request.Combined) > 0 {
-		getRelayMode = t.file.volume.client.getBatchRelayMode
-	}
-	if request.Relay = getRelayMode(uint64(len(d.blocks))); request.Relay != wire.RelayMode_RELAY_NONE {
+	if t.shouldRelay(request, len(d.blocks)) {
 		transfer.attachBlocks()
 		return nil
 	}
@@ -72,7 +68,7 @@ func (u *upload) attachBlocks() {
 	for _, whole := range u.commit.Extents {
 		sealed = u.appendSealed(sealed, extent{first: whole.FirstBlock, end: whole.FirstBlock + uint64(whole.BlockCount), writeID: format.WriteID(whole.WriteId)})
 	}
-	u.commit.SealedBlocks = sealed
+	u.commit.Relay, u.commit.SealedBlocks = wire.RelayMode_RELAY_BLOCKS, sealed
 }
 
 // putBlocks returns once a storage quorum holds every fragment of the commit's extents.

@@ -27,6 +27,6 @@ func (w *uploadWindow) getConcurrency() int {
 
 func (w *uploadWindow) recordPut(blocks extent, duration, roundTrip time.Duration) {
 	if blocks.end-blocks.first == format.FragmentBlocks {
-		w.isWide.Store(roundTrip >= distantRoundTrip && duration < roundTrip+maxFastPutDelay)
+		w.isWide.Store(roundTrip >= defaultDistantRoundTrip && duration < roundTrip+maxFastPutDelay)
 	}
 }

@@ -29,9 +29,11 @@ type ClusterInfo struct {
 	// Absent if its epoch is the request's known_epoch.
 	Placement *PlacementMap `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
 	// The certificate names of the servers at meta_addresses.
-	MetaNames     []string `protobuf:"bytes,10,rep,name=meta_names,json=metaNames,proto3" json:"meta_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MetaNames []string `protobuf:"bytes,10,rep,name=meta_names,json=metaNames,proto3" json:"meta_names,omitempty"`
+	// The server that answers moves no blocks for clients.
+	IsRelayDisabled bool `protobuf:"varint,40,opt,name=is_relay_disabled,json=isRelayDisabled,proto3" json:"is_relay_disabled,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterInfo) Reset() {
@@ -90,6 +92,13 @@ func (x *ClusterInfo) GetMetaNames() []string {
 		return x.MetaNames
 	}
 	return nil
+}
+
+func (x *ClusterInfo) GetIsRelayDisabled() bool {
+	if x != nil {
+		return x.IsRelayDisabled
+	}
+	return false
 }
 
 type GetClusterRequest struct {
@@ -914,7 +923,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\ablindfs\x1a\vquota.proto\x1a\rkeyring.proto\x1a\rmembers.proto\x1a\x0esnapshot.proto\"\xa9\x01\n" +
+	"\rcluster.proto\x12\ablindfs\x1a\vquota.proto\x1a\rkeyring.proto\x1a\rmembers.proto\x1a\x0esnapshot.proto\"\xd5\x01\n" +
 	"\vClusterInfo\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12%\n" +
@@ -922,7 +931,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\tplacement\x18\x03 \x01(\v2\x15.blindfs.PlacementMapR\tplacement\x12\x1d\n" +
 	"\n" +
 	"meta_names\x18\n" +
-	" \x03(\tR\tmetaNames\"4\n" +
+	" \x03(\tR\tmetaNames\x12*\n" +
+	"\x11is_relay_disabled\x18( \x01(\bR\x0fisRelayDisabled\"4\n" +
 	"\x11GetClusterRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\xf9\x01\n" +

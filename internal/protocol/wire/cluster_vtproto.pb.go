@@ -50,6 +50,18 @@ func (m *ClusterInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRelayDisabled {
+		i--
+		if m.IsRelayDisabled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.MetaNames) > 0 {
 		for iNdEx := len(m.MetaNames) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.MetaNames[iNdEx])
@@ -906,6 +918,9 @@ func (m *ClusterInfo) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsRelayDisabled {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1371,6 +1386,26 @@ func (m *ClusterInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MetaNames = append(m.MetaNames, stringValue)
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRelayDisabled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRelayDisabled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

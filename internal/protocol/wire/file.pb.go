@@ -26,23 +26,22 @@ type RelayMode int32
 
 const (
 	RelayMode_RELAY_NONE RelayMode = 0
-	// Served within the server's budget.
-	RelayMode_RELAY_NEARBY RelayMode = 1
-	// Always served, because a round trip costs this client more than relaying costs the server.
-	RelayMode_RELAY_DISTANT RelayMode = 2
+	// Nearby clients of feature level 0 send this. They get relay_declined, and so use the storage servers.
+	RelayMode_RELAY_OPTIONAL RelayMode = 1
+	RelayMode_RELAY_BLOCKS   RelayMode = 2
 )
 
 // Enum value maps for RelayMode.
 var (
 	RelayMode_name = map[int32]string{
 		0: "RELAY_NONE",
-		1: "RELAY_NEARBY",
-		2: "RELAY_DISTANT",
+		1: "RELAY_OPTIONAL",
+		2: "RELAY_BLOCKS",
 	}
 	RelayMode_value = map[string]int32{
-		"RELAY_NONE":    0,
-		"RELAY_NEARBY":  1,
-		"RELAY_DISTANT": 2,
+		"RELAY_NONE":     0,
+		"RELAY_OPTIONAL": 1,
+		"RELAY_BLOCKS":   2,
 	}
 )
 
@@ -587,7 +586,7 @@ type LookupResponse struct {
 	Extents []*Extent `protobuf:"bytes,2,rep,name=extents,proto3" json:"extents,omitempty"`
 	// The relayed blocks, at the versions above. Any may be absent.
 	Blocks []*SealedBlock `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	// The client should use the storage servers directly for a while.
+	// Makes a client of feature level 0 use the storage servers directly for 5 s.
 	RelayDeclined bool `protobuf:"varint,4,opt,name=relay_declined,json=relayDeclined,proto3" json:"relay_declined,omitempty"`
 	// The generation that wrote the newest of extents. It is set only for RELAY_NONE.
 	NewestExtentGeneration uint64 `protobuf:"varint,5,opt,name=newest_extent_generation,json=newestExtentGeneration,proto3" json:"newest_extent_generation,omitempty"`
@@ -1896,12 +1895,12 @@ const file_file_proto_rawDesc = "" +
 	"\x05lease\x18\x03 \x01(\x06R\x05lease\x12\x18\n" +
 	"\arelease\x18\x04 \x01(\bR\arelease\x12\x1f\n" +
 	"\vcombiner_id\x18\x05 \x01(\x06R\n" +
-	"combinerId*@\n" +
+	"combinerId*A\n" +
 	"\tRelayMode\x12\x0e\n" +
 	"\n" +
-	"RELAY_NONE\x10\x00\x12\x10\n" +
-	"\fRELAY_NEARBY\x10\x01\x12\x11\n" +
-	"\rRELAY_DISTANT\x10\x02B3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"RELAY_NONE\x10\x00\x12\x12\n" +
+	"\x0eRELAY_OPTIONAL\x10\x01\x12\x10\n" +
+	"\fRELAY_BLOCKS\x10\x02B3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_file_proto_rawDescOnce sync.Once

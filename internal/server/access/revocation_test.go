@@ -24,7 +24,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/access"
-	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -99,11 +98,11 @@ func listSealed(request rpc.Message) [][]byte {
 // A writer that has not heard of the revocation seals new data under the old key. The shard's fence
 // alone would refuse the commit only after the blocks and the Raft entry are on disk.
 func TestTrapRetiredCiphertextReachesNoDisk(t *testing.T) {
-	for _, relayRate := range []int{0, -1} {
+	for _, isRelayed := range []bool{true, false} {
 		var mutex sync.Mutex
 		noncesByEpoch := map[uint32][][]byte{}
 		options := simcluster.Options{
-			ConfigureMeta: func(config *meta.Config) { config.RelayRate = relayRate },
+			AreClientsDistant: isRelayed,
 			Observe: func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
 				mutex.Lock()
 				defer mutex.Unlock()

@@ -75,7 +75,7 @@ func (m *modifiedServers) serve(peer rpc.Peer, register func(*rpc.Server)) {
 }
 
 func runModified(t *testing.T, test func(*testing.T, *simcluster.Cluster, *modifiedServers)) {
-	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.RelayRate = -1 }}
+	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.DisableRelay = true }}
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		m := &modifiedServers{caller: newCaller(t, cluster, cluster.NewClientConfig("forwarder")), config: cluster.NewClientConfig("victim")}
 		m.config.MetaAddresses, m.config.Trust.HeadDirectory, m.config.Timeout = []string{"modified-meta1:1"}, t.TempDir(), 5*time.Second

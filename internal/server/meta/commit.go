@@ -58,7 +58,7 @@ func (s *Server) admitCommit(target *shard, key content.FileKey, request *wire.C
 
 // relayCommit proposes a commit once the blocks that it carries are durable.
 func (s *Server) relayCommit(target *shard, request *wire.CommitRequest, finish func(*wire.CommitResponse, error)) {
-	isDeclined := !s.relay.Charge(request.Relay, len(request.Combined) > 0)
+	isDeclined := request.Relay == wire.RelayMode_RELAY_OPTIONAL
 	if err := s.relay.Store(request); errors.Is(err, errcode.Unavailable) {
 		finish(&wire.CommitResponse{Status: wire.CommitResponse_NOT_RELAYED, RelayDeclined: true}, nil)
 		return

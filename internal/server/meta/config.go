@@ -3,7 +3,6 @@ package meta
 import (
 	"cmp"
 	"log/slog"
-	"runtime"
 	"slices"
 	"time"
 
@@ -59,10 +58,9 @@ type Config struct {
 	MaxFeedBytes uint64
 	// UnlinkGracePeriod is namespace.Config.GracePeriod.
 	UnlinkGracePeriod time.Duration
-	// RelayRate is the number of requests per second for which the server moves blocks on behalf of
-	// nearby clients. The default, 2,000 for each CPU, suits a cluster on one machine. A negative value
-	// turns the relay off for all clients, for metadata servers with little bandwidth (journal/relay.md).
-	RelayRate int
+	// DisableRelay keeps clients' blocks off this server, which costs distant clients up to three more round trips
+	// per call. Set it for metadata servers with little bandwidth (journal/relay.md).
+	DisableRelay bool
 	// Credentials is the source of Network. It is nil on a network without certificates.
 	Credentials *pki.Store
 
@@ -77,7 +75,6 @@ func (config *Config) applyDefaults() error {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.PollInterval = cmp.Or(config.PollInterval, 250*time.Millisecond)
 	config.FeedRetention = cmp.Or(config.FeedRetention, 10*time.Minute)
-	config.RelayRate = cmp.Or(config.RelayRate, 2000*runtime.NumCPU())
 	config.MaxFeedBytes = cmp.Or(config.MaxFeedBytes, 512<<20)
 
 	index := slices.IndexFunc(config.Members, func(member consensus.Member) bool { return member.Name == config.Name })

@@ -30,7 +30,7 @@ func (s *Server) handleLookup(ctx context.Context, _ rpc.Peer, request *wire.Loo
 			return nil, err
 		}
 	}
-	return s.addBlocks(ctx, request, current, !request.AllowStale && endsBeforeEdge(request.Ranges, current.State), false), nil
+	return s.addBlocks(ctx, request, current, !request.AllowStale && endsBeforeEdge(request.Ranges, current.State)), nil
 }
 
 func endsBeforeEdge(ranges []*wire.BlockRange, state *wire.FileState) bool {
@@ -39,12 +39,12 @@ func endsBeforeEdge(ranges []*wire.BlockRange, state *wire.FileState) bool {
 }
 
 // addBlocks returns a copy of a map with the blocks that the relay supplies for it.
-func (s *Server) addBlocks(ctx context.Context, request *wire.LookupRequest, current *wire.LookupResponse, withEdge, isBatch bool) *wire.LookupResponse {
+func (s *Server) addBlocks(ctx context.Context, request *wire.LookupRequest, current *wire.LookupResponse, withEdge bool) *wire.LookupResponse {
 	if request.Relay == wire.RelayMode_RELAY_NONE {
 		return current
 	}
 	response := &wire.LookupResponse{State: current.State, Extents: current.Extents, RelayDeclined: true}
-	if s.relay.Charge(request.Relay, isBatch) && len(request.Cached) <= format.MaxRelayBlocks {
+	if request.Relay == wire.RelayMode_RELAY_BLOCKS && len(request.Cached) <= format.MaxRelayBlocks {
 		var err error
 		response.Blocks, err = s.relay.Fetch(ctx, request.Volume, request.File, current, request.Cached, withEdge)
 		response.RelayDeclined = errors.Is(err, errcode.Unavailable)

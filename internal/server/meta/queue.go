@@ -29,7 +29,7 @@ func (s *Server) handleSubmit(ctx context.Context, _ rpc.Peer, request *wire.Sub
 		// The lease is running, and its holder cannot renew it before it has the grant.
 		ctx, cancel := context.WithTimeout(ctx, combine.LeaseTimeout/2)
 		defer cancel()
-		current := s.addBlocks(ctx, lookup, grant.Current, true, false)
+		current := s.addBlocks(ctx, lookup, grant.Current, true)
 		return &wire.SubmitResponse{Grant: &wire.Grant{Lease: grant.Lease, Current: current}}, nil
 	}
 	return response, err

@@ -101,7 +101,7 @@ func Start(config Config) (*Server, error) {
 	for index, member := range config.Members {
 		addresses[index] = member.Address
 	}
-	s.relay = relay.New(s.pool, addresses, config.RelayRate)
+	s.relay = relay.New(s.pool, addresses, config.DisableRelay)
 	s.registerServices()
 
 	var ctx context.Context
@@ -172,6 +172,7 @@ func (s *Server) registerServices() {
 		CountSnapshotBlocks: s.countSnapshotBlocks,
 		WallClock:           config.WallClock,
 		Options:             config.Cluster,
+		IsRelayDisabled:     config.DisableRelay,
 	})
 	namespace.Register(s.rpcServer, s.node, namespace.Config{
 		ShardCount:  config.ShardCount,

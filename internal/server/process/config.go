@@ -29,10 +29,6 @@ const (
 	RoleStorage = "storage"
 )
 
-// dedicatedRelayRate is the default relay_rate of a metadata server that other machines dial. Its
-// network traffic limits the cluster, and the relay multiplies that traffic (journal/scale.md).
-const dedicatedRelayRate = 200
-
 // Config is the content of server.toml. A zero value selects the default of an optional key.
 type Config struct {
 	Version        int                 `toml:"version"`
@@ -63,7 +59,7 @@ type Cluster struct {
 	ShardCount          uint32              `toml:"shard_count" comment:"Never changes."`
 	PlacementGroupCount uint32              `toml:"placement_group_count" comment:"Never changes."`
 	StorageServerCount  int                 `toml:"storage_server_count" comment:"A new cluster accepts writes once this many storage servers have registered."`
-	RelayRate           int                 `toml:"relay_rate,omitempty" comment:"Requests per second whose blocks a server moves for nearby clients; -1 turns the relay off."`
+	RelayRate           int                 `toml:"relay_rate,omitempty" comment:"-1 turns the relay off. Other values have no effect."`
 	SessionTimeout      configfile.Duration `toml:"session_timeout,omitempty"`
 	EvictionDelay       configfile.Duration `toml:"eviction_delay,omitempty" comment:"How long a storage server may be down before its data is copied elsewhere."`
 }
@@ -184,15 +180,12 @@ func (c *Config) GetPeer() rpc.Peer {
 func (c *Config) getMetaConfig(network rpc.Network, logger *slog.Logger) meta.Config {
 	metaConfig := meta.Config{
 		Name: c.Name, ListenAddress: cmp.Or(c.ListenAddress, c.Address), Directory: c.DataDirectory, Network: network, Logger: logger,
-		ShardCount: c.Cluster.ShardCount, PlacementGroupCount: c.Cluster.PlacementGroupCount, MemoryBytes: c.CacheBytes, RelayRate: c.Cluster.RelayRate,
+		ShardCount: c.Cluster.ShardCount, PlacementGroupCount: c.Cluster.PlacementGroupCount, MemoryBytes: c.CacheBytes, DisableRelay: c.Cluster.RelayRate < 0,
 		Cluster: cluster.Options{
 			StorageServerCount: c.Cluster.StorageServerCount,
 			SessionTimeout:     c.Cluster.SessionTimeout.Duration,
 			EvictionDelay:      c.Cluster.EvictionDelay.Duration,
 		},
-	}
-	if !httpserver.IsLoopback(c.Address) {
-		metaConfig.RelayRate = cmp.Or(metaConfig.RelayRate, dedicatedRelayRate)
 	}
 	for _, member := range c.MetaServers {
 		if member.Name == c.Name {

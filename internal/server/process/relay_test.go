@@ -6,11 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRelayRateDefaultDependsOnTheAddress(t *testing.T) {
-	getRelayRate := func(address string, configured int) int {
-		return (&Config{Address: address, Cluster: &Cluster{RelayRate: configured}}).getMetaConfig(nil, nil).RelayRate
+func TestOnlyANegativeRelayRateDisablesTheRelay(t *testing.T) {
+	for relayRate, expected := range map[int]bool{-1: true, 0: false, 200: false} {
+		config := &Config{Address: "meta.example:7000", Cluster: &Cluster{RelayRate: relayRate}}
+		require.Equal(t, expected, config.getMetaConfig(nil, nil).DisableRelay, "relay_rate = %d", relayRate)
 	}
-	require.Equal(t, dedicatedRelayRate, getRelayRate("meta.example:7000", 0))
-	require.Equal(t, -1, getRelayRate("meta.example:7000", -1))
-	require.Zero(t, getRelayRate("127.0.0.1:7000", 0))
 }

@@ -114,7 +114,8 @@ func (c call) run(ctx context.Context, volume *client.Volume, file format.FileID
 }
 
 // describeMessage prints every field. It reduces byte strings, which are IDs and ciphertext, to their
-// sizes, and leaves out the values of the numbers that are random or measure time.
+// sizes, and leaves out the values of the numbers that are random or measure time. The order of a
+// fragment's servers follows from the random file ID.
 func describeMessage(message protoreflect.Message) string {
 	var fields []string
 	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
@@ -130,7 +131,7 @@ func describeMessage(message protoreflect.Message) string {
 			switch {
 			case field.Name() == "round_trip_us":
 				continue
-			case slices.Contains([]protoreflect.Name{"volume", "nonce", "lease", "candidate_id", "combiner_id", "last_lease", "session"}, field.Name()):
+			case slices.Contains([]protoreflect.Name{"volume", "nonce", "lease", "candidate_id", "combiner_id", "last_lease", "session", "server"}, field.Name()):
 				text = "random"
 			case field.Kind() == protoreflect.BytesKind:
 				text = fmt.Sprint(len(value.Bytes()), " bytes")
@@ -239,6 +240,10 @@ func TestOnlyConflictingAttemptRevealsItsEdgeBlock(t *testing.T) {
 				if position := slices.Index(unmatched, request); position >= 0 {
 					unmatched = slices.Delete(unmatched, position, position+1)
 				}
+			}
+			// An attempt is one commit, and one fragment that goes to a forwarder or to all three servers.
+			if (len(unmatched) == 2 || len(unmatched) == 4 && unmatched[1] == unmatched[3]) && strings.HasPrefix(unmatched[1], "PutRequest") {
+				unmatched = unmatched[:1]
 			}
 			require.LessOrEqual(t, len(unmatched), 1, "step %d: %q", step, unmatched)
 			for _, request := range unmatched {

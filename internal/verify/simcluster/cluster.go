@@ -13,6 +13,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -40,6 +41,8 @@ type Options struct {
 	ConfigureMeta    func(*meta.Config)
 	ConfigureStorage func(*storage.Config)
 	Logger           *slog.Logger
+	// AreClientsDistant makes clients use the relay whatever their round-trip time.
+	AreClientsDistant bool
 	// Observe, if set, sees every request that a server receives. It is called concurrently.
 	Observe func(server *Node, caller rpc.Peer, request rpc.Message)
 }
@@ -106,13 +109,21 @@ func (c *Cluster) GetNodes() []*Node { return slices.Concat(c.Meta, c.Storage) }
 // NewClientConfig returns the configuration of the administrator's client on a new host.
 func (c *Cluster) NewClientConfig(host string) client.Config {
 	return client.Config{
-		MetaAddresses: c.GetMetaAddresses(),
-		Network:       c.Net.NewHost(host, rpc.Peer{Role: rpc.RoleClient, Name: "administrator"}),
-		Identity:      c.identity,
-		Trust:         c.trust,
-		CacheBytes:    1 << 20,
-		Logger:        c.options.Logger.With("host", host),
+		MetaAddresses:    c.GetMetaAddresses(),
+		Network:          c.Net.NewHost(host, rpc.Peer{Role: rpc.RoleClient, Name: "administrator"}),
+		Identity:         c.identity,
+		Trust:            c.trust,
+		CacheBytes:       1 << 20,
+		DistantRoundTrip: c.getDistantRoundTrip(),
+		Logger:           c.options.Logger.With("host", host),
 	}
+}
+
+func (c *Cluster) getDistantRoundTrip() time.Duration {
+	if c.options.AreClientsDistant {
+		return -1 // The round trip of a network without delays is 0.
+	}
+	return 0
 }
 
 // Dial returns a client on a new host, which the test's cleanup closes. configure may be nil.

@@ -21,11 +21,12 @@ func (c *Cluster) Join(host string, invitation *wire.InvitationSecret) (client.C
 	_, err = client.Redeem(context.Background(), c.Net.NewHost(host+"-invitee", invitee), invitation, identity, host)
 	key := identity.VerifyingKey()
 	return client.Config{
-		MetaAddresses: invitation.MetaAddresses,
-		Network:       c.Net.NewHost(host, rpc.NewMemberPeer(key[:])),
-		Identity:      identity,
-		Trust:         keyring.Trust{Root: keyring.VerifyingKey(invitation.RootKey)},
-		CacheBytes:    1 << 20,
+		MetaAddresses:    invitation.MetaAddresses,
+		Network:          c.Net.NewHost(host, rpc.NewMemberPeer(key[:])),
+		Identity:         identity,
+		Trust:            keyring.Trust{Root: keyring.VerifyingKey(invitation.RootKey)},
+		CacheBytes:       1 << 20,
+		DistantRoundTrip: c.getDistantRoundTrip(),
 	}, err
 }
 

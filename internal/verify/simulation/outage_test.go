@@ -137,7 +137,7 @@ func getError[Result any](_ Result, err error) error { return err }
 
 // The lookup succeeds, and the session expires before the blocks are fetched.
 func TestReadUnderLostPinReportsNoDataLoss(t *testing.T) {
-	options := simcluster.Options{StorageCount: 3, ConfigureMeta: func(config *meta.Config) { config.RelayRate = noRelay }}
+	options := simcluster.Options{StorageCount: 3, ConfigureMeta: func(config *meta.Config) { config.DisableRelay = true }}
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx, writer := t.Context(), cluster.OpenVolume("writer")
 		reader, err := cluster.Dial("reader", func(config *client.Config) { config.Timeout = time.Minute }).OpenVolume(ctx, simcluster.VolumeName)
@@ -156,7 +156,7 @@ func TestReadUnderLostPinReportsNoDataLoss(t *testing.T) {
 
 // The blocks are put, their group moves to three other servers, and only then the commit arrives.
 func TestCommitDelayedPastMove(t *testing.T) {
-	options := simcluster.Options{StorageCount: 3, ConfigureMeta: func(config *meta.Config) { config.RelayRate = noRelay }}
+	options := simcluster.Options{StorageCount: 3, ConfigureMeta: func(config *meta.Config) { config.DisableRelay = true }}
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx, writer, administrator := t.Context(), cluster.OpenVolume("writer"), cluster.Dial("operator", nil).Meta()
 		file := createFile(t, writer, "file", []byte("old"))

@@ -31,8 +31,6 @@ const (
 	faultDuration   = 12 * time.Second
 	maxStorageCount = 6
 	shardCount      = 2
-	// noRelay makes clients transfer all blocks themselves.
-	noRelay = -1
 )
 
 var baseNetwork = simnet.Faults{MinDelay: 200 * time.Microsecond, MaxDelay: 2 * time.Millisecond}
@@ -103,14 +101,14 @@ func (s *simulation) startCluster() {
 	feedRetention := choose(random, []time.Duration{2 * time.Second, time.Minute})
 	evictionDelay := choose(random, []time.Duration{time.Second, time.Minute})
 	deletionDelay := choose(random, []time.Duration{time.Millisecond, time.Second})
-	relayBudget := choose(random, []int{noRelay, 10, 10_000})
+	relayUsers := choose(random, []string{"nobody", "combiners", "all clients"})
 	options := simcluster.Options{
 		Seed: s.seed, MetaCount: choose(random, []int{3, 3, 5}), StorageCount: choose(random, []int{3, 4, 4}),
-		Observe: newObserver(s.t).observeRequest,
+		Observe: newObserver(s.t).observeRequest, AreClientsDistant: relayUsers == "all clients",
 		ConfigureMeta: func(config *meta.Config) {
 			config.ShardCount, config.PlacementGroupCount = shardCount, 4
 			config.MemoryBytes, config.LogSegmentBytes, config.LogRetentionBytes = 1<<20, 32<<10, logRetentionBytes
-			config.RelayRate = relayBudget
+			config.DisableRelay = relayUsers == "nobody"
 			config.FeedRetention, config.UnlinkGracePeriod = feedRetention, time.Second
 			config.Cluster.SessionTimeout, config.Cluster.DownTimeout, config.Cluster.EvictionDelay = 3*time.Second, 1500*time.Millisecond, evictionDelay
 		},
@@ -123,8 +121,8 @@ func (s *simulation) startCluster() {
 		options.Logger = slog.New(slog.NewTextHandler(s.t.Output(), nil))
 	}
 	s.syncDelay = choose(random, []time.Duration{time.Millisecond, 10 * time.Millisecond})
-	s.logEvent("%d metadata and %d storage servers, log retention %d bytes, feed retention %v, eviction delay %v, deletion delay %v, sync delay %v, relay budget %d",
-		options.MetaCount, options.StorageCount, logRetentionBytes, feedRetention, evictionDelay, deletionDelay, s.syncDelay, relayBudget)
+	s.logEvent("%d metadata and %d storage servers, log retention %d bytes, feed retention %v, eviction delay %v, deletion delay %v, sync delay %v, relay for %s",
+		options.MetaCount, options.StorageCount, logRetentionBytes, feedRetention, evictionDelay, deletionDelay, s.syncDelay, relayUsers)
 	s.cluster = simcluster.Start(s.t, options)
 	s.cluster.Net.SetFaults(baseNetwork)
 	for _, node := range s.cluster.GetNodes() {

@@ -122,11 +122,11 @@ func TestTruncateInterruptedAtEveryStep(t *testing.T) {
 	}
 	for _, role := range []string{"cached", "uncached", "combiner"} {
 		for name, interruption := range interruptions {
-			for path, relayBudget := range map[string]int{"direct": noRelay, "relayed": 10_000} {
+			for path, isRelayed := range map[string]bool{"direct": false, "relayed": true} {
 				t.Run(role+"/"+path+"/"+name, func(t *testing.T) {
 					t.Parallel()
 					frameCount := 1
-					for interruptTruncate(t, role, relayBudget, interruption, frameCount) {
+					for interruptTruncate(t, role, isRelayed, interruption, frameCount) {
 						require.False(t, t.Failed(), "stopped after frame %d", frameCount)
 						frameCount++
 					}
@@ -139,13 +139,13 @@ func TestTruncateInterruptedAtEveryStep(t *testing.T) {
 }
 
 // interruptTruncate reports whether the victim sent frameCount frames.
-func interruptTruncate(t *testing.T, role string, relayBudget int, fault interruption, frameCount int) (isInterrupted bool) {
+func interruptTruncate(t *testing.T, role string, isRelayed bool, fault interruption, frameCount int) (isInterrupted bool) {
 	const initialLength, truncatedLength, extendedLength = 3*format.BlockSize + 100, format.BlockSize + 900, 6 * format.BlockSize
 	var combinedCount atomic.Int32
 	options := simcluster.Options{
-		StorageCount: 3,
+		StorageCount: 3, AreClientsDistant: isRelayed,
 		ConfigureMeta: func(config *meta.Config) {
-			config.Cluster.SessionTimeout, config.RelayRate = stepSessionTimeout, relayBudget
+			config.Cluster.SessionTimeout, config.DisableRelay = stepSessionTimeout, !isRelayed
 			config.MemoryBytes, config.LogSegmentBytes = 1<<20, 64<<10
 		},
 		ConfigureStorage: func(config *storage.Config) {

@@ -64,6 +64,8 @@ type Config struct {
 	// WallClock is the clock of the entries that this server proposes. The default is time.Now.
 	WallClock func() time.Time
 	Options
+	// IsRelayDisabled is passed on to clients.
+	IsRelayDisabled bool
 }
 
 func (config *Config) setDefaults() {
@@ -147,7 +149,7 @@ func (s *service) handleGetCluster(ctx context.Context, _ rpc.Peer, request *wir
 	if err != nil {
 		return nil, err
 	}
-	info := &wire.ClusterInfo{ShardCount: s.config.ShardCount}
+	info := &wire.ClusterInfo{IsRelayDisabled: s.config.IsRelayDisabled, ShardCount: s.config.ShardCount}
 	if placementMap.Epoch != request.KnownEpoch {
 		info.Placement = placementMap
 	}

@@ -2,12 +2,13 @@
 // client's request to a metadata server.
 //
 // A distant client saves a round trip on each read and each commit, and uploads a block once instead
-// of three times. A nearby one saves CPU time, because the relay's connections carry many clients'
-// blocks per system call. But the metadata servers are few, so the relay has a budget, beyond which
-// it sends clients to the storage servers, the nearby ones first.
+// of three times. The metadata servers are few, so nearby clients use the relay only for the batches of
+// a contended file.
 //
 // The relay is optional. Whatever it fails to do in time, the client does by itself. It holds no
 // key, and the client authenticates every block.
+//
+// The same connections decide the intents that their clients have not confirmed (decide.go).
 package relay
 
 import (
@@ -20,7 +21,6 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -38,10 +38,9 @@ const (
 	storeTimeout = 500 * time.Millisecond
 	// edgeCacheSize is the number of recently committed edge blocks that are kept for the next append.
 	edgeCacheSize = 4096
-	// distantRequestsPerSecond is finite because a client that connects during an overload measures a long
-	// round trip, wherever it is.
-	distantRequestsPerSecond = 2000
 )
+
+var errDisabled = errcode.New(errcode.Unavailable, "the relay is off")
 
 type blockKey struct {
 	volume  uint64
@@ -52,41 +51,32 @@ type blockKey struct {
 
 // Relay is the relay of one metadata server.
 type Relay struct {
-	meta    *metaclient.Client
-	storage *replica.Client
-	// budget is nil if the relay is off. distantBudget adds to it for distant clients.
-	budget, distantBudget *rate.Limiter
-	edges                 *lru.Cache[blockKey, []byte]
+	meta       *metaclient.Client
+	storage    *replica.Client
+	isDisabled bool
+	edges      *lru.Cache[blockKey, []byte]
 	// hasFailed is set if the last transfer failed.
 	hasFailed atomic.Bool
 }
 
-// New returns a Relay that serves nearby clients up to requestsPerSecond. If that is negative, it
-// serves nobody.
-func New(pool *rpc.Pool, metaAddresses []string, requestsPerSecond int) *Relay {
+// New returns a Relay. If isDisabled is set, it moves no blocks for clients.
+func New(pool *rpc.Pool, metaAddresses []string, isDisabled bool) *Relay {
 	pool.EnableBatching(rpc.RoleStorage)
-	r := &Relay{meta: metaclient.New(pool, metaAddresses)}
+	r := &Relay{isDisabled: isDisabled, meta: metaclient.New(pool, metaAddresses)}
 	r.storage = replica.New(pool, r.meta)
 	r.edges, _ = lru.New[blockKey, []byte](edgeCacheSize) // It fails only for a size below 1.
-	if requestsPerSecond >= 0 {
-		r.budget = rate.NewLimiter(rate.Limit(requestsPerSecond), requestsPerSecond)
-		r.distantBudget = rate.NewLimiter(distantRequestsPerSecond, distantRequestsPerSecond)
-	}
 	return r
 }
 
 // NotePlacementEpoch tells the relay that a placement map of this epoch exists.
 func (r *Relay) NotePlacementEpoch(epoch uint64) { r.meta.NotePlacementEpoch(epoch) }
 
-// Charge counts a request against the budget, and reports whether its client may keep using the relay.
-// A request for a batch of queued operations is free, because all their clients wait for it.
-func (r *Relay) Charge(mode wire.RelayMode, isBatch bool) bool {
-	return r.budget != nil && (isBatch || r.budget.Allow() || mode == wire.RelayMode_RELAY_DISTANT && r.distantBudget.Allow())
-}
-
 // Fetch returns the sealed blocks that a map names, but for those in cached, or nothing if they are too
 // many. withEdge adds the edge block. The map comes from this server's own shard.
 func (r *Relay) Fetch(ctx context.Context, volume uint64, file []byte, current *wire.LookupResponse, cached []*wire.BlockVersion, withEdge bool) ([]*wire.SealedBlock, error) {
+	if r.isDisabled {
+		return nil, errDisabled
+	}
 	var blocks []*wire.SealedBlock
 	var missing []*wire.FragmentRange
 	var missingBlocks []*wire.SealedBlock
@@ -187,8 +177,8 @@ func ValidateBlocks(request *wire.CommitRequest) error {
 // Store puts the blocks that a commit carries on storage quorums. It then removes them from the commit
 // and sets the extents' placement epochs, as a client that had put them would have.
 func (r *Relay) Store(request *wire.CommitRequest) error {
-	if r.budget == nil {
-		return errcode.New(errcode.Unavailable, "the relay is off")
+	if r.isDisabled {
+		return errDisabled
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), max(storeTimeout, r.storage.GetSlowThreshold()))
 	defer cancel()
