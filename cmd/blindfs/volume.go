@@ -44,20 +44,28 @@ func newVolumeCommand(app *application) *cobra.Command {
 		}),
 	}
 	list.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	return newParentCommand("volume", "Create, list, rekey and delete volumes", create, list, newRekeyCommand(app), newVolumeDeleteCommand(app))
+	return newParentCommand("volume", "Create, list, rekey and delete volumes", create, list, newRekeyCommand(app), newVolumeDeleteCommand(app),
+		newVolumeUndeleteCommand(app), newVolumePurgeCommand(app))
 }
 
 func newVolumeDeleteCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "delete NAME [--yes]",
-		Short:   "Delete a volume with all its files and keys, for good",
+		Short:   "Delete a volume with all its files and keys; only one with snapshots can be undeleted",
 		Example: "  blindfs volume delete legal",
 		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
-			if err := confirmDestruction(command, fmt.Sprintf("deleting volume %q", arguments[0]), arguments[0]); err != nil {
+			if err := confirmDestruction(command, fmt.Sprintf("unless it has snapshots, deleting volume %q", arguments[0]), arguments[0]); err != nil {
 				return err
 			}
-			return c.DeleteVolume(command.Context(), arguments[0])
+			if err := c.DeleteVolume(command.Context(), arguments[0]); err != nil {
+				return err
+			}
+			// A member of a purged volume may have lost all access.
+			if volume, err := c.getDeletedVolume(command.Context(), arguments[0]); err == nil {
+				fmt.Fprintln(command.ErrOrStderr(), describeDeletion(volume))
+			}
+			return nil
 		}),
 	}
 	addConfirmationFlag(command)

@@ -881,7 +881,9 @@ func (x *RemoveServerRequest) GetName() string {
 type ListVolumesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last name of the previous page; empty for the first.
-	After         string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	// Lists the volumes that are deleted and not yet purged instead. It needs feature level 1.
+	Deleted       bool `protobuf:"varint,30,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -921,6 +923,13 @@ func (x *ListVolumesRequest) GetAfter() string {
 		return x.After
 	}
 	return ""
+}
+
+func (x *ListVolumesRequest) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
 }
 
 type ListVolumesResponse struct {
@@ -1053,9 +1062,10 @@ const file_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\")\n" +
 	"\x13RemoveServerRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"*\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"D\n" +
 	"\x12ListVolumesRequest\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\tR\x05after\"@\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\x12\x18\n" +
+	"\adeleted\x18\x1e \x01(\bR\adeleted\"@\n" +
 	"\x13ListVolumesResponse\x12)\n" +
 	"\avolumes\x18\x01 \x03(\v2\x0f.blindfs.VolumeR\avolumesB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 

@@ -40,6 +40,9 @@ const (
 	AuditEntry_PLACE_HOLD         AuditEntry_Action = 23
 	AuditEntry_APPROVE_RELEASE    AuditEntry_Action = 24
 	AuditEntry_RELEASE_HOLD       AuditEntry_Action = 25
+	// DELETE_VOLUME follows at the purge, unless UNDELETE_VOLUME does.
+	AuditEntry_BEGIN_DELETION  AuditEntry_Action = 26
+	AuditEntry_UNDELETE_VOLUME AuditEntry_Action = 27
 )
 
 // Enum value maps for AuditEntry_Action.
@@ -60,6 +63,8 @@ var (
 		23: "PLACE_HOLD",
 		24: "APPROVE_RELEASE",
 		25: "RELEASE_HOLD",
+		26: "BEGIN_DELETION",
+		27: "UNDELETE_VOLUME",
 	}
 	AuditEntry_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED":   0,
@@ -77,6 +82,8 @@ var (
 		"PLACE_HOLD":           23,
 		"APPROVE_RELEASE":      24,
 		"RELEASE_HOLD":         25,
+		"BEGIN_DELETION":       26,
+		"UNDELETE_VOLUME":      27,
 	}
 )
 
@@ -364,7 +371,7 @@ var File_audit_proto protoreflect.FileDescriptor
 
 const file_audit_proto_rawDesc = "" +
 	"\n" +
-	"\vaudit.proto\x12\ablindfs\x1a\rkeyring.proto\x1a\x0esnapshot.proto\"\xbe\x06\n" +
+	"\vaudit.proto\x12\ablindfs\x1a\rkeyring.proto\x1a\x0esnapshot.proto\"\xe7\x06\n" +
 	"\n" +
 	"AuditEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
@@ -387,7 +394,7 @@ const file_audit_proto_rawDesc = "" +
 	"\rsnapshot_name\x18\x14 \x01(\tR\fsnapshotName\x12\x1f\n" +
 	"\vhold_reason\x18\x15 \x01(\tR\n" +
 	"holdReason\x125\n" +
-	"\bschedule\x18\x16 \x01(\v2\x19.blindfs.SnapshotScheduleR\bschedule\"\xb2\x02\n" +
+	"\bschedule\x18\x16 \x01(\v2\x19.blindfs.SnapshotScheduleR\bschedule\"\xdb\x02\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCREATE_VOLUME\x10\x01\x12\x11\n" +
@@ -406,7 +413,9 @@ const file_audit_proto_rawDesc = "" +
 	"\n" +
 	"PLACE_HOLD\x10\x17\x12\x13\n" +
 	"\x0fAPPROVE_RELEASE\x10\x18\x12\x10\n" +
-	"\fRELEASE_HOLD\x10\x19\"9\n" +
+	"\fRELEASE_HOLD\x10\x19\x12\x12\n" +
+	"\x0eBEGIN_DELETION\x10\x1a\x12\x13\n" +
+	"\x0fUNDELETE_VOLUME\x10\x1b\"9\n" +
 	"\x10ReadAuditRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"B\n" +
 	"\x11ReadAuditResponse\x12-\n" +

@@ -585,7 +585,9 @@ type Volume struct {
 	// In CreateVolume: the first members, with all fields. A restored volume has its old ones.
 	Members []*Member `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`
 	// In the reply to GetVolume: whether the caller has the role READER.
-	IsReadOnly    bool `protobuf:"varint,15,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	IsReadOnly bool `protobuf:"varint,15,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	// Set only in a listing of deleted volumes, in Unix seconds.
+	PurgeTime     int64 `protobuf:"varint,30,opt,name=purge_time,json=purgeTime,proto3" json:"purge_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,6 +690,13 @@ func (x *Volume) GetIsReadOnly() bool {
 		return x.IsReadOnly
 	}
 	return false
+}
+
+func (x *Volume) GetPurgeTime() int64 {
+	if x != nil {
+		return x.PurgeTime
+	}
+	return 0
 }
 
 // GetVolumeRequest reads a volume, with as many keyring records as fit in one reply.
@@ -958,7 +967,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"highest_id\x18\x02 \x01(\x04R\thighestId\x12\x10\n" +
-	"\x03ids\x18\x03 \x03(\x04R\x03ids\"\xae\x02\n" +
+	"\x03ids\x18\x03 \x03(\x04R\x03ids\"\xcd\x02\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -971,7 +980,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05grant\x18\b \x01(\fR\x05grant\x12)\n" +
 	"\amembers\x18\t \x03(\v2\x0f.blindfs.MemberR\amembers\x12 \n" +
 	"\fis_read_only\x18\x0f \x01(\bR\n" +
-	"isReadOnly\"f\n" +
+	"isReadOnly\x12\x1d\n" +
+	"\n" +
+	"purge_time\x18\x1e \x01(\x03R\tpurgeTime\"f\n" +
 	"\x10GetVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

@@ -563,6 +563,13 @@ func (m *Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PurgeTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeTime))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.IsReadOnly {
 		i--
 		if m.IsReadOnly {
@@ -1123,6 +1130,9 @@ func (m *Volume) SizeVT() (n int) {
 	}
 	if m.IsReadOnly {
 		n += 2
+	}
+	if m.PurgeTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgeTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2764,6 +2774,25 @@ func (m *Volume) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsReadOnly = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeTime", wireType)
+			}
+			m.PurgeTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -77,7 +77,7 @@ func (x SnapshotStep_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotStep_Action.Descriptor instead.
 func (SnapshotStep_Action) EnumDescriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{11, 0}
+	return file_snapshot_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // SnapshotInfo describes a snapshot: the state of a volume in all shards at one instant.
@@ -671,6 +671,68 @@ func (x *ListSnapshotsResponse) GetRetainedBlocks() uint64 {
 	return 0
 }
 
+// EndDeletionRequest undeletes or purges a volume that had snapshots when it was deleted.
+type EndDeletionRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	// Volume.purge_time, which keeps a delayed request from a later deletion.
+	PurgeTime     int64 `protobuf:"varint,2,opt,name=purge_time,json=purgeTime,proto3" json:"purge_time,omitempty"`
+	Purge         bool  `protobuf:"varint,3,opt,name=purge,proto3" json:"purge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndDeletionRequest) Reset() {
+	*x = EndDeletionRequest{}
+	mi := &file_snapshot_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndDeletionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndDeletionRequest) ProtoMessage() {}
+
+func (x *EndDeletionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_snapshot_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndDeletionRequest.ProtoReflect.Descriptor instead.
+func (*EndDeletionRequest) Descriptor() ([]byte, []int) {
+	return file_snapshot_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *EndDeletionRequest) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *EndDeletionRequest) GetPurgeTime() int64 {
+	if x != nil {
+		return x.PurgeTime
+	}
+	return 0
+}
+
+func (x *EndDeletionRequest) GetPurge() bool {
+	if x != nil {
+		return x.Purge
+	}
+	return false
+}
+
 // PendingSnapshot is the cluster group's record of a snapshot that shards may have, but clients cannot see.
 type PendingSnapshot struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -684,7 +746,7 @@ type PendingSnapshot struct {
 
 func (x *PendingSnapshot) Reset() {
 	*x = PendingSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[9]
+	mi := &file_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +758,7 @@ func (x *PendingSnapshot) String() string {
 func (*PendingSnapshot) ProtoMessage() {}
 
 func (x *PendingSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[9]
+	mi := &file_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +771,7 @@ func (x *PendingSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSnapshot.ProtoReflect.Descriptor instead.
 func (*PendingSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PendingSnapshot) GetVolume() uint64 {
@@ -746,6 +808,7 @@ type SnapshotCommand struct {
 	//	*SnapshotCommand_PlaceHold
 	//	*SnapshotCommand_ReleaseHold
 	//	*SnapshotCommand_SetSchedule
+	//	*SnapshotCommand_EndDeletion
 	Command       isSnapshotCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -753,7 +816,7 @@ type SnapshotCommand struct {
 
 func (x *SnapshotCommand) Reset() {
 	*x = SnapshotCommand{}
-	mi := &file_snapshot_proto_msgTypes[10]
+	mi := &file_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +828,7 @@ func (x *SnapshotCommand) String() string {
 func (*SnapshotCommand) ProtoMessage() {}
 
 func (x *SnapshotCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[10]
+	mi := &file_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +841,7 @@ func (x *SnapshotCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotCommand.ProtoReflect.Descriptor instead.
 func (*SnapshotCommand) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotCommand) GetCommand() isSnapshotCommand_Command {
@@ -860,6 +923,15 @@ func (x *SnapshotCommand) GetSetSchedule() *SnapshotSchedule {
 	return nil
 }
 
+func (x *SnapshotCommand) GetEndDeletion() *EndDeletionRequest {
+	if x != nil {
+		if x, ok := x.Command.(*SnapshotCommand_EndDeletion); ok {
+			return x.EndDeletion
+		}
+	}
+	return nil
+}
+
 type isSnapshotCommand_Command interface {
 	isSnapshotCommand_Command()
 }
@@ -899,6 +971,10 @@ type SnapshotCommand_SetSchedule struct {
 	SetSchedule *SnapshotSchedule `protobuf:"bytes,8,opt,name=set_schedule,json=setSchedule,proto3,oneof"`
 }
 
+type SnapshotCommand_EndDeletion struct {
+	EndDeletion *EndDeletionRequest `protobuf:"bytes,9,opt,name=end_deletion,json=endDeletion,proto3,oneof"`
+}
+
 func (*SnapshotCommand_Begin) isSnapshotCommand_Command() {}
 
 func (*SnapshotCommand_Publish) isSnapshotCommand_Command() {}
@@ -915,6 +991,8 @@ func (*SnapshotCommand_ReleaseHold) isSnapshotCommand_Command() {}
 
 func (*SnapshotCommand_SetSchedule) isSnapshotCommand_Command() {}
 
+func (*SnapshotCommand_EndDeletion) isSnapshotCommand_Command() {}
+
 // SnapshotStep is a request of the cluster group's leader to a shard, and that shard's command. It is idempotent.
 type SnapshotStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -928,7 +1006,7 @@ type SnapshotStep struct {
 
 func (x *SnapshotStep) Reset() {
 	*x = SnapshotStep{}
-	mi := &file_snapshot_proto_msgTypes[11]
+	mi := &file_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1018,7 @@ func (x *SnapshotStep) String() string {
 func (*SnapshotStep) ProtoMessage() {}
 
 func (x *SnapshotStep) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[11]
+	mi := &file_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1031,7 @@ func (x *SnapshotStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStep.ProtoReflect.Descriptor instead.
 func (*SnapshotStep) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotStep) GetShard() uint32 {
@@ -994,7 +1072,7 @@ type SnapshotStepResponse struct {
 
 func (x *SnapshotStepResponse) Reset() {
 	*x = SnapshotStepResponse{}
-	mi := &file_snapshot_proto_msgTypes[12]
+	mi := &file_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1084,7 @@ func (x *SnapshotStepResponse) String() string {
 func (*SnapshotStepResponse) ProtoMessage() {}
 
 func (x *SnapshotStepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[12]
+	mi := &file_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1097,7 @@ func (x *SnapshotStepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStepResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotStepResponse) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotStepResponse) GetMore() bool {
@@ -1074,11 +1152,16 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x15ListSnapshotsResponse\x123\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x15.blindfs.SnapshotInfoR\tsnapshots\x127\n" +
 	"\tschedules\x18\x02 \x03(\v2\x19.blindfs.SnapshotScheduleR\tschedules\x12'\n" +
-	"\x0fretained_blocks\x18\x03 \x01(\x04R\x0eretainedBlocks\"r\n" +
+	"\x0fretained_blocks\x18\x03 \x01(\x04R\x0eretainedBlocks\"a\n" +
+	"\x12EndDeletionRequest\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1d\n" +
+	"\n" +
+	"purge_time\x18\x02 \x01(\x03R\tpurgeTime\x12\x14\n" +
+	"\x05purge\x18\x03 \x01(\bR\x05purge\"r\n" +
 	"\x0fPendingSnapshot\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12)\n" +
 	"\x04info\x18\x02 \x01(\v2\x15.blindfs.SnapshotInfoR\x04info\x12\x1c\n" +
-	"\tdiscarded\x18\x03 \x01(\bR\tdiscarded\"\x94\x03\n" +
+	"\tdiscarded\x18\x03 \x01(\bR\tdiscarded\"\xd6\x03\n" +
 	"\x0fSnapshotCommand\x120\n" +
 	"\x05begin\x18\x01 \x01(\v2\x18.blindfs.PendingSnapshotH\x00R\x05begin\x12\x1a\n" +
 	"\apublish\x18\x02 \x01(\x04H\x00R\apublish\x12\x1a\n" +
@@ -1088,7 +1171,8 @@ const file_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"place_hold\x18\x06 \x01(\v2\x19.blindfs.PlaceHoldRequestH\x00R\tplaceHold\x12@\n" +
 	"\frelease_hold\x18\a \x01(\v2\x1b.blindfs.ReleaseHoldRequestH\x00R\vreleaseHold\x12>\n" +
-	"\fset_schedule\x18\b \x01(\v2\x19.blindfs.SnapshotScheduleH\x00R\vsetScheduleB\t\n" +
+	"\fset_schedule\x18\b \x01(\v2\x19.blindfs.SnapshotScheduleH\x00R\vsetSchedule\x12@\n" +
+	"\fend_deletion\x18\t \x01(\v2\x1b.blindfs.EndDeletionRequestH\x00R\vendDeletionB\t\n" +
 	"\acommand\"\xc0\x01\n" +
 	"\fSnapshotStep\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
@@ -1118,7 +1202,7 @@ func file_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_snapshot_proto_goTypes = []any{
 	(SnapshotStep_Action)(0),      // 0: blindfs.SnapshotStep.Action
 	(*SnapshotInfo)(nil),          // 1: blindfs.SnapshotInfo
@@ -1130,10 +1214,11 @@ var file_snapshot_proto_goTypes = []any{
 	(*ReleaseHoldRequest)(nil),    // 7: blindfs.ReleaseHoldRequest
 	(*ListSnapshotsRequest)(nil),  // 8: blindfs.ListSnapshotsRequest
 	(*ListSnapshotsResponse)(nil), // 9: blindfs.ListSnapshotsResponse
-	(*PendingSnapshot)(nil),       // 10: blindfs.PendingSnapshot
-	(*SnapshotCommand)(nil),       // 11: blindfs.SnapshotCommand
-	(*SnapshotStep)(nil),          // 12: blindfs.SnapshotStep
-	(*SnapshotStepResponse)(nil),  // 13: blindfs.SnapshotStepResponse
+	(*EndDeletionRequest)(nil),    // 10: blindfs.EndDeletionRequest
+	(*PendingSnapshot)(nil),       // 11: blindfs.PendingSnapshot
+	(*SnapshotCommand)(nil),       // 12: blindfs.SnapshotCommand
+	(*SnapshotStep)(nil),          // 13: blindfs.SnapshotStep
+	(*SnapshotStepResponse)(nil),  // 14: blindfs.SnapshotStepResponse
 }
 var file_snapshot_proto_depIdxs = []int32{
 	2,  // 0: blindfs.SnapshotInfo.hold:type_name -> blindfs.LegalHold
@@ -1142,17 +1227,18 @@ var file_snapshot_proto_depIdxs = []int32{
 	1,  // 3: blindfs.ListSnapshotsResponse.snapshots:type_name -> blindfs.SnapshotInfo
 	3,  // 4: blindfs.ListSnapshotsResponse.schedules:type_name -> blindfs.SnapshotSchedule
 	1,  // 5: blindfs.PendingSnapshot.info:type_name -> blindfs.SnapshotInfo
-	10, // 6: blindfs.SnapshotCommand.begin:type_name -> blindfs.PendingSnapshot
+	11, // 6: blindfs.SnapshotCommand.begin:type_name -> blindfs.PendingSnapshot
 	5,  // 7: blindfs.SnapshotCommand.delete:type_name -> blindfs.SnapshotReference
 	6,  // 8: blindfs.SnapshotCommand.place_hold:type_name -> blindfs.PlaceHoldRequest
 	7,  // 9: blindfs.SnapshotCommand.release_hold:type_name -> blindfs.ReleaseHoldRequest
 	3,  // 10: blindfs.SnapshotCommand.set_schedule:type_name -> blindfs.SnapshotSchedule
-	0,  // 11: blindfs.SnapshotStep.action:type_name -> blindfs.SnapshotStep.Action
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 11: blindfs.SnapshotCommand.end_deletion:type_name -> blindfs.EndDeletionRequest
+	0,  // 12: blindfs.SnapshotStep.action:type_name -> blindfs.SnapshotStep.Action
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }
@@ -1160,7 +1246,7 @@ func file_snapshot_proto_init() {
 	if File_snapshot_proto != nil {
 		return
 	}
-	file_snapshot_proto_msgTypes[10].OneofWrappers = []any{
+	file_snapshot_proto_msgTypes[11].OneofWrappers = []any{
 		(*SnapshotCommand_Begin)(nil),
 		(*SnapshotCommand_Publish)(nil),
 		(*SnapshotCommand_Discard)(nil),
@@ -1169,6 +1255,7 @@ func file_snapshot_proto_init() {
 		(*SnapshotCommand_PlaceHold)(nil),
 		(*SnapshotCommand_ReleaseHold)(nil),
 		(*SnapshotCommand_SetSchedule)(nil),
+		(*SnapshotCommand_EndDeletion)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1176,7 +1263,7 @@ func file_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_snapshot_proto_rawDesc), len(file_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

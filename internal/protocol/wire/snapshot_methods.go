@@ -1,6 +1,13 @@
 package wire
 
-import "github.com/blindfs/blindfs/internal/protocol/rpc"
+import (
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+)
+
+// UndeletePeriod is the time from the deletion of a volume with snapshots to its purge.
+const UndeletePeriod = 7 * 24 * time.Hour
 
 // Methods on the snapshots of a volume. The cluster group serves all but StepSnapshot.
 var (
@@ -11,4 +18,5 @@ var (
 	ReleaseHold         = rpc.NewMethod[ReleaseHoldRequest, SnapshotInfo](214, "ReleaseHold", rpc.RoleMeta, rpc.RoleClient)
 	SetSnapshotSchedule = rpc.NewMethod[SnapshotSchedule, Empty](215, "SetSnapshotSchedule", rpc.RoleMeta, rpc.RoleClient)
 	StepSnapshot        = rpc.NewMethod[SnapshotStep, SnapshotStepResponse](216, "StepSnapshot", rpc.RoleMeta, rpc.RoleMeta)
+	EndDeletion         = rpc.NewMethod[EndDeletionRequest, Empty](217, "EndDeletion", rpc.RoleMeta, rpc.RoleClient)
 )

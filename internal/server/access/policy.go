@@ -192,6 +192,7 @@ func listRules() []rule {
 		newRule(wire.ReleaseHold, func(r *wire.ReleaseHoldRequest) Requirement { return RequireRole(admin, r.Snapshot.GetVolume()) }),
 		// A resent request finds the volume deleted, so the handler checks the role.
 		newScopeRule(wire.DeleteVolume, ScopeAny),
+		newScopeRule(wire.EndDeletion, ScopeAny),
 	}
 }
 

@@ -127,6 +127,7 @@ func listProbes(volume uint64) []probe {
 		newProbe(wire.SetSnapshotSchedule, volumeAdministrator, &wire.SnapshotSchedule{Volume: volume}),
 		newProbe(wire.PlaceHold, volumeAdministrator, &wire.PlaceHoldRequest{Snapshot: &wire.SnapshotReference{Volume: volume}}),
 		newProbe(wire.ReleaseHold, volumeAdministrator, &wire.ReleaseHoldRequest{Snapshot: &wire.SnapshotReference{Volume: volume}}),
+		newProbe(wire.EndDeletion, volumeAdministrator, &wire.EndDeletionRequest{Volume: volume}),
 		newProbe(wire.StartEpoch, volumeAdministrator, &wire.StartEpochRequest{Volume: volume}),
 
 		newProbe(wire.AwaitBatch, writer, &wire.AwaitBatchRequest{Volume: volume}),

@@ -111,7 +111,7 @@ func TestReleaseNeedsTwoEarlierAdministrators(t *testing.T) {
 	})
 }
 
-func TestDeletedVolumeFreesItsSnapshots(t *testing.T) {
+func TestDeletedVolumeIsClosedAndLaterPurged(t *testing.T) {
 	runSnapshotTest(t, simcluster.Options{}, func(t *testing.T, f snapshotFixture) {
 		for index := range 3 {
 			file, err := f.volume.Create(t.Context(), format.RootID, fmt.Sprint(index), client.NewInode{Data: make([]byte, 5<<20)})
@@ -120,7 +120,25 @@ func TestDeletedVolumeFreesItsSnapshots(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, f.volume.Truncate(t.Context(), file.ID, 1))
 		}
+		member, _ := f.AddMember(f.administrator, simcluster.VolumeName, "alice", wire.Role_WRITER)
+		opened, err := member.OpenVolume(t.Context(), simcluster.VolumeName)
+		require.NoError(t, err)
+		file, err := opened.Lookup(t.Context(), format.RootID, "0")
+		require.NoError(t, err)
 		require.NoError(t, f.administrator.DeleteVolume(t.Context(), simcluster.VolumeName))
+		_, err = opened.Stat(t.Context(), file.ID)
+		require.ErrorIs(t, err, errcode.PermissionDenied)
+		require.ErrorIs(t, f.volume.Truncate(t.Context(), file.ID, 2), errcode.PermissionDenied)
+
+		for index, offset := range []time.Duration{wire.UndeletePeriod - time.Minute, wire.UndeletePeriod} {
+			for _, node := range f.Meta {
+				node.SetClockOffset(offset)
+			}
+			time.Sleep(2 * time.Second)
+			deleted, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.ListVolumes, &wire.ListVolumesRequest{Deleted: true})
+			require.NoError(t, err)
+			require.Len(t, deleted.Volumes, 1-index)
+		}
 		time.Sleep(30 * time.Second)
 		status, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.GetStatus, &wire.Empty{})
 		require.NoError(t, err)

@@ -55,7 +55,7 @@ func readAccess(reader kv.Reader, query *wire.ReadAccessRequest) *wire.ReadAcces
 	const maxChanges = 4096
 	answer := &wire.ReadAccessResponse{Version: accessVersion.get(reader), Changes: ListAccessChanges(reader, query.AfterVersion, maxChanges)}
 	deviceKey := decodePrincipal(query.Principal)
-	if volume := findVolume(reader, query.Volume); volume != nil {
+	if volume := findVolume(reader, query.Volume); volume != nil && getPurgeTime(reader, volume.Name) == 0 {
 		answer.KeyEpoch = volume.KeyEpoch
 		if len(deviceKey) > 0 {
 			answer.Role = getEffectiveRole(reader, deviceKey, volume.Name)

@@ -166,7 +166,7 @@ func applyAddMembers(tx kv.Writer, request *wire.AddMembersRequest) error {
 	return nil
 }
 
-func applyMemberCommand(tx kv.Writer, now time.Time, command *wire.MemberCommand) error {
+func applyMemberCommand(tx *auditWriter, now time.Time, command *wire.MemberCommand) error {
 	switch {
 	case command.CreateInvitation != nil:
 		return applyCreateInvitation(tx, now, command.CreateInvitation)

@@ -27,6 +27,9 @@ func findSnapshot(reader kv.Reader, volume uint64, name string) *wire.SnapshotIn
 }
 
 func loadSnapshot(reader kv.Reader, reference *wire.SnapshotReference) (*wire.SnapshotInfo, error) {
+	if _, err := loadVolume(reader, reference.GetVolume()); err != nil {
+		return nil, err
+	}
 	info := findSnapshot(reader, reference.GetVolume(), reference.GetName())
 	if info == nil || info.Id != reference.Id {
 		return nil, errcode.New(errcode.NotFound, "snapshot %q", reference.GetName())
@@ -83,6 +86,8 @@ func applySnapshotCommand(tx *auditWriter, command *wire.SnapshotCommand) (*wire
 		return applyReleaseHold(tx, command.ReleaseHold)
 	case *wire.SnapshotCommand_SetSchedule:
 		return nil, applySetSchedule(tx, command.SetSchedule)
+	case *wire.SnapshotCommand_EndDeletion:
+		return nil, applyEndDeletion(tx, command.EndDeletion)
 	default:
 		return nil, errcode.New(errcode.UnsupportedVersion, "snapshot command has no known field")
 	}
@@ -93,6 +98,9 @@ func applyBeginSnapshot(tx *auditWriter, pending *wire.PendingSnapshot) (*wire.S
 	info := pending.Info
 	if info == nil {
 		return nil, errcode.New(errcode.InvalidArgument, "pending snapshot has no info")
+	}
+	if _, err := loadVolume(tx, pending.Volume); err != nil {
+		return nil, err // The schedules of a deleted volume must not become due.
 	}
 	postponeSchedule(tx, pending.Volume, info.IntervalSeconds)
 	if _, err := checkPublishable(tx, pending); err != nil {
@@ -154,19 +162,14 @@ func applyDeleteSnapshot(tx *auditWriter, reference *wire.SnapshotReference) err
 	return nil
 }
 
-// deleteAllSnapshots deletes the snapshots and schedules of a volume or, if it has a hold, nothing.
-func deleteAllSnapshots(tx kv.Writer, volume uint64) error {
-	infos := listSnapshots(tx, volume)
-	if err := checkNotHeld(infos...); err != nil {
-		return err
-	}
-	for _, info := range infos {
+// deleteAllSnapshots deletes the snapshots and schedules of a volume without a hold.
+func deleteAllSnapshots(tx kv.Writer, volume uint64) {
+	for _, info := range listSnapshots(tx, volume) {
 		unpublishSnapshot(tx, volume, info)
 	}
 	for _, schedule := range listSchedules(tx, volume) {
 		deleteSchedule(tx, schedule)
 	}
-	return nil
 }
 
 func (w *auditWriter) recordSnapshot(action wire.AuditEntry_Action, volume uint64, info *wire.SnapshotInfo) {

@@ -37,6 +37,8 @@ const (
 	prefixSchedule        = 42 // volume ID, interval -> wire.SnapshotSchedule
 	prefixDueSchedule     = 43 // due time, the schedule's key -> wire.SnapshotSchedule
 	prefixHoldApprover    = 44 // hold ID, device key -> member name
+	prefixDeletion        = 45 // volume name -> purge time
+	prefixDuePurge        = 46 // purge time, volume ID -> empty
 )
 
 // counter names a stored integer that starts at 0.
@@ -110,7 +112,7 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result c
 	case command.CreateVolume != nil:
 		result.err = applyCreateVolume(tx, command.CreateVolume)
 	case command.Member != nil:
-		result.err = applyMemberCommand(tx, entry.Time, command.Member)
+		result.err = applyMemberCommand(audited, entry.Time, command.Member)
 	case command.Snapshot != nil:
 		result.snapshot, result.err = applySnapshotCommand(audited, command.Snapshot)
 	case command.SetPlacement != nil:

@@ -82,7 +82,7 @@ func loadVolume(reader kv.Reader, id uint64) (*wire.Volume, error) {
 	if volume == nil {
 		return nil, errcode.New(errcode.NotFound, "volume %016x", id)
 	}
-	return volume, nil
+	return volume, checkNotDeleted(reader, volume.Name, errcode.NotFound)
 }
 
 // loadVolumeAt fails with Conflict unless the volume is in the given key epoch.
@@ -110,7 +110,7 @@ func applyCreateVolume(tx kv.Writer, request *wire.Volume) error {
 	case existingName != nil || isRestoring(tx, request.Id):
 		return errcode.New(errcode.Exists, "volume ID %016x", request.Id)
 	case tx.Get(encodeVolumeKey(request.Name)) != nil:
-		return errcode.New(errcode.Exists, "volume %q", request.Name)
+		return cmp.Or[error](checkNotDeleted(tx, request.Name, errcode.Exists), errcode.New(errcode.Exists, "volume %q", request.Name))
 	case volumeCount.get(tx) >= MaxVolumes:
 		return errcode.New(errcode.TooLarge, "create volume %q: the limit of %d volumes is reached", request.Name, MaxVolumes)
 	}
@@ -134,16 +134,11 @@ func applyCreateVolume(tx kv.Writer, request *wire.Volume) error {
 	return nil
 }
 
-// applyDeleteVolume keeps the ID reserved, so that a delayed CreateVolume cannot revive the volume.
+// purgeVolume keeps the ID reserved, so that a delayed CreateVolume cannot revive the volume.
 // The shards delete its files when they read the access log.
-func applyDeleteVolume(tx kv.Writer, id uint64) error {
-	volume := findVolume(tx, id)
-	if volume == nil {
-		return nil
-	}
-	if err := deleteAllSnapshots(tx, id); err != nil {
-		return err
-	}
+func purgeVolume(tx kv.Writer, volume *wire.Volume) {
+	id := volume.Id
+	deleteAllSnapshots(tx, id)
 	for _, stored := range listApprovals(tx, id) {
 		tx.Delete(encodeRoleKey(stored.deviceKey, volume.Name))
 	}
@@ -151,7 +146,6 @@ func applyDeleteVolume(tx kv.Writer, id uint64) error {
 	tx.Delete(encodeSuspensionKey(volume.Name))
 	volumeCount.add(tx, -1)
 	retireVolumeID(tx, id)
-	return nil
 }
 
 func retireVolumeID(tx kv.Writer, id uint64) {
@@ -171,18 +165,21 @@ func (s *service) handleCreateVolume(ctx context.Context, peer rpc.Peer, volume 
 	return &wire.Empty{}, s.proposeCommand(ctx, &wire.ClusterCommand{CreateVolume: volume, Caller: peer.Name}).err
 }
 
-// handleDeleteVolume checks the role itself, because a resent request finds the volume and its members deleted.
-func (s *service) handleDeleteVolume(ctx context.Context, peer rpc.Peer, request *wire.DeleteVolumeRequest) (*wire.Empty, error) {
-	var isDeleted bool
-	err := s.group.Read(ctx, func(reader kv.Reader) error {
-		name := reader.Get(encodeIDKey(prefixVolumeName, request.Volume))
-		isDeleted = name != nil && len(name) == 0
-		if role := getEffectiveRole(reader, decodePrincipal(peer.Name), string(name)); peer.IsMember && !isDeleted && role != wire.Role_ADMIN {
-			return access.NewRoleError(fmt.Sprintf("%016x", request.Volume), role, wire.Role_ADMIN)
+// authorizeDeletion replaces the gate's check of the role, because a resent request finds the volume deleted.
+func (s *service) authorizeDeletion(ctx context.Context, peer rpc.Peer, volume uint64) (isPurged bool, err error) {
+	err = s.group.Read(ctx, func(reader kv.Reader) error {
+		name := reader.Get(encodeIDKey(prefixVolumeName, volume))
+		isPurged = name != nil && len(name) == 0
+		if role := getEffectiveRole(reader, decodePrincipal(peer.Name), string(name)); peer.IsMember && !isPurged && role != wire.Role_ADMIN {
+			return access.NewRoleError(fmt.Sprintf("%016x", volume), role, wire.Role_ADMIN)
 		}
 		return nil
 	})
-	if err != nil || isDeleted && peer.IsMember {
+	return isPurged, err
+}
+
+func (s *service) handleDeleteVolume(ctx context.Context, peer rpc.Peer, request *wire.DeleteVolumeRequest) (*wire.Empty, error) {
+	if isPurged, err := s.authorizeDeletion(ctx, peer, request.Volume); err != nil || isPurged && peer.IsMember {
 		return &wire.Empty{}, err
 	}
 	return s.proposeAndEnforce(ctx, peer, &wire.MemberCommand{DeleteVolume: request})
@@ -198,6 +195,9 @@ func (s *service) handleGetVolume(ctx context.Context, peer rpc.Peer, request *w
 			return access.NewRoleError(strconv.Quote(request.Name), wire.Role_NONE, wire.Role_READER)
 		}
 		if err := checkMembersConfirmed(reader, request.Name); peer.IsMember && err != nil {
+			return err
+		}
+		if err := checkNotDeleted(reader, request.Name, errcode.NotFound); err != nil {
 			return err
 		}
 		if volume = wire.DecodeStored[wire.Volume](reader.Get(encodeVolumeKey(request.Name))); volume == nil {
@@ -221,13 +221,16 @@ func (s *service) handleListVolumes(ctx context.Context, peer rpc.Peer, request 
 	prefix := encodeVolumeKey("")
 	if peer.IsMember {
 		prefix = encodeRoleKey(decodePrincipal(peer.Name), "")
+	} else if request.Deleted {
+		prefix = encodeDeletionKey("")
 	}
 	response := &wire.ListVolumesResponse{}
 	return response, s.group.Read(ctx, func(reader kv.Reader) error {
 		scanPrefix(reader, prefix, []byte(request.After+"\x00"), func(name, _ []byte) bool {
 			volume := wire.DecodeStored[wire.Volume](reader.Get(encodeVolumeKey(string(name))))
-			volume.Delegations = nil
-			response.Volumes = append(response.Volumes, volume)
+			if volume.Delegations, volume.PurgeTime = nil, getPurgeTime(reader, volume.Name); request.Deleted == (volume.PurgeTime != 0) {
+				response.Volumes = append(response.Volumes, volume)
+			}
 			return len(response.Volumes) < maxPageVolumes
 		})
 		return nil

@@ -1,0 +1,115 @@
+package cluster
+
+// The administrators of a volume with snapshots have asked that mistakes can be undone. So its deletion only ends
+// all access at first. It keeps its name, keys and data until it is purged.
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// getPurgeTime returns Unix seconds, or 0 unless the volume is deleted and not yet purged.
+func getPurgeTime(reader kv.Reader, volumeName string) int64 {
+	if value := reader.Get(encodeDeletionKey(volumeName)); value != nil {
+		return int64(binary.BigEndian.Uint64(value))
+	}
+	return 0
+}
+
+func encodeDeletionKey(volumeName string) []byte {
+	return append([]byte{prefixDeletion}, volumeName...)
+}
+
+func encodeDuePurgeKey(purgeTime int64, volume uint64) []byte {
+	return binary.BigEndian.AppendUint64(encodeIDKey(prefixDuePurge, uint64(purgeTime)), volume)
+}
+
+// checkNotDeleted fails with code if the volume is deleted and not yet purged.
+func checkNotDeleted(reader kv.Reader, volumeName string, code errcode.Code) error {
+	if getPurgeTime(reader, volumeName) != 0 {
+		return errcode.New(code, "volume %q is deleted but not yet purged; see 'blindfs volume undelete' and 'blindfs volume purge'", volumeName)
+	}
+	return nil
+}
+
+// applyDeleteVolume purges a volume without snapshots at once.
+func applyDeleteVolume(tx *auditWriter, id uint64) error {
+	volume, snapshots := findVolume(tx, id), listSnapshots(tx, id)
+	if err := checkNotHeld(snapshots...); err != nil || volume == nil || getPurgeTime(tx, volume.Name) != 0 {
+		return err
+	}
+	if len(snapshots) == 0 {
+		purgeVolume(tx, volume)
+		return nil
+	}
+	purgeTime := tx.time.Add(wire.UndeletePeriod).Unix()
+	tx.Set(encodeDeletionKey(volume.Name), binary.BigEndian.AppendUint64(nil, uint64(purgeTime)))
+	tx.Set(encodeDuePurgeKey(purgeTime, id), nil)
+	for _, schedule := range listSchedules(tx, id) {
+		tx.Delete(encodeDueKey(schedule))
+	}
+	for approvals := range slices.Chunk(listApprovals(tx, id), wire.MaxMembersPerRequest) {
+		change := &wire.AccessChange{Volume: id}
+		for _, stored := range approvals {
+			change.Principals = append(change.Principals, rpc.NewMemberPeer(stored.deviceKey).Name)
+		}
+		appendAccessChange(tx, change)
+	}
+	tx.appendEntry(&wire.AuditEntry{Action: wire.AuditEntry_BEGIN_DELETION, Volume: id, VolumeName: volume.Name})
+	return nil
+}
+
+// applyEndDeletion changes only a volume that is deleted and not yet purged. Its result can precede it, because
+// the request may be a duplicate.
+func applyEndDeletion(tx *auditWriter, request *wire.EndDeletionRequest) error {
+	volume := findVolume(tx, request.Volume)
+	purgeTime := getPurgeTime(tx, volume.GetName())
+	if purgeTime == 0 && request.Purge == (volume == nil) {
+		return nil
+	}
+	if purgeTime == 0 || purgeTime != request.PurgeTime {
+		return errcode.New(errcode.Conflict, "volume %016x was purged or undeleted meanwhile", request.Volume)
+	}
+	tx.Delete(encodeDeletionKey(volume.Name))
+	tx.Delete(encodeDuePurgeKey(purgeTime, volume.Id))
+	if request.Purge {
+		purgeVolume(tx, volume)
+		return nil
+	}
+	for _, schedule := range listSchedules(tx, volume.Id) {
+		storeSchedule(tx, schedule, schedule.DueTime)
+	}
+	tx.appendEntry(&wire.AuditEntry{Action: wire.AuditEntry_UNDELETE_VOLUME, Volume: volume.Id, VolumeName: volume.Name})
+	return nil
+}
+
+func (s *service) handleEndDeletion(ctx context.Context, peer rpc.Peer, request *wire.EndDeletionRequest) (*wire.Empty, error) {
+	isPurged, err := s.authorizeDeletion(ctx, peer, request.Volume)
+	switch {
+	case err == nil && !isPurged:
+		err = s.proposeEndDeletion(ctx, peer.Name, request)
+	case err == nil && !request.Purge:
+		err = errcode.New(errcode.NotFound, "volume %016x was purged", request.Volume)
+	}
+	return &wire.Empty{}, err
+}
+
+func (s *service) proposeEndDeletion(ctx context.Context, caller string, request *wire.EndDeletionRequest) error {
+	_, err := s.proposeSnapshotCommand(ctx, caller, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_EndDeletion{EndDeletion: request}})
+	return err
+}
+
+func (s *service) listDuePurges(reader kv.Reader) (jobs []snapshotJob) {
+	reader.Scan([]byte{prefixDuePurge}, encodeDuePurgeKey(s.config.WallClock().Unix(), 0), func(key, _ []byte) bool {
+		request := &wire.EndDeletionRequest{PurgeTime: int64(binary.BigEndian.Uint64(key[1:])), Volume: binary.BigEndian.Uint64(key[9:]), Purge: true}
+		jobs = append(jobs, func(ctx context.Context) error { return s.proposeEndDeletion(ctx, "", request) })
+		return len(jobs) < maxSnapshotJobs
+	})
+	return jobs
+}
