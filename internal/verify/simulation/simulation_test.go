@@ -119,6 +119,9 @@ func (s *simulation) startCluster() {
 			config.DeletionDelay, config.OrphanAge, config.MaintenanceInterval = deletionDelay, 200*time.Millisecond, 500*time.Millisecond
 		},
 	}
+	if s.snapshots != nil {
+		options.Observe = delayCuts(options.Observe)
+	}
 	if *serverLogs {
 		options.Logger = slog.New(slog.NewTextHandler(s.t.Output(), nil))
 	}

@@ -14,7 +14,10 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/history"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 // maxMarkCount bounds the marks: changes that one client makes in sequence, to a file in each shard and to the
@@ -36,6 +39,17 @@ type snapshotWorkload struct {
 type snapshotCreation struct {
 	name                 string
 	fileTimes, nameTimes [2]int64
+}
+
+// delayCuts holds back one shard's cut of every second snapshot. Otherwise all cuts fall within one mark, and even
+// shards that ignore the freeze pass.
+func delayCuts(observe func(*simcluster.Node, rpc.Peer, rpc.Message)) func(*simcluster.Node, rpc.Peer, rpc.Message) {
+	return func(server *simcluster.Node, caller rpc.Peer, request rpc.Message) {
+		if step, ok := request.(*wire.SnapshotStep); ok && step.Action == wire.SnapshotStep_CUT && step.Id%(2*shardCount) == uint64(step.Shard) {
+			time.Sleep(150 * time.Millisecond)
+		}
+		observe(server, caller, request)
+	}
 }
 
 func (s *simulation) startSnapshots() {
