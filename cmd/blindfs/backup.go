@@ -21,23 +21,31 @@ import (
 
 func newBackupCommand(app *application) *cobra.Command {
 	return newParentCommand("backup", "Copy a volume's ciphertext out of a cluster and into another, without its keys",
-		newBackupCreateCommand(app), newBackupVerifyCommand(), newBackupRestoreCommand(app), newBackupConfirmCommand(app))
+		newBackupCreateCommand(app), newBackupMergeCommand(), newBackupVerifyCommand(), newBackupRestoreCommand(app), newBackupConfirmCommand(app))
 }
 
 func newBackupCreateCommand(app *application) *cobra.Command {
 	var replaces bool
+	var snapshotName, baseName string
 	command := &cobra.Command{
-		Use:   "create [--replace] VOLUME FILE",
+		Use:   "create [--snapshot NAME [--since NAME]] [--replace] VOLUME FILE",
 		Short: "Write a backup of a volume that can be in use",
 		Long: `Create writes a volume's ciphertext, directory tree, keyring, members and quota to FILE, or to standard
-output for -. The tree comes from one instant, and each file from one generation. FILE appears only once
-the backup is complete.`,
-		Example: "  blindfs backup create legal legal.backup",
+output for -. The tree comes from one instant, and each file from one generation. With --snapshot, all
+comes from one instant. FILE appears only once the backup is complete.`,
+		Example: "  blindfs backup create legal legal.backup\n  blindfs backup create --snapshot tuesday --since monday legal tuesday.increment",
 		Args:    cobra.ExactArgs(2),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 			var summary backup.Summary
 			err := writeOutput(command, arguments[1], replaces, func(output io.Writer) (err error) {
-				summary, err = backup.Write(command.Context(), c.Client, arguments[0], output)
+				switch {
+				case snapshotName != "":
+					summary, err = backup.WriteSnapshot(command.Context(), c.Client, arguments[0], snapshotName, baseName, output)
+				case baseName != "":
+					err = errcode.New(errcode.InvalidArgument, "--since needs --snapshot")
+				default:
+					summary, err = backup.Write(command.Context(), c.Client, arguments[0], output)
+				}
 				return err
 			})
 			if err != nil {
@@ -45,6 +53,41 @@ the backup is complete.`,
 			}
 			return printSummary(command.ErrOrStderr(), "backed up", summary)
 		}),
+	}
+	command.Flags().BoolVar(&replaces, "replace", false, "replace FILE if it exists")
+	command.Flags().StringVar(&snapshotName, "snapshot", "", "copy the snapshot of this `name`, in bounded memory")
+	command.Flags().StringVar(&baseName, "since", "", "leave out the data that the snapshot of this `name` has too; see 'backup merge'")
+	return command
+}
+
+func newBackupMergeCommand() *cobra.Command {
+	var replaces bool
+	command := &cobra.Command{
+		Use:     "merge [--replace] FULL INCREMENT FILE",
+		Short:   "Join a full backup and the next incremental one into a full backup; needs no cluster",
+		Example: "  blindfs backup merge monday.backup tuesday.increment tuesday.backup",
+		Args:    cobra.ExactArgs(3),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			full, err := openBackup(command, arguments[0])
+			if err != nil {
+				return err
+			}
+			defer full.Close()
+			increment, err := os.Open(arguments[1])
+			if err != nil {
+				return err
+			}
+			defer increment.Close()
+			var summary backup.Summary
+			err = writeOutput(command, arguments[2], replaces, func(output io.Writer) (err error) {
+				summary, err = backup.Merge(full, increment, output)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			return printSummary(command.ErrOrStderr(), "merged", summary)
+		},
 	}
 	command.Flags().BoolVar(&replaces, "replace", false, "replace FILE if it exists")
 	return command
@@ -92,6 +135,9 @@ func openBackup(command *cobra.Command, path string) (io.ReadCloser, error) {
 }
 
 func printSummary(output io.Writer, verb string, summary backup.Summary) error {
+	if summary.BaseName != "" {
+		verb += fmt.Sprintf(" the changes since snapshot %q to", summary.BaseName)
+	}
 	_, err := fmt.Fprintf(output, "%s volume %q of %s: %d entries, %s of ciphertext\n",
 		verb, summary.VolumeName, summary.StartTime.UTC().Format(time.RFC3339), summary.EntryCount, formatBytes(summary.SealedBytes))
 	return err

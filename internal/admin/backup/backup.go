@@ -50,12 +50,11 @@ func call[Request, Response any](ctx context.Context, c *client.Client, group ui
 	return response, err
 }
 
-// Write copies a volume, which can be in use, to output. Each file comes from one generation. The
-// directory tree is held in memory.
-func Write(ctx context.Context, c *client.Client, name string, output io.Writer) (Summary, error) {
+// newExporter also returns the header, which the caller writes.
+func newExporter(ctx context.Context, c *client.Client, name string, output io.Writer) (*exporter, *wire.BackupHeader, error) {
 	volume, err := call(ctx, c, format.ClusterGroup, wire.GetVolume, &wire.GetVolumeRequest{Name: name})
 	if err != nil {
-		return Summary{}, err
+		return nil, nil, err
 	}
 	b := &exporter{
 		client: c, name: name, volume: volume.Id, volumeShard: format.GetVolumeShard(format.VolumeID(volume.Id), c.ShardCount()),
@@ -63,6 +62,16 @@ func Write(ctx context.Context, c *client.Client, name string, output io.Writer)
 		files: map[format.FileID]*exportedFile{},
 	}
 	header := &wire.BackupHeader{Version: format.Version, Id: &wire.RestoreID{Volume: volume.Id, Backup: rand.Uint64() | 1}, VolumeName: name, StartTimeNs: time.Now().UnixNano()}
+	return b, header, nil
+}
+
+// Write copies a volume, which can be in use, to output. Each file comes from one generation. The
+// directory tree is held in memory.
+func Write(ctx context.Context, c *client.Client, name string, output io.Writer) (Summary, error) {
+	b, header, err := newExporter(ctx, c, name, output)
+	if err != nil {
+		return Summary{}, err
+	}
 	if err := b.writeRecord(&wire.BackupRecord{Content: &wire.BackupRecord_Header{Header: header}}); err != nil {
 		return Summary{}, err
 	}
@@ -134,38 +143,65 @@ func (b *exporter) copyFile(ctx context.Context, file format.FileID) (uint64, er
 	// After a failure, the end of the session releases the pin.
 	tasks, taskContext := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
-		for first := uint64(0); first < state.BlockCount; {
-			count := min(lookupBlocks-first%lookupBlocks, state.BlockCount-first)
-			request := &wire.LookupRequest{Volume: b.volume, File: file[:], Pin: pin, Ranges: []*wire.BlockRange{{FirstBlock: first, BlockCount: uint32(count)}}}
-			reply, err := call(taskContext, b.client, shard, wire.Lookup, request)
-			if err != nil {
-				return err
-			}
-			for _, extents := range splitIntoWindows(reply.Extents) {
+		return b.visitWindows(taskContext, fileVersion{file: file, pin: pin}, state.BlockCount, func(windows [][]*wire.Extent) error {
+			for _, extents := range windows {
 				if err := b.windowSlots.Acquire(taskContext, 1); err != nil {
 					return err
 				}
 				tasks.Go(func() error {
 					defer b.windowSlots.Release(1)
-					return b.copyWindow(taskContext, &wire.BackupWindow{File: file[:], State: state, Extents: extents})
+					record, err := b.fetchWindow(taskContext, &wire.BackupWindow{File: file[:], State: state, Extents: extents})
+					if err != nil {
+						return err
+					}
+					return b.writeRecord(record)
 				})
 			}
-			if first += count; len(reply.Extents) == 0 {
-				hole, err := call(taskContext, b.client, shard, wire.SkipHole, &wire.SkipHoleRequest{Volume: b.volume, File: file[:], FirstBlock: first})
-				if err != nil {
-					return err
-				}
-				// The edge block is always looked up, which fails if the pin was lost and its map removed.
-				first = max(first, min(hole.NextBlock, state.BlockCount-1))
-			}
-		}
-		return nil
+			return nil
+		})
 	})
 	if err := tasks.Wait(); err != nil {
 		return 0, err
 	}
 	_, err = call(ctx, b.client, shard, wire.Unpin, &wire.UnpinRequest{Volume: b.volume, File: file[:], Pin: pin})
 	return state.Generation, err
+}
+
+// fileVersion selects a generation by a pin or by a snapshot.
+type fileVersion struct {
+	file       format.FileID
+	pin        *wire.PinID
+	snapshotID uint64
+}
+
+func (b *exporter) listWindows(ctx context.Context, version fileVersion, blocks *wire.BlockRange) ([][]*wire.Extent, error) {
+	request := &wire.LookupRequest{Volume: b.volume, File: version.file[:], Pin: version.pin, Snapshot: version.snapshotID, Ranges: []*wire.BlockRange{blocks}}
+	reply, err := call(ctx, b.client, format.GetFileShard(version.file, b.client.ShardCount()), wire.Lookup, request)
+	return splitIntoWindows(reply.GetExtents()), err
+}
+
+// visitWindows calls visit with the mapped windows of ascending ranges. It skips large holes.
+func (b *exporter) visitWindows(ctx context.Context, version fileVersion, blockCount uint64, visit func([][]*wire.Extent) error) error {
+	for first := uint64(0); first < blockCount; {
+		blocks := &wire.BlockRange{FirstBlock: first, BlockCount: uint32(min(lookupBlocks-first%lookupBlocks, blockCount-first))}
+		windows, err := b.listWindows(ctx, version, blocks)
+		if err == nil {
+			err = visit(windows)
+		}
+		if err != nil {
+			return err
+		}
+		if first += uint64(blocks.BlockCount); len(windows) == 0 {
+			request := &wire.SkipHoleRequest{Volume: b.volume, File: version.file[:], FirstBlock: first}
+			hole, err := call(ctx, b.client, format.GetFileShard(version.file, b.client.ShardCount()), wire.SkipHole, request)
+			if err != nil {
+				return err
+			}
+			// The edge block is always looked up, which fails if the generation was lost and its map removed.
+			first = max(first, min(hole.NextBlock, blockCount-1))
+		}
+	}
+	return nil
 }
 
 func splitIntoWindows(extents []*wire.Extent) (windows [][]*wire.Extent) {
@@ -182,7 +218,7 @@ func splitIntoWindows(extents []*wire.Extent) (windows [][]*wire.Extent) {
 	return windows
 }
 
-func (b *exporter) copyWindow(ctx context.Context, window *wire.BackupWindow) error {
+func (b *exporter) fetchWindow(ctx context.Context, window *wire.BackupWindow) (*wire.BackupRecord, error) {
 	request := &wire.GetRequest{}
 	for _, extent := range window.Extents {
 		request.Ranges = append(request.Ranges, newFragmentRange(b.volume, window.File, extent))
@@ -194,8 +230,5 @@ func (b *exporter) copyWindow(ctx context.Context, window *wire.BackupWindow) er
 			return nil
 		})
 	})
-	if err != nil {
-		return err
-	}
-	return b.writeRecord(&wire.BackupRecord{Content: &wire.BackupRecord_Window{Window: window}})
+	return &wire.BackupRecord{Content: &wire.BackupRecord_Window{Window: window}}, err
 }

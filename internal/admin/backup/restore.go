@@ -40,6 +40,9 @@ func Restore(ctx context.Context, c *client.Client, input io.Reader) (Summary, e
 	if err != nil {
 		return Summary{}, err
 	}
+	if base := stream.header.Base; base != nil {
+		return Summary{}, errcode.New(errcode.InvalidArgument, "the backup is incremental; merge it with a full backup of snapshot %q first", base.Name)
+	}
 	cluster, err := call(ctx, c, format.ClusterGroup, wire.GetCluster, &wire.GetClusterRequest{})
 	if err != nil {
 		return Summary{}, err

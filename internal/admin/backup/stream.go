@@ -15,11 +15,20 @@ import (
 )
 
 const (
-	magic         = "blindfs backup\n"
-	maxRecordSize = 6 << 20
+	magic = "blindfs backup\n"
+	// incrementalVersion keeps a release that knows only full backups from beginning a restore.
+	incrementalVersion = 1<<16 | format.Version
+	maxRecordSize      = 6 << 20
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+func getVersion(header *wire.BackupHeader) uint32 {
+	if header.Base != nil {
+		return incrementalVersion
+	}
+	return format.Version
+}
 
 // streamWriter is safe for concurrent use.
 type streamWriter struct {
@@ -75,8 +84,8 @@ func newStreamReader(input io.Reader) (*streamReader, error) {
 	switch r.header = record.GetHeader(); {
 	case r.header.GetId() == nil:
 		return nil, errcode.New(errcode.Corrupt, "the backup has no header")
-	case r.header.Version != format.Version:
-		return nil, errcode.New(errcode.UnsupportedVersion, "the backup has version %d, expected %d", r.header.Version, format.Version)
+	case r.header.Version != getVersion(r.header):
+		return nil, errcode.New(errcode.UnsupportedVersion, "the backup has version %d, expected %d", r.header.Version, getVersion(r.header))
 	}
 	return r, nil
 }
@@ -114,6 +123,9 @@ func (r *streamReader) readRecord() (*wire.BackupRecord, error) {
 			return nil, errcode.New(errcode.Corrupt, "the window at byte %d of the backup is malformed", start)
 		}
 	}
+	if record.GetUnchanged() != nil && r.header.GetBase() == nil {
+		return nil, errcode.New(errcode.Corrupt, "the record at byte %d of the full backup refers to another backup", start)
+	}
 	if record.GetTrailer() != nil {
 		if _, err := r.input.Peek(1); err == nil {
 			return nil, errcode.New(errcode.Corrupt, "the backup continues at byte %d, after its trailer", r.offset)
@@ -128,11 +140,13 @@ type Summary struct {
 	StartTime   time.Time `json:"start_time"`
 	EntryCount  uint64    `json:"entry_count"`
 	SealedBytes uint64    `json:"sealed_bytes"`
+	// BaseName is the snapshot that an incremental backup depends on.
+	BaseName string `json:"base,omitempty"`
 }
 
 func (s *Summary) addRecord(record *wire.BackupRecord) {
 	if header := record.GetHeader(); header != nil {
-		s.VolumeName, s.StartTime = header.VolumeName, time.Unix(0, header.StartTimeNs)
+		s.VolumeName, s.StartTime, s.BaseName = header.VolumeName, time.Unix(0, header.StartTimeNs), header.Base.GetName()
 	}
 	s.EntryCount += uint64(len(record.GetEntries().GetEntries()))
 	s.SealedBytes += uint64(len(record.GetWindow().GetSealedBlocks()))

@@ -28,6 +28,7 @@ type BackupRecord struct {
 	//
 	//	*BackupRecord_Header
 	//	*BackupRecord_Window
+	//	*BackupRecord_Unchanged
 	//	*BackupRecord_Entries
 	//	*BackupRecord_Keyring
 	//	*BackupRecord_Trailer
@@ -91,6 +92,15 @@ func (x *BackupRecord) GetWindow() *BackupWindow {
 	return nil
 }
 
+func (x *BackupRecord) GetUnchanged() *UnchangedWindows {
+	if x != nil {
+		if x, ok := x.Content.(*BackupRecord_Unchanged); ok {
+			return x.Unchanged
+		}
+	}
+	return nil
+}
+
 func (x *BackupRecord) GetEntries() *ExportedEntries {
 	if x != nil {
 		if x, ok := x.Content.(*BackupRecord_Entries); ok {
@@ -130,6 +140,11 @@ type BackupRecord_Window struct {
 	Window *BackupWindow `protobuf:"bytes,2,opt,name=window,proto3,oneof"`
 }
 
+type BackupRecord_Unchanged struct {
+	// Only in an incremental backup, among the windows.
+	Unchanged *UnchangedWindows `protobuf:"bytes,6,opt,name=unchanged,proto3,oneof"`
+}
+
 type BackupRecord_Entries struct {
 	// Each directory comes before its entries.
 	Entries *ExportedEntries `protobuf:"bytes,3,opt,name=entries,proto3,oneof"`
@@ -147,6 +162,8 @@ func (*BackupRecord_Header) isBackupRecord_Content() {}
 
 func (*BackupRecord_Window) isBackupRecord_Content() {}
 
+func (*BackupRecord_Unchanged) isBackupRecord_Content() {}
+
 func (*BackupRecord_Entries) isBackupRecord_Content() {}
 
 func (*BackupRecord_Keyring) isBackupRecord_Content() {}
@@ -154,11 +171,15 @@ func (*BackupRecord_Keyring) isBackupRecord_Content() {}
 func (*BackupRecord_Trailer) isBackupRecord_Content() {}
 
 type BackupHeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Id            *RestoreID             `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	VolumeName    string                 `protobuf:"bytes,3,opt,name=volume_name,json=volumeName,proto3" json:"volume_name,omitempty"`
-	StartTimeNs   int64                  `protobuf:"varint,4,opt,name=start_time_ns,json=startTimeNs,proto3" json:"start_time_ns,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Version     uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Id          *RestoreID             `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	VolumeName  string                 `protobuf:"bytes,3,opt,name=volume_name,json=volumeName,proto3" json:"volume_name,omitempty"`
+	StartTimeNs int64                  `protobuf:"varint,4,opt,name=start_time_ns,json=startTimeNs,proto3" json:"start_time_ns,omitempty"`
+	// Set for the backup of a snapshot, whose windows are in the order of file ID and block.
+	Snapshot *SnapshotInfo `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Set for an incremental backup: the snapshot whose backup has the unchanged windows.
+	Base          *SnapshotInfo `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +240,20 @@ func (x *BackupHeader) GetStartTimeNs() int64 {
 		return x.StartTimeNs
 	}
 	return 0
+}
+
+func (x *BackupHeader) GetSnapshot() *SnapshotInfo {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *BackupHeader) GetBase() *SnapshotInfo {
+	if x != nil {
+		return x.Base
+	}
+	return nil
 }
 
 // BackupWindow holds the mapped blocks of one window of a file.
@@ -291,6 +326,76 @@ func (x *BackupWindow) GetSealedBlocks() []byte {
 	return nil
 }
 
+// UnchangedWindows stands for the base's windows of a file whose first extents start in [first_block, end_block).
+type UnchangedWindows struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	File  []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	// It replaces the state in those windows.
+	State         *FileState `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	FirstBlock    uint64     `protobuf:"varint,3,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
+	EndBlock      uint64     `protobuf:"varint,4,opt,name=end_block,json=endBlock,proto3" json:"end_block,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnchangedWindows) Reset() {
+	*x = UnchangedWindows{}
+	mi := &file_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnchangedWindows) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnchangedWindows) ProtoMessage() {}
+
+func (x *UnchangedWindows) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnchangedWindows.ProtoReflect.Descriptor instead.
+func (*UnchangedWindows) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UnchangedWindows) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *UnchangedWindows) GetState() *FileState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *UnchangedWindows) GetFirstBlock() uint64 {
+	if x != nil {
+		return x.FirstBlock
+	}
+	return 0
+}
+
+func (x *UnchangedWindows) GetEndBlock() uint64 {
+	if x != nil {
+		return x.EndBlock
+	}
+	return 0
+}
+
 type BackupTrailer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without its keyring and members.
@@ -302,7 +407,7 @@ type BackupTrailer struct {
 
 func (x *BackupTrailer) Reset() {
 	*x = BackupTrailer{}
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +419,7 @@ func (x *BackupTrailer) String() string {
 func (*BackupTrailer) ProtoMessage() {}
 
 func (x *BackupTrailer) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +432,7 @@ func (x *BackupTrailer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTrailer.ProtoReflect.Descriptor instead.
 func (*BackupTrailer) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{3}
+	return file_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BackupTrailer) GetVolume() *Volume {
@@ -356,7 +461,7 @@ type ExportedEntry struct {
 
 func (x *ExportedEntry) Reset() {
 	*x = ExportedEntry{}
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +473,7 @@ func (x *ExportedEntry) String() string {
 func (*ExportedEntry) ProtoMessage() {}
 
 func (x *ExportedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +486,7 @@ func (x *ExportedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedEntry.ProtoReflect.Descriptor instead.
 func (*ExportedEntry) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{4}
+	return file_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ExportedEntry) GetKey() *EntryKey {
@@ -407,7 +512,7 @@ type ExportedEntries struct {
 
 func (x *ExportedEntries) Reset() {
 	*x = ExportedEntries{}
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +524,7 @@ func (x *ExportedEntries) String() string {
 func (*ExportedEntries) ProtoMessage() {}
 
 func (x *ExportedEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +537,7 @@ func (x *ExportedEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedEntries.ProtoReflect.Descriptor instead.
 func (*ExportedEntries) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{5}
+	return file_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExportedEntries) GetEntries() []*ExportedEntry {
@@ -451,14 +556,16 @@ type ExportDirectoryRequest struct {
 	PageToken []byte `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Random. Requests with one ID read one snapshot, which the leader takes at the first of them. With
 	// 0, the request reads the current state, linearizably.
-	SnapshotId    uint64 `protobuf:"fixed64,5,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SnapshotId uint64 `protobuf:"fixed64,5,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	// As LookupRequest.snapshot. It excludes snapshot_id.
+	VolumeSnapshot uint64 `protobuf:"varint,30,opt,name=volume_snapshot,json=volumeSnapshot,proto3" json:"volume_snapshot,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExportDirectoryRequest) Reset() {
 	*x = ExportDirectoryRequest{}
-	mi := &file_backup_proto_msgTypes[6]
+	mi := &file_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +577,7 @@ func (x *ExportDirectoryRequest) String() string {
 func (*ExportDirectoryRequest) ProtoMessage() {}
 
 func (x *ExportDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[6]
+	mi := &file_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +590,7 @@ func (x *ExportDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*ExportDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{6}
+	return file_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExportDirectoryRequest) GetVolume() uint64 {
@@ -514,6 +621,13 @@ func (x *ExportDirectoryRequest) GetSnapshotId() uint64 {
 	return 0
 }
 
+func (x *ExportDirectoryRequest) GetVolumeSnapshot() uint64 {
+	if x != nil {
+		return x.VolumeSnapshot
+	}
+	return 0
+}
+
 type ExportDirectoryResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory *InodeView             `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
@@ -528,7 +642,7 @@ type ExportDirectoryResponse struct {
 
 func (x *ExportDirectoryResponse) Reset() {
 	*x = ExportDirectoryResponse{}
-	mi := &file_backup_proto_msgTypes[7]
+	mi := &file_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +654,7 @@ func (x *ExportDirectoryResponse) String() string {
 func (*ExportDirectoryResponse) ProtoMessage() {}
 
 func (x *ExportDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[7]
+	mi := &file_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +667,7 @@ func (x *ExportDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*ExportDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{7}
+	return file_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExportDirectoryResponse) GetDirectory() *InodeView {
@@ -597,7 +711,7 @@ type RestoreID struct {
 
 func (x *RestoreID) Reset() {
 	*x = RestoreID{}
-	mi := &file_backup_proto_msgTypes[8]
+	mi := &file_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +723,7 @@ func (x *RestoreID) String() string {
 func (*RestoreID) ProtoMessage() {}
 
 func (x *RestoreID) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[8]
+	mi := &file_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +736,7 @@ func (x *RestoreID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreID.ProtoReflect.Descriptor instead.
 func (*RestoreID) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{8}
+	return file_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RestoreID) GetVolume() uint64 {
@@ -649,7 +763,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_backup_proto_msgTypes[9]
+	mi := &file_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +775,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[9]
+	mi := &file_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +788,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{9}
+	return file_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestoreResponse) GetResumed() bool {
@@ -698,7 +812,7 @@ type RestoreWindowRequest struct {
 
 func (x *RestoreWindowRequest) Reset() {
 	*x = RestoreWindowRequest{}
-	mi := &file_backup_proto_msgTypes[10]
+	mi := &file_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +824,7 @@ func (x *RestoreWindowRequest) String() string {
 func (*RestoreWindowRequest) ProtoMessage() {}
 
 func (x *RestoreWindowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[10]
+	mi := &file_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +837,7 @@ func (x *RestoreWindowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreWindowRequest.ProtoReflect.Descriptor instead.
 func (*RestoreWindowRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{10}
+	return file_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RestoreWindowRequest) GetId() *RestoreID {
@@ -759,7 +873,7 @@ type RestoreEntriesRequest struct {
 
 func (x *RestoreEntriesRequest) Reset() {
 	*x = RestoreEntriesRequest{}
-	mi := &file_backup_proto_msgTypes[11]
+	mi := &file_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +885,7 @@ func (x *RestoreEntriesRequest) String() string {
 func (*RestoreEntriesRequest) ProtoMessage() {}
 
 func (x *RestoreEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[11]
+	mi := &file_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +898,7 @@ func (x *RestoreEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreEntriesRequest.ProtoReflect.Descriptor instead.
 func (*RestoreEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{11}
+	return file_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RestoreEntriesRequest) GetId() *RestoreID {
@@ -814,7 +928,7 @@ type KeyringPage struct {
 
 func (x *KeyringPage) Reset() {
 	*x = KeyringPage{}
-	mi := &file_backup_proto_msgTypes[12]
+	mi := &file_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +940,7 @@ func (x *KeyringPage) String() string {
 func (*KeyringPage) ProtoMessage() {}
 
 func (x *KeyringPage) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[12]
+	mi := &file_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +953,7 @@ func (x *KeyringPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyringPage.ProtoReflect.Descriptor instead.
 func (*KeyringPage) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{12}
+	return file_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeyringPage) GetFirstEpoch() uint32 {
@@ -879,7 +993,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_backup_proto_msgTypes[13]
+	mi := &file_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1005,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[13]
+	mi := &file_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1018,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{13}
+	return file_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RestoreRequest) GetId() *RestoreID {
@@ -968,25 +1082,34 @@ var File_backup_proto protoreflect.FileDescriptor
 const file_backup_proto_rawDesc = "" +
 	"\n" +
 	"\fbackup.proto\x12\ablindfs\x1a\rcluster.proto\x1a\fcommon.proto\x1a\n" +
-	"file.proto\x1a\x0fnamespace.proto\"\x97\x02\n" +
+	"file.proto\x1a\x0fnamespace.proto\x1a\x0esnapshot.proto\"\xd2\x02\n" +
 	"\fBackupRecord\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x15.blindfs.BackupHeaderH\x00R\x06header\x12/\n" +
-	"\x06window\x18\x02 \x01(\v2\x15.blindfs.BackupWindowH\x00R\x06window\x124\n" +
+	"\x06window\x18\x02 \x01(\v2\x15.blindfs.BackupWindowH\x00R\x06window\x129\n" +
+	"\tunchanged\x18\x06 \x01(\v2\x19.blindfs.UnchangedWindowsH\x00R\tunchanged\x124\n" +
 	"\aentries\x18\x03 \x01(\v2\x18.blindfs.ExportedEntriesH\x00R\aentries\x120\n" +
 	"\akeyring\x18\x04 \x01(\v2\x14.blindfs.KeyringPageH\x00R\akeyring\x122\n" +
 	"\atrailer\x18\x05 \x01(\v2\x16.blindfs.BackupTrailerH\x00R\atrailerB\t\n" +
-	"\acontent\"\x91\x01\n" +
+	"\acontent\"\xef\x01\n" +
 	"\fBackupHeader\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\"\n" +
 	"\x02id\x18\x02 \x01(\v2\x12.blindfs.RestoreIDR\x02id\x12\x1f\n" +
 	"\vvolume_name\x18\x03 \x01(\tR\n" +
 	"volumeName\x12\"\n" +
-	"\rstart_time_ns\x18\x04 \x01(\x03R\vstartTimeNs\"\x9c\x01\n" +
+	"\rstart_time_ns\x18\x04 \x01(\x03R\vstartTimeNs\x121\n" +
+	"\bsnapshot\x18\x05 \x01(\v2\x15.blindfs.SnapshotInfoR\bsnapshot\x12)\n" +
+	"\x04base\x18\x06 \x01(\v2\x15.blindfs.SnapshotInfoR\x04base\"\x9c\x01\n" +
 	"\fBackupWindow\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12(\n" +
 	"\x05state\x18\x02 \x01(\v2\x12.blindfs.FileStateR\x05state\x12)\n" +
 	"\aextents\x18\x03 \x03(\v2\x0f.blindfs.ExtentR\aextents\x12#\n" +
-	"\rsealed_blocks\x18\x04 \x01(\fR\fsealedBlocks\"[\n" +
+	"\rsealed_blocks\x18\x04 \x01(\fR\fsealedBlocks\"\x8e\x01\n" +
+	"\x10UnchangedWindows\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\x12(\n" +
+	"\x05state\x18\x02 \x01(\v2\x12.blindfs.FileStateR\x05state\x12\x1f\n" +
+	"\vfirst_block\x18\x03 \x01(\x04R\n" +
+	"firstBlock\x12\x1b\n" +
+	"\tend_block\x18\x04 \x01(\x04R\bendBlock\"[\n" +
 	"\rBackupTrailer\x12'\n" +
 	"\x06volume\x18\x01 \x01(\v2\x0f.blindfs.VolumeR\x06volume\x12!\n" +
 	"\flimit_blocks\x18\x02 \x01(\x04R\vlimitBlocks\"\\\n" +
@@ -994,14 +1117,15 @@ const file_backup_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12&\n" +
 	"\x04view\x18\x02 \x01(\v2\x12.blindfs.InodeViewR\x04view\"C\n" +
 	"\x0fExportedEntries\x120\n" +
-	"\aentries\x18\x01 \x03(\v2\x16.blindfs.ExportedEntryR\aentries\"\x94\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x16.blindfs.ExportedEntryR\aentries\"\xbd\x01\n" +
 	"\x16ExportDirectoryRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x03 \x01(\fR\tpageToken\x12\x1f\n" +
 	"\vsnapshot_id\x18\x05 \x01(\x06R\n" +
-	"snapshotIdJ\x04\b\x04\x10\x05\"\xe4\x01\n" +
+	"snapshotId\x12'\n" +
+	"\x0fvolume_snapshot\x18\x1e \x01(\x04R\x0evolumeSnapshotJ\x04\b\x04\x10\x05\"\xe4\x01\n" +
 	"\x17ExportDirectoryResponse\x120\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x12.blindfs.InodeViewR\tdirectory\x120\n" +
 	"\aentries\x18\x02 \x03(\v2\x16.blindfs.ExportedEntryR\aentries\x12&\n" +
@@ -1046,58 +1170,64 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_backup_proto_goTypes = []any{
 	(*BackupRecord)(nil),            // 0: blindfs.BackupRecord
 	(*BackupHeader)(nil),            // 1: blindfs.BackupHeader
 	(*BackupWindow)(nil),            // 2: blindfs.BackupWindow
-	(*BackupTrailer)(nil),           // 3: blindfs.BackupTrailer
-	(*ExportedEntry)(nil),           // 4: blindfs.ExportedEntry
-	(*ExportedEntries)(nil),         // 5: blindfs.ExportedEntries
-	(*ExportDirectoryRequest)(nil),  // 6: blindfs.ExportDirectoryRequest
-	(*ExportDirectoryResponse)(nil), // 7: blindfs.ExportDirectoryResponse
-	(*RestoreID)(nil),               // 8: blindfs.RestoreID
-	(*RestoreResponse)(nil),         // 9: blindfs.RestoreResponse
-	(*RestoreWindowRequest)(nil),    // 10: blindfs.RestoreWindowRequest
-	(*RestoreEntriesRequest)(nil),   // 11: blindfs.RestoreEntriesRequest
-	(*KeyringPage)(nil),             // 12: blindfs.KeyringPage
-	(*RestoreRequest)(nil),          // 13: blindfs.RestoreRequest
-	(*FileState)(nil),               // 14: blindfs.FileState
-	(*Extent)(nil),                  // 15: blindfs.Extent
-	(*Volume)(nil),                  // 16: blindfs.Volume
-	(*EntryKey)(nil),                // 17: blindfs.EntryKey
-	(*InodeView)(nil),               // 18: blindfs.InodeView
-	(*OperationID)(nil),             // 19: blindfs.OperationID
+	(*UnchangedWindows)(nil),        // 3: blindfs.UnchangedWindows
+	(*BackupTrailer)(nil),           // 4: blindfs.BackupTrailer
+	(*ExportedEntry)(nil),           // 5: blindfs.ExportedEntry
+	(*ExportedEntries)(nil),         // 6: blindfs.ExportedEntries
+	(*ExportDirectoryRequest)(nil),  // 7: blindfs.ExportDirectoryRequest
+	(*ExportDirectoryResponse)(nil), // 8: blindfs.ExportDirectoryResponse
+	(*RestoreID)(nil),               // 9: blindfs.RestoreID
+	(*RestoreResponse)(nil),         // 10: blindfs.RestoreResponse
+	(*RestoreWindowRequest)(nil),    // 11: blindfs.RestoreWindowRequest
+	(*RestoreEntriesRequest)(nil),   // 12: blindfs.RestoreEntriesRequest
+	(*KeyringPage)(nil),             // 13: blindfs.KeyringPage
+	(*RestoreRequest)(nil),          // 14: blindfs.RestoreRequest
+	(*SnapshotInfo)(nil),            // 15: blindfs.SnapshotInfo
+	(*FileState)(nil),               // 16: blindfs.FileState
+	(*Extent)(nil),                  // 17: blindfs.Extent
+	(*Volume)(nil),                  // 18: blindfs.Volume
+	(*EntryKey)(nil),                // 19: blindfs.EntryKey
+	(*InodeView)(nil),               // 20: blindfs.InodeView
+	(*OperationID)(nil),             // 21: blindfs.OperationID
 }
 var file_backup_proto_depIdxs = []int32{
 	1,  // 0: blindfs.BackupRecord.header:type_name -> blindfs.BackupHeader
 	2,  // 1: blindfs.BackupRecord.window:type_name -> blindfs.BackupWindow
-	5,  // 2: blindfs.BackupRecord.entries:type_name -> blindfs.ExportedEntries
-	12, // 3: blindfs.BackupRecord.keyring:type_name -> blindfs.KeyringPage
-	3,  // 4: blindfs.BackupRecord.trailer:type_name -> blindfs.BackupTrailer
-	8,  // 5: blindfs.BackupHeader.id:type_name -> blindfs.RestoreID
-	14, // 6: blindfs.BackupWindow.state:type_name -> blindfs.FileState
-	15, // 7: blindfs.BackupWindow.extents:type_name -> blindfs.Extent
-	16, // 8: blindfs.BackupTrailer.volume:type_name -> blindfs.Volume
-	17, // 9: blindfs.ExportedEntry.key:type_name -> blindfs.EntryKey
-	18, // 10: blindfs.ExportedEntry.view:type_name -> blindfs.InodeView
-	4,  // 11: blindfs.ExportedEntries.entries:type_name -> blindfs.ExportedEntry
-	18, // 12: blindfs.ExportDirectoryResponse.directory:type_name -> blindfs.InodeView
-	4,  // 13: blindfs.ExportDirectoryResponse.entries:type_name -> blindfs.ExportedEntry
-	8,  // 14: blindfs.RestoreWindowRequest.id:type_name -> blindfs.RestoreID
-	19, // 15: blindfs.RestoreWindowRequest.operation:type_name -> blindfs.OperationID
-	2,  // 16: blindfs.RestoreWindowRequest.window:type_name -> blindfs.BackupWindow
-	8,  // 17: blindfs.RestoreEntriesRequest.id:type_name -> blindfs.RestoreID
-	4,  // 18: blindfs.RestoreEntriesRequest.entries:type_name -> blindfs.ExportedEntry
-	16, // 19: blindfs.KeyringPage.volume:type_name -> blindfs.Volume
-	8,  // 20: blindfs.RestoreRequest.id:type_name -> blindfs.RestoreID
-	12, // 21: blindfs.RestoreRequest.stage:type_name -> blindfs.KeyringPage
-	3,  // 22: blindfs.RestoreRequest.publish:type_name -> blindfs.BackupTrailer
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	3,  // 2: blindfs.BackupRecord.unchanged:type_name -> blindfs.UnchangedWindows
+	6,  // 3: blindfs.BackupRecord.entries:type_name -> blindfs.ExportedEntries
+	13, // 4: blindfs.BackupRecord.keyring:type_name -> blindfs.KeyringPage
+	4,  // 5: blindfs.BackupRecord.trailer:type_name -> blindfs.BackupTrailer
+	9,  // 6: blindfs.BackupHeader.id:type_name -> blindfs.RestoreID
+	15, // 7: blindfs.BackupHeader.snapshot:type_name -> blindfs.SnapshotInfo
+	15, // 8: blindfs.BackupHeader.base:type_name -> blindfs.SnapshotInfo
+	16, // 9: blindfs.BackupWindow.state:type_name -> blindfs.FileState
+	17, // 10: blindfs.BackupWindow.extents:type_name -> blindfs.Extent
+	16, // 11: blindfs.UnchangedWindows.state:type_name -> blindfs.FileState
+	18, // 12: blindfs.BackupTrailer.volume:type_name -> blindfs.Volume
+	19, // 13: blindfs.ExportedEntry.key:type_name -> blindfs.EntryKey
+	20, // 14: blindfs.ExportedEntry.view:type_name -> blindfs.InodeView
+	5,  // 15: blindfs.ExportedEntries.entries:type_name -> blindfs.ExportedEntry
+	20, // 16: blindfs.ExportDirectoryResponse.directory:type_name -> blindfs.InodeView
+	5,  // 17: blindfs.ExportDirectoryResponse.entries:type_name -> blindfs.ExportedEntry
+	9,  // 18: blindfs.RestoreWindowRequest.id:type_name -> blindfs.RestoreID
+	21, // 19: blindfs.RestoreWindowRequest.operation:type_name -> blindfs.OperationID
+	2,  // 20: blindfs.RestoreWindowRequest.window:type_name -> blindfs.BackupWindow
+	9,  // 21: blindfs.RestoreEntriesRequest.id:type_name -> blindfs.RestoreID
+	5,  // 22: blindfs.RestoreEntriesRequest.entries:type_name -> blindfs.ExportedEntry
+	18, // 23: blindfs.KeyringPage.volume:type_name -> blindfs.Volume
+	9,  // 24: blindfs.RestoreRequest.id:type_name -> blindfs.RestoreID
+	13, // 25: blindfs.RestoreRequest.stage:type_name -> blindfs.KeyringPage
+	4,  // 26: blindfs.RestoreRequest.publish:type_name -> blindfs.BackupTrailer
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -1109,21 +1239,23 @@ func file_backup_proto_init() {
 	file_common_proto_init()
 	file_file_proto_init()
 	file_namespace_proto_init()
+	file_snapshot_proto_init()
 	file_backup_proto_msgTypes[0].OneofWrappers = []any{
 		(*BackupRecord_Header)(nil),
 		(*BackupRecord_Window)(nil),
+		(*BackupRecord_Unchanged)(nil),
 		(*BackupRecord_Entries)(nil),
 		(*BackupRecord_Keyring)(nil),
 		(*BackupRecord_Trailer)(nil),
 	}
-	file_backup_proto_msgTypes[7].OneofWrappers = []any{}
+	file_backup_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

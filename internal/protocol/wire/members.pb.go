@@ -1274,7 +1274,9 @@ type ListInodesRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	// The last ID of the previous page; empty for the first.
-	After         []byte `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	After []byte `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// As in LookupRequest. The response can also have inodes that the snapshot lacks.
+	Snapshot      uint64 `protobuf:"varint,30,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1323,13 @@ func (x *ListInodesRequest) GetAfter() []byte {
 		return x.After
 	}
 	return nil
+}
+
+func (x *ListInodesRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
 }
 
 type ListInodesResponse struct {
@@ -1525,10 +1534,11 @@ const file_members_proto_rawDesc = "" +
 	"\x12PurgeVolumeCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\x06R\x06volume\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"A\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"]\n" +
 	"\x11ListInodesRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\fR\x05after\"*\n" +
+	"\x05after\x18\x02 \x01(\fR\x05after\x12\x1a\n" +
+	"\bsnapshot\x18\x1e \x01(\x04R\bsnapshot\"*\n" +
 	"\x12ListInodesResponse\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\fR\x05filesB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 

@@ -26,10 +26,10 @@ func (s *service) exportDirectory(ctx context.Context, _ rpc.Peer, request *wire
 		return nil, err
 	}
 	shard := s.getVolumeShard(request.Volume)
-	readPage := func(r kv.Reader) (err error) {
-		page, err = treeReader{r, format.VolumeID(request.Volume)}.exportPage(request)
+	readPage := treeVersion{request.Volume, request.VolumeSnapshot}.bindReader(func(t treeReader) (err error) {
+		page, err = t.exportPage(request)
 		return err
-	}
+	})
 	if request.SnapshotId == 0 {
 		err = s.node.Group(shard).Read(ctx, readPage)
 		return page, err
@@ -65,6 +65,9 @@ func (t treeReader) exportPage(request *wire.ExportDirectoryRequest) (*wire.Expo
 			break
 		}
 		entry := wire.DecodeStored[wire.EntryValue](values[index])
+		if entry == nil {
+			continue // The volume's snapshot lacks this entry.
+		}
 		view := t.exportInode(entry.Child)
 		view.SealedName, size = entry.SealedName, size+view.SizeVT()
 		page.Entries = append(page.Entries, &wire.ExportedEntry{Key: &wire.EntryKey{Parent: request.Directory, NameHash: nameHash}, View: view})

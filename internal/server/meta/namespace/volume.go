@@ -51,13 +51,17 @@ func (s *service) listInodes(ctx context.Context, _ rpc.Peer, request *wire.List
 		return nil, err
 	}
 	response, prefix := &wire.ListInodesResponse{}, encodeVolumePrefix(prefixInode, request.Volume)
-	return response, s.node.Group(s.getVolumeShard(request.Volume)).Read(ctx, func(r kv.Reader) error {
-		r.Scan(slices.Concat(prefix, request.After, []byte{0}), kv.GetPrefixEnd(prefix), func(key, _ []byte) bool {
+	version, keyLimit := treeVersion{request.Volume, request.Snapshot}, inodePageSize
+	if request.Snapshot != 0 {
+		keyLimit = snapshotPageSize
+	}
+	return response, s.node.Group(s.getVolumeShard(request.Volume)).Read(ctx, version.bindReader(func(t treeReader) error {
+		t.reader.Scan(slices.Concat(prefix, request.After, []byte{0}), kv.GetPrefixEnd(prefix), func(key, _ []byte) bool {
 			response.Files = append(response.Files, key[len(prefix):])
-			return len(response.Files) < inodePageSize
+			return len(response.Files) < keyLimit
 		})
 		return nil
-	})
+	}))
 }
 
 // resealName changes no time or generation, because the directory's plaintext stays the same.

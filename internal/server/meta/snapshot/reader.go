@@ -40,7 +40,7 @@ func (r reader) Get(key []byte) (value []byte) {
 	return value
 }
 
-// Scan implements kv.Reader for an upper bound that is not nil.
+// Scan implements kv.Reader for an upper bound from kv.GetPrefixEnd.
 func (r reader) Scan(lower, upper []byte, visit func(key, value []byte) bool) {
 	versionUpper := slices.Concat([]byte{prefixVersion}, upper)
 	findVersioned := func(versionLower []byte) []byte {
@@ -50,6 +50,9 @@ func (r reader) Scan(lower, upper []byte, visit func(key, value []byte) bool) {
 		return nil
 	}
 	liveKey, versionedKey := r.findFirstKey(lower, upper), findVersioned(slices.Concat([]byte{prefixVersion}, lower))
+	if versionedKey != nil && bytes.Compare(versionedKey, lower) < 0 { // It is a prefix of lower.
+		versionedKey = findVersioned(makeVersionKey(versionedKey, math.MaxUint64))
+	}
 	for liveKey != nil || versionedKey != nil {
 		key := liveKey
 		if key == nil || versionedKey != nil && bytes.Compare(versionedKey, key) < 0 {

@@ -18,7 +18,8 @@ const testVolume = 7
 // testShard is a kv.Writer with one volume.
 type testShard struct {
 	State
-	values map[string][]byte
+	values     map[string][]byte
+	sortedKeys []string
 	// preserved has the values that were preserved and not released. No value is written twice.
 	preserved map[string]bool
 }
@@ -28,12 +29,21 @@ func newTestShard() *testShard {
 }
 
 func (s *testShard) Get(key []byte) []byte { return s.values[string(key)] }
-func (s *testShard) Set(key, value []byte) { s.values[string(key)] = append([]byte{}, value...) }
-func (s *testShard) Delete(key []byte)     { delete(s.values, string(key)) }
+func (s *testShard) Set(key, value []byte) {
+	s.values[string(key)], s.sortedKeys = append([]byte{}, value...), nil
+}
+func (s *testShard) Delete(key []byte) {
+	delete(s.values, string(key))
+	s.sortedKeys = nil
+}
 
 func (s *testShard) Scan(lower, upper []byte, visit func(key, value []byte) bool) {
-	for _, key := range slices.Sorted(maps.Keys(s.values)) {
-		if key >= string(lower) && (key >= string(upper) || !visit([]byte(key), s.values[key])) {
+	if s.sortedKeys == nil {
+		s.sortedKeys = slices.Sorted(maps.Keys(s.values))
+	}
+	start, _ := slices.BinarySearch(s.sortedKeys, string(lower))
+	for _, key := range s.sortedKeys[start:] {
+		if key >= string(upper) || !visit([]byte(key), s.values[key]) {
 			return
 		}
 	}
@@ -64,6 +74,10 @@ func (s *testShard) requireSnapshot(t *testing.T, id uint64, expected map[string
 		return true
 	})
 	require.Equal(t, expected, actual, "snapshot %d", id)
+	reader.Scan([]byte("k050\x00"), []byte("l"), func(key, _ []byte) bool {
+		require.Greater(t, string(key), "k050")
+		return false
+	})
 }
 
 // Drops take several steps, between which keys change and other snapshots are cut and dropped.
