@@ -29,6 +29,9 @@ func newGetCommand(app *application) *cobra.Command {
 				return err
 			}
 			if localPath == "-" {
+				if err := checkStreamFlags(command); err != nil {
+					return err
+				}
 				_, err := source.volume.Get(ctx, source.path, command.OutOrStdout())
 				return err
 			}
@@ -47,8 +50,9 @@ func newGetCommand(app *application) *cobra.Command {
 					localPath = transfer.JoinPath(filepath.ToSlash(localPath), getEntryName(source.path))
 				}
 			}
-			defer showProgress(command.ErrOrStderr(), &options)()
-			return transfer.Get(ctx, source.volume, source.path, localPath, options)
+			return c.runTransfer(command, options, arguments[0], func(options transfer.Options) error {
+				return transfer.Get(ctx, source.volume, source.path, localPath, options)
+			})
 		}),
 	}
 	addTransferFlags(command, &options)

@@ -10,7 +10,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/sdkclient"
 	"github.com/blindfs/blindfs/internal/frontend/transfer"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 const transferHelp = `Modes, modification times, links and holes are kept. A file is copied into the destination if that
@@ -20,10 +23,57 @@ if it ends in a slash. A rerun skips the finished files that have not changed on
 func addTransferFlags(command *cobra.Command, options *transfer.Options) {
 	command.Flags().BoolVarP(&options.Recursive, "recursive", "r", false, "copy a directory with its contents, in parallel")
 	command.Flags().BoolVar(&options.Resume, "resume", false, "also skip files whose copy has the same size and modification time")
+	command.Flags().StringArrayVar(&options.Exclude, "exclude", nil, "leave out names that match this `pattern`, or paths below the source if it has a slash; repeatable")
+	command.Flags().BoolVar(&options.KeepOwners, "owners", false, "keep numeric owners and groups (Linux)")
+	command.Flags().BoolVar(&options.KeepExtendedAttributes, "xattrs", false, "keep extended attributes that start with user. (Linux)")
+	command.Flags().Bool("verify", false, "then read both sides again, and compare types, contents and link targets")
+	command.Flags().Bool("dry-run", false, "only print the destination of each entry that is not excluded")
 	options.Warn = func(err error) { fmt.Fprintln(command.ErrOrStderr(), "warning:", escapeText(err.Error())) }
 	if directory, err := os.UserCacheDir(); err == nil {
 		options.CheckpointDirectory = filepath.Join(directory, "blindfs", "checkpoints")
 	}
+}
+
+// checkStreamFlags refuses the flags that a copy from standard input or to standard output would ignore.
+func checkStreamFlags(command *cobra.Command) error {
+	for _, name := range []string{"exclude", "owners", "xattrs", "verify", "dry-run"} {
+		if command.Flags().Changed(name) {
+			return errcode.New(errcode.InvalidArgument, "--%s needs a local path, not -", name)
+		}
+	}
+	return nil
+}
+
+// runTransfer completes options from the flags of command, and calls run with them.
+func (c *connection) runTransfer(command *cobra.Command, options transfer.Options, volumeArgument string, run func(transfer.Options) error) error {
+	if isDryRun, _ := command.Flags().GetBool("dry-run"); isDryRun {
+		formatName := newNameFormatter(command.OutOrStdout())
+		options.DryRun = func(destination string) error {
+			_, err := fmt.Fprintln(command.OutOrStdout(), formatName(destination))
+			return err
+		}
+		return run(options)
+	}
+	if verifies, _ := command.Flags().GetBool("verify"); verifies {
+		session, err := client.Dial(command.Context(), c.config)
+		if err != nil {
+			return err
+		}
+		defer session.Close()
+		verifier := &connection{sdk: (*blindfs.Client)(sdkclient.New(session, c.defaultVolume))}
+		opened, err := verifier.openLocation(command.Context(), volumeArgument)
+		if err != nil {
+			return err
+		}
+		options.Verifier = opened.volume
+	}
+	options.Progress = &transfer.Progress{}
+	stop := showProgress(command.ErrOrStderr(), &options)
+	err := run(options)
+	if stop(); err == nil && options.Verifier != nil {
+		_, err = fmt.Fprintf(command.ErrOrStderr(), "verified %d entries\n", options.Progress.VerifiedCount.Load())
+	}
+	return err
 }
 
 func newPutCommand(app *application) *cobra.Command {
@@ -44,6 +94,9 @@ func newPutCommand(app *application) *cobra.Command {
 				return err
 			}
 			if localPath == "-" {
+				if err := checkStreamFlags(command); err != nil {
+					return err
+				}
 				_, err := target.volume.Put(ctx, target.path, openInput(command), blindfs.PutOptions{})
 				return err
 			}
@@ -58,8 +111,9 @@ func newPutCommand(app *application) *cobra.Command {
 			if isDirectory && (!info.IsDir() || strings.HasSuffix(target.path, "/")) {
 				target.path = transfer.JoinPath(target.path, getEntryName(filepath.ToSlash(localPath)))
 			}
-			defer showProgress(command.ErrOrStderr(), &options)()
-			return transfer.Put(ctx, target.volume, localPath, target.path, options)
+			return c.runTransfer(command, options, arguments[1], func(options transfer.Options) error {
+				return transfer.Put(ctx, target.volume, localPath, target.path, options)
+			})
 		}),
 	}
 	addTransferFlags(command, &options)

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"io/fs"
 	"os"
@@ -105,6 +106,32 @@ func TestGetSyncsEveryName(t *testing.T) {
 			}
 			require.NoError(t, c.run(t.Context(), source, filepath.Join(t.TempDir(), "copy")))
 			require.ElementsMatch(t, expected, durableNames)
+		}
+	})
+}
+
+func TestOwnersAndExtendedAttributesAreKept(t *testing.T) {
+	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *blindfs.Volume) {
+		createTree(t, volume)
+		ctx, local, uid := t.Context(), t.TempDir(), cmp.Or(os.Getuid(), 1234)
+		options := Options{Recursive: true, KeepOwners: true, KeepExtendedAttributes: true, CheckpointDirectory: t.TempDir()}
+		require.NoError(t, Get(ctx, volume, "/tree", local, options))
+		for _, name := range []string{"directory", "file", "link"} {
+			require.NoError(t, volume.Lchown(ctx, "/tree/"+name, uid, -1))
+			require.NoError(t, volume.SetExtendedAttribute(ctx, "/tree/"+name, "user.tag", []byte("value")))
+			require.NoError(t, volume.SetExtendedAttribute(ctx, "/tree/"+name, "trusted.tag", nil))
+		}
+		require.NoError(t, Get(ctx, volume, "/tree", local, options))
+		_, err := unix.Getxattr(filepath.Join(local, "file"), "trusted.tag", nil)
+		require.Error(t, err)
+		require.NoError(t, Put(ctx, volume, local, "/copy", options))
+		for _, name := range []string{"directory", "file", "link"} {
+			info, err := volume.Lstat(ctx, "/copy/"+name)
+			require.NoError(t, err)
+			require.EqualValues(t, uid, info.Sys().(*blindfs.Attributes).UID, name)
+			attributes, err := volume.ExtendedAttributes(ctx, "/copy/"+name)
+			require.NoError(t, err)
+			require.Equal(t, map[string][]byte{"user.tag": []byte("value")}, attributes, name)
 		}
 	})
 }

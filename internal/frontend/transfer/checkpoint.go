@@ -99,6 +99,13 @@ func (c *copier) getVolumeVersion(ctx context.Context, path string) fileVersion 
 	}
 	attributes := info.Sys().(*blindfs.Attributes)
 	key := fmt.Sprint(attributes.ID, attributes.Generation, info.Mode(), info.ModTime().UnixNano())
+	if c.KeepOwners || c.KeepExtendedAttributes {
+		extended, err := c.volume.ExtendedAttributes(ctx, path)
+		if err != nil {
+			return fileVersion{}
+		}
+		key += fmt.Sprintf(" %d %d %q", attributes.UID, attributes.GID, extended)
+	}
 	return fileVersion{key: key, size: info.Size(), modifyTime: info.ModTime()}
 }
 
@@ -107,6 +114,9 @@ func (c *copier) copyUnlessFinished(ctx context.Context, file item) error {
 	source := c.getSourceVersion(ctx, file.source)
 	if source.key == "" || source.isRecent {
 		return c.copyContent(ctx, file)
+	}
+	if c.KeepOwners || c.KeepExtendedAttributes { // A copy without them is not finished.
+		source.key += fmt.Sprint(c.KeepOwners, c.KeepExtendedAttributes)
 	}
 	if len(c.checkpoint.finished) > 0 {
 		if digest := computeDigest(source.key, c.getDestinationVersion(ctx, file.destination).key); c.checkpoint.finished[digest] {

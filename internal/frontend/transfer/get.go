@@ -75,7 +75,8 @@ func (c *copier) attemptGet(ctx context.Context, file item) (err error) {
 	// The contents are kept even if their attributes cannot be.
 	var attributeErr error
 	if err == nil {
-		attributeErr = errors.Join(c.copyTime(ctx, file, temporary.Name()), c.setMode(ctx, file, temporary.Name(), c.getFileMode(file)))
+		attributeErr = errors.Join(c.copyOptionalAttributes(ctx, file, temporary.Name()),
+			c.copyTime(ctx, file, temporary.Name()), c.setMode(ctx, file, temporary.Name(), c.getFileMode(file)))
 		// Without Sync, a power loss could leave zeros that a rerun skips as finished.
 		err = temporary.Sync()
 	}

@@ -83,5 +83,5 @@ func (c *copier) attemptPut(ctx context.Context, file item) (canRepeat bool, err
 	case options.Mode == 0: // Put takes this mode as unset.
 		err = c.volume.Chmod(ctx, file.destination, 0)
 	}
-	return false, errors.Join(err, checkTime(file))
+	return false, errors.Join(err, checkTime(file), c.copyOptionalAttributes(ctx, file, file.destination))
 }

@@ -1,7 +1,7 @@
 // Package transfer copies files and directory trees between the local disk and a volume.
 //
-// A copy keeps permissions, modification times, symbolic links, hard links and holes, but neither
-// owners nor the setuid and setgid bits of files. Each file appears at its destination atomically and
+// A copy keeps permissions, modification times, symbolic links, hard links and holes, but not
+// the setuid and setgid bits of files. Each file appears at its destination atomically and
 // from one generation. A tree as a whole is not a snapshot. An entry that cannot be copied is reported
 // at the end, and does not stop the others.
 package transfer
@@ -10,9 +10,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -43,6 +45,16 @@ type Options struct {
 	// CheckpointDirectory, if not empty, holds the record by which a recursive copy skips the files that
 	// an earlier run has finished and that have not changed on either side.
 	CheckpointDirectory string
+	// Exclude holds patterns of path.Match for entries to leave out. One with a slash matches the path below
+	// the source, and any other a name. One that ends in a slash matches only directories.
+	Exclude []string
+	// KeepOwners and KeepExtendedAttributes need Linux, and exclude Resume.
+	KeepOwners, KeepExtendedAttributes bool
+	// Verifier, if not nil, is the volume through another client, so that no cache stands in for the servers. After
+	// the copy, the types, contents and link targets of both sides are compared.
+	Verifier *blindfs.Volume
+	// DryRun, if not nil, is given the destination of each entry that is not excluded, and nothing is copied.
+	DryRun func(destination string) error
 	// Progress, if not nil, is updated during the copy.
 	Progress *Progress
 	// Warn, if not nil, is told what a successful copy could not keep. It is called concurrently.
@@ -54,6 +66,8 @@ type Progress struct {
 	FileCount, ByteCount atomic.Int64
 	// SkippedFileCount is the part of FileCount that needed no copy.
 	SkippedFileCount atomic.Int64
+	// VerifiedCount is the number of entries that equal their sources.
+	VerifiedCount atomic.Int64
 }
 
 // fileSystem is one end of a copy. Paths are separated by slashes.
@@ -68,6 +82,11 @@ type fileSystem interface {
 	Remove(ctx context.Context, path string) error
 	Chmod(ctx context.Context, path string, mode fs.FileMode) error
 	Chtimes(ctx context.Context, path string, accessTime, modifyTime time.Time) error
+	Get(ctx context.Context, path string, writer io.Writer) (int64, error)
+	Chown(ctx context.Context, path string, uid, gid int) error
+	Lchown(ctx context.Context, path string, uid, gid int) error
+	ExtendedAttributes(ctx context.Context, path string) (map[string][]byte, error)
+	SetExtendedAttribute(ctx context.Context, path, name string, value []byte) error
 	// Lchtimes sets both times of a symbolic link. Neither is zero.
 	Lchtimes(ctx context.Context, path string, accessTime, modifyTime time.Time) error
 }
@@ -78,8 +97,15 @@ type item struct {
 	info                fs.FileInfo // of the source
 }
 
+func (i item) getChild(name string) item {
+	return item{source: JoinPath(i.source, name), destination: JoinPath(i.destination, name)}
+}
+
+func getWeight(entry item) int64 { return min(1+entry.info.Size()>>20, maxFileWeight) }
+
 type copier struct {
 	Options
+	sourceRoot          string
 	volume              *blindfs.Volume
 	source, destination fileSystem
 	copyContent         func(context.Context, item) error
@@ -93,8 +119,8 @@ type copier struct {
 	// newNameCheck returns a function that vets each name to be created in a destination directory.
 	newNameCheck func(directory string) func(name string) error
 	// syncDirectory makes the entries of a destination directory durable. It is nil if they always are.
-	syncDirectory func(path string) error
-	modeWarning   sync.Once
+	syncDirectory                 func(path string) error
+	modeWarning, attributeWarning sync.Once
 
 	tasks  *errgroup.Group
 	weight *semaphore.Weighted
@@ -119,23 +145,49 @@ func (c *copier) run(ctx context.Context, source, destination string) error {
 	if c.Warn == nil {
 		c.Warn = func(error) {}
 	}
+	if err := validatePatterns(c.Exclude); err != nil {
+		return err
+	}
+	if c.KeepOwners || c.KeepExtendedAttributes {
+		if runtime.GOOS != "linux" {
+			return errcode.New(errcode.InvalidArgument, "owners and extended attributes can be kept only on Linux")
+		}
+		if c.Resume {
+			return errcode.New(errcode.InvalidArgument, "--resume compares neither owners nor extended attributes; a rerun without it skips the finished files")
+		}
+	}
 	info, err := c.source.Stat(ctx, source)
 	if err != nil {
 		return err
 	}
 	root := item{source, destination, info}
-	if !info.IsDir() {
+	switch c.sourceRoot, c.weight = source, semaphore.NewWeighted(maxWeight); {
+	case info.IsDir() && !c.Recursive:
+		return errcode.New(errcode.IsDirectory, "%s; pass -r to copy it with its contents", source)
+	case c.DryRun != nil:
+		err = c.visitSource(ctx, root, func(entry item) error { return c.DryRun(entry.destination) })
+	default:
+		if err = c.copyRoot(ctx, root); err == nil && c.Verifier != nil && c.failures.getError() == nil {
+			err = c.verifyTree(ctx, root)
+		}
+	}
+	if failures := c.failures.getError(); failures != nil {
+		return errors.Join(failures, err)
+	}
+	return err
+}
+
+func (c *copier) copyRoot(ctx context.Context, root item) error {
+	source, destination := root.source, root.destination
+	if !root.info.IsDir() {
 		if err := c.copyFile(ctx, root); err != nil {
 			return err
 		}
 		return c.syncDirectories(destination)
 	}
-	if !c.Recursive {
-		return errcode.New(errcode.IsDirectory, "%s; pass -r to copy it with its contents", source)
-	}
 	c.checkpoint = openCheckpoint(c.CheckpointDirectory, source, destination)
-	c.weight, c.linkGroups = semaphore.NewWeighted(maxWeight), map[any]*linkGroup{}
-	err = c.runPhase(ctx, func(ctx context.Context) error { return c.copyDirectory(ctx, root, c.destination.Stat) })
+	c.linkGroups = map[any]*linkGroup{}
+	err := c.runPhase(ctx, func(ctx context.Context) error { return c.copyDirectory(ctx, root, c.destination.Stat) })
 	if c.checkpoint != nil {
 		c.checkpoint.close(err == nil)
 	}
@@ -146,7 +198,7 @@ func (c *copier) run(ctx context.Context, source, destination string) error {
 	if err == nil {
 		err = errors.Join(c.syncDirectories(destination), c.finishDirectories(ctx))
 	}
-	return errors.Join(c.failures.getError(), err)
+	return err
 }
 
 // runPhase calls start, and waits for the tasks that it starts.
@@ -188,7 +240,10 @@ func (c *copier) copyDirectory(ctx context.Context, directory item, stat func(co
 	}
 	checkName := c.newNameCheck(directory.destination)
 	for _, entry := range entries {
-		child := item{source: JoinPath(directory.source, entry.Name()), destination: JoinPath(directory.destination, entry.Name())}
+		child := directory.getChild(entry.Name())
+		if c.isExcluded(child.source, entry.IsDir()) {
+			continue
+		}
 		if err = checkName(entry.Name()); err != nil {
 			err = fmt.Errorf("skipped %s: %w", child.source, err)
 		} else if child.info, err = entry.Info(); err == nil {
@@ -224,7 +279,7 @@ func (c *copier) copyEntry(ctx context.Context, entry item, isMerge bool) error 
 		}
 		c.linkGroups[key] = group
 	}
-	return c.startTask(ctx, min(1+entry.info.Size()>>20, maxFileWeight), func() error {
+	return c.startTask(ctx, getWeight(entry), func() error {
 		// A file within a tree replaces a link or special file, and is never written through it.
 		if isMerge {
 			if existing, err := c.destination.Lstat(ctx, entry.destination); err == nil && !existing.IsDir() && !existing.Mode().IsRegular() {
@@ -279,7 +334,8 @@ func (c *copier) finishDirectories(ctx context.Context) error {
 		copied, err := c.destination.Stat(ctx, directory.destination)
 		if err == nil {
 			mode := copied.Mode()&fs.ModeSetgid | c.getMode(directory.info)&(fs.ModePerm|fs.ModeSetgid|fs.ModeSticky) // An inherited setgid bit stays.
-			err = errors.Join(c.copyTime(ctx, directory, directory.destination), c.setMode(ctx, directory, directory.destination, mode))
+			err = errors.Join(c.copyOptionalAttributes(ctx, directory, directory.destination),
+				c.copyTime(ctx, directory, directory.destination), c.setMode(ctx, directory, directory.destination, mode))
 		}
 		if err := c.failures.recordUnlessFatal(ctx, err); err != nil {
 			return err
@@ -326,9 +382,9 @@ func (c *copier) copySymlink(ctx context.Context, link item) error {
 			return err
 		}
 	} else if info, err := c.destination.Lstat(ctx, link.destination); err == nil && info.ModTime().Equal(link.info.ModTime()) {
-		return nil
+		return c.copyOptionalAttributes(ctx, link, link.destination)
 	}
-	return c.copyTime(ctx, link, link.destination)
+	return errors.Join(c.copyTime(ctx, link, link.destination), c.copyOptionalAttributes(ctx, link, link.destination))
 }
 
 // createSymlink reads the link back, because Wine reports success without creating one.
