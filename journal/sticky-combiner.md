@@ -55,10 +55,26 @@ For overload, 2,000 clients offered 2,000 appends/s for 40 s, beside a closed lo
 | The log's longest delay, s | 4.2 / 7.2 / 2.2 | 1.4 / 3.0 / 2.3 |
 | The longest call of `mixed`, s | 1.8 / 2.1 / 2.5 | 1.6 / 2.6 / 2.1 |
 | All traffic through one `tbf` queue of 1 Gbit/s: appends/s | 1,145 / 587 / 1,349 | 985 / 770 / 1,486 |
+| A router with 500 Mbit/s between clients and servers, BBR: appends/s | 1,284 / 376 | 1,778 / 559 / 1,630 |
+| The same with Reno on the servers | 1,176 / 1,702 | 1,314 / 1,960 / 1,996 |
+| The log's longest delay with Reno, s | 22 / 8.3 | 16 / 1.6 / 1.8 |
 
-**The last row fails with both designs.** A trace showed one combiner throughout, no recall, and batches of 400 to 1,400 that took up to 3.8 s to arrive. Its connection had 3.6 MB unsent, a
+The router's third runs had no partner, and one more pair gave no result. The first two with Reno ran at a load average near 500.
+
+**A saturated link defeats both designs.** With the single queue, a trace showed one combiner throughout, no recall, and batches of 400 to 1,400 that took up to 3.8 s to arrive. Its connection had 3.6 MB unsent, a
 round trip of 40 ms and 35 Mbit/s, where 2,000 padded appends/s need 66. I blamed BBR, whose window follows the shortest round trip, but Reno made 971 appends/s. A limit on each socket's share of
 a local queue would explain both; I did not verify it. So the protocol has one state, but a log gets only one TCP flow's share of a saturated link. Spreading a batch over several connections is untried.
+
+On separate machines (5 metadata, 40 storage and 12 client), for 20 s each and only with the new design:
+
+| Beside `mixed` at | The log's longest delay |
+| --- | --- |
+| 20,000/s | 0.26 s |
+| A closed loop, 49,500/s | 0.35 s |
+| A closed loop, 43,200/s | 0.40 s for 15 s, then **6.3 s** |
+
+During the 6.3 s the leader's machine had 40% steal time and retransmitted 1,000 to 2,300 segments/s, while `mixed` lost only a quarter of its rate. Packet loss on the combiner's one
+connection is the likely cause, and is not confirmed.
 
 ## What went wrong
 
