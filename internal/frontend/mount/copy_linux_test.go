@@ -59,9 +59,7 @@ func testCopyEnds(f *fixture, getAppenderPath, getCopierPath func(string) string
 	source, destination := f.openFile(getCopierPath("log"), os.O_RDONLY), f.openFile(getCopierPath("copy"), os.O_WRONLY)
 	var offset int64
 	for range maxCallCount {
-		size, err := source.Seek(0, unix.SEEK_END)
-		require.NoError(f, err)
-		expectedCount := int(size - offset)
+		expectedCount := int(f.statPath(getCopierPath("log")).Size - offset)
 		byteCount, err := unix.CopyFileRange(int(source.Fd()), &offset, int(destination.Fd()), nil, expectedCount, 0)
 		require.NoError(f, err)
 		require.Equal(f, expectedCount, byteCount)
