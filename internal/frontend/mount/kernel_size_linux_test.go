@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -123,6 +124,7 @@ func testLockShowsExtensionToMapping(f *fixture) {
 }
 
 // readWithSendfile opens a file and copies it to a local one until sendfile reports the end, or limit is reached.
+// Like shutil.copyfile, it falls back to read if the first call is refused.
 func (f *fixture) readWithSendfile(path string, limit int) string {
 	source, destination := f.openFile(path, os.O_RDONLY), f.openFile(filepath.Join(f.TempDir(), "copy"), os.O_WRONLY|os.O_CREATE)
 	defer source.Close()
@@ -130,6 +132,11 @@ func (f *fixture) readWithSendfile(path string, limit int) string {
 	for byteCount := -1; byteCount != 0 && limit > 0; limit -= byteCount {
 		var err error
 		byteCount, err = unix.Sendfile(int(destination.Fd()), int(source.Fd()), nil, 1<<20)
+		if errors.Is(err, syscall.EINVAL) && f.getSize(destination) == 0 {
+			contents, err := io.ReadAll(io.LimitReader(source, int64(limit)))
+			require.NoError(f, err)
+			return string(contents)
+		}
 		require.NoError(f, err)
 	}
 	return readFile(f.T, destination.Name())

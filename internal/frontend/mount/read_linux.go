@@ -38,6 +38,9 @@ func (f *fileSystem) readDirect(ctx context.Context, _ *node, in *fuse.ReadIn, b
 // readPages reads for the page cache, which would keep stale data for longer than any tolerance. The kernel fills
 // a short read with zeros, and returns those below its own size as data.
 func (f *fileSystem) readPages(ctx context.Context, file *node, in *fuse.ReadIn, buffer []byte) (byteCount int, err error) {
+	if err := checkCachedRead(file, f.handles.get(in.Fh), in.Pid); err != nil {
+		return 0, err
+	}
 	file.kernel.hasCachedPages.Store(true)
 	err = retryOutdatedSize(maxProbeAttempts, func() (err error) {
 		startTime := advanceClock()

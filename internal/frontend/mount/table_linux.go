@@ -155,6 +155,8 @@ type openHandle struct {
 	// file is nil for a directory.
 	file    *buffered.File
 	listing listing
+	// isMapped is set by the first READ into the page cache from a process that maps the file.
+	isMapped atomic.Bool
 }
 
 // handleTable maps the kernel's file handles to openHandles. The zero value is empty.

@@ -1,0 +1,63 @@
+package mount_test
+
+import (
+	"io"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestSplice(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "--write-back")
+	f.runCase("TruncateWhileInPipe", testTruncateWhileInPipe)
+	f.runCase("DuringTruncates", func(f *fixture) { testSendfileDuringTruncates(f, f.onA("file")) })
+	f.runCase("WriteBackDuringTruncates", func(f *fixture) { testSendfileDuringTruncates(f, f.onB("file")) })
+}
+
+func testTruncateWhileInPipe(f *fixture) {
+	const contents = "header,record"
+	for _, advice := range []int{unix.FADV_NORMAL, unix.FADV_WILLNEED} {
+		for _, truncatedPath := range []string{f.onA("file"), f.onB("file")} {
+			f.writeFile(f.onA("file"), contents)
+			source := f.openFile(f.onA("file"), os.O_RDONLY)
+			reader, writer, err := os.Pipe()
+			require.NoError(f, err)
+			f.Cleanup(func() { reader.Close() })
+			require.NoError(f, unix.Fadvise(int(source.Fd()), 0, 0, advice))
+			if _, err = unix.Splice(int(source.Fd()), nil, int(writer.Fd()), nil, len(contents), 0); err != nil {
+				require.ErrorIs(f, err, syscall.EINVAL)
+				_, err = io.Copy(writer, source)
+			}
+			require.NoError(f, err)
+			require.NoError(f, writer.Close())
+			require.NoError(f, os.Truncate(truncatedPath, 3))
+			require.EqualValues(f, 3, f.getSize(source))
+			actual, err := io.ReadAll(reader)
+			require.NoError(f, err)
+			require.Equal(f, contents, string(actual))
+		}
+	}
+}
+
+// testSendfileDuringTruncates copies a file that never holds a zero byte, since no truncate extends it.
+func testSendfileDuringTruncates(f *fixture, sourcePath string) {
+	f.writeFile(f.onA("file"), "header")
+	for _, path := range []string{f.onA("file"), f.onB("file")} {
+		log := f.openFile(path, os.O_WRONLY|os.O_APPEND)
+		f.repeatCalls(
+			func() error { return writeWithFlags(log, repeatByte('x', 700), 0, 0) },
+			func() error { return os.Truncate(path, 6) },
+			func() error { _, err := log.Stat(); return err },
+		)
+	}
+	for range 200 {
+		actual := f.readWithSendfile(sourcePath, 1<<16)
+		require.True(f, strings.HasPrefix(actual, "header"))
+		require.Zero(f, strings.Count(actual, "\x00"))
+	}
+}
