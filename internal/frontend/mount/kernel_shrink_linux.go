@@ -8,15 +8,26 @@ import "slices"
 // maxPendingShrinks bounds kernelInode.pendingShrinks.
 const maxPendingShrinks = 1024
 
-// beginShrink precedes a report of size, which can lower the kernel's. It ends the thread's previous one.
-func (k *kernelInode) beginShrink(threadID uint32, size uint64) {
+// beginReport precedes a report of size, and ends the thread's previous one. If mustDrop is set, the report could
+// zero a cached page, and the caller must make the kernel drop it.
+func (k *kernelInode) beginReport(threadID uint32, size uint64) (mustDrop bool) {
 	k.endShrink(threadID)
 	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if k.exceedsSince(size, k.getSetAttrTime()) {
-		kept := k.pendingShrinks[max(len(k.pendingShrinks)+1-maxPendingShrinks, 0):]
-		k.pendingShrinks = slices.Concat(kept, []sizeReply{{newOrigin(threadID), size}})
+	mayLower := k.exceedsSince(size, k.getSetAttrTime())
+	k.mutex.Unlock()
+	if mayLower && !k.hasCachedPages.Load() {
+		k.beginShrink(threadID, size) // The first page can be read before the thread applies the report.
+		return false
 	}
+	return mayLower
+}
+
+// beginShrink precedes a report of size that can change the kernel's.
+func (k *kernelInode) beginShrink(threadID uint32, size uint64) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	kept := k.pendingShrinks[max(len(k.pendingShrinks)+1-maxPendingShrinks, 0):]
+	k.pendingShrinks = slices.Concat(kept, []sizeReply{{newOrigin(threadID), size}})
 }
 
 // endShrink notes that a thread has applied its last report.

@@ -30,15 +30,18 @@ func (f *fileSystem) reportAttributes(n *node, origin requestOrigin, attributes 
 	if !attributes.IsRegular() {
 		return false
 	}
-	isOutdated := n.kernel.recordReport(origin, attributes.Size, getPermissions(attributes))
-	if isOutdated {
+	isDropped = n.kernel.recordReport(origin, attributes.Size, getPermissions(attributes))
+	if isDropped {
 		f.dropReports(n)
-	} else {
-		n.kernel.beginShrink(origin.threadID, attributes.Size)
+	} else if n.kernel.beginReport(origin.threadID, attributes.Size) {
+		// A dropped page is not zeroed, even in a pipe. And unlike the caller's thread, a probe is known to end.
+		f.synchronizeFile(n)
+		_ = f.lowerKernelSize(f.lifetime, n, origin.time, attributes.Size, false) // A call that needs the lower size repeats this.
+		isDropped = true
 	}
 	isRaised := f.raiseKernelSize(n, origin, attributes.Size)
 	n.kernel.recordWaitingThread(origin.threadID)
-	return isRaised || isOutdated
+	return isRaised || isDropped
 }
 
 // dropReports makes the kernel ignore the attributes in its unfinished requests for a file.
@@ -50,6 +53,7 @@ func (f *fileSystem) raiseKernelSize(file *node, origin requestOrigin, size uint
 		return false
 	}
 	f.synchronizeFile(file) // The last cached page has zeros past the old size.
+	oldSize := file.kernel.getMinimumSize()
 	raise := file.kernel.beginRaise(origin, size)
 	f.dropReports(file)
 	var err error
@@ -58,11 +62,24 @@ func (f *fileSystem) raiseKernelSize(file *node, origin requestOrigin, size uint
 	}
 	file.kernel.endRaise(raise, err == nil)
 	// The notification leaves an empty page, which sendfile would fill and use without noticing that it is dropped.
-	f.kernel.InodeNotify(file.nodeID, int64(raise.size)-1, 1)
+	// The old last page can have been read again, too.
+	f.kernel.InodeNotify(file.nodeID, min(int64(oldSize), int64(raise.size)-1), 0)
 	if err != nil && !errors.Is(err, syscall.ENOENT) && f.lifetime.Err() == nil {
 		f.logger.Error("raising the kernel's size failed", "file", file.id, "error", err)
 	}
 	return true
+}
+
+// limitToKernelSize returns the lesser of end and the kernel's size, or a lower bound if that cannot be read.
+func (f *fileSystem) limitToKernelSize(ctx context.Context, file *node, end uint64) uint64 {
+	if !file.kernel.mayBeBelow(end) {
+		return end
+	}
+	size, err := f.readKernelSize(ctx, file)
+	if err != nil {
+		size = file.kernel.getMinimumSize()
+	}
+	return min(end, size)
 }
 
 // refreshKernelSize raises the kernel's size to that of the file, which it returns.
@@ -180,6 +197,9 @@ func (f *fileSystem) finishSetAttr(file *node, origin requestOrigin, out *fuse.A
 		size := out.Size
 		if !isTruncate { // The kernel suspends writeback during a truncate, so a dirty page would block this.
 			f.raiseKernelSize(file, origin, size)
+			if file.kernel.hasCachedPages.Load() && file.kernel.mayExceed(size, 0) {
+				f.kernel.InodeNotify(file.nodeID, int64(size), 0)
+			}
 		}
 		out.Size = file.kernel.recordSetAttr(origin, size, getPermissions(out), isTruncate)
 		isRecorded = out.Size == size

@@ -29,6 +29,16 @@ type baseline struct {
 	// intactSize is the offset within the block from which the kernel may have replaced bytes with zeros, as
 	// it does past its size of the file.
 	intactSize uint16
+	// cutOffset, unless 0, is the offset from which a zero can be either the kernel's or a store.
+	cutOffset uint16
+}
+
+// lowerCutOffset returns the cutOffset of the block at index, if the kernel can also have zeroed it past size.
+func lowerCutOffset(cutOffset uint16, index, size uint64) uint16 {
+	if offset := uint16(size % format.BlockSize); size/format.BlockSize == index && offset > 0 && (cutOffset == 0 || offset < cutOffset) {
+		return offset
+	}
+	return cutOffset
 }
 
 type baselineKey struct {
@@ -61,21 +71,22 @@ func (p *mappedPages) getBaseline(index uint64) (found baseline, contents *block
 }
 
 // setBaseline keeps contents, which must not change afterwards.
-func (p *mappedPages) setBaseline(index uint64, contents *blockContents, intactSize int) {
+func (p *mappedPages) setBaseline(index uint64, contents *blockContents, intactSize int, cutOffset uint16) {
 	digest := contents.getDigest()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.baselines[index] = baseline{digest, uint16(intactSize)}
+	p.baselines[index] = baseline{digest, uint16(intactSize), cutOffset}
 	p.copies.Add(baselineKey{p, index}, contents)
 }
 
 // recordRead precedes the reply to a read of requestSize bytes into the page cache. The kernel fills what data
-// lacks with zeros.
-func (p *mappedPages) recordRead(offset uint64, requestSize int, data []byte) {
+// lacks with zeros, and a writeback zeroes what it has past kernelSize.
+func (p *mappedPages) recordRead(offset uint64, requestSize int, data []byte, kernelSize uint64) {
 	for start := 0; start < requestSize; start += format.BlockSize {
 		contents := new(blockContents)
 		copy(contents[:], data[min(start, len(data)):])
-		p.setBaseline((offset+uint64(start))/format.BlockSize, contents, format.BlockSize)
+		index := (offset + uint64(start)) / format.BlockSize
+		p.setBaseline(index, contents, format.BlockSize, lowerCutOffset(0, index, kernelSize))
 	}
 }
 

@@ -21,8 +21,6 @@ type dirtyBlock struct {
 	original *blockContents
 	// data ends at the kernel's size of the file.
 	data []byte
-	// cutOffset, unless 0, is where a pending shrink can have caused the zeros that end data.
-	cutOffset int
 }
 
 // mergeStores applies the stores to current, the block's contents in the file. It reports false if another
@@ -32,10 +30,7 @@ func (b *dirtyBlock) mergeStores(current []byte) bool {
 		return false
 	}
 	data := b.data[:min(len(b.data), len(current))]
-	if 0 < b.cutOffset && b.cutOffset < len(data) && slices.Max(b.original[b.cutOffset:len(data)]) > 0 {
-		return false
-	}
-	if len(data) <= int(b.intactSize) && bytes.Equal(current, b.original[:len(current)]) {
+	if b.cutOffset == 0 && len(data) <= int(b.intactSize) && bytes.Equal(current, b.original[:len(current)]) {
 		copy(current, data)
 		return true
 	}
@@ -43,26 +38,13 @@ func (b *dirtyBlock) mergeStores(current []byte) bool {
 		if value == b.original[index] || value == 0 && index >= int(b.intactSize) {
 			continue
 		}
-		if current[index] != b.original[index] && current[index] != value {
+		isAmbiguous := value == 0 && b.cutOffset > 0 && index >= int(b.cutOffset)
+		if isAmbiguous || current[index] != b.original[index] && current[index] != value {
 			return false
 		}
 		current[index] = value
 	}
 	return true
-}
-
-// findCutOffset returns the cutOffset of the block with data that starts at offset.
-func findCutOffset(shrinks []sizeReply, offset uint64, data []byte) (cutOffset int) {
-	for _, shrink := range shrinks {
-		if shrink.size <= offset || shrink.size >= offset+uint64(len(data)) {
-			continue
-		}
-		start := int(shrink.size - offset)
-		if (cutOffset == 0 || start < cutOffset) && slices.Max(data[start:]) == 0 && !hasExited(shrink.threadID) {
-			cutOffset = start
-		}
-	}
-	return cutOffset
 }
 
 // recoverOriginal sets original to candidate, if that has the baseline's digest.
@@ -106,7 +88,7 @@ func (f *fileSystem) writeMappedPages(ctx context.Context, file *node, opened *o
 
 func (f *fileSystem) commitStores(ctx context.Context, file *node, firstBlock uint64, data []byte) error {
 	pages := f.mappings.findPages(file.id) // The request holds the handle of a writable mapping.
-	shrinks := file.kernel.listPendingShrinks()
+	shrinks := slices.DeleteFunc(file.kernel.listPendingShrinks(), func(r sizeReply) bool { return hasExited(r.threadID) })
 	var blocks []dirtyBlock
 	for part := range slices.Chunk(data, format.BlockSize) {
 		index := firstBlock + uint64(len(blocks))
@@ -114,7 +96,10 @@ func (f *fileSystem) commitStores(ctx context.Context, file *node, firstBlock ui
 		if !ok {
 			return fmt.Errorf("the kernel wrote back block %d without having read it", index)
 		}
-		blocks = append(blocks, dirtyBlock{found, original, part, findCutOffset(shrinks, index*format.BlockSize, part)})
+		for _, shrink := range shrinks {
+			found.cutOffset = lowerCutOffset(found.cutOffset, index, shrink.size)
+		}
+		blocks = append(blocks, dirtyBlock{found, original, part})
 	}
 	err := f.volume.EditBlocks(ctx, file.id, firstBlock, len(blocks), func(index uint64, current []byte) error {
 		if !blocks[index-firstBlock].mergeStores(current) {
@@ -126,15 +111,15 @@ func (f *fileSystem) commitStores(ctx context.Context, file *node, firstBlock ui
 		return err
 	}
 	for index, block := range blocks {
-		pages.setBaseline(firstBlock+uint64(index), block.getNextBaseline(), len(block.data))
+		pages.setBaseline(firstBlock+uint64(index), block.getNextBaseline(), len(block.data), 0)
 	}
 	return nil
 }
 
 // recordCachedRead precedes the reply to a read of requestSize bytes into the page cache.
-func (f *fileSystem) recordCachedRead(file *node, offset uint64, requestSize int, data []byte) {
+func (f *fileSystem) recordCachedRead(ctx context.Context, file *node, offset uint64, requestSize int, data []byte) {
 	if pages := f.mappings.findPages(file.id); pages != nil {
-		pages.recordRead(offset, requestSize, data)
+		pages.recordRead(offset, requestSize, data, f.limitToKernelSize(ctx, file, offset+uint64(len(data))))
 		pages.limitBaselines(maxBaselines, func() { f.synchronizeFile(file) })
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -27,6 +28,7 @@ func TestMappedWriteback(t *testing.T) {
 			f.runCase("StoreRestoresOldValue", testStoreRestoresOldValue)
 			f.runCase("LargeMapping", testLargeMapping)
 			f.runCase("ZerosAfterTruncate", testStoreOfZerosAfterTruncate)
+			f.runCase("DuringExtension", testWritebackDuringExtension)
 			f.runCase("RacesWithAppends", func(f *fixture) { testWritebackRaces(f, false) })
 			f.runCase("RacesWithTruncates", func(f *fixture) { testWritebackRaces(f, true) })
 		})
@@ -110,6 +112,27 @@ func testStoreOfZerosAfterTruncate(f *fixture) {
 		clear(mapping[7:])
 		require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
 		f.requireContents("file", "header,"+repeatByte(0, 6))
+	}
+}
+
+// testWritebackDuringExtension reads a page with a record past the kernel's size. The writeback zeroes that record
+// in the page, waits for the truncate, and is then sent with the new size.
+func testWritebackDuringExtension(f *fixture) {
+	for round := range time.Duration(40) {
+		b, mapping := f.mapOnB("header,", 7)
+		f.writeString(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND), "record")
+		mapping[0] = 'H'
+		var extension errgroup.Group
+		extension.Go(func() error { return b.Truncate(20) })
+		time.Sleep(round * 50 * time.Microsecond)
+		expected := "Header,record"
+		if err := unix.Msync(mapping, unix.MS_SYNC); err != nil {
+			require.ErrorIs(f, err, syscall.EIO)
+			expected = "header,record"
+		}
+		require.NoError(f, extension.Wait())
+		require.Equal(f, expected, readFile(f.T, f.onA("file"))[:len(expected)])
+		require.NoError(f, os.Remove(f.onA("file")))
 	}
 }
 

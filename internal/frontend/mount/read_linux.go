@@ -19,7 +19,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 			err = f.volume.CheckLocks(ctx, file.id)
 		}
 		if err == nil && !isDirect {
-			f.recordCachedRead(file, in.Offset, int(in.Size), buffer[:byteCount])
+			f.recordCachedRead(ctx, file, in.Offset, int(in.Size), buffer[:byteCount])
 		}
 		// go-fuse replaces the status of any reply that has a result, so an error would read as EOF.
 		if err == nil {
