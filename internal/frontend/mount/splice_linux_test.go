@@ -20,28 +20,35 @@ func TestSplice(t *testing.T) {
 }
 
 func testTruncateWhileInPipe(f *fixture) {
-	const contents = "header,record"
-	for _, advice := range []int{unix.FADV_NORMAL, unix.FADV_WILLNEED} {
-		for _, truncatedPath := range []string{f.onA("file"), f.onB("file")} {
-			f.writeFile(f.onA("file"), contents)
-			source := f.openFile(f.onA("file"), os.O_RDONLY)
-			reader, writer, err := os.Pipe()
-			require.NoError(f, err)
-			f.Cleanup(func() { reader.Close() })
-			require.NoError(f, unix.Fadvise(int(source.Fd()), 0, 0, advice))
-			if _, err = unix.Splice(int(source.Fd()), nil, int(writer.Fd()), nil, len(contents), 0); err != nil {
-				require.ErrorIs(f, err, syscall.EINVAL)
-				_, err = io.Copy(writer, source)
-			}
-			require.NoError(f, err)
-			require.NoError(f, writer.Close())
-			require.NoError(f, os.Truncate(truncatedPath, 3))
-			require.EqualValues(f, 3, f.getSize(source))
-			actual, err := io.ReadAll(reader)
-			require.NoError(f, err)
-			require.Equal(f, contents, string(actual))
+	for _, truncatedPath := range []string{f.onA("file"), f.onB("file")} {
+		for _, advice := range []int{unix.FADV_NORMAL, unix.FADV_WILLNEED} {
+			f.requireIntactPipe(truncatedPath, func(source *os.File) { require.NoError(f, unix.Fadvise(int(source.Fd()), 0, 0, advice)) })
 		}
 	}
+	// A mapped page is spliced without a request.
+	f.requireIntactPipe(f.onB("file"), func(source *os.File) { require.Equal(f, "header", string(f.mapShared(source, 6))) })
+}
+
+// requireIntactPipe calls prepare, copies a file of mount A into a pipe, and then truncates it at truncatedPath.
+func (f *fixture) requireIntactPipe(truncatedPath string, prepare func(source *os.File)) {
+	const contents = "header,record"
+	f.writeFile(f.onA("file"), contents)
+	source := f.openFile(f.onA("file"), os.O_RDWR)
+	prepare(source)
+	reader, writer, err := os.Pipe()
+	require.NoError(f, err)
+	defer reader.Close()
+	if _, err = unix.Splice(int(source.Fd()), nil, int(writer.Fd()), nil, len(contents), 0); err != nil {
+		require.ErrorIs(f, err, syscall.EINVAL)
+		_, err = io.Copy(writer, source)
+	}
+	require.NoError(f, err)
+	require.NoError(f, writer.Close())
+	require.NoError(f, os.Truncate(truncatedPath, 3))
+	require.EqualValues(f, 3, f.getSize(source))
+	actual, err := io.ReadAll(reader)
+	require.NoError(f, err)
+	require.Equal(f, contents, string(actual))
 }
 
 // testSendfileDuringTruncates copies a file that never holds a zero byte, since no truncate extends it.
