@@ -13,6 +13,7 @@
 // becomes an atomic append. kernelInode tracks that size, kernel_size_linux.go corrects it before each reply that
 // depends on it, and stale_size_linux.go handles the requests that the kernel derives from it.
 //
+// Only mappings may fill the page cache (splice_linux.go).
 // The writeback of a mapped page commits only the bytes that have changed (mapped_write_linux.go), and a
 // write that the kernel splits commits once (split_write_linux.go).
 //
