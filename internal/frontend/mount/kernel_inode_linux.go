@@ -35,8 +35,12 @@ func (o requestOrigin) hasThread(threadID uint32) bool {
 type kernelInode struct {
 	// hasCachedPages is set by the first READ into the page cache.
 	hasCachedPages atomic.Bool
+	// raiseCount counts the raises that have not yet dropped the old last page.
+	raiseCount atomic.Int32
 
 	mutex sync.Mutex
+	// maxExposedSize is the largest size that a reply can have shown to a caller.
+	maxExposedSize uint64
 	// sizes has every value that the size has now, or can get from a recorded reply.
 	sizes sizeSet
 	// formerSizes has the values that the holder of the inode's lock can have read before they left sizes, with

@@ -47,3 +47,16 @@ func (k *kernelInode) listPendingShrinks() []sizeReply {
 	}
 	return shrinks
 }
+
+// recordExposedSize precedes a reply after which a program can rely on its stores below size.
+func (k *kernelInode) recordExposedSize(size uint64) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.maxExposedSize = max(k.maxExposedSize, size)
+}
+
+func (k *kernelInode) getMaxExposedSize() uint64 {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.maxExposedSize
+}

@@ -40,6 +40,7 @@ func (f *fileSystem) reportAttributes(n *node, origin requestOrigin, attributes 
 		isDropped = true
 	}
 	isRaised := f.raiseKernelSize(n, origin, attributes.Size)
+	n.kernel.recordExposedSize(attributes.Size)
 	n.kernel.recordWaitingThread(origin.threadID)
 	return isRaised || isDropped
 }
@@ -50,8 +51,14 @@ func (f *fileSystem) dropReports(file *node) { f.kernel.InodeNotify(file.nodeID,
 // raiseKernelSize makes the kernel's size at least one that was fetched after origin, and reports whether it had to act.
 func (f *fileSystem) raiseKernelSize(file *node, origin requestOrigin, size uint64) bool {
 	if !file.kernel.mayBeBelow(size) {
-		return false
+		mayHaveOldPage := file.kernel.raiseCount.Load() > 0 && file.kernel.hasCachedPages.Load()
+		if mayHaveOldPage {
+			f.synchronizeFile(file)
+		}
+		return mayHaveOldPage
 	}
+	file.kernel.raiseCount.Add(1)
+	defer file.kernel.raiseCount.Add(-1)
 	f.synchronizeFile(file) // The last cached page has zeros past the old size.
 	oldSize := file.kernel.getMinimumSize()
 	raise := file.kernel.beginRaise(origin, size)
@@ -188,6 +195,7 @@ func (f *fileSystem) finishWrite(file *node, end uint64, mayBeAppend bool) {
 	for isRecorded := false; !isRecorded; {
 		isRecorded = file.kernel.recordWrite(f.dropLastPage(file, end), mayBeAppend)
 	}
+	file.kernel.recordExposedSize(end)
 }
 
 // finishSetAttr precedes the reply to SETATTR, whose size it may raise. It gives the kernel that size first, because
@@ -204,6 +212,7 @@ func (f *fileSystem) finishSetAttr(file *node, origin requestOrigin, out *fuse.A
 		out.Size = file.kernel.recordSetAttr(origin, size, getPermissions(out), isTruncate)
 		isRecorded = out.Size == size
 	}
+	file.kernel.recordExposedSize(out.Size)
 }
 
 // dropLastPage precedes a reply that can raise the kernel's size to size, and so expose the zeros that fill the

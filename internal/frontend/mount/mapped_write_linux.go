@@ -89,12 +89,16 @@ func (f *fileSystem) writeMappedPages(ctx context.Context, file *node, opened *o
 func (f *fileSystem) commitStores(ctx context.Context, file *node, firstBlock uint64, data []byte) error {
 	pages := f.mappings.findPages(file.id) // The request holds the handle of a writable mapping.
 	shrinks := slices.DeleteFunc(file.kernel.listPendingShrinks(), func(r sizeReply) bool { return hasExited(r.threadID) })
+	exposedSize := file.kernel.getMaxExposedSize()
 	var blocks []dirtyBlock
 	for part := range slices.Chunk(data, format.BlockSize) {
 		index := firstBlock + uint64(len(blocks))
 		found, original, ok := pages.getBaseline(index)
 		if !ok {
 			return fmt.Errorf("the kernel wrote back block %d without having read it", index)
+		}
+		if found.cutOffset > 0 { // No program has seen the file extend past exposedSize, so zeros there are the kernel's.
+			found.intactSize = max(found.cutOffset, lowerCutOffset(found.intactSize, index, exposedSize))
 		}
 		for _, shrink := range shrinks {
 			found.cutOffset = lowerCutOffset(found.cutOffset, index, shrink.size)
