@@ -98,12 +98,35 @@ The minimal daemon logged the requests for each of these, at a kernel's size of 
 | `RWF_NOAPPEND` at 5, and `O_APPEND` | Equal bodies | The same. Telling them apart would cost an `EINTR` for most appends to a shared log. |
 | The rollback of an asynchronous write, and `ftruncate(5)` | Equal bodies | Only `ftruncate` follows a query for the size of `security.capability`. An untraceable thread that asks for that size itself, and then fails an asynchronous write without a request, defeats the test. |
 
-I did not isolate the cause of the last zeros. By reading, a truncate zeroes a page that `sendfile` has already taken, as on local
-file systems. `sendfile` also takes a page and reads the size afterwards. If it is preempted between the two while the size rises, it returns that page's zeros,
-and no request shows that it is there. Refusing its `READ` does work: the daemon's `EINVAL` reached the caller. But only tracing tells that
-`READ` from a page fault, pages that a mapping has read are spliced without one, and it would end `sendfile` for files that nobody changes.
-So this limit is a choice for traced callers. A kernel that uses `copy_splice_read` for direct I/O does not have it.
-
 A mount that gets `SIGKILL` while an invalidation waits for one of its own reads never exits, since that system call keeps the connection open.
 With `sendfile` under truncates, that happened in 1 of 12 kills of the first release and 0 of 12 of this version, which has the same wait. Probes
 avoid it, because their thread closes its copy of the connection.
+
+## `sendfile` and `splice`
+
+Unless the kernel uses `copy_splice_read` for direct I/O, `filemap_splice_read` takes cached pages, then reads the size, and puts references
+to the pages into a pipe. It holds no lock, and no request shows when the pipe is emptied. So a raise between its two steps exposes the zeros
+that fill the last page, and a truncate zeroes a page in the pipe. The second needs no race: splice 13 bytes, truncate to 3, and the pipe has
+10 zeros. The local ext file system gave the same result.
+
+| Option | Verdict |
+| --- | --- |
+| Hold the size while a splice is in progress (reasoned) | Its end is invisible, and a local append or truncate always sets the size. |
+| Refuse only files that have changed (reasoned) | The first change still races. |
+| Refuse only the last page (reasoned) | Programs fall back only if nothing has been copied. |
+| Recognize a page fault by its extra retry (reasoned) | The count depends on the page's state, and a repeated `sendfile` looks the same. |
+| **Refuse the `READ` with `EINVAL`, unless its process maps the file** | It also keeps `posix_fadvise` from filling the cache. Programs without a fallback break. |
+
+`/proc/PID/maps` needs less than tracing: a mount without `CAP_SYS_PTRACE` could read it. Under appends and truncates from two mounts, it
+refused 685 of 685 calls and a default mount 773 of 773, within 35 ms. The copies then made with `read` had no zeros.
+
+The minimal daemon shows why two cases stay:
+
+| Case | Observed |
+| --- | --- |
+| The caller cannot be identified | The `READ` bodies of a splice and of a page fault are equal in all 40 bytes, and `mmap` sends no request. |
+| A mapping has read the page | `splice` sends no request. |
+
+So a daemon can refuse those splices only by refusing mappings, and with them running binaries. For these cases the mount drops the pages
+before it lowers the size, which keeps a page in a pipe intact. A local truncate cannot wait for that, because the kernel suspends writeback
+during it. From outside the mount's PID namespace, 0 of 607 copies had zeros, which is too few to show a gain over 7 of 5,994.

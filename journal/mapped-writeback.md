@@ -45,9 +45,18 @@ The mount now records each reply that can lower the size, until its thread is kn
 a page from such a size to its end. Ignoring those zeros would be right in the race, but would silently lose a real `memset` whenever the
 thread has finished unnoticed. That test then lost no record in 12 of 12 runs.
 
-One case is not covered, by reading: a program stores past the new end in the instant between the kernel's zeroing and its writeback, while
-the file grows again to the bytes of the baseline. The zeros then do not reach the end of the page. Refusing every zero past a pending
-size would close it, and would fail ordinary counters.
+That left two ways to lose a record:
+
+- A program stores past the new end between the kernel's zeroing and its writeback, so that the zeros do not reach the end of the page.
+  Every new zero past a pending size is now refused. To spare ordinary counters, a file with cached pages has its size lowered by a probe,
+  whose end is known, and not by the caller's reply.
+- A page is read with bytes past the kernel's size. `iomap_writeback_handle_eof` zeroes those, but `fuse_flush_writepages` cuts the request at
+  the size of when it is sent. We had assumed one size for both. An `msync` during an extending `ftruncate` lost the record within 40 rounds,
+  on both kinds of mount. A raise in that interval has the same effect, and can explain the race test's one unexplained failure.
+
+A baseline now has the kernel's size at its read, from a probe if it is in doubt. Refusing all new zeros past it failed an `msync` beside plain
+appends in 1 of the first 8 runs. So they are ignored past the largest size that any reply has shown, where no program can rely on a store, and
+refused below it. No `stat` shows a raised size before the old last page is dropped.
 
 ## Cost
 
