@@ -94,7 +94,11 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 			}
 			n.recordAttributes(info, &out.Attr)
 			out.SetTimeout(f.options.CacheTimeout)
-			if isDropped := f.reportAttributes(n, origin, &out.Attr); isDropped {
+			isDropped, isCapped := f.reportAttributes(n, origin, &out.Attr)
+			if isCapped && !hasHandle {
+				return errOutdatedSize // stat must not exceed the kernel's size, which limits copies and stores.
+			}
+			if isDropped {
 				err = f.applyPermissions(ctx, n)
 			}
 			if err == nil && hasHandle {

@@ -25,10 +25,11 @@ func getPermissions(attributes *fuse.Attr) permissions {
 }
 
 // reportAttributes precedes a reply with attributes that were fetched after origin. The kernel's size is then at
-// least theirs, unless the file is truncated. isDropped is set if the kernel will not apply the reply.
-func (f *fileSystem) reportAttributes(n *node, origin requestOrigin, attributes *fuse.Attr) (isDropped bool) {
+// least theirs, unless isCapped is set, for a concurrent fetch or truncate that gave a smaller one.
+// isDropped is set if the kernel will not apply the reply.
+func (f *fileSystem) reportAttributes(n *node, origin requestOrigin, attributes *fuse.Attr) (isDropped, isCapped bool) {
 	if !attributes.IsRegular() {
-		return false
+		return false, false
 	}
 	isDropped = n.kernel.recordReport(origin, attributes.Size, getPermissions(attributes))
 	if isDropped {
@@ -39,23 +40,24 @@ func (f *fileSystem) reportAttributes(n *node, origin requestOrigin, attributes 
 		_ = f.lowerKernelSize(f.lifetime, n, origin.time, attributes.Size, false) // A call that needs the lower size repeats this.
 		isDropped = true
 	}
-	isRaised := f.raiseKernelSize(n, origin, attributes.Size)
-	n.kernel.recordExposedSize(attributes.Size)
+	reachedSize, isRaised := f.raiseKernelSize(n, origin, attributes.Size)
+	n.kernel.recordExposedSize(reachedSize)
 	n.kernel.recordWaitingThread(origin.threadID)
-	return isRaised || isDropped
+	return isRaised || isDropped, reachedSize < attributes.Size
 }
 
 // dropReports makes the kernel ignore the attributes in its unfinished requests for a file.
 func (f *fileSystem) dropReports(file *node) { f.kernel.InodeNotify(file.nodeID, -1, 0) }
 
-// raiseKernelSize makes the kernel's size at least one that was fetched after origin, and reports whether it had to act.
-func (f *fileSystem) raiseKernelSize(file *node, origin requestOrigin, size uint64) bool {
+// raiseKernelSize makes the kernel's size at least one that was fetched after origin, or the ceiling if that is lower.
+// isRaised is set if it had to act.
+func (f *fileSystem) raiseKernelSize(file *node, origin requestOrigin, size uint64) (reachedSize uint64, isRaised bool) {
 	if !file.kernel.mayBeBelow(size) {
 		mayHaveOldPage := file.kernel.raiseCount.Load() > 0 && file.kernel.hasCachedPages.Load()
 		if mayHaveOldPage {
 			f.synchronizeFile(file)
 		}
-		return mayHaveOldPage
+		return size, mayHaveOldPage
 	}
 	file.kernel.raiseCount.Add(1)
 	defer file.kernel.raiseCount.Add(-1)
@@ -74,7 +76,7 @@ func (f *fileSystem) raiseKernelSize(file *node, origin requestOrigin, size uint
 	if err != nil && !errors.Is(err, syscall.ENOENT) && f.lifetime.Err() == nil {
 		f.logger.Error("raising the kernel's size failed", "file", file.id, "error", err)
 	}
-	return true
+	return raise.size, true
 }
 
 // limitToKernelSize returns the lesser of end and the kernel's size, or a lower bound if that cannot be read.

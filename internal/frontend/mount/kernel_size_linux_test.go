@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -21,6 +22,7 @@ func TestKernelSizeUnderRaces(t *testing.T) {
 	t.Parallel()
 	runWithAndWithoutTracing(t, nil, map[string]func(*fixture){
 		"StatDuringExtension":              testStatDuringExtension,
+		"StatNeverExceedsKernelSize":       testStatNeverExceedsKernelSize,
 		"LockShowsExtensionToMapping":      testLockShowsExtensionToMapping,
 		"SendfileAfterAppend":              testSendfileAfterAppend,
 		"SendfileAfterTruncate":            testSendfileAfterTruncate,
@@ -109,6 +111,28 @@ func testStatDuringExtension(f *fixture) {
 		require.NoError(f, extension.Wait())
 		require.Contains(f, []int64{2000, 3000}, size)
 	}
+}
+
+// testStatNeverExceedsKernelSize overlaps each stat with SEEK_END calls, which can begin later and see a smaller size.
+func testStatNeverExceedsKernelSize(f *fixture) {
+	a, b := f.openOnBothMounts("file")
+	log := f.openFile(b.Name(), os.O_WRONLY|os.O_APPEND)
+	f.repeatCalls(func() error { return writeWithFlags(log, "record", 0, 0) }, func() error { _, err := a.Seek(0, io.SeekEnd); return err })
+	var callers errgroup.Group
+	for range 8 {
+		callers.Go(func() (err error) {
+			var reported unix.Stat_t
+			var cached unix.Statx_t
+			for index := 0; index < 300 && err == nil; index++ {
+				err = errors.Join(unix.Fstat(int(a.Fd()), &reported), unix.Statx(int(a.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached))
+				if err == nil && cached.Size < uint64(reported.Size) {
+					err = fmt.Errorf("the kernel's size is %d after stat returned %d", cached.Size, reported.Size)
+				}
+			}
+			return err
+		})
+	}
+	require.NoError(f, callers.Wait())
 }
 
 func testLockShowsExtensionToMapping(f *fixture) {
