@@ -58,6 +58,9 @@ A baseline now has the kernel's size at its read, from a probe if it is in doubt
 appends in 1 of the first 8 runs. So they are ignored past the largest size that any reply has shown, where no program can rely on a store, and
 refused below it. No `stat` shows a raised size before the old last page is dropped.
 
+The same `msync` then still failed in 1 of 16 runs. My first guess was a raise that a concurrent `SEEK_END` had capped. `stat` now fetches again
+in that case, but the failure recurred. Probes also erased the time of the size that they read, so that a slow, older fetch could lower it.
+
 ## Cost
 
 Milliseconds, alternating, three runs, 3 storage servers, 32 cores at a load average of 140. The new build has other changes too. No cost

@@ -186,7 +186,7 @@ func (k *kernelInode) endRaise(raise *sizeRaise, isApplied bool) {
 		return
 	}
 	if raise.isReached {
-		k.sizes.add(sizeRange{raise.size, raise.size, k.getSetAttrTime()})
+		k.sizes.add(sizeRange{raise.size, raise.size, max(raise.startTime, k.getSetAttrTime())})
 		k.confirmationTime = advanceClock()
 		return
 	}
@@ -228,12 +228,17 @@ func (k *kernelInode) recordProbe(since logicalTime, size uint64, current permis
 	if k.confirmationTime > since && !hasReachedRaise {
 		return
 	}
+	probed := sizeRange{low: size, high: size}
 	if k.confirmationTime < since { // Otherwise an older size can have been applied after the probe.
-		k.retireSizes(func(r sizeRange) bool { return r.time < since })
+		for _, r := range k.retireSizes(func(r sizeRange) bool { return r.time < since }) {
+			if r.low <= size && size <= r.high { // A fetch that began before r.time must not lower the size.
+				probed.time = max(probed.time, r.time)
+			}
+		}
 	}
-	k.addLoweredSize(sizeRange{low: size, high: size})
+	k.addLoweredSize(probed)
 	for _, raise := range k.pendingRaises {
-		k.sizes.add(sizeRange{raise.size, raise.size, k.getSetAttrTime()})
+		k.sizes.add(sizeRange{raise.size, raise.size, max(raise.startTime, k.getSetAttrTime())})
 	}
 	if reply := k.pendingSetAttr; reply != nil {
 		// The reply is applied either before or after the probe, so both sizes outlast confirmSetAttr.

@@ -62,3 +62,16 @@ func TestSizeSetStaysABoundedSuperset(t *testing.T) {
 	}
 	require.False(t, sizes.containsSince(985, 0))
 }
+
+func TestReportStaysOutdatedAfterProbe(t *testing.T) {
+	for _, isRaisePending := range []bool{false, true} {
+		var k kernelInode
+		k.recordReport(newOrigin(1), 10, permissions{})
+		slowFetch := newOrigin(2)
+		if raise := k.beginRaise(newOrigin(1), 20); !isRaisePending {
+			k.endRaise(raise, true)
+		}
+		k.recordProbe(advanceClock(), 20, permissions{})
+		require.True(t, k.recordReport(slowFetch, 10, permissions{}))
+	}
+}
