@@ -119,12 +119,17 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 				f.finishSetAttr(n, origin, &out.Attr, isTruncate)
 			}
 		}()
+		change := decodeChange(in)
+		if !isTruncate && change != (client.AttributeChange{}) {
+			if err := f.checkAttributePath(ctx, in.Pid, n); err != nil {
+				return err
+			}
+		}
 		if in.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
 			if err := f.clearSetID(ctx, n); err != nil {
 				return err
 			}
 		}
-		change := decodeChange(in)
 		if size, ok := in.GetSize(); ok {
 			if err := f.truncate(ctx, n, in, isAnnounced); err != nil {
 				return err

@@ -71,7 +71,8 @@ func (l *listing) fetchNextPage(ctx context.Context, f *fileSystem, directory *n
 }
 
 func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	out.Fh = f.handles.add(&openHandle{hold: f.volume.Open(f.nodes.get(in.NodeId).id)})
+	id := f.nodes.get(in.NodeId).id
+	out.Fh = f.handles.add(&openHandle{fileID: id, hold: f.volume.Open(id)})
 	return fuse.OK
 }
 

@@ -22,7 +22,7 @@ func (f *fileSystem) openFile(id format.FileID, hold *client.Handle, flags, thre
 	if isReadWrite {
 		f.mappings.addHandle(id)
 	}
-	return fuse.OpenOut{Fh: f.handles.add(&openHandle{isReadWrite: isReadWrite, openerID: threadID, openTime: advanceClock(), hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
+	return fuse.OpenOut{Fh: f.handles.add(&openHandle{fileID: id, isReadWrite: isReadWrite, openerID: threadID, openTime: advanceClock(), hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
 }
 
 // Open never has O_TRUNC, which follows as a SETATTR without a handle.

@@ -1,7 +1,8 @@
 package mount
 
 // With Options.CacheTimeout, the kernel resolves a path from dentries that other clients may have
-// outdated. Before a file is opened for writing, created or truncated, the mount checks those dentries.
+// outdated. Before a file is opened for writing, created, truncated or given attributes, the mount checks
+// those dentries.
 // If one is stale it replies ESTALE, and the kernel repeats the call with a LOOKUP for each component.
 // It does that only once, so the repeated request must be recognized. See journal/stale-names.md.
 
@@ -89,6 +90,21 @@ func (f *fileSystem) checkFilePath(ctx context.Context, threadID uint32, file *n
 	}
 	f.resolutions.Add(threadID, refusal)
 	return errStaleName
+}
+
+// checkAttributePath precedes a change of attributes. FUSE does not tell chmod from fchmod, which the kernel
+// would not repeat. So it checks only if the inode has no descriptor, or the caller is seen to pass a path.
+func (f *fileSystem) checkAttributePath(ctx context.Context, threadID uint32, n *node) error {
+	if f.options.CacheTimeout == 0 || n.isAlias || n.id == format.RootID {
+		return nil
+	}
+	attributes := n.lastSeen.Load().encoded
+	if isOpenedByKernel := attributes.IsFifo() || attributes.IsChar() || attributes.IsBlock(); isOpenedByKernel || f.handles.isOpen(n.id) {
+		if _, hasPath := readPathCall(threadID); !hasPath {
+			return nil
+		}
+	}
+	return f.checkFilePath(ctx, threadID, n, true)
 }
 
 // checkCreationPath precedes the creation of the file name in parent.

@@ -122,6 +122,25 @@ func TestWritesUseNoStaleName(t *testing.T) {
 			_, err := os.OpenFile(f.onB("file"), os.O_WRONLY, 0)
 			require.ErrorIs(f, err, unix.ENOENT)
 		},
+		"attributes of a replaced file": func(f *fixture) {
+			replaceFile := func() {
+				f.writeFile(f.onA("temporary"), "")
+				require.NoError(f, os.Rename(f.onA("temporary"), f.onA("file")))
+			}
+			replaceFile()
+			f.statPath(f.onB("file"))
+			replaceFile()
+			require.NoError(f, os.Chmod(f.onB("file"), 0o600))
+			require.EqualValues(f, 0o600, f.statPath(f.onA("file")).Mode&0o777)
+			replaceFile()
+			require.NoError(f, unix.Setxattr(f.onB("file"), "user.name", nil, 0))
+			require.NoError(f, unix.Removexattr(f.onA("file"), "user.name"))
+
+			opened := f.openFile(f.onB("file"), os.O_RDONLY)
+			replaceFile()
+			require.NoError(f, opened.Chmod(0o400))
+			require.NotEqualValues(f, 0o400, f.statPath(f.onA("file")).Mode&0o777)
+		},
 		"truncate of a rotated file": func(f *fixture) {
 			f.writeFile(f.onB("log"), "old")
 			require.NoError(f, os.Rename(f.onA("log"), f.onA("log.1")))

@@ -141,6 +141,7 @@ func (t *nodeTable) forget(nodeID, lookupCount uint64) {
 
 // openHandle is an open file or directory.
 type openHandle struct {
+	fileID format.FileID
 	// openerID is the thread that opened a file.
 	openerID uint32
 	openTime logicalTime
@@ -163,11 +164,32 @@ type openHandle struct {
 type handleTable struct {
 	handles sync.Map
 	lastID  atomic.Uint64
+
+	mutex        sync.Mutex
+	countsByFile map[format.FileID]int
+}
+
+func (t *handleTable) isOpen(file format.FileID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.countsByFile[file] > 0
+}
+
+func (t *handleTable) addToCount(file format.FileID, delta int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.countsByFile == nil {
+		t.countsByFile = map[format.FileID]int{}
+	}
+	if t.countsByFile[file] += delta; t.countsByFile[file] == 0 {
+		delete(t.countsByFile, file)
+	}
 }
 
 func (t *handleTable) add(handle *openHandle) uint64 {
 	id := t.lastID.Add(1)
 	t.handles.Store(id, handle)
+	t.addToCount(handle.fileID, 1)
 	return id
 }
 
@@ -178,6 +200,7 @@ func (t *handleTable) get(id uint64) *openHandle {
 
 func (t *handleTable) release(id uint64) {
 	if handle, ok := t.handles.LoadAndDelete(id); ok {
+		t.addToCount(handle.(*openHandle).fileID, -1)
 		handle.(*openHandle).hold.Close()
 	}
 }

@@ -74,12 +74,18 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 		flags |= client.ExtendedAttributeReplace
 	}
 	return f.handleXAttr(interrupt, &in.InHeader, name, func(ctx context.Context, n *node) error {
+		if err := f.checkAttributePath(ctx, in.Pid, n); err != nil {
+			return err
+		}
 		return f.volume.SetExtendedAttribute(ctx, n.id, name, value, flags)
 	})
 }
 
 func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return f.handleXAttr(interrupt, header, name, func(ctx context.Context, n *node) error {
+		if err := f.checkAttributePath(ctx, header.Pid, n); err != nil {
+			return err
+		}
 		return f.volume.RemoveExtendedAttribute(ctx, n.id, name)
 	})
 }
