@@ -72,6 +72,9 @@ func (v *Volume) OpenFile(ctx context.Context, path string, flag int, permission
 		}
 	}
 	if flag&os.O_TRUNC != 0 && !isCreated {
+		if err := clearSetID(ctx, v.tree, info.ID, info.Mode); err != nil {
+			return nil, err
+		}
 		if err := v.tree.Truncate(ctx, info.ID, 0); err != nil {
 			return nil, err
 		}
@@ -181,7 +184,7 @@ func (f *File) WriteTo(writer io.Writer) (_ int64, err error) {
 // WriteAt implements [io.WriterAt]. It is atomic and fails on a file opened with O_APPEND.
 func (f *File) WriteAt(data []byte, offset int64) (_ int, err error) {
 	defer wrapPathError(f.ctx, "write", f.path, &err)
-	if err := f.checkWritable(); err != nil {
+	if err := f.prepareMutation(); err != nil {
 		return 0, err
 	}
 	if f.flag&os.O_APPEND != 0 {
@@ -196,7 +199,7 @@ func (f *File) WriteAt(data []byte, offset int64) (_ int, err error) {
 // Write implements [io.Writer]. It writes atomically at the offset, or with O_APPEND at the end.
 func (f *File) Write(data []byte) (_ int, err error) {
 	defer wrapPathError(f.ctx, "write", f.path, &err)
-	if err := f.checkWritable(); err != nil || len(data) == 0 {
+	if err := f.prepareMutation(); err != nil || len(data) == 0 {
 		return 0, err
 	}
 	if err := f.lockPosition(); err != nil {
@@ -258,7 +261,7 @@ func (f *File) setAttributes(operation string, change client.AttributeChange) (e
 // Concurrent appends never overlap or interleave. It does not need O_APPEND or move the offset of f.
 func (f *File) Append(data []byte) (offset int64, err error) {
 	defer wrapPathError(f.ctx, "append", f.path, &err)
-	if err := f.checkWritable(); err != nil {
+	if err := f.prepareMutation(); err != nil {
 		return 0, err
 	}
 	return f.tree.Append(f.ctx, f.id, data)
@@ -267,7 +270,7 @@ func (f *File) Append(data []byte) (offset int64, err error) {
 // Truncate sets the length of the file. An extension reads as zeros and takes no space.
 func (f *File) Truncate(size int64) (err error) {
 	defer wrapPathError(f.ctx, "truncate", f.path, &err)
-	if err := f.checkWritable(); err != nil {
+	if err := f.prepareMutation(); err != nil {
 		return err
 	}
 	return f.tree.Truncate(f.ctx, f.id, size)
@@ -277,7 +280,7 @@ func (f *File) Truncate(size int64) (err error) {
 // blocks in the range but the first and the last. It is atomic up to [MaxWriteSize] bytes.
 func (f *File) PunchHole(offset, length int64) (err error) {
 	defer wrapPathError(f.ctx, "punch", f.path, &err)
-	if err := f.checkWritable(); err != nil {
+	if err := f.prepareMutation(); err != nil {
 		return err
 	}
 	return f.tree.ZeroRange(f.ctx, f.id, offset, length, false)

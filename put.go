@@ -50,7 +50,9 @@ func (v *Volume) WriteFile(ctx context.Context, path string, data []byte, permis
 		if !target.exists {
 			_, err = v.put(ctx, target, bytes.NewReader(data), PutOptions{NoReplace: true}, permissions)
 		} else if err = checkRegular(target.info.Mode); err == nil {
-			err = v.tree.Commit(ctx, target.info.ID, replacement)
+			if err = clearSetID(ctx, v.tree, target.info.ID, target.info.Mode); err == nil {
+				err = v.tree.Commit(ctx, target.info.ID, replacement)
+			}
 		}
 		if !errors.Is(err, errcode.Exists) && !errors.Is(err, errcode.FileDeleted) {
 			return err
@@ -74,7 +76,12 @@ func (v *Volume) WriteFileIfUnchanged(ctx context.Context, path string, data []b
 	}
 	target, err := v.resolveExisting(ctx, path, followSymlink)
 	if err == nil && target.info.ID == known.info.ID {
-		err = v.tree.CommitIfGeneration(ctx, known.info.ID, replacement, known.info.PlaintextGeneration)
+		if target.info.PlaintextGeneration == known.info.PlaintextGeneration {
+			err = clearSetID(ctx, v.tree, target.info.ID, target.info.Mode)
+		}
+		if err == nil {
+			err = v.tree.CommitIfGeneration(ctx, known.info.ID, replacement, known.info.PlaintextGeneration)
+		}
 	} else if err == nil {
 		err = errcode.New(errcode.Conflict, "path has file %v, expected %v", target.info.ID, known.info.ID)
 	}

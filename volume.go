@@ -72,6 +72,9 @@ func (v *Volume) Truncate(ctx context.Context, path string, size int64) (err err
 	if err != nil {
 		return err
 	}
+	if err := clearSetID(ctx, v.tree, info.ID, info.Mode); err != nil {
+		return err
+	}
 	return v.tree.Truncate(ctx, info.ID, size)
 }
 

@@ -199,25 +199,14 @@ func decodeChange(in *fuse.SetAttrIn) (change client.AttributeChange) {
 // clearSetID removes the setuid and setgid bits, as a write, truncate or chown must. Doing so here
 // saves the kernel a GETATTR and a GETXATTR before each of them.
 func (f *fileSystem) clearSetID(ctx context.Context, n *node) error {
-	if mode := n.lastSeen.Load().mode; mode == removeSetID(mode) {
+	if mode := n.lastSeen.Load().mode; mode == client.RemoveSetID(mode) {
 		return nil
 	}
-	info, err := f.volume.Stat(ctx, n.id)
-	if err == nil {
-		info, err = f.volume.SetAttributes(ctx, n.id, client.AttributeChange{Mode: new(removeSetID(info.Mode))})
-	}
+	info, err := f.volume.ClearSetID(ctx, n.id)
 	if err == nil {
 		n.recordAttributes(info, new(fuse.Attr))
 	}
 	return err
-}
-
-// removeSetID keeps the setgid bit of a file that its group cannot execute, as Linux does.
-func removeSetID(mode fs.FileMode) fs.FileMode {
-	if mode&syscall.S_IXGRP != 0 {
-		mode &^= fs.ModeSetgid
-	}
-	return mode &^ fs.ModeSetuid
 }
 
 // Access is sent only without default_permissions, when the caller is root. Root may do everything

@@ -76,7 +76,7 @@ func (f *fileSystem) openExisting(ctx context.Context, parent *node, name string
 	if err != nil {
 		return info, err
 	}
-	if !info.Mode.IsRegular() || info.Mode != removeSetID(info.Mode) {
+	if !info.Mode.IsRegular() || info.Mode != client.RemoveSetID(info.Mode) {
 		return info, errnoError(syscall.ESTALE)
 	}
 	if err := checkOpenPermission(f.options.Owner.applyTo(info), in.Caller, in.Flags); err != nil {

@@ -1,0 +1,26 @@
+package blindfs
+
+import (
+	"context"
+	"io/fs"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// clearSetID precedes each change to a file's contents, so that no new contents run with the privileges of
+// the file's owner or group. mode is that of the lookup that found the file.
+func clearSetID(ctx context.Context, tree *client.Volume, id format.FileID, mode fs.FileMode) error {
+	if mode == client.RemoveSetID(mode) {
+		return nil
+	}
+	_, err := tree.ClearSetID(ctx, id)
+	return err
+}
+
+func (f *File) prepareMutation() error {
+	if err := f.checkWritable(); err != nil {
+		return err
+	}
+	return clearSetID(f.ctx, f.tree, f.id, f.mode)
+}
