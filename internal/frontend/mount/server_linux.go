@@ -207,10 +207,22 @@ func (s *Server) Serve(ctx context.Context) (err error) {
 	return err
 }
 
+// unmountTimeout bounds the wait for the kernel to close the connection after an unmount. A bind mount, or a
+// copy in a container's mount namespace, keeps it open.
+const unmountTimeout = 5 * time.Second
+
 func (s *Server) unmount() error {
 	defer s.endLifetime()
-	if s.fuse.Unmount() == nil {
-		<-s.stopped
+	result := make(chan error, 1)
+	go func() { result <- s.fuse.Unmount() }()
+	select {
+	case err := <-result:
+		if err == nil {
+			<-s.stopped
+			return nil
+		}
+	case <-time.After(unmountTimeout):
+		s.logger.Warn("ending a mount that is still attached elsewhere", "mountpoint", s.mountpoint)
 		return nil
 	}
 	s.logger.Warn("detaching a mount that is still in use", "mountpoint", s.mountpoint)
