@@ -96,7 +96,7 @@ The minimal daemon logged the requests for each of these, at a kernel's size of 
 | `lseek(SEEK_CUR)` after an append | None | The position is the request's offset plus the reply's count. |
 | `RWF_APPEND`, and `pwrite` at 5 | Equal bodies | `fuse_write_flags` sends the descriptor's flags. Hence the `EINTR`. |
 | `RWF_NOAPPEND` at 5, and `O_APPEND` | Equal bodies | The same. Telling them apart would cost an `EINTR` for most appends to a shared log. |
-| The rollback of an asynchronous write, and `ftruncate(5)` | Equal bodies | Only `ftruncate` follows a query for the size of `security.capability`. An untraceable thread that asks for that size itself, and then fails an asynchronous write without a request, defeats the test. |
+| The rollback of an asynchronous write, and `ftruncate(5)` | Equal bodies | No limit remains. Only `ftruncate` follows a query for the size of `security.capability`, but a program's own query defeated that test and cut another mount's data. The mount now claims that the attribute exists, and takes the kernel's `REMOVEXATTR`, under the inode's lock, as the mark. The value must then give `ENODATA`: with `ENOTSUP`, `getxattr` returned the claimed size. |
 
 A mount that gets `SIGKILL` while an invalidation waits for one of its own reads never exits, since that system call keeps the connection open.
 With `sendfile` under truncates, that happened in 1 of 12 kills of the first release and 0 of 12 of this version, which has the same wait. Probes

@@ -21,10 +21,38 @@ some of the buffer is unreadable. The data that it reads must start with the req
 
 Four writes of 8 MiB took 472, 414 and 475 ms on 7213ce6, and 202, 198 and 315 ms now (alternating, 32 cores at a load average of 140).
 
+## Appends that are not traced
+
+`fuse_direct_io` sends a part only after the reply to the previous one, and returns the sum of the acknowledged parts. A minimal daemon
+on Linux 7.3 logged these requests, on a descriptor with `O_APPEND` and a size of 5:
+
+| Calls | Requests (offset, size) | Result |
+| --- | --- | --- |
+| `writev` of 300 single bytes | (5, 256), (261, 44) | 300 |
+| `write` of 256 bytes, then of 44 | The same, also in flags and lock owner | 256, 44 |
+| The `writev`, with `EINTR` for its second request | The same | 256 |
+| `RWF_NOAPPEND` at 5, or `write` | (5, 1) for both, also equal in flags and lock owner | 1 |
+| `echo` of bash, or `print` of awk, with `EINTR` | One, and no retry | The record is lost; exit status 1 and 2 |
+
+So a daemon must commit the first part before it can learn of a second. And it cannot refuse that `RWF_NOAPPEND` without refusing ordinary
+appends at an outdated size, which those programs do not repeat.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse every append that may be a part (reasoned) | That is each one of 256 bytes or more. |
+| Exclude other clients until the inode's lock is free (reasoned) | Every such append would take a cluster-wide lock. A paused mount must lose it, which needs the last option anyway. |
+| Make every append at the end of the previous one conditional (reasoned) | By the second row, ordinary appends to a shared log would get `EINTR`. |
+| **Do that only while the call has not returned** | The call returns a short count, and the bytes that it reports are contiguous. |
+
+The kernel raises its size only when the call returns, so a probe tells a later part from a new call. A raise by the mount hides that, so it
+probes before raising too. If both remain possible, the append is conditional. Under write-back, a part that joins the batch of the previous one needs no probe.
+The cost of the probe was not measured.
+
+The first version failed the next append with `EOPNOTSUPP`: the probe had removed the end of the acknowledged parts from the possible sizes.
+
 ## What stays split
 
-Calls over 256 MiB, asynchronous writes, reads, and the calls of a process that the mount may not trace. Refusing every append that may be a
-part is no option: a `writev` of single bytes is split after 256 bytes.
+Traced calls over 256 MiB, reads, and writes at an offset that are asynchronous or come from a process that the mount may not trace.
 
 ## The right to trace
 

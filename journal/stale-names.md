@@ -21,8 +21,23 @@ Only the last option was built. The others were rejected from the source.
 Both counts are now 0 of 500. An alias is right for other calls too, so the mount only has to suspect a rename: the thread's previous
 request found the inode under another name, or the kernel has cached such a name. `OPEN` of an alias gets `ESTALE`, and the retry gets the real node.
 
-Two cases remain, both found by reading. `RENAME_NOREPLACE` fails in the kernel with `EEXIST` where an atomic call would get `ENOENT`.
-And callers outside the mount's PID namespace all have thread ID 0, so their lookups are tracked per file, where a concurrent caller can erase the record.
+`RENAME_NOREPLACE` fails in the kernel with `EEXIST` if the target exists, even as an alias. A traced call gets `ESTALE` for that lookup, and
+its retry finds no source. An untraced call keeps `EEXIST` and changes nothing: a minimal daemon got the same two lookups, and no other
+request, for it and for two opens with `O_PATH`. `ESTALE` would use up the one retry that the open of an alias needs.
+
+### Callers outside the PID namespace
+
+They all have thread ID 0. Their lookups were first tracked per file, where any other request erased the record: beside four threads that
+called `fstat`, the test of 100 racing renames failed. Now only the lock of the target's directory, which a rename holds across both lookups, ends
+the suspicion. `OPEN` of an alias takes it by invalidating the alias's entry. Recent kernels lock the directory in `fuse_reverse_inval_entry`
+only if they find the entry, so an unused name would not do. A moved directory gets a new permanent node instead, because invalidating
+its entry would break `getcwd`.
+
+## A permission check uses an old mode
+
+The kernel drops a reply with a new mode if an older reply is applied first. A probe cannot correct a directory, whose dentry it would move.
+So the mount keeps the mode and owner with the highest change index, and repeats the check once they have changed. The race is known only
+from the source: 500 rounds of `chmod` and `open` beside 32 threads that called `stat` did not show it.
 
 ## A write goes to a replaced file
 

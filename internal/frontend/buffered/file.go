@@ -72,6 +72,11 @@ func (f *File) Apply(ctx context.Context, change client.Change) error {
 	return f.volume.commitBatch(ctx, f.id, client.Batch{change}, f.volume.Commit)
 }
 
+// TryJoinBatch buffers a change only if it will be committed together with the previous one, and reports whether it did.
+func (f *File) TryJoinBatch(change client.Change) bool {
+	return f.buffer != nil && !f.volume.HasLostLocks() && f.buffer.tryJoin(change)
+}
+
 // GetPendingSize is client.Batch.GetFinalSize for the batch that is being filled.
 func (f *File) GetPendingSize() (size int64, isKnown bool) {
 	if f.buffer == nil {

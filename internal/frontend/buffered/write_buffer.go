@@ -102,7 +102,7 @@ func (b *writeBuffer) add(ctx context.Context, change client.Change) error {
 	}
 	change = change.Clone()
 	for {
-		isAdded, err := b.tryAdd(change, blockCount)
+		isAdded, err := b.tryAdd(change, blockCount, true)
 		if isAdded {
 			return nil
 		}
@@ -116,13 +116,29 @@ func (b *writeBuffer) add(ctx context.Context, change client.Change) error {
 	}
 }
 
-func (b *writeBuffer) tryAdd(change client.Change, blockCount int64) (isAdded bool, err error) {
+// tryJoin is add, if the batch has changes and there is room without waiting.
+func (b *writeBuffer) tryJoin(change client.Change) bool {
+	blockCount := change.GetBlockCount()
+	if change.Validate() != nil || !b.volume.bufferedBlocks.TryAcquire(blockCount) {
+		return false
+	}
+	isAdded, _ := b.tryAdd(change.Clone(), blockCount, false)
+	if !isAdded {
+		b.volume.bufferedBlocks.Release(blockCount)
+	}
+	return isAdded
+}
+
+func (b *writeBuffer) tryAdd(change client.Change, blockCount int64, mayStartBatch bool) (isAdded bool, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.err != nil || len(b.pending.batch) == client.MaxBatchLength || b.pending.blockCount+blockCount > maxBatchBlocks {
 		return false, b.err
 	}
 	if len(b.pending.batch) == 0 {
+		if !mayStartBatch {
+			return false, nil
+		}
 		b.timer.Reset(maxBatchAge)
 	}
 	b.pending = pendingChanges{append(b.pending.batch, change), b.pending.blockCount + blockCount, time.Now()}

@@ -113,7 +113,10 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, n *node) (err error) {
 		n.kernel.recordExclusiveLock()
 		origin, isTruncate := newOrigin(in.Pid), in.Valid&fuse.FATTR_SIZE != 0
-		isAnnounced := in.Valid&(fuse.FATTR_SIZE|fuse.FATTR_UID|fuse.FATTR_GID) != 0 && n.kernel.takeAnnouncement(in.Pid)
+		isAnnounced := n.hasLostCapability.Swap(false)
+		if isAnnounced {
+			n.kernel.takeAnnouncement(in.Pid) // A truncate asks twice.
+		}
 		defer func() {
 			if err == nil && out.IsRegular() {
 				f.finishSetAttr(n, origin, &out.Attr, isTruncate)
@@ -170,6 +173,9 @@ func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, 
 		return err
 	}
 	if err := f.checkFilePath(ctx, in.Pid, n, true); err != nil {
+		return err
+	}
+	if err := f.recheckPermission(n, in.Caller, fuse.W_OK); err != nil {
 		return err
 	}
 	return f.volume.Truncate(ctx, n.id, int64(in.Size))

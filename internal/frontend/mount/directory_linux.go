@@ -71,6 +71,9 @@ func (l *listing) fetchNextPage(ctx context.Context, f *fileSystem, directory *n
 }
 
 func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if f.recheckPermission(f.nodes.get(in.NodeId), in.Caller, fuse.R_OK) != nil {
+		return fuse.EACCES
+	}
 	id := f.nodes.get(in.NodeId).id
 	out.Fh = f.handles.add(&openHandle{fileID: id, hold: f.volume.Open(id)})
 	return fuse.OK

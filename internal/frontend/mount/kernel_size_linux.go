@@ -62,6 +62,7 @@ func (f *fileSystem) raiseKernelSize(file *node, origin requestOrigin, size uint
 	file.kernel.raiseCount.Add(1)
 	defer file.kernel.raiseCount.Add(-1)
 	f.synchronizeFile(file) // The last cached page has zeros past the old size.
+	f.prepareRaise(file, size)
 	oldSize := file.kernel.getMinimumSize()
 	raise := file.kernel.beginRaise(origin, size)
 	f.dropReports(file)

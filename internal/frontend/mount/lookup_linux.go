@@ -81,13 +81,20 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		return fuse.OK
 	}
 	status := f.handleLookup(interrupt, header, name, out, func(ctx context.Context, parent *node) (foundEntry, error) {
+		if err := f.recheckPermission(parent, header.Caller, fuse.X_OK); err != nil {
+			return foundEntry{}, err
+		}
 		key := entryKey{parent.id, name}
 		info, err := f.lookUpEntry(ctx, header.Pid, parent, name)
 		if errors.Is(err, errcode.NotFound) {
 			f.nodes.removeName(key)
 		}
 		isRetriedOpen := f.recordRetriedLookup(header.Pid, key, info)
-		return foundEntry{info, err == nil && f.recordLookup(header.Pid, key, info) && !isRetriedOpen}, err
+		if err != nil {
+			return foundEntry{}, err
+		}
+		needsAlias, err := f.recordLookup(header.Pid, key, info)
+		return foundEntry{Info: info, needsAlias: needsAlias && !isRetriedOpen, isLookup: true}, err
 	})
 	if status == fuse.ENOENT && f.options.CacheTimeout > 0 {
 		out.SetEntryTimeout(f.options.CacheTimeout) // An entry without a node ID is a cached ENOENT.

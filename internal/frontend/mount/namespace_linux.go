@@ -16,11 +16,16 @@ import (
 type foundEntry struct {
 	client.Info
 	needsAlias bool
+	// isLookup is set for LOOKUP, the only such request whose caller may not hold the directory's lock.
+	isLookup bool
 }
 
 // handleEntry is handle for a request whose reply is an entry of the directory that it names.
 func (f *fileSystem) handleEntry(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut, handler func(context.Context, *node) (client.Info, error)) fuse.Status {
 	return f.handleLookup(interrupt, header, name, out, func(ctx context.Context, parent *node) (foundEntry, error) {
+		if err := f.recheckPermission(parent, header.Caller, modifyDirectoryAccess); err != nil {
+			return foundEntry{}, err
+		}
 		info, err := handler(ctx, parent)
 		return foundEntry{Info: info}, err
 	})
@@ -41,11 +46,25 @@ func (f *fileSystem) handleLookup(interrupt <-chan struct{}, header *fuse.InHead
 
 // addEntry fills out with an entry that the kernel may reuse until timeout.
 func (f *fileSystem) addEntry(origin requestOrigin, parent *node, name string, entry foundEntry, timeout time.Duration, out *fuse.EntryOut) {
-	if entry.needsAlias {
+	n := f.nodes.add(entry.Info, entry.needsAlias, out)
+	for origin.threadID == 0 && !n.isAlias && !n.names.recordUse(entryKey{parent.id, name}, entry.Info, !entry.isLookup) {
+		if entry.Mode.IsDir() { // It has no page cache, so its second node can stay.
+			f.nodes.detach(n)
+		}
+		f.nodes.forget(n.nodeID, 1)
+		n = f.nodes.add(entry.Info, !entry.Mode.IsDir(), out)
+	}
+	added := &dentry{parent, n, name, entry.ChangeIndex}
+	f.nodes.addDentry(added)
+	if n.isAlias {
 		timeout = 0
 	}
-	n := f.nodes.add(entry.Info, entry.needsAlias, out)
-	f.nodes.addDentry(&dentry{parent, n, name, entry.ChangeIndex})
+	if n.isAlias && origin.threadID == 0 {
+		n.anonymousEntry.Store(added)
+		if !entry.Mode.IsRegular() && !entry.Mode.IsDir() { // No OPEN follows.
+			go f.waitForRenames(added)
+		}
+	}
 	f.reportAttributes(n, origin, &out.Attr)
 	if strings.HasSuffix(name, sharedMemorySuffix) {
 		n.isSharedMemory.Store(true)
@@ -112,6 +131,9 @@ func (f *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, nam
 
 func (f *fileSystem) handleRemoval(interrupt <-chan struct{}, header *fuse.InHeader, name string, remove func(context.Context, format.FileID, string) error) fuse.Status {
 	return f.handle(interrupt, header, func(ctx context.Context, parent *node) error {
+		if err := f.recheckPermission(parent, header.Caller, modifyDirectoryAccess); err != nil {
+			return err
+		}
 		err := remove(ctx, parent.id, name)
 		if err == nil {
 			f.nodes.removeName(entryKey{parent.id, name})

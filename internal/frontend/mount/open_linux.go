@@ -31,6 +31,9 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		if err := f.checkFilePath(ctx, in.Pid, file, isOpenForWriting(in.Flags)); err != nil {
 			return err
 		}
+		if err := f.recheckPermission(file, in.Caller, getOpenAccess(in.Flags)); err != nil {
+			return err
+		}
 		if isOpenForWriting(in.Flags) {
 			if err := f.volume.CheckWritable(ctx); err != nil {
 				return err
@@ -79,7 +82,7 @@ func (f *fileSystem) openExisting(ctx context.Context, parent *node, name string
 	if !info.Mode.IsRegular() || info.Mode != client.RemoveSetID(info.Mode) {
 		return info, errnoError(syscall.ESTALE)
 	}
-	if err := checkOpenPermission(f.options.Owner.applyTo(info), in.Caller, in.Flags); err != nil {
+	if err := checkPermission(f.options.Owner.applyTo(info), in.Caller, getOpenAccess(in.Flags)); err != nil {
 		return info, err
 	}
 	if in.Flags&syscall.O_TRUNC != 0 {

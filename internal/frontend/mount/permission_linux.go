@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"io/fs"
 	"slices"
 	"strconv"
@@ -13,16 +14,61 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 )
 
-// checkOpenPermission repeats the kernel's check of an open(2) with flags. The result is ESTALE if that
-// depends on a capability of the caller, or on groups that the mount cannot see.
-func checkOpenPermission(info client.Info, caller fuse.Caller, flags uint32) error {
-	var required fs.FileMode
+// The kernel checks permissions against its own inode. It drops a reply with a new mode or owner if an older reply
+// arrives first. So the mount repeats the checks on each node whose permissions it has seen change.
+
+const modifyDirectoryAccess = unix.W_OK | unix.X_OK
+
+// permissionRecord has the newest mode and owner in any reply for a node.
+type permissionRecord struct {
+	permissions
+	changeIndex uint64
+	hasChanged  bool
+}
+
+func (n *node) recordPermissions(reported permissions, changeIndex uint64) {
+	for {
+		old := n.newestPermissions.Load()
+		if old != nil && old.changeIndex >= changeIndex {
+			return
+		}
+		if n.newestPermissions.CompareAndSwap(old, &permissionRecord{reported, changeIndex, old != nil && (old.hasChanged || old.permissions != reported)}) {
+			return
+		}
+	}
+}
+
+// recheckPermission fails with EACCES if the kernel has granted required by outdated permissions.
+func (f *fileSystem) recheckPermission(n *node, caller fuse.Caller, required fs.FileMode) error {
+	newest := n.newestPermissions.Load()
+	if !newest.hasChanged || !needsPermissionChecks(f.options) {
+		return nil
+	}
+	err := checkPermission(client.Info{Mode: decodeMode(newest.mode), UID: newest.uid, GID: newest.gid}, caller, required)
+	if errors.Is(err, errnoError(syscall.ESTALE)) {
+		return nil
+	}
+	return err
+}
+
+// getOpenAccess returns the access that open(2) with flags needs.
+func getOpenAccess(flags uint32) (required fs.FileMode) {
+	const executeFlag = 0x20 // __FMODE_EXEC
+	if flags&executeFlag != 0 {
+		return unix.X_OK
+	}
 	if flags&syscall.O_ACCMODE != syscall.O_WRONLY {
 		required |= unix.R_OK
 	}
 	if isOpenForWriting(flags) {
 		required |= unix.W_OK
 	}
+	return required
+}
+
+// checkPermission repeats the kernel's check for the access bits in required. The result is ESTALE if that
+// depends on a capability of the caller, or on groups that the mount cannot see.
+func checkPermission(info client.Info, caller fuse.Caller, required fs.FileMode) error {
 	isOwnerPermitted, isGroupPermitted, isPermitted := info.Mode>>6&required == required, info.Mode>>3&required == required, info.Mode&required == required
 	switch {
 	case caller.Uid == 0:

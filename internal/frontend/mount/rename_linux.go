@@ -7,6 +7,7 @@ package mount
 
 import (
 	"context"
+	"path"
 	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -34,6 +35,11 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	}
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, parent *node) error {
 		newParent, isExchange := f.nodes.get(in.Newdir), flags == client.RenameExchange
+		for _, directory := range []*node{parent, newParent} {
+			if err := f.recheckPermission(directory, in.Caller, modifyDirectoryAccess); err != nil {
+				return err
+			}
+		}
 		defer newParent.changes.recordLocalChange()
 		parent.allowName(oldName)
 		newParent.allowName(newName)
@@ -48,7 +54,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 			return err
 		}
 		for _, moved := range f.nodes.moveDentry(parent, oldName, newParent, newName, isExchange) {
-			f.endLookups(in.Pid, moved.child)
+			moved.child.names.recordLock(moved.parent.id, advanceClock())
 		}
 		return nil
 	})
@@ -70,22 +76,8 @@ func (f *fileSystem) syncTree(ctx context.Context, parent *node, name string) er
 	return err
 }
 
-// lookupTable has the last lookups of each caller that has sent no other request since.
-type lookupTable = lru.Cache[callerKey, lookupPair]
-
-// callerKey identifies a thread. Threads outside the mount's PID namespace all have the ID 0, and are
-// told apart by the file that they use.
-type callerKey struct {
-	threadID uint32
-	file     format.FileID
-}
-
-func newCallerKey(threadID uint32, file format.FileID) callerKey {
-	if threadID != 0 {
-		return callerKey{threadID: threadID}
-	}
-	return callerKey{file: file}
-}
+// lookupTable has the last lookups of each thread that has sent no other request since.
+type lookupTable = lru.Cache[uint32, lookupPair]
 
 // lookupPair has the results for the last two distinct names. The kernel looks a name up twice in a row
 // if the first reply differs from its dentry.
@@ -97,28 +89,34 @@ type lookupResult struct {
 	changeIndex uint64
 }
 
-// endLookups records that a thread is not between the lookups of a rename, as its request on n shows.
-func (f *fileSystem) endLookups(threadID uint32, n *node) {
-	f.lookups.Remove(newCallerKey(threadID, n.id))
-}
-
 // recordLookup records that a thread has found info under key. It reports whether that may be the target
-// of a rename whose source is a former name of the same inode.
-func (f *fileSystem) recordLookup(threadID uint32, key entryKey, info client.Info) (needsAlias bool) {
-	caller := newCallerKey(threadID, info.ID)
-	pair, _ := f.lookups.Peek(caller)
+// of a rename whose source is a former name of the same inode. The kernel would answer RENAME_NOREPLACE with EEXIST
+// even for an alias, so errStaleName makes it repeat that call.
+func (f *fileSystem) recordLookup(threadID uint32, key entryKey, info client.Info) (needsAlias bool, err error) {
+	pair, _ := f.lookups.Peek(threadID)
 	if pair.last.key != key {
 		pair.previous = pair.last
 	}
 	pair.last = lookupResult{key, info.ID, info.ChangeIndex}
-	f.lookups.Add(caller, pair)
+	if threadID != 0 { // nameHistory covers anonymous threads.
+		f.lookups.Add(threadID, pair)
+	}
 
 	hasMoved := pair.previous.file == info.ID && mayHaveLostName(info, pair.previous.changeIndex)
 	if hasCachedSource := f.invalidateFormerNames(key, info); !hasMoved && !hasCachedSource {
-		return false
+		return false, nil
 	}
-	call, isTraced := readSystemCall(threadID)
-	return !isTraced || len(getPathArguments(call.number)) != 1
+	call, isTraced := readPathCall(threadID)
+	if isTraced && hasMoved && call.isExclusiveRename(pair.previous.key.name, key.name) {
+		f.lookups.Remove(threadID)
+		return false, errStaleName
+	}
+	return !isTraced || len(getPathArguments(call.number)) != 1, nil
+}
+
+// isExclusiveRename reports whether c has RENAME_NOREPLACE, and paths that end in oldName and newName.
+func (c pathCall) isExclusiveRename(oldName, newName string) bool {
+	return c.number == unix.SYS_RENAMEAT2 && c.arguments[4]&unix.RENAME_NOREPLACE != 0 && path.Base(c.paths[0]) == oldName && path.Base(c.paths[1]) == newName
 }
 
 // mayHaveLostName reports whether an inode may no longer have another name, which it had at changeIndex.

@@ -64,8 +64,8 @@ func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, ha
 	defer watchdog.Stop()
 
 	target := f.nodes.get(header.NodeId)
-	if header.Opcode != opcodeLookup || callerID == 0 {
-		f.endLookups(callerID, target)
+	if header.Opcode != opcodeLookup {
+		f.lookups.Remove(callerID)
 	}
 	defer f.activity.recordRequest(header.Opcode, target)
 	err := handler(client.WithLockScope(ctx, newLockScope(target, callerID)), target)

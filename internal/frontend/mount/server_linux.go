@@ -107,7 +107,7 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		joinedBytes:   semaphore.NewWeighted(maxJoinedSize),
 		lockWaitSlots: semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize() / 2)),
 	}
-	f.lookups, _ = lru.New[callerKey, lookupPair](maxTrackedCallers)
+	f.lookups, _ = lru.New[uint32, lookupPair](maxTrackedCallers)
 	f.resolutions, _ = lru.New[uint32, pathResolution](maxTrackedCallers)
 	if needsPermissionChecks(options) && options.CacheTimeout == 0 {
 		f.entries, _ = lru.New[entryKey, cachedEntry](maxCachedEntries)

@@ -84,6 +84,9 @@ func (f *fileSystem) checkFilePath(ctx context.Context, threadID uint32, file *n
 			return err
 		}
 	}
+	if alias := file.anonymousEntry.Load(); alias != nil {
+		f.waitForRenames(alias)
+	}
 	refusal := pathResolution{file: file.id}
 	for _, d := range dentries {
 		refusal.refusedNames = append(refusal.refusedNames, d.getKey())

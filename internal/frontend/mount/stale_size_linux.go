@@ -23,6 +23,22 @@ import (
 // copy_file_range has done so since the last stat. It does not ask before a truncate of its own.
 const capabilityAttribute = "security.capability"
 
+// recordCapabilityQuery reports whether to claim that a file has capabilityAttribute. The kernel then removes it under
+// the inode's lock, directly before the SETATTR, which marks a truncate exactly. No program sees the claim: for
+// getxattr(2) the kernel always asks for the value next.
+func (f *fileSystem) recordCapabilityQuery(header *fuse.InHeader, bufferSize int) bool {
+	n := f.nodes.get(header.NodeId)
+	if bufferSize > 0 {
+		n.kernel.takeAnnouncement(header.Pid)
+		return false
+	}
+	if call, _ := readSystemCall(header.Pid); call.number == unix.SYS_FTRUNCATE || call.number == unix.SYS_FALLOCATE || call.number == unix.SYS_COPY_FILE_RANGE {
+		return false // These need no mark, and the claim would cost them requests.
+	}
+	n.kernel.recordAnnouncement(header.Pid)
+	return true
+}
+
 // sizeDisplacement is added to a kernel's size that must change and cannot be lowered. It is prime, so that a
 // program's next offset is unlikely to be the result.
 const sizeDisplacement = 4099
@@ -112,7 +128,7 @@ func (f *fileSystem) isWriteRollback(ctx context.Context, n *node, in *fuse.SetA
 		return false, nil
 	}
 	call, _ := readSystemCall(in.Pid)
-	if call.number == unix.SYS_FTRUNCATE || isAnnounced && call.number != unix.SYS_IO_SUBMIT {
+	if call.number == unix.SYS_FTRUNCATE || isAnnounced {
 		return false, nil
 	}
 	origin := newOrigin(0)

@@ -23,14 +23,21 @@ type node struct {
 	owner *Owner
 	// isAlias marks a second node of a file: see rename_linux.go.
 	isAlias bool
+	// anonymousEntry is the name of an alias that an anonymous thread has looked up.
+	anonymousEntry atomic.Pointer[dentry]
+	names          nameHistory
+	lastAppend     atomic.Pointer[appendPart]
+	// hasLostCapability is set from the kernel's removal of capabilityAttribute until the SETATTR of the same call.
+	hasLostCapability atomic.Bool
 	// isInvalidating is set while former names of the node are being removed from the kernel.
 	isInvalidating atomic.Bool
 	// dentries and lookupCount are guarded by nodeTable.mutex.
-	dentries    []*dentry
-	lookupCount uint64
-	lastSeen    atomic.Pointer[nodeAttributes]
-	changes     changeRecord
-	kernel      kernelInode
+	dentries          []*dentry
+	lookupCount       uint64
+	lastSeen          atomic.Pointer[nodeAttributes]
+	changes           changeRecord
+	kernel            kernelInode
+	newestPermissions atomic.Pointer[permissionRecord]
 	// newHandle is the last handle that was opened for writing, until the next write or close.
 	newHandle atomic.Pointer[openHandle]
 	lockUses  lockUses
@@ -55,6 +62,7 @@ type nodeAttributes struct {
 func (n *node) recordAttributes(info client.Info, out *fuse.Attr) {
 	*out = encodeAttributes(n.owner.applyTo(info))
 	n.lastSeen.Store(&nodeAttributes{mode: info.Mode, gid: info.GID, parent: info.Parent, encoded: *out, recordTime: time.Now()})
+	n.recordPermissions(getPermissions(out), info.ChangeIndex)
 	n.changes.raiseIndex(info.ChangeIndex)
 }
 
@@ -108,6 +116,15 @@ func (t *nodeTable) add(info client.Info, isAlias bool, out *fuse.EntryOut) *nod
 	return n
 }
 
+// detach makes the next entry for the file of n get a new node.
+func (t *nodeTable) detach(n *node) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.byFileID[n.id] == n {
+		delete(t.byFileID, n.id)
+	}
+}
+
 // addReference is add with the last seen attributes of n. It reports false if the kernel has forgotten n.
 func (t *nodeTable) addReference(n *node, out *fuse.EntryOut) bool {
 	t.mutex.Lock()
@@ -129,7 +146,7 @@ func (t *nodeTable) forget(nodeID, lookupCount uint64) {
 	}
 	if n.lookupCount -= lookupCount; n.lookupCount == 0 {
 		delete(t.byNodeID, nodeID)
-		if !n.isAlias {
+		if t.byFileID[n.id] == n {
 			delete(t.byFileID, n.id)
 		}
 		for _, d := range n.dentries {

@@ -59,7 +59,10 @@ func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteI
 			return f.applyAmbiguousWrite(ctx, file, opened, in, data)
 		}
 	}
-	return opened.file.Apply(ctx, newChange(data, in.Offset, isAppend))
+	if isAppend {
+		return f.applyUntracedAppend(ctx, file, opened, in, data)
+	}
+	return opened.file.Apply(ctx, client.NewWrite(data, int64(in.Offset)))
 }
 
 func newChange(data []byte, offset uint64, isAppend bool) client.Change {

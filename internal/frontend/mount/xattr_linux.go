@@ -47,8 +47,11 @@ func copyValue(destination, value []byte) (uint32, error) {
 }
 
 func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (size uint32, status fuse.Status) {
-	if name == capabilityAttribute && len(destination) == 0 {
-		f.nodes.get(header.NodeId).kernel.recordAnnouncement(header.Pid)
+	if name == capabilityAttribute {
+		if f.recordCapabilityQuery(header, len(destination)) {
+			return 1, fuse.OK
+		}
+		return 0, fuse.ENODATA // After ENOTSUP, getxattr(2) would ask for the size again and return it.
 	}
 	status = f.handleXAttr(interrupt, header, name, func(ctx context.Context, n *node) (err error) {
 		size, err = copyXAttr(ctx, f.volume.Volume, n.id, name, destination)
@@ -82,6 +85,9 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 }
 
 func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	if n := f.nodes.get(header.NodeId); name == capabilityAttribute && n.kernel.takeAnnouncement(header.Pid) {
+		n.hasLostCapability.Store(true)
+	}
 	return f.handleXAttr(interrupt, header, name, func(ctx context.Context, n *node) error {
 		if err := f.checkAttributePath(ctx, header.Pid, n); err != nil {
 			return err

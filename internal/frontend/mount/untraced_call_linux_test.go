@@ -1,0 +1,113 @@
+package mount_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestUntracedCalls(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutTracing(t, nil, map[string]func(*fixture){
+		"LargeAppend":                  func(f *fixture) { testAppendCountIsExact(f, 2<<20, 1) },
+		"AppendOfManyBuffers":          func(f *fixture) { testAppendCountIsExact(f, 3072, 1024) },
+		"ConsecutiveAppends":           testConsecutiveAppendsSucceed,
+		"RollbackAfterCapabilityQuery": testRollbackAfterCapabilityQuery,
+		"RenameRacesWithStat":          testRenameRacesWithStat,
+		"RenameWithoutReplacement":     testRenameWithoutReplacement,
+		"MovedDirectory":               testMovedDirectoryHasPath,
+	})
+}
+
+func TestUntracedCallsWithWriteBack(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutTracing(t, []string{"--write-back"}, map[string]func(*fixture){
+		"AppendAcrossBatches": func(f *fixture) { testAppendCountIsExact(f, 7<<20, 1) },
+		"ConsecutiveAppends":  testConsecutiveAppendsSucceed,
+	})
+}
+
+// openContendedLog opens a file on mount A, to which mount B appends until the test ends.
+func (f *fixture) openContendedLog() *os.File {
+	other := f.openFile(f.onB("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	f.repeatCalls(func() error { return writeWithFlags(other, ".", 0, 0) })
+	return f.openFile(f.onA("log"), os.O_WRONLY|os.O_APPEND)
+}
+
+func testAppendCountIsExact(f *fixture, recordSize, bufferCount int) {
+	log, byteCounts := f.openContendedLog(), map[byte]int{}
+	for _, letter := range []byte("abcdefghij") {
+		buffers := slices.Collect(slices.Chunk(bytes.Repeat([]byte{letter}, recordSize), recordSize/bufferCount))
+		byteCount, err := unix.Writev(int(log.Fd()), buffers)
+		require.NoError(f, err)
+		require.Positive(f, byteCount)
+		byteCounts[letter] = byteCount
+	}
+	require.NoError(f, log.Sync())
+	contents := make([]byte, f.statPath(log.Name()).Size)
+	_, err := f.openFile(log.Name(), os.O_RDONLY).ReadAt(contents, 0)
+	require.NoError(f, err)
+	for letter, byteCount := range byteCounts {
+		require.Equal(f, byteCount, bytes.Count(contents, []byte{letter}))
+		require.Equal(f, byteCount, bytes.LastIndexByte(contents, letter)+1-bytes.IndexByte(contents, letter), "span of record %c", letter)
+	}
+}
+
+func testConsecutiveAppendsSucceed(f *fixture) {
+	log := f.openContendedLog()
+	for range 100 {
+		require.NoError(f, writeWithFlags(log, repeatByte('a', 1000), 0, 0))
+		require.NoError(f, writeWithFlags(log, repeatByte('b', 1000), 0, 0))
+		f.statPath(log.Name())
+	}
+}
+
+func testRollbackAfterCapabilityQuery(f *fixture) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	a, b := f.openOnBothMounts("file")
+	f.writeString(b, "from B")
+	_, err := unix.Fgetxattr(int(a.Fd()), "security.capability", nil)
+	require.Error(f, err)
+	require.Error(f, unix.Fremovexattr(int(a.Fd()), "security.capability"))
+	require.ErrorIs(f, f.submitWrite(a, nil, 0, 0), unix.EFAULT)
+	f.requireContents("file", "from B")
+}
+
+func testRenameRacesWithStat(f *fixture) {
+	file := f.openFile(f.onA("job0"), os.O_CREATE)
+	f.repeatCalls(slices.Repeat([]func() error{func() error { _, err := file.Stat(); return err }}, 4)...)
+	for index := range 100 {
+		require.ElementsMatch(f, []error{nil, unix.ENOENT}, f.raceRenames(fmt.Sprint("job", index), fmt.Sprint("job", index+1), 0))
+	}
+}
+
+func testRenameWithoutReplacement(f *fixture) {
+	skipUnlessMountsMayTrace(f.T)
+	for index := range 100 {
+		job := fmt.Sprint("job", index)
+		f.writeFile(f.onA(job), "")
+		results := f.raceRenames(job, job+".claimed", unix.RENAME_NOREPLACE)
+		if f.isUntraceable && errors.Is(results[0], unix.EEXIST) {
+			results[0] = unix.ENOENT
+		}
+		require.ElementsMatch(f, []error{nil, unix.ENOENT}, results)
+	}
+}
+
+func testMovedDirectoryHasPath(f *fixture) {
+	require.NoError(f, errors.Join(os.Mkdir(f.onA("old"), 0o755), os.Rename(f.onB("old"), f.onB("new"))))
+	directory := f.openFile(f.onA("new"), os.O_RDONLY)
+	f.statPath(f.onA("new"))
+	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", directory.Fd()))
+	require.NoError(f, err)
+	require.True(f, strings.HasSuffix(path, "/new"), path)
+}
