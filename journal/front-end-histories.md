@@ -12,7 +12,7 @@
 | `O_APPEND` | It returns no offset, so nothing orders it, and it can produce any marker byte of the search. | Front ends mutate a file of their own, with one mutating client each. They only read the SDK's files. |
 | `--write-back` | Other processes on the mount see a change before its commit. | One client, whose operation includes `fsync`. |
 | A store into a mapping | Several bytes are not atomic, and unchanged bytes are not committed. | One byte, with `open` inside the operation. It has no effect past the end. |
-| `sendfile`, a load | Pages and the size come from different moments. | They read files in which the byte at an offset never changes. A copy is two overlapping reads: its bytes, and its end. |
+| `sendfile`, a load | Pages and the size come from different moments. | They read files in which the byte at an offset never changes. A copy is two overlapping reads: its bytes, and its end. `EINVAL` before the first byte is a refusal. |
 | `rename` | It needs another model. | Three names, whose files have unique contents. All front ends make the same call within 10 ms. |
 
 The clients run outside the supervisor. A goroutine in a page fault cannot be preempted, so a stalled mount would block the garbage collector,

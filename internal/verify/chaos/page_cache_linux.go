@@ -94,10 +94,13 @@ func (c *mountClient) copyToMemory(name string, offset int64) ([]byte, error) {
 	}
 	targetFile := os.NewFile(uintptr(target), "copy")
 	defer targetFile.Close()
-	for {
-		if byteCount, err := unix.Sendfile(target, source, &offset, 1<<20); err != nil {
+	for startOffset := offset; ; {
+		switch byteCount, err := unix.Sendfile(target, source, &offset, 1<<20); {
+		case errors.Is(err, unix.EINVAL) && offset == startOffset: // Programs fall back to read only before the first byte.
+			return nil, fmt.Errorf("%w: %w", history.ErrRefused, err)
+		case err != nil:
 			return nil, err
-		} else if byteCount == 0 {
+		case byteCount == 0:
 			return io.ReadAll(io.NewSectionReader(targetFile, 0, offset))
 		}
 	}
