@@ -94,7 +94,11 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 			}
 			n.recordAttributes(info, &out.Attr)
 			out.SetTimeout(f.options.CacheTimeout)
-			if isDropped := f.reportAttributes(n, origin, &out.Attr); isDropped {
+			isDropped, isCapped := f.reportAttributes(n, origin, &out.Attr)
+			if isCapped && !hasHandle {
+				return errOutdatedSize // stat must not exceed the kernel's size, which limits copies and stores.
+			}
+			if isDropped {
 				err = f.applyPermissions(ctx, n)
 			}
 			if err == nil && hasHandle {
@@ -109,18 +113,26 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, n *node) (err error) {
 		n.kernel.recordExclusiveLock()
 		origin, isTruncate := newOrigin(in.Pid), in.Valid&fuse.FATTR_SIZE != 0
-		isAnnounced := in.Valid&(fuse.FATTR_SIZE|fuse.FATTR_UID|fuse.FATTR_GID) != 0 && n.kernel.takeAnnouncement(in.Pid)
+		isAnnounced := n.hasLostCapability.Swap(false)
+		if isAnnounced {
+			n.kernel.takeAnnouncement(in.Pid) // A truncate asks twice.
+		}
 		defer func() {
 			if err == nil && out.IsRegular() {
 				f.finishSetAttr(n, origin, &out.Attr, isTruncate)
 			}
 		}()
+		change := decodeChange(in)
+		if !isTruncate && change != (client.AttributeChange{}) {
+			if err := f.checkAttributePath(ctx, in.Pid, n); err != nil {
+				return err
+			}
+		}
 		if in.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
 			if err := f.clearSetID(ctx, n); err != nil {
 				return err
 			}
 		}
-		change := decodeChange(in)
 		if size, ok := in.GetSize(); ok {
 			if err := f.truncate(ctx, n, in, isAnnounced); err != nil {
 				return err
@@ -163,6 +175,9 @@ func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, 
 	if err := f.checkFilePath(ctx, in.Pid, n, true); err != nil {
 		return err
 	}
+	if err := f.recheckPermission(n, in.Caller, fuse.W_OK); err != nil {
+		return err
+	}
 	return f.volume.Truncate(ctx, n.id, int64(in.Size))
 }
 
@@ -190,25 +205,14 @@ func decodeChange(in *fuse.SetAttrIn) (change client.AttributeChange) {
 // clearSetID removes the setuid and setgid bits, as a write, truncate or chown must. Doing so here
 // saves the kernel a GETATTR and a GETXATTR before each of them.
 func (f *fileSystem) clearSetID(ctx context.Context, n *node) error {
-	if mode := n.lastSeen.Load().mode; mode == removeSetID(mode) {
+	if mode := n.lastSeen.Load().mode; mode == client.RemoveSetID(mode) {
 		return nil
 	}
-	info, err := f.volume.Stat(ctx, n.id)
-	if err == nil {
-		info, err = f.volume.SetAttributes(ctx, n.id, client.AttributeChange{Mode: new(removeSetID(info.Mode))})
-	}
+	info, err := f.volume.ClearSetID(ctx, n.id)
 	if err == nil {
 		n.recordAttributes(info, new(fuse.Attr))
 	}
 	return err
-}
-
-// removeSetID keeps the setgid bit of a file that its group cannot execute, as Linux does.
-func removeSetID(mode fs.FileMode) fs.FileMode {
-	if mode&syscall.S_IXGRP != 0 {
-		mode &^= fs.ModeSetgid
-	}
-	return mode &^ fs.ModeSetuid
 }
 
 // Access is sent only without default_permissions, when the caller is root. Root may do everything

@@ -35,8 +35,12 @@ func (o requestOrigin) hasThread(threadID uint32) bool {
 type kernelInode struct {
 	// hasCachedPages is set by the first READ into the page cache.
 	hasCachedPages atomic.Bool
+	// raiseCount counts the raises that have not yet dropped the old last page.
+	raiseCount atomic.Int32
 
 	mutex sync.Mutex
+	// maxExposedSize is the largest size that a reply can have shown to a caller.
+	maxExposedSize uint64
 	// sizes has every value that the size has now, or can get from a recorded reply.
 	sizes sizeSet
 	// formerSizes has the values that the holder of the inode's lock can have read before they left sizes, with
@@ -182,7 +186,7 @@ func (k *kernelInode) endRaise(raise *sizeRaise, isApplied bool) {
 		return
 	}
 	if raise.isReached {
-		k.sizes.add(sizeRange{raise.size, raise.size, k.getSetAttrTime()})
+		k.sizes.add(sizeRange{raise.size, raise.size, max(raise.startTime, k.getSetAttrTime())})
 		k.confirmationTime = advanceClock()
 		return
 	}
@@ -224,12 +228,17 @@ func (k *kernelInode) recordProbe(since logicalTime, size uint64, current permis
 	if k.confirmationTime > since && !hasReachedRaise {
 		return
 	}
+	probed := sizeRange{low: size, high: size}
 	if k.confirmationTime < since { // Otherwise an older size can have been applied after the probe.
-		k.retireSizes(func(r sizeRange) bool { return r.time < since })
+		for _, r := range k.retireSizes(func(r sizeRange) bool { return r.time < since }) {
+			if r.low <= size && size <= r.high { // A fetch that began before r.time must not lower the size.
+				probed.time = max(probed.time, r.time)
+			}
+		}
 	}
-	k.addLoweredSize(sizeRange{low: size, high: size})
+	k.addLoweredSize(probed)
 	for _, raise := range k.pendingRaises {
-		k.sizes.add(sizeRange{raise.size, raise.size, k.getSetAttrTime()})
+		k.sizes.add(sizeRange{raise.size, raise.size, max(raise.startTime, k.getSetAttrTime())})
 	}
 	if reply := k.pendingSetAttr; reply != nil {
 		// The reply is applied either before or after the probe, so both sizes outlast confirmSetAttr.

@@ -25,31 +25,45 @@ func getPermissions(attributes *fuse.Attr) permissions {
 }
 
 // reportAttributes precedes a reply with attributes that were fetched after origin. The kernel's size is then at
-// least theirs, unless the file is truncated. isDropped is set if the kernel will not apply the reply.
-func (f *fileSystem) reportAttributes(n *node, origin requestOrigin, attributes *fuse.Attr) (isDropped bool) {
+// least theirs, unless isCapped is set, for a concurrent fetch or truncate that gave a smaller one.
+// isDropped is set if the kernel will not apply the reply.
+func (f *fileSystem) reportAttributes(n *node, origin requestOrigin, attributes *fuse.Attr) (isDropped, isCapped bool) {
 	if !attributes.IsRegular() {
-		return false
+		return false, false
 	}
-	isOutdated := n.kernel.recordReport(origin, attributes.Size, getPermissions(attributes))
-	if isOutdated {
+	isDropped = n.kernel.recordReport(origin, attributes.Size, getPermissions(attributes))
+	if isDropped {
 		f.dropReports(n)
-	} else {
-		n.kernel.beginShrink(origin.threadID, attributes.Size)
+	} else if n.kernel.beginReport(origin.threadID, attributes.Size) {
+		// A dropped page is not zeroed, even in a pipe. And unlike the caller's thread, a probe is known to end.
+		f.synchronizeFile(n)
+		_ = f.lowerKernelSize(f.lifetime, n, origin.time, attributes.Size, false) // A call that needs the lower size repeats this.
+		isDropped = true
 	}
-	isRaised := f.raiseKernelSize(n, origin, attributes.Size)
+	reachedSize, isRaised := f.raiseKernelSize(n, origin, attributes.Size)
+	n.kernel.recordExposedSize(reachedSize)
 	n.kernel.recordWaitingThread(origin.threadID)
-	return isRaised || isOutdated
+	return isRaised || isDropped, reachedSize < attributes.Size
 }
 
 // dropReports makes the kernel ignore the attributes in its unfinished requests for a file.
 func (f *fileSystem) dropReports(file *node) { f.kernel.InodeNotify(file.nodeID, -1, 0) }
 
-// raiseKernelSize makes the kernel's size at least one that was fetched after origin, and reports whether it had to act.
-func (f *fileSystem) raiseKernelSize(file *node, origin requestOrigin, size uint64) bool {
+// raiseKernelSize makes the kernel's size at least one that was fetched after origin, or the ceiling if that is lower.
+// isRaised is set if it had to act.
+func (f *fileSystem) raiseKernelSize(file *node, origin requestOrigin, size uint64) (reachedSize uint64, isRaised bool) {
 	if !file.kernel.mayBeBelow(size) {
-		return false
+		mayHaveOldPage := file.kernel.raiseCount.Load() > 0 && file.kernel.hasCachedPages.Load()
+		if mayHaveOldPage {
+			f.synchronizeFile(file)
+		}
+		return size, mayHaveOldPage
 	}
+	file.kernel.raiseCount.Add(1)
+	defer file.kernel.raiseCount.Add(-1)
 	f.synchronizeFile(file) // The last cached page has zeros past the old size.
+	f.prepareRaise(file, size)
+	oldSize := file.kernel.getMinimumSize()
 	raise := file.kernel.beginRaise(origin, size)
 	f.dropReports(file)
 	var err error
@@ -58,11 +72,24 @@ func (f *fileSystem) raiseKernelSize(file *node, origin requestOrigin, size uint
 	}
 	file.kernel.endRaise(raise, err == nil)
 	// The notification leaves an empty page, which sendfile would fill and use without noticing that it is dropped.
-	f.kernel.InodeNotify(file.nodeID, int64(raise.size)-1, 1)
+	// The old last page can have been read again, too.
+	f.kernel.InodeNotify(file.nodeID, min(int64(oldSize), int64(raise.size)-1), 0)
 	if err != nil && !errors.Is(err, syscall.ENOENT) && f.lifetime.Err() == nil {
 		f.logger.Error("raising the kernel's size failed", "file", file.id, "error", err)
 	}
-	return true
+	return raise.size, true
+}
+
+// limitToKernelSize returns the lesser of end and the kernel's size, or a lower bound if that cannot be read.
+func (f *fileSystem) limitToKernelSize(ctx context.Context, file *node, end uint64) uint64 {
+	if !file.kernel.mayBeBelow(end) {
+		return end
+	}
+	size, err := f.readKernelSize(ctx, file)
+	if err != nil {
+		size = file.kernel.getMinimumSize()
+	}
+	return min(end, size)
 }
 
 // refreshKernelSize raises the kernel's size to that of the file, which it returns.
@@ -171,6 +198,7 @@ func (f *fileSystem) finishWrite(file *node, end uint64, mayBeAppend bool) {
 	for isRecorded := false; !isRecorded; {
 		isRecorded = file.kernel.recordWrite(f.dropLastPage(file, end), mayBeAppend)
 	}
+	file.kernel.recordExposedSize(end)
 }
 
 // finishSetAttr precedes the reply to SETATTR, whose size it may raise. It gives the kernel that size first, because
@@ -180,10 +208,14 @@ func (f *fileSystem) finishSetAttr(file *node, origin requestOrigin, out *fuse.A
 		size := out.Size
 		if !isTruncate { // The kernel suspends writeback during a truncate, so a dirty page would block this.
 			f.raiseKernelSize(file, origin, size)
+			if file.kernel.hasCachedPages.Load() && file.kernel.mayExceed(size, 0) {
+				f.kernel.InodeNotify(file.nodeID, int64(size), 0)
+			}
 		}
 		out.Size = file.kernel.recordSetAttr(origin, size, getPermissions(out), isTruncate)
 		isRecorded = out.Size == size
 	}
+	file.kernel.recordExposedSize(out.Size)
 }
 
 // dropLastPage precedes a reply that can raise the kernel's size to size, and so expose the zeros that fill the

@@ -1,6 +1,8 @@
 package mount_test
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -20,6 +22,7 @@ func TestKernelSizeUnderRaces(t *testing.T) {
 	t.Parallel()
 	runWithAndWithoutTracing(t, nil, map[string]func(*fixture){
 		"StatDuringExtension":              testStatDuringExtension,
+		"StatNeverExceedsKernelSize":       testStatNeverExceedsKernelSize,
 		"LockShowsExtensionToMapping":      testLockShowsExtensionToMapping,
 		"SendfileAfterAppend":              testSendfileAfterAppend,
 		"SendfileAfterTruncate":            testSendfileAfterTruncate,
@@ -110,6 +113,28 @@ func testStatDuringExtension(f *fixture) {
 	}
 }
 
+// testStatNeverExceedsKernelSize overlaps each stat with SEEK_END calls, which can begin later and see a smaller size.
+func testStatNeverExceedsKernelSize(f *fixture) {
+	a, b := f.openOnBothMounts("file")
+	log := f.openFile(b.Name(), os.O_WRONLY|os.O_APPEND)
+	f.repeatCalls(func() error { return writeWithFlags(log, "record", 0, 0) }, func() error { _, err := a.Seek(0, io.SeekEnd); return err })
+	var callers errgroup.Group
+	for range 8 {
+		callers.Go(func() (err error) {
+			var reported unix.Stat_t
+			var cached unix.Statx_t
+			for index := 0; index < 300 && err == nil; index++ {
+				err = errors.Join(unix.Fstat(int(a.Fd()), &reported), unix.Statx(int(a.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached))
+				if err == nil && cached.Size < uint64(reported.Size) {
+					err = fmt.Errorf("the kernel's size is %d after stat returned %d", cached.Size, reported.Size)
+				}
+			}
+			return err
+		})
+	}
+	require.NoError(f, callers.Wait())
+}
+
 func testLockShowsExtensionToMapping(f *fixture) {
 	f.writeFile(f.onB("file"), "old")
 	a, b := f.openOnBothMounts("file")
@@ -123,6 +148,7 @@ func testLockShowsExtensionToMapping(f *fixture) {
 }
 
 // readWithSendfile opens a file and copies it to a local one until sendfile reports the end, or limit is reached.
+// Like shutil.copyfile, it falls back to read if the first call is refused.
 func (f *fixture) readWithSendfile(path string, limit int) string {
 	source, destination := f.openFile(path, os.O_RDONLY), f.openFile(filepath.Join(f.TempDir(), "copy"), os.O_WRONLY|os.O_CREATE)
 	defer source.Close()
@@ -130,6 +156,11 @@ func (f *fixture) readWithSendfile(path string, limit int) string {
 	for byteCount := -1; byteCount != 0 && limit > 0; limit -= byteCount {
 		var err error
 		byteCount, err = unix.Sendfile(int(destination.Fd()), int(source.Fd()), nil, 1<<20)
+		if errors.Is(err, syscall.EINVAL) && f.getSize(destination) == 0 {
+			contents, err := io.ReadAll(io.LimitReader(source, int64(limit)))
+			require.NoError(f, err)
+			return string(contents)
+		}
 		require.NoError(f, err)
 	}
 	return readFile(f.T, destination.Name())

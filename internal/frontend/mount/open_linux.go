@@ -22,13 +22,16 @@ func (f *fileSystem) openFile(id format.FileID, hold *client.Handle, flags, thre
 	if isReadWrite {
 		f.mappings.addHandle(id)
 	}
-	return fuse.OpenOut{Fh: f.handles.add(&openHandle{isReadWrite: isReadWrite, openerID: threadID, openTime: advanceClock(), hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
+	return fuse.OpenOut{Fh: f.handles.add(&openHandle{fileID: id, isReadWrite: isReadWrite, openerID: threadID, openTime: advanceClock(), hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
 }
 
 // Open never has O_TRUNC, which follows as a SETATTR without a handle.
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
 		if err := f.checkFilePath(ctx, in.Pid, file, isOpenForWriting(in.Flags)); err != nil {
+			return err
+		}
+		if err := f.recheckPermission(file, in.Caller, getOpenAccess(in.Flags)); err != nil {
 			return err
 		}
 		if isOpenForWriting(in.Flags) {
@@ -76,10 +79,10 @@ func (f *fileSystem) openExisting(ctx context.Context, parent *node, name string
 	if err != nil {
 		return info, err
 	}
-	if !info.Mode.IsRegular() || info.Mode != removeSetID(info.Mode) {
+	if !info.Mode.IsRegular() || info.Mode != client.RemoveSetID(info.Mode) {
 		return info, errnoError(syscall.ESTALE)
 	}
-	if err := checkOpenPermission(f.options.Owner.applyTo(info), in.Caller, in.Flags); err != nil {
+	if err := checkPermission(f.options.Owner.applyTo(info), in.Caller, getOpenAccess(in.Flags)); err != nil {
 		return info, err
 	}
 	if in.Flags&syscall.O_TRUNC != 0 {

@@ -19,7 +19,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 			err = f.volume.CheckLocks(ctx, file.id)
 		}
 		if err == nil && !isDirect {
-			f.recordCachedRead(file, in.Offset, int(in.Size), buffer[:byteCount])
+			f.recordCachedRead(ctx, file, in.Offset, int(in.Size), buffer[:byteCount])
 		}
 		// go-fuse replaces the status of any reply that has a result, so an error would read as EOF.
 		if err == nil {
@@ -38,6 +38,9 @@ func (f *fileSystem) readDirect(ctx context.Context, _ *node, in *fuse.ReadIn, b
 // readPages reads for the page cache, which would keep stale data for longer than any tolerance. The kernel fills
 // a short read with zeros, and returns those below its own size as data.
 func (f *fileSystem) readPages(ctx context.Context, file *node, in *fuse.ReadIn, buffer []byte) (byteCount int, err error) {
+	if err := checkCachedRead(file, f.handles.get(in.Fh), in.Pid); err != nil {
+		return 0, err
+	}
 	file.kernel.hasCachedPages.Store(true)
 	err = retryOutdatedSize(maxProbeAttempts, func() (err error) {
 		startTime := advanceClock()

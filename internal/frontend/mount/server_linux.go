@@ -107,7 +107,7 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		joinedBytes:   semaphore.NewWeighted(maxJoinedSize),
 		lockWaitSlots: semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize() / 2)),
 	}
-	f.lookups, _ = lru.New[callerKey, lookupPair](maxTrackedCallers)
+	f.lookups, _ = lru.New[uint32, lookupPair](maxTrackedCallers)
 	f.resolutions, _ = lru.New[uint32, pathResolution](maxTrackedCallers)
 	if needsPermissionChecks(options) && options.CacheTimeout == 0 {
 		f.entries, _ = lru.New[entryKey, cachedEntry](maxCachedEntries)
@@ -207,10 +207,22 @@ func (s *Server) Serve(ctx context.Context) (err error) {
 	return err
 }
 
+// unmountTimeout bounds the wait for the kernel to close the connection after an unmount. A bind mount, or a
+// copy in a container's mount namespace, keeps it open.
+const unmountTimeout = 5 * time.Second
+
 func (s *Server) unmount() error {
 	defer s.endLifetime()
-	if s.fuse.Unmount() == nil {
-		<-s.stopped
+	result := make(chan error, 1)
+	go func() { result <- s.fuse.Unmount() }()
+	select {
+	case err := <-result:
+		if err == nil {
+			<-s.stopped
+			return nil
+		}
+	case <-time.After(unmountTimeout):
+		s.logger.Warn("ending a mount that is still attached elsewhere", "mountpoint", s.mountpoint)
 		return nil
 	}
 	s.logger.Warn("detaching a mount that is still in use", "mountpoint", s.mountpoint)
