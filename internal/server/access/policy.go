@@ -169,6 +169,7 @@ func listRules() []rule {
 		}),
 
 		newRoleRule(wire.UpdateLease, writer),
+		newRoleRule(wire.ResolveIntents, writer),
 		newRoleRule(wire.AwaitBatch, writer),
 		newRule(wire.Put, getPutRequirement),
 		newRule(wire.Commit, getCommitRequirement),

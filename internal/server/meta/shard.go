@@ -3,6 +3,8 @@ package meta
 import (
 	"context"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -21,6 +23,8 @@ type shard struct {
 	queues *combine.Coordinator
 
 	lockWatchers lock.Watchers
+	blockedFiles fileMultiset
+	resolutions  singleflight.Group
 }
 
 func (s *Server) getFileShard(file format.FileID) *shard {

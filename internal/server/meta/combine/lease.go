@@ -66,8 +66,7 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 		q.removeEntry(first, &wire.SubmitResponse{}, nil)
 		return nil
 	}
-	lookup := &wire.LookupRequest{Volume: first.request.Volume, File: first.request.File, Ranges: getBoundaryRanges(batch)}
-	current, err := q.coordinator.shard.Lookup(reader, lookup)
+	current, err := q.coordinator.shard.LookupBase(reader, q.key, getBoundaryRanges(batch))
 	if err != nil {
 		return err
 	}

@@ -23,6 +23,8 @@ const (
 	prefixVolumeFence
 	prefixTombstoneCursor
 	prefixAccessCursor
+	prefixIntentTable
+	prefixIntent
 )
 
 const (
