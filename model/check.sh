@@ -35,18 +35,6 @@ for safeguard in BARRIER THAW_CHECK SINGLE_FREEZE FROZEN_DELETION; do
   check_model cut_is_linearizable "WITHOUT_$safeguard"
 done
 
-model=$model_directory/intent.pml
-check_model none
-for safeguard in WITNESS_REFUSALS WITNESS_RECEIPTS FENCE CHECK_AFTER_STORE; do
-  check_model acknowledged_is_kept "WITHOUT_$safeguard"
-done
-check_model committed_is_stored WITHOUT_SECOND_COPY
-check_model committed_is_stored MAX_DISK_LOSSES=2
-check_model verdict_possible WITHOUT_QUORUM_ABORT
-if [[ ${1:-} == full ]]; then
-  check_model none RESOLVERS=2 MAX_RESTARTS=1
-fi
-
 model=$model_directory/rejoin.pml
 one_restart=(MAX_TERM=3 MAX_ENTRY=1 MAX_RESTARTS=1)
 five_servers=(SERVERS=5 "${one_restart[@]}" RESTARTABLE=2 CANDIDATES=4)

@@ -61,7 +61,6 @@ type Client struct {
 	hasRelay     bool
 	sessions     *sessionKeeper
 	slots        *slotPool
-	verdicts     *verdictQueue
 	locks        lockTable
 	blocks       *blockCache
 	maps         *mapCache
@@ -98,7 +97,6 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c.meta = metaclient.New(c.pool, config.MetaAddresses)
 	c.storage = replica.New(c.pool, c.meta)
 	c.sessions = newSessionKeeper(c)
-	c.verdicts = newVerdictQueue(c)
 
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()

@@ -9,19 +9,15 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// errUploadObsolete means that a commit did not apply, because the relay failed to store its blocks, a
-// storage server refused its intent, or they were put under an old placement map. A new upload can succeed.
+// errUploadObsolete means that a commit did not apply, because the relay failed to store its blocks
+// or they were put under an old placement map. A new upload can succeed.
 var errUploadObsolete = errors.New("the blocks of the commit must be uploaded again")
 
 // commitDraft completes the request of an uploaded draft and sends it. If the operation has applied, the
 // response has its sealed result.
-func (t *transaction) commitDraft(ctx context.Context, keys *fileKeys, d *draft, request *wire.CommitRequest) (reply *wire.CommitResponse, err error) {
+func (t *transaction) commitDraft(ctx context.Context, keys *fileKeys, d *draft, request *wire.CommitRequest) (*wire.CommitResponse, error) {
 	request.Edge = t.buildEdgeChange(keys, d, request.Extents)
-	if request.IsIntent {
-		reply, err = t.commitIntent(ctx, keys, d, request)
-	} else {
-		reply, err = t.operation.sendCommit(ctx, request)
-	}
+	reply, err := t.operation.sendCommit(ctx, request)
 	if err == nil && reply.Status == wire.CommitResponse_COMMITTED {
 		t.file.cacheCommit(d, request.Extents, reply.State)
 		t.file.scheduleMerge(reply)
@@ -66,11 +62,7 @@ func (o *operation) sendCommit(ctx context.Context, request *wire.CommitRequest)
 	if err := o.markSent(ctx); err != nil {
 		return nil, err
 	}
-	scope := verdictScope{request.Volume, o.shard}
-	request.Verdicts = client.verdicts.takeVerdicts(scope)
 	reply, err := callGroup(ctx, client, o.shard, wire.Commit, request)
-	isChecked := isApplied(reply) || reply.GetStatus() == wire.CommitResponse_LOGGED || reply.GetStatus() == wire.CommitResponse_CONFLICT
-	client.verdicts.finishDelivery(scope, request.Verdicts, isChecked)
 
 	isPlacementStale := errors.Is(err, errcode.StalePlacement)
 	if isPlacementStale {

@@ -91,7 +91,6 @@ func (f *file) openState(ctx context.Context, sealed *wire.FileState) (*fileStat
 // lookUp reads the state and parts of the map at one generation. It fills in the request's file.
 func (f *file) lookUp(ctx context.Context, request *wire.LookupRequest) (*blockMap, error) {
 	request.Volume, request.File, request.Snapshot = uint64(f.volume.id), f.id[:], f.volume.snapshotID
-	request.ConfirmedWriteIds = f.volume.client.verdicts.listConfirmed(f)
 	reply, err := callGroup(ctx, f.volume.client, f.shard, wire.Lookup, request)
 	if err != nil {
 		return nil, err

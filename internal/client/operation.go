@@ -22,9 +22,6 @@ type operation struct {
 	isSent bool
 	// hasSuccessor is set once another operation has taken over the slot.
 	hasSuccessor bool
-	// intentFile and intentBlock locate the operation's intent, if it has sent one.
-	intentFile  *file
-	intentBlock uint64
 }
 
 // errSessionReplaced means that an operation's session ended before the operation was sent.
@@ -94,7 +91,7 @@ func (o *operation) finish() {
 // returns cause if it is, OutcomeUnknown if the shard cannot be asked, and the sealed result if the
 // operation turns out to have applied.
 func (o *operation) abandon(ctx context.Context, cause error) (sealedResult []byte, err error) {
-	isShardReachable := !errors.Is(cause, errcode.Unavailable) || errors.Is(cause, errDisclosureLimit) || errors.Is(cause, errIntentNotStored)
+	isShardReachable := !errors.Is(cause, errcode.Unavailable) || errors.Is(cause, errDisclosureLimit)
 	if o.isSent && isShardReachable && !errors.Is(cause, errcode.SessionExpired) {
 		if reply, err := callGroup(ctx, o.client, o.shard, wire.Abort, o.newAbort()); err == nil {
 			o.finish()
@@ -117,11 +114,7 @@ func (o *operation) abandon(ctx context.Context, cause error) (sealedResult []by
 }
 
 func (o *operation) newAbort() *wire.AbortRequest {
-	request := &wire.AbortRequest{Shard: o.shard, Operation: o.id}
-	if f := o.intentFile; f != nil {
-		request.Volume, request.Intent = uint64(f.volume.id), &wire.Verdict{File: f.id[:], FirstBlock: o.intentBlock}
-	}
-	return request
+	return &wire.AbortRequest{Shard: o.shard, Operation: o.id}
 }
 
 // sendAbort returns once the operation cannot apply any more, or ctx has ended.

@@ -29,8 +29,8 @@ type transaction struct {
 	interior *wire.Extent
 	// isSolo keeps the mutations from other clients: this client waits for a lease and applies them itself.
 	isSolo bool
-	// hasIntentFailed and hasRelayFailed keep later attempts from using an intent or the relay.
-	hasIntentFailed, hasRelayFailed bool
+	// hasRelayFailed keeps later attempts from using the relay.
+	hasRelayFailed bool
 	// lease is set while this client holds the file's lease.
 	lease *lease
 }

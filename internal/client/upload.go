@@ -16,7 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// uploadDraft sets a commit's extents. It makes the draft's blocks durable, or leaves that to commitIntent or
+// uploadDraft sets a commit's extents. It makes the draft's blocks durable, or leaves that to
 // the relay. The blocks strictly inside a write that is too large to be combined are uploaded
 // once, however often its boundary blocks conflict.
 func (t *transaction) uploadDraft(ctx context.Context, keys *fileKeys, d *draft, request *wire.CommitRequest) error {
@@ -27,9 +27,6 @@ func (t *transaction) uploadDraft(ctx context.Context, keys *fileKeys, d *draft,
 	transfer.assignExtents()
 	if t.shouldRelay(request, len(d.blocks)) {
 		transfer.attachBlocks()
-		return nil
-	}
-	if t.markIntent(ctx, d, request) {
 		return nil
 	}
 	if err := transfer.putBlocks(ctx); err != nil {
@@ -69,13 +66,9 @@ func (u *upload) assignExtents() {
 func (u *upload) attachBlocks() {
 	sealed := make([]byte, 0, len(u.blocks)*format.SealedBlockSize)
 	for _, whole := range u.commit.Extents {
-		sealed = u.appendSealed(sealed, decodeExtent(whole))
+		sealed = u.appendSealed(sealed, extent{first: whole.FirstBlock, end: whole.FirstBlock + uint64(whole.BlockCount), writeID: format.WriteID(whole.WriteId)})
 	}
 	u.commit.Relay, u.commit.SealedBlocks = wire.RelayMode_RELAY_BLOCKS, sealed
-}
-
-func decodeExtent(e *wire.Extent) extent {
-	return extent{first: e.FirstBlock, end: e.FirstBlock + uint64(e.BlockCount), writeID: format.WriteID(e.WriteId), keyEpoch: e.KeyEpoch}
 }
 
 // putBlocks returns once a storage quorum holds every fragment of the commit's extents.
@@ -95,10 +88,10 @@ func (u *upload) putBlocks(ctx context.Context) error {
 	window := &u.file.volume.client.uploadWindow
 	return runWithConcurrency(ctx, window.getConcurrency(), fragments, func(ctx context.Context, next fragment) error {
 		start := time.Now()
-		epoch, err := u.file.volume.client.putFragment(ctx, u.newPut(next.blocks))
+		epoch, err := u.putFragment(ctx, next.blocks)
 		window.recordPut(next.blocks, time.Since(start), u.file.volume.client.meta.GetShortestRoundTrip())
 		if err != nil {
-			return err
+			return fmt.Errorf("store blocks [%d, %d) of file %v: %w", next.blocks.first, next.blocks.end, u.file.id, err)
 		}
 		u.lease.noteProgress()
 		mutex.Lock()
@@ -122,24 +115,16 @@ func (u *upload) putBoundary(ctx context.Context, interior *wire.Extent) error {
 	return nil
 }
 
-func (u *upload) newPut(blocks extent) *wire.PutRequest {
-	return &wire.PutRequest{
+func (u *upload) putFragment(ctx context.Context, blocks extent) (placementEpoch uint64, err error) {
+	client := u.file.volume.client
+	ctx, cancel := client.withTimeout(ctx)
+	defer cancel()
+	return client.storage.Put(ctx, &wire.PutRequest{
 		Range:        u.file.newFragmentRange(blocks),
 		Operation:    u.commit.Operation,
 		UseReserve:   u.commit.UseReserve,
-		IsIntent:     u.commit.IsIntent,
 		SealedBlocks: u.appendSealed(make([]byte, 0, (blocks.end-blocks.first)*format.SealedBlockSize), blocks),
-	}
-}
-
-func (c *Client) putFragment(ctx context.Context, put *wire.PutRequest) (placementEpoch uint64, err error) {
-	ctx, cancel := c.withTimeout(ctx)
-	defer cancel()
-	if placementEpoch, err = c.storage.Put(ctx, put); err != nil {
-		first := put.Range.FirstBlock
-		err = fmt.Errorf("store blocks [%d, %d) of file %x: %w", first, first+uint64(put.Range.BlockCount), put.Range.File, err)
-	}
-	return placementEpoch, err
+	})
 }
 
 // appendSealed seals blocks into the spare capacity of sealed.

@@ -70,7 +70,6 @@ func CopyPut(request *wire.PutRequest) *wire.PutRequest {
 		Operation:      request.Operation,
 		PlacementEpoch: request.PlacementEpoch,
 		UseReserve:     request.UseReserve,
-		IsIntent:       request.IsIntent,
 		SealedBlocks:   request.SealedBlocks,
 	}
 }

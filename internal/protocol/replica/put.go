@@ -246,8 +246,7 @@ func hasStaleError(targets [replicaCount]putTarget) bool {
 func (p *quorumPut) findLastingFailure(targets [replicaCount]putTarget) error {
 	var failures []error
 	for index, target := range targets {
-		// After one refusal, an intent is not worth the wait for the other two servers.
-		if code := errcode.GetCode(target.err); code == errcode.Closed || code == errcode.Conflict {
+		if errcode.GetCode(target.err) == errcode.Closed {
 			return target.err
 		}
 		if isLasting(target.err) {

@@ -38,9 +38,7 @@ type HeartbeatRequest struct {
 	// The disk does not complete puts. The heartbeat fetches the map, but does not keep the server up.
 	DiskStalled bool `protobuf:"varint,8,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	// The highest that the server supports.
-	FeatureLevel uint32 `protobuf:"varint,9,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
-	// As in StorageServer; 0 after a start.
-	WitnessEpoch  uint64 `protobuf:"varint,40,opt,name=witness_epoch,json=witnessEpoch,proto3" json:"witness_epoch,omitempty"`
+	FeatureLevel  uint32 `protobuf:"varint,9,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,13 +132,6 @@ func (x *HeartbeatRequest) GetDiskStalled() bool {
 func (x *HeartbeatRequest) GetFeatureLevel() uint32 {
 	if x != nil {
 		return x.FeatureLevel
-	}
-	return 0
-}
-
-func (x *HeartbeatRequest) GetWitnessEpoch() uint64 {
-	if x != nil {
-		return x.WitnessEpoch
 	}
 	return 0
 }
@@ -990,7 +981,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\ablindfs\x1a\rcluster.proto\"\xf4\x02\n" +
+	"\vadmin.proto\x12\ablindfs\x1a\rcluster.proto\"\xcf\x02\n" +
 	"\x10HeartbeatRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -1001,8 +992,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x05moves\x18\x06 \x03(\v2\x13.blindfs.MoveReportR\x05moves\x12+\n" +
 	"\x05usage\x18\a \x01(\v2\x15.blindfs.StorageUsageR\x05usage\x12!\n" +
 	"\fdisk_stalled\x18\b \x01(\bR\vdiskStalled\x12#\n" +
-	"\rfeature_level\x18\t \x01(\rR\ffeatureLevel\x12#\n" +
-	"\rwitness_epoch\x18( \x01(\x04R\fwitnessEpoch\"]\n" +
+	"\rfeature_level\x18\t \x01(\rR\ffeatureLevel\"]\n" +
 	"\n" +
 	"MoveReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +

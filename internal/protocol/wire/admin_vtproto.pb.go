@@ -50,13 +50,6 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WitnessEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessEpoch))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc0
-	}
 	if m.FeatureLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureLevel))
 		i--
@@ -913,9 +906,6 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if m.FeatureLevel != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureLevel))
 	}
-	if m.WitnessEpoch != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.WitnessEpoch))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1486,25 +1476,6 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FeatureLevel |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 40:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WitnessEpoch", wireType)
-			}
-			m.WitnessEpoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.WitnessEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

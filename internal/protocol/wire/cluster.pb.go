@@ -251,10 +251,7 @@ type StorageServer struct {
 	// The server has been down without a group, and so been refused access leases, for longer than one lasts.
 	LeaseExpired bool `protobuf:"varint,7,opt,name=lease_expired,json=leaseExpired,proto3" json:"lease_expired,omitempty"`
 	// An operator removed the server. Its entry stays, because groups and feeds refer to servers by index.
-	Removed bool `protobuf:"varint,8,opt,name=removed,proto3" json:"removed,omitempty"`
-	// The server's process has run since before this epoch, so it knows all its receipts for intents of this and
-	// later epochs, whatever disk it started on. It is 0 until the server has reported one.
-	WitnessEpoch  uint64 `protobuf:"varint,40,opt,name=witness_epoch,json=witnessEpoch,proto3" json:"witness_epoch,omitempty"`
+	Removed       bool `protobuf:"varint,8,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,13 +340,6 @@ func (x *StorageServer) GetRemoved() bool {
 		return x.Removed
 	}
 	return false
-}
-
-func (x *StorageServer) GetWitnessEpoch() uint64 {
-	if x != nil {
-		return x.WitnessEpoch
-	}
-	return 0
 }
 
 type PlacementGroup struct {
@@ -962,7 +952,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12,\n" +
 	"\x12meta_feature_level\x18\x05 \x01(\rR\x10metaFeatureLevel\x12#\n" +
-	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\"\x92\x02\n" +
+	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\"\xed\x01\n" +
 	"\rStorageServer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -971,8 +961,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x18\n" +
 	"\aevicted\x18\x06 \x01(\bR\aevicted\x12#\n" +
 	"\rlease_expired\x18\a \x01(\bR\fleaseExpired\x12\x18\n" +
-	"\aremoved\x18\b \x01(\bR\aremoved\x12#\n" +
-	"\rwitness_epoch\x18( \x01(\x04R\fwitnessEpoch\"k\n" +
+	"\aremoved\x18\b \x01(\bR\aremoved\"k\n" +
 	"\x0ePlacementGroup\x12\x18\n" +
 	"\aservers\x18\x01 \x03(\rR\aservers\x12)\n" +
 	"\x10previous_servers\x18\x02 \x03(\rR\x0fpreviousServers\x12\x14\n" +

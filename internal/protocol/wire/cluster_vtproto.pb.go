@@ -244,13 +244,6 @@ func (m *StorageServer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WitnessEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessEpoch))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc0
-	}
 	if m.Removed {
 		i--
 		if m.Removed {
@@ -1018,9 +1011,6 @@ func (m *StorageServer) SizeVT() (n int) {
 	}
 	if m.Removed {
 		n += 2
-	}
-	if m.WitnessEpoch != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.WitnessEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1941,25 +1931,6 @@ func (m *StorageServer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Removed = bool(v != 0)
-		case 40:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WitnessEpoch", wireType)
-			}
-			m.WitnessEpoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.WitnessEpoch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -131,12 +131,9 @@ func (x *OperationID) GetNonce() uint64 {
 
 // AbortRequest finishes an operation unless it has applied already.
 type AbortRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Operation *OperationID           `protobuf:"bytes,2,opt,name=operation,proto3" json:"operation,omitempty"`
-	// Set if the operation has sent an intent. Only the file and first_block of `intent` count.
-	Volume        uint64   `protobuf:"fixed64,40,opt,name=volume,proto3" json:"volume,omitempty"`
-	Intent        *Verdict `protobuf:"bytes,41,opt,name=intent,proto3" json:"intent,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Operation     *OperationID           `protobuf:"bytes,2,opt,name=operation,proto3" json:"operation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,20 +178,6 @@ func (x *AbortRequest) GetShard() uint32 {
 func (x *AbortRequest) GetOperation() *OperationID {
 	if x != nil {
 		return x.Operation
-	}
-	return nil
-}
-
-func (x *AbortRequest) GetVolume() uint64 {
-	if x != nil {
-		return x.Volume
-	}
-	return 0
-}
-
-func (x *AbortRequest) GetIntent() *Verdict {
-	if x != nil {
-		return x.Intent
 	}
 	return nil
 }
@@ -252,76 +235,6 @@ func (x *AbortResponse) GetSealedResult() []byte {
 	return nil
 }
 
-// Verdict decides the intent of a file that starts at first_block and has write_id, if it is pending.
-type Verdict struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	File       []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	FirstBlock uint64                 `protobuf:"varint,2,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
-	WriteId    []byte                 `protobuf:"bytes,3,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
-	// True if two storage servers have the fragment, and false if its client can never acknowledge the intent.
-	IsCommitted   bool `protobuf:"varint,4,opt,name=is_committed,json=isCommitted,proto3" json:"is_committed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Verdict) Reset() {
-	*x = Verdict{}
-	mi := &file_common_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Verdict) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Verdict) ProtoMessage() {}
-
-func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
-func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Verdict) GetFile() []byte {
-	if x != nil {
-		return x.File
-	}
-	return nil
-}
-
-func (x *Verdict) GetFirstBlock() uint64 {
-	if x != nil {
-		return x.FirstBlock
-	}
-	return 0
-}
-
-func (x *Verdict) GetWriteId() []byte {
-	if x != nil {
-		return x.WriteId
-	}
-	return nil
-}
-
-func (x *Verdict) GetIsCommitted() bool {
-	if x != nil {
-		return x.IsCommitted
-	}
-	return false
-}
-
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
@@ -332,21 +245,13 @@ const file_common_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x06R\bsequence\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"\x9a\x01\n" +
+	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"X\n" +
 	"\fAbortRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x122\n" +
-	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12\x16\n" +
-	"\x06volume\x18( \x01(\x06R\x06volume\x12(\n" +
-	"\x06intent\x18) \x01(\v2\x10.blindfs.VerdictR\x06intent\"N\n" +
+	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\"N\n" +
 	"\rAbortResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12#\n" +
-	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"|\n" +
-	"\aVerdict\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\fR\x04file\x12\x1f\n" +
-	"\vfirst_block\x18\x02 \x01(\x04R\n" +
-	"firstBlock\x12\x19\n" +
-	"\bwrite_id\x18\x03 \x01(\fR\awriteId\x12!\n" +
-	"\fis_committed\x18\x04 \x01(\bR\visCommittedB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\rsealed_result\x18\x02 \x01(\fR\fsealedResultB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_common_proto_rawDescOnce sync.Once
@@ -360,22 +265,20 @@ func file_common_proto_rawDescGZIP() []byte {
 	return file_common_proto_rawDescData
 }
 
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_common_proto_goTypes = []any{
 	(*Empty)(nil),         // 0: blindfs.Empty
 	(*OperationID)(nil),   // 1: blindfs.OperationID
 	(*AbortRequest)(nil),  // 2: blindfs.AbortRequest
 	(*AbortResponse)(nil), // 3: blindfs.AbortResponse
-	(*Verdict)(nil),       // 4: blindfs.Verdict
 }
 var file_common_proto_depIdxs = []int32{
 	1, // 0: blindfs.AbortRequest.operation:type_name -> blindfs.OperationID
-	4, // 1: blindfs.AbortRequest.intent:type_name -> blindfs.Verdict
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -389,7 +292,7 @@ func file_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -86,10 +86,6 @@ const (
 	CommitResponse_REDIRECTED CommitResponse_Status = 4
 	// The relay could not store the blocks. The request was not checked; put them and commit again.
 	CommitResponse_NOT_RELAYED CommitResponse_Status = 5
-	// The intent is durable. The reply has the fields of COMMITTED.
-	CommitResponse_LOGGED CommitResponse_Status = 6
-	// The shard takes no intent now. Send the commit again after the put.
-	CommitResponse_DECLINED CommitResponse_Status = 7
 )
 
 // Enum value maps for CommitResponse_Status.
@@ -101,8 +97,6 @@ var (
 		3: "CONFLICT",
 		4: "REDIRECTED",
 		5: "NOT_RELAYED",
-		6: "LOGGED",
-		7: "DECLINED",
 	}
 	CommitResponse_Status_value = map[string]int32{
 		"STATUS_UNSPECIFIED": 0,
@@ -111,8 +105,6 @@ var (
 		"CONFLICT":           3,
 		"REDIRECTED":         4,
 		"NOT_RELAYED":        5,
-		"LOGGED":             6,
-		"DECLINED":           7,
 	}
 )
 
@@ -436,8 +428,7 @@ type LookupRequest struct {
 	Ranges []*BlockRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// If set, the generation is the pinned one. A lost pin gives SessionExpired.
 	Pin *PinID `protobuf:"bytes,4,opt,name=pin,proto3" json:"pin,omitempty"`
-	// Accepts an older generation, and intents that may still abort. It suits the base of a commit, which the commit
-	// check validates.
+	// Accepts an older generation. It suits the base of a commit, which the commit check validates.
 	AllowStale bool `protobuf:"varint,5,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	// Asks for the blocks as well. Unless allow_stale is set, they include an edge block that directly
 	// follows the last range.
@@ -445,11 +436,9 @@ type LookupRequest struct {
 	// Versions that the client has, and the relay leaves out.
 	Cached []*BlockVersion `protobuf:"bytes,7,rep,name=cached,proto3" json:"cached,omitempty"`
 	// If not 0, the ID of the volume's snapshot to read. A deleted snapshot gives FileDeleted.
-	Snapshot uint64 `protobuf:"varint,30,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// Up to MaxVerdicts intents that the client knows to be committed. The reply includes them without waiting.
-	ConfirmedWriteIds [][]byte `protobuf:"bytes,40,rep,name=confirmed_write_ids,json=confirmedWriteIds,proto3" json:"confirmed_write_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Snapshot      uint64 `protobuf:"varint,30,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -536,13 +525,6 @@ func (x *LookupRequest) GetSnapshot() uint64 {
 		return x.Snapshot
 	}
 	return 0
-}
-
-func (x *LookupRequest) GetConfirmedWriteIds() [][]byte {
-	if x != nil {
-		return x.ConfirmedWriteIds
-	}
-	return nil
 }
 
 type SealedBlock struct {
@@ -894,12 +876,8 @@ type CommitRequest struct {
 	Hole *BlockRange `protobuf:"bytes,15,opt,name=hole,proto3" json:"hole,omitempty"`
 	// If not 0, the generation that must be the last one to have changed the plaintext.
 	ExpectedGeneration uint64 `protobuf:"varint,21,opt,name=expected_generation,json=expectedGeneration,proto3" json:"expected_generation,omitempty"`
-	// The only extent is still being put, so the shard logs the commit as an Intent.
-	IsIntent bool `protobuf:"varint,40,opt,name=is_intent,json=isIntent,proto3" json:"is_intent,omitempty"`
-	// Verdicts on files of this volume and shard. They apply first, even if the commit then fails its check.
-	Verdicts      []*Verdict `protobuf:"bytes,41,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -1044,20 +1022,6 @@ func (x *CommitRequest) GetExpectedGeneration() uint64 {
 	return 0
 }
 
-func (x *CommitRequest) GetIsIntent() bool {
-	if x != nil {
-		return x.IsIntent
-	}
-	return false
-}
-
-func (x *CommitRequest) GetVerdicts() []*Verdict {
-	if x != nil {
-		return x.Verdicts
-	}
-	return nil
-}
-
 type EdgeChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty only for a creation or a pure truncate, whose cut_block_count equals block_count.
@@ -1192,11 +1156,9 @@ type CommitResponse struct {
 	// For COMMITTED, up to 16 of the map pages that the commit wrote and left with too many extents.
 	FragmentedPages []*BlockRange `protobuf:"bytes,6,rep,name=fragmented_pages,json=fragmentedPages,proto3" json:"fragmented_pages,omitempty"`
 	// Present while the client is the file's combiner: its next batch, or an empty grant if there is none yet.
-	Next *Grant `protobuf:"bytes,10,opt,name=next,proto3" json:"next,omitempty"`
-	// For DECLINED, the epoch of the leader's placement map.
-	PlacementEpoch uint64 `protobuf:"varint,40,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Next          *Grant `protobuf:"bytes,10,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
@@ -1269,13 +1231,6 @@ func (x *CommitResponse) GetNext() *Grant {
 		return x.Next
 	}
 	return nil
-}
-
-func (x *CommitResponse) GetPlacementEpoch() uint64 {
-	if x != nil {
-		return x.PlacementEpoch
-	}
-	return 0
 }
 
 // SubmitRequest adds an operation to the in-memory queue of a contended file on the shard leader.
@@ -1820,7 +1775,7 @@ const file_file_proto_rawDesc = "" +
 	"\fBlockVersion\x12\x1f\n" +
 	"\vblock_index\x18\x01 \x01(\x04R\n" +
 	"blockIndex\x12\x19\n" +
-	"\bwrite_id\x18\x02 \x01(\fR\awriteId\"\xd0\x02\n" +
+	"\bwrite_id\x18\x02 \x01(\fR\awriteId\"\xa0\x02\n" +
 	"\rLookupRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12+\n" +
@@ -1830,8 +1785,7 @@ const file_file_proto_rawDesc = "" +
 	"allowStale\x12(\n" +
 	"\x05relay\x18\x06 \x01(\x0e2\x12.blindfs.RelayModeR\x05relay\x12-\n" +
 	"\x06cached\x18\a \x03(\v2\x15.blindfs.BlockVersionR\x06cached\x12\x1a\n" +
-	"\bsnapshot\x18\x1e \x01(\x04R\bsnapshot\x12.\n" +
-	"\x13confirmed_write_ids\x18( \x03(\fR\x11confirmedWriteIds\"B\n" +
+	"\bsnapshot\x18\x1e \x01(\x04R\bsnapshot\"B\n" +
 	"\vSealedBlock\x12\x1f\n" +
 	"\vblock_index\x18\x01 \x01(\x04R\n" +
 	"blockIndex\x12\x12\n" +
@@ -1853,7 +1807,7 @@ const file_file_proto_rawDesc = "" +
 	"\fUnpinRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12 \n" +
-	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xad\x05\n" +
+	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xe2\x04\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
@@ -1872,9 +1826,7 @@ const file_file_proto_rawDesc = "" +
 	"\vuse_reserve\x18\r \x01(\bR\n" +
 	"useReserve\x12'\n" +
 	"\x04hole\x18\x0f \x01(\v2\x13.blindfs.BlockRangeR\x04hole\x12/\n" +
-	"\x13expected_generation\x18\x15 \x01(\x04R\x12expectedGeneration\x12\x1b\n" +
-	"\tis_intent\x18( \x01(\bR\bisIntent\x12,\n" +
-	"\bverdicts\x18) \x03(\v2\x10.blindfs.VerdictR\bverdicts\"\xa6\x01\n" +
+	"\x13expected_generation\x18\x15 \x01(\x04R\x12expectedGeneration\"\xa6\x01\n" +
 	"\n" +
 	"EdgeChange\x12*\n" +
 	"\x11expected_write_id\x18\x01 \x01(\fR\x0fexpectedWriteId\x12&\n" +
@@ -1884,7 +1836,7 @@ const file_file_proto_rawDesc = "" +
 	"\rsealed_length\x18\x04 \x01(\fR\fsealedLength\"l\n" +
 	"\x11CombinedOperation\x122\n" +
 	"\toperation\x18\x01 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12#\n" +
-	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"\xdb\x03\n" +
+	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"\x97\x03\n" +
 	"\x0eCommitResponse\x126\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1e.blindfs.CommitResponse.StatusR\x06status\x12#\n" +
 	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\x12%\n" +
@@ -1892,8 +1844,7 @@ const file_file_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\v2\x12.blindfs.FileStateR\x05state\x12>\n" +
 	"\x10fragmented_pages\x18\x06 \x03(\v2\x13.blindfs.BlockRangeR\x0ffragmentedPages\x12\"\n" +
 	"\x04next\x18\n" +
-	" \x01(\v2\x0e.blindfs.GrantR\x04next\x12'\n" +
-	"\x0fplacement_epoch\x18( \x01(\x04R\x0eplacementEpoch\"\x87\x01\n" +
+	" \x01(\v2\x0e.blindfs.GrantR\x04next\"m\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\r\n" +
@@ -1901,10 +1852,7 @@ const file_file_proto_rawDesc = "" +
 	"\bCONFLICT\x10\x03\x12\x0e\n" +
 	"\n" +
 	"REDIRECTED\x10\x04\x12\x0f\n" +
-	"\vNOT_RELAYED\x10\x05\x12\n" +
-	"\n" +
-	"\x06LOGGED\x10\x06\x12\f\n" +
-	"\bDECLINED\x10\aJ\x04\b\x03\x10\x04\"\x8f\x02\n" +
+	"\vNOT_RELAYED\x10\x05J\x04\b\x03\x10\x04\"\x8f\x02\n" +
 	"\rSubmitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x120\n" +
@@ -1993,7 +1941,6 @@ var file_file_proto_goTypes = []any{
 	(*AwaitBatchResponse)(nil), // 21: blindfs.AwaitBatchResponse
 	(*LeaseRequest)(nil),       // 22: blindfs.LeaseRequest
 	(*OperationID)(nil),        // 23: blindfs.OperationID
-	(*Verdict)(nil),            // 24: blindfs.Verdict
 }
 var file_file_proto_depIdxs = []int32{
 	4,  // 0: blindfs.LookupRequest.ranges:type_name -> blindfs.BlockRange
@@ -2012,25 +1959,24 @@ var file_file_proto_depIdxs = []int32{
 	14, // 13: blindfs.CommitRequest.combined:type_name -> blindfs.CombinedOperation
 	0,  // 14: blindfs.CommitRequest.relay:type_name -> blindfs.RelayMode
 	4,  // 15: blindfs.CommitRequest.hole:type_name -> blindfs.BlockRange
-	24, // 16: blindfs.CommitRequest.verdicts:type_name -> blindfs.Verdict
-	23, // 17: blindfs.CombinedOperation.operation:type_name -> blindfs.OperationID
-	1,  // 18: blindfs.CommitResponse.status:type_name -> blindfs.CommitResponse.Status
-	2,  // 19: blindfs.CommitResponse.state:type_name -> blindfs.FileState
-	4,  // 20: blindfs.CommitResponse.fragmented_pages:type_name -> blindfs.BlockRange
-	19, // 21: blindfs.CommitResponse.next:type_name -> blindfs.Grant
-	17, // 22: blindfs.SubmitRequest.queued:type_name -> blindfs.QueuedOperation
-	4,  // 23: blindfs.SubmitRequest.range:type_name -> blindfs.BlockRange
-	0,  // 24: blindfs.SubmitRequest.relay:type_name -> blindfs.RelayMode
-	23, // 25: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
-	19, // 26: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
-	17, // 27: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
-	8,  // 28: blindfs.Grant.current:type_name -> blindfs.LookupResponse
-	19, // 29: blindfs.AwaitBatchResponse.next:type_name -> blindfs.Grant
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	23, // 16: blindfs.CombinedOperation.operation:type_name -> blindfs.OperationID
+	1,  // 17: blindfs.CommitResponse.status:type_name -> blindfs.CommitResponse.Status
+	2,  // 18: blindfs.CommitResponse.state:type_name -> blindfs.FileState
+	4,  // 19: blindfs.CommitResponse.fragmented_pages:type_name -> blindfs.BlockRange
+	19, // 20: blindfs.CommitResponse.next:type_name -> blindfs.Grant
+	17, // 21: blindfs.SubmitRequest.queued:type_name -> blindfs.QueuedOperation
+	4,  // 22: blindfs.SubmitRequest.range:type_name -> blindfs.BlockRange
+	0,  // 23: blindfs.SubmitRequest.relay:type_name -> blindfs.RelayMode
+	23, // 24: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
+	19, // 25: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
+	17, // 26: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
+	8,  // 27: blindfs.Grant.current:type_name -> blindfs.LookupResponse
+	19, // 28: blindfs.AwaitBatchResponse.next:type_name -> blindfs.Grant
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_file_proto_init() }

@@ -275,12 +275,10 @@ func (x *ReadChangesResponse) GetNewestIndex() uint64 {
 // ListGroupRequest lists the ranges of one placement group that a shard references. It is read
 // linearizably.
 type ListGroupRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Group     uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	PageToken []byte                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	// Asks for has_intents.
-	CheckIntents  bool `protobuf:"varint,40,opt,name=check_intents,json=checkIntents,proto3" json:"check_intents,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Group         uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	PageToken     []byte                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,13 +334,6 @@ func (x *ListGroupRequest) GetPageToken() []byte {
 	return nil
 }
 
-func (x *ListGroupRequest) GetCheckIntents() bool {
-	if x != nil {
-		return x.CheckIntents
-	}
-	return false
-}
-
 type ListGroupResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ranges []*FragmentRange       `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
@@ -350,9 +341,7 @@ type ListGroupResponse struct {
 	NextPageToken []byte `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// The PlacementGroup.epoch that the shard enforced at the first page. A listing covers every
 	// fragment put under an older map that will ever commit.
-	GroupEpoch uint64 `protobuf:"varint,3,opt,name=group_epoch,json=groupEpoch,proto3" json:"group_epoch,omitempty"`
-	// Set on a first page if the group has the fragment of an intent, which the listing may miss.
-	HasIntents    bool `protobuf:"varint,40,opt,name=has_intents,json=hasIntents,proto3" json:"has_intents,omitempty"`
+	GroupEpoch    uint64 `protobuf:"varint,3,opt,name=group_epoch,json=groupEpoch,proto3" json:"group_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,13 +395,6 @@ func (x *ListGroupResponse) GetGroupEpoch() uint64 {
 		return x.GroupEpoch
 	}
 	return 0
-}
-
-func (x *ListGroupResponse) GetHasIntents() bool {
-	if x != nil {
-		return x.HasIntents
-	}
-	return false
 }
 
 // ResolveFragmentsRequest asks which blocks of stored fragments are referenced. It is read
@@ -645,20 +627,17 @@ const file_reference_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x18\n" +
 	"\atrimmed\x18\x04 \x01(\bR\atrimmed\x12!\n" +
-	"\fnewest_index\x18\x05 \x01(\x04R\vnewestIndex\"\x82\x01\n" +
+	"\fnewest_index\x18\x05 \x01(\x04R\vnewestIndex\"]\n" +
 	"\x10ListGroupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\fR\tpageToken\x12#\n" +
-	"\rcheck_intents\x18( \x01(\bR\fcheckIntents\"\xad\x01\n" +
+	"page_token\x18\x03 \x01(\fR\tpageToken\"\x8c\x01\n" +
 	"\x11ListGroupResponse\x12.\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x16.blindfs.FragmentRangeR\x06ranges\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12\x1f\n" +
 	"\vgroup_epoch\x18\x03 \x01(\x04R\n" +
-	"groupEpoch\x12\x1f\n" +
-	"\vhas_intents\x18( \x01(\bR\n" +
-	"hasIntents\"\xe6\x01\n" +
+	"groupEpoch\"\xe6\x01\n" +
 	"\x17ResolveFragmentsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12G\n" +
 	"\tfragments\x18\x02 \x03(\v2).blindfs.ResolveFragmentsRequest.FragmentR\tfragments\x1al\n" +

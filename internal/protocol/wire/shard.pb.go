@@ -36,13 +36,9 @@ type FileRecord struct {
 	// The number of extents that only pins reference.
 	RetainedCount uint64 `protobuf:"varint,6,opt,name=retained_count,json=retainedCount,proto3" json:"retained_count,omitempty"`
 	// A record in the file's lock table has LockRecord.freeze set. This copy spares commits a read.
-	Frozen bool `protobuf:"varint,15,opt,name=frozen,proto3" json:"frozen,omitempty"`
-	// The file's intent table: first_block << 8 | block_count of each Intent, or 0 for a free index.
-	IntentSpans []uint64 `protobuf:"varint,40,rep,packed,name=intent_spans,json=intentSpans,proto3" json:"intent_spans,omitempty"`
-	// The file is deleted as soon as it has no intent.
-	IsDeletionDeferred bool `protobuf:"varint,41,opt,name=is_deletion_deferred,json=isDeletionDeferred,proto3" json:"is_deletion_deferred,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	Frozen        bool `protobuf:"varint,15,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileRecord) Reset() {
@@ -120,20 +116,6 @@ func (x *FileRecord) GetRetainedCount() uint64 {
 func (x *FileRecord) GetFrozen() bool {
 	if x != nil {
 		return x.Frozen
-	}
-	return false
-}
-
-func (x *FileRecord) GetIntentSpans() []uint64 {
-	if x != nil {
-		return x.IntentSpans
-	}
-	return nil
-}
-
-func (x *FileRecord) GetIsDeletionDeferred() bool {
-	if x != nil {
-		return x.IsDeletionDeferred
 	}
 	return false
 }
@@ -562,7 +544,7 @@ var File_shard_proto protoreflect.FileDescriptor
 const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"\vshard.proto\x12\ablindfs\x1a\n" +
-	"file.proto\"\xc5\x02\n" +
+	"file.proto\"\xf0\x01\n" +
 	"\n" +
 	"FileRecord\x12(\n" +
 	"\x05state\x18\x01 \x01(\v2\x12.blindfs.FileStateR\x05state\x12\x18\n" +
@@ -572,9 +554,7 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"newest_pin\x18\x05 \x01(\x04R\tnewestPin\x12%\n" +
 	"\x0eretained_count\x18\x06 \x01(\x04R\rretainedCount\x12\x16\n" +
-	"\x06frozen\x18\x0f \x01(\bR\x06frozen\x12!\n" +
-	"\fintent_spans\x18( \x03(\x04R\vintentSpans\x120\n" +
-	"\x14is_deletion_deferred\x18) \x01(\bR\x12isDeletionDeferred\"i\n" +
+	"\x06frozen\x18\x0f \x01(\bR\x06frozen\"i\n" +
 	"\tCutRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -120,10 +120,7 @@ type PutRequest struct {
 	// Other servers of the group to which the receiver forwards the put. Requires feature level 1.
 	Forwards []*PutForward `protobuf:"bytes,6,rep,name=forwards,proto3" json:"forwards,omitempty"`
 	// Set if and only if the caller is a storage server.
-	Origin *PutOrigin `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
-	// The reply is a receipt for an Intent. It is Conflict if the server has fenced the intent, or if placement_epoch
-	// is below the server's witness_epoch.
-	IsIntent      bool `protobuf:"varint,40,opt,name=is_intent,json=isIntent,proto3" json:"is_intent,omitempty"`
+	Origin        *PutOrigin `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,13 +202,6 @@ func (x *PutRequest) GetOrigin() *PutOrigin {
 		return x.Origin
 	}
 	return nil
-}
-
-func (x *PutRequest) GetIsIntent() bool {
-	if x != nil {
-		return x.IsIntent
-	}
-	return false
 }
 
 type PutForward struct {
@@ -664,7 +654,7 @@ const file_storage_proto_rawDesc = "" +
 	"firstBlock\x12\x1f\n" +
 	"\vblock_count\x18\x05 \x01(\rR\n" +
 	"blockCount\x12\x1b\n" +
-	"\tkey_epoch\x18\x06 \x01(\rR\bkeyEpoch\"\xd7\x02\n" +
+	"\tkey_epoch\x18\x06 \x01(\rR\bkeyEpoch\"\xba\x02\n" +
 	"\n" +
 	"PutRequest\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.blindfs.FragmentRangeR\x05range\x122\n" +
@@ -674,8 +664,7 @@ const file_storage_proto_rawDesc = "" +
 	"useReserve\x12#\n" +
 	"\rsealed_blocks\x18\x05 \x01(\fR\fsealedBlocks\x12/\n" +
 	"\bforwards\x18\x06 \x03(\v2\x13.blindfs.PutForwardR\bforwards\x12*\n" +
-	"\x06origin\x18\a \x01(\v2\x12.blindfs.PutOriginR\x06origin\x12\x1b\n" +
-	"\tis_intent\x18( \x01(\bR\bisIntent\"J\n" +
+	"\x06origin\x18\a \x01(\v2\x12.blindfs.PutOriginR\x06origin\"J\n" +
 	"\n" +
 	"PutForward\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12$\n" +

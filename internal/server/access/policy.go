@@ -169,7 +169,6 @@ func listRules() []rule {
 		}),
 
 		newRoleRule(wire.UpdateLease, writer),
-		newRoleRule(wire.ResolveIntents, writer),
 		newRoleRule(wire.AwaitBatch, writer),
 		newRule(wire.Put, getPutRequirement),
 		newRule(wire.Commit, getCommitRequirement),

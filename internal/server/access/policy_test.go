@@ -132,7 +132,6 @@ func listProbes(volume uint64) []probe {
 
 		newProbe(wire.AwaitBatch, writer, &wire.AwaitBatchRequest{Volume: volume}),
 		newProbe(wire.UpdateLease, writer, &wire.LeaseRequest{Volume: volume}),
-		newProbe(wire.ResolveIntents, writer, &wire.ResolveIntentsRequest{Volume: volume}),
 		newSessionProbe(wire.Put, writer, func(id operation) *wire.PutRequest { return &wire.PutRequest{Range: blocks, Operation: id} }),
 		newSessionProbe(wire.Commit, writer, func(id operation) *wire.CommitRequest { return &wire.CommitRequest{Volume: volume, Operation: id} }),
 		newSessionProbe(wire.Submit, writer, func(id operation) *wire.SubmitRequest {

@@ -50,14 +50,14 @@ func (s *Server) admitCommit(target *shard, key content.FileKey, request *wire.C
 		return
 	}
 	if request.Relay == wire.RelayMode_RELAY_NONE {
-		s.proposeCommit(target, key, request, finish)
+		target.proposeCommit(request, finish)
 	} else {
-		s.commitTasks.Go(func() { s.relayCommit(target, key, request, finish) })
+		s.commitTasks.Go(func() { s.relayCommit(target, request, finish) })
 	}
 }
 
 // relayCommit proposes a commit once the blocks that it carries are durable.
-func (s *Server) relayCommit(target *shard, key content.FileKey, request *wire.CommitRequest, finish func(*wire.CommitResponse, error)) {
+func (s *Server) relayCommit(target *shard, request *wire.CommitRequest, finish func(*wire.CommitResponse, error)) {
 	isDeclined := request.Relay == wire.RelayMode_RELAY_OPTIONAL
 	if err := s.relay.Store(request); errors.Is(err, errcode.Unavailable) {
 		finish(&wire.CommitResponse{Status: wire.CommitResponse_NOT_RELAYED, RelayDeclined: true}, nil)
@@ -66,7 +66,7 @@ func (s *Server) relayCommit(target *shard, key content.FileKey, request *wire.C
 		finish(nil, err)
 		return
 	}
-	s.proposeCommit(target, key, request, func(response *wire.CommitResponse, err error) {
+	target.proposeCommit(request, func(response *wire.CommitResponse, err error) {
 		if response != nil {
 			response.RelayDeclined = isDeclined
 		}
@@ -75,38 +75,13 @@ func (s *Server) relayCommit(target *shard, key content.FileKey, request *wire.C
 }
 
 // proposeCommit calls finish once a quorum has logged the commit and shardMachine.Apply has checked it.
-func (s *Server) proposeCommit(target *shard, key content.FileKey, request *wire.CommitRequest, finish func(*wire.CommitResponse, error)) {
-	var command []byte
-	var err error
-	if !request.IsIntent {
-		command, err = target.encodeCommit(request)
-	} else if servers, epoch := s.admitIntent(target, key, request.Extents[0]); servers != nil {
-		command, err = encodeCommand(kindIntent, &wire.IntentCommand{Commit: request, Servers: servers})
-	} else {
-		finish(&wire.CommitResponse{Status: wire.CommitResponse_DECLINED, PlacementEpoch: epoch}, nil)
-		return
-	}
+func (s *shard) proposeCommit(request *wire.CommitRequest, finish func(*wire.CommitResponse, error)) {
+	command, err := s.encodeCommit(request)
 	if err != nil {
 		finish(nil, err)
 		return
 	}
-	target.group.ProposeAsync(command, func(result any, err error) {
-		if response, err := convertResult[wire.CommitResponse](result, err); isBlocked(err) {
-			s.commitTasks.Go(func() { finish(s.repeatCommit(target, command, err)) })
-		} else {
-			finish(response, err)
-		}
-	})
-}
-
-// repeatCommit proposes a command again, once the intents in blockedErr are resolved.
-func (s *Server) repeatCommit(target *shard, command []byte, blockedErr error) (response *wire.CommitResponse, err error) {
-	ctx := context.Background()
-	err = s.retryBlocked(ctx, target, blockedErr, func() (err error) {
-		response, err = convertResult[wire.CommitResponse](target.group.Propose(ctx, command))
-		return err
-	})
-	return response, err
+	s.group.ProposeAsync(command, func(result any, err error) { finish(convertResult[wire.CommitResponse](result, err)) })
 }
 
 // encodeCommit returns the command of a commit. If the commit can grow a file of a volume with a

@@ -10,8 +10,6 @@ import (
 
 func (s *Server) registerHandlers() {
 	wire.Commit.HandleInline(s.rpcServer, s.handleCommit)
-	wire.ResolveIntents.Handle(s.rpcServer, s.handleResolveIntents)
-	wire.DecideIntent.Handle(s.rpcServer, s.handleDecideIntent)
 	wire.Submit.Handle(s.rpcServer, s.handleSubmit)
 	wire.AwaitBatch.Handle(s.rpcServer, s.handleAwaitBatch)
 	wire.UpdateLease.Handle(s.rpcServer, s.handleUpdateLease)

@@ -50,8 +50,6 @@ type shardLeader struct {
 	feedSamples   []feedSample
 	// freezeTimes has, by snapshot ID, when this leader first saw each freeze.
 	freezeTimes map[uint64]time.Time
-	// scannedGenerations holds the generation of each file with an intent table at the last scan.
-	scannedGenerations map[content.FileKey]uint64
 }
 
 func (s *Server) leadShard(ctx context.Context, replica *shard) {
@@ -67,7 +65,6 @@ func (s *Server) leadShard(ctx context.Context, replica *shard) {
 	startTask("clean sessions", leader.cleanSessions)
 	startTask("apply tombstones", leader.applyTombstones)
 	startTask("sweep files", leader.sweepFiles)
-	startTask("resolve abandoned intents", leader.resolveAbandonedIntents)
 	startTask("trim feed", leader.trimFeed)
 	startTask("thaw volumes", leader.thawVolumes)
 	tasks.Wait()

@@ -26,11 +26,7 @@ func (s *Server) handleLookup(ctx context.Context, _ rpc.Peer, request *wire.Loo
 	}
 	// An error is final only if the state is current: a stale one can predate the file.
 	if !request.AllowStale || err != nil {
-		read := func() (err error) {
-			current, err = serveRead(ctx, target, request, target.Lookup)
-			return err
-		}
-		if err := s.retryBlocked(ctx, target, read(), read); err != nil {
+		if current, err = serveRead(ctx, target, request, target.Lookup); err != nil {
 			return nil, err
 		}
 	}

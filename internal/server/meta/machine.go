@@ -37,10 +37,6 @@ const (
 	kindRestoreEntries commandKind = 0x32 // wire.RestoreEntriesRequest
 	kindStepSnapshot   commandKind = 0x38 // wire.SnapshotStep
 
-	kindIntent           commandKind = 0x34 // wire.IntentCommand
-	kindResolveIntents   commandKind = 0x35 // wire.ResolveIntentsRequest
-	kindDropIntentTables commandKind = 0x36 // wire.SweepCommand
-
 	// Kinds from this one on belong to package namespace.
 	firstNamespaceKind commandKind = 0x40
 )
@@ -76,15 +72,12 @@ func (m shardMachine) Apply(tx kv.Writer, entry consensus.Entry, commands [][]by
 func (m shardMachine) Prefetch(reader kv.Reader, command []byte) {
 	var limited wire.LimitedCommitCommand
 	var request wire.CommitRequest
-	var intent wire.IntentCommand
 	switch {
 	case len(command) == 0:
 	case commandKind(command[0]) == kindCommit && request.UnmarshalVTUnsafe(command[1:]) == nil:
 		m.PrefetchCommit(reader, &request)
 	case commandKind(command[0]) == kindLimitedCommit && limited.UnmarshalVTUnsafe(command[1:]) == nil && limited.Commit != nil:
 		m.PrefetchCommit(reader, limited.Commit)
-	case commandKind(command[0]) == kindIntent && intent.UnmarshalVTUnsafe(command[1:]) == nil && intent.Commit != nil:
-		m.PrefetchCommit(reader, intent.Commit)
 	}
 }
 
@@ -94,12 +87,6 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kin
 		return applyRequest(payload, batch.Commit)
 	case kindLimitedCommit:
 		return applyRequest(payload, batch.CommitWithinLimit)
-	case kindIntent:
-		return applyRequest(payload, batch.CommitIntent)
-	case kindResolveIntents:
-		return applyMessage(payload, batch.ResolveIntents)
-	case kindDropIntentTables:
-		return applyMessage(payload, batch.DropIntentTables)
 	case kindRestoreWindow:
 		return applyMessage(payload, batch.RestoreWindow)
 	case kindRestoreEntries:
@@ -111,7 +98,9 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kin
 	case kindUnpin:
 		return applyMessage(payload, batch.Unpin)
 	case kindAbort:
-		return applyRequest(payload, batch.Abort)
+		return applyRequest(payload, func(request *wire.AbortRequest) (*wire.AbortResponse, error) {
+			return session.Abort(tx, request.Operation)
+		})
 	case kindSetLiveSessions:
 		return applyMessage(payload, func(sessions *wire.LiveSessions) error { return session.SetLiveSessions(tx, sessions) })
 	case kindFencePlacement:

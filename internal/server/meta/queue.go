@@ -5,12 +5,9 @@ import (
 	"errors"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/combine"
-	"github.com/blindfs/blindfs/internal/server/meta/content"
 )
 
 func (s *Server) handleSubmit(ctx context.Context, _ rpc.Peer, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
@@ -20,15 +17,6 @@ func (s *Server) handleSubmit(ctx context.Context, _ rpc.Peer, request *wire.Sub
 	}
 	if err := target.group.AwaitLeader(ctx); err != nil {
 		return nil, err
-	}
-	if request.Range != nil { // A grant ignores intents, so its holder would conflict with one that commits.
-		key := content.FileKey{Volume: format.VolumeID(request.Volume), File: format.FileID(request.File)}
-		check := func() error {
-			return target.group.ReadLocal(func(reader kv.Reader) error { return target.CheckRange(reader, key, request.Range) })
-		}
-		if err := s.retryBlocked(ctx, target, check(), check); err != nil {
-			return nil, err
-		}
 	}
 	response, err := target.queues.Submit(ctx, request)
 	if errors.Is(err, errcode.FileDeleted) {

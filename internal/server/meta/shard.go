@@ -3,8 +3,6 @@ package meta
 import (
 	"context"
 
-	"golang.org/x/sync/singleflight"
-
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -23,8 +21,6 @@ type shard struct {
 	queues *combine.Coordinator
 
 	lockWatchers lock.Watchers
-	blockedFiles fileMultiset
-	resolutions  singleflight.Group
 }
 
 func (s *Server) getFileShard(file format.FileID) *shard {

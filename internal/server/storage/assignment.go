@@ -84,7 +84,6 @@ func (s *Server) installAssignment(ctx context.Context, next *assignment) error 
 	defer s.assignmentLock.Release(1)
 	isFirst := s.assignment.Load() == nil
 	if isFirst {
-		s.witness.start(next.Epoch)
 		for shard := range next.shardCount {
 			s.followers = append(s.followers, newFollower(shard+1))
 		}

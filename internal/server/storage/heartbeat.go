@@ -55,7 +55,6 @@ func (s *Server) sendHeartbeat(ctx context.Context) error {
 		Moves:         s.groups.listMoveReports(),
 		Usage:         s.getUsage(0),
 		DiskStalled:   s.stalls.isStalled.Load(),
-		WitnessEpoch:  s.witness.getFirstEpoch(),
 		FeatureLevel:  format.CurrentFeatureLevel,
 	}
 	if current := s.assignment.Load(); current != nil {

@@ -102,15 +102,11 @@ func (s *Server) storePut(current *assignment, request *wire.PutRequest, reply f
 	}
 	id := request.Operation
 	operation := fragment.Operation{Session: id.Session, Slot: id.Slot, Sequence: id.Sequence, Nonce: id.Nonce}
-	isIntent, epoch := request.IsIntent, request.PlacementEpoch
 	s.activePuts.Add(1)
 	cohort := s.stalls.beginPut()
 	s.store.Put(r, operation, request.SealedBlocks, request.UseReserve, func(err error) {
 		s.activePuts.Add(-1)
 		cohort.finishPut()
-		if err == nil && isIntent {
-			err = s.witness.checkReceipt(r.WriteID, epoch)
-		}
 		reply(&wire.PutResponse{Incarnation: s.incarnation}, err)
 	})
 }

@@ -54,7 +54,7 @@ func (s *Server) reconcileGroup(ctx context.Context, current pass) (passOutcome,
 	}
 	var lastFailure error
 	for _, follower := range s.followers {
-		hasIntents, err := s.visitReferences(ctx, follower.shard, current, func(sets []blockSet) error {
+		err := s.visitReferences(ctx, follower.shard, current, func(sets []blockSet) error {
 			failures, err := s.repairBlocks(ctx, sets)
 			for _, failure := range failures {
 				outcome.missingCount++
@@ -66,8 +66,6 @@ func (s *Server) reconcileGroup(ctx context.Context, current pass) (passOutcome,
 		if err != nil {
 			return outcome, err
 		}
-		// The previous servers must keep an intent's fragment until a listing has included it, or it is aborted.
-		outcome.blocked = outcome.blocked || hasIntents
 	}
 	if lastFailure != nil {
 		s.config.Logger.Warn("referenced blocks could not be fetched", "group", current.group, "range_count", outcome.missingCount, "error", lastFailure)
@@ -76,29 +74,28 @@ func (s *Server) reconcileGroup(ctx context.Context, current pass) (passOutcome,
 }
 
 // visitReferences calls visit with the ranges of a group that shard references, pageSize at a time.
-func (s *Server) visitReferences(ctx context.Context, shard uint32, current pass, visit func([]blockSet) error) (hasIntents bool, err error) {
-	request := &wire.ListGroupRequest{Shard: shard, Group: current.group, CheckIntents: current.fenceEpoch > 0}
+func (s *Server) visitReferences(ctx context.Context, shard uint32, current pass, visit func([]blockSet) error) error {
+	request := &wire.ListGroupRequest{Shard: shard, Group: current.group}
 	for {
 		response, err := s.listFencedPage(ctx, request, current.fenceEpoch)
 		if err != nil {
-			return false, err
+			return err
 		}
-		hasIntents = hasIntents || response.HasIntents
 		for ranges := range slices.Chunk(response.Ranges, pageSize) {
 			sets := make([]blockSet, len(ranges))
 			for index, encoded := range ranges {
 				r, err := s.assignment.Load().parseRange(encoded)
 				if err != nil {
-					return false, err
+					return err
 				}
 				sets[index] = blockSet{key: r.Key(), blocks: r.Blocks()}
 			}
 			if err := visit(sets); err != nil {
-				return false, err
+				return err
 			}
 		}
 		if len(response.NextPageToken) == 0 {
-			return hasIntents, nil
+			return nil
 		}
 		request.PageToken = response.NextPageToken
 	}

@@ -74,7 +74,6 @@ type Server struct {
 	missing   missingQueue
 	deletions deletionQueue
 	peers     peerHistory
-	witness   witness
 
 	activePuts    atomic.Int64
 	stalls        stallDetector
@@ -132,7 +131,6 @@ func Start(config Config) (*Server, error) {
 	wire.Put.HandleBorrowed(s.rpcServer, s.handlePut)
 	wire.GetReceiptKey.HandleInline(s.rpcServer, s.handleGetReceiptKey)
 	wire.Get.HandleInline(s.rpcServer, s.handleGet)
-	wire.ProbeFragment.Handle(s.rpcServer, s.handleProbeFragment)
 	wire.ReportDamage.Handle(s.rpcServer, s.handleReportDamage)
 	wire.GetStorageStatus.Handle(s.rpcServer, s.handleGetStatus)
 	wire.SyncStorageCredentials.Handle(s.rpcServer, config.Credentials.HandleSync)

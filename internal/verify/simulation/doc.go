@@ -22,7 +22,7 @@
 //   - I4: sealed lengths have one size, and queued operations differ by whole blocks only.
 //   - I5: the checks hold across clock jumps, pauses and expired leases and sessions.
 //   - I6: no two sealed blocks share a nonce.
-//   - I7: a commit or verdict enters the Raft log only after puts to two servers, a read reports missing data only
+//   - I7: a commit enters the Raft log only after puts to two servers, a read reports missing data only
 //     while a replica is unreachable, and fsck finds three copies of every block.
 //   - I8: a term has one leader, an index and term name one entry, and the replicas end up equal.
 //   - I9, in part: all stored data is freed once the files are deleted, and no goroutine outlives its

@@ -33,8 +33,6 @@ type observer struct {
 	entryHashes map[raftPosition]uint64
 	// queuedRemainders holds the sizes of queued operations modulo the block size.
 	queuedRemainders map[int]bool
-
-	intentCount, probeCount, fenceCount int
 }
 
 type blockVersion struct {
@@ -53,12 +51,10 @@ type raftPosition struct {
 }
 
 func newObserver(t *testing.T) *observer {
-	o := &observer{
+	return &observer{
 		t: t, hashSeed: maphash.MakeSeed(), blocks: map[blockVersion]*storedBlock{}, nonces: map[[nonceSize]byte]blockVersion{},
 		leaders: map[raftPosition]string{}, entryHashes: map[raftPosition]uint64{}, queuedRemainders: map[int]bool{},
 	}
-	t.Cleanup(o.logCounts)
-	return o
 }
 
 func (o *observer) observeRequest(server *simcluster.Node, caller rpc.Peer, request rpc.Message) {
@@ -70,14 +66,6 @@ func (o *observer) observeRequest(server *simcluster.Node, caller rpc.Peer, requ
 		err = o.checkPut(server.Name, request)
 	case *wire.SubmitRequest:
 		err = o.checkSubmit(request)
-	case *wire.CommitRequest:
-		if request.IsIntent {
-			o.intentCount++
-		}
-	case *wire.ProbeFragmentRequest:
-		if o.probeCount++; request.Fence {
-			o.fenceCount++
-		}
 	case *wire.RaftBatch:
 		err = o.checkRaftBatch(caller.Name, request)
 	}
@@ -144,12 +132,6 @@ func (o *observer) checkCommits(entry *wire.RaftEntry) error {
 		return err
 	}
 	for _, command := range batch.Commands {
-		for _, verdict := range parseVerdicts(command) {
-			version := blockVersion{format.WriteID(verdict.WriteId), verdict.FirstBlock}
-			if block := o.blocks[version]; verdict.IsCommitted && (block == nil || len(block.servers) < 2) {
-				return fmt.Errorf("I7: the intent of block version %v is committed before two servers have received it", version)
-			}
-		}
 		commit := parseCommit(command)
 		if edge := commit.GetEdge(); edge != nil && len(edge.SealedLength) != seal.SealedLengthSize {
 			return fmt.Errorf("I4: a sealed length has %d bytes, expected %d", len(edge.SealedLength), seal.SealedLengthSize)
@@ -176,23 +158,6 @@ func parseCommit(command []byte) *wire.CommitRequest {
 		return nil
 	}
 	return commit
-}
-
-// parseVerdicts returns the verdicts of a commit, an intent or a command that consists of them.
-func parseVerdicts(command []byte) []*wire.Verdict {
-	const kindIntent, kindResolveIntents = 0x34, 0x35
-	switch command[0] {
-	case kindIntent:
-		return wire.DecodeStored[wire.IntentCommand](command[1:]).Commit.Verdicts
-	case kindResolveIntents:
-		return wire.DecodeStored[wire.ResolveIntentsRequest](command[1:]).Verdicts
-	default:
-		return parseCommit(command).GetVerdicts()
-	}
-}
-
-func (o *observer) logCounts() {
-	o.t.Logf("%d intents, %d probes, %d fences", o.intentCount, o.probeCount, o.fenceCount)
 }
 
 // getOrInsert returns the value of key, which it sets to value if it has none.

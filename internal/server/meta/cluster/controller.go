@@ -27,7 +27,6 @@ type heartbeat struct {
 	moves         map[uint32]*wire.MoveReport
 	usage         *wire.StorageUsage
 	featureLevel  uint32
-	witnessEpoch  uint64
 }
 
 func (s *service) handleHeartbeat(ctx context.Context, peer rpc.Peer, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
@@ -66,7 +65,7 @@ func (s *service) handleHeartbeat(ctx context.Context, peer rpc.Peer, request *w
 		return nil, errcode.New(errcode.TooLarge, "heartbeat reports %d moves, limit %d", len(request.Moves), len(placementMap.Groups))
 	}
 	record := heartbeat{address: request.Address, failureDomain: failureDomain, usage: request.Usage, featureLevel: request.FeatureLevel,
-		witnessEpoch: request.WitnessEpoch, moves: map[uint32]*wire.MoveReport{}}
+		moves: map[uint32]*wire.MoveReport{}}
 	for _, move := range request.Moves {
 		record.moves[move.Group] = move
 	}
@@ -177,9 +176,8 @@ func registerServers(placementMap *wire.PlacementMap, heartbeats map[string]hear
 		if owner, taken := owners[address]; taken && owner != server.Name {
 			address = ""
 		}
-		witnessEpoch := max(heartbeats[server.Name].witnessEpoch, server.WitnessEpoch)
-		changed = changed || address != server.Address || failureDomain != server.FailureDomain || witnessEpoch != server.WitnessEpoch
-		server.Address, server.FailureDomain, server.WitnessEpoch = address, failureDomain, witnessEpoch
+		changed = changed || address != server.Address || failureDomain != server.FailureDomain
+		server.Address, server.FailureDomain = address, failureDomain
 	}
 	return changed
 }

@@ -49,12 +49,6 @@ func (g *FeatureGate) RequireLevel(ctx context.Context, level uint32) error {
 	return errcode.New(errcode.UnsupportedVersion, "the request needs feature level %d, but the cluster is at level %d; upgrade every metadata server", level, g.getCachedLevel())
 }
 
-// GetPlacement returns the local replica's placement map, or nil if it has none. The caller must not modify it.
-func (g *FeatureGate) GetPlacement() *wire.PlacementMap {
-	_ = g.group.ReadLocal(g.refreshCache) // A failure stops the node.
-	return g.placementMap.Load()
-}
-
 func (g *FeatureGate) getCachedLevel() uint32 { return g.placementMap.Load().GetMetaFeatureLevel() }
 
 func (g *FeatureGate) refreshCache(reader kv.Reader) error {

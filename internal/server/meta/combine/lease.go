@@ -66,7 +66,8 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 		q.removeEntry(first, &wire.SubmitResponse{}, nil)
 		return nil
 	}
-	current, err := q.coordinator.shard.LookupBase(reader, q.key, getBoundaryRanges(batch))
+	lookup := &wire.LookupRequest{Volume: first.request.Volume, File: first.request.File, Ranges: getBoundaryRanges(batch)}
+	current, err := q.coordinator.shard.Lookup(reader, lookup)
 	if err != nil {
 		return err
 	}

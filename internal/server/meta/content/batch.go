@@ -16,8 +16,6 @@ type Batch struct {
 	referencedDelta int64
 	// limitBlocks is set during CommitWithinLimit.
 	limitBlocks *uint64
-	// intentServers is set during CommitIntent.
-	intentServers []uint32
 }
 
 // NewBatch starts a batch whose commits have the given time. The caller must Flush it.

@@ -21,9 +21,6 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	if err := b.shard.checkOwner(key); err != nil {
 		return nil, err
 	}
-	if err := b.ResolveIntents(&wire.ResolveIntentsRequest{Volume: request.Volume, Verdicts: request.Verdicts}); err != nil {
-		return nil, err
-	}
 	result, duplicate, err := session.Begin(b.tx, request.Operation)
 	if err != nil {
 		return nil, err
@@ -33,9 +30,6 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	}
 
 	e := b.editFile(key)
-	if e.isLogged(request) {
-		return &wire.CommitResponse{Status: wire.CommitResponse_LOGGED, State: e.record.State}, nil
-	}
 	if err := e.openForCommit(request); err != nil {
 		return nil, err
 	}
@@ -49,9 +43,6 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	if err := e.checkFences(request.Extents, fence.KeyEpoch); err != nil {
 		return nil, err
 	}
-	if err := e.checkNotBlocked(request); err != nil {
-		return nil, err
-	}
 	if e.hasConflict(request) {
 		return &wire.CommitResponse{Status: wire.CommitResponse_CONFLICT}, nil
 	}
@@ -63,9 +54,6 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	}
 
 	e.preserveState(&fence)
-	if request.IsIntent {
-		return e.addIntent(request), nil
-	}
 	e.applyCommit(request)
 	session.Record(b.tx, request.Operation, request.SealedResult)
 	for _, combined := range request.Combined {

@@ -46,11 +46,6 @@ func (b *Batch) deleteFile(key FileKey) {
 	if e.checkExists() != nil {
 		return
 	}
-	if e.hasIntents() { // A pin may need their extents.
-		e.record.IsDeletionDeferred = true
-		e.save()
-		return
-	}
 	state, fence := e.record.State, LoadVolumeFence(b.tx, key.Volume)
 	e.preserveState(&fence)
 	e.cutBlocks(0, state.Generation+1)

@@ -16,8 +16,6 @@
 //   - The feed reports a block version as ADDED when it enters the set, and as SUPERSEDED or CUT
 //     when it leaves. It never enters again, because only one operation commits a write ID.
 //   - A mutation that fails or conflicts changes no file and records no outcome.
-//   - Nothing reads or changes the blocks of a pending intent, at its generation or a later one: such a
-//     request fails with BlockedError. So a verdict can insert the extent later, under that generation.
 //
 // # Keys
 //
@@ -38,8 +36,6 @@
 //	0x1a volume                        VolumeFence
 //	0x1b shard                         the last tombstone applied from that shard's namespace
 //	0x1c cursor                        a position in the access log
-//	0x1d file                          the file has an intent table
-//	0x1e file index                    wire.Intent; it is pending while the record has a span at index
 //	0x30 volume                        the sum of the files' block counts
 //	0x3d volume                        the number of blocks that are retained for snapshots
 package content

@@ -38,7 +38,7 @@ func (e *editor) save() {
 		e.snapshotBlockDelta = 0
 	}
 	key, record := makeFileKey(prefixFile, e.key), e.record
-	if record.Deleted && len(record.Cuts) == 0 && record.NewestPin == 0 && record.RetainedCount == 0 && len(record.IntentSpans) == 0 {
+	if record.Deleted && len(record.Cuts) == 0 && record.NewestPin == 0 && record.RetainedCount == 0 {
 		e.batch.tx.Delete(key)
 		return
 	}
@@ -55,20 +55,16 @@ func (e *editor) addChange(kind wire.Change_Kind, changed extent) {
 	e.batch.addChange(kind, e.key, changed)
 }
 
-func newExtent(committed *wire.Extent, generation uint64) extent {
-	return extent{
+// insertExtent maps the blocks of a committed extent, replacing their previous versions for the
+// reason given by kind. The record's state must still be the one before the commit.
+func (e *editor) insertExtent(committed *wire.Extent, generation uint64, kind wire.Change_Kind) {
+	whole := extent{
 		first:    committed.FirstBlock,
 		end:      committed.FirstBlock + uint64(committed.BlockCount),
 		born:     generation,
 		keyEpoch: committed.KeyEpoch,
 		writeID:  format.WriteID(committed.WriteId),
 	}
-}
-
-// insertExtent maps the blocks of a committed extent, replacing their previous versions for the
-// reason given by kind. The record's state must still be the one before the commit.
-func (e *editor) insertExtent(committed *wire.Extent, generation uint64, kind wire.Change_Kind) {
-	whole := newExtent(committed, generation)
 	for first, count := range format.SplitRange(whole.first, whole.end-whole.first, format.FragmentBlocks) {
 		e.addChange(wire.Change_ADDED, whole.clip(first, first+count))
 	}

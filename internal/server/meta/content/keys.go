@@ -23,8 +23,6 @@ const (
 	prefixVolumeFence
 	prefixTombstoneCursor
 	prefixAccessCursor
-	prefixIntentTable
-	prefixIntent
 )
 
 const (

@@ -12,16 +12,12 @@ import (
 )
 
 // Lookup returns the state of a file and parts of its map, at the current generation, or that of a pin or snapshot.
-// It fails with a BlockedError if they depend on an intent.
 func (s Shard) Lookup(reader kv.Reader, request *wire.LookupRequest) (*wire.LookupResponse, error) {
 	key, err := s.parseFileKey(request.Volume, request.File)
 	if err != nil {
 		return nil, err
 	}
 	if err := validateRanges(request.Ranges); err != nil {
-		return nil, err
-	}
-	if err := checkLimit("the length of confirmed_write_ids", len(request.ConfirmedWriteIds), format.MaxVerdicts); err != nil {
 		return nil, err
 	}
 	f := s.loadFile(reader, key)
@@ -34,43 +30,24 @@ func (s Shard) Lookup(reader kv.Reader, request *wire.LookupRequest) (*wire.Look
 		if err := preserved.checkExists(); err != nil {
 			return nil, err
 		}
-		return f.answerLookup(preserved.record.State, request)
+		return f.readMap(preserved.record.State, request.Ranges), nil
 	}
 	pin := request.Pin
 	if pin == nil {
 		if err := f.checkExists(); err != nil {
 			return nil, err
 		}
-		return f.answerLookup(f.record.State, request)
+		return f.readMap(f.record.State, request.Ranges), nil
 	}
 	state := loadPin(reader, key, pin)
 	if state == nil || session.IsExpired(reader, pin.Session) {
 		return nil, errcode.New(errcode.SessionExpired, "session %d has no pin %d on file %s", pin.Session, pin.Sequence, key.File)
 	}
-	return f.answerLookup(state, request)
+	return f.readMap(state, request.Ranges), nil
 }
 
-// LookupBase reads valid ranges of the current map without waiting for intents. The result suits only the base of
-// a commit, which the commit check validates.
-func (s Shard) LookupBase(reader kv.Reader, key FileKey, ranges []*wire.BlockRange) (*wire.LookupResponse, error) {
-	f := s.loadFile(reader, key)
-	if err := f.checkExists(); err != nil {
-		return nil, err
-	}
-	return f.readMap(f.record.State, ranges), nil
-}
-
-func (f *file) answerLookup(state *wire.FileState, request *wire.LookupRequest) (*wire.LookupResponse, error) {
-	confirmed, err := f.getConfirmedExtents(request, state.Generation)
-	if err != nil {
-		return nil, err
-	}
-	return f.readMap(state, request.Ranges, confirmed...), nil
-}
-
-// readMap reads ascending, disjoint ranges at the generation of state, which is current or pinned. The
-// extents in overlay replace the stored ones.
-func (f *file) readMap(state *wire.FileState, ranges []*wire.BlockRange, overlay ...extent) *wire.LookupResponse {
+// readMap reads ascending, disjoint ranges at the generation of state, which is current or pinned.
+func (f *file) readMap(state *wire.FileState, ranges []*wire.BlockRange) *wire.LookupResponse {
 	isPast := state.Generation < f.record.State.Generation
 	var visible []extent
 	var newestGeneration uint64
@@ -85,14 +62,9 @@ func (f *file) readMap(state *wire.FileState, ranges []*wire.BlockRange, overlay
 	for _, blocks := range ranges {
 		if end := min(blocks.FirstBlock+uint64(blocks.BlockCount), state.BlockCount); blocks.FirstBlock < end {
 			f.visitStored(blocks.FirstBlock, end, isPast, collect)
-			for _, e := range overlay {
-				if e = e.clip(blocks.FirstBlock, end); !e.isEmpty() {
-					visible, newestGeneration = overlayExtent(visible, e), max(newestGeneration, e.born)
-				}
-			}
 		}
 	}
-	if isPast || len(overlay) > 0 {
+	if isPast {
 		slices.SortFunc(visible, func(a, b extent) int { return cmp.Compare(a.first, b.first) })
 	}
 	return &wire.LookupResponse{State: state, Extents: mergeExtents(visible), NewestExtentGeneration: newestGeneration}
@@ -116,11 +88,6 @@ func mergeExtents(extents []extent) (merged []*wire.Extent) {
 // FindStoredBlock returns a lower bound for the blocks in [first, end) that any generation of a file
 // stores in the placement group of block first, or end if there are none.
 func (s Shard) FindStoredBlock(reader kv.Reader, key FileKey, first, end uint64) uint64 {
-	for _, span := range loadRecord(reader, key).IntentSpans {
-		if intentFirst, intentEnd := decodeSpan(span); intentEnd > first {
-			end = min(end, max(first, intentFirst))
-		}
-	}
 	group := format.GetPlacementGroup(key.File, first, s.PlacementGroupCount)
 	reader.Scan(makePageKey(group, key, getPageStart(first)), makePageKey(group, key, end), func(pageKey, _ []byte) bool {
 		_, pageStart, _ := decodePageKey(pageKey)

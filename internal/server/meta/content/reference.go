@@ -32,7 +32,6 @@ func (s Shard) ListGroup(reader kv.Reader, request *wire.ListGroupRequest) (*wir
 		response.GroupEpoch = min(response.GroupEpoch, decodeInteger(token))
 		lower = append(lower, token[8:]...)
 	}
-	response.HasIntents = request.CheckIntents && len(request.PageToken) == 0 && s.hasGroupIntents(reader, request.Group)
 	var last change
 	extentCount := 0
 	reader.Scan(lower, upper, func(key, value []byte) bool {
@@ -80,10 +79,6 @@ func (s Shard) ResolveFragment(reader kv.Reader, fragment *wire.ResolveFragments
 		resolution.Pending = outcome == session.Pending
 	}
 	if f := s.loadFile(reader, key); f.record.State != nil {
-		// An intent outlives its operation's slot and session.
-		for _, intent := range f.selectIntents(func(first, end uint64) bool { return hasOverlap(first, end, blocks) }) {
-			resolution.Pending = resolution.Pending || format.WriteID(intent.Extent.WriteId) == writeID
-		}
 		f.visitStored(first, first+count, true, func(e extent, _ uint64) {
 			for i := e.first - first; e.writeID == writeID && i < e.end-first; i++ {
 				resolution.Referenced[i/8] |= 1 << (i % 8)

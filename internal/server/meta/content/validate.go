@@ -105,12 +105,6 @@ func ValidateCommit(request *wire.CommitRequest) (FileKey, error) {
 	if err := checkLimit("commit block count", validator.blockCount, MaxCommitBlocks); err != nil {
 		return key, err
 	}
-	if err := ValidateVerdicts(request.Verdicts); err != nil {
-		return key, err
-	}
-	if request.IsIntent {
-		return key, validateIntent(request)
-	}
 	return key, validateEdge(request, validator.end)
 }
 

@@ -51,7 +51,6 @@ type blockKey struct {
 
 // Relay is the relay of one metadata server.
 type Relay struct {
-	pool       *rpc.Pool
 	meta       *metaclient.Client
 	storage    *replica.Client
 	isDisabled bool
@@ -63,7 +62,7 @@ type Relay struct {
 // New returns a Relay. If isDisabled is set, it moves no blocks for clients.
 func New(pool *rpc.Pool, metaAddresses []string, isDisabled bool) *Relay {
 	pool.EnableBatching(rpc.RoleStorage)
-	r := &Relay{pool: pool, isDisabled: isDisabled, meta: metaclient.New(pool, metaAddresses)}
+	r := &Relay{isDisabled: isDisabled, meta: metaclient.New(pool, metaAddresses)}
 	r.storage = replica.New(pool, r.meta)
 	r.edges, _ = lru.New[blockKey, []byte](edgeCacheSize) // It fails only for a size below 1.
 	return r
