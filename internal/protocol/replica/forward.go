@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// minForwardedBlocks is the size from which one upload is worth an extra hop (journal/one-upload.md).
-	minForwardedBlocks = 8
 	// maxForwarderSilence is how long, beyond a round trip, a forwarder may send nothing at all.
 	maxForwarderSilence = 3 * rpc.ProbeInterval
 	// maxForwarderHold is how long it may hold a fragment that has arrived, unless all puts are slow.
@@ -26,7 +24,7 @@ const (
 // returns their receipts. It reports whether that reached a quorum. If not, the caller sends the missing
 // copies itself, so forwarding has no retries of its own.
 func (p *quorumPut) putThroughReplica(ctx context.Context) bool {
-	keys := p.client.loadKeys(ctx, p.location)
+	keys := p.client.loadKeys(ctx, p.location, p.request.Range.BlockCount)
 	forwarderIndex, peerIndices := p.selectForwarder(keys)
 	if forwarderIndex < 0 || len(peerIndices) == 0 {
 		return false

@@ -9,6 +9,9 @@ import (
 )
 
 const (
+	// minWaitingBlocks is the size from which a round trip for keys costs less than two more uploads. They
+	// break even at about 100 KiB on a link of 30 ms and 50 Mbit/s.
+	minWaitingBlocks = 32
 	// keyTimeout bounds a put's wait for receipt keys, which includes the first handshakes.
 	keyTimeout = time.Second
 	// lastKeyTimeout replaces it once a quorum of keys is known.
@@ -29,16 +32,22 @@ func (c *Client) getCachedKeys(l location) (keys groupKeys, keyCount int) {
 	return keys, keyCount
 }
 
-// loadKeys asks the healthy servers for the keys that are not cached. Waiting a round trip for a key costs
-// less than uploading another copy.
-func (c *Client) loadKeys(ctx context.Context, l location) groupKeys {
+// loadKeys asks the healthy servers for the keys that are not cached. Only a large put waits for
+// them; a small one goes directly to the servers whose keys it lacks.
+func (c *Client) loadKeys(ctx context.Context, l location, blockCount uint32) groupKeys {
 	keys, keyCount := c.getCachedKeys(l)
+	if keyCount == replicaCount {
+		return keys
+	}
 	pending, answered := map[string]bool{}, make(chan string, replicaCount)
 	for index, server := range l.current {
 		if keys[index] == nil && c.isHealthy(server) {
 			pending[server.Address] = true
 			c.fetchKey(ctx, server, answered)
 		}
+	}
+	if blockCount < minWaitingBlocks {
+		return keys
 	}
 	for deadline := time.Now().Add(keyTimeout); len(pending) > 0; keys, keyCount = c.getCachedKeys(l) {
 		timeout := time.Until(deadline)

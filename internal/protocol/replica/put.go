@@ -34,7 +34,7 @@ func (c *Client) Put(ctx context.Context, request *wire.PutRequest) (placementEp
 	cluster, err := c.meta.GetCluster(ctx)
 	for err == nil {
 		p := &quorumPut{client: c, request: request, location: locateRange(cluster, request.Range), changed: make(chan struct{}, 1)}
-		p.canForward = request.Range.BlockCount >= minForwardedBlocks && cluster.GetPlacement().GetFeatureLevel() >= format.FeatureLevel1
+		p.canForward = cluster.GetPlacement().GetFeatureLevel() >= format.FeatureLevel1
 		if len(p.location.current) != replicaCount {
 			err = newUnplacedError()
 		} else if err = p.run(ctx); err == nil {

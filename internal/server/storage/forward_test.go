@@ -53,6 +53,21 @@ func TestLargePutIsUploadedOnceAndStoredThreeTimes(t *testing.T) {
 	}
 }
 
+func TestSmallPutNeverWaitsForKeys(t *testing.T) {
+	runCluster(t, 3, nil, func(c *testCluster) {
+		const roundTrip = 30 * time.Millisecond
+		c.net.SetHostFaults("client", simnet.Faults{MinDelay: roundTrip / 2})
+		for _, expectedUploadCount := range []int{3, 1, 1} {
+			put := c.newPut(format.FileID{1}, 0, 1)
+			before, start := c.pool.GetTraffic(), time.Now()
+			_, err := c.replicas.Put(c.newContext(), put)
+			require.NoError(c, err)
+			require.Less(c, time.Since(start), 2*roundTrip, "on the virtual clock")
+			require.EqualValues(c, expectedUploadCount, c.pool.GetTraffic().Sub(before).ByteCount/format.SealedBlockSize)
+		}
+	})
+}
+
 func TestOneFailedServerDelaysLargePutBriefly(t *testing.T) {
 	for name, inject := range map[string]func(*testCluster){
 		"paused":              func(c *testCluster) { c.net.Pause("s1") },
