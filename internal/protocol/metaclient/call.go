@@ -17,12 +17,9 @@ const (
 	// pollInterval is how often a waiting call looks at the liveness of its servers.
 	pollInterval = 100 * time.Millisecond
 	// minProbeDelay is how long a responsive server may hold a request before another server is asked
-	// too. A deposed leader with a hung disk still answers pings. This delay and the next grow with the
+	// too. A deposed leader with a hung disk still answers pings. The delay grows with the
 	// method's recent latency.
 	minProbeDelay = 300 * time.Millisecond
-	// minResendDelay is how long it may hold a request before it gets a second copy, in case the first
-	// or its response was lost.
-	minResendDelay = time.Second
 	// immediateRetryCount is the number of failures that are followed by no backoff.
 	immediateRetryCount = 3
 )
@@ -50,13 +47,20 @@ func route[Request, Response any](ctx context.Context, c *Client, group uint32, 
 	if first == "" {
 		return nil, "", errcode.New(errcode.InvalidArgument, "no metadata server address is configured")
 	}
-	results := make(chan result, 4)
+	results, returned := make(chan result, 1), make(chan struct{})
+	defer close(returned)
 	r := router{client: c, latency: c.getLatency(method.Name()), startTime: time.Now(), isRetryDue: true, backoff: retry.Backoff{Initial: 10 * time.Millisecond, Max: 200 * time.Millisecond}}
 	r.send = func(sent attempt) {
 		deliverResult := func(response *Response, err error) {
 			select {
 			case results <- result{sent, response, err}:
-			default: // The call has returned, or will treat this like a lost frame.
+			default: // A callback must not block, and a dropped result would leave its copy in flight for ever.
+				go func() {
+					select {
+					case results <- result{sent, response, err}:
+					case <-returned:
+					}
+				}()
 			}
 		}
 		if sent.proxy == "" {
@@ -215,15 +219,9 @@ func (r *router) isProbeDue() bool {
 	return true
 }
 
-// canSend reports whether address has no copy in flight, or has held it for the resend delay.
-func (r *router) canSend(address string) bool {
-	index := r.findAttempt(address)
-	return index < 0 || r.isResendDue(address, r.inFlight[index].sendTime)
-}
-
-func (r *router) isResendDue(address string, sendTime time.Time) bool {
-	return r.client.getStatus(address).AcknowledgedTime.Sub(sendTime) >= max(minResendDelay, r.latency.GetSlowThreshold(), sendTime.Sub(r.startTime)/2)
-}
+// canSend reports whether address has no copy in flight. A second one would only add to a slow server's
+// work, because a connection delivers a request and its response, or fails the call.
+func (r *router) canSend(address string) bool { return r.findAttempt(address) < 0 }
 
 // rotate returns the next server that can get a copy, a responsive one if possible, or "".
 func (r *router) rotate() string {

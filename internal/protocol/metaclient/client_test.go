@@ -178,7 +178,7 @@ func TestLongCallIsNeitherAbandonedNorFlooded(t *testing.T) {
 			return ctx.Err()
 		}
 		require.Equal(t, 20*time.Second+4*time.Millisecond, c.requireCall(t))
-		require.LessOrEqual(t, c.executedCount.Load(), int64(10))
+		require.EqualValues(t, 1, c.executedCount.Load())
 		require.LessOrEqual(t, c.requestCount.Load(), int64(40))
 	})
 }

@@ -20,7 +20,7 @@ type forwarding struct {
 // tryForward handles a redirect from proxy to an unresponsive leader. It reports whether a forwarded
 // copy is now in flight.
 func (r *router) tryForward(proxy, leader string) bool {
-	if r.isForwardInFlight && !r.client.getStatus(r.forwarded.proxy).Unresponsive && !r.isResendDue(r.forwarded.proxy, r.forwarded.sendTime) {
+	if r.isForwardInFlight && !r.client.getStatus(r.forwarded.proxy).Unresponsive {
 		return true
 	}
 	// A dead leader must not double the requests that the other servers get during the election.

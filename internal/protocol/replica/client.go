@@ -25,9 +25,8 @@ import (
 const (
 	// pollInterval is how often a waiting call looks at the liveness of its servers.
 	pollInterval = 100 * time.Millisecond
-	// initialResendDelay is how long a responsive server may hold a request before the request or its
-	// response is presumed lost. It grows with the recent latency, and doubles with each resend.
-	initialResendDelay = time.Second
+	// retryDelay is how long a call that is waiting for a slow server leaves alone those that refused it.
+	retryDelay = time.Second
 )
 
 // Client is safe for concurrent use. It has no goroutines, so it needs no Close.

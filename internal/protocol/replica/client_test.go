@@ -394,14 +394,11 @@ func TestCongestedServersGetOneCopyOfEachPut(t *testing.T) {
 			}
 		})
 		countPuts := func(s *fakeStorage) int { return s.putCount }
-		_, err := c.putBlock(t, 0)
-		require.NoError(t, err)
-		initialCount := c.getCounts(countPuts)[0]
 		for index := range uint64(10) {
 			_, err := c.putBlock(t, index)
 			require.NoError(t, err)
 		}
-		require.Equal(t, initialCount+10, c.getCounts(countPuts)[0])
+		require.Equal(t, 10, c.getCounts(countPuts)[0])
 	})
 }
 

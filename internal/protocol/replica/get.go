@@ -36,7 +36,7 @@ func (c *Client) Get(ctx context.Context, request *wire.GetRequest, verify func(
 	if err != nil {
 		return err
 	}
-	r := reader{client: c, location: locateRange(cluster, request.Ranges[0]), rotation: c.readCount.Add(1), resendDelay: initialResendDelay}
+	r := reader{client: c, location: locateRange(cluster, request.Ranges[0]), rotation: c.readCount.Add(1), restartDelay: retryDelay}
 	backoff := newBackoff()
 	for {
 		cause := r.read(ctx, request, verify)
@@ -71,10 +71,10 @@ func countBlocks(ranges []*wire.FragmentRange) (blockCount int) {
 
 // reader is the state of one Get.
 type reader struct {
-	client      *Client
-	location    location
-	rotation    uint32
-	resendDelay time.Duration
+	client       *Client
+	location     location
+	rotation     uint32
+	restartDelay time.Duration
 }
 
 // read asks each replica for the whole request. If none has all ranges, which can happen because each

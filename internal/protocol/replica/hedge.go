@@ -79,11 +79,12 @@ func checkBlocks(sealedBlocks []byte, blockCount int, verify func([]byte) error)
 	return verify(sealedBlocks)
 }
 
-// abandonAttempts reports whether every request in flight is to a silent server or appears lost. If
-// so, it marks those of silent servers as failed.
+// abandonAttempts reports whether every request in flight is to a silent or stalled server. The read
+// then starts again, since the map may have changed, or another replica may have been repaired. It marks
+// the requests to silent servers as failed.
 func (r *reader) abandonAttempts(attempts []readAttempt) bool {
 	var silent []*readAttempt
-	hasLostRequest := false
+	hasStalledRequest := false
 	for index := range attempts {
 		attempt := &attempts[index]
 		if attempt.err != nil {
@@ -92,8 +93,8 @@ func (r *reader) abandonAttempts(attempts []readAttempt) bool {
 		switch status := r.client.getStatus(attempt.server.Address); {
 		case status.Unresponsive && time.Since(attempt.sendTime) >= pollInterval:
 			silent = append(silent, attempt)
-		case status.AcknowledgedTime.Sub(attempt.sendTime) >= max(r.resendDelay, r.client.GetSlowThreshold()):
-			hasLostRequest = true
+		case status.AcknowledgedTime.Sub(attempt.sendTime) >= max(r.restartDelay, r.client.GetSlowThreshold()):
+			hasStalledRequest = true
 		default:
 			return false
 		}
@@ -101,8 +102,8 @@ func (r *reader) abandonAttempts(attempts []readAttempt) bool {
 	for _, attempt := range silent {
 		attempt.err = errcode.New(errcode.Unavailable, "server is silent")
 	}
-	if hasLostRequest {
-		r.resendDelay *= 2
+	if hasStalledRequest {
+		r.restartDelay *= 2
 	}
 	return true
 }

@@ -74,7 +74,6 @@ type putTarget struct {
 	// err is the failure of the last request, or nil while that is in flight. lastErr outlives a resend.
 	err, lastErr error
 	sendTime     time.Time
-	resendDelay  time.Duration
 }
 
 // run returns StalePlacement if the put must start again under a newer map, and Unavailable if ctx ends.
@@ -191,8 +190,8 @@ func (p *quorumPut) getProgress() (targets [replicaCount]putTarget, confirmedCou
 	return p.targets, p.confirmedCount
 }
 
-// resend repeats the requests that have failed transiently or appear lost. A request that is only
-// waiting behind other traffic is not repeated, since that would congest a slow link further.
+// resend sends the requests that were deferred or have failed. One that is in flight is never repeated,
+// because its connection delivers it or fails it.
 func (p *quorumPut) resend(ctx context.Context) {
 	targets, _ := p.getProgress()
 	for index, target := range targets {
@@ -201,14 +200,7 @@ func (p *quorumPut) resend(ctx context.Context) {
 		case target.sendTime.IsZero():
 			p.send(ctx, index)
 		case target.err == nil:
-			delay := max(target.resendDelay, initialResendDelay, p.client.GetSlowThreshold())
-			if p.client.getStatus(p.location.current[index].Address).AcknowledgedTime.Sub(target.sendTime) >= delay {
-				p.mutex.Lock()
-				p.targets[index].resendDelay = 2 * delay
-				p.mutex.Unlock()
-				p.send(ctx, index)
-			}
-		case !isLasting(target.err) || time.Since(target.sendTime) >= initialResendDelay:
+		case !isLasting(target.err) || time.Since(target.sendTime) >= retryDelay:
 			p.send(ctx, index)
 		}
 	}

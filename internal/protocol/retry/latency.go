@@ -7,14 +7,14 @@ import (
 )
 
 const (
-	// minRecordedLatency is the latency below which no resend delay is affected.
+	// minRecordedLatency is the latency below which no threshold is affected.
 	minRecordedLatency = 100 * time.Millisecond
 	latencyHalfLife    = 4 * time.Second
 	maxSlowThreshold   = 8 * time.Second
 )
 
-// LatencyPeak is the highest recent latency of answered requests. A request is repeated only once it is
-// slow by that measure, because fixed delays multiply the load of a server as soon as its queue exceeds
+// LatencyPeak is the highest recent latency of answered requests. Another server is asked only once a
+// request is slow by that measure, because fixed delays multiply the load as soon as a queue exceeds
 // them (journal/overload.md). The peak rises at once and decays with time. The zero value is ready, and
 // safe for concurrent use.
 type LatencyPeak struct {

@@ -67,7 +67,7 @@ type ServerStatus struct {
 	ShortestRoundTrip time.Duration
 	// AcknowledgedTime is when the last answered ping was sent. If a call that was started earlier is
 	// still in flight, its request and response are not waiting behind other traffic: the server has
-	// held it for at least the difference, or a frame was lost.
+	// held it for at least the difference.
 	AcknowledgedTime time.Time
 	// ReceivedBytes counts what the server has sent on the current connection.
 	ReceivedBytes int64

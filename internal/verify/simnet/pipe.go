@@ -26,8 +26,9 @@ type pipe struct {
 	random  *rand.Rand
 	changed *sync.Cond
 	// incomplete is the start of a frame or preamble whose end has not been written.
-	incomplete  []byte
-	hasPreamble bool
+	incomplete   []byte
+	hasPreamble  bool
+	hasLostFrame bool
 	// frames is ordered by arrival time, except that a partly read frame stays first.
 	frames      []*frame
 	unreadBytes int
@@ -65,10 +66,10 @@ func (p *pipe) write(data []byte, faults Faults) bool {
 		stream, p.hasPreamble = stream[rpc.PreambleSize:], true
 	}
 	for size := rpc.GetFrameSize(stream); size > 0; size = rpc.GetFrameSize(stream) {
-		if p.drawEvent(faults.ResetRate) {
+		if p.hasLostFrame || p.drawEvent(faults.ResetRate) {
 			return false
 		}
-		if !p.drawEvent(faults.LossRate) {
+		if p.hasLostFrame = p.drawEvent(faults.LossRate); !p.hasLostFrame {
 			p.schedule(stream[:size], faults, p.drawEvent(faults.ReorderRate))
 		}
 		if p.drawEvent(faults.DuplicationRate) {

@@ -20,8 +20,9 @@ import (
 type Faults struct {
 	// MinDelay and MaxDelay bound the uniformly distributed one-way delay. It preserves order.
 	MinDelay, MaxDelay time.Duration
-	LossRate           float64
-	DuplicationRate    float64
+	// LossRate selects frames that vanish. As in TLS, the next frame reveals the gap and ends the connection.
+	LossRate        float64
+	DuplicationRate float64
 	// ReorderRate selects frames, and all duplicates are selected, to arrive up to ReorderDelay late
 	// (10 ms if it is 0) without delaying later frames.
 	ReorderRate  float64

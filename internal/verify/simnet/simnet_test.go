@@ -76,7 +76,7 @@ func TestEachFault(t *testing.T) {
 		"none":        {count: frameCount, isSorted: true},
 		"delay":       {faults: simnet.Faults{MinDelay: 5 * time.Millisecond, MaxDelay: 9 * time.Millisecond}, count: frameCount, isSorted: true, milliseconds: 9},
 		"bandwidth":   {faults: simnet.Faults{BytesPerSecond: frameSize * 1000}, count: frameCount, isSorted: true, milliseconds: 999},
-		"loss":        {faults: simnet.Faults{LossRate: 0.2}, count: 800, countDelta: 50, isSorted: true},
+		"loss":        {faults: simnet.Faults{LossRate: 0.2}, countDelta: 50, isSorted: true, err: syscall.ECONNRESET},
 		"duplication": {faults: simnet.Faults{DuplicationRate: 0.2}, count: 1200, countDelta: 50, milliseconds: 10},
 		"reordering":  {faults: simnet.Faults{ReorderRate: 0.2}, count: frameCount, milliseconds: 10},
 		"reset":       {faults: simnet.Faults{ResetRate: 0.05}, countDelta: 200, isSorted: true, err: syscall.ECONNRESET},
