@@ -20,6 +20,9 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
+// distantRoundTrip is above the round-trip time of a data center, and below that of a home or office link.
+const distantRoundTrip = 5 * time.Millisecond
+
 // Client is safe for concurrent use. It has no goroutines, so it needs no Close.
 type Client struct {
 	pool *rpc.Pool
@@ -157,6 +160,9 @@ func (c *Client) GetRoundTrip() time.Duration {
 func (c *Client) GetShortestRoundTrip() time.Duration {
 	return c.findShortest(func(status rpc.ServerStatus) time.Duration { return status.ShortestRoundTrip })
 }
+
+// IsDistant reports whether the servers are beyond the local network.
+func (c *Client) IsDistant() bool { return c.GetShortestRoundTrip() >= distantRoundTrip }
 
 func (c *Client) findShortest(getDuration func(rpc.ServerStatus) time.Duration) time.Duration {
 	var shortest time.Duration

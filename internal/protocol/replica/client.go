@@ -1,8 +1,8 @@
 // Package replica writes fragments to, and reads them from, the storage servers of a placement group.
 //
 // A put succeeds only when two distinct servers of the group, in one placement map, have confirmed it.
-// A read returns only data that the caller's check has accepted. A fragment is uploaded to one server,
-// which forwards it (forward.go). One dead or hung server delays a put by about 200 ms, and a read by
+// A read returns only data that the caller's check has accepted. Most fragments are uploaded to one server,
+// which forwards them (forward.go). One dead or hung server delays a put by about 200 ms, and a read by
 // the hedge delay. No volume key is needed here.
 package replica
 

@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/receipt"
 	"github.com/blindfs/blindfs/internal/protocol/retry"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -12,6 +13,8 @@ import (
 )
 
 const (
+	// largePutBlocks is the size from which the time of a put follows its bytes, and not its messages.
+	largePutBlocks = 32
 	// maxForwarderSilence is how long, beyond a round trip, a forwarder may send nothing at all.
 	maxForwarderSilence = 3 * rpc.ProbeInterval
 	// maxForwarderHold is how long it may hold a fragment that has arrived, unless all puts are slow.
@@ -19,6 +22,13 @@ const (
 	// maxForwarderUpload is how long it may claim to be receiving, beyond what recent puts explain.
 	maxForwarderUpload = 5 * time.Second
 )
+
+// shouldForward decides between one upload and three (journal/one-upload.md). Forwarding saves the client
+// two thirds of its messages and bytes, but a large fragment then crosses two links in sequence. That pays
+// only if the first is much the slower, which is assumed of a distant client.
+func (c *Client) shouldForward(cluster *wire.ClusterInfo, blockCount uint32) bool {
+	return cluster.GetPlacement().GetFeatureLevel() >= format.FeatureLevel1 && (blockCount < largePutBlocks || c.meta.IsDistant())
+}
 
 // putThroughReplica uploads the fragment to one server, the forwarder, which sends it to the others and
 // returns their receipts. It reports whether that reached a quorum. If not, the caller sends the missing

@@ -13,7 +13,7 @@ import (
 )
 
 func (c *fakeCluster) putFragment(t *testing.T) error {
-	request := &wire.PutRequest{Range: newRange(0, format.FragmentBlocks), SealedBlocks: make([]byte, format.FragmentBlocks*format.SealedBlockSize)}
+	request := &wire.PutRequest{Range: newRange(0, 1), SealedBlocks: newBlock(0)}
 	_, err := c.client.Put(newContext(t), request)
 	return err
 }
@@ -21,7 +21,7 @@ func (c *fakeCluster) putFragment(t *testing.T) error {
 func (c *fakeCluster) raiseFeatureLevel(t *testing.T) {
 	c.moveGroup([]uint32{0, 1, 2}, nil)
 	c.withLock(func() { c.placement.FeatureLevel = format.FeatureLevel1 })
-	_, err := c.putBlock(t, 0) // It learns of the new map.
+	_, err := c.putBlock(t, 0) // It learns of the new map, and fetches the keys.
 	require.NoError(t, err)
 	time.Sleep(roundTrip)
 }

@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// minWaitingBlocks is the size from which a round trip for keys costs less than two more uploads. They
-	// break even at about 100 KiB on a link of 30 ms and 50 Mbit/s.
-	minWaitingBlocks = 32
 	// keyTimeout bounds a put's wait for receipt keys, which includes the first handshakes.
 	keyTimeout = time.Second
 	// lastKeyTimeout replaces it once a quorum of keys is known.
@@ -46,7 +43,7 @@ func (c *Client) loadKeys(ctx context.Context, l location, blockCount uint32) gr
 			c.fetchKey(ctx, server, answered)
 		}
 	}
-	if blockCount < minWaitingBlocks {
+	if blockCount < largePutBlocks {
 		return keys
 	}
 	for deadline := time.Now().Add(keyTimeout); len(pending) > 0; keys, keyCount = c.getCachedKeys(l) {

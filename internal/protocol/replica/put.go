@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/retry"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -34,7 +33,7 @@ func (c *Client) Put(ctx context.Context, request *wire.PutRequest) (placementEp
 	cluster, err := c.meta.GetCluster(ctx)
 	for err == nil {
 		p := &quorumPut{client: c, request: request, location: locateRange(cluster, request.Range), changed: make(chan struct{}, 1)}
-		p.canForward = cluster.GetPlacement().GetFeatureLevel() >= format.FeatureLevel1
+		p.canForward = c.shouldForward(cluster, request.Range.BlockCount)
 		if len(p.location.current) != replicaCount {
 			err = newUnplacedError()
 		} else if err = p.run(ctx); err == nil {

@@ -33,17 +33,28 @@ func (c *testCluster) putConcurrently(putCount int, blockCount uint32) (puts []*
 	return puts, int(c.pool.GetTraffic().Sub(before).ByteCount) / len(puts[0].SealedBlocks)
 }
 
-func TestLargePutIsUploadedOnceAndStoredThreeTimes(t *testing.T) {
-	for name, link := range map[string]simnet.Faults{
-		"LAN":       {},
-		"50 Mbit/s": {MinDelay: 15 * time.Millisecond, BytesPerSecond: 6 << 20},
-		"3 Mbit/s":  {MinDelay: 50 * time.Millisecond, BytesPerSecond: 400 << 10},
+// setClientLink reconnects the client, so that it measures its distance again.
+func (c *testCluster) setClientLink(link simnet.Faults) {
+	c.net.SetHostFaults("client", link)
+	c.net.ResetConnections("client")
+	time.Sleep(time.Millisecond)
+	c.getPlacement()
+}
+
+func TestLargePutIsUploadedOnceFromDistantClient(t *testing.T) {
+	for name, test := range map[string]struct {
+		link        simnet.Faults
+		uploadCount int
+	}{
+		"LAN":       {simnet.Faults{MinDelay: time.Millisecond}, 3},
+		"50 Mbit/s": {simnet.Faults{MinDelay: 15 * time.Millisecond, BytesPerSecond: 6 << 20}, 1},
+		"3 Mbit/s":  {simnet.Faults{MinDelay: 50 * time.Millisecond, BytesPerSecond: 400 << 10}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 3, nil, func(c *testCluster) {
-				c.net.SetHostFaults("client", link)
+				c.setClientLink(test.link)
 				puts, uploadCount := c.putConcurrently(6, format.FragmentBlocks)
-				require.Equal(c, len(puts), uploadCount)
+				require.Equal(c, test.uploadCount*len(puts), uploadCount)
 				time.Sleep(10 * time.Millisecond)
 				for _, put := range puts {
 					require.Equal(c, 3, c.countCopies(put.Range))
@@ -68,23 +79,26 @@ func TestSmallPutNeverWaitsForKeys(t *testing.T) {
 	})
 }
 
-func TestOneFailedServerDelaysLargePutBriefly(t *testing.T) {
+func TestOneFailedServerDelaysPutBriefly(t *testing.T) {
 	for name, inject := range map[string]func(*testCluster){
 		"paused":              func(c *testCluster) { c.net.Pause("s1") },
 		"stopped":             func(c *testCluster) { require.NoError(c, c.servers["s1"].Close()) },
 		"cut off from client": func(c *testCluster) { c.net.Partition([]string{"s1"}, []string{"client"}) },
 		"cut off from peers":  func(c *testCluster) { c.net.Partition([]string{"s1"}, []string{"s0", "s2"}) },
 	} {
-		for state, warmupCount := range map[string]int{"without keys": 0, "with keys": 3} {
+		for state, test := range map[string]struct{ warmupCount, blockCount uint32 }{
+			"large without keys": {0, 64}, "large with keys": {3, 64}, "small without keys": {0, 1}, "small with keys": {3, 1},
+		} {
 			t.Run(name+" "+state, func(t *testing.T) {
 				runCluster(t, 3, nil, func(c *testCluster) {
 					defer c.net.Resume("s1")
-					for index := range 12 {
-						if index == warmupCount {
+					c.setClientLink(simnet.Faults{MinDelay: 5 * time.Millisecond})
+					for index := range uint32(12) {
+						if index == test.warmupCount {
 							inject(c)
 						}
 						start := time.Now()
-						c.putConcurrently(1, 64)
+						c.putConcurrently(1, test.blockCount)
 						require.LessOrEqual(c, time.Since(start), 250*time.Millisecond, "put %d, on the virtual clock", index)
 					}
 				})
@@ -95,15 +109,17 @@ func TestOneFailedServerDelaysLargePutBriefly(t *testing.T) {
 
 func TestForwardingResumesAfterPeersRestart(t *testing.T) {
 	runCluster(t, 3, nil, func(c *testCluster) {
-		c.putConcurrently(1, 64)
+		c.putConcurrently(1, 8)
 		for _, name := range []string{"s0", "s1", "s2"} {
 			require.NoError(c, c.servers[name].Close())
 			c.startServer(name, c.disks[name])
 		}
 		c.waitUntilHealthy()
-		_, uploadCount := c.putConcurrently(1, 64)
+		_, uploadCount := c.putConcurrently(1, 8)
 		require.Equal(c, 3, uploadCount, "the cached keys are stale")
-		_, uploadCount = c.putConcurrently(3, 64)
+		c.putConcurrently(1, 8) // It fetches the new keys.
+		time.Sleep(time.Millisecond)
+		_, uploadCount = c.putConcurrently(3, 8)
 		require.Equal(c, 3, uploadCount)
 	})
 }
