@@ -42,13 +42,14 @@ type Client struct {
 	latencies [sizeClassCount]latencyEstimate
 	// slowUntil is keyed by the addresses of servers that have lost a hedged read or delayed a put.
 	slowUntil map[string]time.Time
-	// receiptKeys is keyed by server name.
+	// receiptKeys and keyWaiters are keyed by server name.
 	receiptKeys map[string]*wire.ReceiptKey
+	keyWaiters  map[string][]chan<- string
 }
 
 // New returns a Client that takes placement maps from meta.
 func New(pool *rpc.Pool, meta *metaclient.Client) *Client {
-	return &Client{pool: pool, meta: meta, slowUntil: map[string]time.Time{}, receiptKeys: map[string]*wire.ReceiptKey{}}
+	return &Client{pool: pool, meta: meta, slowUntil: map[string]time.Time{}, receiptKeys: map[string]*wire.ReceiptKey{}, keyWaiters: map[string][]chan<- string{}}
 }
 
 func (c *Client) getStatus(address string) rpc.ServerStatus {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/protocol/retry"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -13,6 +12,8 @@ const (
 	keyTimeout = time.Second
 	// lastKeyTimeout replaces it once a quorum of keys is known.
 	lastKeyTimeout = 200 * time.Millisecond
+	// keyRequestTimeout is longer, because a late key still serves later puts.
+	keyRequestTimeout = 5 * time.Second
 )
 
 // groupKeys has the receipt key of each current server of a location, or nil.
@@ -40,7 +41,7 @@ func (c *Client) loadKeys(ctx context.Context, l location, blockCount uint32) gr
 	for index, server := range l.current {
 		if keys[index] == nil && c.isHealthy(server) {
 			pending[server.Address] = true
-			c.fetchKey(ctx, server, answered)
+			c.fetchKey(server, answered)
 		}
 	}
 	if blockCount < largePutBlocks {
@@ -67,14 +68,29 @@ func (c *Client) loadKeys(ctx context.Context, l location, blockCount uint32) gr
 }
 
 // fetchKey sends the server's address to answered once its key is cached or the request has failed.
-func (c *Client) fetchKey(ctx context.Context, server *wire.StorageServer, answered chan<- string) {
-	wire.GetReceiptKey.Start(c.pool, server.Address, &wire.Empty{}, retry.GetAttemptTimeout(ctx), func(key *wire.ReceiptKey, err error) {
-		if err == nil {
-			c.mutex.Lock()
-			c.receiptKeys[server.Name] = key
-			c.mutex.Unlock()
-		}
+// Concurrent callers share one request.
+func (c *Client) fetchKey(server *wire.StorageServer, answered chan<- string) {
+	c.mutex.Lock()
+	waiters, isCached := c.keyWaiters[server.Name], c.receiptKeys[server.Name] != nil
+	if isCached {
 		answered <- server.Address
+	} else {
+		c.keyWaiters[server.Name] = append(waiters, answered)
+	}
+	c.mutex.Unlock()
+	if isCached || len(waiters) > 0 {
+		return
+	}
+	wire.GetReceiptKey.Start(c.pool, server.Address, &wire.Empty{}, keyRequestTimeout, func(key *wire.ReceiptKey, err error) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if err == nil {
+			c.receiptKeys[server.Name] = key
+		}
+		for _, waiter := range c.keyWaiters[server.Name] {
+			waiter <- server.Address
+		}
+		delete(c.keyWaiters, server.Name)
 	})
 }
 

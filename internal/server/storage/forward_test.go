@@ -117,6 +117,7 @@ func TestForwardingResumesAfterPeersRestart(t *testing.T) {
 		c.waitUntilHealthy()
 		_, uploadCount := c.putConcurrently(1, 8)
 		require.Equal(c, 3, uploadCount, "the cached keys are stale")
+		time.Sleep(time.Second) // The failed forwarder counts as slow for this long.
 		c.putConcurrently(1, 8) // It fetches the new keys.
 		time.Sleep(time.Millisecond)
 		_, uploadCount = c.putConcurrently(3, 8)
