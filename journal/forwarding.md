@@ -46,6 +46,16 @@ the relay again 5 s later. After a failure, the relay now first checks that a qu
 With real processes, a routing rule made the leader of the cluster group unreachable for one user. The released `put` failed after its timeout of 5 s,
 and the new one took 0.07 s.
 
+## The failover test
+
+`TestFailoverAddsLittleToElection` cuts the client off from the leader, elects another after 1.2 s, and expected the second call after the fault
+to take one round trip, 2 ms. With forwarding it took 6 ms. The first response was to cut the followers off too, which dropped the case without
+explaining it. It looked as if a client kept using its proxy after a failover.
+
+It does not. The test assumed that the first call lasts until the election. That call is now forwarded and returns after 706 ms, so the second one
+also precedes the election, and 6 ms is its redirect and hop. The test has both kinds of partition now. For the original ones it expects exactly 6 ms
+before the election, and keeps the original limits after it: an answer within 600 ms, under 30 requests in all, and then exactly 2 ms.
+
 ## Seed 106507
 
 The first reader [blamed the test](promise-check.md#seed-106507), because a delayed frame held back a connection's reset after the network had healed.

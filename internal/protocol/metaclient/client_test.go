@@ -109,22 +109,37 @@ func TestRedirectIsFollowedAndRemembered(t *testing.T) {
 
 func TestFailoverAddsLittleToElection(t *testing.T) {
 	const electionTime = 1200 * time.Millisecond
-	others, leader := []string{"client", "m0", "m1", "m3", "m4"}, []string{"m2"}
-	for name, inject := range map[string]func(*fakeCluster){
-		"crashed":           func(c *fakeCluster) { c.net.Crash("m2") },
-		"paused":            func(c *fakeCluster) { c.net.Pause("m2") },
-		"requests blocked":  func(c *fakeCluster) { c.net.PartitionOneWay(others, leader) },
-		"responses blocked": func(c *fakeCluster) { c.net.PartitionOneWay(leader, others) },
-		"handler stalled":   func(c *fakeCluster) { c.stalled.Store("m2") },
-		"two paused":        func(c *fakeCluster) { c.net.Pause("m2"); c.net.Pause("m3") },
+	client, others, leader := []string{"client"}, []string{"client", "m0", "m1", "m3", "m4"}, []string{"m2"}
+	for name, fault := range map[string]struct {
+		inject func(*fakeCluster)
+		// isForwardable is set if the followers still reach the old leader.
+		isForwardable bool
+	}{
+		"crashed":               {inject: func(c *fakeCluster) { c.net.Crash("m2") }},
+		"paused":                {inject: func(c *fakeCluster) { c.net.Pause("m2") }},
+		"requests blocked":      {inject: func(c *fakeCluster) { c.net.PartitionOneWay(client, leader) }, isForwardable: true},
+		"responses blocked":     {inject: func(c *fakeCluster) { c.net.PartitionOneWay(leader, client) }, isForwardable: true},
+		"all requests blocked":  {inject: func(c *fakeCluster) { c.net.PartitionOneWay(others, leader) }},
+		"all responses blocked": {inject: func(c *fakeCluster) { c.net.PartitionOneWay(leader, others) }},
+		"handler stalled":       {inject: func(c *fakeCluster) { c.stalled.Store("m2") }},
+		"two paused":            {inject: func(c *fakeCluster) { c.net.Pause("m2"); c.net.Pause("m3") }},
 	} {
 		for _, successor := range []string{"m0", "m1", "m4"} {
 			t.Run(name+"/"+successor, func(t *testing.T) {
 				runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 					c.requireCall(t)
-					inject(c)
+					fault.inject(c)
+					faultTime := time.Now()
 					time.AfterFunc(electionTime, func() { c.leader.Store(successor) })
-					require.Less(t, c.requireCall(t), electionTime+600*time.Millisecond)
+					if fault.isForwardable {
+						// These calls do not wait for the election: the old leader answers them.
+						require.Less(t, c.requireCall(t), time.Second)
+						require.Equal(t, 6*time.Millisecond, c.requireCall(t), "one redirect and one forwarded request")
+						time.Sleep(electionTime - time.Since(faultTime))
+						synctest.Wait()
+					}
+					c.requireCall(t)
+					require.Less(t, time.Since(faultTime), electionTime+600*time.Millisecond)
 					require.Less(t, c.requestCount.Load(), int64(30))
 					require.Equal(t, 2*time.Millisecond, c.requireCall(t))
 				})
