@@ -2,16 +2,22 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 	"path"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/blindfs/blindfs/internal/admin/fsck"
+	"github.com/blindfs/blindfs/internal/base/atomicfile"
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -19,9 +25,24 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
+const (
+	fsckCheckpointInterval = 10 * time.Second
+	// fsckDirectoryConcurrency is the number of directory pages that are read at once.
+	fsckDirectoryConcurrency = 16
+)
+
 // fsckReport adds the checks that need keys to a fsck.Report.
 type fsckReport struct {
 	*fsck.Report
+	fsckAuthentication
+	// IsComplete is false if the other fields describe only a part of the cluster.
+	IsComplete bool `json:"is_complete"`
+	// BlockMapPercent is the percentage of the block maps whose blocks were all checked.
+	BlockMapPercent int `json:"block_map_percent"`
+}
+
+// fsckAuthentication is the result of the checks that need keys.
+type fsckAuthentication struct {
 	EntryCount int64 `json:"entry_count"`
 	// DamagedFiles are the paths of the files in Unreadable.
 	DamagedFiles []string `json:"damaged_files"`
@@ -31,34 +52,92 @@ type fsckReport struct {
 	HasUnauthenticatedBlocks bool `json:"has_unauthenticated_blocks"`
 }
 
+// fsckState is the progress of a check, and the content of its checkpoint file. Directories are checked
+// after all blocks, so that they supply the paths of the damaged files.
+type fsckState struct {
+	fsckAuthentication
+	Blocks                fsck.Checkpoint `json:"blocks"`
+	HasStartedDirectories bool            `json:"has_started_directories"`
+	// PendingPages is a stack: the traversal is depth-first, which bounds its size.
+	PendingPages []fsckDirectoryPage `json:"pending_pages"`
+}
+
+// fsckDirectoryPage identifies one page of a directory listing.
+type fsckDirectoryPage struct {
+	Volume    uint64        `json:"volume"`
+	Directory format.FileID `json:"directory"`
+	Path      string        `json:"path"`
+	Cursor    []byte        `json:"cursor"`
+}
+
 func newFsckCommand(app *application) *cobra.Command {
 	var asJSON bool
+	var checkpointPath string
 	command := &cobra.Command{
-		Use:   "fsck [--json]",
+		Use:   "fsck [--checkpoint FILE] [--json]",
 		Short: "Check that every referenced block is present and authenticates",
 		Long: `Fsck reads every copy of every block that any volume references, and authenticates blocks, names,
 attributes and lengths. It changes no file and can run under load. The exit code is 7 if a block has
-no good copy or metadata is damaged, and 4 if the client lacks the keys of a volume.`,
-		Example: "  blindfs fsck\n  blindfs fsck --json",
+no good copy or metadata is damaged, and 4 if the client lacks the keys of a volume.
+
+A check that is interrupted or fails prints the result of the part that it covered. With --checkpoint,
+the same command resumes it. FILE contains plaintext paths, and is deleted when the check completes.`,
+		Example: "  blindfs fsck\n  blindfs fsck --checkpoint fsck.json --json",
 		Args:    cobra.NoArgs,
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {
-			report, err := c.checkCluster(command.Context())
+			state, err := loadFsckState(checkpointPath)
 			if err != nil {
 				return err
 			}
+			checkErr := c.checkCluster(command.Context(), state, checkpointPath)
+			report := &fsckReport{&state.Blocks.Report, state.fsckAuthentication, checkErr == nil, state.Blocks.GetCompletedPercent()}
+			err = errors.Join(report.getError(), checkErr, state.updateCheckpointFile(checkpointPath, report.IsComplete))
 			if asJSON {
-				return errors.Join(printJSON(command.OutOrStdout(), report), report.getError())
+				return errors.Join(printJSON(command.OutOrStdout(), report), err)
 			}
-			return errors.Join(report.print(command.OutOrStdout()), report.getError())
+			return errors.Join(report.print(command.OutOrStdout()), err)
 		}),
 	}
+	command.Flags().StringVar(&checkpointPath, "checkpoint", "", "save the progress in `FILE`, and resume from it if it exists")
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return command
 }
 
-func (c *connection) checkCluster(ctx context.Context) (*fsckReport, error) {
-	report := &fsckReport{}
-	var openedVolumes []*wire.Volume
+// loadFsckState returns the state of a new check if checkpointPath is empty or does not exist.
+func loadFsckState(checkpointPath string) (*fsckState, error) {
+	state := &fsckState{}
+	switch content, err := os.ReadFile(checkpointPath); {
+	case checkpointPath == "" || errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return nil, err
+	case json.Unmarshal(content, state) != nil || !state.Blocks.IsValid():
+		return nil, errcode.New(errcode.InvalidArgument, "--checkpoint %s exists and is not a checkpoint of fsck", checkpointPath)
+	}
+	return state, nil
+}
+
+// updateCheckpointFile saves the state of an incomplete check, and deletes that of a complete one.
+func (s *fsckState) updateCheckpointFile(checkpointPath string, isComplete bool) error {
+	if checkpointPath == "" || !s.Blocks.IsValid() {
+		return nil
+	}
+	if isComplete {
+		if err := os.Remove(checkpointPath); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	}
+	content, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(checkpointPath, content, 0o600)
+}
+
+// checkCluster continues the check in state. It returns nil only if the check is complete.
+func (c *connection) checkCluster(ctx context.Context, state *fsckState, checkpointPath string) error {
+	var roots []fsckDirectoryPage
+	var keyringProblems []string
 	volumes := map[uint64]*client.Volume{} // nil for a volume that cannot be opened
 	err := c.visitVolumes(ctx, func(volume *wire.Volume) error {
 		volumes[volume.Id] = nil
@@ -67,16 +146,17 @@ func (c *connection) checkCluster(ctx context.Context) (*fsckReport, error) {
 		}
 		switch opened, err := c.OpenVolume(ctx, volume.Name); {
 		case err == nil:
-			volumes[volume.Id], openedVolumes = opened, append(openedVolumes, volume)
+			volumes[volume.Id] = opened
+			roots = append(roots, fsckDirectoryPage{Volume: volume.Id, Directory: format.RootID, Path: volume.Name + ":/"})
 		case errors.Is(err, errcode.Corrupt):
-			report.MetadataProblems = append(report.MetadataProblems, err.Error())
+			keyringProblems = append(keyringProblems, err.Error())
 		case !errors.Is(err, errcode.PermissionDenied) && !errors.Is(err, errcode.NotFound):
 			return err
 		}
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 
 	pool := rpc.NewPool(c.config.Network)
@@ -89,50 +169,92 @@ func (c *connection) checkCluster(ctx context.Context) (*fsckReport, error) {
 				return err
 			}
 		}
-		lacksKeys.CompareAndSwap(false, isListed)
+		lacksKeys.CompareAndSwap(false, isListed && ctx.Err() == nil) // A canceled page is checked again.
 		return nil
 	}
-	if report.Report, err = fsck.Check(ctx, pool, c.Meta(), fsck.Options{Authenticate: authenticate}); err != nil {
-		return nil, err
+	var saveTime time.Time
+	saveProgress := func() error {
+		state.HasUnauthenticatedBlocks = state.HasUnauthenticatedBlocks || lacksKeys.Load()
+		if time.Since(saveTime) < fsckCheckpointInterval {
+			return nil
+		}
+		saveTime = time.Now()
+		return state.updateCheckpointFile(checkpointPath, false)
 	}
-	report.HasUnauthenticatedBlocks = lacksKeys.Load()
-
-	for _, record := range openedVolumes {
-		if err := report.checkDirectory(ctx, volumes[record.Id], format.RootID, record.Name+":/"); err != nil {
-			return nil, err
+	_, err = fsck.Check(ctx, pool, c.Meta(), fsck.Options{Authenticate: authenticate, Checkpoint: &state.Blocks, OnProgress: saveProgress})
+	for _, problem := range keyringProblems {
+		if !slices.Contains(state.MetadataProblems, problem) {
+			state.MetadataProblems = append(state.MetadataProblems, problem)
 		}
 	}
-	return report, nil
+	if err != nil {
+		return err
+	}
+
+	if !state.HasStartedDirectories {
+		state.HasStartedDirectories, state.PendingPages = true, roots
+	}
+	for len(state.PendingPages) > 0 {
+		if err := errors.Join(state.checkDirectoryPages(ctx, volumes), saveProgress()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// checkDirectory lists a tree, which authenticates its names, attributes and lengths, and finds the
-// paths of the damaged files.
-func (r *fsckReport) checkDirectory(ctx context.Context, volume *client.Volume, id format.FileID, directoryPath string) error {
-	for cursor := []byte(nil); ; {
-		entries, next, err := volume.ReadDirectory(ctx, id, cursor)
-		switch {
-		case errors.Is(err, errcode.Corrupt), errors.Is(err, errcode.DataMissing):
-			r.MetadataProblems = append(r.MetadataProblems, fmt.Sprintf("%s: %v", directoryPath, err))
-			return nil
-		case errors.Is(err, errcode.FileDeleted), errors.Is(err, errcode.NotFound):
-			return nil // The directory was removed during the check.
-		case err != nil:
-			return fmt.Errorf("list %s: %w", directoryPath, err)
-		}
-		for _, entry := range entries {
-			r.EntryCount++
-			entryPath, entryID := path.Join(directoryPath, entry.Name), entry.Info.ID.String()
-			if slices.ContainsFunc(r.Unreadable, func(problem fsck.Problem) bool { return problem.File == entryID }) {
-				r.DamagedFiles = append(r.DamagedFiles, entryPath)
+// checkDirectoryPages reads the last PendingPages concurrently, which authenticates their names, attributes
+// and lengths. A page whose read fails for another reason than damage stays pending.
+func (s *fsckState) checkDirectoryPages(ctx context.Context, volumes map[uint64]*client.Volume) (lastErr error) {
+	remainingCount := max(len(s.PendingPages)-fsckDirectoryConcurrency, 0)
+	pages := slices.Clone(s.PendingPages[remainingCount:])
+	s.PendingPages = s.PendingPages[:remainingCount]
+	var tasks sync.WaitGroup
+	var mutex sync.Mutex
+	for _, page := range pages {
+		tasks.Go(func() {
+			entries, nextCursor, err := page.readEntries(ctx, volumes)
+			mutex.Lock()
+			defer mutex.Unlock()
+			switch {
+			case err == nil:
+				s.addEntries(page, entries, nextCursor)
+			case errors.Is(err, errcode.Corrupt), errors.Is(err, errcode.DataMissing):
+				s.MetadataProblems = append(s.MetadataProblems, fmt.Sprintf("%s: %v", page.Path, err))
+			case errors.Is(err, errcode.FileDeleted), errors.Is(err, errcode.NotFound):
+				// The directory was removed during the check.
+			default:
+				s.PendingPages, lastErr = append(s.PendingPages, page), fmt.Errorf("list %s: %w", page.Path, err)
 			}
-			if entry.Info.Mode.IsDir() {
-				if err := r.checkDirectory(ctx, volume, entry.Info.ID, entryPath); err != nil {
-					return err
-				}
-			}
+		})
+	}
+	tasks.Wait()
+	return lastErr
+}
+
+func (p fsckDirectoryPage) readEntries(ctx context.Context, volumes map[uint64]*client.Volume) (entries []client.Entry, nextCursor []byte, err error) {
+	switch volume, isListed := volumes[p.Volume]; {
+	case !isListed:
+		return nil, nil, errcode.New(errcode.NotFound, "volume %016x was deleted after the checkpoint", p.Volume)
+	case volume == nil:
+		return nil, nil, errcode.New(errcode.PermissionDenied, "this client lacks the keys of volume %016x, which the checkpoint includes", p.Volume)
+	default:
+		return volume.ReadDirectory(ctx, p.Directory, p.Cursor)
+	}
+}
+
+// addEntries counts the entries of page, records the paths of damaged files and queues the pages that follow.
+func (s *fsckState) addEntries(page fsckDirectoryPage, entries []client.Entry, nextCursor []byte) {
+	if page.Cursor = nextCursor; len(nextCursor) > 0 {
+		s.PendingPages = append(s.PendingPages, page)
+	}
+	s.EntryCount += int64(len(entries))
+	for _, entry := range entries {
+		entryPath, entryID := path.Join(page.Path, entry.Name), entry.Info.ID.String()
+		if slices.ContainsFunc(s.Blocks.Report.Unreadable, func(problem fsck.Problem) bool { return problem.File == entryID }) {
+			s.DamagedFiles = append(s.DamagedFiles, entryPath)
 		}
-		if cursor = next; len(cursor) == 0 {
-			return nil
+		if entry.Info.Mode.IsDir() {
+			s.PendingPages = append(s.PendingPages, fsckDirectoryPage{Volume: page.Volume, Directory: entry.Info.ID, Path: entryPath})
 		}
 	}
 }
@@ -142,7 +264,7 @@ func (r *fsckReport) getError() error {
 	case r.UnreadableBlockCount > 0 || len(r.MetadataProblems) > 0:
 		return errcode.New(errcode.Corrupt, "%d unreadable blocks and %d metadata problems", r.UnreadableBlockCount, len(r.MetadataProblems))
 	case r.HasUnauthenticatedBlocks:
-		return errcode.New(errcode.PermissionDenied, "all blocks are present, but this client lacks the keys to authenticate some")
+		return errcode.New(errcode.PermissionDenied, "all checked blocks are present, but this client lacks the keys to authenticate some")
 	}
 	return nil
 }
@@ -156,6 +278,9 @@ func (r *fsckReport) print(output io.Writer) error {
 	}
 	for _, problem := range r.MetadataProblems {
 		fmt.Fprintln(output, "damaged metadata:", escapeText(problem))
+	}
+	if !r.IsComplete {
+		fmt.Fprintf(output, "The check is incomplete: it covered %d%% of the block maps, and not all directories.\n", r.BlockMapPercent)
 	}
 	_, err := fmt.Fprintf(output, "Checked %d directory entries and %d blocks: %d unreadable, %d with fewer than three good copies.\n",
 		r.EntryCount, r.BlockCount, r.UnreadableBlockCount, r.UnderReplicatedBlockCount)

@@ -3,6 +3,9 @@
 // It needs no key and runs beside client traffic. It reads every replica of every listed range, and
 // reports a block only if a shard still references it after the read failed, so a version that was
 // superseded during the check is never reported.
+//
+// The unit of progress is one page of a listing. Its result enters the Checkpoint together with the
+// token of the next page, so a resumed check neither skips a block nor counts one twice.
 package fsck
 
 import (
@@ -13,6 +16,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -23,14 +27,19 @@ import (
 // MaxProblems is the number of problems of each kind that a Report lists. The counts include all.
 const MaxProblems = 1000
 
+// listingConcurrency is the number of listings in progress. It spreads the reads over the storage servers.
+const listingConcurrency = 16
+
 // Options configures a check. The zero value checks presence and checksums.
 type Options struct {
 	// Authenticate, if set, returns an error unless every block of sealedBlocks is authentic. It is
 	// called concurrently, for each replica, and returns nil for a volume whose keys it lacks.
 	Authenticate func(ctx context.Context, blocks *wire.FragmentRange, sealedBlocks []byte) error
-	// OnProgress, if set, is called after each placement group.
-	OnProgress func(checkedGroupCount, groupCount int)
-	// Concurrency is the number of ranges that are read at once. The default is 32.
+	// Checkpoint, if set, is the state from which the check starts. Check updates it.
+	Checkpoint *Checkpoint
+	// OnProgress, if set, is called after each update of Checkpoint, which it may read. An error ends the check.
+	OnProgress func() error
+	// Concurrency is the number of concurrent reads from storage servers. The default is 32.
 	Concurrency int
 	// CallTimeout limits each call to a server. The default is 5 s.
 	CallTimeout time.Duration
@@ -46,6 +55,18 @@ type Report struct {
 	UnderReplicatedBlockCount uint64    `json:"under_replicated_block_count"`
 	Unreadable                []Problem `json:"unreadable"`
 	UnderReplicated           []Problem `json:"under_replicated"`
+}
+
+func (report *Report) merge(other *Report) {
+	appendProblems := func(problems, added []Problem) []Problem {
+		problems = append(problems, added...)
+		return problems[:min(len(problems), MaxProblems)]
+	}
+	report.BlockCount += other.BlockCount
+	report.UnreadableBlockCount += other.UnreadableBlockCount
+	report.UnderReplicatedBlockCount += other.UnderReplicatedBlockCount
+	report.Unreadable = appendProblems(report.Unreadable, other.Unreadable)
+	report.UnderReplicated = appendProblems(report.UnderReplicated, other.UnderReplicated)
 }
 
 // Problem is a run of referenced blocks with fewer than three good copies.
@@ -69,54 +90,95 @@ type checker struct {
 	pool *rpc.Pool
 	meta *metaclient.Client
 
+	readSlots         *semaphore.Weighted
 	timedOutAddresses sync.Map
 
-	mutex  sync.Mutex
-	report Report
+	mutex sync.Mutex // guards Checkpoint
 }
 
-// Check reads everything that the cluster references. An error means that the check could not be
-// completed; what it found is in the Report. A replica that fails authentication beside a good one
-// is reported to its server for repair.
+// Check reads everything that the cluster references. An error means that the check is incomplete; the
+// Report then covers the pages that were completed. A replica that fails authentication beside a good
+// one is reported to its server for repair.
 func Check(ctx context.Context, pool *rpc.Pool, meta *metaclient.Client, options Options) (*Report, error) {
-	options.Concurrency = cmp.Or(options.Concurrency, 32)
+	options.Checkpoint = cmp.Or(options.Checkpoint, &Checkpoint{})
 	options.CallTimeout = cmp.Or(options.CallTimeout, 5*time.Second)
-	c := &checker{Options: options, pool: pool, meta: meta}
+	c := &checker{Options: options, pool: pool, meta: meta, readSlots: semaphore.NewWeighted(int64(cmp.Or(options.Concurrency, 32)))}
+	return &c.Checkpoint.Report, c.checkListings(ctx)
+}
+
+func (c *checker) checkListings(ctx context.Context) error {
 	cluster, err := c.refreshCluster(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	checks, checkContext := errgroup.WithContext(ctx)
-	checks.SetLimit(options.Concurrency)
-	listErr := c.listRanges(checkContext, cluster, func(shard, group uint32, blocks *wire.FragmentRange) {
-		checks.Go(func() error { return c.checkRange(checkContext, shard, group, blocks) })
-	})
-	if err := cmp.Or(checks.Wait(), listErr, ctx.Err()); err != nil {
-		return nil, err
+	if err := c.Checkpoint.bindCluster(cluster); err != nil {
+		return err
 	}
-	return &c.report, nil
+	groupCount := len(cluster.Placement.GetGroups())
+	tasks, taskContext := errgroup.WithContext(ctx)
+	tasks.SetLimit(listingConcurrency)
+	for _, index := range c.Checkpoint.listIncomplete() {
+		if err := taskContext.Err(); err != nil {
+			return cmp.Or(tasks.Wait(), err)
+		}
+		c.mutex.Lock()
+		token := c.Checkpoint.startListing(index)
+		c.mutex.Unlock()
+		request := &wire.ListGroupRequest{Shard: uint32(1 + index/groupCount), Group: uint32(index % groupCount), PageToken: token}
+		tasks.Go(func() error { return c.checkListing(taskContext, index, request) })
+	}
+	return tasks.Wait()
 }
 
-func (c *checker) listRanges(ctx context.Context, cluster *wire.ClusterInfo, visit func(shard, group uint32, blocks *wire.FragmentRange)) error {
-	groupCount := len(cluster.Placement.GetGroups())
-	for group := range uint32(groupCount) {
-		for shard := uint32(1); shard <= cluster.ShardCount; shard++ {
-			for token, more := []byte(nil), true; more; more = len(token) > 0 {
-				page, err := callShard(ctx, c, shard, wire.ListGroup, &wire.ListGroupRequest{Shard: shard, Group: group, PageToken: token})
-				if err != nil {
-					return fmt.Errorf("list group %d of shard %d: %w", group, shard, err)
-				}
-				for _, blocks := range page.Ranges {
-					visit(shard, group, blocks)
-				}
-				token = page.NextPageToken
-			}
+func (c *checker) checkListing(ctx context.Context, index int, request *wire.ListGroupRequest) error {
+	for {
+		page, err := callShard(ctx, c, request.Shard, wire.ListGroup, request)
+		if err != nil {
+			return fmt.Errorf("list group %d of shard %d: %w", request.Group, request.Shard, err)
 		}
-		if c.OnProgress != nil {
-			c.OnProgress(int(group)+1, groupCount)
+		report, err := c.checkPage(ctx, request.Shard, request.Group, page.Ranges)
+		if err != nil {
+			return err
 		}
+		if err := c.completePage(index, page.NextPageToken, report); err != nil || len(page.NextPageToken) == 0 {
+			return err
+		}
+		request = &wire.ListGroupRequest{Shard: request.Shard, Group: request.Group, PageToken: page.NextPageToken}
 	}
-	return nil
+}
+
+func (c *checker) checkPage(ctx context.Context, shard, group uint32, ranges []*wire.FragmentRange) (*Report, error) {
+	batches := splitIntoBatches(ranges)
+	reports := make([]Report, len(batches))
+	tasks, taskContext := errgroup.WithContext(ctx)
+	for index, batch := range batches {
+		if c.readSlots.Acquire(taskContext, 1) != nil {
+			break
+		}
+		tasks.Go(func() error {
+			defer c.readSlots.Release(1)
+			return c.checkBatch(taskContext, shard, group, batch, &reports[index])
+		})
+	}
+	// A canceled read must not count as a missing copy.
+	if err := cmp.Or(tasks.Wait(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	total := &Report{}
+	for index := range reports {
+		total.merge(&reports[index])
+	}
+	return total, nil
+}
+
+func (c *checker) completePage(listingIndex int, nextPageToken []byte, report *Report) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.Checkpoint.addPage(listingIndex, nextPageToken, report)
+	if c.OnProgress == nil {
+		return nil
+	}
+	return c.OnProgress()
 }
 
 func (c *checker) refreshCluster(ctx context.Context) (*wire.ClusterInfo, error) {

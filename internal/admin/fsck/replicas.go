@@ -32,7 +32,7 @@ func isUnderReplicated(state blockState) bool {
 	return state.copyCount < placement.ReplicaCount
 }
 
-func (c *checker) checkRange(ctx context.Context, shard, group uint32, blocks *wire.FragmentRange) error {
+func (c *checker) checkRange(ctx context.Context, shard, group uint32, blocks *wire.FragmentRange, report *Report) error {
 	cluster, err := c.meta.GetCluster(ctx)
 	if err != nil {
 		return err
@@ -56,12 +56,10 @@ func (c *checker) checkRange(ctx context.Context, shard, group uint32, blocks *w
 		referenced = response.Resolutions[0].Referenced
 	}
 
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.report.BlockCount += uint64(blocks.BlockCount)
+	report.BlockCount += uint64(blocks.BlockCount)
 	for index, state := range states {
 		if isUnderReplicated(state) && referenced[index/8]&(1<<(index%8)) != 0 {
-			c.report.add(Problem{Volume: format.VolumeID(blocks.Volume), File: fmt.Sprintf("%x", blocks.File),
+			report.add(Problem{Volume: format.VolumeID(blocks.Volume), File: fmt.Sprintf("%x", blocks.File),
 				FirstBlock: blocks.FirstBlock + uint64(index), BlockCount: 1, CopyCount: state.copyCount, Cause: strings.Join(state.causes, "; ")})
 		}
 	}
