@@ -72,3 +72,16 @@ the survivors may lack the space.
 One test failed at first: a change of leader marked live servers down. The test sent the heartbeats of
 six servers from one goroutine, so their six failovers added up to more than the 3 s timeout. With
 concurrent heartbeats, as real servers send them, the map does not change.
+
+## The limit on moves
+
+With 64 moves per cluster, at most 64 servers copy at once, whatever the cluster's size. The default is now one move per server that can
+take groups, and at least 64. `TestRepairRateGrowsWithServerCount` runs the planner on a model in which each server holds 24 groups and copies one per round:
+
+| Servers lost | Rounds with 64 moves | With one per server |
+| --- | --- | --- |
+| 10 of 100 | 4 | 3 |
+| 100 of 1,000 | 38 | 3 |
+
+Three is the minimum, since each survivor must copy 2.7 groups. A limit per target was not needed: choosing the least loaded server already
+spreads the moves. The model ignores the sources' bandwidth and the network between racks.

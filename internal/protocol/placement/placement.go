@@ -92,3 +92,9 @@ func Advance(placementMap *wire.PlacementMap, getProgress ProgressFunc, maxMoves
 	p.balanceLoads((maxMoves + 1) / 2)
 	return p.changed
 }
+
+// GetDefaultMaxMoves returns the default maxMoves of Advance: one per server that can take groups, and
+// at least 64. Each server limits its own copy rate, so fewer moves would leave servers idle in a repair.
+func GetDefaultMaxMoves(placementMap *wire.PlacementMap) int {
+	return max(len(newPlanner(placementMap).candidates), 64)
+}

@@ -144,7 +144,8 @@ func (s *service) maintainPlacement(ctx context.Context, current *leader) error 
 				return placement.Complete
 			}
 		}
-		if changed = placement.Advance(next, getProgress, s.config.MaxMoves) || changed; !changed {
+		maxMoves := cmp.Or(s.config.MaxMoves, placement.GetDefaultMaxMoves(next))
+		if changed = placement.Advance(next, getProgress, maxMoves) || changed; !changed {
 			current.plannedEpoch = next.Epoch - 1
 		}
 		return changed, nil

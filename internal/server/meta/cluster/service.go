@@ -39,7 +39,8 @@ type Options struct {
 	DownTimeout time.Duration
 	// EvictionDelay is the further time after which its groups move to other servers. The default is 60 s.
 	EvictionDelay time.Duration
-	// MaxMoves is the number of groups that copy data at once. Repairs have as many again. The default is 64.
+	// MaxMoves is the number of groups that copy data at once. Repairs have as many again. The default
+	// is placement.GetDefaultMaxMoves.
 	MaxMoves int
 	// StatusTimeout is the time that GetStatus waits for a node. The default is 3 s.
 	StatusTimeout time.Duration
@@ -80,7 +81,6 @@ func (config *Config) setDefaults() {
 	config.SessionTimeout = cmp.Or(config.SessionTimeout, 15*time.Second)
 	config.DownTimeout = cmp.Or(config.DownTimeout, 3*time.Second)
 	config.EvictionDelay = cmp.Or(config.EvictionDelay, time.Minute)
-	config.MaxMoves = cmp.Or(config.MaxMoves, 64)
 	config.StatusTimeout = cmp.Or(config.StatusTimeout, 3*time.Second)
 	config.TickInterval = cmp.Or(config.TickInterval, 250*time.Millisecond)
 }
