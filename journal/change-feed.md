@@ -14,8 +14,7 @@ Storage servers must learn which block versions became referenced, and which cea
 | **One record per Raft entry, filtered on reading** | Built. The entry's commits share two writes: the record and the counters. |
 
 A one-block overwrite adds about 65 bytes, so 10 minutes at 40,000 commits per second are about 1.6 GB
-over all shards (derived). Every storage server makes the shard decode the whole feed. That cost has not
-been measured at 80 servers.
+over all shards (derived).
 
 ## What changed on the way
 
@@ -44,3 +43,19 @@ holds truncated bytes.
 
 Every page of a listing reports the group's epoch at its first page. A fence that arrives midway says
 nothing about commits to keys that the listing has already passed.
+
+## An index by placement group, in memory
+
+Every storage server made the shard decode every record, under the lock that blocks commits. `BenchmarkFeedPoll` measures one poll
+by every server, with 96 groups each, after 2,000 overwrites. Times are in ms, from three runs on one core of a heavily loaded VM (AMD EPYC).
+
+| Servers | Before, all under the lock | With `FeedCache` | Of that, under the lock |
+|-|-|-|-|
+| 100 | 13.1-15.3 | 5.5-5.7 | 0.11-0.13 |
+| 1,000 | 103-117 | 8.7-13.2 | 0.29-0.35 |
+
+An earlier run with the cache gave 7.6 and 15.7 ms. Each iteration starts with an empty cache.
+
+A stored index would change the format, and add a write per commit. An index that the apply loop fills would cost every replica
+time under the lock. Both were reasoned about only. Instead the first reader of a record decodes it, after releasing the lock, and later
+readers search the position lists of their own groups. A reader that lags behind the cache still decodes the whole feed, but outside the lock.

@@ -13,6 +13,9 @@ import (
 )
 
 const (
+	// maxCachedChanges is the total capacity of the shards' feed caches: about 32 MB, or six polls of the
+	// storage servers at 40,000 overwrites per second.
+	maxCachedChanges = 1 << 18
 	// maxResolveFragments limits a ResolveFragments request.
 	maxResolveFragments = 4096
 	// resolveChunkSize is the number of fragments that are resolved while commits wait.
@@ -24,7 +27,15 @@ func (s *Server) handleReadChanges(ctx context.Context, _ rpc.Peer, request *wir
 	if err != nil {
 		return nil, err
 	}
-	return serveRead(ctx, target, request, target.ReadChanges)
+	if err := target.waitForCommits(ctx); err != nil {
+		return nil, err
+	}
+	return target.feedCache.ReadChanges(target.group.ReadLocal, request)
+}
+
+// waitForCommits returns once every local read includes the commands acknowledged before the call.
+func (s *shard) waitForCommits(ctx context.Context) error {
+	return s.group.Read(ctx, func(kv.Reader) error { return nil })
 }
 
 func (s *Server) handleListGroup(ctx context.Context, _ rpc.Peer, request *wire.ListGroupRequest) (*wire.ListGroupResponse, error) {
@@ -43,8 +54,7 @@ func (s *Server) handleResolveFragments(ctx context.Context, _ rpc.Peer, request
 	if count := len(request.Fragments); count > maxResolveFragments {
 		return nil, errcode.New(errcode.TooLarge, "request has %d fragments, expected at most %d", count, maxResolveFragments)
 	}
-	// After one linearizable read, every local read is at least as recent as the request.
-	if err := target.group.Read(ctx, func(kv.Reader) error { return nil }); err != nil {
+	if err := target.waitForCommits(ctx); err != nil {
 		return nil, err
 	}
 	response := new(wire.ResolveFragmentsResponse)

@@ -126,7 +126,7 @@ func (s *Server) startNode() (err error) {
 	for index := range config.ShardCount {
 		layout := content.Shard{Index: index + 1, ShardCount: config.ShardCount, PlacementGroupCount: config.PlacementGroupCount}
 		stateMachines = append(stateMachines, shardMachine{layout})
-		s.shards = append(s.shards, &shard{Shard: layout})
+		s.shards = append(s.shards, &shard{Shard: layout, feedCache: layout.NewFeedCache(maxCachedChanges / int(layout.ShardCount))})
 	}
 	s.node, err = consensus.Start(consensus.Config{
 		Name:              config.Name,

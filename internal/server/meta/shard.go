@@ -20,6 +20,7 @@ type shard struct {
 	group  *consensus.Group
 	queues *combine.Coordinator
 
+	feedCache    *content.FeedCache
 	lockWatchers lock.Watchers
 }
 

@@ -1,6 +1,8 @@
 package content
 
 import (
+	"slices"
+
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -8,7 +10,7 @@ import (
 )
 
 const (
-	// A ReadChanges response ends with the record that reaches one of these limits.
+	// A scan of the feed ends with the record that reaches one of these limits.
 	maxReadRecords = 2048
 	maxReadBytes   = 256 << 10
 )
@@ -19,38 +21,40 @@ const MaxTrimRecords = 1024
 // GetFeedSequence returns the sequence of the newest record of the change feed, or 0.
 func GetFeedSequence(reader kv.Reader) uint64 { return loadSummary(reader).newestSequence }
 
-// ReadChanges reads the change feed from a cursor.
-func (s Shard) ReadChanges(reader kv.Reader, request *wire.ReadChangesRequest) (*wire.ReadChangesResponse, error) {
-	isSelected := make([]bool, s.PlacementGroupCount)
-	for _, group := range request.Groups {
-		if err := s.validateGroup(group); err != nil {
-			return nil, err
+// ViewFunc calls read with a replica's state. Commits wait until read returns.
+type ViewFunc func(read func(kv.Reader) error) error
+
+// loadFeedRecords returns the consecutive records that follow cursor, up to the limits of a scan.
+// It returns none if cursor was trimmed.
+func loadFeedRecords(view ViewFunc, cursor uint64) (records [][]byte, err error) {
+	err = view(func(reader kv.Reader) error {
+		if totals := loadSummary(reader); cursor >= totals.trimmedSequence && cursor < totals.newestSequence {
+			readBytes := 0
+			scanFeed(reader, cursor, min(totals.newestSequence, cursor+maxReadRecords), func(_ uint64, record []byte) bool {
+				records, readBytes = append(records, record), readBytes+len(record)
+				return readBytes < maxReadBytes
+			})
 		}
-		isSelected[group] = true
-	}
-	totals := loadSummary(reader)
-	response := &wire.ReadChangesResponse{Cursor: request.Cursor, NewestIndex: totals.newestSequence}
-	if request.Cursor < totals.trimmedSequence {
-		// Reconciliation covers every earlier record, and a recent cursor is not trimmed again soon.
-		response.Trimmed, response.Cursor = true, totals.newestSequence
-		return response, nil
-	}
-	if request.Cursor >= totals.newestSequence {
-		return response, nil
-	}
-	readBytes := 0
-	scanFeed(reader, request.Cursor, min(totals.newestSequence, request.Cursor+maxReadRecords), func(sequence uint64, record []byte) bool {
+		return nil
+	})
+	return records, err
+}
+
+// scanChanges decodes the stored records after cursor, and returns the changes of sortedGroups.
+func (s Shard) scanChanges(view ViewFunc, cursor uint64, sortedGroups []uint32) (changes []change, nextCursor uint64, err error) {
+	records, err := loadFeedRecords(view, cursor)
+	for _, record := range records {
 		visitChanges(record, func(c change) {
-			if isSelected[format.GetPlacementGroup(c.file.File, c.first, s.PlacementGroupCount)] {
-				response.Changes = append(response.Changes, &wire.Change{Kind: c.kind, Range: c.makeRange()})
+			if _, isSelected := slices.BinarySearch(sortedGroups, s.getChangeGroup(c)); isSelected {
+				changes = append(changes, c)
 			}
 		})
-		response.Cursor = sequence
-		readBytes += len(record)
-		return readBytes < maxReadBytes
-	})
-	response.More = response.Cursor < totals.newestSequence
-	return response, nil
+	}
+	return changes, cursor + uint64(len(records)), err
+}
+
+func (s Shard) getChangeGroup(c change) uint32 {
+	return format.GetPlacementGroup(c.file.File, c.first, s.PlacementGroupCount)
 }
 
 func (s Shard) validateGroup(group uint32) error {

@@ -23,6 +23,8 @@ type fixture struct {
 	db      *kv.DB
 	store   *kv.Store
 	counter uint64
+
+	feedCache *FeedCache
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -226,7 +228,12 @@ func (f *fixture) setLiveSessions(highestID uint64, ids ...uint64) {
 }
 
 func (f *fixture) readChanges(cursor uint64) *wire.ReadChangesResponse {
-	return mustQuery(f, f.ReadChanges, &wire.ReadChangesRequest{Cursor: cursor, Groups: []uint32{0, 1, 2}})
+	if f.feedCache == nil {
+		f.feedCache = f.NewFeedCache(1 << 16)
+	}
+	response, err := f.feedCache.ReadChanges(f.store.View, &wire.ReadChangesRequest{Cursor: cursor, Groups: []uint32{0, 1, 2}})
+	require.NoError(f, err)
+	return response
 }
 
 // countKeys returns the number of keys with prefixes from first to last.
