@@ -2,7 +2,12 @@ package segmentlog
 
 import (
 	"slices"
+	"time"
 )
+
+// A file is recycled if it has at least SegmentSize / minSpareDivisor bytes. That includes the segments of a
+// log that Rotate always seals early.
+const minSpareDivisor = 8
 
 // Remove durably removes sealed segments. A crash during the call keeps any subset of them.
 func (l *Log) Remove(numbers ...uint64) error {
@@ -13,8 +18,9 @@ func (l *Log) Remove(numbers ...uint64) error {
 			return err
 		}
 		path := l.getPath(segment)
-		if spareCount+len(spares) < l.options.MaxSpareSegments && segment.FileSize >= int64(l.options.SegmentSize/2) {
+		if spareCount+len(spares) < l.options.MaxSpareSegments && segment.FileSize >= int64(l.options.SegmentSize/minSpareDivisor) {
 			err = l.options.FS.Rename(path, path+spareSuffix)
+			segment.RemovalTime = time.Now()
 			spares = append(spares, segment)
 		} else {
 			err = l.options.FS.Remove(path)
@@ -69,12 +75,15 @@ func (l *Log) RemoveBefore(number uint64) error {
 }
 
 // ReleaseSpares deletes the files that are kept for recycling.
-func (l *Log) ReleaseSpares() error {
-	spare, ok := l.takeSpare()
+func (l *Log) ReleaseSpares() error { return l.TrimSpares(0, 0) }
+
+// TrimSpares deletes the oldest spares, until at most maxCount remain and all are younger than maxAge.
+func (l *Log) TrimSpares(maxCount int, maxAge time.Duration) error {
+	spare, ok := l.takeSurplusSpare(maxCount, maxAge)
 	if !ok {
 		return nil
 	}
-	for ; ok; spare, ok = l.takeSpare() {
+	for ; ok; spare, ok = l.takeSurplusSpare(maxCount, maxAge) {
 		if err := l.options.FS.Remove(l.getPath(spare) + spareSuffix); err != nil {
 			return err
 		}
@@ -82,10 +91,13 @@ func (l *Log) ReleaseSpares() error {
 	return l.directory.Sync()
 }
 
-func (l *Log) takeSpare() (Segment, bool) {
+func (l *Log) takeSpare() (Segment, bool) { return l.takeSurplusSpare(0, 0) }
+
+// takeSurplusSpare takes the oldest spare, if there are more than maxCount or its age is at least maxAge.
+func (l *Log) takeSurplusSpare(maxCount int, maxAge time.Duration) (Segment, bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.spares) == 0 {
+	if len(l.spares) == 0 || len(l.spares) <= maxCount && time.Since(l.spares[0].RemovalTime) < maxAge {
 		return Segment{}, false
 	}
 	spare := l.spares[0]

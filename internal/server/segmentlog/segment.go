@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -33,6 +34,8 @@ type Segment struct {
 	// Recycled is set while the file can hold bytes of a removed segment after its records. Sealing
 	// erases them.
 	Recycled bool
+	// RemovalTime is when that segment was removed, for a spare and while Recycled is set.
+	RemovalTime time.Time
 
 	sealed bool
 	salt   uint32
@@ -130,7 +133,7 @@ func (l *Log) startSegment(number uint64, reserve *reserveFile) error {
 		if err := l.options.FS.Rename(l.getPath(spare)+spareSuffix, l.getPath(segment)); err != nil {
 			return err
 		}
-		segment.FileSize, segment.Recycled = spare.FileSize, true
+		segment.FileSize, segment.Recycled, segment.RemovalTime = spare.FileSize, true, spare.RemovalTime
 	}
 	file, err := l.options.FS.OpenReadWrite(l.getPath(segment), vfs.WriteCategoryUnspecified)
 	if err != nil {

@@ -3,6 +3,7 @@ package fragment
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -23,6 +24,14 @@ const (
 	busyDivisor         = 64
 	minReclaimInterval  = 500 * time.Millisecond
 	veryBusyDivisor     = 8
+	// A store is idle while the puts of one reclaimInterval are below SegmentSize / idleDivisor.
+	idleDivisor = 8
+	// maxSpareAge is the age at which a round deletes a spare, or seals the segment that recycles it, since
+	// the file can hold cut blocks. A cut precedes the removal by at most two reclaimIntervals, and that
+	// round starts within one more, which makes 55 s.
+	maxSpareAge = 25 * time.Second
+	// maxRetainedSpares is the number of spares that are kept for more than one round.
+	maxRetainedSpares = 2
 	// minGainDivisor sets the least garbage, as a fraction of a segment, that justifies copying it.
 	minGainDivisor = 32
 	// A segment is small if it has less than SegmentSize / smallSegmentDivisor bytes. Small segments
@@ -87,6 +96,8 @@ type reclaimPolicy struct {
 	isExhaustive     bool  // compact any segment with garbage
 	maxMovedBytes    int64
 	usesReserveFiles bool // for the copies
+	// spareAgeLimit is maxSpareAge if a segment takes several rounds to fill, and otherwise 0.
+	spareAgeLimit time.Duration
 }
 
 // Compact frees all the space that can be freed now, and completes the pending erasures.
@@ -135,6 +146,14 @@ func (s *Store) runReclaimRound(ctx context.Context, isExhaustive bool) (isCompl
 	if !isExhaustive && !space.isLow() {
 		policy.toleratedBytes = toleratedBytes
 	}
+	keepsSpares := !isExhaustive && !space.isLow() && recentBytes >= int64(s.options.SegmentSize/idleDivisor)
+	if keepsSpares && recentBytes < int64(s.options.SegmentSize) {
+		policy.spareAgeLimit = maxSpareAge
+	}
+	// An expired spare must not become the active segment after needsRotation has checked that.
+	if err := s.log.TrimSpares(math.MaxInt, maxSpareAge); err != nil {
+		return false, err
+	}
 
 	// Removal and erasure go on when the disk is too full to copy anything.
 	isComplete, compactionErr := s.compactSegments(ctx, policy)
@@ -142,14 +161,14 @@ func (s *Store) runReclaimRound(ctx context.Context, isExhaustive bool) (isCompl
 		return false, compactionErr
 	}
 	// Spares that neither the puts of a whole round nor its copies have used are surplus, and they hold
-	// deleted blocks.
-	if err := s.log.ReleaseSpares(); err != nil {
+	// deleted blocks. A segment that takes several rounds to fill may still need one as its successor.
+	if err := s.log.TrimSpares(maxRetainedSpares, policy.spareAgeLimit); err != nil {
 		return false, err
 	}
 	if err := s.removeGarbage(ctx); err != nil {
 		return false, err
 	}
-	if isIdle := recentBytes < int64(s.options.SegmentSize); isIdle || isExhaustive || space.isLow() {
+	if !keepsSpares {
 		if err := s.log.ReleaseSpares(); err != nil {
 			return false, err
 		}
@@ -262,7 +281,7 @@ func (s *Store) listCandidates() (sealed []candidate, active candidate) {
 func (s *Store) needsRotation(policy reclaimPolicy) bool {
 	_, active := s.listCandidates()
 	garbageBytes := active.Size - active.usedBytes
-	if active.Recycled || active.isExpired {
+	if active.Recycled && time.Since(active.RemovalTime) >= policy.spareAgeLimit || active.isExpired {
 		return true
 	}
 	s.mutex.Lock()

@@ -1,0 +1,74 @@
+package fragment
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// The puts fill a segment in 25 s, as 10 MB/s do with segments of 256 MiB. A cut of a recent block seals the
+// active segment early, which truncates its file. MemFS cannot truncate, so the test uses a real directory.
+func TestModerateLoadRecyclesSegmentsAndErasesCutBlocks(t *testing.T) {
+	const (
+		warmupSeconds  = 100
+		totalSeconds   = 300
+		erasureSeconds = 50
+	)
+	for _, lifetimeSeconds := range []int{3, 60} {
+		t.Run(fmt.Sprint(lifetimeSeconds), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				s := openStore(t, vfs.Default, func(options *Options) { options.Directory, options.SegmentSize = t.TempDir(), 104<<10 })
+				recycledCount := 0
+				for id := 1; id <= totalSeconds; id++ {
+					before := s.log.GetUsage()
+					mustPut(t, s, newRange(id, 0, 1))
+					after, segments := s.log.GetUsage(), s.log.ListSegments()
+					hasGrown := after.FileBytes+after.SpareBytes > before.FileBytes+before.SpareBytes
+					if id > warmupSeconds && segments[len(segments)-1].Recycled && !hasGrown {
+						recycledCount++
+					}
+					if id > lifetimeSeconds {
+						mustApply(t, s, Erase, newRange(id-lifetimeSeconds, 0, 1))
+					}
+					time.Sleep(time.Second)
+					synctest.Wait()
+					if cutID := id - lifetimeSeconds - erasureSeconds; cutID > 0 {
+						require.False(t, isOnDisk(t, s, newRange(cutID, 0, 1)), "fragment %d", cutID)
+					}
+				}
+				recycledFraction := float64(recycledCount) / (totalSeconds - warmupSeconds)
+				t.Logf("%.2f of the puts overwrote a recycled file", recycledFraction)
+				require.Greater(t, recycledFraction, 0.5)
+			})
+		})
+	}
+}
+
+// The puts would need 50 s to overwrite the cut blocks in a recycled file, and 100 s to use both spares.
+func TestRetainedSparesAreErasedWithinOneMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openStore(t, vfs.NewMem(), func(options *Options) { options.SegmentSize = 204 << 10 })
+		nextID := 100
+		putForSeconds := func(secondCount int) {
+			for range secondCount {
+				mustPut(t, s, newRange(nextID, 0, 1))
+				nextID++
+				time.Sleep(time.Second)
+				synctest.Wait()
+			}
+		}
+		mustPut(t, s, newRange(1, 0, 50), newRange(2, 0, 50))
+		putForSeconds(45)
+		mustApply(t, s, Erase, newRange(1, 0, 50), newRange(2, 0, 50))
+		putForSeconds(20)
+		require.True(t, isOnDisk(t, s, newRange(1, 49, 1)) && isOnDisk(t, s, newRange(2, 49, 1)), "the spares were not retained")
+		putForSeconds(20)
+		require.False(t, isOnDisk(t, s, newRange(1, 49, 1)), "the recycled segment holds a cut block")
+		require.False(t, isOnDisk(t, s, newRange(2, 49, 1)), "the spare holds a cut block")
+	})
+}
