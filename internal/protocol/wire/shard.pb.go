@@ -191,6 +191,8 @@ type SweepRecord struct {
 	CutCursor []byte `protobuf:"bytes,2,opt,name=cut_cursor,json=cutCursor,proto3" json:"cut_cursor,omitempty"`
 	// The key at which the release of retained extents continues, or empty if none is due.
 	ReleaseCursor []byte `protobuf:"bytes,3,opt,name=release_cursor,json=releaseCursor,proto3" json:"release_cursor,omitempty"`
+	// If not 0, the release ends after the extents that died at this generation. Only snapshots set it.
+	ReleaseLimit  uint64 `protobuf:"varint,30,opt,name=release_limit,json=releaseLimit,proto3" json:"release_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +246,13 @@ func (x *SweepRecord) GetReleaseCursor() []byte {
 		return x.ReleaseCursor
 	}
 	return nil
+}
+
+func (x *SweepRecord) GetReleaseLimit() uint64 {
+	if x != nil {
+		return x.ReleaseLimit
+	}
+	return 0
 }
 
 // FencePlacementCommand copies the epochs of a PlacementMap into a shard.
@@ -561,12 +570,13 @@ const file_shard_proto_rawDesc = "" +
 	"generation\x12\x1f\n" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +
 	"firstBlock\x12\x1b\n" +
-	"\tend_block\x18\x03 \x01(\x04R\bendBlock\"v\n" +
+	"\tend_block\x18\x03 \x01(\x04R\bendBlock\"\x9b\x01\n" +
 	"\vSweepRecord\x12!\n" +
 	"\fswept_groups\x18\x01 \x01(\rR\vsweptGroups\x12\x1d\n" +
 	"\n" +
 	"cut_cursor\x18\x02 \x01(\fR\tcutCursor\x12%\n" +
-	"\x0erelease_cursor\x18\x03 \x01(\fR\rreleaseCursor\"W\n" +
+	"\x0erelease_cursor\x18\x03 \x01(\fR\rreleaseCursor\x12#\n" +
+	"\rrelease_limit\x18\x1e \x01(\x04R\freleaseLimit\"W\n" +
 	"\x15FencePlacementCommand\x12\x1b\n" +
 	"\tmap_epoch\x18\x01 \x01(\x04R\bmapEpoch\x12!\n" +
 	"\fgroup_epochs\x18\x02 \x03(\x04R\vgroupEpochs\"l\n" +

@@ -186,6 +186,13 @@ func (m *SweepRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReleaseLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleaseLimit))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.ReleaseCursor) > 0 {
 		i -= len(m.ReleaseCursor)
 		copy(dAtA[i:], m.ReleaseCursor)
@@ -551,6 +558,9 @@ func (m *SweepRecord) SizeVT() (n int) {
 	l = len(m.ReleaseCursor)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReleaseLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleaseLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1100,6 +1110,25 @@ func (m *SweepRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReleaseCursor = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseLimit", wireType)
+			}
+			m.ReleaseLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleaseLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package content
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -136,4 +137,52 @@ func BenchmarkSpreadCommits(b *testing.B) {
 		applyTime += time.Since(start)
 	}
 	b.ReportMetric(float64(applyTime)/float64(b.N), "apply-ns/op")
+}
+
+// BenchmarkSnapshots overwrites each block of a stripe after each snapshot, which retains the most extents that a
+// stripe can have. Run it with -benchtime=1x.
+func BenchmarkSnapshots(b *testing.B) {
+	const roundCount, blockCount = 100, format.StripeBlocks
+	for _, snapshotCount := range []uint64{0, roundCount} {
+		b.Run(fmt.Sprint("snapshots=", snapshotCount), func(b *testing.B) {
+			f := newDiskFixture(b)
+			key := f.createFragmentedFile(blockCount, 1)
+			fastest := map[string]time.Duration{}
+			measure := func(name string, run func()) {
+				start := time.Now()
+				run()
+				fastest[name] = min(cmp.Or(fastest[name], time.Hour), time.Since(start))
+			}
+			for id := uint64(1); id <= roundCount; id++ {
+				if id <= snapshotCount {
+					f.stepSnapshot(key, wire.SnapshotStep_FREEZE, id)
+					f.stepSnapshot(key, wire.SnapshotStep_CUT, id)
+				}
+				measure("1024-commits", func() {
+					for block := range uint64(blockCount) {
+						f.commit(f.newWrite(key, block, block+1))
+					}
+				})
+			}
+			if err := f.db.Persist(); err != nil {
+				b.Fatal(err)
+			}
+			request := newLookup(key, nil, 0, blockCount)
+			for range 20 {
+				for name, id := range map[string]uint64{"live": 0, "oldest": min(1, snapshotCount), "newest": snapshotCount} {
+					request.Snapshot = id
+					measure(name+"-lookup", func() { mustQuery(f, f.Lookup, request) })
+				}
+			}
+			for id := uint64(1); id <= snapshotCount/10; id++ {
+				measure("drop", func() {
+					f.stepSnapshot(key, wire.SnapshotStep_DROP, id)
+					b.ReportMetric(float64(f.finishSweeps()), "sweep-steps")
+				})
+			}
+			for name, duration := range fastest {
+				b.ReportMetric(float64(duration.Microseconds()), name+"-us")
+			}
+		})
+	}
 }

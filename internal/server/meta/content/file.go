@@ -1,6 +1,9 @@
 package content
 
 import (
+	"encoding/binary"
+	"slices"
+
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -83,7 +86,8 @@ func (f *file) makePageKey(block uint64) []byte {
 func (f *file) visitStored(first, end uint64, withRetained bool, visit func(e extent, died uint64)) {
 	withRetained = withRetained && f.record.RetainedCount > 0
 	for start, count := range format.SplitRange(first, end-first, format.StripeBlocks) {
-		if !withRetained && count < minScanBlocks {
+		// A scan would step over the retained extents, which lie between the pages.
+		if !withRetained && (count < minScanBlocks || f.record.RetainedCount > 0) {
 			for block := getPageStart(start); block < start+count; block += pageBlocks {
 				page{block, f.reader.Get(f.makePageKey(block))}.visitOverlap(first, end, func(e extent) { visit(e, 0) })
 			}
@@ -123,4 +127,41 @@ func (f *file) getWriteID(block uint64) (writeID format.WriteID) {
 		})
 	}
 	return writeID
+}
+
+// visitRetained visits the retained extents within the blocks [first, end) of one page that a past generation
+// has. A page can have 64 for each snapshot. They are ordered by their end of life, so the first one after the
+// generation decides each block, and the scan ends once undecidedBlocks, a mask of offsets in the page, is empty.
+func (f *file) visitRetained(first, end, generation, undecidedBlocks uint64, visit func(extent)) {
+	key := f.makePageKey(first)
+	f.reader.Scan(binary.BigEndian.AppendUint64(slices.Clip(key), generation+1), kv.GetPrefixEnd(key), func(_, value []byte) bool {
+		page{getPageStart(first), value}.visitOverlap(first, end, func(e extent) {
+			if undecidedBlocks &^= e.getMask(); e.born <= generation {
+				visit(e)
+			}
+		})
+		return undecidedBlocks != 0
+	})
+}
+
+// visitGeneration visits the extents within the blocks [first, end) that the current or a pinned generation has.
+// They come in ascending order only for the current one.
+func (f *file) visitGeneration(first, end, generation uint64, visit func(extent)) {
+	var undecidedBlocks uint64
+	visitCurrent := func(e extent, _ uint64) {
+		if e = f.clipMasked(e, generation); !e.isEmpty() && e.born <= generation {
+			undecidedBlocks &^= e.getMask()
+			visit(e)
+		}
+	}
+	if generation >= f.record.State.Generation || f.record.RetainedCount == 0 {
+		f.visitStored(first, end, false, visitCurrent)
+		return
+	}
+	for start, count := range format.SplitRange(first, end-first, pageBlocks) {
+		undecidedBlocks = extent{first: start, end: start + count}.getMask()
+		if f.visitStored(start, start+count, false, visitCurrent); undecidedBlocks != 0 {
+			f.visitRetained(start, start+count, generation, undecidedBlocks, visit)
+		}
+	}
 }

@@ -51,17 +51,12 @@ func (f *file) readMap(state *wire.FileState, ranges []*wire.BlockRange) *wire.L
 	isPast := state.Generation < f.record.State.Generation
 	var visible []extent
 	var newestGeneration uint64
-	collect := func(e extent, died uint64) {
-		if died == 0 {
-			e = f.clipMasked(e, state.Generation)
-		}
-		if !e.isEmpty() && e.born <= state.Generation && (died == 0 || died > state.Generation) {
-			visible, newestGeneration = append(visible, e), max(newestGeneration, e.born)
-		}
+	collect := func(e extent) {
+		visible, newestGeneration = append(visible, e), max(newestGeneration, e.born)
 	}
 	for _, blocks := range ranges {
 		if end := min(blocks.FirstBlock+uint64(blocks.BlockCount), state.BlockCount); blocks.FirstBlock < end {
-			f.visitStored(blocks.FirstBlock, end, isPast, collect)
+			f.visitGeneration(blocks.FirstBlock, end, state.Generation, collect)
 		}
 	}
 	if isPast {

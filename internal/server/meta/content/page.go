@@ -32,6 +32,9 @@ func (e extent) clip(first, end uint64) extent {
 
 func (e extent) isEmpty() bool { return e.first >= e.end }
 
+// getMask has a bit for each block of e, by its offset in the page.
+func (e extent) getMask() uint64 { return (1<<(e.end-e.first) - 1) << (e.first % pageBlocks) }
+
 // appendTo encodes e, unless it is empty.
 func (e extent) appendTo(buffer []byte) []byte {
 	if e.isEmpty() {

@@ -66,12 +66,13 @@ func (b *Batch) Unpin(request *wire.UnpinRequest) error {
 	b.tx.Delete(makePinKey(request.Pin.Session, key, request.Pin.Sequence))
 	session.AddUsage(b.tx, request.Volume, -session.RecordBytes)
 	e := b.editFile(key)
-	e.unpinGeneration(pinned.Generation)
+	e.unpinGeneration(pinned.Generation, false)
 	e.save()
 	return nil
 }
 
-func (e *editor) unpinGeneration(generation uint64) {
+// unpinGeneration limits the release only for a snapshot, because replicas of the first release also apply Unpin.
+func (e *editor) unpinGeneration(generation uint64, isSnapshot bool) {
 	generations := e.getPinnedGenerations()
 	if index, found := slices.BinarySearch(generations, generation); found {
 		e.setPinnedGenerations(slices.Delete(generations, index, index+1))
@@ -79,10 +80,18 @@ func (e *editor) unpinGeneration(generation uint64) {
 	if e.record.RetainedCount > 0 && !e.isPinned(generation, generation+1) {
 		// The pin covered only extents that died after its generation.
 		progress, cursor := e.loadSweep(), makeReleaseKey(e.key, generation+1, 0)
+		// The next pin covers those of them that died after its generation too.
+		generations = e.getPinnedGenerations()
+		next, _ := slices.BinarySearch(generations, generation)
+		if isSnapshot && next < len(generations) && (len(progress.ReleaseCursor) == 0 || progress.ReleaseLimit != 0) {
+			progress.ReleaseLimit = max(progress.ReleaseLimit, generations[next])
+		} else {
+			progress.ReleaseLimit = 0
+		}
 		if len(progress.ReleaseCursor) == 0 || bytes.Compare(cursor, progress.ReleaseCursor) < 0 {
 			progress.ReleaseCursor = cursor
-			e.storeSweep(progress)
 		}
+		e.storeSweep(progress)
 	}
 }
 

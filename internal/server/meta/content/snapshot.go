@@ -19,7 +19,7 @@ func (b *Batch) StepSnapshot(step *wire.SnapshotStep) (*wire.SnapshotStepRespons
 	more, err := fence.ApplyStep(b.tx, step, func(key, value []byte) {
 		if key[0] == prefixFile {
 			e := b.editFile(decodeFileKey(key[1:]))
-			e.unpinGeneration(wire.DecodeStored[wire.FileRecord](value).State.Generation)
+			e.unpinGeneration(wire.DecodeStored[wire.FileRecord](value).State.Generation, true)
 			e.save()
 		}
 	})

@@ -76,7 +76,7 @@ func (e *editor) storeSweep(progress *wire.SweepRecord) {
 func (e *editor) sweep(budget int) {
 	progress := e.loadSweep()
 	if len(progress.ReleaseCursor) > 0 {
-		progress.ReleaseCursor = e.releaseExtents(progress.ReleaseCursor, &budget)
+		progress.ReleaseCursor = e.releaseExtents(progress, &budget)
 		budget = max(budget, 1) // Frequent unpins must not starve the cuts.
 	}
 	for budget > 0 && len(e.record.Cuts) > 0 {
@@ -119,10 +119,14 @@ func (e *editor) sweepOldestCut(progress *wire.SweepRecord, budget *int) {
 	}
 }
 
-// releaseExtents drops the retained extents, from cursor on, that no pin covers. It returns the
+// releaseExtents drops the retained extents, in the range of progress, that no pin covers. It returns the
 // next cursor, or nil at the end.
-func (e *editor) releaseExtents(cursor []byte, budget *int) []byte {
-	records, next := scanBudgeted(e.reader, cursor, kv.GetPrefixEnd(makeFileKey(prefixRelease, e.key)), budget)
+func (e *editor) releaseExtents(progress *wire.SweepRecord, budget *int) []byte {
+	upper := kv.GetPrefixEnd(makeFileKey(prefixRelease, e.key))
+	if progress.ReleaseLimit != 0 {
+		upper = makeReleaseKey(e.key, progress.ReleaseLimit+1, 0)
+	}
+	records, next := scanBudgeted(e.reader, progress.ReleaseCursor, upper, budget)
 	for _, record := range records {
 		suffix := record.key[1+fileKeySize:]
 		died, firstBlock := decodeInteger(suffix), decodeInteger(suffix[8:])
