@@ -15,6 +15,12 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
+// Restore copies up to restoreConcurrency files at once that are below smallFileSize, each in one commit.
+const (
+	restoreConcurrency = 32
+	smallFileSize      = 1 << 20
+)
+
 // Restore copies the file or tree at sourcePath in snapshot to targetPath in v, with holes, modes, owners, times,
 // extended attributes and the hard links within the tree. It creates missing parents with mode 0755.
 //
@@ -69,7 +75,7 @@ func (r *restorer) restoreEntry(ctx context.Context, source *treeNode, target lo
 // restoreChildren restores small files in parallel and the rest one by one, which bounds memory.
 func (r *restorer) restoreChildren(ctx context.Context, source *treeNode, directory format.FileID, path string) error {
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.SetLimit(transferConcurrency)
+	tasks.SetLimit(restoreConcurrency)
 	err := source.visitChildren(ctx, func(name string, child *treeNode) error {
 		restoreChild := func() error {
 			info, err := r.tree.Lookup(ctx, directory, name)
@@ -78,7 +84,7 @@ func (r *restorer) restoreChildren(ctx context.Context, source *treeNode, direct
 			}
 			return r.restoreEntry(ctx, child, location{parent: directory, name: name, exists: err == nil, info: info}, joinName(path, name))
 		}
-		if child.Mode.IsDir() || child.LinkCount > 1 || child.Size >= chunkSize {
+		if child.Mode.IsDir() || child.LinkCount > 1 || child.Size >= smallFileSize {
 			return restoreChild()
 		}
 		tasks.Go(restoreChild)
@@ -126,7 +132,7 @@ func (r *restorer) restoreFile(ctx context.Context, source *treeNode, target loc
 			return target.info.ID, r.restoreAttributes(ctx, source, target.info)
 		}
 	}
-	description, isSmall := source.describeCopy(), source.Size < format.FragmentBlocks*format.BlockSize
+	description, isSmall := source.describeCopy(), source.Size < smallFileSize
 	if source.Mode.IsRegular() && isSmall {
 		buffer := make([]byte, getPaddedSize(source.Size))
 		if _, err := source.tree.ReadAt(ctx, source.ID, buffer, 0); err != nil {
