@@ -112,7 +112,7 @@ func hasEqualContents(ctx context.Context, first, second *treeNode) (bool, error
 		if err != nil {
 			return false, err
 		}
-		defer pin.Close() //nolint:gocritic // The loop has two iterations.
+		defer pin.Close()
 		pins[index] = pin
 	}
 	return hasEqualBytes(ctx, pins)

@@ -64,7 +64,7 @@ func TestOnlyBlocksOfSnapshotsAndPinsStayReferenced(t *testing.T) {
 	key := f.createFile(maxBlockCount)
 	expectedMaps := map[uint64]map[uint64]format.WriteID{}
 	for id := uint64(1); id <= 60; id++ {
-		pin := f.pin(key, testSession)
+		pin := f.pin(key, testSession+1)
 		for range random.IntN(6) {
 			if edge := f.getState(key).BlockCount - 1; random.IntN(4) > 0 {
 				first := random.Uint64N(edge)
