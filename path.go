@@ -34,12 +34,24 @@ type location struct {
 	parentInfo client.Info
 	// requiresDirectory is set if the path ends in a slash.
 	requiresDirectory bool
+	// resolvedNames lead from the root to the entry, without symbolic links before the last one.
+	resolvedNames []string
 }
 
 func isDotName(name string) bool { return name == "." || name == ".." }
 
 func splitPath(path string) []string {
 	return strings.FieldsFunc(path, func(character rune) bool { return character == '/' })
+}
+
+// EvalSymlinks returns the absolute path without symbolic links that path leads to. Its last component need not exist.
+func (v *Volume) EvalSymlinks(ctx context.Context, path string) (_ string, err error) {
+	defer wrapPathError(ctx, "evalsymlinks", path, &err)
+	target, err := v.resolve(ctx, path, followSymlink)
+	if err != nil {
+		return "", err
+	}
+	return "/" + strings.Join(target.resolvedNames, "/"), nil
 }
 
 // resolveExisting is resolve for a path that must exist.
@@ -89,6 +101,7 @@ func (v *Volume) resolve(ctx context.Context, path string, policy symlinkPolicy)
 			batch = names[:index]
 		}
 		infos, err := v.tree.ResolveFrom(ctx, directory.ID, batch)
+		target.resolvedNames = append(target.resolvedNames[:len(stack)-1], batch...)
 		stack, names = append(stack, infos...), names[len(infos):]
 		last := stack[len(stack)-1]
 		if errors.Is(err, errcode.NotFound) && len(names) == 1 {
@@ -115,7 +128,7 @@ func (v *Volume) resolve(ctx context.Context, path string, policy symlinkPolicy)
 		}
 	}
 
-	target.exists, target.info = true, stack[len(stack)-1]
+	target.exists, target.info, target.resolvedNames = true, stack[len(stack)-1], target.resolvedNames[:len(stack)-1]
 	if target.requiresDirectory && !target.info.Mode.IsDir() {
 		return location{}, errcode.NotDirectory
 	}

@@ -113,6 +113,19 @@ release waits for abandoned operations, and a dead session's record stays until 
 a lock record, and needs no recovery of its own. The first version returned 503 for a failed `MOVE` condition: `Rename` took the
 conflict for a stale lookup, and retried until its timeout.
 
+## Locks and links
+
+Locks were compared by request path. After `ln -s dir alias` and a `LOCK` of `dir/f`, a `PUT` of `alias/f` overwrote the file.
+
+| Option | Decision |
+| --- | --- |
+| Store the file's ID in the lock (reasoned) | No: the holder's own `PUT` replaces the file, and a file has no pointer to the directories of its other links. |
+| Refuse every mutation through a link (reasoned) | No: it breaks volumes that have no lock. |
+| **Resolve symbolic links, and search the locked trees for a file that has several hard links** | Chosen. |
+
+A `MOVE` can move a link, so a path is resolved while its byte-range locks are held, and they are taken again if it resolves to another.
+Mutations through different hard links share one more range, derived from the file's ID. The added lookups, one to three per mutation, were not timed.
+
 ## rclone
 
 Without a vendor, rclone compares only sizes. `X-OC-Mtime` and the vendor `owncloud` were expected to fix that wholly. They copy a

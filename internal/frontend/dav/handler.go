@@ -6,7 +6,7 @@
 //     whichever client wrote it.
 //   - A GET reads one generation, which its ETag names.
 //   - Mutations of overlapping paths run one at a time, each together with its preconditions, across all
-//     servers of the volume. Locks bind all of those servers too.
+//     servers of the volume. Locks bind all of those servers too, and every path of a locked file.
 //   - A failure of the cluster is never reported as a missing file or as a shorter listing.
 //   - Plaintext stays in memory.
 package dav
@@ -66,6 +66,8 @@ type exchange struct {
 	capacity *capacityReport
 	// locks is set by loadLocks and updateLocks.
 	locks lockTable
+	// resolvedPath is path without symbolic links. It is set for a PROPFIND that has loaded any lock.
+	resolvedPath string
 }
 
 // NewHandler returns a handler that serves volume to UserName with password, by Basic authentication.

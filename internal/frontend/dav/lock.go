@@ -43,11 +43,12 @@ func (e *exchange) serveLock() error {
 	if err != nil {
 		return err
 	}
-	end, err := e.waitUntilExclusive(added.scope)
+	_, end, err := e.acquireTarget()
 	if err != nil {
 		return err
 	}
 	defer end()
+	added.root = e.path
 	status, err := e.prepareLock(added)
 	if err != nil {
 		return err
@@ -63,9 +64,6 @@ func (e *exchange) serveLock() error {
 // prepareLock checks that added can be granted, and creates its file if that is missing. It precedes
 // the storing of the lock, so that a failure leaves no lock whose token nobody has.
 func (e *exchange) prepareLock(added lock) (status int, err error) {
-	if err := e.loadLocksForMutation(); err != nil {
-		return 0, err
-	}
 	if err := cmp.Or(e.checkPreconditions(), e.locks.checkCompatible(added)); err != nil {
 		return 0, err
 	}
@@ -76,9 +74,13 @@ func (e *exchange) prepareLock(added lock) (status int, err error) {
 }
 
 func (e *exchange) refreshLock(timeout time.Duration) error {
+	resolved, err := e.resolvePath(e.path)
+	if err != nil {
+		return err
+	}
 	var refreshed lock
-	err := e.updateLocks(func(table *lockTable) (err error) {
-		refreshed, err = table.refresh(e.path, e.listTokens(), time.Now().Add(timeout))
+	err = e.updateLocks(func(table *lockTable) (err error) {
+		refreshed, err = table.refresh(e.path, resolved, e.listTokens(), time.Now().Add(timeout))
 		return err
 	})
 	if err != nil {
@@ -91,7 +93,7 @@ func (e *exchange) parseLock(body *element) (parsed lock, err error) {
 	id := make([]byte, 16)
 	_, _ = rand.Read(id)
 	id[6], id[8] = id[6]&0x0f|0x40, id[8]&0x3f|0x80 // a UUID of version 4
-	parsed.root, parsed.token = e.path, fmt.Sprintf("opaquelocktoken:%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:])
+	parsed.requestPath, parsed.token = e.path, fmt.Sprintf("opaquelocktoken:%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:])
 	parsed.isShared = body.findChild("lockscope").findChild("shared") != nil
 	if isExclusive := body.findChild("lockscope").findChild("exclusive") != nil; isExclusive == parsed.isShared || body.findChild("locktype").findChild("write") == nil {
 		return lock{}, newStatusError(http.StatusBadRequest, "lockinfo is invalid, expected an exclusive or a shared write lock")
@@ -131,7 +133,7 @@ func (l lock) formatXML() string {
 	}
 	return fmt.Sprintf(`<D:activelock><D:locktype><D:write/></D:locktype><D:lockscope><D:%s/></D:lockscope><D:depth>%s</D:depth>%s`+
 		`<D:timeout>Second-%.0f</D:timeout><D:locktoken><D:href>%s</D:href></D:locktoken><D:lockroot>%s</D:lockroot></D:activelock>`,
-		lockScope, depth, l.ownerXML, max(1, time.Until(l.expiry).Seconds()), l.token, formatHref(l.root))
+		lockScope, depth, l.ownerXML, max(1, time.Until(l.expiry).Seconds()), l.token, formatHref(l.requestPath))
 }
 
 func (e *exchange) serveUnlock() error {
@@ -139,7 +141,11 @@ func (e *exchange) serveUnlock() error {
 	if token == "" {
 		return newStatusError(http.StatusBadRequest, "UNLOCK has no Lock-Token")
 	}
-	if err := e.updateLocks(func(table *lockTable) error { return table.removeToken(e.path, token) }); err != nil {
+	resolved, err := e.resolvePath(e.path)
+	if err != nil {
+		return err
+	}
+	if err := e.updateLocks(func(table *lockTable) error { return table.removeToken(e.path, resolved, token) }); err != nil {
 		return err
 	}
 	e.response.WriteHeader(http.StatusNoContent)

@@ -1,6 +1,7 @@
 package dav
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -20,6 +21,8 @@ type storedLock struct {
 	IsShared    bool   `json:"shared,omitempty"`
 	OwnerXML    []byte `json:"owner,omitempty"`
 	ExpiryMs    int64  `json:"expiry"`
+	// RequestPath is omitted if it equals Root.
+	RequestPath []byte `json:"path,omitempty"`
 }
 
 // decodeLocks returns the locks in attributes, expired ones included. It skips a malformed value, which
@@ -29,7 +32,7 @@ func decodeLocks(attributes map[string][]byte) (table lockTable) {
 		var stored storedLock
 		if token, isLock := strings.CutPrefix(name, lockAttributePrefix); isLock && json.Unmarshal(attributes[name], &stored) == nil {
 			table = append(table, lock{
-				scope: scope{string(stored.Root), stored.IsRecursive},
+				scope: scope{string(stored.Root), stored.IsRecursive}, requestPath: cmp.Or(string(stored.RequestPath), string(stored.Root)),
 				token: token, isShared: stored.IsShared, ownerXML: string(stored.OwnerXML), expiry: time.UnixMilli(stored.ExpiryMs),
 			})
 		}
@@ -41,7 +44,11 @@ func decodeLocks(attributes map[string][]byte) (table lockTable) {
 func encodeLocks(attributes map[string][]byte, table lockTable) error {
 	maps.DeleteFunc(attributes, func(name string, _ []byte) bool { return strings.HasPrefix(name, lockAttributePrefix) })
 	for _, l := range table {
-		value, err := json.Marshal(storedLock{[]byte(l.root), l.isRecursive, l.isShared, []byte(l.ownerXML), l.expiry.UnixMilli()})
+		stored := storedLock{Root: []byte(l.root), IsRecursive: l.isRecursive, IsShared: l.isShared, OwnerXML: []byte(l.ownerXML), ExpiryMs: l.expiry.UnixMilli()}
+		if l.requestPath != l.root {
+			stored.RequestPath = []byte(l.requestPath)
+		}
+		value, err := json.Marshal(stored)
 		if err != nil {
 			return err
 		}
@@ -82,7 +89,10 @@ func (e *exchange) updateLocks(update func(*lockTable) error) error {
 // removeLocksBelow ends the locks on the paths below name, which a mutation has removed, and with
 // includesName those on name itself.
 func (e *exchange) removeLocksBelow(name string, includesName bool) error {
-	isRemoved := func(l lock) bool { return scope{name, true}.contains(l.root) && (includesName || l.root != name) }
+	isPathRemoved := func(locked string) bool {
+		return scope{name, true}.contains(locked) && (includesName || locked != name)
+	}
+	isRemoved := func(l lock) bool { return isPathRemoved(l.root) || isPathRemoved(l.requestPath) }
 	if !slices.ContainsFunc(e.locks, isRemoved) {
 		return nil
 	}

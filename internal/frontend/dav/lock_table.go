@@ -8,11 +8,21 @@ import (
 
 // lock is a WebDAV write lock.
 type lock struct {
+	// scope has no symbolic link. requestPath is the path of the LOCK, which the lock protects too.
 	scope
+	requestPath string
+	// hardLink is the current request's path, if that is another link of a file in scope. It is not stored.
+	hardLink string
 	token    string
 	isShared bool
 	ownerXML string
 	expiry   time.Time
+}
+
+func (l lock) contains(name string) bool { return l.overlaps(scope{root: name}) }
+
+func (l lock) overlaps(s scope) bool {
+	return l.scope.overlaps(s) || s.contains(l.requestPath) || s.root == l.hardLink
 }
 
 func (l lock) isExpired() bool { return time.Now().After(l.expiry) }
@@ -38,8 +48,8 @@ func (t *lockTable) add(added lock) error {
 }
 
 // refresh sets the expiry of a lock on name that has one of tokens.
-func (t lockTable) refresh(name string, tokens []string, expiry time.Time) (lock, error) {
-	index := t.findToken(name, tokens...)
+func (t lockTable) refresh(name, resolved string, tokens []string, expiry time.Time) (lock, error) {
+	index := t.findToken(name, resolved, tokens...)
 	if index < 0 {
 		return lock{}, newStatusError(http.StatusPreconditionFailed, "If has no token of a lock on %q", name)
 	}
@@ -47,8 +57,8 @@ func (t lockTable) refresh(name string, tokens []string, expiry time.Time) (lock
 	return t[index], nil
 }
 
-func (t *lockTable) removeToken(name, token string) error {
-	index := t.findToken(name, token)
+func (t *lockTable) removeToken(name, resolved, token string) error {
+	index := t.findToken(name, resolved, token)
 	if index < 0 {
 		return newStatusError(http.StatusConflict, "%q has no lock with token %q", name, token)
 	}
@@ -56,9 +66,11 @@ func (t *lockTable) removeToken(name, token string) error {
 	return nil
 }
 
-// findToken returns the index of a lock on name that has one of tokens, or -1.
-func (t lockTable) findToken(name string, tokens ...string) int {
-	return slices.IndexFunc(t, func(l lock) bool { return l.contains(name) && slices.Contains(tokens, l.token) })
+// findToken returns the index of a lock on name or its resolved path that has one of tokens, or -1.
+func (t lockTable) findToken(name, resolved string, tokens ...string) int {
+	return slices.IndexFunc(t, func(l lock) bool {
+		return (l.contains(name) || l.contains(resolved)) && slices.Contains(tokens, l.token)
+	})
 }
 
 func (t lockTable) listOverlapping(s scope) (overlapping []lock) {
@@ -68,6 +80,17 @@ func (t lockTable) listOverlapping(s scope) (overlapping []lock) {
 		}
 	}
 	return overlapping
+}
+
+// listContaining returns the locks that contain any of names.
+func (t lockTable) listContaining(names ...string) []lock {
+	var containing []lock
+	for _, l := range t {
+		if slices.ContainsFunc(names, l.contains) {
+			containing = append(containing, l)
+		}
+	}
+	return containing
 }
 
 // checkTokens fails unless every locked path in changed has a lock with one of tokens.

@@ -19,7 +19,7 @@ func (e *exchange) serveMkcol() error {
 	if byteCount, _ := e.request.Body.Read(make([]byte, 1)); byteCount > 0 {
 		return newStatusError(http.StatusUnsupportedMediaType, "MKCOL has a body, expected none")
 	}
-	end, err := e.beginMutation(scope{root: e.path})
+	end, err := e.beginMutation()
 	if err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func (e *exchange) serveDelete() error {
 			return newStatusError(http.StatusBadRequest, "Depth is %q, expected infinity for a directory", depth)
 		}
 	}
-	end, err := e.beginMutation(scope{e.path, true})
+	end, err := e.beginMutation()
 	if err != nil {
 		return err
 	}
@@ -110,19 +110,17 @@ func (e *exchange) serveCopyOrMove() error {
 	if err := cmp.Or(err, e.parseModifyTime()); err != nil {
 		return err
 	}
-	isMove, changed := e.request.Method == "MOVE", []scope{{e.destination, true}}
-	if isMove {
-		changed = append(changed, scope{e.path, true})
-	}
-	end, err := e.beginMutation(changed...)
+	end, err := e.beginMutation()
 	if err != nil {
 		return err
 	}
 	defer end()
-	for _, s := range changed {
-		if err := e.checkParentLocks(s.root); err != nil {
-			return err
-		}
+	isMove := e.request.Method == "MOVE"
+	if err = e.checkParentLocks(e.destination); err == nil && isMove {
+		err = e.checkParentLocks(e.path)
+	}
+	if err != nil {
+		return err
 	}
 	source, isCreated, err := e.prepareCopyOrMove(mayOverwrite)
 	switch {

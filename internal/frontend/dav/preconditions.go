@@ -51,15 +51,14 @@ func (e *exchange) fetchTag(name string) (string, error) {
 	return formatTag(getAttributes(info).ID, getAttributes(info).Generation), nil
 }
 
-// beginMutation waits until no other mutation overlaps changed, and then checks the request's
+// beginMutation waits until no other mutation overlaps the request's, and then checks its
 // preconditions and that it has the tokens of the locks there. The caller calls end when it is done.
-func (e *exchange) beginMutation(changed ...scope) (end func(), err error) {
-	if end, err = e.waitUntilExclusive(changed...); err != nil {
+func (e *exchange) beginMutation() (end func(), err error) {
+	changed, end, err := e.acquireTarget()
+	if err != nil {
 		return nil, err
 	}
-	if err = e.loadLocksForMutation(); err == nil {
-		err = e.checkPreconditions()
-	}
+	err = e.checkPreconditions()
 	for _, s := range changed {
 		err = cmp.Or(err, e.locks.checkTokens(s, e.listTokens()))
 	}
@@ -152,9 +151,16 @@ func (e *exchange) checkIfHeader() error {
 
 func (e *exchange) evaluateList(list conditionList) (bool, error) {
 	name := cmp.Or(list.path, e.path)
-	locks := e.locks.listOverlapping(scope{root: name})
+	locks, err := e.listLocks(name)
+	if err != nil {
+		return false, err
+	}
 	if list.path == "" && e.destination != "" { // A client may omit the URL for the destination's token.
-		locks = append(locks, e.locks.listOverlapping(scope{root: e.destination})...)
+		destinationLocks, err := e.listLocks(e.destination)
+		if err != nil {
+			return false, err
+		}
+		locks = append(locks, destinationLocks...)
 	}
 	for _, c := range list.conditions {
 		matches := slices.ContainsFunc(locks, func(l lock) bool { return l.token == c.value })

@@ -83,6 +83,11 @@ func (e *exchange) servePropfind() error {
 			return err
 		}
 	}
+	if len(e.locks) > 0 {
+		if e.resolvedPath, err = e.resolvePath(e.path); err != nil {
+			return err
+		}
+	}
 	if err := e.loadCapacity(query); err != nil {
 		return err
 	}
@@ -169,7 +174,7 @@ func (e *exchange) listLiveProperties(name string, info fs.FileInfo) (properties
 	add("getlastmodified", info.ModTime().UTC().Format(http.TimeFormat))
 	add("supportedlock", supportedLocksXML)
 	var activeLocks strings.Builder
-	for _, l := range e.locks.listOverlapping(scope{root: name}) {
+	for _, l := range e.locks.listContaining(name, path.Join(e.resolvedPath, name[len(e.path):])) {
 		activeLocks.WriteString(l.formatXML())
 	}
 	add("lockdiscovery", activeLocks.String())

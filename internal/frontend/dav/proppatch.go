@@ -59,7 +59,7 @@ func (e *exchange) serveProppatch() error {
 	if err != nil {
 		return err
 	}
-	end, err := e.beginMutation(scope{root: e.path})
+	end, err := e.beginMutation()
 	if err != nil {
 		return err
 	}

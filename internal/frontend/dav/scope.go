@@ -50,12 +50,19 @@ func (s scope) getLockRange(mode blindfs.LockMode) blindfs.LockRange {
 	return blindfs.LockRange{Mode: mode, Offset: offset, Length: 1}
 }
 
+func checkPathDepth(name string) error {
+	if depth := strings.Count(name, "/"); depth > maxPathDepth {
+		return newStatusError(http.StatusRequestURITooLong, "the path has %d components, expected at most %d", depth, maxPathDepth)
+	}
+	return nil
+}
+
 // waitUntilExclusive returns once no mutation through any server of the volume overlaps scopes. None
 // starts until end is called, or until this server's session expires, which also fails its mutations.
 func (e *exchange) waitUntilExclusive(scopes ...scope) (end func(), err error) {
 	for _, s := range scopes {
-		if depth := strings.Count(s.root, "/"); depth > maxPathDepth {
-			return nil, newStatusError(http.StatusRequestURITooLong, "the path has %d components, expected at most %d", depth, maxPathDepth)
+		if err := checkPathDepth(s.root); err != nil {
+			return nil, err
 		}
 	}
 	root, err := e.volume.Open(e.ctx, "/")

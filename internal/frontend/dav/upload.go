@@ -24,7 +24,7 @@ func (e *exchange) servePut() error {
 	if err := e.parseModifyTime(); err != nil {
 		return err
 	}
-	end, err := e.beginMutation(scope{root: e.path})
+	end, err := e.beginMutation()
 	if err != nil {
 		return err
 	}
