@@ -128,6 +128,9 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 				return err
 			}
 		}
+		if err := f.recheckAttributeChange(n, in, change); err != nil {
+			return err
+		}
 		if in.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
 			if err := f.clearSetID(ctx, n); err != nil {
 				return err

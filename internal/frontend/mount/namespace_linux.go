@@ -134,6 +134,9 @@ func (f *fileSystem) handleRemoval(interrupt <-chan struct{}, header *fuse.InHea
 		if err := f.recheckPermission(parent, header.Caller, modifyDirectoryAccess); err != nil {
 			return err
 		}
+		if err := f.recheckStickyBit(ctx, parent, name, header.Caller); err != nil {
+			return err
+		}
 		err := remove(ctx, parent.id, name)
 		if err == nil {
 			f.nodes.removeName(entryKey{parent.id, name})

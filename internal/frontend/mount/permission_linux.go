@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 // The kernel checks permissions against its own inode. It drops a reply with a new mode or owner if an older reply
@@ -47,6 +49,48 @@ func (f *fileSystem) recheckPermission(n *node, caller fuse.Caller, required fs.
 	err := checkPermission(client.Info{Mode: decodeMode(newest.mode), UID: newest.uid, GID: newest.gid}, caller, required)
 	if errors.Is(err, errnoError(syscall.ESTALE)) {
 		return nil
+	}
+	return err
+}
+
+// hasCapability reports whether caller is root or has an effective capability.
+func hasCapability(caller fuse.Caller, capability int) bool {
+	return caller.Uid == 0 || readStatusField(caller.Pid, "CapEff", 16)&(1<<capability) != 0
+}
+
+// recheckAttributeChange fails if the kernel has allowed a chmod, chown or utimes by outdated permissions.
+func (f *fileSystem) recheckAttributeChange(n *node, in *fuse.SetAttrIn, change client.AttributeChange) error {
+	newest := n.newestPermissions.Load()
+	if !newest.hasChanged || !needsPermissionChecks(f.options) {
+		return nil
+	}
+	isOwner, isChown := in.Caller.Uid == newest.uid, change.UID != nil || change.GID != nil
+	if isChown && (!isOwner || change.UID != nil && *change.UID != newest.uid) && !hasCapability(in.Caller, unix.CAP_CHOWN) {
+		return errnoError(syscall.EPERM)
+	}
+	// A chown or truncate can carry a mode or time that its caller did not ask for.
+	if isOwner || isChown || in.Valid&fuse.FATTR_SIZE != 0 || change == (client.AttributeChange{}) || hasCapability(in.Caller, unix.CAP_FOWNER) {
+		return nil
+	}
+	const currentTimes = fuse.FATTR_ATIME_NOW | fuse.FATTR_MTIME_NOW
+	if in.Valid&currentTimes == currentTimes {
+		return f.recheckPermission(n, in.Caller, unix.W_OK)
+	}
+	return errnoError(syscall.EPERM)
+}
+
+// recheckStickyBit fails with EPERM if the sticky bit of parent forbids caller to remove or replace name.
+func (f *fileSystem) recheckStickyBit(ctx context.Context, parent *node, name string, caller fuse.Caller) error {
+	directory := parent.newestPermissions.Load()
+	if directory.mode&syscall.S_ISVTX == 0 || caller.Uid == directory.uid || hasCapability(caller, unix.CAP_FOWNER) {
+		return nil
+	}
+	info, err := f.volume.Lookup(ctx, parent.id, name)
+	if errors.Is(err, errcode.NotFound) {
+		return nil
+	}
+	if err == nil && f.options.Owner.applyTo(info).UID != caller.Uid {
+		return errnoError(syscall.EPERM)
 	}
 	return err
 }

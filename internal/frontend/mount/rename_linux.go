@@ -6,6 +6,7 @@ package mount
 // See journal/stale-names.md.
 
 import (
+	"cmp"
 	"context"
 	"path"
 	"slices"
@@ -39,6 +40,9 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 			if err := f.recheckPermission(directory, in.Caller, modifyDirectoryAccess); err != nil {
 				return err
 			}
+		}
+		if err := cmp.Or(f.recheckStickyBit(ctx, parent, oldName, in.Caller), f.recheckStickyBit(ctx, newParent, newName, in.Caller)); err != nil {
+			return err
 		}
 		defer newParent.changes.recordLocalChange()
 		parent.allowName(oldName)

@@ -54,6 +54,9 @@ func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, 
 		return 0, fuse.ENODATA // After ENOTSUP, getxattr(2) would ask for the size again and return it.
 	}
 	status = f.handleXAttr(interrupt, header, name, func(ctx context.Context, n *node) (err error) {
+		if err := f.recheckPermission(n, header.Caller, unix.R_OK); err != nil {
+			return err
+		}
 		size, err = copyXAttr(ctx, f.volume.Volume, n.id, name, destination)
 		return err
 	})
@@ -80,6 +83,9 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 		if err := f.checkAttributePath(ctx, in.Pid, n); err != nil {
 			return err
 		}
+		if err := f.recheckPermission(n, in.Caller, unix.W_OK); err != nil {
+			return err
+		}
 		return f.volume.SetExtendedAttribute(ctx, n.id, name, value, flags)
 	})
 }
@@ -90,6 +96,9 @@ func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeade
 	}
 	return f.handleXAttr(interrupt, header, name, func(ctx context.Context, n *node) error {
 		if err := f.checkAttributePath(ctx, header.Pid, n); err != nil {
+			return err
+		}
+		if err := f.recheckPermission(n, header.Caller, unix.W_OK); err != nil {
 			return err
 		}
 		return f.volume.RemoveExtendedAttribute(ctx, n.id, name)
