@@ -27,19 +27,21 @@ func (v *Volume) OpenFile(id format.FileID, isWritable bool) *File {
 
 // ReadAt is client.Volume.ReadAt, with the buffered changes applied.
 func (f *File) ReadAt(ctx context.Context, window []byte, offset int64) (int, error) {
-	return f.ReadWithTolerance(ctx, window, offset, Tolerance{})
+	byteCount, _, err := f.ReadWithTolerance(ctx, window, offset, Tolerance{})
+	return byteCount, err
 }
 
-// ReadWithTolerance is like ReadAt, but a sequential read can be as stale as tolerance allows.
-func (f *File) ReadWithTolerance(ctx context.Context, window []byte, offset int64, tolerance Tolerance) (int, error) {
+// ReadWithTolerance is like ReadAt, but a sequential read can be as stale as tolerance allows. It also returns the
+// plaintext generation of the data, or 0 if that is unknown or buffered changes apply.
+func (f *File) ReadWithTolerance(ctx context.Context, window []byte, offset int64, tolerance Tolerance) (byteCount int, generation uint64, err error) {
 	pending, release, err := f.volume.holdPending(ctx, f.id)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	defer release()
-	byteCount, err := f.readAhead.readAt(ctx, window, offset, tolerance)
+	byteCount, generation, err = f.readAhead.readAt(ctx, window, offset, tolerance)
 	if err != nil || len(pending.batch) == 0 {
-		return byteCount, err
+		return byteCount, generation, err
 	}
 	clear(window[byteCount:])
 	// This is the size as far as it lies within the window, which only an append looks beyond.
@@ -47,14 +49,14 @@ func (f *File) ReadWithTolerance(ctx context.Context, window []byte, offset int6
 	if pending.batch.HasAppend() {
 		info, err := f.volume.StatContent(ctx, f.id)
 		if err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		if byteCount == 0 {
 			size = min(size, info.Size)
 		}
 	}
 	size = pending.batch.Overlay(window, offset, size)
-	return int(min(max(size-offset, 0), int64(len(window)))), nil
+	return int(min(max(size-offset, 0), int64(len(window)))), 0, nil
 }
 
 // Apply buffers or commits a change. It does not keep the change's data.

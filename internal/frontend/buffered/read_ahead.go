@@ -71,15 +71,17 @@ type readAhead struct {
 	expiry     *time.Timer
 }
 
-func (r *readAhead) readAt(ctx context.Context, window []byte, offset int64, tolerance Tolerance) (int, error) {
+func (r *readAhead) readAt(ctx context.Context, window []byte, offset int64, tolerance Tolerance) (int, uint64, error) {
 	if offset >= 0 && offset < format.MaxFileSize && len(window) > 0 && r.isBusy.CompareAndSwap(false, true) {
 		byteCount, isServed := r.readChunks(ctx, window, offset, tolerance)
+		generation := r.lastCheck.GetPlaintextGeneration()
 		r.endRead()
 		if isServed {
-			return byteCount, nil
+			return byteCount, generation, nil
 		}
 	}
-	return r.volume.ReadAt(ctx, r.id, window, offset)
+	byteCount, info, err := r.volume.ReadWithInfo(ctx, r.id, window, offset)
+	return byteCount, info.GetPlaintextGeneration(), err
 }
 
 // readChunks fills window from the chunks if it can. The direct read that follows otherwise reports any error.

@@ -108,7 +108,7 @@ func TestToleranceSkipsOnlyRecentChecks(t *testing.T) {
 				require.NoError(f, f.other.WriteAt(f.Context(), f.id, []byte("other"), int64(offset)))
 				readPrefix := func(tolerance Tolerance, size int) string {
 					window := make([]byte, size)
-					_, err := f.file.ReadWithTolerance(f.Context(), window, int64(offset), tolerance)
+					_, _, err := f.file.ReadWithTolerance(f.Context(), window, int64(offset), tolerance)
 					require.NoError(f, err)
 					return string(window[:len("other")])
 				}
@@ -126,7 +126,7 @@ func TestToleranceDoesNotMixGenerations(t *testing.T) {
 		f.requireWindow(model, offset, 100)
 		model = f.fillFile(8 * chunkSize)
 		window := make([]byte, 4*chunkSize) // It ends past the prefetched chunks.
-		_, err := f.file.ReadWithTolerance(f.Context(), window, int64(offset), Tolerance{MaxAge: time.Hour})
+		_, _, err := f.file.ReadWithTolerance(f.Context(), window, int64(offset), Tolerance{MaxAge: time.Hour})
 		require.NoError(f, err)
 		require.True(f, bytes.HasPrefix(model[offset:], window), "the read has data of the old generation")
 	})

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -53,6 +54,31 @@ func parseSystemCall(line string) (call systemCall, ok bool) {
 		call.arguments[index], _ = strconv.ParseUint(fields[1+index], 0, 64)
 	}
 	return call, true
+}
+
+// maxBufferCount is UIO_MAXIOV, the most buffers in a writev.
+const maxBufferCount = 1024
+
+// readBuffers returns the buffers of the call in its thread's memory, if it has any, and their total size.
+func (c systemCall) readBuffers(threadID uint32) (buffers []unix.RemoteIovec, size uint64) {
+	address, count := uintptr(c.arguments[1]), c.arguments[2]
+	switch c.number {
+	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_READ, unix.SYS_PREAD64:
+		return []unix.RemoteIovec{{Base: address, Len: int(count)}}, count
+	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2:
+		if count == 0 || count > maxBufferCount {
+			return nil, 0
+		}
+		buffers = make([]unix.RemoteIovec, count) // It has the layout of struct iovec.
+		encoded := unsafe.Slice((*byte)(unsafe.Pointer(&buffers[0])), len(buffers)*unix.SizeofIovec)
+		if !readMemory(threadID, []unix.RemoteIovec{{Base: address, Len: len(encoded)}}, encoded) {
+			return nil, 0
+		}
+	}
+	for _, buffer := range buffers {
+		size += uint64(buffer.Len)
+	}
+	return buffers, size
 }
 
 // readMemory fills destination, which is not empty, from consecutive buffers of a thread.

@@ -6,13 +6,9 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
-
-// maxBufferCount is UIO_MAXIOV, the most buffers in a writev.
-const maxBufferCount = 1024
 
 // writeCall is a system call that writes synchronously.
 type writeCall systemCall
@@ -34,28 +30,6 @@ func (c writeCall) isAppend(openFlags uint32) bool {
 		flags = c.arguments[5]
 	}
 	return flags&unix.RWF_APPEND != 0 || openFlags&unix.O_APPEND != 0 && flags&unix.RWF_NOAPPEND == 0
-}
-
-// readBuffers returns the buffers of the call in its thread's memory, if it has any, and their total size.
-func (c writeCall) readBuffers(threadID uint32) (buffers []unix.RemoteIovec, size uint64) {
-	address, count := uintptr(c.arguments[1]), c.arguments[2]
-	switch c.number {
-	case unix.SYS_WRITE, unix.SYS_PWRITE64:
-		return []unix.RemoteIovec{{Base: address, Len: int(count)}}, count
-	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
-		if count == 0 || count > maxBufferCount {
-			return nil, 0
-		}
-		buffers = make([]unix.RemoteIovec, count) // It has the layout of struct iovec.
-		encoded := unsafe.Slice((*byte)(unsafe.Pointer(&buffers[0])), len(buffers)*unix.SizeofIovec)
-		if !readMemory(threadID, []unix.RemoteIovec{{Base: address, Len: len(encoded)}}, encoded) {
-			return nil, 0
-		}
-	}
-	for _, buffer := range buffers {
-		size += uint64(buffer.Len)
-	}
-	return buffers, size
 }
 
 // readFileSizeLimit returns a thread's RLIMIT_FSIZE, or 0 if the thread is not visible. prlimit(2) would need

@@ -124,6 +124,7 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	if f.handles.get(in.Fh).isReadWrite {
 		f.mappings.removeHandle(f.nodes.get(in.NodeId).id)
 	}
+	f.releaseAbandonedReads(f.handles.get(in.Fh))
 	f.releaseHandleLocks(in)
 	f.handles.release(in.Fh)
 }

@@ -31,8 +31,25 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 }
 
 func (f *fileSystem) readDirect(ctx context.Context, _ *node, in *fuse.ReadIn, buffer []byte) (int, error) {
+	opened := f.handles.get(in.Fh)
+	if joined := f.takeJoinedRead(opened, in); joined != nil {
+		return f.serveJoinedRead(opened, in, joined, buffer), nil
+	}
+	previous, _ := f.readParts.Peek(in.Pid)
 	tolerance := buffered.Tolerance{MaxAge: f.options.CacheTimeout, Epoch: f.activity.changeCount.Load()}
-	return f.handles.get(in.Fh).file.ReadWithTolerance(ctx, buffer, int64(in.Offset), tolerance)
+	byteCount, generation, err := opened.file.ReadWithTolerance(ctx, buffer, int64(in.Offset), tolerance)
+	if err != nil {
+		return 0, err
+	}
+	if previous.precedes(in) && byteCount > 0 && (generation == 0 || generation != previous.generation) {
+		if call, ok := traceContinuedRead(in); ok {
+			return f.restartRead(ctx, opened, in, call, buffer)
+		}
+	}
+	if byteCount == len(buffer) && byteCount >= minSplitSize && in.Pid != 0 {
+		f.readParts.Add(in.Pid, readPart{in.Fh, in.Offset + uint64(byteCount), generation})
+	}
+	return byteCount, nil
 }
 
 // readPages reads for the page cache, which would keep stale data for longer than any tolerance. The kernel fills

@@ -54,14 +54,17 @@ type fileSystem struct {
 
 	lookups     *lookupTable
 	resolutions *resolutionTable
+	readParts   *lru.Cache[uint32, readPart]
 
 	nodes       *nodeTable
 	handles     handleTable
 	copySlots   *semaphore.Weighted
 	mappings    *mappingTable
 	joinedBytes *semaphore.Weighted
-	capacity    capacityCache
-	activity    activityMonitor
+	// joinedReadBytes is apart from joinedBytes, because an abandoned read holds its share until its handle is released.
+	joinedReadBytes *semaphore.Weighted
+	capacity        capacityCache
+	activity        activityMonitor
 	// lockWaitSlots leaves half of the requests in progress to those that end a wait for a lock.
 	lockWaitSlots *semaphore.Weighted
 }
@@ -97,17 +100,19 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		return nil, err
 	}
 	f := &fileSystem{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(),
-		volume:        buffered.New(volume, options.WriteBack),
-		options:       options,
-		logger:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		nodes:         newNodeTable(root, options.Owner),
-		copySlots:     semaphore.NewWeighted(maxConcurrentCopies),
-		mappings:      newMappingTable(),
-		joinedBytes:   semaphore.NewWeighted(maxJoinedSize),
-		lockWaitSlots: semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize() / 2)),
+		RawFileSystem:   fuse.NewDefaultRawFileSystem(),
+		volume:          buffered.New(volume, options.WriteBack),
+		options:         options,
+		logger:          cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		nodes:           newNodeTable(root, options.Owner),
+		copySlots:       semaphore.NewWeighted(maxConcurrentCopies),
+		mappings:        newMappingTable(),
+		joinedBytes:     semaphore.NewWeighted(maxJoinedSize),
+		joinedReadBytes: semaphore.NewWeighted(maxJoinedSize),
+		lockWaitSlots:   semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize() / 2)),
 	}
 	f.lookups, _ = lru.New[uint32, lookupPair](maxTrackedCallers)
+	f.readParts, _ = lru.New[uint32, readPart](maxTrackedCallers)
 	f.resolutions, _ = lru.New[uint32, pathResolution](maxTrackedCallers)
 	if needsPermissionChecks(options) && options.CacheTimeout == 0 {
 		f.entries, _ = lru.New[entryKey, cachedEntry](maxCachedEntries)

@@ -15,7 +15,7 @@ import (
 const (
 	// minSplitSize is the least data in a request that is not the last of its call: one byte in each page.
 	minSplitSize = 256
-	// maxJoinedSize bounds the call that is committed as a whole, and the memory of all such calls in progress.
+	// maxJoinedSize bounds the count of a traced write or of a joinedRead, and the memory of all calls of either kind.
 	maxJoinedSize = 256 << 20
 )
 
@@ -23,6 +23,8 @@ const (
 type callRemainder struct {
 	call        writeCall
 	offset, end uint64
+	// limit is the offset, at most end, at which the mount ends the call.
+	limit       uint64
 	isCommitted bool
 }
 
@@ -35,36 +37,40 @@ func (s *splitWrites) recordRemainder(threadID uint32, remainder callRemainder) 
 	}
 }
 
-// takeRemainder returns the remainder that starts with a request.
-func (s *splitWrites) takeRemainder(in *fuse.WriteIn) (remainder callRemainder, ok bool) {
+// takeRemainder returns the remainder that starts with a request, or nil.
+func (s *splitWrites) takeRemainder(in *fuse.WriteIn) *callRemainder {
 	value, _ := s.remainders.LoadAndDelete(in.Pid)
-	if remainder, ok = value.(callRemainder); !ok || in.Offset != remainder.offset || in.Offset+uint64(in.Size) > remainder.end {
-		return remainder, false
+	remainder, ok := value.(callRemainder)
+	if !ok || in.Offset != remainder.offset || in.Offset+uint64(in.Size) > remainder.end {
+		return nil
 	}
 	// The kernel abandons a call at an unreadable address, or if it runs out of memory.
-	call, isKnown := readWriteCall(in.Pid)
-	return remainder, !isKnown || call == remainder.call
+	if call, isKnown := readWriteCall(in.Pid); isKnown && call != remainder.call {
+		return nil
+	}
+	return &remainder
 }
 
-// applyTracedWrite applies the whole call whose first request has data. It applies only data if the call is too
-// large, or if the kernel will stop at an unreadable address.
+// applyTracedWrite applies the whole call whose first request has data, up to maxJoinedSize. It applies only data
+// if the kernel will stop at an unreadable address.
 func (f *fileSystem) applyTracedWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, call writeCall, data []byte) error {
-	buffers, size := call.readBuffers(in.Pid)
+	buffers, size := systemCall(call).readBuffers(in.Pid)
 	if size > uint64(len(data)) {
 		size = min(size, max(readFileSizeLimit(in.Pid), in.Offset)-in.Offset) // The kernel ends the call there.
 	}
-	if size > uint64(len(data)) && size <= maxJoinedSize {
-		if err := f.joinedBytes.Acquire(ctx, int64(size)); err != nil {
+	joinedSize := min(size, maxJoinedSize)
+	if joinedSize > uint64(len(data)) {
+		if err := f.joinedBytes.Acquire(ctx, int64(joinedSize)); err != nil {
 			return err
 		}
-		defer f.joinedBytes.Release(int64(size))
-		if whole := make([]byte, size); readMemory(in.Pid, buffers, whole) && bytes.HasPrefix(whole, data) {
+		defer f.joinedBytes.Release(int64(joinedSize))
+		if whole := make([]byte, joinedSize); readMemory(in.Pid, buffers, whole) && bytes.HasPrefix(whole, data) {
 			data = whole
 		}
 	}
 	err := opened.file.Apply(ctx, newChange(data, in.Offset, call.isAppend(in.Flags)))
 	if err == nil {
-		opened.splitWrites.recordRemainder(in.Pid, callRemainder{call, in.Offset + uint64(in.Size), in.Offset + size, uint64(len(data)) == size})
+		opened.splitWrites.recordRemainder(in.Pid, callRemainder{call, in.Offset + uint64(in.Size), in.Offset + size, in.Offset + joinedSize, uint64(len(data)) == joinedSize})
 	}
 	return err
 }

@@ -97,3 +97,21 @@ func testWriteEndsAtResourceLimit(f *fixture) {
 	require.Error(f, exec.Command("sh", "-c", `ulimit -c 0; ulimit -f 5000; exec dd if=/dev/zero of="$0" bs=4M count=1 oflag=append`, f.onB("file")).Run())
 	f.requireContents("file", repeatByte(0, 5000*512))
 }
+
+func TestOversizedWriteReturnsItsAtomicPrefix(t *testing.T) {
+	t.Parallel()
+	skipUnlessMountsMayTrace(t)
+	const maxAtomicSize = 256 << 20
+	f := newFixture(t)
+	buffer, err := unix.Mmap(-1, 0, maxAtomicSize+2<<20, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, unix.Munmap(buffer)) })
+	for misalignment := range 2 { // The limit is at the start of a request, and then inside one.
+		file := f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_APPEND)
+		byteCount, err := unix.Write(int(file.Fd()), buffer[misalignment:])
+		require.NoError(t, err)
+		require.Equal(t, maxAtomicSize, byteCount)
+		f.writeString(file, "next")
+		require.EqualValues(t, maxAtomicSize+len("next"), f.statPath(f.onB("file")).Size)
+	}
+}

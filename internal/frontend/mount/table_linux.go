@@ -166,6 +166,8 @@ type openHandle struct {
 	refusedWrite atomic.Pointer[refusedWrite]
 	splitWrites  splitWrites
 	copyProgress atomic.Pointer[copyProgress]
+	// joinedReads maps a thread to the *joinedRead of its call in progress.
+	joinedReads sync.Map
 	// isReadWrite is set if mappingTable counts the handle.
 	isReadWrite bool
 

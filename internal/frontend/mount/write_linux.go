@@ -13,7 +13,11 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 	status := f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
 		var end uint64
 		var mayBeAtEnd bool
+		var remainder *callRemainder
 		if in.WriteFlags&fuse.WRITE_CACHE == 0 {
+			if remainder = f.handles.get(in.Fh).splitWrites.takeRemainder(in); remainder != nil {
+				data = data[:min(uint64(len(data)), remainder.limit-in.Offset)] // A short count ends the call.
+			}
 			mayBeAtEnd = file.kernel.beginWrite(f.handles.get(in.Fh).getOrigin(in.Pid), in.Offset, in.Offset+uint64(len(data)))
 			defer func() { f.finishDirectWrite(file, in.Pid, end, mayBeAtEnd) }()
 		}
@@ -22,7 +26,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 				return err
 			}
 		}
-		err := f.applyWrite(ctx, file, in, data, mayBeAtEnd)
+		err := f.applyWrite(ctx, file, in, data, remainder, mayBeAtEnd)
 		if err == nil && in.Flags&syscall.O_DSYNC != 0 { // O_SYNC includes the bit of O_DSYNC.
 			err = f.handles.get(in.Fh).file.Sync(ctx)
 		}
@@ -34,14 +38,15 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 	return uint32(len(data)), status
 }
 
-// applyWrite applies a write at its offset or at the end of the file, as its caller asked.
-func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteIn, data []byte, mayBeAtEnd bool) error {
+// applyWrite applies a write at its offset or at the end of the file, as its caller asked. remainder is nil unless the
+// request continues a traced call.
+func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteIn, data []byte, remainder *callRemainder, mayBeAtEnd bool) error {
 	opened := f.handles.get(in.Fh)
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		return f.writeMappedPages(ctx, file, opened, in.Offset, data)
 	}
-	if remainder, ok := opened.splitWrites.takeRemainder(in); ok {
-		return f.applyLaterPart(ctx, opened, in, remainder, data)
+	if remainder != nil {
+		return f.applyLaterPart(ctx, opened, in, *remainder, data)
 	}
 	isAppend := in.Flags&syscall.O_APPEND != 0 // in.Flags follows fcntl(F_SETFL).
 	refused := opened.refusedWrite.Swap(nil)

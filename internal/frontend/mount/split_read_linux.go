@@ -1,0 +1,84 @@
+package mount
+
+import (
+	"bytes"
+	"context"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// The kernel splits a read as it does a write. If the file changes between two requests of a traced call, the mount
+// reads the call's whole range from one generation. It serves the rest of the call from that if the caller has received
+// a prefix of it. Otherwise it refuses the request, and the kernel returns a short count (journal/split-writes.md).
+
+// errEndOfCall refuses a request that is not the first of its call, so no program sees it.
+const errEndOfCall = errnoError(syscall.EINTR)
+
+// readPart is a thread's last read request that its next one may continue.
+type readPart struct{ handleID, end, generation uint64 }
+
+func (p readPart) precedes(in *fuse.ReadIn) bool {
+	return p.handleID == in.Fh && p.end == in.Offset && p.end > 0
+}
+
+// joinedRead is the data of a whole call. It holds cap(data) of fileSystem.joinedReadBytes.
+type joinedRead struct {
+	call readCall
+	// callSize is the byte count that the call asks for.
+	callSize uint64
+	data     []byte
+}
+
+// restartRead serves a later request of call, after the file has changed.
+func (f *fileSystem) restartRead(ctx context.Context, opened *openHandle, in *fuse.ReadIn, call readCall, buffer []byte) (int, error) {
+	buffers, callSize := call.readBuffers(in.Pid)
+	size := min(callSize, maxJoinedSize)
+	if size <= in.Offset-call.offset || !f.joinedReadBytes.TryAcquire(int64(size)) {
+		return 0, errEndOfCall
+	}
+	data, received := make([]byte, size), make([]byte, in.Offset-call.offset)
+	byteCount, err := opened.file.ReadAt(ctx, data, int64(call.offset))
+	if err != nil || !readMemory(in.Pid, buffers, received) || !bytes.HasPrefix(data[:byteCount], received) {
+		f.joinedReadBytes.Release(int64(size))
+		return 0, errEndOfCall
+	}
+	return f.serveJoinedRead(opened, in, &joinedRead{call, callSize, data[:byteCount]}, buffer), nil
+}
+
+// serveJoinedRead serves a request from joined, which it keeps if another request of the call will follow.
+func (f *fileSystem) serveJoinedRead(opened *openHandle, in *fuse.ReadIn, joined *joinedRead, buffer []byte) int {
+	byteCount := copy(buffer, joined.data[in.Offset-joined.call.offset:])
+	if byteCount == len(buffer) && in.Offset+uint64(byteCount) < joined.call.offset+joined.callSize {
+		opened.joinedReads.Store(in.Pid, joined)
+	} else {
+		f.releaseJoinedRead(joined)
+	}
+	return byteCount
+}
+
+// takeJoinedRead returns the joinedRead of the call that a request continues, or nil.
+func (f *fileSystem) takeJoinedRead(opened *openHandle, in *fuse.ReadIn) *joinedRead {
+	value, ok := opened.joinedReads.LoadAndDelete(in.Pid)
+	if !ok {
+		return nil
+	}
+	// The kernel abandons a call at an unwritable address, or if its thread is killed.
+	joined := value.(*joinedRead)
+	if call, ok := traceContinuedRead(in); ok && call == joined.call && in.Offset-call.offset <= uint64(len(joined.data)) {
+		return joined
+	}
+	f.releaseJoinedRead(joined)
+	return nil
+}
+
+func (f *fileSystem) releaseJoinedRead(joined *joinedRead) {
+	f.joinedReadBytes.Release(int64(cap(joined.data)))
+}
+
+// releaseAbandonedReads runs when opened has no request in progress any more.
+func (f *fileSystem) releaseAbandonedReads(opened *openHandle) {
+	for _, joined := range opened.joinedReads.Range {
+		f.releaseJoinedRead(joined.(*joinedRead))
+	}
+}
