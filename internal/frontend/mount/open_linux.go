@@ -28,7 +28,11 @@ func (f *fileSystem) openFile(id format.FileID, hold *client.Handle, flags, thre
 // Open never has O_TRUNC, which follows as a SETATTR without a handle.
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
+		resolution, _ := f.resolutions.Peek(in.Pid)
 		if err := f.checkFilePath(ctx, in.Pid, file, isOpenForWriting(in.Flags)); err != nil {
+			if in.Pid == 0 && !file.isAlias && errors.Is(err, errStaleName) {
+				f.prepareAnonymousRetry(ctx, file)
+			}
 			return err
 		}
 		if err := f.recheckPermission(file, in.Caller, getOpenAccess(in.Flags)); err != nil {
@@ -45,6 +49,8 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		*out = f.openFile(file.id, f.volume.Open(file.id), in.Flags, in.Pid)
 		if isOpenForWriting(in.Flags) {
 			file.newHandle.Store(f.handles.get(out.Fh))
+		} else if f.options.CacheTimeout > 0 {
+			f.handles.get(out.Fh).uncheckedPath.Store(&pathResolution{links: resolution.links})
 		}
 		return nil
 	})

@@ -135,17 +135,26 @@ func (f *fileSystem) invalidateFormerNames(current entryKey, info client.Info) (
 	if n == nil || f.options.CacheTimeout == 0 {
 		return false
 	}
-	former := slices.DeleteFunc(f.nodes.listDentries(n), func(d *dentry) bool {
-		return d.getKey() == current || !mayHaveLostName(info, d.changeIndex)
-	})
+	former := f.listFormerNames(n, current, info)
 	if len(former) > 0 && n.isInvalidating.CompareAndSwap(false, true) {
 		go func() {
 			defer n.isInvalidating.Store(false)
-			for _, d := range former {
-				f.kernel.EntryNotify(d.parent.nodeID, d.name)
-				f.nodes.removeDentry(d)
-			}
+			f.invalidateDentries(former)
 		}()
 	}
 	return len(former) > 0
+}
+
+// listFormerNames returns the dentries of n, which info describes, whose name it may have lost.
+func (f *fileSystem) listFormerNames(n *node, current entryKey, info client.Info) []*dentry {
+	return slices.DeleteFunc(f.nodes.listDentries(n), func(d *dentry) bool {
+		return d.getKey() == current || !mayHaveLostName(info, d.changeIndex)
+	})
+}
+
+func (f *fileSystem) invalidateDentries(dentries []*dentry) {
+	for _, d := range dentries {
+		f.kernel.EntryNotify(d.parent.nodeID, d.name)
+		f.nodes.removeDentry(d)
+	}
 }

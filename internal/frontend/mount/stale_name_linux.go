@@ -110,6 +110,23 @@ func (f *fileSystem) checkAttributePath(ctx context.Context, threadID uint32, n 
 	return f.checkFilePath(ctx, threadID, n, true)
 }
 
+// checkLockPath precedes a lock. An open for reading checks no dentry, so the first lock through its handle does. A lock
+// on a replaced file would exclude nobody. The result is then EIO, on which flock(1) opens the path again, for writing.
+func (f *fileSystem) checkLockPath(ctx context.Context, file *node, opened *openHandle) error {
+	resolution := opened.uncheckedPath.Load()
+	if resolution == nil {
+		return nil
+	}
+	err := f.checkDentries(ctx, file, resolution.links)
+	if errors.Is(err, errStaleName) {
+		return errors.New("refused a lock through a read-only descriptor, because the cached path of its file is stale")
+	}
+	if err == nil {
+		opened.uncheckedPath.Store(nil)
+	}
+	return err
+}
+
 // checkCreationPath precedes the creation of the file name in parent.
 func (f *fileSystem) checkCreationPath(ctx context.Context, threadID uint32, parent *node, name string) error {
 	resolution, key := f.takeResolution(threadID), entryKey{parent.id, name}

@@ -116,6 +116,18 @@ func TestWritesUseNoStaleName(t *testing.T) {
 			f.writeFile(f.onB("file"), "v3")
 			f.requireContents("file", "v3")
 		},
+		"lock of a replaced file": func(f *fixture) {
+			f.writeFile(f.onB("file"), "v1")
+			f.writeFile(f.onA("temporary"), "v2")
+			require.NoError(f, os.Rename(f.onA("temporary"), f.onA("file")))
+			tryLock := func(path string, flag int) error {
+				return unix.Flock(int(f.openFile(path, flag).Fd()), unix.LOCK_EX|unix.LOCK_NB)
+			}
+			require.NoError(f, tryLock(f.onA("file"), os.O_RDONLY))
+			require.Contains(f, []error{unix.EWOULDBLOCK, unix.EIO}, tryLock(f.onB("file"), os.O_RDONLY))
+			require.ErrorIs(f, tryLock(f.onB("file"), os.O_RDWR), unix.EWOULDBLOCK)
+			require.ErrorIs(f, tryLock(f.onB("file"), os.O_RDONLY), unix.EWOULDBLOCK)
+		},
 		"removed file": func(f *fixture) {
 			f.writeFile(f.onB("file"), "v1")
 			require.NoError(f, os.Remove(f.onA("file")))

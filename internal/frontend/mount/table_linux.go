@@ -166,6 +166,8 @@ type openHandle struct {
 	refusedWrite atomic.Pointer[refusedWrite]
 	splitWrites  splitWrites
 	copyProgress atomic.Pointer[copyProgress]
+	// uncheckedPath is set while it is unknown whether the file was opened by a stale name.
+	uncheckedPath atomic.Pointer[pathResolution]
 	// joinedReads maps a thread to the *joinedRead of its call in progress.
 	joinedReads sync.Map
 	// isReadWrite is set if mappingTable counts the handle.
