@@ -50,9 +50,32 @@ The cost of the probe was not measured.
 
 The first version failed the next append with `EOPNOTSUPP`: the probe had removed the end of the acknowledged parts from the possible sizes.
 
+## Reads
+
+Each request of a read fetched the newest generation, so one call could return parts of two.
+
+| Option | Verdict |
+| --- | --- |
+| Trace or pin at the first request (reasoned) | Every read of 256 bytes or more would pay for it. |
+| End the call when the generation changes (reasoned) | Each large read of a busy log would be short. |
+| Rewrite the earlier parts in the caller's memory (reasoned) | A misidentified call would corrupt that memory. |
+| **Trace only when the generation changes, read the whole range again, and compare it with the caller's buffer** | Appends do not shorten the call. An overwrite of received bytes gives a short count. |
+
+The descriptor's offset in `/proc/PID/fdinfo` moves only when a call returns, which tells a later part from a new call.
+
 ## What stays split
 
-Traced calls over 256 MiB, reads, and writes at an offset that are asynchronous or come from a process that the mount may not trace.
+Reads and overwrites that are asynchronous, or come from a process that the mount may not trace. A minimal daemon on Linux 7.3 logged, in a file of 1 MiB:
+
+| Calls | Requests (offset, size) | Result |
+| --- | --- | --- |
+| `preadv` or `pwritev` of 300 single bytes | (0, 256), (256, 44) | 300 |
+| Two calls of `pread` or `pwrite` | The same, also in caller, flags and lock owner | 256, 44 |
+| The `preadv`, with `EINTR` for its second request | The same | 256 |
+| `sha256sum`, with `EINTR` for its second request | (0, 32768), (32768, 32768) | It fails |
+
+If the file changes between the requests, the first row needs the old generation and the second the new one. Only a refusal is right for
+both, and by the last row it breaks ordinary readers. Unlike an append, these calls leave the kernel's size alone, so a probe shows nothing.
 
 ## The right to trace
 

@@ -52,6 +52,10 @@ With `--cache-timeout`, `cp v3 f` opened the file that `f` had been before anoth
 Symbolic links are not ancestors, but the kernel reads each one that it follows, so the mount records them per thread. The price, counted
 from the code, is one more round trip for each open for writing and each creation, only with `--cache-timeout`.
 
+An open for reading is not checked, which is the purpose of the option. So `flock` locked a replaced file, and two mounts both held "the" lock.
+The kernel does not repeat a lock after `ESTALE`, and `OPEN` does not show `O_CREAT`. The first lock through such a descriptor therefore checks
+the path and fails with `EIO`, also if the file was replaced after the open. If a lookup has refreshed the name in between, the lock succeeds.
+
 ## A rename publishes an empty file
 
 With `--write-back`, `echo v2 > tmp && mv tmp f` destroyed both versions after a suspension. Committing before the rename, the

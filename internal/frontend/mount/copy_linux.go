@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -30,6 +31,10 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 		opened := f.handles.get(in.FhIn)
 		progress := continueCopy(opened.copyProgress.Load(), in.OffIn)
 		defer opened.copyProgress.Store(&progress)
+		if progress.mayRefuseCall() && isOutpaced(source, in) {
+			progress = copyProgress{}
+			return errnoError(syscall.EINVAL) // After EOPNOTSUPP or EXDEV, the kernel would copy by splice.
+		}
 		// The kernel ends a copy at its size of the source. One more byte shows whether that is stale.
 		buffer := make([]byte, min(in.Len, copyChunkSize)+1)
 		byteCount, err := opened.file.ReadAt(ctx, buffer, int64(in.OffIn))
@@ -38,9 +43,6 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 				_, err = f.refreshKernelSize(ctx, source, in.Pid)
 				progress.isSizeRefreshed = err == nil
 			}
-		}
-		if progress.outpacedCount >= maxOutpacedCalls && isOutpaced(source, in) {
-			progress, byteCount = copyProgress{}, 0
 		}
 		if err == nil {
 			err = f.volume.CheckLocks(ctx, source.id)

@@ -1,7 +1,10 @@
 package mount_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -22,10 +25,12 @@ func TestCopyOfGrowingLogEnds(t *testing.T) {
 	f.runCase("BothMountsWriteThrough", func(f *fixture) { testCopyEnds(f, f.onA, f.onB) })
 }
 
-// testCopyEnds copies as cp does: until copy_file_range returns 0.
+// testCopyEnds copies until copy_file_range returns 0 or is refused, and then with cp.
 func testCopyEnds(f *fixture, getAppenderPath, getCopierPath func(string) string) {
 	const record, maxCallCount = "record\n", 50
 	f.writeFile(getAppenderPath("log"), record)
+	var acknowledgedSize atomic.Int64
+	acknowledgedSize.Store(int64(len(record)))
 	var isDone atomic.Bool
 	var appenders errgroup.Group
 	defer func() {
@@ -37,6 +42,7 @@ func testCopyEnds(f *fixture, getAppenderPath, getCopierPath func(string) string
 		appenders.Go(func() (err error) {
 			for err == nil && !isDone.Load() {
 				_, err = log.WriteString(record)
+				acknowledgedSize.Add(int64(len(record)))
 			}
 			return err
 		})
@@ -47,10 +53,24 @@ func testCopyEnds(f *fixture, getAppenderPath, getCopierPath func(string) string
 		destination := f.openFile(getCopierPath("copy"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
 		for byteCount, callCount := -1, 0; byteCount != 0; callCount++ {
 			require.Less(f, callCount, maxCallCount)
+			sizeBeforeCall := acknowledgedSize.Load()
 			var err error
 			byteCount, err = unix.CopyFileRange(int(source.Fd()), nil, int(destination.Fd()), nil, 1<<30, 0)
+			if errors.Is(err, unix.EINVAL) {
+				break
+			}
 			require.NoError(f, err)
+			if byteCount == 0 {
+				copiedSize := f.statPath(destination.Name()).Size
+				require.GreaterOrEqual(f, copiedSize, initialSize)
+				if getAppenderPath("") == getCopierPath("") { // Otherwise the kernel can answer from an outdated size.
+					require.GreaterOrEqual(f, copiedSize, sizeBeforeCall)
+				}
+			}
 		}
+		require.NoError(f, destination.Close())
+		require.Empty(f, strings.ReplaceAll(readFile(f.T, destination.Name()), record, ""))
+		require.NoError(f, exec.Command("timeout", fmt.Sprint(hangTimeout.Seconds()), "cp", source.Name(), destination.Name()).Run())
 		copied := readFile(f.T, getCopierPath("copy"))
 		require.GreaterOrEqual(f, int64(len(copied)), initialSize)
 		require.Equal(f, len(copied), strings.Count(copied, record)*len(record))

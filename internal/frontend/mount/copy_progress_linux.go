@@ -6,15 +6,17 @@ import (
 )
 
 // A program copies a file by calling copy_file_range until it returns 0. A call takes as long as an append, so a
-// busy log always has more. This file ends such a copy at a size that the log had during it (journal/growing-copies.md).
+// busy log always has more. The mount refuses such a copy, and the program continues with read and write
+// (journal/growing-copies.md).
 
-// maxOutpacedCalls is the number of consecutive outpaced calls after which the next one returns 0.
+// maxOutpacedCalls is the number of consecutive outpaced calls after which the next one is refused.
 const maxOutpacedCalls = 8
 
 // copyProgress describes a copy, which is a run of calls that each read a handle from where the previous one ended.
 type copyProgress struct {
 	// end is where the last call ended.
-	end uint64
+	end       uint64
+	hasCopied bool
 	// outpacedCount is the number of consecutive calls, up to the last, for which isOutpaced held.
 	outpacedCount int
 	// isSizeRefreshed limits a copy to one refresh of the kernel's size, at which the kernel then ends it.
@@ -29,8 +31,14 @@ func continueCopy(previous *copyProgress, offset uint64) copyProgress {
 	return *previous
 }
 
+// mayRefuseCall reports whether to refuse the next call if it is outpaced. Some programs fall back only at the first call.
+func (p *copyProgress) mayRefuseCall() bool {
+	return !p.hasCopied || p.outpacedCount >= maxOutpacedCalls
+}
+
 func (p *copyProgress) recordCall(byteCount int, isOutpaced bool) {
 	p.end += uint64(byteCount)
+	p.hasCopied = true
 	if p.outpacedCount++; !isOutpaced {
 		p.outpacedCount = 0
 	}
