@@ -6,6 +6,7 @@ package mount
 // See journal/stale-names.md.
 
 import (
+	"cmp"
 	"context"
 	"path"
 	"slices"
@@ -39,6 +40,9 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 			if err := f.recheckPermission(directory, in.Caller, modifyDirectoryAccess); err != nil {
 				return err
 			}
+		}
+		if err := cmp.Or(f.recheckStickyBit(ctx, parent, oldName, in.Caller), f.recheckStickyBit(ctx, newParent, newName, in.Caller)); err != nil {
+			return err
 		}
 		defer newParent.changes.recordLocalChange()
 		parent.allowName(oldName)
@@ -131,17 +135,26 @@ func (f *fileSystem) invalidateFormerNames(current entryKey, info client.Info) (
 	if n == nil || f.options.CacheTimeout == 0 {
 		return false
 	}
-	former := slices.DeleteFunc(f.nodes.listDentries(n), func(d *dentry) bool {
-		return d.getKey() == current || !mayHaveLostName(info, d.changeIndex)
-	})
+	former := f.listFormerNames(n, current, info)
 	if len(former) > 0 && n.isInvalidating.CompareAndSwap(false, true) {
 		go func() {
 			defer n.isInvalidating.Store(false)
-			for _, d := range former {
-				f.kernel.EntryNotify(d.parent.nodeID, d.name)
-				f.nodes.removeDentry(d)
-			}
+			f.invalidateDentries(former)
 		}()
 	}
 	return len(former) > 0
+}
+
+// listFormerNames returns the dentries of n, which info describes, whose name it may have lost.
+func (f *fileSystem) listFormerNames(n *node, current entryKey, info client.Info) []*dentry {
+	return slices.DeleteFunc(f.nodes.listDentries(n), func(d *dentry) bool {
+		return d.getKey() == current || !mayHaveLostName(info, d.changeIndex)
+	})
+}
+
+func (f *fileSystem) invalidateDentries(dentries []*dentry) {
+	for _, d := range dentries {
+		f.kernel.EntryNotify(d.parent.nodeID, d.name)
+		f.nodes.removeDentry(d)
+	}
 }
