@@ -164,7 +164,7 @@ the fix in `79fe242`.
 
 ### Runs
 
-All ran on `2414728`, and every run that was started on it is listed. [Reliability](../docs/reliability.md) has the figures.
+All ran on `2414728`, and every run that was started on it is listed. [Fault runs before the first release](first-release-runs.md) has the figures.
 
 | Run | Result |
 | --- | --- |
