@@ -7,19 +7,24 @@
 //
 //  1. Load a base: the file's length and the blocks that the mutation covers in part (base.go).
 //  2. Apply the mutation to the base in memory, which gives a draft (draft.go).
-//  3. Seal the draft's blocks under fresh write IDs and put them on a storage quorum (upload.go).
+//  3. Seal the draft's blocks under fresh write IDs and put them on a storage quorum (upload.go). A
+//     distant client or a combiner sends a few blocks with the commit instead (relay.go).
 //  4. Commit the new extents, naming the base's versions as the read set (commit.go).
 //
 // If the commit conflicts, the client submits the mutation to a queue on the shard's leader (queue.go).
-// One client runs the same four steps for batch after batch of the queued mutations (combiner.go).
+// An append without a cached base starts there. One client holds the file's lease (lease.go) and runs
+// the same four steps for batch after batch (combiner.go) of the mutations that the others have sealed
+// for it (queued_operation.go).
 //
 // # The other files
 //
 //   - Reads: read.go resolves a block map (block_map.go) and fetches its blocks (fetch.go, cache.go).
-//     snapshot.go does so at a pinned generation.
+//     snapshot.go does so at a pinned generation, and volume_snapshot.go in a snapshot of the volume.
 //   - Cached maps (map_cache.go) let a write skip its lookup (prediction.go), and a read fetch beside
 //     its lookup (speculative_read.go).
-//   - At most once: operation.go, on slot_pool.go and session.go.
+//   - At most once: operation.go, on slot_pool.go and session.go. recovery.go passes locks to the
+//     session that replaces an expired one.
+//   - Merging the extents of small writes: defragment*.go.
 //   - Directories and inodes: namespace*.go, name_hash.go and attributes*.go. Locks: lock*.go.
 //   - Keys: keys.go loads them, member.go changes who has them, and rekey.go retires old ones.
 //
@@ -31,4 +36,5 @@
 //   - A mutation that returns an error other than OutcomeUnknown has not applied and never will.
 //   - Plaintext past a file's length is zeros, so extending a file rewrites no old block.
 //   - Requests depend on the block indices that a call touches, never on offsets within blocks.
+//   - Each draft of an append reveals whether it adds a block, so their number is bounded (disclosure.go).
 package client

@@ -7,8 +7,6 @@
 //
 // The relay is optional. Whatever it fails to do in time, the client does by itself. It holds no
 // key, and the client authenticates every block.
-//
-// The same connections decide the intents that their clients have not confirmed (decide.go).
 package relay
 
 import (
