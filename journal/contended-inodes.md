@@ -38,8 +38,23 @@ before the call began.
 A modification time has a trap: it is bound to the generation that its client read, so a slow winner's time can precede a write that the
 loser followed. The rule therefore compares generations too. Without that, `TestTimeThatPrecedesAWriteOverwritesNoLaterTime` fails.
 
-Not solved: a change that no other client overwrites, such as one `Chown` among a steady stream of `Chtimes`, or different extended attributes,
-must still win a round.
+## Starvation
+
+A change that no other client overwrites must still win a round: a `Chown` among a steady stream of `Chtimes`, an extended attribute, or a
+rekey's reseal. In `TestDistantClientChangesBusyInode`, a client with 50 ms of delay competes with four near ones. It won no round, and both its
+calls failed after 30 s. Only the last option was built.
+
+| Option | Decision |
+| --- | --- |
+| Backoff | No: the winner sees no conflict, so it never yields. |
+| The leader favours a session after several conflicts | No: it cannot tell a starving call from successive calls that ended by Thomas's rule and will not return. |
+| A first-in, first-out queue of reservations | No: a request that waits over 1 s is sent again, and each late copy would block the inode once more. |
+| **One reservation per inode, on request** | Chosen. |
+
+After three conflicts a client sends `ReserveInode`. The leader then delays other sessions' changes of that inode until the owner's has applied,
+for at most 1 s. The compare-and-swap still decides, so the reservation lives in the leader's memory. The two calls now take 2.2 to 2.3 s of
+simulated time together, in ten runs. Several starving clients get the reservation in no particular order, and it is too short for a round
+trip above 0.5 s.
 
 ## Results
 

@@ -178,7 +178,7 @@ func (o openedInode) buildInfo(contents ContentInfo) Info {
 func (v *Volume) SetAttributes(ctx context.Context, id format.FileID, change AttributeChange) (Info, error) {
 	var reply *wire.InodeView
 	var start *inodeVersion // of the first read
-	err := v.retryOnConflict(ctx, func(ctx context.Context) error {
+	err := v.retryInodeChange(ctx, id, func(ctx context.Context) error {
 		view, isCurrent, err := v.predictInode(ctx, id, change.ModifyTime != nil || start != nil)
 		if err != nil {
 			return err

@@ -93,7 +93,7 @@ func (v *Volume) fetchExtendedAttributes(ctx context.Context, id format.FileID) 
 // UpdateExtendedAttributes atomically stores the changes that edit makes, unless it returns an error.
 // It calls edit again after a conflict.
 func (v *Volume) UpdateExtendedAttributes(ctx context.Context, id format.FileID, edit func(map[string][]byte) error) error {
-	return v.retryOnConflict(ctx, func(ctx context.Context) error {
+	return v.retryInodeChange(ctx, id, func(ctx context.Context) error {
 		attributes, current, err := v.fetchExtendedAttributes(ctx, id)
 		if err != nil {
 			return err

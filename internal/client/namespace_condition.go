@@ -63,7 +63,7 @@ func (v *Volume) ChangeIf(ctx context.Context, conditions []EntryCondition, chan
 }
 
 // hasMetaFeatureLevel reports whether every metadata server supports level. It can turn true late.
-func (c *Client) hasMetaFeatureLevel(ctx context.Context, level uint32) (bool, error) {
+func (c *Client) hasMetaFeatureLevel(ctx context.Context, level uint32) (bool, error) { //nolint:unparam // Each caller names the level that introduced its request.
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
 	cluster, err := c.meta.GetCluster(ctx)

@@ -97,7 +97,7 @@ func (r rekeyer) isRetired(sealed []byte) bool {
 
 func (r rekeyer) resealInode(ctx context.Context, id format.FileID) error {
 	var view *wire.InodeView
-	err := r.retryOnConflict(ctx, func(ctx context.Context) (err error) {
+	err := r.retryInodeChange(ctx, id, func(ctx context.Context) (err error) {
 		if view, err = r.fetchInode(ctx, &wire.GetInodeRequest{File: id[:], OmitState: true, IncludeExtendedAttributes: true}); err != nil {
 			return err
 		}

@@ -1181,6 +1181,78 @@ func (*ChangeNamespaceRequest_SetAttributes_) isChangeNamespaceRequest_Change() 
 
 func (*ChangeNamespaceRequest_ResealName_) isChangeNamespaceRequest_Change() {}
 
+// ReserveInodeRequest asks the leader to delay other sessions' changes of an inode's attributes until
+// session has changed them, for at most 1 s. It waits for the current reservation, and may then lose to
+// another request. It needs feature level 1.
+type ReserveInodeRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Volume  uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Session uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	File    []byte                 `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
+	// Ends the session's reservation instead.
+	Release       bool `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveInodeRequest) Reset() {
+	*x = ReserveInodeRequest{}
+	mi := &file_namespace_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveInodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveInodeRequest) ProtoMessage() {}
+
+func (x *ReserveInodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_namespace_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveInodeRequest.ProtoReflect.Descriptor instead.
+func (*ReserveInodeRequest) Descriptor() ([]byte, []int) {
+	return file_namespace_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReserveInodeRequest) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *ReserveInodeRequest) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *ReserveInodeRequest) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *ReserveInodeRequest) GetRelease() bool {
+	if x != nil {
+		return x.Release
+	}
+	return false
+}
+
 // NamespaceOutcome is the result of a ChangeNamespaceRequest in the slot table. Failures are stored
 // too, so that a delayed duplicate cannot apply after the client has seen one.
 type NamespaceOutcome struct {
@@ -1194,7 +1266,7 @@ type NamespaceOutcome struct {
 
 func (x *NamespaceOutcome) Reset() {
 	*x = NamespaceOutcome{}
-	mi := &file_namespace_proto_msgTypes[14]
+	mi := &file_namespace_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1278,7 @@ func (x *NamespaceOutcome) String() string {
 func (*NamespaceOutcome) ProtoMessage() {}
 
 func (x *NamespaceOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[14]
+	mi := &file_namespace_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1291,7 @@ func (x *NamespaceOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceOutcome.ProtoReflect.Descriptor instead.
 func (*NamespaceOutcome) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{14}
+	return file_namespace_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NamespaceOutcome) GetErrorCode() uint32 {
@@ -1263,7 +1335,7 @@ type UpdateHoldsRequest struct {
 
 func (x *UpdateHoldsRequest) Reset() {
 	*x = UpdateHoldsRequest{}
-	mi := &file_namespace_proto_msgTypes[15]
+	mi := &file_namespace_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1347,7 @@ func (x *UpdateHoldsRequest) String() string {
 func (*UpdateHoldsRequest) ProtoMessage() {}
 
 func (x *UpdateHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[15]
+	mi := &file_namespace_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1360,7 @@ func (x *UpdateHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{15}
+	return file_namespace_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UpdateHoldsRequest) GetVolume() uint64 {
@@ -1343,7 +1415,7 @@ type NamespaceCommand struct {
 
 func (x *NamespaceCommand) Reset() {
 	*x = NamespaceCommand{}
-	mi := &file_namespace_proto_msgTypes[16]
+	mi := &file_namespace_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1427,7 @@ func (x *NamespaceCommand) String() string {
 func (*NamespaceCommand) ProtoMessage() {}
 
 func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[16]
+	mi := &file_namespace_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1440,7 @@ func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{16}
+	return file_namespace_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NamespaceCommand) GetCommand() isNamespaceCommand_Command {
@@ -1475,7 +1547,7 @@ type ChangeNamespaceRequest_Create struct {
 
 func (x *ChangeNamespaceRequest_Create) Reset() {
 	*x = ChangeNamespaceRequest_Create{}
-	mi := &file_namespace_proto_msgTypes[17]
+	mi := &file_namespace_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1559,7 @@ func (x *ChangeNamespaceRequest_Create) String() string {
 func (*ChangeNamespaceRequest_Create) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Create) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[17]
+	mi := &file_namespace_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1629,7 @@ type ChangeNamespaceRequest_Link struct {
 
 func (x *ChangeNamespaceRequest_Link) Reset() {
 	*x = ChangeNamespaceRequest_Link{}
-	mi := &file_namespace_proto_msgTypes[18]
+	mi := &file_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1641,7 @@ func (x *ChangeNamespaceRequest_Link) String() string {
 func (*ChangeNamespaceRequest_Link) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[18]
+	mi := &file_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1689,7 @@ type ChangeNamespaceRequest_Remove struct {
 
 func (x *ChangeNamespaceRequest_Remove) Reset() {
 	*x = ChangeNamespaceRequest_Remove{}
-	mi := &file_namespace_proto_msgTypes[19]
+	mi := &file_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1701,7 @@ func (x *ChangeNamespaceRequest_Remove) String() string {
 func (*ChangeNamespaceRequest_Remove) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[19]
+	mi := &file_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1746,7 @@ type ChangeNamespaceRequest_Rename struct {
 
 func (x *ChangeNamespaceRequest_Rename) Reset() {
 	*x = ChangeNamespaceRequest_Rename{}
-	mi := &file_namespace_proto_msgTypes[20]
+	mi := &file_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1758,7 @@ func (x *ChangeNamespaceRequest_Rename) String() string {
 func (*ChangeNamespaceRequest_Rename) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[20]
+	mi := &file_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1820,7 @@ type ChangeNamespaceRequest_ResealName struct {
 
 func (x *ChangeNamespaceRequest_ResealName) Reset() {
 	*x = ChangeNamespaceRequest_ResealName{}
-	mi := &file_namespace_proto_msgTypes[21]
+	mi := &file_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1832,7 @@ func (x *ChangeNamespaceRequest_ResealName) String() string {
 func (*ChangeNamespaceRequest_ResealName) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_ResealName) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[21]
+	mi := &file_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1875,7 @@ type ChangeNamespaceRequest_SetAttributes struct {
 
 func (x *ChangeNamespaceRequest_SetAttributes) Reset() {
 	*x = ChangeNamespaceRequest_SetAttributes{}
-	mi := &file_namespace_proto_msgTypes[22]
+	mi := &file_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1887,7 @@ func (x *ChangeNamespaceRequest_SetAttributes) String() string {
 func (*ChangeNamespaceRequest_SetAttributes) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[22]
+	mi := &file_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1935,7 @@ type UpdateHoldsRequest_Hold struct {
 
 func (x *UpdateHoldsRequest_Hold) Reset() {
 	*x = UpdateHoldsRequest_Hold{}
-	mi := &file_namespace_proto_msgTypes[23]
+	mi := &file_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1947,7 @@ func (x *UpdateHoldsRequest_Hold) String() string {
 func (*UpdateHoldsRequest_Hold) ProtoMessage() {}
 
 func (x *UpdateHoldsRequest_Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[23]
+	mi := &file_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1960,7 @@ func (x *UpdateHoldsRequest_Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldsRequest_Hold.ProtoReflect.Descriptor instead.
 func (*UpdateHoldsRequest_Hold) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{15, 0}
+	return file_namespace_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *UpdateHoldsRequest_Hold) GetFile() []byte {
@@ -1923,7 +1995,7 @@ type NamespaceCommand_ReclaimOrphans struct {
 
 func (x *NamespaceCommand_ReclaimOrphans) Reset() {
 	*x = NamespaceCommand_ReclaimOrphans{}
-	mi := &file_namespace_proto_msgTypes[24]
+	mi := &file_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2007,7 @@ func (x *NamespaceCommand_ReclaimOrphans) String() string {
 func (*NamespaceCommand_ReclaimOrphans) ProtoMessage() {}
 
 func (x *NamespaceCommand_ReclaimOrphans) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[24]
+	mi := &file_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2020,7 @@ func (x *NamespaceCommand_ReclaimOrphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand_ReclaimOrphans.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand_ReclaimOrphans) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{16, 0}
+	return file_namespace_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *NamespaceCommand_ReclaimOrphans) GetThroughSequence() uint64 {
@@ -1976,7 +2048,7 @@ type NamespaceCommand_TrimTombstones struct {
 
 func (x *NamespaceCommand_TrimTombstones) Reset() {
 	*x = NamespaceCommand_TrimTombstones{}
-	mi := &file_namespace_proto_msgTypes[25]
+	mi := &file_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2060,7 @@ func (x *NamespaceCommand_TrimTombstones) String() string {
 func (*NamespaceCommand_TrimTombstones) ProtoMessage() {}
 
 func (x *NamespaceCommand_TrimTombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[25]
+	mi := &file_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2073,7 @@ func (x *NamespaceCommand_TrimTombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand_TrimTombstones.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand_TrimTombstones) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{16, 1}
+	return file_namespace_proto_rawDescGZIP(), []int{17, 1}
 }
 
 func (x *NamespaceCommand_TrimTombstones) GetTargetShard() uint32 {
@@ -2154,7 +2226,12 @@ const file_namespace_proto_rawDesc = "" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.blindfs.VersionedValueR\x05value\x12\x1a\n" +
 	"\bextended\x18\x03 \x01(\bR\bextendedB\b\n" +
-	"\x06change\"~\n" +
+	"\x06change\"u\n" +
+	"\x13ReserveInodeRequest\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x18\n" +
+	"\asession\x18\x02 \x01(\x04R\asession\x12\x12\n" +
+	"\x04file\x18\x03 \x01(\fR\x04file\x12\x18\n" +
+	"\arelease\x18\x04 \x01(\bR\arelease\"~\n" +
 	"\x10NamespaceOutcome\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x01 \x01(\rR\terrorCode\x12#\n" +
@@ -2198,7 +2275,7 @@ func file_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_namespace_proto_goTypes = []any{
 	(Inode_Type)(0),                              // 0: blindfs.Inode.Type
 	(*Inode)(nil),                                // 1: blindfs.Inode
@@ -2215,45 +2292,46 @@ var file_namespace_proto_goTypes = []any{
 	(*ListDirectoryRequest)(nil),                 // 12: blindfs.ListDirectoryRequest
 	(*ListDirectoryResponse)(nil),                // 13: blindfs.ListDirectoryResponse
 	(*ChangeNamespaceRequest)(nil),               // 14: blindfs.ChangeNamespaceRequest
-	(*NamespaceOutcome)(nil),                     // 15: blindfs.NamespaceOutcome
-	(*UpdateHoldsRequest)(nil),                   // 16: blindfs.UpdateHoldsRequest
-	(*NamespaceCommand)(nil),                     // 17: blindfs.NamespaceCommand
-	(*ChangeNamespaceRequest_Create)(nil),        // 18: blindfs.ChangeNamespaceRequest.Create
-	(*ChangeNamespaceRequest_Link)(nil),          // 19: blindfs.ChangeNamespaceRequest.Link
-	(*ChangeNamespaceRequest_Remove)(nil),        // 20: blindfs.ChangeNamespaceRequest.Remove
-	(*ChangeNamespaceRequest_Rename)(nil),        // 21: blindfs.ChangeNamespaceRequest.Rename
-	(*ChangeNamespaceRequest_ResealName)(nil),    // 22: blindfs.ChangeNamespaceRequest.ResealName
-	(*ChangeNamespaceRequest_SetAttributes)(nil), // 23: blindfs.ChangeNamespaceRequest.SetAttributes
-	(*UpdateHoldsRequest_Hold)(nil),              // 24: blindfs.UpdateHoldsRequest.Hold
-	(*NamespaceCommand_ReclaimOrphans)(nil),      // 25: blindfs.NamespaceCommand.ReclaimOrphans
-	(*NamespaceCommand_TrimTombstones)(nil),      // 26: blindfs.NamespaceCommand.TrimTombstones
-	(*FileState)(nil),                            // 27: blindfs.FileState
-	(*OperationID)(nil),                          // 28: blindfs.OperationID
+	(*ReserveInodeRequest)(nil),                  // 15: blindfs.ReserveInodeRequest
+	(*NamespaceOutcome)(nil),                     // 16: blindfs.NamespaceOutcome
+	(*UpdateHoldsRequest)(nil),                   // 17: blindfs.UpdateHoldsRequest
+	(*NamespaceCommand)(nil),                     // 18: blindfs.NamespaceCommand
+	(*ChangeNamespaceRequest_Create)(nil),        // 19: blindfs.ChangeNamespaceRequest.Create
+	(*ChangeNamespaceRequest_Link)(nil),          // 20: blindfs.ChangeNamespaceRequest.Link
+	(*ChangeNamespaceRequest_Remove)(nil),        // 21: blindfs.ChangeNamespaceRequest.Remove
+	(*ChangeNamespaceRequest_Rename)(nil),        // 22: blindfs.ChangeNamespaceRequest.Rename
+	(*ChangeNamespaceRequest_ResealName)(nil),    // 23: blindfs.ChangeNamespaceRequest.ResealName
+	(*ChangeNamespaceRequest_SetAttributes)(nil), // 24: blindfs.ChangeNamespaceRequest.SetAttributes
+	(*UpdateHoldsRequest_Hold)(nil),              // 25: blindfs.UpdateHoldsRequest.Hold
+	(*NamespaceCommand_ReclaimOrphans)(nil),      // 26: blindfs.NamespaceCommand.ReclaimOrphans
+	(*NamespaceCommand_TrimTombstones)(nil),      // 27: blindfs.NamespaceCommand.TrimTombstones
+	(*FileState)(nil),                            // 28: blindfs.FileState
+	(*OperationID)(nil),                          // 29: blindfs.OperationID
 }
 var file_namespace_proto_depIdxs = []int32{
 	0,  // 0: blindfs.Inode.type:type_name -> blindfs.Inode.Type
 	2,  // 1: blindfs.Inode.attributes:type_name -> blindfs.VersionedValue
 	3,  // 2: blindfs.EntryCondition.key:type_name -> blindfs.EntryKey
 	1,  // 3: blindfs.InodeView.inode:type_name -> blindfs.Inode
-	27, // 4: blindfs.InodeView.state:type_name -> blindfs.FileState
+	28, // 4: blindfs.InodeView.state:type_name -> blindfs.FileState
 	2,  // 5: blindfs.InodeView.extended_attributes:type_name -> blindfs.VersionedValue
 	3,  // 6: blindfs.ResolveNamesRequest.steps:type_name -> blindfs.EntryKey
 	6,  // 7: blindfs.ResolveNamesResponse.views:type_name -> blindfs.InodeView
 	6,  // 8: blindfs.ListDirectoryResponse.views:type_name -> blindfs.InodeView
-	28, // 9: blindfs.ChangeNamespaceRequest.operation:type_name -> blindfs.OperationID
-	18, // 10: blindfs.ChangeNamespaceRequest.create:type_name -> blindfs.ChangeNamespaceRequest.Create
-	19, // 11: blindfs.ChangeNamespaceRequest.link:type_name -> blindfs.ChangeNamespaceRequest.Link
-	20, // 12: blindfs.ChangeNamespaceRequest.remove:type_name -> blindfs.ChangeNamespaceRequest.Remove
-	21, // 13: blindfs.ChangeNamespaceRequest.rename:type_name -> blindfs.ChangeNamespaceRequest.Rename
-	23, // 14: blindfs.ChangeNamespaceRequest.set_attributes:type_name -> blindfs.ChangeNamespaceRequest.SetAttributes
-	22, // 15: blindfs.ChangeNamespaceRequest.reseal_name:type_name -> blindfs.ChangeNamespaceRequest.ResealName
+	29, // 9: blindfs.ChangeNamespaceRequest.operation:type_name -> blindfs.OperationID
+	19, // 10: blindfs.ChangeNamespaceRequest.create:type_name -> blindfs.ChangeNamespaceRequest.Create
+	20, // 11: blindfs.ChangeNamespaceRequest.link:type_name -> blindfs.ChangeNamespaceRequest.Link
+	21, // 12: blindfs.ChangeNamespaceRequest.remove:type_name -> blindfs.ChangeNamespaceRequest.Remove
+	22, // 13: blindfs.ChangeNamespaceRequest.rename:type_name -> blindfs.ChangeNamespaceRequest.Rename
+	24, // 14: blindfs.ChangeNamespaceRequest.set_attributes:type_name -> blindfs.ChangeNamespaceRequest.SetAttributes
+	23, // 15: blindfs.ChangeNamespaceRequest.reseal_name:type_name -> blindfs.ChangeNamespaceRequest.ResealName
 	5,  // 16: blindfs.ChangeNamespaceRequest.conditions:type_name -> blindfs.EntryCondition
 	6,  // 17: blindfs.NamespaceOutcome.view:type_name -> blindfs.InodeView
-	24, // 18: blindfs.UpdateHoldsRequest.holds:type_name -> blindfs.UpdateHoldsRequest.Hold
+	25, // 18: blindfs.UpdateHoldsRequest.holds:type_name -> blindfs.UpdateHoldsRequest.Hold
 	14, // 19: blindfs.NamespaceCommand.change:type_name -> blindfs.ChangeNamespaceRequest
-	16, // 20: blindfs.NamespaceCommand.update_holds:type_name -> blindfs.UpdateHoldsRequest
-	25, // 21: blindfs.NamespaceCommand.reclaim_orphans:type_name -> blindfs.NamespaceCommand.ReclaimOrphans
-	26, // 22: blindfs.NamespaceCommand.trim_tombstones:type_name -> blindfs.NamespaceCommand.TrimTombstones
+	17, // 20: blindfs.NamespaceCommand.update_holds:type_name -> blindfs.UpdateHoldsRequest
+	26, // 21: blindfs.NamespaceCommand.reclaim_orphans:type_name -> blindfs.NamespaceCommand.ReclaimOrphans
+	27, // 22: blindfs.NamespaceCommand.trim_tombstones:type_name -> blindfs.NamespaceCommand.TrimTombstones
 	0,  // 23: blindfs.ChangeNamespaceRequest.Create.type:type_name -> blindfs.Inode.Type
 	3,  // 24: blindfs.ChangeNamespaceRequest.Create.key:type_name -> blindfs.EntryKey
 	3,  // 25: blindfs.ChangeNamespaceRequest.Link.key:type_name -> blindfs.EntryKey
@@ -2288,7 +2366,7 @@ func file_namespace_proto_init() {
 		(*ChangeNamespaceRequest_SetAttributes_)(nil),
 		(*ChangeNamespaceRequest_ResealName_)(nil),
 	}
-	file_namespace_proto_msgTypes[16].OneofWrappers = []any{
+	file_namespace_proto_msgTypes[17].OneofWrappers = []any{
 		(*NamespaceCommand_Change)(nil),
 		(*NamespaceCommand_UpdateHolds)(nil),
 		(*NamespaceCommand_ReleaseSession)(nil),
@@ -2301,7 +2379,7 @@ func file_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespace_proto_rawDesc), len(file_namespace_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,6 +14,7 @@ var (
 	ChangeNamespace = rpc.NewMethod[ChangeNamespaceRequest, InodeView](63, "ChangeNamespace", rpc.RoleMeta, rpc.RoleClient)
 	UpdateHolds     = rpc.NewMethod[UpdateHoldsRequest, Empty](64, "UpdateHolds", rpc.RoleMeta, rpc.RoleClient)
 	ListNameEpochs  = rpc.NewMethod[ListNameEpochsRequest, ListNameEpochsResponse](68, "ListNameEpochs", rpc.RoleMeta, rpc.RoleClient)
+	ReserveInode    = rpc.NewMethod[ReserveInodeRequest, Empty](69, "ReserveInode", rpc.RoleMeta, rpc.RoleClient)
 )
 
 // Limits of the namespace requests.

@@ -170,6 +170,9 @@ func listRules() []rule {
 
 		newRoleRule(wire.UpdateLease, writer),
 		newRoleRule(wire.AwaitBatch, writer),
+		newRule(wire.ReserveInode, func(r *wire.ReserveInodeRequest) Requirement {
+			return RequireRole(writer, r.Volume).WithSession(r.Session)
+		}),
 		newRule(wire.Put, getPutRequirement),
 		newRule(wire.Commit, getCommitRequirement),
 		newRule(wire.Submit, func(r *wire.SubmitRequest) Requirement {

@@ -167,6 +167,9 @@ func listProbes(volume uint64) []probe {
 		newSessionProbe(wire.UpdateLocks, writer, func(id operation) *wire.UpdateLocksRequest {
 			return &wire.UpdateLocksRequest{Volume: volume, Operation: id, Freeze: true}
 		}),
+		newSessionProbe(wire.ReserveInode, writer, func(id operation) *wire.ReserveInodeRequest {
+			return &wire.ReserveInodeRequest{Volume: volume, Session: id.Session}
+		}),
 		newSessionProbe(wire.UpdateHolds, reader, func(id operation) *wire.UpdateHoldsRequest {
 			return &wire.UpdateHoldsRequest{Volume: volume, Session: id.Session, Holds: []*wire.UpdateHoldsRequest_Hold{{}}}
 		}),

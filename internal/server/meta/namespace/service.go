@@ -30,19 +30,22 @@ type service struct {
 	node      *consensus.Node
 	snapshots map[uint32]*exportSnapshots // by shard
 	features  *cluster.FeatureGate
+
+	reservations reservationTable
 }
 
 // Register installs the namespace handlers, and the cleanup task of each shard's leader.
 func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	config.GracePeriod = cmp.Or(config.GracePeriod, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &service{config, node, map[uint32]*exportSnapshots{}, cluster.NewFeatureGate(node)}
+	s := &service{config, node, map[uint32]*exportSnapshots{}, cluster.NewFeatureGate(node), reservationTable{byInode: map[address]*reservation{}}}
 	wire.GetInode.Handle(server, s.getInode)
 	wire.ResolveNames.Handle(server, s.resolveNames)
 	wire.ListNameEpochs.Handle(server, s.listNameEpochs)
 	wire.ListDirectory.Handle(server, s.listDirectory)
 	wire.ListInodes.Handle(server, s.listInodes)
 	wire.ChangeNamespace.Handle(server, s.changeNamespace)
+	wire.ReserveInode.Handle(server, s.reserveInode)
 	wire.ExportDirectory.Handle(server, s.exportDirectory)
 	wire.UpdateHolds.Handle(server, s.updateHolds)
 	for shard := uint32(1); shard <= config.ShardCount; shard++ {
@@ -73,13 +76,20 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 			return nil, err
 		}
 	}
+	set := request.GetSetAttributes()
+	if set != nil {
+		s.reservations.awaitRelease(ctx, address{format.VolumeID(request.Volume), format.FileID(set.File)}, request.Operation.GetSession())
+	}
 	command := &wire.NamespaceCommand{Command: &wire.NamespaceCommand_Change{Change: request}}
 	applied, err := s.proposeCommand(ctx, s.getVolumeShard(request.Volume), command)
 	if err != nil {
 		return nil, err
 	}
+	if set != nil {
+		s.reservations.release(address{format.VolumeID(request.Volume), format.FileID(set.File)}, request.Operation.GetSession())
+	}
 	view := cmp.Or(applied.view, &wire.InodeView{})
-	if request.GetLink() != nil || request.GetSetAttributes() != nil && !request.GetSetAttributes().Extended {
+	if request.GetLink() != nil || set != nil && !set.Extended {
 		if err := s.joinStates(ctx, treeVersion{volume: request.Volume}, view); err != nil {
 			// The change has applied, and any other code would tell the client that it has not.
 			return nil, errcode.New(errcode.Unavailable, "read the state of inode %x: %v", view.File, err)
