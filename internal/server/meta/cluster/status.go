@@ -227,10 +227,10 @@ func summarizeNodes(status *wire.ClusterStatus) {
 		switch {
 		case !node.Up:
 			status.Problems = append(status.Problems, fmt.Sprintf("%s server %s is down: %s", node.Role, node.Name, node.Problem))
-		case !node.CaughtUp:
-			status.Problems = append(status.Problems, fmt.Sprintf("%s server %s is not caught up: %s", node.Role, node.Name, node.Problem))
 		case !node.Draining && isFull(node.Usage):
 			status.Problems = append(status.Problems, fmt.Sprintf("storage server %s is full and refuses writes; delete files or add a server", node.Name))
+		case !node.CaughtUp:
+			status.Problems = append(status.Problems, fmt.Sprintf("%s server %s is not caught up: %s", node.Role, node.Name, node.Problem))
 		case node.Draining && node.GroupCount > 0:
 			status.Problems = append(status.Problems, fmt.Sprintf("storage server %s is draining: %d groups remain", node.Name, node.GroupCount))
 		}
