@@ -30,6 +30,8 @@ type modifiedServer struct {
 	cluster *simcluster.Cluster
 	pool    *rpc.Pool
 	server  *rpc.Server
+	// clientTimeout is the Config.Timeout of the clients of openVolume.
+	clientTimeout time.Duration
 
 	mutex        sync.Mutex
 	handleSubmit func(context.Context, *wire.SubmitRequest) (*wire.SubmitResponse, error)
@@ -92,7 +94,9 @@ func (s *modifiedServer) refuseCommit(ctx context.Context, request *wire.CommitR
 
 // openVolume returns a volume whose client reaches the modified server instead of the real one.
 func (s *modifiedServer) openVolume(t *testing.T, host string) *client.Volume {
-	connection := s.cluster.Dial(host, func(config *client.Config) { config.Network = redirectedNetwork{config.Network} })
+	connection := s.cluster.Dial(host, func(config *client.Config) {
+		config.Network, config.Timeout = redirectedNetwork{config.Network}, s.clientTimeout
+	})
 	t.Cleanup(func() { connection.Close() })
 	volume, err := connection.OpenVolume(t.Context(), simcluster.VolumeName)
 	require.NoError(t, err)
@@ -132,11 +136,39 @@ func TestRefusedCommitsDoNotRevealTheRecordSize(t *testing.T) {
 			return server.refuseCommit(ctx, request)
 		}
 
+		startTime := time.Now()
 		_, err := server.openVolume(t, "writer").Append(t.Context(), file, slices.Repeat([]byte("x"), recordSize))
+		require.GreaterOrEqual(t, time.Since(startTime), 30*time.Second, "the call failed before its timeout")
 		require.True(t, minSize <= recordSize && recordSize <= maxSize, "the bisection ended at [%d, %d]", minSize, maxSize)
 		require.GreaterOrEqual(t, maxSize-minSize+1, 64)
 		require.ErrorIs(t, err, errcode.Unavailable)
 		require.NotContains(t, string(readFile(t, other, file)), "x")
+	})
+}
+
+// A mount has no timeout, so its append must outlast any number of lost attempts.
+func TestAppendWithoutTimeoutDelaysExtraAttempts(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 1}, func(t *testing.T, cluster *simcluster.Cluster) {
+		server, other := startModifiedServer(t, cluster), cluster.OpenVolume("other")
+		file := createFile(t, other, nil)
+		var commitTimes []time.Time
+		server.clientTimeout = -1
+		server.handleSubmit = func(ctx context.Context, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
+			assert.NoError(t, other.Truncate(ctx, file, 0))
+			return server.forwardSubmit(ctx, request)
+		}
+		server.handleCommit = func(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
+			if commitTimes = append(commitTimes, time.Now()); len(commitTimes) <= 7 {
+				return server.refuseCommit(ctx, request)
+			}
+			return server.forwardCommit(ctx, request)
+		}
+
+		_, err := server.openVolume(t, "writer").Append(t.Context(), file, []byte("record"))
+		require.NoError(t, err)
+		require.Equal(t, "record", string(readFile(t, other, file)))
+		require.GreaterOrEqual(t, commitTimes[6].Sub(commitTimes[5]), time.Minute)
+		require.GreaterOrEqual(t, commitTimes[7].Sub(commitTimes[6]), 16*time.Minute)
 	})
 }
 
@@ -202,6 +234,6 @@ func TestReplayedOperationIsDraftedAtMostSixTimes(t *testing.T) {
 		time.Sleep(time.Second)
 		server.mutex.Lock()
 		defer server.mutex.Unlock()
-		require.Equal(t, 5, combinedCount, "the sixth draft is the writer's own")
+		require.Equal(t, 4, combinedCount, "the last two drafts are the writer's own")
 	})
 }

@@ -97,13 +97,25 @@ func (t *transaction) applyWithRetries(ctx context.Context) (sealedResult []byte
 	volume := t.file.volume
 	err = volume.client.retryUnreachable(ctx, func() error {
 		return volume.retryStaleKeys(ctx, func() (err error) {
-			if sealedResult, err = t.apply(ctx); errors.Is(err, errcode.StaleKeyEpoch) {
+			if sealedResult, err = t.applyWithDelays(ctx); errors.Is(err, errcode.StaleKeyEpoch) {
 				t.interior = nil
 			}
 			return err
 		})
 	})
 	return sealedResult, err
+}
+
+// applyWithDelays repeats apply while it reaches the limit on disclosures.
+func (t *transaction) applyWithDelays(ctx context.Context) ([]byte, error) {
+	for {
+		if sealedResult, err := t.apply(ctx); !errors.Is(err, errDisclosureLimit) {
+			return sealedResult, err
+		}
+		if err := t.awaitExtraDraft(ctx); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // apply commits directly, or through the file's queue if it meets or expects another writer.
@@ -128,6 +140,9 @@ func (t *transaction) selectBase(ctx context.Context) (*base, error) {
 		return &base{state: &fileState{ContentInfo: ContentInfo{BlockCount: 1}}}, nil
 	}
 	first, isShared := &t.mutations[0], t.file.isShared.Load()
+	if t.disclosures.count > 0 {
+		return nil, nil // A retry spends its remaining drafts under a lease.
+	}
 	if !isShared && (first.kind != kindAppend || len(first.data) < maxOptimisticAppendSize) {
 		if cached := t.file.getCachedBase(t.mutations); cached != nil && areExtensionsAtEnd(t.mutations, cached.state.Size) {
 			return cached, nil

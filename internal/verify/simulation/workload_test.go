@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -108,9 +109,7 @@ func (w *worker) run(ctx context.Context, config client.Config) error {
 		time.Sleep(time.Until(burst) + drawDuration(w.random, 10*time.Millisecond))
 		file := w.files[int(burst.UnixNano()/int64(burstPeriod))%fileCount]
 		for range 1 + w.random.IntN(3) {
-			if err := w.makeCall(ctx, file); !isTolerated(err) && ctx.Err() == nil {
-				w.t.Errorf("%s at %v: %v", w.host, time.Since(w.startTime), err)
-			}
+			w.checkCall(ctx, file, config.Timeout)
 		}
 	}
 	for _, file := range w.files {
@@ -125,6 +124,9 @@ func getNextBurst(after time.Time) time.Time { return after.Truncate(burstPeriod
 
 // isTolerated reports whether a fault that the system tolerates can cause err.
 func isTolerated(err error) bool {
+	if err != nil && strings.Contains(err.Error(), "would reveal the size") {
+		return false // The append timed out because of the client's own limit on attempts.
+	}
 	return err == nil || errors.Is(err, errcode.Unavailable) || errors.Is(err, errcode.OutcomeUnknown) ||
 		errors.Is(err, errcode.SessionExpired) || errors.Is(err, replica.ErrReplicaUnreachable)
 }
@@ -133,12 +135,27 @@ func (w *worker) open(file testFile) *history.File {
 	return w.recorder.Open(w.host, file.name, w.volume, file.id)
 }
 
-func (w *worker) makeCall(ctx context.Context, file testFile) error {
+// checkCall makes a random call. Faults may delay it, so it may fail only once its timeout, or that of
+// its session, has passed.
+func (w *worker) checkCall(lifetime context.Context, file testFile, timeout time.Duration) {
+	ctx, startTime := lifetime, time.Now()
 	if w.random.IntN(8) == 0 { // The application cancels the call, perhaps in the middle of the protocol.
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, drawDuration(w.random, 10*w.syncDelay))
+		timeout = drawDuration(w.random, 10*w.syncDelay)
+		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
+	err := w.makeCall(ctx, file)
+	if err == nil || lifetime.Err() != nil {
+		return
+	}
+	isSessionExpired := strings.Contains(err.Error(), errcode.SessionExpired.Error()) // OutcomeUnknown does not wrap its cause.
+	if duration := time.Since(startTime); duration < timeout && !isSessionExpired || !isTolerated(err) {
+		w.t.Errorf("%s at %v, after %v with a timeout of %v: %v", w.host, time.Since(w.startTime), duration, timeout, err)
+	}
+}
+
+func (w *worker) makeCall(ctx context.Context, file testFile) error {
 	switch recorded, draw := w.open(file), w.random.IntN(100); {
 	case draw < 23:
 		return recorded.WriteAt(ctx, w.drawData(choose(w.random, []int{100, 100, 2 * format.BlockSize})), w.drawOffset(file))
