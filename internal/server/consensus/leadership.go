@@ -189,6 +189,9 @@ func (g *Group) tickElection() {
 		g.healthyTickCount = 0
 		return
 	}
+	if g.healthyTickCount%lagSampleTicks == 0 {
+		g.node.goroutines.Go(g.node.requestCommitIndices)
+	}
 	takeoverTicks := cmp.Or(rank*rankDelayTicks, rebalanceTicks)
 	switch g.healthyTickCount++; g.healthyTickCount {
 	case takeoverTicks - probeWriteTicks:
@@ -197,6 +200,17 @@ func (g *Group) tickElection() {
 		g.healthyTickCount = 0
 		if g.getWriteAge() < probeWriteTicks {
 			g.raft.TransferLeader(g.node.self.id)
+		}
+	}
+}
+
+// requestCommitIndices lets each replica find out whether it lags. One that waits for a snapshot gets only
+// heartbeats, which do not carry the leader's commit index.
+func (n *Node) requestCommitIndices() {
+	for _, g := range n.groups {
+		if g.lock() {
+			g.joinReadBatch()
+			g.unlock()
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 func TestLeaderRanksArePermutations(t *testing.T) {
@@ -88,5 +89,29 @@ func TestServerWithLaggingGroupDoesNotTakeOver(t *testing.T) {
 
 		setBarrierIndex(0)
 		c.waitUntil("the preferred server leads", func() bool { return findLeader(c.servers, 0) == preferred })
+	})
+}
+
+// A follower that waits for a snapshot gets only heartbeats, which do not carry the leader's commit index.
+func TestServerAwaitingSnapshotDoesNotTakeOver(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 3, groupCount: 2, segmentBytes: 256 << 10, retentionBytes: 16 << 10}, func(t *testing.T, c *testCluster) {
+		preferred := c.servers[1]
+		c.network.Isolate(preferred.name)
+		c.network.ResetConnections(preferred.name)
+		c.commit(makeCommands(100, 100_000)...)
+		time.Sleep(3 * time.Second)
+		c.network.SetHostFaults(preferred.name, simnet.Faults{BytesPerSecond: 1 << 20})
+		c.network.Heal()
+		c.waitUntil("the transfer has started", func() bool { return c.snapshotChunkCount.Load() > 0 })
+		g := preferred.getGroup(0)
+		require.True(t, g.lock())
+		g.lagState = lagState{} // As if every append had been lost.
+		g.unlock()
+
+		time.Sleep(6 * time.Second)
+		require.Less(t, g.getStatus().AppliedIndex, uint64(100))
+		require.False(t, preferred.getStatus().CaughtUp)
+		require.NotEqual(t, preferred.name, findLeader(c.servers, 1).name)
+		c.waitUntil("the preferred server leads", func() bool { return findLeader(c.servers, 1) == preferred })
 	})
 }

@@ -49,12 +49,7 @@ func (g *Group) Read(ctx context.Context, read func(kv.Reader) error) error {
 	if !g.lock() {
 		return g.node.newStoppedError()
 	}
-	if g.nextBatch == nil {
-		g.readBatchCount++
-		id := binary.AppendUvarint(binary.AppendUvarint(nil, g.node.sender.Incarnation), g.readBatchCount)
-		g.nextBatch = &readBatch{id: id, creationTick: g.tickCount, done: make(chan struct{})}
-	}
-	batch := g.nextBatch
+	batch := g.joinReadBatch()
 	g.unlock()
 	select {
 	case <-batch.done:
@@ -65,6 +60,16 @@ func (g *Group) Read(ctx context.Context, read func(kv.Reader) error) error {
 		return batch.err
 	}
 	return g.ReadLocal(read)
+}
+
+// joinReadBatch returns the batch whose read index is requested next.
+func (g *Group) joinReadBatch() *readBatch {
+	if g.nextBatch == nil {
+		g.readBatchCount++
+		id := binary.AppendUvarint(binary.AppendUvarint(nil, g.node.sender.Incarnation), g.readBatchCount)
+		g.nextBatch = &readBatch{id: id, creationTick: g.tickCount, done: make(chan struct{})}
+	}
+	return g.nextBatch
 }
 
 // ReadLocal calls read with the state that this server has applied. The state is committed, but may
@@ -112,6 +117,7 @@ func (g *Group) requestReadIndex() bool {
 }
 
 func (g *Group) confirmRead(state raft.ReadState) {
+	g.leaderCommitIndex = max(g.leaderCommitIndex, state.Index)
 	if batch := g.requestedBatch; batch != nil && bytes.Equal(batch.id, state.RequestCtx) {
 		batch.index = state.Index
 		g.requestedBatch, g.confirmedBatches = nil, append(g.confirmedBatches, batch)

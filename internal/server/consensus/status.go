@@ -13,7 +13,7 @@ const lagSampleTicks = 10
 // lagState compares the applied index with recent commit indices, so that the entries that are
 // merely in flight do not count as lag.
 type lagState struct {
-	// leaderCommitIndex is the highest commit index that a leader has announced.
+	// leaderCommitIndex is the highest commit index that a leader has announced, in an append or as a read index.
 	leaderCommitIndex uint64
 	// commitSamples holds the commit index at the last two samples, the older first.
 	commitSamples [2]uint64

@@ -1,0 +1,21 @@
+# A replica that did not know that it lagged
+
+## Problem
+
+Seed 54 of the simulation failed in a few of every hundred runs: a shard took no writes after all faults had ended, although the status was healthy. The server logs showed
+that a snapshot chunk of the cluster group had timed out after 30 s. Meanwhile its receiver had taken over the shard, whose leader also reads its own replica of the cluster group.
+
+A server with a lagging replica is not meant to take over. But a replica learned the leader's commit index only from appends. One that waits for a snapshot gets only
+heartbeats, in which Raft caps the commit index at what the follower has. So it reported that it had caught up.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Shorten the chunk timeout | Reasoned: a large snapshot takes as long without any loss. |
+| Add the commit index to heartbeats | Reasoned: it needs a new field, and so does not work beside servers of the first release. |
+| **Count read indices as announcements, and request them before a takeover** | `TestServerAwaitingSnapshotDoesNotTakeOver` passes. A server that is not about to take over sends nothing more. |
+
+## What is left
+
+A server that already leads a shard, or wins its election, keeps it while its replica of the cluster group waits for a snapshot.
