@@ -11,6 +11,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // Difference is a path that was added, removed or changed.
@@ -22,7 +23,7 @@ type Difference struct {
 
 // Diff calls visit for each path at or below root whose type, contents, mode or owner differs between v, usually
 // a snapshot, and later. It follows no symbolic link below root, and sorts the names of each directory in memory.
-// It reads a file only if that was rewritten and has kept its size.
+// It reads a file only if that was rewritten and has kept its number of blocks.
 func (v *Volume) Diff(ctx context.Context, later *Volume, root string, visit func(Difference) error) (err error) {
 	defer wrapPathError(ctx, "diff", root, &err)
 	var sides [2]*treeNode
@@ -96,10 +97,11 @@ func diffTrees(ctx context.Context, path string, before, after *treeNode, visit 
 	return nil
 }
 
-// hasEqualContents does not compare the entries of directories.
+// hasEqualContents does not compare the entries of directories. It reads two files with equal block counts even if
+// their sizes differ, because servers would otherwise see whether the sizes are equal.
 func hasEqualContents(ctx context.Context, first, second *treeNode) (bool, error) {
 	switch {
-	case first == nil || second == nil || first.Mode.Type() != second.Mode.Type() || first.Size != second.Size:
+	case first == nil || second == nil || first.Mode.Type() != second.Mode.Type() || getPaddedSize(first.Size) != getPaddedSize(second.Size):
 		return false, nil
 	case !first.Mode.IsRegular():
 		return first.Target == second.Target && first.Device == second.Device, nil
@@ -118,10 +120,13 @@ func hasEqualContents(ctx context.Context, first, second *treeNode) (bool, error
 	return hasEqualBytes(ctx, pins)
 }
 
+// hasEqualBytes starts with the edge block, where a different size looks to servers like different contents.
 func hasEqualBytes(ctx context.Context, pins [2]*client.Snapshot) (bool, error) {
-	end, isEqual := getPaddedSize(pins[0].Info().Size), pins[0].Info().Size == pins[1].Info().Size
+	end := getPaddedSize(pins[0].Info().Size)
 	buffers := [2][]byte{make([]byte, min(end, chunkSize)), make([]byte, min(end, chunkSize))}
-	for offset := int64(0); offset < end && isEqual; offset += chunkSize {
+	edgeOffset := end - format.BlockSize
+	isEqual, err := hasEqualChunk(ctx, pins, buffers, edgeOffset)
+	for offset := int64(0); offset < edgeOffset && isEqual; offset += chunkSize {
 		commonHoleSize := end - offset
 		for _, pin := range pins {
 			holeSize, err := measureHole(ctx, pin, offset, end)
@@ -131,15 +136,18 @@ func hasEqualBytes(ctx context.Context, pins [2]*client.Snapshot) (bool, error) 
 			commonHoleSize = min(commonHoleSize, holeSize)
 		}
 		offset += commonHoleSize
-		var chunks [2][]byte
-		for index, pin := range pins {
-			byteCount, err := pin.ReadAt(ctx, buffers[index], offset)
-			if err != nil {
-				return false, err
-			}
-			chunks[index] = buffers[index][:byteCount]
-		}
-		isEqual = bytes.Equal(chunks[0], chunks[1])
+		isEqual, err = hasEqualChunk(ctx, pins, buffers, offset)
 	}
-	return isEqual, nil
+	return isEqual, err
+}
+
+func hasEqualChunk(ctx context.Context, pins [2]*client.Snapshot, buffers [2][]byte, offset int64) (bool, error) {
+	for index, pin := range pins {
+		byteCount, err := pin.ReadAt(ctx, buffers[index], offset)
+		if err != nil {
+			return false, err
+		}
+		buffers[index] = buffers[index][:byteCount]
+	}
+	return bytes.Equal(buffers[0], buffers[1]), nil
 }

@@ -42,7 +42,7 @@ type file struct {
 	id     format.FileID
 	shard  uint32
 	keys   atomic.Pointer[fileKeys]
-	// lastState is the state that this client saw last, or nil.
+	// lastState is the newest state that this client has seen, or nil.
 	lastState atomic.Pointer[fileState]
 	// isShared is set while other writers seem active, so cached blocks are probably stale.
 	isShared atomic.Bool
@@ -82,10 +82,21 @@ func (f *file) openState(ctx context.Context, sealed *wire.FileState) (*fileStat
 	if previous := f.lastState.Load(); previous == nil || previous.Generation != state.Generation {
 		f.changeCount.Add(1)
 	}
-	if previous := f.lastState.Swap(state); previous != nil {
-		f.isShared.Store(previous.GetPlaintextGeneration() != state.GetPlaintextGeneration())
-	}
+	f.recordState(state)
 	return state, nil
+}
+
+// recordState ignores the older state of a pin or a stale lookup. Its length would make mayReachEdge take a
+// write at the end of the file for an interior one.
+func (f *file) recordState(state *fileState) {
+	for previous := f.lastState.Load(); previous == nil || previous.Generation <= state.Generation; previous = f.lastState.Load() {
+		if f.lastState.CompareAndSwap(previous, state) {
+			if previous != nil {
+				f.isShared.Store(previous.GetPlaintextGeneration() != state.GetPlaintextGeneration())
+			}
+			return
+		}
+	}
 }
 
 // lookUp reads the state and parts of the map at one generation. It fills in the request's file.

@@ -25,7 +25,8 @@ func (v *Volume) ReadAt(ctx context.Context, id format.FileID, buffer []byte, of
 // ReadWithInfo is like ReadAt, and also describes the generation that it read, if it read any bytes.
 func (v *Volume) ReadWithInfo(ctx context.Context, id format.FileID, buffer []byte, offset int64) (int, ContentInfo, error) {
 	if len(buffer) <= maxLookupBytes {
-		byteCount, info, err := v.getFile(id).read(ctx, buffer, offset, nil)
+		f := v.getFile(id)
+		byteCount, info, err := f.read(ctx, buffer, offset, nil, f.lastState.Load())
 		if !errors.Is(err, errcode.DataMissing) {
 			return byteCount, info, err
 		}
@@ -40,8 +41,8 @@ func (v *Volume) ReadWithInfo(ctx context.Context, id format.FileID, buffer []by
 	return byteCount, snapshot.Info(), err
 }
 
-// read fills buffer through one lookup.
-func (f *file) read(ctx context.Context, buffer []byte, offset int64, pin *wire.PinID) (int, ContentInfo, error) {
+// read fills buffer through one lookup, which probably returns expectedState. That may be nil.
+func (f *file) read(ctx context.Context, buffer []byte, offset int64, pin *wire.PinID, expectedState *fileState) (int, ContentInfo, error) {
 	if offset < 0 {
 		return 0, ContentInfo{}, errcode.New(errcode.InvalidArgument, "offset %d is negative", offset)
 	}
@@ -51,7 +52,7 @@ func (f *file) read(ctx context.Context, buffer []byte, offset int64, pin *wire.
 	buffer = buffer[:min(int64(len(buffer)), format.MaxFileSize-offset)]
 	first, last := getTouchedBlocks(offset, len(buffer))
 	requested := &wire.BlockRange{FirstBlock: first, BlockCount: uint32(last - first + 1)}
-	if end := offset + int64(len(buffer)); mayReachEdge(f.lastState.Load(), end) {
+	if end := offset + int64(len(buffer)); mayReachEdge(expectedState, end) {
 		// The shard clips the range to the file. Its true end would help to locate a read at the end of the file.
 		last, requested.BlockCount = getBlockIndex(end), uint32(min(maxLookupBlocks, format.MaxBlockCount-first))
 	}

@@ -79,7 +79,7 @@ func (s *Snapshot) ReadAt(ctx context.Context, buffer []byte, offset int64) (int
 		chunk := buffer[total:min(len(buffer), total+maxLookupBytes)]
 		var byteCount int
 		err := s.file.volume.client.retryUnreachable(ctx, func() (err error) {
-			byteCount, _, err = s.file.read(ctx, chunk, offset+int64(total), s.pin)
+			byteCount, _, err = s.file.read(ctx, chunk, offset+int64(total), s.pin, &fileState{ContentInfo: s.info})
 			if errors.Is(err, errcode.DataMissing) {
 				// If the pin was lost after the lookup, its blocks were collected and no data is lost.
 				if _, pinErr := s.file.lookUp(ctx, &wire.LookupRequest{Pin: s.pin}); pinErr != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/sdkclient"
 	"github.com/blindfs/blindfs/internal/frontend/dav"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -65,6 +66,53 @@ func traceLength(t *testing.T, length int64) map[string]string {
 		recordCall("WebDAV GET")(nil, nil)
 	})
 	return trace
+}
+
+// traceVersions makes calls that involve two versions of a file, of which one has the given length.
+func traceVersions(t *testing.T, length int64) map[string]string {
+	const longLength = 8 * format.BlockSize
+	trace := map[string]string{}
+	options, takeRequests := recordRequests()
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, tree, data := t.Context(), cluster.OpenVolume("client"), make([]byte, length)
+		recordCall := func(name string, call func() error) {
+			takeRequests()
+			require.NoError(t, call(), name)
+			trace[name] = takeRequests()
+		}
+		info, err := tree.Create(ctx, format.RootID, "file", client.NewInode{Mode: 0o600, Data: data})
+		require.NoError(t, err)
+		pinAndTruncate := func(newLength, readSize int64) (readPinned func() error) {
+			pin, err := tree.Pin(ctx, info.ID)
+			require.NoError(t, err)
+			require.NoError(t, tree.Truncate(ctx, info.ID, newLength))
+			return func() error {
+				_, err := pin.ReadAt(ctx, make([]byte, readSize), 0)
+				return err
+			}
+		}
+		recordCall("read of a shorter pinned version", pinAndTruncate(longLength, length))
+		require.NoError(t, pinAndTruncate(length, 1)())
+		recordCall("write after a read of a longer pinned version", func() error { return tree.WriteAt(ctx, info.ID, data, 0) })
+
+		volume, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("sdk", nil), simcluster.VolumeName)).Volume(ctx, "")
+		require.NoError(t, err)
+		require.NoError(t, volume.CreateSnapshot(ctx, "earlier"))
+		snapshot, err := volume.OpenSnapshot(ctx, "earlier")
+		require.NoError(t, err)
+		require.NoError(t, tree.WriteAt(ctx, info.ID, []byte{1}, int64(format.GetBlockCount(length))*format.BlockSize-2))
+		recordCall("Diff", func() error { return snapshot.Diff(ctx, volume, "/", func(blindfs.Difference) error { return nil }) })
+	})
+	return trace
+}
+
+func TestRequestsHideLengthsOfTwoVersions(t *testing.T) {
+	t.Parallel()
+	expected := traceVersions(t, 2*format.BlockSize)
+	for name, actual := range traceVersions(t, 3*format.BlockSize-1) {
+		assert.NotEmpty(t, actual, name)
+		assert.Equal(t, expected[name], actual, name)
+	}
 }
 
 func TestRequestsHideLengthWithinEdgeBlock(t *testing.T) {

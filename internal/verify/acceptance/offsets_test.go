@@ -264,7 +264,12 @@ func TestCombinedRequestsHideOffsetsWithinBlocks(t *testing.T) {
 			var step []call
 			for clientIndex := range clientCount {
 				kind := []history.Kind{history.Write, history.Append, history.Truncate}[kinds.IntN(3)]
-				step = append(step, call{clientIndex: clientIndex, kind: kind, offset: format.BlockSize + offsets.Int64N(3)*700, size: 1 + offsets.Int64N(300)})
+				next := call{clientIndex: clientIndex, kind: kind, offset: format.BlockSize + offsets.Int64N(3)*700, size: 1 + offsets.Int64N(300)}
+				if kind == history.Write && clientIndex%2 == 1 { // It starts anywhere in block 0.
+					start := offsets.Int64N(format.BlockSize)
+					next.offset, next.size = start, next.offset+next.size-start
+				}
+				step = append(step, next)
 			}
 			histories[index] = append(histories[index], []call{{kind: history.Truncate, offset: step[0].offset}}, step)
 		}
