@@ -2,7 +2,7 @@
 
 ## Problem
 
-Seed 54 of the simulation failed in a few of every hundred runs: a shard took no writes after all faults had ended, although the status was healthy. The server logs showed
+Seed 54 of the simulation failed in 2 of 120 runs: a shard took no writes after all faults had ended, although the status was healthy. The logs of four more failures all showed
 that a snapshot chunk of the cluster group had timed out after 30 s. Meanwhile its receiver had taken over the shard, whose leader also reads its own replica of the cluster group.
 
 A server with a lagging replica is not meant to take over. But a replica learned the leader's commit index only from appends. One that waits for a snapshot gets only

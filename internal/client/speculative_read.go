@@ -41,7 +41,7 @@ func (s *speculativeRead) wait() error {
 func (s *speculativeRead) discard() {
 	if s != nil {
 		s.cancel()
-		<-s.result
+		<-s.result //nolint:errcheck // The read was canceled.
 		clear(s.plan.buffer)
 	}
 }
