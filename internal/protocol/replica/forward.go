@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"crypto/hmac"
+	"slices"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -40,7 +41,7 @@ func (p *quorumPut) putThroughReplica(ctx context.Context) bool {
 		return false
 	}
 	answered := p.sendToForwarder(ctx, forwarderIndex, peerIndices, keys)
-	p.sendToRemaining(ctx, peerIndices)
+	p.sendToRemaining(ctx, append(slices.Clip(peerIndices), forwarderIndex)) // Its answer may have run forgetSend already.
 	address := p.location.current[forwarderIndex].Address
 	p.client.awaitForwarder(ctx, address, answered)
 	_, confirmedCount := p.getProgress()
