@@ -55,6 +55,19 @@ func (c testCluster) run(member, input string, arguments ...string) string {
 	return string(output)
 }
 
+// runFailing runs a command that must fail, and returns its output.
+func (c testCluster) runFailing(member string, arguments ...string) string {
+	output, err := c.newCommand(member, arguments...).CombinedOutput()
+	require.Error(c.t, err, "%v: %s", arguments, output)
+	return string(output)
+}
+
+func (c testCluster) addReader(member, volume string) {
+	invitation := c.run(administrator, "", "member", "invite", member, "--volume", volume, "--role", "reader")
+	words := strings.Fields(c.run(member, invitation, "join", "--device", "laptop"))
+	c.run(administrator, "", "member", "approve", member, "--volume", volume, "--fingerprint", words[len(words)-1])
+}
+
 func (c testCluster) withVolume(member string, use func(*blindfs.Volume)) {
 	client, err := blindfs.Connect(c.t.Context(), c.getConfigPath(member))
 	require.NoError(c.t, err)

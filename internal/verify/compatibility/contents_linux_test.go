@@ -119,12 +119,15 @@ func applyChange(t *testing.T, volume *blindfs.Volume, name string, c change, da
 	require.NoError(t, file.Close())
 }
 
-// computeContents applies a file's changes to a slice.
-func computeContents(name string) (contents []byte) {
+// computeContents applies a file's changes up to lastKeyEpoch to a slice.
+func computeContents(name string, lastKeyEpoch int) (contents []byte) {
 	extend := func(length int64) {
 		contents = append(contents, make([]byte, max(0, length-int64(len(contents))))...)
 	}
 	for index, c := range regularFiles[name] {
+		if c.keyEpoch > lastKeyEpoch {
+			break
+		}
 		switch data := generateData(name, index, c.size); c.kind {
 		case writeChange:
 			extend(c.offset + c.size)
@@ -142,16 +145,19 @@ func computeContents(name string) (contents []byte) {
 }
 
 // checkContents checks every name, byte and attribute that writeContents stored.
-func checkContents(t *testing.T, volume *blindfs.Volume) {
+func checkContents(t *testing.T, volume *blindfs.Volume) { checkVersionedContents(t, volume, 1) }
+
+// checkVersionedContents is checkContents for a volume that stores versionCount ciphertexts of each block.
+func checkVersionedContents(t *testing.T, volume *blindfs.Volume, versionCount int) {
 	expectedPaths := []string{"/directory", longDirectory, hugePath, hardLinkPath, symbolicLinkPath}
 	for name := range regularFiles {
 		expectedPaths = append(expectedPaths, name)
 		actual, err := volume.ReadFile(t.Context(), name)
 		require.NoError(t, err)
-		require.True(t, bytes.Equal(computeContents(name), actual), "contents of %q", name)
+		require.True(t, bytes.Equal(computeContents(name, 2), actual), "contents of %q", name)
 	}
 	require.ElementsMatch(t, expectedPaths, listPaths(t, volume, "/"))
-	checkHugeFile(t, volume)
+	checkHugeFile(t, volume, versionCount)
 	checkAnnotatedFile(t, volume)
 }
 
@@ -168,7 +174,7 @@ func listPaths(t *testing.T, volume *blindfs.Volume, directory string) (paths []
 }
 
 // checkHugeFile reads all that is not a hole. The first block is stored, because it was once the edge block.
-func checkHugeFile(t *testing.T, volume *blindfs.Volume) {
+func checkHugeFile(t *testing.T, volume *blindfs.Volume, versionCount int) {
 	file, err := volume.Open(t.Context(), hugePath)
 	require.NoError(t, err)
 	defer file.Close()
@@ -178,7 +184,7 @@ func checkHugeFile(t *testing.T, volume *blindfs.Volume) {
 	require.Equal(t, make([]byte, 4096), firstBlock)
 	info, err := file.Stat()
 	require.NoError(t, err)
-	require.EqualValues(t, 2, info.Sys().(*blindfs.Attributes).StoredBlockCount)
+	require.EqualValues(t, 2*versionCount, info.Sys().(*blindfs.Attributes).StoredBlockCount)
 	_, err = file.Seek(hugeOffset, io.SeekStart)
 	require.NoError(t, err)
 	tail, err := io.ReadAll(file)

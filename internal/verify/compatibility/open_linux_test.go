@@ -2,7 +2,6 @@ package compatibility
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,22 +20,37 @@ import (
 
 const permissionDeniedExitCode = 4
 
-func getArchivePath(version int) string { return fmt.Sprintf("testdata/format-%d.tar.gz", version) }
+// The names of the archives in testdata.
+const (
+	format1Archive       = "format-1"
+	featureLevel1Archive = "format-1-level-1"
+)
+
+func getArchivePath(name string) string { return "testdata/" + name + ".tar.gz" }
+
+// forEachArchive runs test on a new copy of each stored cluster.
+func forEachArchive(t *testing.T, test func(t *testing.T, directory string)) {
+	for _, name := range []string{format1Archive, featureLevel1Archive} {
+		t.Run(name, func(t *testing.T) { test(t, extractArchive(t, name)) })
+	}
+}
 
 // extractArchive returns a new copy of a stored cluster. Its servers' addresses are part of their state,
 // so only one test on this machine has a copy at a time.
-func extractArchive(t *testing.T, version int) (directory string) {
-	lock := flock.New(filepath.Join(os.TempDir(), fmt.Sprintf("blindfs-format-%d.lock", version)))
+func extractArchive(t *testing.T, name string) (directory string) {
+	lock := flock.New(filepath.Join(os.TempDir(), "blindfs-"+name+".lock"))
 	require.NoError(t, lock.Lock())
 	t.Cleanup(func() { lock.Close() })
 	directory = t.TempDir()
-	output, err := exec.Command("tar", "-xzf", getArchivePath(version), "--no-same-owner", "-C", directory).CombinedOutput()
+	output, err := exec.Command("tar", "-xzf", getArchivePath(name), "--no-same-owner", "-C", directory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return directory
 }
 
-func TestFormat1ClusterOpens(t *testing.T) {
-	cluster := startCluster(t, extractArchive(t, 1))
+func TestClusterOpens(t *testing.T) { forEachArchive(t, checkClusterOpens) }
+
+func checkClusterOpens(t *testing.T, directory string) {
+	cluster := startCluster(t, directory)
 	cluster.run(administrator, "", "fsck")
 	cluster.run("recovered", "", "recover", "recovered", "--dir", ".", "--recovery-identity", "admin/recovery-identity.txt")
 	for _, member := range []string{administrator, reader, "recovered"} {
@@ -48,11 +62,19 @@ func TestFormat1ClusterOpens(t *testing.T) {
 
 	// A rekey shows that the stored files, names and keyring can also be changed.
 	cluster.run(administrator, "", "volume", "rekey", volumeName)
-	cluster.withVolume(reader, func(volume *blindfs.Volume) { checkContents(t, volume) })
+	cluster.withVolume(reader, func(volume *blindfs.Volume) {
+		snapshots, err := volume.ListSnapshots(t.Context())
+		require.NoError(t, err)
+		if len(snapshots) == 0 {
+			checkContents(t, volume)
+		} else {
+			checkVersionedContents(t, volume, 2) // The snapshots retain the earlier ciphertext.
+		}
+	})
 }
 
-func TestFormat1BackupRestores(t *testing.T) {
-	directory := extractArchive(t, 1)
+// eraseCluster turns a stopped cluster into a new one with the same keys and certificates.
+func eraseCluster(t *testing.T, directory string) {
 	paths, err := filepath.Glob(filepath.Join(deployment.GetNodeDirectory(directory, "*"), deployment.ServerConfigName))
 	require.NoError(t, err)
 	for _, path := range paths {
@@ -65,8 +87,17 @@ func TestFormat1BackupRestores(t *testing.T) {
 	}
 	// The new cluster has another default volume.
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, "admin/keyring-heads")))
-	cluster := startCluster(t, directory)
-	cluster.run(administrator, "", "backup", "restore", backupName)
+}
+
+func TestBackupRestores(t *testing.T) {
+	forEachArchive(t, func(t *testing.T, directory string) {
+		eraseCluster(t, directory)
+		checkRestore(t, startCluster(t, directory), backupName)
+	})
+}
+
+func checkRestore(t *testing.T, cluster testCluster, backupPath string) {
+	cluster.run(administrator, "", "backup", "restore", backupPath)
 	cluster.run(administrator, "", "backup", "confirm", volumeName, "--yes")
 	cluster.withVolume(reader, func(volume *blindfs.Volume) { checkContents(t, volume) })
 }
@@ -88,7 +119,7 @@ func TestServerRefusesNewerDataDirectory(t *testing.T) {
 	}
 	for name, raise := range raiseVersion {
 		t.Run(name, func(t *testing.T) {
-			directory := extractArchive(t, 1)
+			directory := extractArchive(t, format1Archive)
 			raise(t, filepath.Join(deployment.GetNodeDirectory(directory, name), deployment.DataDirectoryName))
 			_, err := devcluster.Up(t.Context(), devcluster.Options{Directory: directory, Executable: devclustertest.GetExecutable(t), Attached: true})
 			require.ErrorContains(t, err, "node "+name+" exited")

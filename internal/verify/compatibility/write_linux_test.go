@@ -9,20 +9,21 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"flag"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-var shouldWrite = flag.Bool("write", false, "write the archive of the current format, which must not exist yet")
+var shouldWrite = flag.Bool("write", false, "write the archive of the current format and feature level, which must not exist yet")
 
 // TestWriteArchive stops the cluster cleanly after the first key epoch and kills it after the second.
 // So the archive has data both in the databases and in logs that must be replayed. Without -write
@@ -30,22 +31,22 @@ var shouldWrite = flag.Bool("write", false, "write the archive of the current fo
 func TestWriteArchive(t *testing.T) {
 	archivePath := filepath.Join(t.TempDir(), "archive.tar.gz")
 	if *shouldWrite {
-		archivePath = getArchivePath(format.Version)
+		archivePath = getArchivePath(fmt.Sprintf("format-%d-level-%d", format.Version, format.CurrentFeatureLevel))
 	}
 	directory := t.TempDir()
-	cluster := startCluster(t, directory)
+	cluster := startWithUnconfirmedRestore(t, directory)
 	cluster.run(administrator, "", "volume", "create", volumeName)
-	for _, name := range []string{reader, revokedMember} {
-		invitation := cluster.run(administrator, "", "member", "invite", name, "--volume", volumeName, "--role", "reader")
-		words := strings.Fields(cluster.run(name, invitation, "join", "--device", "laptop"))
-		cluster.run(administrator, "", "member", "approve", name, "--volume", volumeName, "--fingerprint", words[len(words)-1])
-	}
+	cluster.addReader(reader, volumeName)
+	cluster.addReader(revokedMember, volumeName)
 	cluster.withVolume(administrator, func(volume *blindfs.Volume) { writeContents(t, volume, 1) })
+	writeHeldSnapshot(cluster)
 	require.NoError(t, cluster.Down())
 
 	cluster = startCluster(t, directory)
 	cluster.run(administrator, "", "member", "revoke", revokedMember, "--volume", volumeName)
 	cluster.withVolume(administrator, func(volume *blindfs.Volume) { writeContents(t, volume, 2) })
+	cluster.withVolume(administrator, func(volume *blindfs.Volume) { writeWebDAVLock(t, volume) })
+	writeLatestSnapshot(cluster)
 	cluster.run(administrator, "", "backup", "create", volumeName, backupName)
 	require.NoError(t, cluster.KillAll())
 	require.NoError(t, cluster.Down())
@@ -66,10 +67,23 @@ func removeRunTraces(t *testing.T, cluster testCluster) {
 	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(text, []byte(cluster.Directory()+"/"), nil), 0o600))
 }
 
+// loadIssuers returns the keys of the authority and of the metadata servers, by subject. A member's
+// certificate must keep its issuer: signed by the authority, it would be an administrator's.
+func loadIssuers(t *testing.T, directory string) map[string]tls.Certificate {
+	keyDirectories, err := filepath.Glob(deployment.GetNodeDirectory(directory, "meta-*"))
+	require.NoError(t, err)
+	issuers := map[string]tls.Certificate{}
+	for _, keyDirectory := range append(keyDirectories, filepath.Join(directory, "authority")) {
+		issuer, err := tls.LoadX509KeyPair(filepath.Join(keyDirectory, "certificate.pem"), filepath.Join(keyDirectory, "key.pem"))
+		require.NoError(t, err)
+		issuers[issuer.Leaf.Subject.String()] = issuer
+	}
+	return issuers
+}
+
 // extendCertificates signs every certificate again without an expiry, and changes nothing else in it.
 func extendCertificates(t *testing.T, directory string) {
-	authority, err := tls.LoadX509KeyPair(filepath.Join(directory, "authority/certificate.pem"), filepath.Join(directory, "authority/key.pem"))
-	require.NoError(t, err)
+	issuers := loadIssuers(t, directory)
 	require.NoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || filepath.Ext(path) != ".pem" {
 			return err
@@ -82,7 +96,9 @@ func extendCertificates(t *testing.T, directory string) {
 				certificate, err := x509.ParseCertificate(block.Bytes)
 				require.NoError(t, err)
 				certificate.NotAfter = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
-				block.Bytes, err = x509.CreateCertificate(rand.Reader, certificate, authority.Leaf, certificate.PublicKey, authority.PrivateKey)
+				issuer, isKnown := issuers[certificate.Issuer.String()]
+				require.True(t, isKnown, "issuer %s of %s", certificate.Issuer, path)
+				block.Bytes, err = x509.CreateCertificate(rand.Reader, certificate, issuer.Leaf, certificate.PublicKey, issuer.PrivateKey)
 				require.NoError(t, err)
 			}
 			extended = append(extended, pem.EncodeToMemory(block)...)
