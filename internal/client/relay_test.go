@@ -18,6 +18,12 @@ import (
 
 // Overload lengthens round trips. If clients then counted as distant, the relay would add to it.
 func TestSlowRepliesDoNotMakeAClientDistant(t *testing.T) {
+	t.Run("connected before the overload", func(t *testing.T) { requireDirectCommits(t, 0) })
+	t.Run("connected during the overload", func(t *testing.T) { requireDirectCommits(t, 7*time.Millisecond) })
+}
+
+// requireDirectCommits checks a client whose one-way delay is initialDelay when it connects, and then 100 ms.
+func requireDirectCommits(t *testing.T, initialDelay time.Duration) {
 	var distantCount, directCount atomic.Int64
 	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) {
 		config.Network = rpc.ObserveRequests(config.Network, func(_ rpc.Peer, _ string, request rpc.Message) {
@@ -29,6 +35,7 @@ func TestSlowRepliesDoNotMakeAClientDistant(t *testing.T) {
 		})
 	}}
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		cluster.Net.SetHostFaults("nearby", simnet.Faults{MinDelay: initialDelay, MaxDelay: initialDelay})
 		volume := cluster.OpenVolume("nearby")
 		file := createFile(t, volume, nil)
 		cluster.Net.SetHostFaults("nearby", simnet.Faults{MinDelay: 100 * time.Millisecond, MaxDelay: 100 * time.Millisecond})

@@ -10,6 +10,8 @@ import (
 const (
 	// wideUploadConcurrency fills a link of 8 Gbit/s at 30 ms.
 	wideUploadConcurrency = 32
+	// minWideRoundTrip is the round-trip time from which a link counts as long.
+	minWideRoundTrip = 5 * time.Millisecond
 	// maxFastPutDelay is the most that the put of a whole fragment takes on a fast link, beyond a round trip.
 	maxFastPutDelay = 250 * time.Millisecond
 )
@@ -27,6 +29,6 @@ func (w *uploadWindow) getConcurrency() int {
 
 func (w *uploadWindow) recordPut(blocks extent, duration, roundTrip time.Duration) {
 	if blocks.end-blocks.first == format.FragmentBlocks {
-		w.isWide.Store(roundTrip >= defaultDistantRoundTrip && duration < roundTrip+maxFastPutDelay)
+		w.isWide.Store(roundTrip >= minWideRoundTrip && duration < roundTrip+maxFastPutDelay)
 	}
 }
