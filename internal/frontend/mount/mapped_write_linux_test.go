@@ -145,6 +145,7 @@ func testLargeMapping(f *fixture) {
 	a := f.openFile(f.onA("file"), os.O_RDWR)
 	mapping[0] = 'B'
 	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+	require.Equal(f, 3, strings.Count(string(mapping), ".")) // The sync may have dropped the pages, which must be stale below.
 	f.writeAt(a, "A", 1<<16)
 	mapping[1<<16+1] = 'B'
 	require.ErrorIs(f, unix.Msync(mapping, unix.MS_SYNC), syscall.EIO)
