@@ -61,7 +61,7 @@ for target in "${targets[@]}"; do
   go build -trimpath -buildvcs=true -o "$directory/" ./cmd/blindfs
   version=$(go version -m "$directory"/blindfs* | awk '$1 == "mod" { print substr($3, 2) }')
   print_licenses >"$directory/THIRD_PARTY_LICENSES"
-  git ls-files -z 'README*' 'LICENSE*' docs deploy/{Containerfile,grafana,prometheus,systemd} | xargs -0 cp --parents -t "$directory"
+  git ls-files -z 'README*' CHANGELOG.md 'LICENSE*' docs deploy/{Containerfile,grafana,prometheus,systemd} | xargs -0 cp --parents -t "$directory"
 
   archive=$output_directory/blindfs_${version}_${GOOS}_$GOARCH
   if [ "$GOOS" = windows ]; then
