@@ -50,6 +50,10 @@ The cost of the probe was not measured.
 
 The first version failed the next append with `EOPNOTSUPP`: the probe had removed the end of the acknowledged parts from the possible sizes.
 
+Beside `stat` and truncates, ordinary appends still got `EINTR` in 5 of 24 runs of that test. It took two changes. A `stat` that would change the
+size now waits for the append to return (alone: 12 of 80 failed). And an append clears the span of pending writes, which often contained its
+end (alone: 10 of 48). With both, 0 of 64 failed.
+
 ## Reads
 
 Each request of a read fetched the newest generation, so one call could return parts of two.

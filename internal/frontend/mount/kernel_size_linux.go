@@ -31,6 +31,7 @@ func (f *fileSystem) reportAttributes(n *node, origin requestOrigin, attributes 
 	if !attributes.IsRegular() {
 		return false, false
 	}
+	f.waitUntilAppendReturns(n, attributes.Size)
 	isDropped = n.kernel.recordReport(origin, attributes.Size, getPermissions(attributes))
 	if isDropped {
 		f.dropReports(n)

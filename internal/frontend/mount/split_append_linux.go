@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -15,6 +16,9 @@ import (
 // The mount cannot join the parts of an append that it does not trace. It commits a later part only directly after
 // the previous one. Otherwise it refuses the part, and the kernel returns a short count. So the bytes that a call
 // reports are always contiguous (journal/split-writes.md).
+
+// maxAppendPolls limits waitUntilAppendReturns to about 0.4 s.
+const maxAppendPolls = 40
 
 // appendPart is an untraced append that the next request may continue.
 type appendPart struct {
@@ -52,12 +56,29 @@ func (f *fileSystem) prepareRaise(file *node, size uint64) {
 	}
 }
 
+// waitUntilAppendReturns precedes a report of size that would hide whether the last append has returned. Without the
+// wait, a concurrent stat would often make the next append conditional. A timeout has only that effect.
+func (f *fileSystem) waitUntilAppendReturns(file *node, size uint64) {
+	part := file.lastAppend.Load()
+	if part == nil || size > part.kernelEnd && !file.kernel.mayBeBelow(size) || size < part.kernelEnd && !file.kernel.mayEqual(newOrigin(0), part.kernelEnd) {
+		return
+	}
+	for attempt := range time.Duration(maxAppendPolls) {
+		time.Sleep(attempt * probePollInterval)
+		if file.lastAppend.Load() != part || part.isRaised.Load() || f.hasReturned(f.lifetime, file, part) {
+			return
+		}
+	}
+	part.isRaised.Store(true)
+}
+
 // beginAppendPart makes a request the file's last part.
 func (f *fileSystem) beginAppendPart(ctx context.Context, file *node, in *fuse.WriteIn) *appendPart {
 	part := &appendPart{handleID: in.Fh, lockOwner: in.LockOwner, kernelEnd: in.Offset + uint64(in.Size)}
 	part.fileEnd = int64(part.kernelEnd) // A buffered part has no offset yet. If this is wrong, the next part is refused.
 	part.isLast.Store(in.Size < minSplitSize)
 	file.lastAppend.Store(part)
+	file.kernel.recordExclusiveLock() // Otherwise the span of earlier writes could contain kernelEnd.
 	if !part.isLast.Load() && file.kernel.mayEqual(newOrigin(0), part.kernelEnd) {
 		if size, err := f.readKernelSize(ctx, file); err != nil || size == part.kernelEnd || file.kernel.mayEqual(newOrigin(0), part.kernelEnd) {
 			part.isRaised.Store(true)
