@@ -145,8 +145,10 @@ func testLargeMapping(f *fixture) {
 	a := f.openFile(f.onA("file"), os.O_RDWR)
 	mapping[0] = 'B'
 	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
-	require.Equal(f, 3, strings.Count(string(mapping), ".")) // The sync may have dropped the pages, which must be stale below.
 	f.writeAt(a, "A", 1<<16)
+	// B's cached map could supply the page's old contents, and so let the store merge. A read replaces that entry.
+	_, err := b.ReadAt(make([]byte, 1), 1<<16)
+	require.NoError(f, err)
 	mapping[1<<16+1] = 'B'
 	require.ErrorIs(f, unix.Msync(mapping, unix.MS_SYNC), syscall.EIO)
 	require.NoError(f, a.Truncate(1<<16+2))

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"unsafe"
@@ -75,10 +76,15 @@ func testBufferedOverwrites(f *fixture) {
 }
 
 func testBufferedWritesIntoHole(f *fixture) {
+	// A process that a parallel test starts would close its copy of the descriptor, which commits the batch.
+	syscall.ForkLock.RLock()
+	allowForks := sync.OnceFunc(syscall.ForkLock.RUnlock)
+	defer allowForks()
 	a, b := f.openOnBothMounts("file")
 	require.NoError(f, writeWithFlags(a, "aa", 0, 0))
 	require.NoError(f, writeWithFlags(b, "b", 5, 0))
 	require.NoError(f, writeWithFlags(a, "aa", 2, 0))
+	allowForks()
 	if f.isUntraceable { // Both writes can be appends, so the batch is refused.
 		require.ErrorIs(f, a.Close(), syscall.EIO)
 		f.requireContents("file", "\x00\x00\x00\x00\x00b")

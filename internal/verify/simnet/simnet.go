@@ -2,7 +2,8 @@
 // testing/synctest bubble.
 //
 // A new Net has no faults and no delay. Faults apply to whole rpc frames, so they are harsher than
-// TCP's: a frame can be lost, duplicated or reordered on a connection that stays open. A partition
+// TCP's: a frame can be duplicated or reordered on a connection that stays open. A frame that follows
+// a lost one resets the connection, as under TLS. A partition
 // holds frames, as TCP's retransmission does, and delivers them after healing if the receiver has not
 // closed the connection. Each direction of a connection draws from its own generator, seeded by the
 // Net's seed, the host names and the number of earlier connections between them.
