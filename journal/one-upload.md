@@ -80,3 +80,12 @@ next frame, at unchanged loss rates, so a loss fails every call in flight.
 The resends are gone. A call of 20 s is executed once, where its test used to allow ten times, and a congested server gets one copy of even the first slow put. The gain
 under real overload was not measured. Two repeats remain, because they are not about loss: a slow metadata call also asks other servers, in case its
 leader was deposed, and a read that waits only for stalled replicas starts again under the latest map.
+
+## A forwarder whose only peer hangs
+
+On 80 storage servers, one paused server stalled some calls for 5.2 s. A client that lacks one server's receipt key sends that copy itself,
+and names only the other peer. If that peer hangs, the forwarder withholds its answer for the 5 s of its own call, although its copy is durable.
+The client gave up on it after 200 ms, but counted its request as in flight, and no longer resends those. Each change was sound alone.
+
+The client now sends a late forwarder a direct put. `TestForwarderWithOneHungPeerDelaysPutBriefly` took 5 s on the virtual clock, and now at most 250 ms.
+The run on 80 servers was not repeated.

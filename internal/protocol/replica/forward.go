@@ -47,6 +47,7 @@ func (p *quorumPut) putThroughReplica(ctx context.Context) bool {
 	_, confirmedCount := p.getProgress()
 	if confirmedCount < quorumSize && ctx.Err() == nil {
 		p.client.markSlow(address)
+		p.forgetSend(forwarderIndex) // It may hold its answer for a hung peer, although its own copy is durable.
 	}
 	return confirmedCount >= quorumSize
 }
