@@ -56,7 +56,7 @@ func decodeMutation(encoded []byte) (mutation, error) {
 	}
 	m.data = padded[:size]
 	first, last := m.getBoundaryBlocks()
-	m.includesEnd = m.kind == kindWrite && uint64(len(padded))/format.BlockSize > last-first+1
+	m.includesEnd = m.kind == kindWrite && m.getEnd()%format.BlockSize == 0 && uint64(len(padded))/format.BlockSize > last-first+1
 	return m, m.validate()
 }
 

@@ -26,6 +26,7 @@ func TestQueuedExtensionKeepsItsCondition(t *testing.T) {
 
 func FuzzDecodeMutation(f *testing.F) {
 	f.Add(encodeMutation(&mutation{kind: kindWrite, offset: 4095, data: []byte("ab")}))
+	f.Add(append(encodeMutation(&mutation{kind: kindWrite, data: []byte("ab")}), newPlaintext()...))
 	f.Add(encodeMutation(&mutation{kind: kindAppend, data: []byte("ab")}))
 	f.Add(encodeMutation(&mutation{kind: kindTruncate, offset: 7}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
