@@ -59,6 +59,7 @@ func (f *fileSystem) readPages(ctx context.Context, file *node, in *fuse.ReadIn,
 		return 0, err
 	}
 	file.kernel.hasCachedPages.Store(true)
+	defer func() { file.pageReadTime.Store(uint64(advanceClock())) }()
 	err = retryOutdatedSize(maxProbeAttempts, func() (err error) {
 		startTime := advanceClock()
 		if byteCount, err = f.handles.get(in.Fh).file.ReadAt(ctx, buffer, int64(in.Offset)); err != nil || byteCount == len(buffer) {

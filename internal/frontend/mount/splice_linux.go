@@ -20,7 +20,9 @@ const mapsTimeout = 5 * time.Second
 // checkCachedRead fails with EINVAL, on which programs fall back to read(2), if a READ into the page cache is known
 // not to be for a mapping.
 func checkCachedRead(file *node, opened *openHandle, threadID uint32) error {
-	if opened.isMapped.Load() {
+	// An open empties the page cache. If it has been filled since, the call may have copied some pages already, and
+	// programs fall back only before the first byte.
+	if opened.isMapped.Load() || file.pageReadTime.Load() > uint64(opened.openTime) {
 		return nil
 	}
 	if call, ok := readSystemCall(threadID); ok {

@@ -3,6 +3,7 @@ package mount_test
 import (
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,6 +16,7 @@ func TestSplice(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "--write-back")
 	f.runCase("TruncateWhileInPipe", testTruncateWhileInPipe)
+	f.runCase("PartlyCached", testSendfileOfPartlyCachedFile)
 	f.runCase("DuringTruncates", func(f *fixture) { testSendfileDuringTruncates(f, f.onA("file")) })
 	f.runCase("WriteBackDuringTruncates", func(f *fixture) { testSendfileDuringTruncates(f, f.onB("file")) })
 }
@@ -66,5 +68,22 @@ func testSendfileDuringTruncates(f *fixture, sourcePath string) {
 		actual := f.readWithSendfile(sourcePath, 1<<16)
 		require.True(f, strings.HasPrefix(actual, "header"))
 		require.Zero(f, strings.Count(actual, "\x00"))
+	}
+}
+
+// A refusal after the first byte would fail the copy, because no program falls back then.
+func testSendfileOfPartlyCachedFile(f *fixture) {
+	const size = 4 << 20
+	f.writeFile(f.onA("file"), repeatByte('a', size))
+	source, mapped := f.openFile(f.onA("file"), os.O_RDONLY), f.openFile(f.onA("file"), os.O_RDONLY)
+	mapping, err := unix.Mmap(int(mapped.Fd()), 0, 1, unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(f, err)
+	require.Equal(f, "a", string(mapping))
+	require.NoError(f, unix.Munmap(mapping))
+	target := f.openFile(filepath.Join(f.TempDir(), "copy"), os.O_WRONLY|os.O_CREATE)
+	for offset := int64(0); offset < size; {
+		byteCount, err := unix.Sendfile(int(target.Fd()), int(source.Fd()), &offset, size)
+		require.NoError(f, err, "offset %d", offset)
+		require.Positive(f, byteCount)
 	}
 }

@@ -41,6 +41,8 @@ type node struct {
 	// newHandle is the last handle that was opened for writing, until the next write or close.
 	newHandle atomic.Pointer[openHandle]
 	lockUses  lockUses
+	// pageReadTime is the logical time at which the last READ into the page cache ended.
+	pageReadTime atomic.Uint64
 	// isSharedMemory is set once the node has had a name with sharedMemorySuffix.
 	isSharedMemory atomic.Bool
 	// possibleNames is set for a directory that this mount has made, if Options.CacheTimeout is.
