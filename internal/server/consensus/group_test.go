@@ -344,6 +344,30 @@ func TestLaggingFollowerGetsSnapshot(t *testing.T) {
 	})
 }
 
+// The leader needs the follower for its quorum, so every repeated snapshot has the index that the follower has applied.
+func TestGroupCommitsAfterSnapshotAcknowledgementIsLost(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 3, segmentBytes: 256 << 10, retentionBytes: 16 << 10}, func(_ *testing.T, c *testCluster) {
+		leader, stopped, follower := c.servers[0], c.servers[1], c.servers[2]
+		c.waitUntil("the preferred server leads", func() bool { return findLeader(c.servers, 0) == leader })
+		c.network.Isolate(follower.name)
+		c.network.ResetConnections(follower.name)
+		commands := makeCommands(100, 1000)
+		c.commit(commands...)
+		time.Sleep(3 * time.Second)
+
+		// The delay exceeds the polling interval of waitUntil, so the reset drops the acknowledgement and the chunk's reply.
+		c.network.SetHostFaults(follower.name, simnet.Faults{MinDelay: 20 * time.Millisecond, MaxDelay: 20 * time.Millisecond})
+		c.network.Heal()
+		c.waitUntil("the snapshot is installed", func() bool { return follower.getGroup(0).getStatus().AppliedIndex >= 100 })
+		c.network.ResetConnections(leader.name)
+		c.crash(stopped)
+		c.waitUntil("the snapshot is repeated", func() bool { return c.snapshotChunkCount.Load() > 1 })
+
+		c.commit("after")
+		c.requireList(c.listOthers(stopped), append(commands, "after")...)
+	})
+}
+
 func TestSlowSnapshotUnderLoadIsSentOnce(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 3, segmentBytes: 256 << 10, retentionBytes: 32 << 10}, func(t *testing.T, c *testCluster) {
 		follower := c.servers[2]

@@ -143,6 +143,7 @@ func (r *snapshotReceiver) abortIfObsolete() {
 func (r *snapshotReceiver) addChunk(chunk receivedChunk) error {
 	g := r.group
 	if chunk.Index <= g.appliedIndex {
+		g.acknowledgeObsoleteSnapshot(chunk)
 		return errcode.New(errcode.Conflict, "snapshot index %d is not above applied index %d", chunk.Index, g.appliedIndex)
 	}
 	isNext := r.restorer != nil && chunk.TransferId == r.transferID && chunk.Sequence == r.nextSequence
@@ -204,4 +205,17 @@ func (g *Group) finishSnapshot(chunk receivedChunk) {
 	g.startLeaderTerm(chunk.LogTerm)
 	g.lastLeaderID = chunk.from.id
 	g.acknowledgeCommitIndex()
+}
+
+// acknowledgeObsoleteSnapshot reports the commit index to a leader that has missed an earlier report.
+// That leader sends no appends, only snapshots, and may be unable to commit without this replica.
+func (g *Group) acknowledgeObsoleteSnapshot(chunk receivedChunk) {
+	if !g.lock() {
+		return
+	}
+	defer g.unlock()
+	if chunk.Term == g.term {
+		g.lastLeaderID = chunk.from.id
+		g.acknowledgeCommitIndex()
+	}
 }
