@@ -35,6 +35,33 @@ With the three fixes, seeds 1 to 10,000 all passed in one run: 16 minutes in 11 
 third fix and the simulation of b50bd31. They made 1,531,965 successful file calls, 68,457 failed ones, 79,705 with an unknown outcome, and 280,009 directory calls.
 Seeds 10,001 to 10,400 passed on the later commit af921c3.
 
+## Open: a timeout behind a stalled combiner
+
+Seeds 302638 and 304057 sometimes fail with "no progress after healing": a `Submit` times out. I suspected a lost wakeup in the file's queue. Goroutine dumps of nine failures showed a delay instead:
+
+1. A fault delays half of one client's frames by up to 3 s. Its repair affects only later frames, so delayed ones are still in transit when the final check starts, 27 to 51 ms after healing.
+2. The combiner waits for such a frame: in a session renewal (5 dumps), in `AwaitBatch` (2) or in `Commit` (2). Its lease renewals overtake that frame, so it keeps the lease, as it may for 5 s without progress.
+3. A client with a timeout of 2 s waits behind it, and fails 2.1 to 2.5 s after healing. No client with a timeout of 30 s failed.
+
+In the two request traces that I read, commits resumed by themselves 2.1 and 2.6 s after healing.
+
+| Seed 304057 on bd25f05 | Failures in 360 replays |
+|-|-|
+| Unchanged | 22 |
+| Metadata requests are resent after 1 s, as before 8e8f170 | 12 |
+| Healing also delivers the frames in transit | 0 |
+
+Seed 302638 passed 160 replays in each variant, so the table says nothing about it. It failed with request tracing, and gave three of the nine dumps.
+
+So the check starts before the fault has ended, and the resends hid only some of the failures. Neither the system nor the test was changed. These alternatives were only reasoned about:
+
+- **A `leaseProgressTimeout` below 1 s** would end the leases of combiners on slow links, whose batches are sized to take 2 s.
+- **Reporting every renewed lease as progress** would let clients wait past their timeout behind combiners that reach no storage server.
+- **Suspending lease renewals during a session renewal** would cover only 5 of the 9 dumps.
+
+Two limits of the system remain. A combiner that stalls but still reaches the shard's leader delays the file's other writers by about 6 s (`TestCombinerWithoutStorageGivesUpItsLease` requires less than 7 s).
+And, from reading the code, a waiting `Submit` reports progress only after 8 s, so a client with a shorter timeout can time out in a queue that advances.
+
 ## Planted bugs
 
 Each was applied alone with `go test -overlay`, and seeds ran from 1 until one failed. The first mix started faults at uniform times, which
