@@ -208,3 +208,71 @@ The [second reader](forwarding.md#seed-106507) found the system at fault, and fi
 
 `4b245ca` changed only which client gets a log's next lease, on which safety does not depend. With it, chaos seed 207 passed (183,471 calls,
 73 faults, no error, longest call 1.7 s), and so did simulation seeds 120,001-120,500. The separate machines did not run it.
+
+## Repeat after snapshots and one upload
+
+A fourth checker, which wrote none of the product, ran every check on `12a1bd4`. Every run that was started is listed. None gave a wrong
+answer or lost data, but several failed. The checker drafted two of the resulting fixes, so it is no independent reader of those.
+
+### The promises
+
+| Promise | Check | Result on `12a1bd4` |
+| --- | --- | --- |
+| P1, also for a put that is confirmed by receipts | Read-back after 6 power losses of all servers, and after two machines were destroyed | Held |
+| P2 and P3, through the SDK, mounts and WebDAV | Porcupine | Held. No block was damaged. |
+| P4 | The duration of every call in chaos | Held; at most 1.08 s while only clients failed |
+| P5 | A scan of 9 servers' data and logs for a stored marker, file names and identities | Held. The control found snapshot names on the metadata servers. Lengths were not scanned. |
+| A snapshot is one instant within its creation, and never changes | Below | Held in 167 snapshots |
+| No errors while quorums exist | Count of errors | **Failed** for `sendfile` |
+| The cluster heals without an operator | `status`, `fsck`, the simulation | **Failed** in one seed |
+| Calls proceed once faults have ended | The simulation | **Failed** in two seeds |
+| A client that cannot reach a leader waits about 1 s, once | Its calls during 8 s of that partition | Held: 0.84 s; 1.06 s for a distant client, one-way |
+| A failed forwarder delays a put by 250 ms at most | A pause on real machines; probes on the virtual clock | 0.26 s for whole calls, but **5 s** and **1.65 s** in the probes |
+
+Not checked from outside: holds, schedules, undeletion, the erasure of deleted snapshots, the 1.5 s bound on a snapshot's pause, forged receipts and full disks.
+
+**Snapshots.** A separate program created one every 1.4 s during the load, and deleted a third of them. After all faults it read the shared files from each
+remaining one, and added the bytes to the history as reads that lasted from the creation's call to its return. With those times shifted by 0.5 s,
+the checker rejected the history. For the cut across shards, one client appended to 16 files in turn, and each snapshot had to hold a prefix of those appends.
+
+### Runs
+
+The separate machines were AMD EPYC virtual machines, 3 ms apart: 5 metadata and 5 storage servers with 2 cores, and an eviction delay of 20 s. One more ran
+64 SDK clients, two default mounts and one with `--write-back`, so the check allowed no clock skew.
+
+| Run | Successful calls | Longest call | Result |
+| --- | --- | --- | --- |
+| Machines, 150 s: a paused storage server, five partitions, power loss of one server twice and of all three times | 219,421 | 2.85 s | Passed |
+| Machines, 150 s: two slow disks, a storage and a metadata machine destroyed and replaced, power loss of all | 230,993 | 3.26 s | **3 `sendfile` calls failed** |
+| Machines, 75 s, clients 25 ms further away: power loss of one server and of all twice, a pause, a one-way partition | 50,688 | 3.60 s | Passed |
+| Chaos seed 301, 129 faults | 556,686 | 3.79 s | **2 `sendfile` calls failed** |
+| Chaos seed 302, 145 faults | 603,866 | 3.90 s | Passed |
+| Chaos seed 303, 128 faults | 523,367 | 6.07 s | **1 `sendfile` call failed** |
+| Simulation seeds 300,001-304,800, half with snapshots | | | **3 failed** |
+| 47 fuzz targets, 10 minutes on 4 cores each; 299 million inputs | | | **2 found an input** |
+
+`FuzzLoadCredentials` also exited with a failure: "context deadline exceeded" at its time limit, with no failing input. I attribute that to Go's fuzzing engine.
+Each input of the three handler targets starts a cluster and calls every method at least 30 times, so they completed only 54, 857 and 452 inputs.
+
+### What was found
+
+| Symptom | Cause | Evidence |
+| --- | --- | --- |
+| Seed 301964: a Raft group never committed again | A follower's acknowledgement was lost, and it refused each snapshot that followed as obsolete, without acknowledging again. The third server was a learner, which waits for a commit. The first release has the same code. | 15 of 1,603 replays failed, and 0 of 1,606 with the acknowledgement repeated |
+| Seeds 302638 and 304057: a `Submit` timed out after the healing | Frames that had been delayed by up to 3 s were still in transit. I first blamed the removed resends, but with them restored 3 of 71 replays failed. | 25 of 576 replays failed, and 0 of 507 in an experiment that waited 3 s |
+| One paused storage server stalled a put for 5 s | [A forwarder whose only peer hangs](one-upload.md#a-forwarder-whose-only-peer-hangs) | A directed test |
+| `sendfile` failed with `EINVAL` after it had copied some bytes | Another descriptor's mapping had cached the first pages, and the mount refused the next. | Always on the log that other clients map |
+| After all servers were killed, calls resumed in seconds, but `status` stayed unhealthy for 51 to 68 s under load | By reading only: a client's first put through a forwarder to a restarted peer has a stale key. The quorum is reached without that copy, and repair supplies it. | 1 to 5 fragments were missing on changing servers |
+| `FuzzDecodeMutation` | Extra padding, which no client sends, set a flag that had no effect. | |
+| `FuzzParseSegmentName` | The test did not know the valid suffix `.sealed1`. | |
+
+### Changed fault tests
+
+| Change | Verdict |
+| --- | --- |
+| `8e8f170`: the simulated network resets a connection at the frame after a lost one, and clients no longer resend | As strict about TCP and TLS, which never skip a frame. Silence in one or both directions and late resets remain. It no longer covers a server that withholds one answer but answers pings. A black hole of a single connection was never modelled. |
+| The 250 ms bound with forwarding | Tested for paused, stopped and partitioned servers. The case of a server that answers only pings runs at feature level 0, without forwarding. A probe at level 1 took 202 ms, and 1.65 s after one earlier put of 1 s, because the wait grows with recent latency. |
+| `bf55a26`: failover with only the client cut off | As strict: the original cases and limits are back. |
+| `12a1bd4`: two mount tests | As strict: they restore preconditions and keep their original assertions. |
+
+My review of `8e8f170` concluded that only a handler's bug could withhold an answer. That was wrong: a forwarder does it by design, which is the 5 s stall above.
