@@ -342,7 +342,7 @@ func FuzzParseSegmentName(f *testing.F) {
 	f.Fuzz(func(t *testing.T, name string) {
 		if segment, ok := parseSegmentName(name); ok {
 			require.GreaterOrEqual(t, segment.Size, int64(0))
-			require.Equal(t, segment.sealed, strings.HasSuffix(name, ".sealed"))
+			require.Equal(t, segment.sealed, strings.HasSuffix(strings.TrimRight(name, "123456789"), ".sealed"))
 		}
 	})
 }
