@@ -81,3 +81,58 @@ On one shared 32-core VM with four storage servers, `bench --workload small-writ
 0.3 of the data every 10 s. One server was paused for 25 s. `du` peaked at 1.94 times the live replicas while it caught up. From 25 s after
 its return it averaged 1.43, with a peak of 1.48. The ciphertext of a file that was truncated under this load had left all disks after 16 s.
 [Storage format](../docs/storage-format.md#disk-use-under-overwrites) gives the bound for any rate.
+
+## Speed on one machine
+
+Commit `2414728`, on an idle VM with 32 AMD EPYC vCPUs. Cells list three runs. The relay then served all clients on loopback, and few elsewhere.
+
+### The main job
+
+`--workload mixed --clients 512`. Rates count mutations; one verified read runs for every two. The open loops use
+`--duration 6s --data-size 1G`.
+
+| Load | Mutations/s | p50 ms | p99 ms | Longest ms |
+| --- | --- | --- | --- | --- |
+| `--rate 10000` | as offered | 5.9 / 6.0 / 5.6 | 17 / 14 / 13 | 49 / 35 / 30 |
+| `--rate 15000` | as offered | 9.1 / 6.7 / 7.7 | 33 / 20 / 23 | 77 / 52 / 52 |
+| `--rate 20000` | as offered | 14 / 8.7 / 8.9 | 79 / 31 / 33 | 156 / 78 / 68 |
+| `--rate 25000` | 22,398, then as offered | 183 / 11 / 11 | 774 / 53 / 94 | 1,252 / 131 / 193 |
+| Closed loop, 60 s | 18,059 / 20,572 / 22,361 | 23 / 18 / 16 | 78 / 84 / 79 | 294 / 652 / 387 |
+| Closed loop | 18,544 / 22,910 / 25,409 | 21 / 16 / 15 | 68 / 61 / 58 | 268 / 187 / 303 |
+| Closed loop, tag `baseline`, alternating with the row above | 3,330 / 4,686 / 5,274 | 15 / 10 / 9.4 | 4,354 / 3,207 / 2,718 | 19,000 or more |
+
+![p99 against the offered rate](mixed-latency.svg)
+
+The closed loop is 4.8 to 5.6 times the baseline. **The goal of 40,000 mutations/s at a p99 of 20 ms is missed by a factor of
+about three**: that p99 holds at 10,000, and ends below 15,000.
+
+### Other workloads
+
+The runs below the shared log use `--duration 3s --warmup 1s --data-size 1G`.
+
+| Workload | Clients | Rate | p50 ms | p99 ms |
+| --- | --- | --- | --- | --- |
+| `shared-log --rate 20000 --duration 6s` (goal: p99 50 ms) | 2,000 | as offered | 10 / 8.7 / 7.0 | 56 / 42 / 32 |
+| `shared-log --duration 4s` | 2,000 | 36,239 / 38,116 / 42,990 appends/s | 50 / 48 / 42 | 102 / 95 / 89 |
+| `small-write` | 1 | 521 / 484 / 500 writes/s | 1.9 / 2.1 / 2.0 | 2.9 / 2.9 / 2.9 |
+| `truncate` | 1 | 578 / 543 / 653 calls/s | 1.7 / 1.8 / 1.5 | 2.7 / 2.9 / 2.3 |
+| `random-read` | 64 | 38,371 / 46,431 / 42,972 reads/s | 1.5 / 1.3 / 1.4 | 3.9 / 3.1 / 3.5 |
+| `small-files` | 16 | 2,650 / 3,055 / 3,087 files/s | 6.0 / 5.2 / 5.1 | 8.8 / 7.9 / 7.6 |
+| `sequential-write` | 4 | 287 / 335 / 341 MiB/s | 14 / 12 / 12 | 21 / 18 / 18 |
+| `sequential-read` | 4 | 797 / 979 / 965 MiB/s | 4.9 / 3.9 / 4.0 | 8.0 / 6.9 / 6.8 |
+
+No client of the shared log waited longer than 147 ms.
+
+### Distance from the roofline
+
+Adding up the measured costs of the cipher, the calls, the syncs and the index for one small write to a cached block gives 0.3 ms
+of CPU time over all nodes, and 0.93 ms of latency.
+
+| | Roofline | Measured | Includes, unlike the roofline |
+| --- | --- | --- | --- |
+| CPU per mutation | 0.3 ms | 0.85-1.03 ms | Half a read, fetching uncached blocks, garbage collection, the load generator |
+| Latency of a lone write | 0.93 ms | 1.9-2.1 ms | Fetching the block |
+
+The CPU time divides into clients 33%, metadata 43% and storage 24%. The profiles are flat.
+The journal lists what was tried for [the machine](single-machine.md), [the transport](wakeups.md) and
+[the metadata servers](metadata-speed.md).

@@ -304,7 +304,7 @@ parallel commit and no log, had a p50 of 21 ms and a p99 of 68 ms at 40,000/s; b
 Seen and not changed:
 
 - **A hung storage server stalls some calls for 5.2 s.** At `4a626d0`, on 40 servers, it was 0.7 s. That build forwarded no small puts, and still resent
-  requests. I did not find the cause. Appends were hit most often, and `leaseProgressTimeout`, `dialTimeout` and `maxForwarderUpload` are all 5 s.
+  requests. I did not find the cause; [the independent check did](one-upload.md#a-forwarder-whose-only-peer-hangs). Appends were hit most often, and `leaseProgressTimeout`, `dialTimeout` and `maxForwarderUpload` are all 5 s.
 - **Two failed storage servers stalled some calls for 24 s**, until the first was evicted. About two of the 2,048 groups would have had both, and so no quorum.
 - **The log fell 4.6, 5.9 and 7.8 s behind** in three of four open-loop runs, each time within the first 30 s, and then caught up. Clients were still opening connections then, but I did not
   confirm that as the cause. On 40 servers at 20,000/s it stayed within 1.5 s, with faults.
