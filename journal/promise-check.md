@@ -276,3 +276,20 @@ Each input of the three handler targets starts a cluster and calls every method 
 | `12a1bd4`: two mount tests | As strict: they restore preconditions and keep their original assertions. |
 
 My review of `8e8f170` concluded that only a handler's bug could withhold an answer. That was wrong: a forwarder does it by design, which is the 5 s stall above.
+
+### After the fixes
+
+`0c228d5` fixes the Raft livelock, the 5 s stall, `sendfile` and both fuzz failures. The [timeouts after healing](simulation.md#open-a-timeout-behind-a-stalled-combiner)
+and the slow return to health remain. Only the fuzz targets below were repeated, and no machine was destroyed again.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| `f5cca17` | Chaos seeds 301 and 303 | Passed: 1,157,129 calls, the longest 4.54 s. Health returned after 53 and 62 s. |
+| `f5cca17` | `FuzzDecodeMutation`, and `FuzzParseSegmentName` with its corrected assertion, 10 minutes each | Passed |
+| `0c228d5` | Machines, 150 s: two paused storage servers in turn, three partitions, a slow disk, power loss of one server twice and of all twice | Passed: 226,403 calls and 68 snapshots. The longest call took 3.55 s, and 0.30 s during a pause. |
+| `0c228d5` | Simulation seeds 310,001-313,600, half with snapshots | Passed |
+| Both | `FuzzClientRequests` without coverage instrumentation, which completes about 4 inputs a second on 8 cores | **Failed** within 22 s in 17 of 21 runs |
+
+In those failures the volume that must stay intact was gone, or once had a quota. My first probe logged only successful deletions, found none, and so
+suggested a real loss. The second showed an error of the test in 5 of 5 failures: a late put of the intact file was recorded, so the administrator's
+mutated requests included a valid `DeleteVolume` of that volume, whose reply mostly timed out. The test is not yet corrected, so this target has had little fuzzing.
