@@ -58,6 +58,7 @@ func fuzzRequests(f *testing.F, sender rpc.Peer, seedCount uint64) {
 			cluster := simcluster.Start(t, simcluster.Options{MetaCount: 3, StorageCount: 3, Observe: m.recordRequest})
 			data := newRandomBytes(3 * format.BlockSize)
 			file := createFile(t, cluster.OpenVolume("owner"), "intact", data)
+			time.Sleep(time.Second) // A late request of the setup would put the control volume into the corpus.
 			m.setRecording(true)
 			runWorkload(t, cluster)
 			m.setRecording(false)
