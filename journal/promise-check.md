@@ -293,3 +293,5 @@ and the slow return to health remain. Only the fuzz targets below were repeated,
 In those failures the volume that must stay intact was gone, or once had a quota. My first probe logged only successful deletions, found none, and so
 suggested a real loss. The second showed an error of the test in 5 of 5 failures: a late put of the intact file was recorded, so the administrator's
 mutated requests included a valid `DeleteVolume` of that volume, whose reply mostly timed out. The test is not yet corrected, so this target has had little fuzzing.
+
+The fuzz test of client requests now waits for its setup's last requests before it records. It then passed 3,029 inputs in one minute, without instrumentation.
