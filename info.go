@@ -17,7 +17,7 @@ type Attributes struct {
 	Generation uint64
 	// BlockCount is the size that servers see, in blocks of 4 KiB and including holes.
 	BlockCount uint64
-	// StoredBlockCount leaves out holes. For a while it can include blocks that were cut or replaced.
+	// StoredBlockCount leaves out holes. For a while it can include blocks that were truncated or replaced.
 	StoredBlockCount       uint64
 	AccessTime, ChangeTime time.Time
 }

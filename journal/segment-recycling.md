@@ -8,7 +8,7 @@ below 27 MB/s, and the target load is 10 MB/s per server. Spares cannot simply b
 
 ## Steps
 
-`TestModerateLoadRecyclesSegmentsAndErasesCutBlocks` scales that load down to segments of 104 KiB, on a real file system with a simulated
+`TestModerateLoadRecyclesSegmentsAndErasesTruncatedBlocks` scales that load down to segments of 104 KiB, on a real file system with a simulated
 clock. The figures are the fraction of puts that overwrote a recycled file. Each row includes those above it. Device bytes were not measured.
 
 | Change | Blocks cut after 60 s | After 3 s |

@@ -35,7 +35,7 @@ func (t *transaction) buildEdgeChange(keys *fileKeys, d *draft, extents []*wire.
 	if t.isCreation {
 		return edge
 	}
-	edge.CutBlockCount = d.cutBlockCount
+	edge.TruncatedBlockCount = d.truncatedBlockCount
 	// A truncate does not depend on the old length, so appends need not make it conflict.
 	if !d.isPureTruncate() {
 		edge.ExpectedWriteId = d.base.state.edgeWriteID[:]

@@ -17,8 +17,8 @@ type draft struct {
 	blocks map[uint64][]byte
 	// aliasesData is set if any block does.
 	aliasesData bool
-	// cutBlockCount is the lowest block count that a truncate set, or 0.
-	cutBlockCount uint64
+	// truncatedBlockCount is the lowest block count that a truncate set, or 0.
+	truncatedBlockCount uint64
 	// hasEdge is set if the commit must write the edge block and reseal the length.
 	hasEdge bool
 	// hole is the blocks that a kindZero removes, or nil.
@@ -60,7 +60,7 @@ func (d *draft) apply(m mutation) (offset int64, err error) {
 }
 
 // isPureTruncate reports whether the draft is one truncate and nothing else.
-func (d *draft) isPureTruncate() bool { return d.appliedCount == 1 && d.cutBlockCount != 0 }
+func (d *draft) isPureTruncate() bool { return d.appliedCount == 1 && d.truncatedBlockCount != 0 }
 
 func (d *draft) write(m mutation) error {
 	first, last := m.getBoundaryBlocks()
@@ -114,8 +114,8 @@ func (d *draft) truncate(length int64) error {
 	}
 	maps.DeleteFunc(d.blocks, func(index uint64, _ []byte) bool { return index > edge })
 	d.blocks[edge], d.length, d.hasEdge = edgeBlock, length, true
-	if d.cutBlockCount == 0 || edge < d.cutBlockCount {
-		d.cutBlockCount = edge + 1
+	if d.truncatedBlockCount == 0 || edge < d.truncatedBlockCount {
+		d.truncatedBlockCount = edge + 1
 	}
 	return nil
 }
@@ -125,7 +125,7 @@ func (d *draft) getBlock(index uint64) ([]byte, error) {
 	if plaintext, ok := d.blocks[index]; ok {
 		return plaintext, nil
 	}
-	if d.cutBlockCount != 0 && index >= d.cutBlockCount {
+	if d.truncatedBlockCount != 0 && index >= d.truncatedBlockCount {
 		return nil, nil
 	}
 	return d.base.blocks[index].plaintext, d.base.damage[index]

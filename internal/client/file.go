@@ -16,7 +16,7 @@ type ContentInfo struct {
 	Size       int64
 	Generation uint64
 	BlockCount uint64
-	// StoredBlockCount leaves out holes. For a while it can include blocks that were cut or replaced.
+	// StoredBlockCount leaves out holes. For a while it can include blocks that were truncated or replaced.
 	StoredBlockCount uint64
 	CommitTime       time.Time
 	// resealCount is the number of newest generations that changed no plaintext.

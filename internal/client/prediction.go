@@ -74,10 +74,10 @@ func (f *file) cacheCommittedMap(d *draft, extents []*wire.Extent, generation ui
 		maps.applyUpdate(f, mapUpdate{first: hole.FirstBlock, end: hole.FirstBlock + uint64(hole.BlockCount), generation: generation})
 	}
 	if d.hasEdge {
-		// The blocks from the old end or the cut on are holes, unless the commit wrote them.
+		// The blocks from the old end or the truncation on are holes, unless the commit wrote them.
 		first := d.base.state.BlockCount
-		if d.cutBlockCount != 0 {
-			first = min(first, d.cutBlockCount)
+		if d.truncatedBlockCount != 0 {
+			first = min(first, d.truncatedBlockCount)
 		}
 		if d.base.state.Generation == 0 {
 			first = 0

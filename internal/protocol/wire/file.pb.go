@@ -146,7 +146,7 @@ type FileState struct {
 	SealedLength []byte `protobuf:"bytes,4,opt,name=sealed_length,json=sealedLength,proto3" json:"sealed_length,omitempty"`
 	// The leader's clock at the last commit.
 	CommitTimeNs int64 `protobuf:"varint,5,opt,name=commit_time_ns,json=commitTimeNs,proto3" json:"commit_time_ns,omitempty"`
-	// The number of block versions that the file keeps on storage. Those that are cut or only pinned
+	// The number of block versions that the file keeps on storage. Those that are truncated or only pinned
 	// count until they are swept.
 	StoredBlockCount uint64 `protobuf:"varint,15,opt,name=stored_block_count,json=storedBlockCount,proto3" json:"stored_block_count,omitempty"`
 	// The number of newest generations that only resealed the contents.
@@ -872,7 +872,7 @@ type CommitRequest struct {
 	SealedBlocks []byte    `protobuf:"bytes,12,opt,name=sealed_blocks,json=sealedBlocks,proto3" json:"sealed_blocks,omitempty"`
 	// As in PutRequest.
 	UseReserve bool `protobuf:"varint,13,opt,name=use_reserve,json=useReserve,proto3" json:"use_reserve,omitempty"`
-	// Blocks that are removed before the extents are applied. It excludes create and a cut.
+	// Blocks that are removed before the extents are applied. It excludes create and a truncation.
 	Hole *BlockRange `protobuf:"bytes,15,opt,name=hole,proto3" json:"hole,omitempty"`
 	// If not 0, the generation that must be the last one to have changed the plaintext.
 	ExpectedGeneration uint64 `protobuf:"varint,21,opt,name=expected_generation,json=expectedGeneration,proto3" json:"expected_generation,omitempty"`
@@ -1024,11 +1024,11 @@ func (x *CommitRequest) GetExpectedGeneration() uint64 {
 
 type EdgeChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty only for a creation or a pure truncate, whose cut_block_count equals block_count.
+	// Empty only for a creation or a pure truncate, whose truncated_block_count equals block_count.
 	ExpectedWriteId []byte `protobuf:"bytes,1,opt,name=expected_write_id,json=expectedWriteId,proto3" json:"expected_write_id,omitempty"`
 	// If not 0, blocks at or past this index are removed before the extents are applied.
-	CutBlockCount uint64 `protobuf:"varint,2,opt,name=cut_block_count,json=cutBlockCount,proto3" json:"cut_block_count,omitempty"`
-	// The last extent ends at this count. It is below the current count only if the cut is as well.
+	TruncatedBlockCount uint64 `protobuf:"varint,2,opt,name=truncated_block_count,json=truncatedBlockCount,proto3" json:"truncated_block_count,omitempty"`
+	// The last extent ends at this count. It is below the current count only if the truncation is as well.
 	BlockCount    uint64 `protobuf:"varint,3,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
 	SealedLength  []byte `protobuf:"bytes,4,opt,name=sealed_length,json=sealedLength,proto3" json:"sealed_length,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1072,9 +1072,9 @@ func (x *EdgeChange) GetExpectedWriteId() []byte {
 	return nil
 }
 
-func (x *EdgeChange) GetCutBlockCount() uint64 {
+func (x *EdgeChange) GetTruncatedBlockCount() uint64 {
 	if x != nil {
-		return x.CutBlockCount
+		return x.TruncatedBlockCount
 	}
 	return 0
 }
@@ -1826,11 +1826,11 @@ const file_file_proto_rawDesc = "" +
 	"\vuse_reserve\x18\r \x01(\bR\n" +
 	"useReserve\x12'\n" +
 	"\x04hole\x18\x0f \x01(\v2\x13.blindfs.BlockRangeR\x04hole\x12/\n" +
-	"\x13expected_generation\x18\x15 \x01(\x04R\x12expectedGeneration\"\xa6\x01\n" +
+	"\x13expected_generation\x18\x15 \x01(\x04R\x12expectedGeneration\"\xb2\x01\n" +
 	"\n" +
 	"EdgeChange\x12*\n" +
-	"\x11expected_write_id\x18\x01 \x01(\fR\x0fexpectedWriteId\x12&\n" +
-	"\x0fcut_block_count\x18\x02 \x01(\x04R\rcutBlockCount\x12\x1f\n" +
+	"\x11expected_write_id\x18\x01 \x01(\fR\x0fexpectedWriteId\x122\n" +
+	"\x15truncated_block_count\x18\x02 \x01(\x04R\x13truncatedBlockCount\x12\x1f\n" +
 	"\vblock_count\x18\x03 \x01(\x04R\n" +
 	"blockCount\x12#\n" +
 	"\rsealed_length\x18\x04 \x01(\fR\fsealedLength\"l\n" +

@@ -844,8 +844,8 @@ func (m *EdgeChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.CutBlockCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutBlockCount))
+	if m.TruncatedBlockCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TruncatedBlockCount))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -1769,8 +1769,8 @@ func (m *EdgeChange) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.CutBlockCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.CutBlockCount))
+	if m.TruncatedBlockCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TruncatedBlockCount))
 	}
 	if m.BlockCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockCount))
@@ -3981,9 +3981,9 @@ func (m *EdgeChange) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CutBlockCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TruncatedBlockCount", wireType)
 			}
-			m.CutBlockCount = 0
+			m.TruncatedBlockCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3993,7 +3993,7 @@ func (m *EdgeChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.CutBlockCount |= uint64(b&0x7F) << shift
+				m.TruncatedBlockCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

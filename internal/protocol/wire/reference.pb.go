@@ -28,8 +28,8 @@ const (
 	Change_ADDED Change_Kind = 0
 	// The range was overwritten and is not pinned.
 	Change_SUPERSEDED Change_Kind = 1
-	// The range was cut by a truncate or deleted with its file, and is not pinned.
-	Change_CUT Change_Kind = 2
+	// The range was truncated or deleted with its file, and is not pinned.
+	Change_TRUNCATED Change_Kind = 2
 )
 
 // Enum value maps for Change_Kind.
@@ -37,12 +37,12 @@ var (
 	Change_Kind_name = map[int32]string{
 		0: "ADDED",
 		1: "SUPERSEDED",
-		2: "CUT",
+		2: "TRUNCATED",
 	}
 	Change_Kind_value = map[string]int32{
 		"ADDED":      0,
 		"SUPERSEDED": 1,
-		"CUT":        2,
+		"TRUNCATED":  2,
 	}
 )
 
@@ -609,15 +609,15 @@ var File_reference_proto protoreflect.FileDescriptor
 
 const file_reference_proto_rawDesc = "" +
 	"\n" +
-	"\x0freference.proto\x12\ablindfs\x1a\fcommon.proto\x1a\rstorage.proto\"\x8c\x01\n" +
+	"\x0freference.proto\x12\ablindfs\x1a\fcommon.proto\x1a\rstorage.proto\"\x92\x01\n" +
 	"\x06Change\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.blindfs.Change.KindR\x04kind\x12,\n" +
-	"\x05range\x18\x02 \x01(\v2\x16.blindfs.FragmentRangeR\x05range\"*\n" +
+	"\x05range\x18\x02 \x01(\v2\x16.blindfs.FragmentRangeR\x05range\"0\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05ADDED\x10\x00\x12\x0e\n" +
 	"\n" +
-	"SUPERSEDED\x10\x01\x12\a\n" +
-	"\x03CUT\x10\x02\"Z\n" +
+	"SUPERSEDED\x10\x01\x12\r\n" +
+	"\tTRUNCATED\x10\x02\"Z\n" +
 	"\x12ReadChangesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x16\n" +

@@ -27,10 +27,10 @@ type FileRecord struct {
 	State *FileState             `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// The session that created the file.
 	Creator uint64 `protobuf:"varint,2,opt,name=creator,proto3" json:"creator,omitempty"`
-	// The record remains until the cuts are swept and the pins are released.
+	// The record remains until the range tombstones are swept and the pins are released.
 	Deleted bool `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	// The cuts that are not yet swept, oldest first.
-	Cuts []*CutRecord `protobuf:"bytes,4,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	// The range tombstones that are not yet swept, oldest first.
+	RangeTombstones []*RangeTombstone `protobuf:"bytes,4,rep,name=range_tombstones,json=rangeTombstones,proto3" json:"range_tombstones,omitempty"`
 	// The highest pinned generation, or 0.
 	NewestPin uint64 `protobuf:"varint,5,opt,name=newest_pin,json=newestPin,proto3" json:"newest_pin,omitempty"`
 	// The number of extents that only pins reference.
@@ -92,9 +92,9 @@ func (x *FileRecord) GetDeleted() bool {
 	return false
 }
 
-func (x *FileRecord) GetCuts() []*CutRecord {
+func (x *FileRecord) GetRangeTombstones() []*RangeTombstone {
 	if x != nil {
-		return x.Cuts
+		return x.RangeTombstones
 	}
 	return nil
 }
@@ -120,31 +120,31 @@ func (x *FileRecord) GetFrozen() bool {
 	return false
 }
 
-// CutRecord masks the blocks at or past first_block that were written before `generation`.
-type CutRecord struct {
+// RangeTombstone hides the blocks at or past first_block that were written before `generation`.
+type RangeTombstone struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	FirstBlock uint64                 `protobuf:"varint,2,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
-	// Blocks at or past this index were already absent or masked.
+	// Blocks at or past this index were already absent or hidden.
 	EndBlock      uint64 `protobuf:"varint,3,opt,name=end_block,json=endBlock,proto3" json:"end_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CutRecord) Reset() {
-	*x = CutRecord{}
+func (x *RangeTombstone) Reset() {
+	*x = RangeTombstone{}
 	mi := &file_shard_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CutRecord) String() string {
+func (x *RangeTombstone) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CutRecord) ProtoMessage() {}
+func (*RangeTombstone) ProtoMessage() {}
 
-func (x *CutRecord) ProtoReflect() protoreflect.Message {
+func (x *RangeTombstone) ProtoReflect() protoreflect.Message {
 	mi := &file_shard_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -156,26 +156,26 @@ func (x *CutRecord) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CutRecord.ProtoReflect.Descriptor instead.
-func (*CutRecord) Descriptor() ([]byte, []int) {
+// Deprecated: Use RangeTombstone.ProtoReflect.Descriptor instead.
+func (*RangeTombstone) Descriptor() ([]byte, []int) {
 	return file_shard_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *CutRecord) GetGeneration() uint64 {
+func (x *RangeTombstone) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
 	}
 	return 0
 }
 
-func (x *CutRecord) GetFirstBlock() uint64 {
+func (x *RangeTombstone) GetFirstBlock() uint64 {
 	if x != nil {
 		return x.FirstBlock
 	}
 	return 0
 }
 
-func (x *CutRecord) GetEndBlock() uint64 {
+func (x *RangeTombstone) GetEndBlock() uint64 {
 	if x != nil {
 		return x.EndBlock
 	}
@@ -185,10 +185,10 @@ func (x *CutRecord) GetEndBlock() uint64 {
 // SweepRecord is the progress of a file's background work.
 type SweepRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The number of placement groups in which the oldest cut is swept.
+	// The number of placement groups in which the oldest range tombstone is swept.
 	SweptGroups uint32 `protobuf:"varint,1,opt,name=swept_groups,json=sweptGroups,proto3" json:"swept_groups,omitempty"`
 	// The key at which the sweep continues in the next group, or empty for its start.
-	CutCursor []byte `protobuf:"bytes,2,opt,name=cut_cursor,json=cutCursor,proto3" json:"cut_cursor,omitempty"`
+	TombstoneCursor []byte `protobuf:"bytes,2,opt,name=tombstone_cursor,json=tombstoneCursor,proto3" json:"tombstone_cursor,omitempty"`
 	// The key at which the release of retained extents continues, or empty if none is due.
 	ReleaseCursor []byte `protobuf:"bytes,3,opt,name=release_cursor,json=releaseCursor,proto3" json:"release_cursor,omitempty"`
 	// If not 0, the release ends after the extents that died at this generation. Only snapshots set it.
@@ -234,9 +234,9 @@ func (x *SweepRecord) GetSweptGroups() uint32 {
 	return 0
 }
 
-func (x *SweepRecord) GetCutCursor() []byte {
+func (x *SweepRecord) GetTombstoneCursor() []byte {
 	if x != nil {
-		return x.CutCursor
+		return x.TombstoneCursor
 	}
 	return nil
 }
@@ -450,7 +450,7 @@ func (x *CleanSessionCommand) GetLast() bool {
 	return false
 }
 
-// SweepCommand is one bounded step of sweeping cuts and releasing retained extents.
+// SweepCommand is one bounded step of sweeping range tombstones and releasing retained extents.
 type SweepCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FileKeys      [][]byte               `protobuf:"bytes,1,rep,name=file_keys,json=fileKeys,proto3" json:"file_keys,omitempty"`
@@ -553,28 +553,27 @@ var File_shard_proto protoreflect.FileDescriptor
 const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"\vshard.proto\x12\ablindfs\x1a\n" +
-	"file.proto\"\xf0\x01\n" +
+	"file.proto\"\x8c\x02\n" +
 	"\n" +
 	"FileRecord\x12(\n" +
 	"\x05state\x18\x01 \x01(\v2\x12.blindfs.FileStateR\x05state\x12\x18\n" +
 	"\acreator\x18\x02 \x01(\x04R\acreator\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\x12&\n" +
-	"\x04cuts\x18\x04 \x03(\v2\x12.blindfs.CutRecordR\x04cuts\x12\x1d\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\x12B\n" +
+	"\x10range_tombstones\x18\x04 \x03(\v2\x17.blindfs.RangeTombstoneR\x0frangeTombstones\x12\x1d\n" +
 	"\n" +
 	"newest_pin\x18\x05 \x01(\x04R\tnewestPin\x12%\n" +
 	"\x0eretained_count\x18\x06 \x01(\x04R\rretainedCount\x12\x16\n" +
-	"\x06frozen\x18\x0f \x01(\bR\x06frozen\"i\n" +
-	"\tCutRecord\x12\x1e\n" +
+	"\x06frozen\x18\x0f \x01(\bR\x06frozen\"n\n" +
+	"\x0eRangeTombstone\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1f\n" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +
 	"firstBlock\x12\x1b\n" +
-	"\tend_block\x18\x03 \x01(\x04R\bendBlock\"\x9b\x01\n" +
+	"\tend_block\x18\x03 \x01(\x04R\bendBlock\"\xa7\x01\n" +
 	"\vSweepRecord\x12!\n" +
-	"\fswept_groups\x18\x01 \x01(\rR\vsweptGroups\x12\x1d\n" +
-	"\n" +
-	"cut_cursor\x18\x02 \x01(\fR\tcutCursor\x12%\n" +
+	"\fswept_groups\x18\x01 \x01(\rR\vsweptGroups\x12)\n" +
+	"\x10tombstone_cursor\x18\x02 \x01(\fR\x0ftombstoneCursor\x12%\n" +
 	"\x0erelease_cursor\x18\x03 \x01(\fR\rreleaseCursor\x12#\n" +
 	"\rrelease_limit\x18\x1e \x01(\x04R\freleaseLimit\"W\n" +
 	"\x15FencePlacementCommand\x12\x1b\n" +
@@ -611,7 +610,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_shard_proto_goTypes = []any{
 	(*FileRecord)(nil),            // 0: blindfs.FileRecord
-	(*CutRecord)(nil),             // 1: blindfs.CutRecord
+	(*RangeTombstone)(nil),        // 1: blindfs.RangeTombstone
 	(*SweepRecord)(nil),           // 2: blindfs.SweepRecord
 	(*FencePlacementCommand)(nil), // 3: blindfs.FencePlacementCommand
 	(*DeleteFilesCommand)(nil),    // 4: blindfs.DeleteFilesCommand
@@ -623,7 +622,7 @@ var file_shard_proto_goTypes = []any{
 }
 var file_shard_proto_depIdxs = []int32{
 	8, // 0: blindfs.FileRecord.state:type_name -> blindfs.FileState
-	1, // 1: blindfs.FileRecord.cuts:type_name -> blindfs.CutRecord
+	1, // 1: blindfs.FileRecord.range_tombstones:type_name -> blindfs.RangeTombstone
 	9, // 2: blindfs.CleanSessionCommand.pins:type_name -> blindfs.UnpinRequest
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type

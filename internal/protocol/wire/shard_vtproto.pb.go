@@ -68,9 +68,9 @@ func (m *FileRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if len(m.Cuts) > 0 {
-		for iNdEx := len(m.Cuts) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Cuts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.RangeTombstones) > 0 {
+		for iNdEx := len(m.RangeTombstones) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RangeTombstones[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -108,7 +108,7 @@ func (m *FileRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *CutRecord) MarshalVT() (dAtA []byte, err error) {
+func (m *RangeTombstone) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -121,12 +121,12 @@ func (m *CutRecord) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *CutRecord) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RangeTombstone) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *CutRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RangeTombstone) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -200,10 +200,10 @@ func (m *SweepRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	if len(m.CutCursor) > 0 {
-		i -= len(m.CutCursor)
-		copy(dAtA[i:], m.CutCursor)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CutCursor)))
+	if len(m.TombstoneCursor) > 0 {
+		i -= len(m.TombstoneCursor)
+		copy(dAtA[i:], m.TombstoneCursor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TombstoneCursor)))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -504,8 +504,8 @@ func (m *FileRecord) SizeVT() (n int) {
 	if m.Deleted {
 		n += 2
 	}
-	if len(m.Cuts) > 0 {
-		for _, e := range m.Cuts {
+	if len(m.RangeTombstones) > 0 {
+		for _, e := range m.RangeTombstones {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -523,7 +523,7 @@ func (m *FileRecord) SizeVT() (n int) {
 	return n
 }
 
-func (m *CutRecord) SizeVT() (n int) {
+func (m *RangeTombstone) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -551,7 +551,7 @@ func (m *SweepRecord) SizeVT() (n int) {
 	if m.SweptGroups != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SweptGroups))
 	}
-	l = len(m.CutCursor)
+	l = len(m.TombstoneCursor)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -780,7 +780,7 @@ func (m *FileRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Deleted = bool(v != 0)
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Cuts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RangeTombstones", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -807,8 +807,8 @@ func (m *FileRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Cuts = append(m.Cuts, &CutRecord{})
-			if err := m.Cuts[len(m.Cuts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.RangeTombstones = append(m.RangeTombstones, &RangeTombstone{})
+			if err := m.RangeTombstones[len(m.RangeTombstones)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -892,7 +892,7 @@ func (m *FileRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *CutRecord) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *RangeTombstone) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -915,10 +915,10 @@ func (m *CutRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: CutRecord: wiretype end group for non-group")
+			return fmt.Errorf("proto: RangeTombstone: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: CutRecord: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RangeTombstone: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1050,7 +1050,7 @@ func (m *SweepRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CutCursor", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneCursor", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -1077,7 +1077,7 @@ func (m *SweepRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.CutCursor = dAtA[iNdEx:postIndex]
+			m.TombstoneCursor = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {

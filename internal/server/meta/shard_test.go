@@ -45,7 +45,7 @@ func newCommit(file format.FileID, operation *wire.OperationID, firstBlock uint6
 
 func newTruncate(file format.FileID, operation *wire.OperationID, blockCount uint64) *wire.CommitRequest {
 	request := newCommit(file, operation, blockCount-1, 1)
-	request.Edge = &wire.EdgeChange{BlockCount: blockCount, CutBlockCount: blockCount, SealedLength: make([]byte, 52)}
+	request.Edge = &wire.EdgeChange{BlockCount: blockCount, TruncatedBlockCount: blockCount, SealedLength: make([]byte, 52)}
 	return request
 }
 

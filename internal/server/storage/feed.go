@@ -77,7 +77,7 @@ func (s *Server) applyChanges(current *assignment, changes []*wire.Change) error
 			confirmations = append(confirmations, fragment.Change{Kind: fragment.Confirm, Key: r.Key(), Blocks: r.Blocks()})
 		case wire.Change_SUPERSEDED:
 			deletions = append(deletions, fragment.Change{Kind: fragment.Delete, Key: r.Key(), Blocks: r.Blocks()})
-		case wire.Change_CUT:
+		case wire.Change_TRUNCATED:
 			deletions = append(deletions, fragment.Change{Kind: fragment.Erase, Key: r.Key(), Blocks: r.Blocks()})
 		}
 	}

@@ -42,7 +42,7 @@ func (s *Server) reconcileGroup(ctx context.Context, current pass) (passOutcome,
 		return s.store.ListGroup(current.group, after, pageSize)
 	}
 	err := visitPages(ctx, listPage, func(infos []fragment.Info) error {
-		// The garbage may have been cut rather than superseded, so it is erased.
+		// The garbage may have been truncated rather than superseded, so it is erased.
 		garbage, err := s.findGarbage(ctx, infos, fragment.Erase)
 		if err != nil {
 			return err

@@ -4,7 +4,7 @@
 // A server converges on the maps, never on its peers, which only supply bytes:
 //
 //   - It follows each shard's change feed. It confirms or fetches what was added, and deletes what
-//     was superseded or cut (feed.go, repair.go, deletion.go).
+//     was superseded or truncated (feed.go, repair.go, deletion.go).
 //   - It asks about fragments that no commit has confirmed (resolve.go).
 //   - It compares a whole group with the maps whenever the feed may not tell everything: after every
 //     start, since an old disk cannot be recognized, after a trimmed cursor, when the group moves, and

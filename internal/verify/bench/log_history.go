@@ -86,7 +86,7 @@ func (t truncateIndex) getMinLength(after tick) int64 {
 	return math.MaxInt64
 }
 
-// getIntactLength returns the length of the prefix of an acknowledged append that no truncate can have cut.
+// getIntactLength returns the length of the prefix of an acknowledged append that no truncate can have removed.
 func (h *logHistory) getIntactLength(record logOperation) int64 {
 	return max(0, min(record.length, h.mayFollow.getMinLength(record.started)-record.offset))
 }
@@ -111,8 +111,8 @@ func getRemainder(operations []logOperation, base int64, oldestStart tick) (rema
 		}
 	}
 	for _, operation := range operations {
-		mayCut := operation.isTruncate && operation.acknowledged > oldestStart
-		if mayCut || !operation.hasOffset() || operation.getResultingSize() >= base {
+		mayTruncate := operation.isTruncate && operation.acknowledged > oldestStart
+		if mayTruncate || !operation.hasOffset() || operation.getResultingSize() >= base {
 			operation.isVerified = operation.isVerified || operation.offset < base
 			remainder = append(remainder, operation)
 		}
@@ -149,7 +149,7 @@ func (h *logHistory) check(content []byte, isFinal bool) error {
 }
 
 // checkOffsets checks that each append starts where a different operation ended. This also finds a
-// lost or repeated append that a later truncate has cut. Each append of unknown outcome can precede one.
+// lost or repeated append that a later truncate has removed. Each append of unknown outcome can precede one.
 func (h *logHistory) checkOffsets(records []logOperation) error {
 	toleratedCount, sameOffsetCount := len(h.unknownAppends), 0
 	for index, record := range records {
@@ -168,7 +168,7 @@ func (h *logHistory) checkOffsets(records []logOperation) error {
 	return nil
 }
 
-// checkPresence checks that whatever no truncate can have cut is at its offset and in real-time order.
+// checkPresence checks that whatever no truncate can have removed is at its offset and in real-time order.
 func (h *logHistory) checkPresence(records []logOperation, content []byte) error {
 	var latestStart tick // among the appends at lower offsets
 	for _, record := range records {
@@ -186,7 +186,7 @@ func (h *logHistory) checkPresence(records []logOperation, content []byte) error
 	return nil
 }
 
-// checkOrigin checks that content is a sequence of whole appends, appends cut by a truncate, and
+// checkOrigin checks that content is a sequence of whole appends, appends shortened by a truncate, and
 // zeros up to the length of a truncate. It visits the offsets at which such a sequence can end in
 // ascending order; there can be several, because short prefixes of different appends may be equal.
 func (h *logHistory) checkOrigin(records []logOperation, content []byte) error {

@@ -88,7 +88,7 @@ func (l *sharedLog) end(operation logOperation, err error) {
 }
 
 // checkpoint verifies and forgets a prefix of the log if its history has at least minOperationCount
-// operations. The prefix ends with an append that nothing can have cut and that was acknowledged
+// operations. The prefix ends with an append that nothing can have removed and that was acknowledged
 // before every operation in flight started, so all operations that shaped the prefix are known.
 func (l *sharedLog) checkpoint(ctx context.Context, volume Volume, minOperationCount int) error {
 	l.mutex.Lock()

@@ -267,7 +267,7 @@ func (w *worker) appendRecord(ctx context.Context) (int, error) {
 	return len(buffer), w.run.logs[w.logRanks.Uint64()].append(ctx, w.volume, w.newPattern(), buffer)
 }
 
-// resizeLog shrinks a uniformly chosen log by up to 1 KiB, or extends it by up to 8 KiB. Larger cuts
+// resizeLog shrinks a uniformly chosen log by up to 1 KiB, or extends it by up to 8 KiB. Larger truncations
 // would leave few appends to verify.
 func (w *worker) resizeLog(ctx context.Context) (int, error) {
 	delta := w.chooseBetween(1, 8<<10)
@@ -281,7 +281,7 @@ func (w *worker) rotateLog(ctx context.Context) (int, error) {
 	return 0, w.run.logs[0].truncate(ctx, w.volume, -int64(w.chooseBetween(1, 64<<10)))
 }
 
-// truncateOwnFile alternately cuts up to 1 KiB of the remaining data and extends by up to 8 KiB.
+// truncateOwnFile alternately removes up to 1 KiB of the remaining data and extends by up to 8 KiB.
 func (w *worker) truncateOwnFile(ctx context.Context) (int, error) {
 	delta := w.chooseBetween(1, 8<<10)
 	if w.operationCount%2 == 1 {

@@ -152,7 +152,7 @@ func interruptTruncate(t *testing.T, role string, isRelayed bool, fault interrup
 			config.SegmentSize, config.OrphanAge, config.DeletionDelay = 256<<10, time.Millisecond, time.Millisecond
 		},
 		Observe: func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
-			if commit, ok := request.(*wire.CommitRequest); ok && commit.Edge.GetCutBlockCount() > 0 {
+			if commit, ok := request.(*wire.CommitRequest); ok && commit.Edge.GetTruncatedBlockCount() > 0 {
 				combinedCount.Add(int32(len(commit.Combined)))
 			}
 		},

@@ -49,7 +49,7 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	if err := e.checkQuota(request.Edge); err != nil {
 		return nil, err
 	}
-	if err := e.checkCut(request.Edge); err != nil {
+	if err := e.checkTruncation(request.Edge); err != nil {
 		return nil, err
 	}
 
@@ -108,14 +108,14 @@ func (f *file) hasConflict(request *wire.CommitRequest) bool {
 	})
 }
 
-// checkCut refuses a commit that shrinks the file without a cut, or whose mask does not fit.
-func (f *file) checkCut(edge *wire.EdgeChange) error {
+// checkTruncation refuses a commit that shrinks the file without a truncation, or whose range tombstone does not fit.
+func (f *file) checkTruncation(edge *wire.EdgeChange) error {
 	switch blockCount := f.record.State.BlockCount; {
 	case edge == nil:
-	case edge.CutBlockCount == 0 && edge.BlockCount < blockCount:
-		return newInvalidError("block_count %d is below the current %d, but cut_block_count is 0", edge.BlockCount, blockCount)
-	case edge.CutBlockCount > 0 && f.needsMask(edge.CutBlockCount) && len(f.record.Cuts) >= maxCutCount:
-		return errcode.New(errcode.Overloaded, "file %s has %d cuts that are not yet swept", f.key.File, len(f.record.Cuts))
+	case edge.TruncatedBlockCount == 0 && edge.BlockCount < blockCount:
+		return newInvalidError("block_count %d is below the current %d, but truncated_block_count is 0", edge.BlockCount, blockCount)
+	case edge.TruncatedBlockCount > 0 && f.needsRangeTombstone(edge.TruncatedBlockCount) && len(f.record.RangeTombstones) >= maxRangeTombstoneCount:
+		return errcode.New(errcode.Overloaded, "file %s has %d truncations that are not yet swept", f.key.File, len(f.record.RangeTombstones))
 	}
 	return nil
 }
@@ -124,13 +124,13 @@ func (e *editor) applyCommit(request *wire.CommitRequest) {
 	state, edge := e.record.State, request.Edge
 	generation := state.Generation + 1
 	kind := wire.Change_SUPERSEDED
-	if edge.GetCutBlockCount() > 0 {
+	if edge.GetTruncatedBlockCount() > 0 {
 		// The old version of the new edge block holds truncated bytes too.
-		kind = wire.Change_CUT
-		e.cutBlocks(edge.CutBlockCount, generation)
+		kind = wire.Change_TRUNCATED
+		e.truncateBlocks(edge.TruncatedBlockCount, generation)
 	}
 	if hole := request.Hole; hole != nil {
-		kind = wire.Change_CUT
+		kind = wire.Change_TRUNCATED
 		e.removeBlocks(hole.FirstBlock, hole.FirstBlock+uint64(hole.BlockCount), generation)
 	}
 	for _, committed := range request.Extents {

@@ -28,11 +28,11 @@ func TestTrapResentAppendDoesNotConflictWithItself(t *testing.T) {
 	require.EqualValues(t, 2, f.getState(key).Generation)
 }
 
-// The block counts select a cut that is applied at once and one that is a mask.
-var cutSizes = map[string]uint64{"immediate": 10, "masked": 5000}
+// The block counts select a truncation that is applied at once and one that is a range tombstone.
+var truncationSizes = map[string]uint64{"immediate": 10, "range tombstone": 5000}
 
-func TestTrapBlockCutToHoleConflicts(t *testing.T) {
-	for name, blockCount := range cutSizes {
+func TestTrapBlockTruncatedToHoleConflicts(t *testing.T) {
+	for name, blockCount := range truncationSizes {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			key := f.createFile(blockCount)
@@ -51,13 +51,13 @@ func TestTrapBlockCutToHoleConflicts(t *testing.T) {
 }
 
 func TestTrapTruncateThenExtendInOneCommit(t *testing.T) {
-	for name, blockCount := range cutSizes {
+	for name, blockCount := range truncationSizes {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			key := f.createFile(blockCount)
 			request := f.newEdgeWrite(key, blockCount+5, blockCount+6)
 			request.Extents = []*wire.Extent{f.newExtent(1, 2), f.newExtent(4, 5), request.Extents[0]}
-			request.Edge.CutBlockCount = 2
+			request.Edge.TruncatedBlockCount = 2
 			f.commit(request)
 
 			expected := expandExtents(request.Extents)
@@ -125,26 +125,26 @@ func TestInvalidCommitChangesNothing(t *testing.T) {
 		corrupt  func(*request)
 		expected errcode.Code
 	}{
-		"no volume":          {func(r *request) { r.Volume = 0 }, errcode.InvalidArgument},
-		"short file ID":      {func(r *request) { r.File = r.File[1:] }, errcode.InvalidArgument},
-		"no operation":       {func(r *request) { r.Operation = nil }, errcode.InvalidArgument},
-		"slot":               {func(r *request) { r.Operation.Slot = format.MaxSlots }, errcode.InvalidArgument},
-		"long result":        {func(r *request) { r.SealedResult = make([]byte, MaxSealedSize+1) }, errcode.TooLarge},
-		"read set write ID":  {func(r *request) { r.ReadSet = []*wire.BlockVersion{{WriteId: []byte{1}}} }, errcode.InvalidArgument},
-		"long read set":      {func(r *request) { r.ReadSet = make([]*wire.BlockVersion, MaxCommitEntries+1) }, errcode.TooLarge},
-		"empty extent":       {func(r *request) { r.Extents[0].BlockCount = 0 }, errcode.InvalidArgument},
-		"zero write ID":      {func(r *request) { clear(r.Extents[0].WriteId) }, errcode.InvalidArgument},
-		"overlap":            {func(r *request) { r.Extents = append(r.Extents, r.Extents[0]) }, errcode.InvalidArgument},
-		"overflow":           {func(r *request) { r.Extents[0].FirstBlock = math.MaxUint64 }, errcode.TooLarge},
-		"too many blocks":    {func(r *request) { r.Extents[0].BlockCount = MaxCommitBlocks + 1 }, errcode.TooLarge},
-		"edge not written":   {func(r *request) { r.Edge.BlockCount++ }, errcode.InvalidArgument},
-		"no extents":         {func(r *request) { r.Extents, r.Edge.BlockCount = nil, 0 }, errcode.InvalidArgument},
-		"cut past the end":   {func(r *request) { r.Edge.CutBlockCount = 13 }, errcode.InvalidArgument},
-		"shrink without cut": {func(r *request) { r.Extents[0].FirstBlock, r.Edge.BlockCount = 0, 3 }, errcode.InvalidArgument},
-		"unchecked edge":     {func(r *request) { r.Edge.ExpectedWriteId = nil }, errcode.InvalidArgument},
-		"no sealed length":   {func(r *request) { r.Edge.SealedLength = nil }, errcode.InvalidArgument},
-		"creation, no edge":  {func(r *request) { r.Create, r.Edge = true, nil }, errcode.InvalidArgument},
-		"combines itself":    {func(r *request) { r.Combined = []*wire.CombinedOperation{{Operation: r.Operation}} }, errcode.InvalidArgument},
+		"no volume":                 {func(r *request) { r.Volume = 0 }, errcode.InvalidArgument},
+		"short file ID":             {func(r *request) { r.File = r.File[1:] }, errcode.InvalidArgument},
+		"no operation":              {func(r *request) { r.Operation = nil }, errcode.InvalidArgument},
+		"slot":                      {func(r *request) { r.Operation.Slot = format.MaxSlots }, errcode.InvalidArgument},
+		"long result":               {func(r *request) { r.SealedResult = make([]byte, MaxSealedSize+1) }, errcode.TooLarge},
+		"read set write ID":         {func(r *request) { r.ReadSet = []*wire.BlockVersion{{WriteId: []byte{1}}} }, errcode.InvalidArgument},
+		"long read set":             {func(r *request) { r.ReadSet = make([]*wire.BlockVersion, MaxCommitEntries+1) }, errcode.TooLarge},
+		"empty extent":              {func(r *request) { r.Extents[0].BlockCount = 0 }, errcode.InvalidArgument},
+		"zero write ID":             {func(r *request) { clear(r.Extents[0].WriteId) }, errcode.InvalidArgument},
+		"overlap":                   {func(r *request) { r.Extents = append(r.Extents, r.Extents[0]) }, errcode.InvalidArgument},
+		"overflow":                  {func(r *request) { r.Extents[0].FirstBlock = math.MaxUint64 }, errcode.TooLarge},
+		"too many blocks":           {func(r *request) { r.Extents[0].BlockCount = MaxCommitBlocks + 1 }, errcode.TooLarge},
+		"edge not written":          {func(r *request) { r.Edge.BlockCount++ }, errcode.InvalidArgument},
+		"no extents":                {func(r *request) { r.Extents, r.Edge.BlockCount = nil, 0 }, errcode.InvalidArgument},
+		"truncation past the end":   {func(r *request) { r.Edge.TruncatedBlockCount = 13 }, errcode.InvalidArgument},
+		"shrink without truncation": {func(r *request) { r.Extents[0].FirstBlock, r.Edge.BlockCount = 0, 3 }, errcode.InvalidArgument},
+		"unchecked edge":            {func(r *request) { r.Edge.ExpectedWriteId = nil }, errcode.InvalidArgument},
+		"no sealed length":          {func(r *request) { r.Edge.SealedLength = nil }, errcode.InvalidArgument},
+		"creation, no edge":         {func(r *request) { r.Create, r.Edge = true, nil }, errcode.InvalidArgument},
+		"combines itself":           {func(r *request) { r.Combined = []*wire.CombinedOperation{{Operation: r.Operation}} }, errcode.InvalidArgument},
 	} {
 		commit := f.newEdgeWrite(key, 9, 12)
 		test.corrupt(commit)
@@ -194,15 +194,15 @@ func TestLargestSparseFile(t *testing.T) {
 	require.Zero(t, f.countKeys(prefixFile, prefixSweep))
 }
 
-func TestCutListIsBounded(t *testing.T) {
+func TestRangeTombstonesAreBounded(t *testing.T) {
 	f := newFixture(t)
 	key := f.createFile(5000)
 	const farBlock = 1 << 20
-	for range 2 * maxCutCount { // Each of these cuts absorbs the previous one.
+	for range 2 * maxRangeTombstoneCount { // Each of these tombstones absorbs the previous one.
 		f.commit(f.newTruncate(key, farBlock))
 		f.commit(f.newTruncate(key, 2))
 	}
-	for i := range uint64(maxCutCount - 2) {
+	for i := range uint64(maxRangeTombstoneCount - 2) {
 		f.commit(f.newTruncate(key, farBlock))
 		f.commit(f.newTruncate(key, 3+i))
 	}

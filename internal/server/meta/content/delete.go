@@ -48,7 +48,7 @@ func (b *Batch) deleteFile(key FileKey) {
 	}
 	state, fence := e.record.State, LoadVolumeFence(b.tx, key.Volume)
 	e.preserveState(&fence)
-	e.cutBlocks(0, state.Generation+1)
+	e.truncateBlocks(0, state.Generation+1)
 	e.recordResize(0)
 	e.record.State, e.record.Deleted = &wire.FileState{Generation: state.Generation + 1}, true
 	e.save()

@@ -5,15 +5,15 @@
 // # Maps
 //
 // A file's map is split into pages of pageBlocks blocks. A page is an ascending array of extents,
-// each with the generation that wrote it. A large cut leaves the pages alone: it is a mask in the
-// file's record, which Sweep later applies in bounded steps. An extent that is overwritten or cut
+// each with the generation that wrote it. A large truncation leaves the pages alone: it is a range tombstone in the
+// file's record, which Sweep later applies in bounded steps. An extent that is overwritten or truncated
 // while a pin covers it moves to a retained record, until no pin covers it.
 //
 // # Invariants
 //
-//   - A block version is referenced exactly while it is in a page, masked or not, or in a retained
+//   - A block version is referenced exactly while it is in a page, under a tombstone or not, or in a retained
 //     record. ListGroup, ResolveFragments and GetReferencedBlocks all report this set.
-//   - The feed reports a block version as ADDED when it enters the set, and as SUPERSEDED or CUT
+//   - The feed reports a block version as ADDED when it enters the set, and as SUPERSEDED or TRUNCATED
 //     when it leaves. It never enters again, because only one operation commits a write ID.
 //   - A mutation that fails or conflicts changes no file and records no outcome.
 //

@@ -38,7 +38,7 @@ func (e *editor) save() {
 		e.snapshotBlockDelta = 0
 	}
 	key, record := makeFileKey(prefixFile, e.key), e.record
-	if record.Deleted && len(record.Cuts) == 0 && record.NewestPin == 0 && record.RetainedCount == 0 {
+	if record.Deleted && len(record.RangeTombstones) == 0 && record.NewestPin == 0 && record.RetainedCount == 0 {
 		e.batch.tx.Delete(key)
 		return
 	}
@@ -70,7 +70,7 @@ func (e *editor) insertExtent(committed *wire.Extent, generation uint64, kind wi
 	}
 	for first, count := range format.SplitRange(whole.first, whole.end-whole.first, pageBlocks) {
 		inserted := whole.clip(first, first+count)
-		if first%pageBlocks == 0 && first >= e.record.State.BlockCount && len(e.record.Cuts) == 0 {
+		if first%pageBlocks == 0 && first >= e.record.State.BlockCount && len(e.record.RangeTombstones) == 0 {
 			// The page cannot exist, so a large append reads nothing.
 			e.batch.tx.Set(e.makePageKey(first), inserted.appendTo(make([]byte, 0, encodedExtentSize)))
 			continue
@@ -82,7 +82,7 @@ func (e *editor) insertExtent(committed *wire.Extent, generation uint64, kind wi
 // removeBlocks unmaps the blocks [first, end) at a generation.
 func (e *editor) removeBlocks(first, end, generation uint64) {
 	for start, count := range format.SplitRange(first, end-first, pageBlocks) {
-		e.replaceBlocks(start, start+count, extent{}, generation, wire.Change_CUT)
+		e.replaceBlocks(start, start+count, extent{}, generation, wire.Change_TRUNCATED)
 	}
 }
 
@@ -91,9 +91,9 @@ func (e *editor) removeBlocks(first, end, generation uint64) {
 func (e *editor) replaceBlocks(first, end uint64, inserted extent, generation uint64, kind wire.Change_Kind) {
 	key := e.makePageKey(first)
 	stored := page{getPageStart(first), e.reader.Get(key)}
-	unmasked := e.applyMasks(stored)
-	unmasked.visitOverlap(first, end, func(removed extent) { e.retireExtent(removed, generation, kind) })
-	updated := unmasked.replace(first, end, inserted)
+	remaining := e.applyRangeTombstones(stored)
+	remaining.visitOverlap(first, end, func(removed extent) { e.retireExtent(removed, generation, kind) })
+	updated := remaining.replace(first, end, inserted)
 	e.storePage(key, stored, updated)
 	if updated.getCount() > maxPageExtents {
 		e.reportFragmented(updated.firstBlock)
@@ -107,23 +107,23 @@ func (e *editor) reportFragmented(firstBlock uint64) {
 	}
 }
 
-// applyMasks retires the masked blocks of a page and returns the rest, which the caller must store.
-func (e *editor) applyMasks(stored page) page {
-	if len(e.record.Cuts) == 0 {
+// applyRangeTombstones retires the truncated blocks of a page and returns the rest, which the caller must store.
+func (e *editor) applyRangeTombstones(stored page) page {
+	if len(e.record.RangeTombstones) == 0 {
 		return stored
 	}
-	unmasked := page{firstBlock: stored.firstBlock}
+	remaining := page{firstBlock: stored.firstBlock}
 	for i := range stored.getCount() {
 		rest := stored.getExtent(i)
-		for _, cut := range e.record.Cuts {
-			if masked := rest.clip(cut.FirstBlock, format.MaxBlockCount); rest.born < cut.Generation && !masked.isEmpty() {
-				e.retireExtent(masked, cut.Generation, wire.Change_CUT)
-				rest = rest.clip(0, cut.FirstBlock)
+		for _, tombstone := range e.record.RangeTombstones {
+			if truncated := rest.clip(tombstone.FirstBlock, format.MaxBlockCount); rest.born < tombstone.Generation && !truncated.isEmpty() {
+				e.retireExtent(truncated, tombstone.Generation, wire.Change_TRUNCATED)
+				rest = rest.clip(0, tombstone.FirstBlock)
 			}
 		}
-		unmasked.data = rest.appendTo(unmasked.data)
+		remaining.data = rest.appendTo(remaining.data)
 	}
-	return unmasked
+	return remaining
 }
 
 func (e *editor) storePage(key []byte, stored, updated page) {

@@ -81,7 +81,7 @@ func (f *file) makePageKey(block uint64) []byte {
 	return makePageKey(f.getGroup(block), f.key, getPageStart(block))
 }
 
-// visitStored visits the stored extents within the blocks [first, end), masked ones too. Extents in
+// visitStored visits the stored extents within the blocks [first, end), truncated ones too. Extents in
 // pages come in ascending order, with died 0. Retained ones come only if withRetained is set.
 func (f *file) visitStored(first, end uint64, withRetained bool, visit func(e extent, died uint64)) {
 	withRetained = withRetained && f.record.RetainedCount > 0
@@ -107,11 +107,11 @@ func (f *file) scanStripe(first, end uint64, withRetained bool, visit func(e ext
 	})
 }
 
-// clipMasked returns the part of a page's extent that the map holds at a generation.
-func (f *file) clipMasked(e extent, generation uint64) extent {
-	for _, cut := range f.record.Cuts {
-		if e.born < cut.Generation && cut.Generation <= generation {
-			e = e.clip(0, cut.FirstBlock)
+// clipTruncated returns the part of a page's extent that the map holds at a generation.
+func (f *file) clipTruncated(e extent, generation uint64) extent {
+	for _, tombstone := range f.record.RangeTombstones {
+		if e.born < tombstone.Generation && tombstone.Generation <= generation {
+			e = e.clip(0, tombstone.FirstBlock)
 		}
 	}
 	return e
@@ -121,7 +121,7 @@ func (f *file) clipMasked(e extent, generation uint64) extent {
 func (f *file) getWriteID(block uint64) (writeID format.WriteID) {
 	if state := f.record.State; block < state.BlockCount {
 		page{getPageStart(block), f.reader.Get(f.makePageKey(block))}.visitOverlap(block, block+1, func(e extent) {
-			if !f.clipMasked(e, state.Generation).isEmpty() {
+			if !f.clipTruncated(e, state.Generation).isEmpty() {
 				writeID = e.writeID
 			}
 		})
@@ -149,7 +149,7 @@ func (f *file) visitRetained(first, end, generation, undecidedBlocks uint64, vis
 func (f *file) visitGeneration(first, end, generation uint64, visit func(extent)) {
 	var undecidedBlocks uint64
 	visitCurrent := func(e extent, _ uint64) {
-		if e = f.clipMasked(e, generation); !e.isEmpty() && e.born <= generation {
+		if e = f.clipTruncated(e, generation); !e.isEmpty() && e.born <= generation {
 			undecidedBlocks &^= e.getMask()
 			visit(e)
 		}

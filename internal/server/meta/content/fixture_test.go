@@ -116,7 +116,7 @@ func (f *fixture) newEdgeWrite(key FileKey, first, end uint64) *wire.CommitReque
 
 func (f *fixture) newTruncate(key FileKey, blockCount uint64) *wire.CommitRequest {
 	request := f.newEdgeWrite(key, blockCount-1, blockCount)
-	request.Edge.ExpectedWriteId, request.Edge.CutBlockCount = nil, blockCount
+	request.Edge.ExpectedWriteId, request.Edge.TruncatedBlockCount = nil, blockCount
 	return request
 }
 

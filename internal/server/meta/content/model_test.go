@@ -110,7 +110,7 @@ func (m *model) runStep() {
 	case choice < 68:
 		end := 1 + m.drawBlock(modelBlocks)
 		request := m.newEdgeWrite(file.key, m.drawStart(end), end)
-		request.Edge.CutBlockCount = 1 + m.drawBlock(end)
+		request.Edge.TruncatedBlockCount = 1 + m.drawBlock(end)
 		m.commitToModel(file, request)
 	case choice < 77 && len(m.pins) < 4:
 		m.pins = append(m.pins, &modelPin{*file, m.pin(file.key, testSession)})
@@ -156,8 +156,8 @@ func (m *model) commitToModel(file *modelFile, request *wire.CommitRequest) {
 	file.generation++
 	if edge := request.Edge; edge != nil {
 		file.blockCount = edge.BlockCount
-		if edge.CutBlockCount > 0 {
-			clear(file.blocks[edge.CutBlockCount:])
+		if edge.TruncatedBlockCount > 0 {
+			clear(file.blocks[edge.TruncatedBlockCount:])
 		}
 	}
 	for block := written.FirstBlock; block < end; block++ {

@@ -196,14 +196,14 @@ func TestTrimFeed(t *testing.T) {
 	require.Equal(t, 10, f.countKeys(prefixFeed, prefixFeed))
 }
 
-func TestTruncateReportsOldEdgeAsCut(t *testing.T) {
+func TestTruncateReportsOldEdgeAsTruncated(t *testing.T) {
 	f := newFixture(t)
 	f.commit(f.newTruncate(f.createFile(3), 2))
-	cutCount := 0
+	truncatedCount := 0
 	for _, change := range f.readChanges(1).Changes {
-		if change.Kind == wire.Change_CUT {
-			cutCount += int(change.Range.BlockCount)
+		if change.Kind == wire.Change_TRUNCATED {
+			truncatedCount += int(change.Range.BlockCount)
 		}
 	}
-	require.Equal(t, 2, cutCount)
+	require.Equal(t, 2, truncatedCount)
 }

@@ -47,7 +47,7 @@ func ListSweeps(reader kv.Reader, after FileKey, limit int) []FileKey {
 	return scanFileKeys(reader, []byte{prefixSweep}, after, limit)
 }
 
-// Sweep applies masks and releases unpinned extents. The files share one step's budget equally.
+// Sweep applies range tombstones and releases unpinned extents. The files share one step's budget equally.
 func (b *Batch) Sweep(command *wire.SweepCommand) error {
 	keys, err := parseFileKeys(command.FileKeys)
 	if err != nil {
@@ -77,12 +77,12 @@ func (e *editor) sweep(budget int) {
 	progress := e.loadSweep()
 	if len(progress.ReleaseCursor) > 0 {
 		progress.ReleaseCursor = e.releaseExtents(progress, &budget)
-		budget = max(budget, 1) // Frequent unpins must not starve the cuts.
+		budget = max(budget, 1) // Frequent unpins must not starve the tombstones.
 	}
-	for budget > 0 && len(e.record.Cuts) > 0 {
-		e.sweepOldestCut(progress, &budget)
+	for budget > 0 && len(e.record.RangeTombstones) > 0 {
+		e.sweepOldestTombstone(progress, &budget)
 	}
-	if len(progress.ReleaseCursor) == 0 && len(e.record.Cuts) == 0 {
+	if len(progress.ReleaseCursor) == 0 && len(e.record.RangeTombstones) == 0 {
 		e.batch.tx.Delete(makeFileKey(prefixSweep, e.key))
 	} else {
 		e.storeSweep(progress)
@@ -90,32 +90,32 @@ func (e *editor) sweep(budget int) {
 	e.save()
 }
 
-// sweepOldestCut continues the oldest cut in one placement group. Consecutive stripes map to
-// consecutive groups, so a cut needs a scan for each of its stripes or for each group, whichever
+// sweepOldestTombstone continues the oldest tombstone in one placement group. Consecutive stripes map to
+// consecutive groups, so a tombstone needs a scan for each of its stripes or for each group, whichever
 // are fewer.
-func (e *editor) sweepOldestCut(progress *wire.SweepRecord, budget *int) {
-	cut := e.record.Cuts[0]
-	group := e.getGroup(cut.FirstBlock + uint64(progress.SweptGroups)*format.StripeBlocks)
-	lower := progress.CutCursor
+func (e *editor) sweepOldestTombstone(progress *wire.SweepRecord, budget *int) {
+	tombstone := e.record.RangeTombstones[0]
+	group := e.getGroup(tombstone.FirstBlock + uint64(progress.SweptGroups)*format.StripeBlocks)
+	lower := progress.TombstoneCursor
 	if len(lower) == 0 {
-		lower = makePageKey(group, e.key, getPageStart(cut.FirstBlock))
+		lower = makePageKey(group, e.key, getPageStart(tombstone.FirstBlock))
 	}
 	var records []keyValue
-	records, progress.CutCursor = scanBudgeted(e.reader, lower, makePageKey(group, e.key, cut.EndBlock), budget)
+	records, progress.TombstoneCursor = scanBudgeted(e.reader, lower, makePageKey(group, e.key, tombstone.EndBlock), budget)
 	for _, record := range records {
 		if _, firstBlock, died := decodePageKey(record.key); died == 0 {
 			stored := page{firstBlock, record.value}
-			e.storePage(record.key, stored, e.applyMasks(stored))
+			e.storePage(record.key, stored, e.applyRangeTombstones(stored))
 		}
 	}
-	if progress.CutCursor != nil {
+	if progress.TombstoneCursor != nil {
 		return
 	}
 	progress.SweptGroups++
-	stripeCount := (cut.EndBlock-1)/format.StripeBlocks - cut.FirstBlock/format.StripeBlocks + 1
+	stripeCount := (tombstone.EndBlock-1)/format.StripeBlocks - tombstone.FirstBlock/format.StripeBlocks + 1
 	if uint64(progress.SweptGroups) >= min(stripeCount, uint64(e.groupCount)) {
 		progress.SweptGroups = 0
-		e.record.Cuts = e.record.Cuts[1:]
+		e.record.RangeTombstones = e.record.RangeTombstones[1:]
 	}
 }
 

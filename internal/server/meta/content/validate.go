@@ -143,8 +143,8 @@ func validateHole(request *wire.CommitRequest) error {
 	if hole == nil {
 		return nil
 	}
-	if request.Create || request.Edge.GetCutBlockCount() > 0 {
-		return newInvalidError("a commit with a hole creates or cuts the file")
+	if request.Create || request.Edge.GetTruncatedBlockCount() > 0 {
+		return newInvalidError("a commit with a hole creates or truncates the file")
 	}
 	if err := new(rangeValidator).addRange(hole.FirstBlock, hole.BlockCount); err != nil {
 		return err
@@ -165,14 +165,14 @@ func validateEdge(request *wire.CommitRequest, extentsEnd uint64) error {
 	switch {
 	case edge.BlockCount == 0 || edge.BlockCount != extentsEnd:
 		return newInvalidError("the last extent ends at block %d, but block_count is %d; the commit must write the edge block", extentsEnd, edge.BlockCount)
-	case edge.CutBlockCount > edge.BlockCount:
-		return newInvalidError("cut_block_count %d exceeds block_count %d", edge.CutBlockCount, edge.BlockCount)
+	case edge.TruncatedBlockCount > edge.BlockCount:
+		return newInvalidError("truncated_block_count %d exceeds block_count %d", edge.TruncatedBlockCount, edge.BlockCount)
 	case len(edge.SealedLength) == 0:
 		return newInvalidError("sealed_length is empty")
 	case request.Create && hasExpected:
 		return newInvalidError("a creation has an expected_write_id")
-	case !request.Create && !hasExpected && edge.CutBlockCount != edge.BlockCount:
-		return newInvalidError("expected_write_id is empty, but cut_block_count %d differs from block_count %d", edge.CutBlockCount, edge.BlockCount)
+	case !request.Create && !hasExpected && edge.TruncatedBlockCount != edge.BlockCount:
+		return newInvalidError("expected_write_id is empty, but truncated_block_count %d differs from block_count %d", edge.TruncatedBlockCount, edge.BlockCount)
 	case hasExpected && len(edge.ExpectedWriteId) != format.IDSize:
 		return newInvalidError("expected_write_id has %d bytes, expected %d", len(edge.ExpectedWriteId), format.IDSize)
 	}

@@ -27,7 +27,7 @@ const (
 	// A store is idle while the puts of one reclaimInterval are below SegmentSize / idleDivisor.
 	idleDivisor = 8
 	// maxSpareAge is the age at which a round deletes a spare, or seals the segment that recycles it, since
-	// the file can hold cut blocks. A cut precedes the removal by at most two reclaimIntervals, and that
+	// the file can hold truncated blocks. A truncation precedes the removal by at most two reclaimIntervals, and that
 	// round starts within one more, which makes 55 s.
 	maxSpareAge = 25 * time.Second
 	// maxRetainedSpares is the number of spares that are kept for more than one round.

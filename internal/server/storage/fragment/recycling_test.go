@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The puts fill a segment in 25 s, as 10 MB/s do with segments of 256 MiB. A cut of a recent block seals the
+// The puts fill a segment in 25 s, as 10 MB/s do with segments of 256 MiB. A truncation of a recent block seals the
 // active segment early, which truncates its file. MemFS cannot truncate, so the test uses a real directory.
-func TestModerateLoadRecyclesSegmentsAndErasesCutBlocks(t *testing.T) {
+func TestModerateLoadRecyclesSegmentsAndErasesTruncatedBlocks(t *testing.T) {
 	const (
 		warmupSeconds  = 100
 		totalSeconds   = 300
@@ -37,8 +37,8 @@ func TestModerateLoadRecyclesSegmentsAndErasesCutBlocks(t *testing.T) {
 					}
 					time.Sleep(time.Second)
 					synctest.Wait()
-					if cutID := id - lifetimeSeconds - erasureSeconds; cutID > 0 {
-						require.False(t, isOnDisk(t, s, newRange(cutID, 0, 1)), "fragment %d", cutID)
+					if truncatedID := id - lifetimeSeconds - erasureSeconds; truncatedID > 0 {
+						require.False(t, isOnDisk(t, s, newRange(truncatedID, 0, 1)), "fragment %d", truncatedID)
 					}
 				}
 				recycledFraction := float64(recycledCount) / (totalSeconds - warmupSeconds)
@@ -49,7 +49,7 @@ func TestModerateLoadRecyclesSegmentsAndErasesCutBlocks(t *testing.T) {
 	}
 }
 
-// The puts would need 50 s to overwrite the cut blocks in a recycled file, and 100 s to use both spares.
+// The puts would need 50 s to overwrite the truncated blocks in a recycled file, and 100 s to use both spares.
 func TestRetainedSparesAreErasedWithinOneMinute(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := openStore(t, vfs.NewMem(), func(options *Options) { options.SegmentSize = 204 << 10 })
@@ -68,7 +68,7 @@ func TestRetainedSparesAreErasedWithinOneMinute(t *testing.T) {
 		putForSeconds(20)
 		require.True(t, isOnDisk(t, s, newRange(1, 49, 1)) && isOnDisk(t, s, newRange(2, 49, 1)), "the spares were not retained")
 		putForSeconds(20)
-		require.False(t, isOnDisk(t, s, newRange(1, 49, 1)), "the recycled segment holds a cut block")
-		require.False(t, isOnDisk(t, s, newRange(2, 49, 1)), "the spare holds a cut block")
+		require.False(t, isOnDisk(t, s, newRange(1, 49, 1)), "the recycled segment holds a truncated block")
+		require.False(t, isOnDisk(t, s, newRange(2, 49, 1)), "the spare holds a truncated block")
 	})
 }
