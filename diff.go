@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -40,7 +42,7 @@ func (v *Volume) Diff(ctx context.Context, later *Volume, root string, visit fun
 // treeNode is a file or directory of a volume or snapshot. nil stands for an absent one.
 type treeNode struct {
 	tree *client.Volume
-	client.Info
+	namespace.Info
 }
 
 func (n *treeNode) getFileInfo(path string) fs.FileInfo {
@@ -108,7 +110,7 @@ func hasEqualContents(ctx context.Context, first, second *treeNode) (bool, error
 	case first.ID == second.ID && first.PlaintextGeneration == second.PlaintextGeneration:
 		return true, nil
 	}
-	var pins [2]*client.Snapshot
+	var pins [2]*content.Pin
 	for index, side := range []*treeNode{first, second} {
 		pin, err := side.tree.Pin(ctx, side.ID)
 		if err != nil {
@@ -121,7 +123,7 @@ func hasEqualContents(ctx context.Context, first, second *treeNode) (bool, error
 }
 
 // hasEqualBytes starts with the edge block, where a different size looks to servers like different contents.
-func hasEqualBytes(ctx context.Context, pins [2]*client.Snapshot) (bool, error) {
+func hasEqualBytes(ctx context.Context, pins [2]*content.Pin) (bool, error) {
 	end := getPaddedSize(pins[0].Info().Size)
 	buffers := [2][]byte{make([]byte, min(end, chunkSize)), make([]byte, min(end, chunkSize))}
 	edgeOffset := end - format.BlockSize
@@ -141,7 +143,7 @@ func hasEqualBytes(ctx context.Context, pins [2]*client.Snapshot) (bool, error) 
 	return isEqual, err
 }
 
-func hasEqualChunk(ctx context.Context, pins [2]*client.Snapshot, buffers [2][]byte, offset int64) (bool, error) {
+func hasEqualChunk(ctx context.Context, pins [2]*content.Pin, buffers [2][]byte, offset int64) (bool, error) {
 	for index, pin := range pins {
 		byteCount, err := pin.ReadAt(ctx, buffers[index], offset)
 		if err != nil {

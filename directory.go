@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -66,7 +66,7 @@ func (v *Volume) ReadDir(ctx context.Context, path string) ([]fs.DirEntry, error
 
 // directoryCursor is the position of a File in its directory.
 type directoryCursor struct {
-	buffered []client.Entry
+	buffered []namespace.Entry
 	next     []byte
 	isAtEnd  bool
 }
@@ -142,10 +142,10 @@ func (v *Volume) RemoveAllIfSame(ctx context.Context, path string, expected fs.F
 	if known, isKnown := expected.(*fileInfo); expected != nil && (!isKnown || known.info.ID != target.info.ID) {
 		return errcode.New(errcode.Conflict, "%q was replaced", path)
 	}
-	return v.removeTree(ctx, target.parent, client.Entry{Name: target.name, Info: target.info})
+	return v.removeTree(ctx, target.parent, namespace.Entry{Name: target.name, Info: target.info})
 }
 
-func (v *Volume) removeTree(ctx context.Context, parent format.FileID, root client.Entry) error {
+func (v *Volume) removeTree(ctx context.Context, parent format.FileID, root namespace.Entry) error {
 	if !root.Info.Mode.IsDir() {
 		return ignoreMissing(v.tree.Unlink(ctx, parent, root.Name))
 	}
@@ -164,7 +164,7 @@ func (v *Volume) removeTree(ctx context.Context, parent format.FileID, root clie
 }
 
 // removeEntries removes files in parallel and then directories one by one, which bounds concurrency.
-func (v *Volume) removeEntries(ctx context.Context, parent format.FileID, entries []client.Entry) error {
+func (v *Volume) removeEntries(ctx context.Context, parent format.FileID, entries []namespace.Entry) error {
 	var unlinks errgroup.Group
 	unlinks.SetLimit(removalConcurrency)
 	for _, entry := range entries {

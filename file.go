@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -29,7 +30,7 @@ type File struct {
 // fileDescription is the state that the views from WithContext share.
 type fileDescription struct {
 	tree     *client.Volume
-	handle   *client.Handle
+	handle   *namespace.Handle
 	id       format.FileID
 	mode     fs.FileMode
 	path     string
@@ -90,7 +91,7 @@ func (v *Volume) OpenFile(ctx context.Context, path string, flag int, permission
 	}}, nil
 }
 
-func (v *Volume) findOrCreate(ctx context.Context, path string, flag int, permissions fs.FileMode) (info client.Info, isCreated bool, err error) {
+func (v *Volume) findOrCreate(ctx context.Context, path string, flag int, permissions fs.FileMode) (info namespace.Info, isCreated bool, err error) {
 	if flag&os.O_CREATE == 0 {
 		target, err := v.resolveExisting(ctx, path, followSymlink)
 		return target.info, false, err
@@ -236,7 +237,7 @@ func (f *File) Sync() (err error) {
 
 // Chmod is like [Volume.Chmod].
 func (f *File) Chmod(mode fs.FileMode) error {
-	return f.setAttributes("chmod", client.AttributeChange{Mode: &mode})
+	return f.setAttributes("chmod", namespace.AttributeChange{Mode: &mode})
 }
 
 // Chown is like [Volume.Chown].
@@ -248,7 +249,7 @@ func (f *File) Chown(uid, gid int) error {
 	return f.setAttributes("chown", change)
 }
 
-func (f *File) setAttributes(operation string, change client.AttributeChange) (err error) {
+func (f *File) setAttributes(operation string, change namespace.AttributeChange) (err error) {
 	defer wrapPathError(f.ctx, operation, f.path, &err)
 	if err := f.checkOpen(); err != nil {
 		return err

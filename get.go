@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -112,7 +113,7 @@ type chunkRead struct {
 }
 
 // copyRange reads chunks in parallel and writes them in order, on the caller's goroutine.
-func copyRange(ctx context.Context, snapshot *client.Snapshot, writer io.Writer, offset, length int64) (writtenBytes int64, err error) {
+func copyRange(ctx context.Context, snapshot *content.Pin, writer io.Writer, offset, length int64) (writtenBytes int64, err error) {
 	if offset < 0 || length < 0 {
 		return 0, errcode.New(errcode.InvalidArgument, "offset %d or length %d is negative", offset, length)
 	}
@@ -172,8 +173,8 @@ func copyRange(ctx context.Context, snapshot *client.Snapshot, writer io.Writer,
 }
 
 // measureHole returns the size of the hole at offset, up to end. The edge block never counts.
-func measureHole(ctx context.Context, snapshot *client.Snapshot, offset, end int64) (int64, error) {
-	next, err := snapshot.Seek(ctx, offset, client.SeekData)
+func measureHole(ctx context.Context, snapshot *content.Pin, offset, end int64) (int64, error) {
+	next, err := snapshot.Seek(ctx, offset, content.SeekData)
 	if errors.Is(err, errcode.NotFound) {
 		next, err = max(offset, getPaddedSize(snapshot.Info().Size)-format.BlockSize), nil
 	}

@@ -5,7 +5,7 @@ import (
 	"path"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 )
 
 // Attributes is what the Sys method of an [fs.FileInfo] from this package points to.
@@ -31,10 +31,10 @@ func SameFile(first, second fs.FileInfo) bool {
 
 type fileInfo struct {
 	name string
-	info client.Info
+	info namespace.Info
 }
 
-func newFileInfo(filePath string, info client.Info) fs.FileInfo {
+func newFileInfo(filePath string, info namespace.Info) fs.FileInfo {
 	return &fileInfo{name: path.Base(filePath), info: info}
 }
 

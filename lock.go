@@ -4,7 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -13,8 +13,8 @@ type LockMode uint8
 
 // A SharedLock excludes exclusive locks, and an ExclusiveLock excludes all others.
 const (
-	SharedLock    = LockMode(client.SharedLock)
-	ExclusiveLock = LockMode(client.ExclusiveLock)
+	SharedLock    = LockMode(lock.Shared)
+	ExclusiveLock = LockMode(lock.Exclusive)
 )
 
 // Lock waits for an advisory lock on length bytes from offset on, or on all of them if length is 0.
@@ -60,11 +60,11 @@ func (f *File) TryLock(mode LockMode, offset, length int64) (isAcquired bool, er
 // It works even if the context of f has ended.
 func (f *File) Unlock(offset, length int64) (err error) {
 	defer wrapPathError(f.ctx, "unlock", f.path, &err)
-	_, err = f.WithContext(context.WithoutCancel(f.ctx)).setLocks(LockRange{LockMode(client.Unlocked), offset, length})
+	_, err = f.WithContext(context.WithoutCancel(f.ctx)).setLocks(LockRange{LockMode(lock.Unlocked), offset, length})
 	return err
 }
 
-func (f *File) acquireLocks(ranges ...LockRange) (*client.LockConflict, error) {
+func (f *File) acquireLocks(ranges ...LockRange) (*lock.Conflict, error) {
 	for _, r := range ranges {
 		if r.Mode != SharedLock && r.Mode != ExclusiveLock {
 			return nil, errcode.New(errcode.InvalidArgument, "mode is %d, expected SharedLock or ExclusiveLock", r.Mode)
@@ -73,19 +73,19 @@ func (f *File) acquireLocks(ranges ...LockRange) (*client.LockConflict, error) {
 	return f.setLocks(ranges...)
 }
 
-func (f *File) setLocks(ranges ...LockRange) (*client.LockConflict, error) {
+func (f *File) setLocks(ranges ...LockRange) (*lock.Conflict, error) {
 	f.lockMutex.RLock()
 	defer f.lockMutex.RUnlock()
 	if err := f.checkOpen(); err != nil {
 		return nil, err
 	}
-	changes := make([]client.Lock, len(ranges))
+	changes := make([]lock.Lock, len(ranges))
 	for index, r := range ranges {
-		if r.Offset < 0 || r.Length < 0 || r.Length-1 > client.MaxLockOffset-r.Offset {
+		if r.Offset < 0 || r.Length < 0 || r.Length-1 > lock.MaxOffset-r.Offset {
 			return nil, errcode.New(errcode.InvalidArgument, "offset %d with length %d is out of range", r.Offset, r.Length)
 		}
 		f.lockOwner.CompareAndSwap(0, rand.Uint64()|1)
-		changes[index] = client.Lock{Mode: client.LockMode(r.Mode), First: r.Offset, Last: client.MaxLockOffset, Owner: f.lockOwner.Load()}
+		changes[index] = lock.Lock{Mode: lock.Mode(r.Mode), First: r.Offset, Last: lock.MaxOffset, Owner: f.lockOwner.Load()}
 		if r.Length > 0 {
 			changes[index].Last = r.Offset + (r.Length - 1)
 		}
@@ -99,7 +99,7 @@ func (f *File) releaseLocks() (err error) {
 	f.lockMutex.Lock()
 	defer f.lockMutex.Unlock()
 	if owner := f.lockOwner.Load(); owner != 0 {
-		_, err = f.tree.SetLock(context.WithoutCancel(f.ctx), f.id, client.Lock{Last: client.MaxLockOffset, Owner: owner})
+		_, err = f.tree.SetLock(context.WithoutCancel(f.ctx), f.id, lock.Lock{Last: lock.MaxOffset, Owner: owner})
 	}
 	return err
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -29,9 +29,9 @@ type location struct {
 	// name is empty if the path is the root or ends in "." or "..".
 	name   string
 	exists bool
-	info   client.Info
+	info   namespace.Info
 	// parentInfo is set if the entry does not exist. It lacks the attributes of the root.
-	parentInfo client.Info
+	parentInfo namespace.Info
 	// requiresDirectory is set if the path ends in a slash.
 	requiresDirectory bool
 	// resolvedNames lead from the root to the entry, without symbolic links before the last one.
@@ -82,7 +82,7 @@ func (v *Volume) resolve(ctx context.Context, path string, policy symlinkPolicy)
 	}
 	target := location{requiresDirectory: strings.HasSuffix(path, "/")}
 	// stack holds the root, whose attributes are not loaded, and the entries walked from there.
-	stack := []client.Info{{ID: format.RootID, Mode: fs.ModeDir}}
+	stack := []namespace.Info{{ID: format.RootID, Mode: fs.ModeDir}}
 	for names, symlinkCount := splitPath(path), 0; len(names) > 0; {
 		directory := stack[len(stack)-1]
 		if !directory.Mode.IsDir() {
@@ -170,10 +170,10 @@ func checkRegular(mode fs.FileMode) error {
 }
 
 // resolveRegular returns the regular file at path, following symbolic links.
-func (v *Volume) resolveRegular(ctx context.Context, path string) (client.Info, error) {
+func (v *Volume) resolveRegular(ctx context.Context, path string) (namespace.Info, error) {
 	target, err := v.resolveExisting(ctx, path, followSymlink)
 	if err != nil {
-		return client.Info{}, err
+		return namespace.Info{}, err
 	}
 	return target.info, checkRegular(target.info.Mode)
 }

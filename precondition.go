@@ -5,7 +5,7 @@ import (
 	"errors"
 	"io/fs"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -28,7 +28,7 @@ func (v *Volume) RenameIfUnchanged(ctx context.Context, oldPath, newPath string,
 }
 
 func (v *Volume) changeIf(ctx context.Context, expected Preconditions, change func(context.Context) error) error {
-	var conditions []client.EntryCondition
+	var conditions []namespace.EntryCondition
 	for path, info := range expected {
 		known, isKnown := info.(*fileInfo)
 		if info != nil && !isKnown {
@@ -41,7 +41,7 @@ func (v *Volume) changeIf(ctx context.Context, expected Preconditions, change fu
 		if target.exists != isKnown || isKnown && target.info.ID != known.info.ID {
 			return errcode.New(errcode.Conflict, "%q was created, replaced or removed", path)
 		}
-		condition := client.EntryCondition{Parent: target.parent, Name: target.name}
+		condition := namespace.EntryCondition{Parent: target.parent, Name: target.name}
 		if isKnown {
 			condition.Expected = &known.info
 		}

@@ -12,7 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/base/sparse"
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -93,17 +94,17 @@ func (v *Volume) WriteFileIfUnchanged(ctx context.Context, path string, data []b
 
 // buildReplacement returns the changes that make data the whole contents of a file. They write the whole
 // edge block, so that servers cannot tell whether it is empty.
-func buildReplacement(data []byte) (client.Batch, error) {
+func buildReplacement(data []byte) (content.Batch, error) {
 	size := int64(len(data))
 	if size >= MaxWriteSize {
 		return nil, errcode.New(errcode.TooLarge, "data has %d bytes, expected fewer than %d; use Put", size, int64(MaxWriteSize))
 	}
-	batch, edgeOffset, edgeBlock := client.Batch{client.NewTruncate(0)}, getPaddedSize(size)-format.BlockSize, make([]byte, format.BlockSize)
+	batch, edgeOffset, edgeBlock := content.Batch{content.NewTruncate(0)}, getPaddedSize(size)-format.BlockSize, make([]byte, format.BlockSize)
 	if edgeOffset > 0 {
-		batch = append(batch, client.NewWrite(data[:edgeOffset], 0))
+		batch = append(batch, content.NewWrite(data[:edgeOffset], 0))
 	}
 	copy(edgeBlock, data[edgeOffset:])
-	return append(batch, client.NewWrite(edgeBlock, edgeOffset), client.NewTruncate(size)), nil
+	return append(batch, content.NewWrite(edgeBlock, edgeOffset), content.NewTruncate(size)), nil
 }
 
 // Put creates a file from reader, links it at path in one atomic step, and returns its size. If Put
@@ -125,7 +126,7 @@ func (v *Volume) Put(ctx context.Context, path string, reader io.Reader, options
 func (v *Volume) put(ctx context.Context, target location, reader io.Reader, options PutOptions, newPermissions fs.FileMode) (_ int64, err error) {
 	inode := newInode(0, newPermissions)
 	if target.exists && !options.NoReplace {
-		inode = client.NewInode{Mode: target.info.Mode &^ (fs.ModeSetuid | fs.ModeSetgid), UID: target.info.UID, GID: target.info.GID}
+		inode = namespace.NewInode{Mode: target.info.Mode &^ (fs.ModeSetuid | fs.ModeSetgid), UID: target.info.UID, GID: target.info.GID}
 		err = checkRegular(inode.Mode)
 	} else {
 		inode, err = v.prepareChild(ctx, target, inode)
@@ -161,7 +162,7 @@ func (v *Volume) put(ctx context.Context, target location, reader io.Reader, opt
 		size, err = v.upload(ctx, info.ID, source, first)
 	}
 	if err == nil && !options.ModTime.IsZero() {
-		_, err = v.tree.SetAttributes(ctx, info.ID, client.AttributeChange{ModifyTime: &options.ModTime})
+		_, err = v.tree.SetAttributes(ctx, info.ID, namespace.AttributeChange{ModifyTime: &options.ModTime})
 	}
 	for name, value := range options.ExtendedAttributes {
 		if err == nil {

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -66,7 +68,7 @@ func (r *restorer) restoreEntry(ctx context.Context, source *treeNode, target lo
 		if err := r.restoreChildren(ctx, source, id, path); err != nil {
 			return err
 		}
-		err = r.restoreAttributes(ctx, source, client.Info{ID: id})
+		err = r.restoreAttributes(ctx, source, namespace.Info{ID: id})
 	}
 	wrapPathError(ctx, "restore", path, &err)
 	return err
@@ -120,8 +122,8 @@ func (r *restorer) restoreInode(ctx context.Context, source *treeNode, target lo
 	return id, err
 }
 
-func (n *treeNode) describeCopy() client.NewInode {
-	return client.NewInode{Mode: n.Mode, UID: n.UID, GID: n.GID, Target: n.Target, Device: n.Device}
+func (n *treeNode) describeCopy() namespace.NewInode {
+	return namespace.NewInode{Mode: n.Mode, UID: n.UID, GID: n.GID, Target: n.Target, Device: n.Device}
 }
 
 func (r *restorer) restoreFile(ctx context.Context, source *treeNode, target location) (id format.FileID, err error) {
@@ -189,19 +191,19 @@ func (r *restorer) copyContents(ctx context.Context, source *treeNode, id format
 }
 
 // findData returns the next run of stored blocks from offset on. The last run ends at paddedSize.
-func findData(ctx context.Context, pin *client.Snapshot, offset, paddedSize int64) (start, end int64, err error) {
+func findData(ctx context.Context, pin *content.Pin, offset, paddedSize int64) (start, end int64, err error) {
 	holeSize, err := measureHole(ctx, pin, offset, paddedSize)
 	if err != nil {
 		return 0, 0, err
 	}
-	end, err = pin.Seek(ctx, offset+holeSize, client.SeekHole)
+	end, err = pin.Seek(ctx, offset+holeSize, content.SeekHole)
 	if end == pin.Info().Size || errors.Is(err, errcode.NotFound) {
 		end, err = paddedSize, nil
 	}
 	return offset + holeSize, end, err
 }
 
-func (r *restorer) restoreAttributes(ctx context.Context, source *treeNode, target client.Info) error {
+func (r *restorer) restoreAttributes(ctx context.Context, source *treeNode, target namespace.Info) error {
 	if source.ID == target.ID && source.ChangeIndex == target.ChangeIndex && source.ModifyTime.Equal(target.ModifyTime) {
 		return nil
 	}

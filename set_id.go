@@ -5,13 +5,14 @@ import (
 	"io/fs"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // clearSetID precedes each change to a file's contents, so that no new contents run with the privileges of
 // the file's owner or group. mode is that of the lookup that found the file.
 func clearSetID(ctx context.Context, tree *client.Volume, id format.FileID, mode fs.FileMode) error {
-	if mode == client.RemoveSetID(mode) {
+	if mode == namespace.RemoveSetID(mode) {
 		return nil
 	}
 	_, err := tree.ClearSetID(ctx, id)

@@ -4,7 +4,8 @@ import (
 	"context"
 	"io"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 )
 
 // Snapshot reads one generation of a file, whatever is written, truncated or removed meanwhile.
@@ -12,8 +13,8 @@ import (
 type Snapshot struct {
 	ctx    context.Context
 	path   string
-	pinned *client.Snapshot
-	handle *client.Handle
+	pinned *content.Pin
+	handle *namespace.Handle
 }
 
 // Pin returns a Snapshot of the current generation. It uses the context of f and may outlive f.

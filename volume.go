@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -24,12 +25,12 @@ type Volume struct {
 }
 
 // newInode describes an inode that the process owns. On Windows, the owner is 0.
-func newInode(fileType, permissions fs.FileMode) client.NewInode {
-	return client.NewInode{Mode: fileType | permissions&permissionBits, UID: uint32(max(0, os.Getuid())), GID: uint32(max(0, os.Getgid()))}
+func newInode(fileType, permissions fs.FileMode) namespace.NewInode {
+	return namespace.NewInode{Mode: fileType | permissions&permissionBits, UID: uint32(max(0, os.Getuid())), GID: uint32(max(0, os.Getgid()))}
 }
 
 // prepareChild checks that inode can be created at target, and adds what it inherits from the directory.
-func (v *Volume) prepareChild(ctx context.Context, target location, inode client.NewInode) (client.NewInode, error) {
+func (v *Volume) prepareChild(ctx context.Context, target location, inode namespace.NewInode) (namespace.NewInode, error) {
 	parent, err := target.parentInfo, target.checkVacant(inode.Mode)
 	if err == nil && parent.ID == format.RootID {
 		parent, err = v.tree.Stat(ctx, format.RootID)
@@ -38,10 +39,10 @@ func (v *Volume) prepareChild(ctx context.Context, target location, inode client
 }
 
 // create links a new inode at target.
-func (v *Volume) create(ctx context.Context, target location, inode client.NewInode) (client.Info, error) {
+func (v *Volume) create(ctx context.Context, target location, inode namespace.NewInode) (namespace.Info, error) {
 	inode, err := v.prepareChild(ctx, target, inode)
 	if err != nil {
-		return client.Info{}, err
+		return namespace.Info{}, err
 	}
 	return v.tree.Create(ctx, target.parent, target.name, inode)
 }
@@ -99,10 +100,10 @@ func (v *Volume) Rename(ctx context.Context, oldPath, newPath string) (err error
 // RenameNoReplace is like Rename, but fails with [fs.ErrExist] if newPath exists, atomically across clients.
 func (v *Volume) RenameNoReplace(ctx context.Context, oldPath, newPath string) (err error) {
 	defer wrapLinkError(ctx, "rename", oldPath, newPath, &err)
-	return v.rename(ctx, oldPath, newPath, client.RenameNoReplace)
+	return v.rename(ctx, oldPath, newPath, namespace.RenameNoReplace)
 }
 
-func (v *Volume) rename(ctx context.Context, oldPath, newPath string, flags client.RenameFlags) error {
+func (v *Volume) rename(ctx context.Context, oldPath, newPath string, flags namespace.RenameFlags) error {
 	source, err := v.resolveExisting(ctx, oldPath, keepSymlink)
 	if err != nil {
 		return err
@@ -171,7 +172,7 @@ func (v *Volume) Readlink(ctx context.Context, path string) (_ string, err error
 
 // Chmod sets the permission, setuid, setgid and sticky bits of the file at path.
 func (v *Volume) Chmod(ctx context.Context, path string, mode fs.FileMode) error {
-	return v.setAttributes(ctx, "chmod", path, followSymlink, client.AttributeChange{Mode: new(mode & permissionBits)})
+	return v.setAttributes(ctx, "chmod", path, followSymlink, namespace.AttributeChange{Mode: new(mode & permissionBits)})
 }
 
 // Chown sets the owner and group of the file at path. A negative value leaves that ID unchanged.
@@ -192,7 +193,7 @@ func (v *Volume) changeOwner(ctx context.Context, operation, path string, policy
 	return v.setAttributes(ctx, operation, path, policy, change)
 }
 
-func newOwnerChange(uid, gid int) (change client.AttributeChange, err error) {
+func newOwnerChange(uid, gid int) (change namespace.AttributeChange, err error) {
 	if int64(max(uid, gid)) > math.MaxUint32 {
 		return change, errcode.New(errcode.InvalidArgument, "uid %d or gid %d does not fit in 32 bits", uid, gid)
 	}
@@ -215,7 +216,7 @@ func (v *Volume) Lchtimes(ctx context.Context, path string, accessTime, modifyTi
 	return v.setAttributes(ctx, "lchtimes", path, keepSymlink, newTimeChange(accessTime, modifyTime))
 }
 
-func newTimeChange(accessTime, modifyTime time.Time) (change client.AttributeChange) {
+func newTimeChange(accessTime, modifyTime time.Time) (change namespace.AttributeChange) {
 	if !accessTime.IsZero() {
 		change.AccessTime = &accessTime
 	}
@@ -225,7 +226,7 @@ func newTimeChange(accessTime, modifyTime time.Time) (change client.AttributeCha
 	return change
 }
 
-func (v *Volume) setAttributes(ctx context.Context, operation, path string, policy symlinkPolicy, change client.AttributeChange) (err error) {
+func (v *Volume) setAttributes(ctx context.Context, operation, path string, policy symlinkPolicy, change namespace.AttributeChange) (err error) {
 	defer wrapPathError(ctx, operation, path, &err)
 	target, err := v.resolveExisting(ctx, path, policy)
 	if err != nil {

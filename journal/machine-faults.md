@@ -115,7 +115,7 @@ deletion is applied. The three copies of the remaining fragment were still found
 
 ## Nonces
 
-`go test ./internal/client -run StoredNonces -seals 10000000 -timeout 0` rewrites the same blocks of one file with the same plaintext,
+`go test ./internal/client/session -run StoredNonces -seals 10000000 -timeout 0` rewrites the same blocks of one file with the same plaintext,
 on the simulated network and disks. It reads each fragment back from a storage server, whether or not it was committed.
 It found **no repeated nonce in 10,000,884 distinct seals**, across 697 client crashes, 11,143 repeated puts and 697 cloned sessions, in
 407 s and 4.6 GiB of memory. The control rolls the random generator back, and the audit finds all 64 repeats.

@@ -19,6 +19,7 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/fsck"
 	"github.com/blindfs/blindfs/internal/base/atomicfile"
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -231,7 +232,7 @@ func (s *fsckState) checkDirectoryPages(ctx context.Context, volumes map[uint64]
 	return lastErr
 }
 
-func (p fsckDirectoryPage) readEntries(ctx context.Context, volumes map[uint64]*client.Volume) (entries []client.Entry, nextCursor []byte, err error) {
+func (p fsckDirectoryPage) readEntries(ctx context.Context, volumes map[uint64]*client.Volume) (entries []namespace.Entry, nextCursor []byte, err error) {
 	switch volume, isListed := volumes[p.Volume]; {
 	case !isListed:
 		return nil, nil, errcode.New(errcode.NotFound, "volume %016x was deleted after the checkpoint", p.Volume)
@@ -243,7 +244,7 @@ func (p fsckDirectoryPage) readEntries(ctx context.Context, volumes map[uint64]*
 }
 
 // addEntries counts the entries of page, records the paths of damaged files and queues the pages that follow.
-func (s *fsckState) addEntries(page fsckDirectoryPage, entries []client.Entry, nextCursor []byte) {
+func (s *fsckState) addEntries(page fsckDirectoryPage, entries []namespace.Entry, nextCursor []byte) {
 	if page.Cursor = nextCursor; len(nextCursor) > 0 {
 		s.PendingPages = append(s.PendingPages, page)
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -92,7 +92,7 @@ skips what is done.`,
 			if err != nil {
 				return err
 			}
-			var progress client.RekeyProgress
+			var progress namespace.RekeyProgress
 			describe := func() string {
 				return fmt.Sprintf("Resealed %d blocks and %d names and attributes", progress.BlockCount.Load(), progress.ValueCount.Load())
 			}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -17,11 +18,11 @@ type Capacity struct {
 
 // GetCapacity involves every server of the cluster, so frequent callers cache its result.
 func (v *Volume) GetCapacity(ctx context.Context) (Capacity, error) {
-	usage, err := callCluster(ctx, v.client, wire.GetCapacity, &wire.Empty{})
+	usage, err := session.CallCluster(ctx, v.opened.Client, wire.GetCapacity, &wire.Empty{})
 	if err != nil {
 		return Capacity{}, err
 	}
-	quota, err := callCluster(ctx, v.client, wire.GetQuota, &wire.Quota{Volume: uint64(v.id)})
+	quota, err := session.CallCluster(ctx, v.opened.Client, wire.GetQuota, &wire.Quota{Volume: uint64(v.opened.ID)})
 	if err != nil {
 		return Capacity{}, err
 	}

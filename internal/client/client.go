@@ -1,164 +1,39 @@
+// Package client is the keyed side of blindfs. The SDK, the CLI and the mount are built on it. It assembles a
+// [Client] and a [Volume] from these packages, each of which imports only those below it:
+//
+//	namespace                 directories, inodes and attributes
+//	content, lock, member     the bytes of files; advisory locks; who has a volume's keys
+//	session                   connections, the session, at-most-once operations, loaded keys
+//	keyring, seal             key management and encryption, without requests
+//
+// It adds what concerns a volume as a whole: snapshots and capacity. All types are safe for concurrent use.
 package client
 
 import (
-	"cmp"
 	"context"
-	"fmt"
-	"log/slog"
-	"sync"
-	"sync/atomic"
-	"time"
 
-	"github.com/blindfs/blindfs/internal/client/keyring"
-	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/metaclient"
-	"github.com/blindfs/blindfs/internal/protocol/pki"
-	"github.com/blindfs/blindfs/internal/protocol/replica"
-	"github.com/blindfs/blindfs/internal/protocol/rpc"
-)
-
-const (
-	defaultTimeout    = 30 * time.Second
-	defaultCacheBytes = 32 << 20
-	// cleanupTimeout bounds requests whose loss only delays the release of resources on servers.
-	cleanupTimeout = 2 * time.Second
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/client/member"
+	"github.com/blindfs/blindfs/internal/client/session"
 )
 
 // Config configures a Client.
-type Config struct {
-	// MetaAddresses lists at least one metadata server.
-	MetaAddresses []string
-	Network       rpc.Network
-	Identity      *keyring.Identity
-	Trust         keyring.Trust
-	// Credentials is the source of Network, which the client keeps up to date. It is nil on a network
-	// without certificates.
-	Credentials *pki.Store
-	// Timeout bounds how long a call may go without progress. Zero selects 30 s, and a negative
-	// value disables the bound.
-	Timeout time.Duration
-	// CacheBytes bounds the cache of decrypted blocks. Zero selects 32 MiB. Block maps take a quarter more.
-	CacheBytes int64
-	// DefragmentDelay is how long a fragmented page must go unwritten before the client merges its
-	// extents. Zero selects 1 minute, and a negative value disables background defragmentation.
-	DefragmentDelay time.Duration
-	// DistantRoundTrip is the round-trip time from which small transfers go through the metadata servers.
-	// Zero selects 20 ms.
-	DistantRoundTrip time.Duration
-	Logger           *slog.Logger
-	// WallClock reveals that the machine was suspended. The default is time.Now.
-	WallClock func() time.Time
-}
+type Config = session.Config
 
-// Client is one session with a cluster, with its own connections and cache.
+// Client is one session with a cluster, with its own connections and caches.
 type Client struct {
-	config       Config
-	pool         *rpc.Pool
-	meta         *metaclient.Client
-	storage      *replica.Client
-	shardCount   uint32
-	hasRelay     bool
-	sessions     *sessionKeeper
-	slots        *slotPool
-	locks        lockTable
-	blocks       *blockCache
-	maps         *mapCache
-	merges       mergeQueue
-	uploadWindow uploadWindow
-	// combinerCount is the number of files that this client is combining for.
-	combinerCount atomic.Int32
-
-	// lifetime ends when the client is closed. The mutex orders its end with tasks.Go.
-	mutex       sync.Mutex
-	lifetime    context.Context
-	endLifetime context.CancelFunc
-	tasks       sync.WaitGroup
+	*session.Client
+	*member.Manager
+	engine *content.Engine
+	locks  *lock.Table
 }
 
 // Dial connects to a cluster. The session is opened by the first call that needs one.
 func Dial(ctx context.Context, config Config) (*Client, error) {
-	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
-	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
-	config.DefragmentDelay = cmp.Or(config.DefragmentDelay, defaultDefragmentDelay)
-	config.DistantRoundTrip = cmp.Or(config.DistantRoundTrip, defaultDistantRoundTrip)
-	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	if config.WallClock == nil {
-		config.WallClock = time.Now
-	}
-	c := &Client{
-		config: config,
-		pool:   rpc.NewPool(config.Network),
-		slots:  newSlotPool(),
-		blocks: newBlockCache(config.CacheBytes),
-		maps:   newMapCache(config.CacheBytes / 4),
-	}
-	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
-	c.meta = metaclient.New(c.pool, config.MetaAddresses)
-	c.storage = replica.New(c.pool, c.meta)
-	c.sessions = newSessionKeeper(c)
-
-	ctx, cancel := c.withTimeout(ctx)
-	defer cancel()
-	cluster, err := c.meta.GetCluster(ctx)
+	connected, err := session.Dial(ctx, config)
 	if err != nil {
-		c.Close()
-		return nil, fmt.Errorf("connect to %v: %w", config.MetaAddresses, err)
+		return nil, err
 	}
-	c.shardCount, c.hasRelay = cluster.ShardCount, !cluster.IsRelayDisabled
-	if config.Credentials != nil {
-		c.maintainCredentials(ctx, cluster.MetaAddresses)
-	}
-	return c, nil
-}
-
-// Meta returns the connection to the metadata service, for administrative calls.
-func (c *Client) Meta() *metaclient.Client { return c.meta }
-
-// Close ends the session, which releases its locks, pins and open files, and closes the connections.
-func (c *Client) Close() error {
-	c.mutex.Lock()
-	c.endLifetime()
-	c.mutex.Unlock()
-	c.tasks.Wait()
-	c.sessions.close()
-	c.pool.Close()
-	return nil
-}
-
-// startTask runs task in the background unless the client is closed. Close cancels it and waits.
-func (c *Client) startTask(task func(ctx context.Context)) (started bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.lifetime.Err() != nil {
-		return false
-	}
-	c.tasks.Go(func() { task(c.lifetime) })
-	return true
-}
-
-func (c *Client) checkOpen() error {
-	if c.lifetime.Err() != nil {
-		return errcode.New(errcode.Closed, "client is closed")
-	}
-	return nil
-}
-
-// withTimeout applies Config.Timeout to one step of a call.
-func (c *Client) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	if c.config.Timeout < 0 {
-		return ctx, func() {}
-	}
-	return context.WithTimeout(ctx, c.config.Timeout)
-}
-
-// callGroup sends a request to the leader of a Raft group, within Config.Timeout.
-func callGroup[Request, Response any](ctx context.Context, c *Client, group uint32, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
-	ctx, cancel := c.withTimeout(ctx)
-	defer cancel()
-	return metaclient.Call(ctx, c.meta, group, method, request)
-}
-
-func callCluster[Request, Response any](ctx context.Context, c *Client, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
-	return callGroup(ctx, c, format.ClusterGroup, method, request)
+	return &Client{Client: connected, Manager: member.NewManager(connected), engine: content.NewEngine(connected), locks: lock.NewTable(connected)}, nil
 }

@@ -13,6 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/clienttest"
+	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -55,9 +58,9 @@ func TestContendedAttributeChangesNeedFewRequests(t *testing.T) {
 	var requestCount atomic.Int64
 	simcluster.Run(t, countRequests[*wire.ChangeNamespaceRequest](&requestCount), func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx, volumes := t.Context(), openContenders(cluster)
-		file, err := volumes[0].Create(ctx, format.RootID, "file", client.NewInode{})
+		file, err := volumes[0].Create(ctx, format.RootID, "file", namespace.NewInode{})
 		require.NoError(t, err)
-		changes := []client.AttributeChange{{Mode: new(fs.FileMode(0o640))}, {ModifyTime: new(time.Unix(1000, 0))}}
+		changes := []namespace.AttributeChange{{Mode: new(fs.FileMode(0o640))}, {ModifyTime: new(time.Unix(1000, 0))}}
 		runConcurrently(t, volumes, func(index int, volume *client.Volume) error {
 			change := changes[index%len(changes)]
 			if index == contenderCount/2 {
@@ -77,7 +80,7 @@ func TestContendedAttributeChangesNeedFewRequests(t *testing.T) {
 func TestTimeThatPrecedesAWriteOverwritesNoLaterTime(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx, writer, volumes := t.Context(), cluster.OpenVolume("writer"), []*client.Volume{cluster.OpenVolume("slow"), cluster.OpenVolume("fast")}
-		file, err := writer.Create(ctx, format.RootID, "file", client.NewInode{})
+		file, err := writer.Create(ctx, format.RootID, "file", namespace.NewInode{})
 		require.NoError(t, err)
 		cluster.Net.SetHostFaults("slow", simnet.Faults{MinDelay: 100 * time.Millisecond, MaxDelay: 100 * time.Millisecond})
 		cluster.Net.SetHostFaults("fast", simnet.Faults{MinDelay: 20 * time.Millisecond, MaxDelay: 20 * time.Millisecond})
@@ -89,7 +92,7 @@ func TestTimeThatPrecedesAWriteOverwritesNoLaterTime(t *testing.T) {
 						return err
 					}
 				}
-				_, err := volume.SetAttributes(ctx, file.ID, client.AttributeChange{ModifyTime: new(time.Unix(1000, 0))})
+				_, err := volume.SetAttributes(ctx, file.ID, namespace.AttributeChange{ModifyTime: new(time.Unix(1000, 0))})
 				return err
 			})
 			info, err := writer.Stat(ctx, file.ID)
@@ -103,13 +106,13 @@ func TestCompatibleLocksNeedFewRequests(t *testing.T) {
 	var requestCount atomic.Int64
 	simcluster.Run(t, countRequests[*wire.UpdateLocksRequest](&requestCount), func(t *testing.T, cluster *simcluster.Cluster) {
 		volumes := openContenders(cluster)
-		file := createFile(t, volumes[0], nil)
-		for _, mode := range []client.LockMode{client.SharedLock, client.ExclusiveLock} {
+		file := clienttest.CreateFile(t, volumes[0], nil)
+		for _, mode := range []lock.Mode{lock.Shared, lock.Exclusive} {
 			requestCount.Store(0)
 			runConcurrently(t, volumes, func(index int, volume *client.Volume) error {
-				change := newByteLock(mode, 0)
-				if mode == client.ExclusiveLock {
-					change = newByteLock(mode, int64(1+index))
+				change := clienttest.NewByteLock(mode, 0)
+				if mode == lock.Exclusive {
+					change = clienttest.NewByteLock(mode, int64(1+index))
 				}
 				conflict, err := volume.SetLock(t.Context(), file, change)
 				assert.Nil(t, conflict)
@@ -125,11 +128,11 @@ func TestCompatibleLocksNeedFewRequests(t *testing.T) {
 func TestContendedLocksAreRefusedOnlyForHeldLocks(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3, Seed: 1}, func(t *testing.T, cluster *simcluster.Cluster) {
 		volumes := openContenders(cluster)
-		file := createFile(t, volumes[0], nil)
+		file := clienttest.CreateFile(t, volumes[0], nil)
 		cluster.Net.SetFaults(simnet.Faults{MaxDelay: 5 * time.Millisecond, LossRate: 0.005, DuplicationRate: 0.05, ReorderRate: 0.05})
 		isGranted := make([]bool, contenderCount+2)
 		runConcurrently(t, volumes, func(index int, volume *client.Volume) error {
-			conflict, err := volume.SetLock(t.Context(), file, client.Lock{Mode: client.ExclusiveLock, First: int64(index), Last: int64(index + 1)})
+			conflict, err := volume.SetLock(t.Context(), file, lock.Lock{Mode: lock.Exclusive, First: int64(index), Last: int64(index + 1)})
 			isGranted[index+1] = conflict == nil
 			return err
 		})
@@ -143,10 +146,10 @@ func TestOwnersOfOneClientShareLockRequests(t *testing.T) {
 	var requestCount, grantCount atomic.Int64
 	simcluster.Run(t, countRequests[*wire.UpdateLocksRequest](&requestCount), func(t *testing.T, cluster *simcluster.Cluster) {
 		volume := cluster.OpenVolume("client")
-		file := createFile(t, volume, nil)
+		file := clienttest.CreateFile(t, volume, nil)
 		cluster.Net.SetFaults(simnet.Faults{MinDelay: 5 * time.Millisecond, MaxDelay: 6 * time.Millisecond})
 		runConcurrently(t, slices.Repeat([]*client.Volume{volume}, contenderCount), func(index int, volume *client.Volume) error {
-			change := newByteLock(client.ExclusiveLock, int64(index/2)) // Two owners contend for each byte.
+			change := clienttest.NewByteLock(lock.Exclusive, int64(index/2)) // Two owners contend for each byte.
 			change.Owner = uint64(index)
 			conflict, err := volume.SetLock(t.Context(), file, change)
 			if conflict == nil {

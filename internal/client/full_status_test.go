@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -17,7 +18,7 @@ import (
 func TestStatusAndCapacityShowFullStorage(t *testing.T) {
 	options := simcluster.Options{MetaCount: 1, StorageCount: 3, ConfigureStorage: func(config *storage.Config) { config.CapacityBytes = 32 << 20 }}
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
-		volume, meta, data := cluster.OpenVolume("writer"), cluster.Dial("operator", nil).Meta(), newRandomBytes(1, 256<<10)
+		volume, meta, data := cluster.OpenVolume("writer"), cluster.Dial("operator", nil).Meta(), clienttest.NewRandomBytes(1, 256<<10)
 		getStatus := func() *wire.ClusterStatus {
 			status, err := metaclient.Call(t.Context(), meta, format.ClusterGroup, wire.GetStatus, &wire.Empty{})
 			require.NoError(t, err)
@@ -25,7 +26,7 @@ func TestStatusAndCapacityShowFullStorage(t *testing.T) {
 		}
 		time.Sleep(10 * time.Second)
 		require.True(t, getStatus().Healthy)
-		file := createFile(t, volume, nil)
+		file := clienttest.CreateFile(t, volume, nil)
 		var err error
 		for offset := int64(0); err == nil; offset += int64(len(data)) {
 			err = volume.WriteAt(t.Context(), file, data, offset)

@@ -6,7 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/clienttest"
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
@@ -28,9 +29,9 @@ func TestRoundTripsOfADistantClient(t *testing.T) {
 			t.Parallel()
 			options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.DisableRelay = test.isRelayDisabled }}
 			simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
-				ctx, data := t.Context(), newRandomBytes(1, 100)
+				ctx, data := t.Context(), clienttest.NewRandomBytes(1, 100)
 				nearby := cluster.OpenVolume("nearby")
-				file := createFile(t, nearby, newRandomBytes(2, 100*format.BlockSize))
+				file := clienttest.CreateFile(t, nearby, clienttest.NewRandomBytes(2, 100*format.BlockSize))
 				cluster.Net.SetHostFaults("laptop", simnet.Faults{MinDelay: roundTrip / 2, MaxDelay: roundTrip / 2})
 				laptop := cluster.OpenVolume("laptop")
 				for index := range int64(10) { // Opens the session and the connections.
@@ -50,8 +51,8 @@ func TestRoundTripsOfADistantClient(t *testing.T) {
 				actual.write, actual.cachedWrite = count(write), count(write)
 				actual.truncate, actual.cachedTruncate = count(truncate), count(truncate)
 				actual.cachedAppend = count(appendData)
-				file = createFile(t, nearby, data)
-				_, err := laptop.ReadAt(ctx, createFile(t, nearby, data), data, 0)
+				file = clienttest.CreateFile(t, nearby, data)
+				_, err := laptop.ReadAt(ctx, clienttest.CreateFile(t, nearby, data), data, 0)
 				require.NoError(t, err)
 				actual.append = count(appendData)
 				require.Equal(t, test.expected, actual)
@@ -67,10 +68,10 @@ func TestUploadWindowWidensOnlyOnAFastLink(t *testing.T) {
 		link := simnet.Faults{MinDelay: roundTrip / 2, MaxDelay: roundTrip / 2}
 		cluster.Net.SetHostFaults("laptop", link)
 		laptop := cluster.OpenVolume("laptop")
-		file := createFile(t, laptop, make([]byte, 2*fragmentSize))
-		var batch client.Batch // 32 small fragments, which are too many blocks for the relay.
+		file := clienttest.CreateFile(t, laptop, make([]byte, 2*fragmentSize))
+		var batch content.Batch // 32 small fragments, which are too many blocks for the relay.
 		for index := range int64(32) {
-			batch = append(batch, client.NewWrite(make([]byte, 3*format.BlockSize), (256+4*index)*format.BlockSize))
+			batch = append(batch, content.NewWrite(make([]byte, 3*format.BlockSize), (256+4*index)*format.BlockSize))
 		}
 		require.NoError(t, laptop.Commit(t.Context(), file, batch))
 		countRoundTripsAfterPut := func(bytesPerSecond int64) int {

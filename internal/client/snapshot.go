@@ -2,108 +2,76 @@ package client
 
 import (
 	"context"
-	"errors"
-	"sync/atomic"
+	"math/rand/v2"
 
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// Snapshot reads one pinned generation of a file, whatever happens to the file meanwhile. Its reads
-// fail with SessionExpired once the client's session has ended.
-type Snapshot struct {
-	file     *file
-	pin      *wire.PinID
-	info     ContentInfo
-	isClosed atomic.Bool
-}
+// SnapshotsDirectoryName is the entry of the root under which front ends show snapshots.
+const SnapshotsDirectoryName = ".snapshots"
 
-// Pin returns a Snapshot of the current generation. The caller closes it.
-func (v *Volume) Pin(ctx context.Context, id format.FileID) (*Snapshot, error) {
-	ctx, cancel := v.client.withTimeout(ctx)
+// CallSnapshotMethod calls the cluster group, or fails with UnsupportedVersion if a metadata server may not
+// know snapshots.
+func CallSnapshotMethod[Request, Response any](ctx context.Context, c *Client, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
+	ctx, cancel := c.WithTimeout(ctx)
 	defer cancel()
-	f := v.getFile(id)
-	if v.snapshotID != 0 { // The file cannot change.
-		info, err := v.StatContent(ctx, id)
-		return &Snapshot{file: f, info: info}, err
-	}
-	for {
-		op, err := f.beginOperation(ctx)
-		if err != nil {
+	for _, getCluster := range []func(context.Context) (*wire.ClusterInfo, error){c.Meta().GetCluster, c.Meta().RefreshCluster} {
+		if info, err := getCluster(ctx); err != nil {
 			return nil, err
-		}
-		snapshot := &Snapshot{file: f, pin: &wire.PinID{Session: op.id.Session, Sequence: op.id.Sequence}}
-		sealed, err := metaclient.Call(ctx, v.client.meta, f.shard, wire.Pin, &wire.PinRequest{Volume: uint64(v.id), File: id[:], Operation: op.id})
-		if errors.Is(err, errcode.Unavailable) {
-			snapshot.cancelPin(op)
-			return nil, err
-		}
-		op.finish()
-		if errors.Is(err, errcode.SessionExpired) {
-			v.client.sessions.discard(op.id.Session)
-			continue
-		}
-		if err == nil {
-			snapshot.info, err = v.openState(ctx, id, sealed)
-		}
-		if err != nil {
-			snapshot.Close()
-			return nil, err
-		}
-		return snapshot, nil
-	}
-}
-
-// cancelPin ends a Pin whose request may still arrive. The abort precedes the release, because a pin that
-// is taken after its release would last as long as the session.
-func (s *Snapshot) cancelPin(op *operation) {
-	op.client.startTask(func(ctx context.Context) {
-		op.sendAbort(ctx)
-		op.finish()
-		s.Close()
-	})
-}
-
-// Info describes the pinned generation.
-func (s *Snapshot) Info() ContentInfo { return s.info }
-
-// ReadAt is like Volume.ReadAt.
-func (s *Snapshot) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
-	if s.isClosed.Load() {
-		return 0, errcode.New(errcode.Closed, "snapshot of file %v is closed", s.file.id)
-	}
-	total := 0
-	for {
-		chunk := buffer[total:min(len(buffer), total+maxLookupBytes)]
-		var byteCount int
-		err := s.file.volume.client.retryUnreachable(ctx, func() (err error) {
-			byteCount, _, err = s.file.read(ctx, chunk, offset+int64(total), s.pin, &fileState{ContentInfo: s.info})
-			if errors.Is(err, errcode.DataMissing) {
-				// If the pin was lost after the lookup, its blocks were collected and no data is lost.
-				if _, pinErr := s.file.lookUp(ctx, &wire.LookupRequest{Pin: s.pin}); pinErr != nil {
-					return pinErr
-				}
-			}
-			return err
-		})
-		total += byteCount
-		if err != nil || byteCount < len(chunk) || total == len(buffer) {
-			return total, err
+		} else if info.Placement.MetaFeatureLevel >= format.FeatureLevel1 {
+			return session.CallCluster(ctx, c.Client, method, request)
 		}
 	}
+	return nil, errcode.New(errcode.UnsupportedVersion, "snapshots need feature level %d; upgrade every metadata server", format.FeatureLevel1)
 }
 
-// Close releases the pin in the background. The end of the session releases it at the latest.
-func (s *Snapshot) Close() error {
-	if s.isClosed.Swap(true) || s.pin == nil {
-		return nil
+// GetSnapshot describes the snapshot of a volume that has the given name.
+func (c *Client) GetSnapshot(ctx context.Context, volume uint64, name string) (*wire.SnapshotInfo, error) {
+	response, err := CallSnapshotMethod(ctx, c, wire.ListSnapshots, &wire.ListSnapshotsRequest{Volume: volume, Name: name})
+	if err != nil {
+		return nil, err
 	}
-	f, client := s.file, s.file.volume.client
-	client.startTask(func(ctx context.Context) {
-		request := &wire.UnpinRequest{Volume: uint64(f.volume.id), File: f.id[:], Pin: s.pin}
-		_, _ = metaclient.Call(ctx, client.meta, f.shard, wire.Unpin, request)
-	})
-	return nil
+	if len(response.Snapshots) != 1 || response.Snapshots[0].Name != name || response.Snapshots[0].Id == 0 {
+		return nil, errcode.New(errcode.NotFound, "snapshot %q", name)
+	}
+	return response.Snapshots[0], nil
 }
+
+// CreateSnapshot records the whole volume as it is at one instant during the call.
+func (v *Volume) CreateSnapshot(ctx context.Context, name string) (*wire.SnapshotInfo, error) {
+	if err := v.opened.CheckLive(); err != nil {
+		return nil, err
+	}
+	return CallSnapshotMethod(ctx, v.client, wire.CreateSnapshot, &wire.CreateSnapshotRequest{Volume: uint64(v.opened.ID), Name: name, Token: rand.Uint64()})
+}
+
+// ListSnapshots returns the volume's snapshots, oldest first.
+func (v *Volume) ListSnapshots(ctx context.Context) ([]*wire.SnapshotInfo, error) {
+	response, err := CallSnapshotMethod(ctx, v.client, wire.ListSnapshots, &wire.ListSnapshotsRequest{Volume: uint64(v.opened.ID)})
+	return response.GetSnapshots(), err
+}
+
+// DeleteSnapshot deletes a snapshot. The blocks that only it has are collected in the background.
+func (v *Volume) DeleteSnapshot(ctx context.Context, name string) error {
+	info, err := v.client.GetSnapshot(ctx, uint64(v.opened.ID), name)
+	if err == nil {
+		_, err = CallSnapshotMethod(ctx, v.client, wire.DeleteSnapshot, &wire.SnapshotReference{Volume: uint64(v.opened.ID), Name: name, Id: info.Id})
+	}
+	return err
+}
+
+// OpenSnapshot returns a read-only Volume. Its calls fail with FileDeleted once the snapshot is dropped.
+func (v *Volume) OpenSnapshot(ctx context.Context, name string) (*Volume, error) {
+	info, err := v.client.GetSnapshot(ctx, uint64(v.opened.ID), name)
+	if err != nil {
+		return nil, err
+	}
+	return v.client.newVolume(v.opened.WithSnapshot(info.Id)), nil
+}
+
+// GetSnapshotID returns the ID of the snapshot that v reads, or 0 if v is live.
+func (v *Volume) GetSnapshotID() uint64 { return v.opened.SnapshotID }

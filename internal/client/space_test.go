@@ -11,7 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/clienttest"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/server/meta"
@@ -39,10 +40,10 @@ func TestFullMetadataDisksRefuseWritesButNotRemovals(t *testing.T) {
 	}
 	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.FS = fillableFS{config.FS, isFull[config.Name]} }}
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
-		volume, data := cluster.OpenVolume("writer"), newRandomBytes(1, 10_000)
-		_, err := volume.Create(t.Context(), format.RootID, "removed", client.NewInode{Mode: 0o644, Data: data})
+		volume, data := cluster.OpenVolume("writer"), clienttest.NewRandomBytes(1, 10_000)
+		_, err := volume.Create(t.Context(), format.RootID, "removed", namespace.NewInode{Mode: 0o644, Data: data})
 		require.NoError(t, err)
-		file := createFile(t, volume, nil)
+		file := clienttest.CreateFile(t, volume, nil)
 		for name := range isFull {
 			setFull(name, true)
 			require.NoError(t, volume.WriteAt(t.Context(), file, data, 0), "only %s is full", name)
@@ -54,7 +55,7 @@ func TestFullMetadataDisksRefuseWritesButNotRemovals(t *testing.T) {
 		require.ErrorIs(t, volume.WriteAt(t.Context(), file, []byte("refused"), 0), errcode.NoSpace)
 		require.NoError(t, volume.Truncate(t.Context(), file, 5000))
 		require.NoError(t, volume.Unlink(t.Context(), format.RootID, "removed"))
-		require.Equal(t, data[:5000], readFile(t, volume, file))
+		require.Equal(t, data[:5000], clienttest.ReadFile(t, volume, file))
 
 		setFull("meta1", false)
 		require.NoError(t, volume.WriteAt(t.Context(), file, data, 0))
@@ -129,12 +130,12 @@ func TestMetadataServersSurviveDisksThatAnotherProgramKeepsFull(t *testing.T) {
 	}}
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		defer isFull.Store(false)
-		volume, data := cluster.OpenVolume("writer"), newRandomBytes(1, 10_000)
-		file := createFile(t, volume, data)
+		volume, data := cluster.OpenVolume("writer"), clienttest.NewRandomBytes(1, 10_000)
+		file := clienttest.CreateFile(t, volume, data)
 		var names []string
 		for range 100 {
 			names = append(names, format.NewFileID().String())
-			_, err := volume.Create(t.Context(), format.RootID, names[len(names)-1], client.NewInode{Mode: 0o644, Data: data[:1]})
+			_, err := volume.Create(t.Context(), format.RootID, names[len(names)-1], namespace.NewInode{Mode: 0o644, Data: data[:1]})
 			require.NoError(t, err)
 		}
 
@@ -161,6 +162,6 @@ func TestMetadataServersSurviveDisksThatAnotherProgramKeepsFull(t *testing.T) {
 		for _, node := range cluster.GetNodes() {
 			node.Start()
 		}
-		require.Equal(t, data[:size+1], readFile(t, volume, file))
+		require.Equal(t, data[:size+1], clienttest.ReadFile(t, volume, file))
 	})
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/admin/backup"
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -77,7 +78,7 @@ func (f *fixture) newData(size int) []byte {
 	return data
 }
 
-func (f *fixture) create(parent format.FileID, name string, inode client.NewInode) format.FileID {
+func (f *fixture) create(parent format.FileID, name string, inode namespace.NewInode) format.FileID {
 	info, err := f.Create(f.ctx, parent, name, inode)
 	require.NoError(f.t, err)
 	return info.ID
@@ -108,7 +109,7 @@ func (f *fixture) restore(stream []byte) *client.Volume {
 
 // node is everything that a member can learn about one path.
 type node struct {
-	client.Info
+	namespace.Info
 	extendedAttributes map[string][]byte
 	data               []byte
 }
@@ -166,12 +167,12 @@ func getQuota(t *testing.T, c *client.Client) []uint64 {
 func TestRestoreKeepsEverything(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		const secret = "a text that no backup may contain"
-		directory := f.create(format.RootID, secret, client.NewInode{Mode: fs.ModeDir | 0o750})
+		directory := f.create(format.RootID, secret, namespace.NewInode{Mode: fs.ModeDir | 0o750})
 		for index := range 70 {
-			f.create(directory, fmt.Sprint(index), client.NewInode{Mode: 0o600, Data: []byte(secret)[:index%len(secret)]})
+			f.create(directory, fmt.Sprint(index), namespace.NewInode{Mode: 0o600, Data: []byte(secret)[:index%len(secret)]})
 		}
-		f.create(f.create(directory, "empty", client.NewInode{Mode: fs.ModeDir}), "link", client.NewInode{Mode: fs.ModeSymlink, Target: secret})
-		large := f.create(format.RootID, "large", client.NewInode{Data: f.newData(5<<20 + 17)})
+		f.create(f.create(directory, "empty", namespace.NewInode{Mode: fs.ModeDir}), "link", namespace.NewInode{Mode: fs.ModeSymlink, Target: secret})
+		large := f.create(format.RootID, "large", namespace.NewInode{Data: f.newData(5<<20 + 17)})
 		require.NoError(t, f.member.RotateKey(f.ctx, volumeName))
 		for offset := int64(0); offset < 2<<20; offset += 50_000 {
 			require.NoError(t, f.WriteAt(f.ctx, large, []byte(secret), offset))
@@ -181,7 +182,7 @@ func TestRestoreKeepsEverything(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, f.SetExtendedAttribute(f.ctx, large, "user.note", []byte(secret), 0))
 		for _, id := range []format.FileID{format.RootID, directory, large} {
-			_, err = f.SetAttributes(f.ctx, id, client.AttributeChange{ModifyTime: new(time.Unix(1234567, 89))})
+			_, err = f.SetAttributes(f.ctx, id, namespace.AttributeChange{ModifyTime: new(time.Unix(1234567, 89))})
 			require.NoError(t, err)
 		}
 		_, err = metaclient.Call(f.ctx, f.member.Meta(), format.ClusterGroup, wire.SetQuota, &wire.Quota{Volume: getVolumeID(t, f.member), LimitBlocks: 5000})
@@ -213,10 +214,10 @@ func TestBackupOfVolumeInUse(t *testing.T) {
 		const tailOffset = 1 << 30
 		var directories []format.FileID
 		for parent := format.RootID; len(directories) < 10; directories = append(directories, parent) {
-			parent = f.create(parent, "directory", client.NewInode{Mode: fs.ModeDir})
+			parent = f.create(parent, "directory", namespace.NewInode{Mode: fs.ModeDir})
 		}
-		f.create(directories[9], "moving", client.NewInode{})
-		rewritten := f.create(format.RootID, "rewritten", client.NewInode{})
+		f.create(directories[9], "moving", namespace.NewInode{})
+		rewritten := f.create(format.RootID, "rewritten", namespace.NewInode{})
 		require.NoError(t, f.Truncate(f.ctx, rewritten, tailOffset+1))
 		f.source.Net.SetFaults(simnet.Faults{MinDelay: 5 * time.Millisecond, MaxDelay: 10 * time.Millisecond})
 		var writers sync.WaitGroup
@@ -258,8 +259,8 @@ func TestBackupOfVolumeInUse(t *testing.T) {
 
 func TestBackupFollowsReplacedFiles(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		f.create(format.RootID, "deleted", client.NewInode{})
-		f.create(format.RootID, "replaced", client.NewInode{Data: []byte("old")})
+		f.create(format.RootID, "deleted", namespace.NewInode{})
+		f.create(format.RootID, "replaced", namespace.NewInode{Data: []byte("old")})
 		// Once the backup has read the tree, its link becomes so slow that the old files are gone before its pins arrive.
 		var once sync.Once
 		f.observer.Store(new(func(request rpc.Message) {
@@ -268,7 +269,7 @@ func TestBackupFollowsReplacedFiles(t *testing.T) {
 					f.source.Net.SetHostFaults("backup", simnet.Faults{MinDelay: 300 * time.Millisecond, MaxDelay: 300 * time.Millisecond})
 					go func() {
 						time.Sleep(time.Millisecond)
-						f.create(format.RootID, "new", client.NewInode{Data: []byte("new")})
+						f.create(format.RootID, "new", namespace.NewInode{Data: []byte("new")})
 						assert.NoError(t, f.Rename(f.ctx, format.RootID, "new", format.RootID, "replaced", 0))
 						assert.NoError(t, f.Unlink(f.ctx, format.RootID, "deleted"))
 					}()
@@ -284,7 +285,7 @@ func TestBackupFollowsReplacedFiles(t *testing.T) {
 func TestRestoreResumes(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		for index := range 40 {
-			f.create(format.RootID, fmt.Sprint(index), client.NewInode{Data: f.newData(100_000)})
+			f.create(format.RootID, fmt.Sprint(index), namespace.NewInode{Data: f.newData(100_000)})
 		}
 		stream := f.writeBackup()
 
@@ -334,7 +335,7 @@ func (f *fixture) countPuts() (count int64) {
 
 func TestAbandonFreesTheSpace(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		f.create(format.RootID, "file", client.NewInode{Data: f.newData(2 << 20)})
+		f.create(format.RootID, "file", namespace.NewInode{Data: f.newData(2 << 20)})
 		stream, operator := f.writeBackup(), dialWithoutKeys(f.target, "restore")
 		require.ErrorIs(t, backup.Abandon(f.ctx, dialWithoutKeys(f.source, "operator"), bytes.NewReader(stream)), errcode.Conflict)
 		_, err := backup.Restore(f.ctx, operator, bytes.NewReader(stream[:len(stream)-1]))

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -19,7 +19,7 @@ import (
 func TestBackupHoldsNoNameTwice(t *testing.T) {
 	const nameCount = 130 // Three pages.
 	runFixture(t, func(t *testing.T, f *fixture) {
-		directory := client.NewInode{Mode: fs.ModeDir}
+		directory := namespace.NewInode{Mode: fs.ModeDir}
 		for index := range nameCount {
 			f.create(format.RootID, fmt.Sprint(index), directory)
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/admin/backup"
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -22,12 +22,12 @@ func TestMergedIncrementsEqualTheirSnapshot(t *testing.T) {
 			_, err := f.CreateSnapshot(f.ctx, name)
 			require.NoError(t, err)
 		}
-		directory := f.create(format.RootID, "directory", client.NewInode{Mode: fs.ModeDir})
-		large := f.create(format.RootID, "large", client.NewInode{Data: f.newData(12 << 20)})
+		directory := f.create(format.RootID, "directory", namespace.NewInode{Mode: fs.ModeDir})
+		large := f.create(format.RootID, "large", namespace.NewInode{Data: f.newData(12 << 20)})
 		for index := range 80 {
-			f.create(directory, fmt.Sprint(index), client.NewInode{Data: f.newData(index)})
+			f.create(directory, fmt.Sprint(index), namespace.NewInode{Data: f.newData(index)})
 		}
-		unnamed, handle, err := f.CreateUnlinked(f.ctx, client.NewInode{Data: f.newData(9)})
+		unnamed, handle, err := f.CreateUnlinked(f.ctx, namespace.NewInode{Data: f.newData(9)})
 		require.NoError(t, err)
 		defer handle.Close()
 		createSnapshot("first")
@@ -46,7 +46,7 @@ func TestMergedIncrementsEqualTheirSnapshot(t *testing.T) {
 
 		require.NoError(t, f.Unlink(f.ctx, format.RootID, "large"))
 		for index := range 80 {
-			f.create(directory, fmt.Sprint("later", index), client.NewInode{})
+			f.create(directory, fmt.Sprint("later", index), namespace.NewInode{})
 		}
 		time.Sleep(10 * time.Second)
 

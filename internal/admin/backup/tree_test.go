@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/admin/backup"
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -28,10 +28,10 @@ func (f *fixture) delayBackup(delay time.Duration) {
 // A directory alternates between two parents, so that it is never in the one that the backup lists next.
 func TestBackupKeepsDirectoryThatKeepsMoving(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		parent := f.create(format.RootID, "parent", client.NewInode{Mode: fs.ModeDir})
-		moving := f.create(parent, "moving", client.NewInode{Mode: fs.ModeDir})
+		parent := f.create(format.RootID, "parent", namespace.NewInode{Mode: fs.ModeDir})
+		moving := f.create(parent, "moving", namespace.NewInode{Mode: fs.ModeDir})
 		for index := range 50 {
-			f.create(moving, fmt.Sprint(index), client.NewInode{})
+			f.create(moving, fmt.Sprint(index), namespace.NewInode{})
 		}
 		f.delayBackup(100 * time.Millisecond)
 		otherParents := map[format.FileID]format.FileID{format.RootID: parent, parent: format.RootID}
@@ -48,8 +48,8 @@ func TestBackupKeepsDirectoryThatKeepsMoving(t *testing.T) {
 // Other backups evict the snapshot between two listings, while a file moves into the listed directory.
 func TestBackupRestartsAfterLosingItsSnapshot(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		parent := f.create(format.RootID, "parent", client.NewInode{Mode: fs.ModeDir})
-		f.create(parent, "file", client.NewInode{})
+		parent := f.create(format.RootID, "parent", namespace.NewInode{Mode: fs.ModeDir})
+		f.create(parent, "file", namespace.NewInode{})
 		volume := getVolumeID(t, f.member)
 		f.delayBackup(300 * time.Millisecond)
 		runAfterRequest[*wire.ExportDirectoryRequest](f, func() {
@@ -79,8 +79,8 @@ func TestBackupKeepsFilesThatAreReplacedDuringTheCopy(t *testing.T) {
 	const documentCount = 50
 	runFixture(t, func(t *testing.T, f *fixture) {
 		for index := range documentCount {
-			f.create(format.RootID, fmt.Sprint(index), client.NewInode{Data: []byte("old")})
-			f.create(format.RootID, fmt.Sprint(index, ".tmp"), client.NewInode{Data: []byte("new")})
+			f.create(format.RootID, fmt.Sprint(index), namespace.NewInode{Data: []byte("old")})
+			f.create(format.RootID, fmt.Sprint(index, ".tmp"), namespace.NewInode{Data: []byte("new")})
 		}
 		f.delayBackup(300 * time.Millisecond)
 		runAfterRequest[*wire.PinRequest](f, func() {
@@ -101,8 +101,8 @@ func TestBackupFailsIfItCopiedAReplacementHalfWritten(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		var temporaryFiles []format.FileID
 		for index := range 50 {
-			f.create(format.RootID, fmt.Sprint(index), client.NewInode{Data: []byte("old")})
-			temporaryFiles = append(temporaryFiles, f.create(format.RootID, fmt.Sprint(index, ".tmp"), client.NewInode{}))
+			f.create(format.RootID, fmt.Sprint(index), namespace.NewInode{Data: []byte("old")})
+			temporaryFiles = append(temporaryFiles, f.create(format.RootID, fmt.Sprint(index, ".tmp"), namespace.NewInode{}))
 		}
 		f.delayBackup(300 * time.Millisecond)
 		runAfterRequest[*wire.PinRequest](f, func() {
@@ -118,7 +118,7 @@ func TestBackupFailsIfItCopiedAReplacementHalfWritten(t *testing.T) {
 
 func TestBackupSkipsHoles(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		file, offsets := f.create(format.RootID, "sparse", client.NewInode{}), []int64{0, 1<<40 - 2, 1 << 59, 1<<60 - 4}
+		file, offsets := f.create(format.RootID, "sparse", namespace.NewInode{}), []int64{0, 1<<40 - 2, 1 << 59, 1<<60 - 4}
 		for _, offset := range offsets {
 			require.NoError(t, f.WriteAt(f.ctx, file, []byte("data"), offset))
 		}

@@ -18,7 +18,7 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -38,7 +38,7 @@ func TestRestartOnOlderDataDirectory(t *testing.T) {
 		require.NoError(t, os.CopyFS(filepath.Join(copies, node.ID), os.DirFS(node.DataDirectory)))
 		require.NoError(t, cluster.Restart(ctx, node.ID))
 	}
-	file, err := devclustertest.OpenVolume(t, cluster).Create(ctx, format.RootID, "file", client.NewInode{Data: []byte("newer")})
+	file, err := devclustertest.OpenVolume(t, cluster).Create(ctx, format.RootID, "file", namespace.NewInode{Data: []byte("newer")})
 	require.NoError(t, err)
 
 	for _, node := range nodes {

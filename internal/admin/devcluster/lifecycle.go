@@ -18,6 +18,7 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/config"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -189,7 +190,7 @@ func (c *Cluster) probeWrite(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, handle, err := volume.CreateUnlinked(ctx, client.NewInode{Mode: 0o600})
+	_, handle, err := volume.CreateUnlinked(ctx, namespace.NewInode{Mode: 0o600})
 	if errors.Is(err, errcode.NoSpace) {
 		return nil // A full cluster has to stay up, so that files can be deleted.
 	} else if err != nil {

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/admin/fsck"
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -33,7 +33,7 @@ func TestInterruptedCheckResumesWithTheSameResult(t *testing.T) {
 	}
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx, metaClient, volume := t.Context(), cluster.Dial("administrator", nil).Meta(), cluster.OpenVolume("writer")
-		file, err := volume.Create(ctx, format.RootID, "file", client.NewInode{})
+		file, err := volume.Create(ctx, format.RootID, "file", namespace.NewInode{})
 		require.NoError(t, err)
 		require.NoError(t, volume.WriteAt(ctx, file.ID, make([]byte, blockCount*format.BlockSize-1), 0))
 		for index := int64(0); index < blockCount; index += 2 {

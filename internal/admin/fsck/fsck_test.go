@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/admin/fsck"
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -22,7 +22,7 @@ func TestBlockMustHaveTheKeyEpochOfItsExtent(t *testing.T) {
 		retired, err := administrator.OpenKeyring(ctx, simcluster.VolumeName)
 		require.NoError(t, err)
 		require.NoError(t, administrator.RotateKey(ctx, simcluster.VolumeName))
-		file, err := cluster.OpenVolume("writer").Create(ctx, format.RootID, "file", client.NewInode{Data: make([]byte, 3*format.BlockSize)})
+		file, err := cluster.OpenVolume("writer").Create(ctx, format.RootID, "file", namespace.NewInode{Data: make([]byte, 3*format.BlockSize)})
 		require.NoError(t, err)
 		time.Sleep(time.Second) // for the third copies
 		pool := rpc.NewPool(cluster.NewClientConfig("pool").Network)

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -36,7 +36,7 @@ func TestPageFollowsTheCluster(t *testing.T) {
 		require.Contains(t, renderPage(t, page), "connecting")
 
 		volume := cluster.OpenVolume("writer")
-		file, err := volume.Create(t.Context(), format.RootID, "file", client.NewInode{})
+		file, err := volume.Create(t.Context(), format.RootID, "file", namespace.NewInode{})
 		require.NoError(t, err)
 		time.Sleep(10 * time.Second)
 		page.sampleCluster(t.Context())

@@ -12,8 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/client/member"
 	"github.com/blindfs/blindfs/internal/protocol/configfile"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
@@ -103,7 +103,7 @@ func Join(ctx context.Context, path string, invitation *wire.InvitationSecret, o
 
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()
-	certificates, err := client.Redeem(ctx, rpc.NewTLSNetwork(credentials.TLSConfig()), invitation, identity, options.DeviceName)
+	certificates, err := member.Redeem(ctx, rpc.NewTLSNetwork(credentials.TLSConfig()), invitation, identity, options.DeviceName)
 	if err != nil {
 		return nil, err
 	}

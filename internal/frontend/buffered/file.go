@@ -3,7 +3,7 @@ package buffered
 import (
 	"context"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -60,9 +60,9 @@ func (f *File) ReadWithTolerance(ctx context.Context, window []byte, offset int6
 }
 
 // Apply buffers or commits a change. It does not keep the change's data.
-func (f *File) Apply(ctx context.Context, change client.Change) error {
+func (f *File) Apply(ctx context.Context, change content.Change) error {
 	if f.buffer == nil {
-		return f.volume.Commit(ctx, f.id, client.Batch{change})
+		return f.volume.Commit(ctx, f.id, content.Batch{change})
 	}
 	if !f.volume.HasLostLocks() {
 		return f.buffer.reportError(f.buffer.add(ctx, change))
@@ -71,15 +71,15 @@ func (f *File) Apply(ctx context.Context, change client.Change) error {
 	if err := f.Sync(ctx); err != nil {
 		return err
 	}
-	return f.volume.commitBatch(ctx, f.id, client.Batch{change}, f.volume.Commit)
+	return f.volume.commitBatch(ctx, f.id, content.Batch{change}, f.volume.Commit)
 }
 
 // TryJoinBatch buffers a change only if it will be committed together with the previous one, and reports whether it did.
-func (f *File) TryJoinBatch(change client.Change) bool {
+func (f *File) TryJoinBatch(change content.Change) bool {
 	return f.buffer != nil && !f.volume.HasLostLocks() && f.buffer.tryJoin(change)
 }
 
-// GetPendingSize is client.Batch.GetFinalSize for the batch that is being filled.
+// GetPendingSize is content.Batch.GetFinalSize for the batch that is being filled.
 func (f *File) GetPendingSize() (size int64, isKnown bool) {
 	if f.buffer == nil {
 		return 0, false

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -33,7 +35,7 @@ func runFixture(t *testing.T, options simcluster.Options, isWriteBack bool, test
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		f := &fixture{T: t, cluster: cluster, random: rand.New(rand.NewPCG(options.Seed, 1)), other: cluster.OpenVolume("other")}
 		f.volume = New(cluster.OpenVolume(localHost), isWriteBack)
-		info, err := f.other.Create(t.Context(), format.RootID, fileName, client.NewInode{Mode: 0o644})
+		info, err := f.other.Create(t.Context(), format.RootID, fileName, namespace.NewInode{Mode: 0o644})
 		require.NoError(t, err)
 		f.id, f.file = info.ID, f.volume.OpenFile(info.ID, true)
 		defer func() {
@@ -50,7 +52,7 @@ func (f *fixture) drawBytes(size int) []byte {
 	return data
 }
 
-func (f *fixture) apply(change client.Change) {
+func (f *fixture) apply(change content.Change) {
 	f.Helper()
 	require.NoError(f, f.file.Apply(f.Context(), change))
 }
@@ -74,7 +76,7 @@ func (f *fixture) requireCommitted(expected []byte) {
 	require.True(f, bytes.Equal(expected, actual[:byteCount]), "the other client read %d bytes that differ from the %d expected", byteCount, len(expected))
 }
 
-func (f *fixture) statCommitted() client.ContentInfo {
+func (f *fixture) statCommitted() content.Info {
 	f.Helper()
 	info, err := f.other.StatContent(f.Context(), f.id)
 	require.NoError(f, err)

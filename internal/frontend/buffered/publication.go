@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -35,7 +35,7 @@ func (v *Volume) ListUncommitted() (files []format.FileID) {
 }
 
 // commitBatch calls commit. A file is complete again once all of its contents have been replaced.
-func (v *Volume) commitBatch(ctx context.Context, id format.FileID, batch client.Batch, commit func(context.Context, format.FileID, client.Batch) error) error {
+func (v *Volume) commitBatch(ctx context.Context, id format.FileID, batch content.Batch, commit func(context.Context, format.FileID, content.Batch) error) error {
 	err := commit(ctx, id, batch)
 	if err == nil && batch.ReplacesContents() {
 		v.incompleteFiles.Remove(id)

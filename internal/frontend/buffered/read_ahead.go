@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -39,7 +39,7 @@ type Tolerance struct {
 
 // check is a linearizable lookup of a file's state.
 type check struct {
-	client.ContentInfo
+	content.Info
 	// startTime, epoch and commitCount precede the lookup.
 	startTime          time.Time
 	epoch, commitCount uint64
@@ -121,7 +121,7 @@ func (r *readAhead) checkGeneration(ctx context.Context, lastBlock uint64, toler
 		return true
 	}
 	var err error
-	next.ContentInfo, err = r.volume.StatContent(ctx, r.id)
+	next.Info, err = r.volume.StatContent(ctx, r.id)
 	r.lastCheck = next
 	return err == nil
 }

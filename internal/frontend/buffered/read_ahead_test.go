@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
@@ -40,7 +40,7 @@ func TestReadAheadSeesEveryAcknowledgedChange(t *testing.T) {
 		f.requireWindow(model, offset, 100)
 
 		offset = f.startReadAhead(model)
-		f.apply(client.NewWrite([]byte("own"), int64(offset)))
+		f.apply(content.NewWrite([]byte("own"), int64(offset)))
 		model = writeModel(model, []byte("own"), offset)
 		f.requireWindow(model, offset, 100)
 
@@ -95,7 +95,7 @@ func TestToleranceSkipsOnlyRecentChecks(t *testing.T) {
 			return tolerance, 100
 		},
 		"commit of buffered changes": func(f *fixture) (Tolerance, int) {
-			f.apply(client.NewWrite([]byte("own"), 0))
+			f.apply(content.NewWrite([]byte("own"), 0))
 			require.NoError(f, f.file.Sync(f.Context()))
 			return tolerance, 100
 		},

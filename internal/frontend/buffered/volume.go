@@ -30,6 +30,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -106,39 +107,39 @@ func (v *Volume) Truncate(ctx context.Context, id format.FileID, length int64) e
 
 // Link is client.Volume.Link. It commits the buffered changes first, so that a temporary file gets its
 // name only when it is complete.
-func (v *Volume) Link(ctx context.Context, id, parent format.FileID, name string, replace bool) (client.Info, error) {
+func (v *Volume) Link(ctx context.Context, id, parent format.FileID, name string, replace bool) (namespace.Info, error) {
 	if err := v.SyncForPublication(ctx, id); err != nil {
-		return client.Info{}, err
+		return namespace.Info{}, err
 	}
 	return v.Volume.Link(ctx, id, parent, name, replace)
 }
 
 // SetAttributes is client.Volume.SetAttributes. A later commit would replace the modification time, so
 // the buffered changes are committed before that is set.
-func (v *Volume) SetAttributes(ctx context.Context, id format.FileID, change client.AttributeChange) (client.Info, error) {
+func (v *Volume) SetAttributes(ctx context.Context, id format.FileID, change namespace.AttributeChange) (namespace.Info, error) {
 	if change.ModifyTime != nil {
 		if err := v.Sync(ctx, id); err != nil {
-			return client.Info{}, err
+			return namespace.Info{}, err
 		}
 	}
-	return v.overlayInfo(ctx, func() (client.Info, error) { return v.Volume.SetAttributes(ctx, id, change) })
+	return v.overlayInfo(ctx, func() (namespace.Info, error) { return v.Volume.SetAttributes(ctx, id, change) })
 }
 
 // Stat is client.Volume.Stat.
-func (v *Volume) Stat(ctx context.Context, id format.FileID) (client.Info, error) {
-	return v.overlayInfo(ctx, func() (client.Info, error) { return v.Volume.Stat(ctx, id) })
+func (v *Volume) Stat(ctx context.Context, id format.FileID) (namespace.Info, error) {
+	return v.overlayInfo(ctx, func() (namespace.Info, error) { return v.Volume.Stat(ctx, id) })
 }
 
 // Lookup is client.Volume.Lookup.
-func (v *Volume) Lookup(ctx context.Context, parent format.FileID, name string) (client.Info, error) {
-	return v.overlayInfo(ctx, func() (client.Info, error) { return v.Volume.Lookup(ctx, parent, name) })
+func (v *Volume) Lookup(ctx context.Context, parent format.FileID, name string) (namespace.Info, error) {
+	return v.overlayInfo(ctx, func() (namespace.Info, error) { return v.Volume.Lookup(ctx, parent, name) })
 }
 
 // ResolveFrom is client.Volume.ResolveFrom.
-func (v *Volume) ResolveFrom(ctx context.Context, directory format.FileID, names []string) (infos []client.Info, resolveErr error) {
-	last, err := v.overlayInfo(ctx, func() (client.Info, error) {
+func (v *Volume) ResolveFrom(ctx context.Context, directory format.FileID, names []string) (infos []namespace.Info, resolveErr error) {
+	last, err := v.overlayInfo(ctx, func() (namespace.Info, error) {
 		if infos, resolveErr = v.Volume.ResolveFrom(ctx, directory, names); len(infos) == 0 {
-			return client.Info{}, resolveErr
+			return namespace.Info{}, resolveErr
 		}
 		return infos[len(infos)-1], nil // No other can be a regular file.
 	})
@@ -150,7 +151,7 @@ func (v *Volume) ResolveFrom(ctx context.Context, directory format.FileID, names
 }
 
 // overlayInfo applies the buffered changes of a file to the Info that fetch returns.
-func (v *Volume) overlayInfo(ctx context.Context, fetch func() (client.Info, error)) (client.Info, error) {
+func (v *Volume) overlayInfo(ctx context.Context, fetch func() (namespace.Info, error)) (namespace.Info, error) {
 	precedingCommit := v.commitCount.Load()
 	info, err := fetch()
 	if err != nil || !v.isWriteBack || !info.Mode.IsRegular() {
@@ -159,13 +160,13 @@ func (v *Volume) overlayInfo(ctx context.Context, fetch func() (client.Info, err
 	id := info.ID
 	pending, release, err := v.holdPending(ctx, id)
 	if err != nil {
-		return client.Info{}, err
+		return namespace.Info{}, err
 	}
 	defer release()
 	if v.getLastCommit(id) > precedingCommit {
 		// info may lack a batch that has left the buffer.
 		if info, err = v.Volume.Stat(ctx, id); err != nil {
-			return client.Info{}, err
+			return namespace.Info{}, err
 		}
 	}
 	if len(pending.batch) > 0 {

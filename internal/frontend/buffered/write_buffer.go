@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -26,7 +26,7 @@ const (
 
 // pendingChanges is a batch whose commit has not started.
 type pendingChanges struct {
-	batch      client.Batch
+	batch      content.Batch
 	blockCount int64
 	changeTime time.Time
 }
@@ -89,7 +89,7 @@ func (v *Volume) holdPending(ctx context.Context, id format.FileID) (pending pen
 }
 
 // add waits for memory, and for room in the batch.
-func (b *writeBuffer) add(ctx context.Context, change client.Change) error {
+func (b *writeBuffer) add(ctx context.Context, change content.Change) error {
 	if err := change.Validate(); err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func (b *writeBuffer) add(ctx context.Context, change client.Change) error {
 }
 
 // tryJoin is add, if the batch has changes and there is room without waiting.
-func (b *writeBuffer) tryJoin(change client.Change) bool {
+func (b *writeBuffer) tryJoin(change content.Change) bool {
 	blockCount := change.GetBlockCount()
 	if change.Validate() != nil || !b.volume.bufferedBlocks.TryAcquire(blockCount) {
 		return false
@@ -129,10 +129,10 @@ func (b *writeBuffer) tryJoin(change client.Change) bool {
 	return isAdded
 }
 
-func (b *writeBuffer) tryAdd(change client.Change, blockCount int64, mayStartBatch bool) (isAdded bool, err error) {
+func (b *writeBuffer) tryAdd(change content.Change, blockCount int64, mayStartBatch bool) (isAdded bool, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.err != nil || len(b.pending.batch) == client.MaxBatchLength || b.pending.blockCount+blockCount > maxBatchBlocks {
+	if b.err != nil || len(b.pending.batch) == content.MaxBatchLength || b.pending.blockCount+blockCount > maxBatchBlocks {
 		return false, b.err
 	}
 	if len(b.pending.batch) == 0 {

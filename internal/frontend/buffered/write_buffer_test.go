@@ -11,7 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
@@ -26,15 +27,15 @@ func (f *fixture) drawPosition() int {
 	return max(0, f.random.IntN(5)*format.BlockSize+f.random.IntN(5)-2)
 }
 
-func (f *fixture) drawChange(model []byte) (client.Change, []byte) {
+func (f *fixture) drawChange(model []byte) (content.Change, []byte) {
 	data, position := f.drawBytes(1+f.drawPosition()), f.drawPosition()
 	switch f.random.IntN(4) {
 	case 0:
-		return client.NewTruncate(int64(position)), truncateModel(model, position)
+		return content.NewTruncate(int64(position)), truncateModel(model, position)
 	case 1:
-		return client.NewAppend(data), append(model, data...)
+		return content.NewAppend(data), append(model, data...)
 	}
-	return client.NewWrite(data, int64(position)), writeModel(model, data, position)
+	return content.NewWrite(data, int64(position)), writeModel(model, data, position)
 }
 
 // The other client changes the file between batches, so they often start from a stale cache.
@@ -43,7 +44,7 @@ func TestBufferedChangesMatchByteArray(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runFixture(t, simcluster.Options{Seed: seed}, true, func(f *fixture) {
 				var model []byte
-				var change client.Change
+				var change content.Change
 				for range 60 {
 					committed, before := slices.Clone(model), f.statCommitted()
 					for range 1 + f.random.IntN(6) {
@@ -65,7 +66,7 @@ func TestBufferedChangesMatchByteArray(t *testing.T) {
 
 					if f.random.IntN(2) == 0 {
 						change, model = f.drawChange(model)
-						require.NoError(f, f.other.Commit(f.Context(), f.id, client.Batch{change}))
+						require.NoError(f, f.other.Commit(f.Context(), f.id, content.Batch{change}))
 					}
 				}
 			})
@@ -87,7 +88,7 @@ func TestBatchesOfAppendsStayWholeAmongOtherAppends(t *testing.T) {
 		})
 		for range batchCount {
 			for _, record := range []string{"a", "b", "c"} {
-				f.apply(client.NewAppend([]byte(record)))
+				f.apply(content.NewAppend([]byte(record)))
 			}
 			require.NoError(f, f.file.Sync(f.Context()))
 		}
@@ -106,7 +107,7 @@ func TestSizeIsExactDuringCommits(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		f.cluster.Net.SetHostFaults(localHost, simnet.Faults{MaxDelay: 10 * time.Millisecond})
 		for count := range 100 {
-			f.apply(client.NewAppend([]byte("x")))
+			f.apply(content.NewAppend([]byte("x")))
 			var commit errgroup.Group
 			commit.Go(func() error { return f.file.Sync(f.Context()) })
 			time.Sleep(time.Duration(f.random.IntN(10)) * time.Millisecond)
@@ -121,11 +122,11 @@ func TestSizeIsExactDuringCommits(t *testing.T) {
 func TestBatchIsCommittedAtItsLimits(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		var model []byte
-		for index := range client.MaxBatchLength + 1 {
+		for index := range content.MaxBatchLength + 1 {
 			// Each write adds an extent and two entries of the read set.
 			offset := (3*index+1)*format.BlockSize - 1
 			model = writeModel(model, []byte("ab"), offset)
-			f.apply(client.NewWrite([]byte("ab"), int64(offset)))
+			f.apply(content.NewWrite([]byte("ab"), int64(offset)))
 		}
 		time.Sleep(maxBatchAge / 2)
 		require.EqualValues(f, len(model)-3*format.BlockSize, f.statCommitted().Size)
@@ -138,10 +139,10 @@ func TestWriteWaitsForMemory(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		require.True(f, f.volume.bufferedBlocks.TryAcquire(maxBufferedBlocks-3))
 		data := f.drawBytes(2 * format.BlockSize)
-		f.apply(client.NewAppend(data))
+		f.apply(content.NewAppend(data))
 		f.requireCommitted(nil)
 		start := time.Now()
-		f.apply(client.NewAppend(data))
+		f.apply(content.NewAppend(data))
 		require.Less(f, time.Since(start), maxBatchAge/2)
 		f.requireCommitted(data)
 		require.NoError(f, f.file.Sync(f.Context()))
@@ -152,13 +153,13 @@ func TestWriteWaitsForMemory(t *testing.T) {
 
 func TestFailedCommitFailsTheOpenFiles(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
-		require.ErrorIs(f, f.file.Apply(f.Context(), client.NewTruncate(-1)), errcode.InvalidArgument)
+		require.ErrorIs(f, f.file.Apply(f.Context(), content.NewTruncate(-1)), errcode.InvalidArgument)
 		second := f.volume.OpenFile(f.id, true)
-		f.apply(client.NewAppend([]byte("lost")))
-		f.apply(client.NewTruncate(format.MaxFileSize))
-		f.apply(client.NewAppend([]byte("past the largest size")))
+		f.apply(content.NewAppend([]byte("lost")))
+		f.apply(content.NewTruncate(format.MaxFileSize))
+		f.apply(content.NewAppend([]byte("past the largest size")))
 		time.Sleep(2 * maxBatchAge)
-		require.ErrorIs(f, f.file.Apply(f.Context(), client.NewAppend([]byte("after a gap"))), errcode.TooLarge)
+		require.ErrorIs(f, f.file.Apply(f.Context(), content.NewAppend([]byte("after a gap"))), errcode.TooLarge)
 		require.ErrorIs(f, f.file.Sync(f.Context()), errcode.TooLarge)
 		require.ErrorIs(f, f.file.Sync(f.Context()), errcode.TooLarge)
 		_, err := f.volume.Link(f.Context(), f.id, format.RootID, "incomplete", false)
@@ -166,7 +167,7 @@ func TestFailedCommitFailsTheOpenFiles(t *testing.T) {
 		f.requireWindow(nil, 0, 10)
 
 		reopened := f.volume.OpenFile(f.id, true)
-		require.NoError(f, reopened.Apply(f.Context(), client.NewAppend([]byte("new"))))
+		require.NoError(f, reopened.Apply(f.Context(), content.NewAppend([]byte("new"))))
 		require.ErrorIs(f, second.Close(), errcode.TooLarge)
 		require.NoError(f, reopened.Close())
 		f.requireCommitted([]byte("new"))
@@ -177,8 +178,8 @@ func TestFailedCommitFailsTheOpenFiles(t *testing.T) {
 func TestModifyTimeOutlivesEarlierBufferedWrites(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		expected := time.Unix(1234, 0)
-		f.apply(client.NewAppend([]byte("data")))
-		_, err := f.volume.SetAttributes(f.Context(), f.id, client.AttributeChange{ModifyTime: &expected})
+		f.apply(content.NewAppend([]byte("data")))
+		_, err := f.volume.SetAttributes(f.Context(), f.id, namespace.AttributeChange{ModifyTime: &expected})
 		require.NoError(f, err)
 		require.NoError(f, f.file.Sync(f.Context()))
 		info, err := f.other.Stat(f.Context(), f.id)

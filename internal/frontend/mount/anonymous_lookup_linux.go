@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -31,7 +31,7 @@ type nameUse struct {
 
 // recordUse precedes a reply that gives the node for key. It reports false, and the reply must give
 // another node, if a rename to key can be in progress with a former name of the node as its source.
-func (h *nameHistory) recordUse(key entryKey, info client.Info, holdsParentLock bool) bool {
+func (h *nameHistory) recordUse(key entryKey, info namespace.Info, holdsParentLock bool) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, use := range h.uses {

@@ -9,7 +9,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -64,7 +65,7 @@ func getInodeNumber(id format.FileID) uint64 {
 	return (binary.BigEndian.Uint64(id[:8]) ^ binary.BigEndian.Uint64(id[8:])) &^ (1 << 63)
 }
 
-func encodeAttributes(info client.Info) fuse.Attr {
+func encodeAttributes(info namespace.Info) fuse.Attr {
 	attributes := fuse.Attr{
 		Ino:     getInodeNumber(info.ID),
 		Size:    uint64(info.Size),
@@ -124,7 +125,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 			}
 		}()
 		change := decodeChange(in)
-		if !isTruncate && change != (client.AttributeChange{}) {
+		if !isTruncate && change != (namespace.AttributeChange{}) {
 			if err := f.checkAttributePath(ctx, in.Pid, n); err != nil {
 				return err
 			}
@@ -141,15 +142,15 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 			if err := f.truncate(ctx, n, in, isAnnounced); err != nil {
 				return err
 			}
-			if change == (client.AttributeChange{}) {
+			if change == (namespace.AttributeChange{}) {
 				// These attributes expire on arrival, so the kernel uses only the size.
 				out.Attr = n.lastSeen.Load().encoded
 				out.Size = size
 				return nil
 			}
 		}
-		var info client.Info
-		if change != (client.AttributeChange{}) {
+		var info namespace.Info
+		if change != (namespace.AttributeChange{}) {
 			info, err = f.volume.SetAttributes(ctx, n.id, change)
 		} else {
 			info, err = f.volume.Stat(ctx, n.id)
@@ -167,10 +168,10 @@ func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, 
 		return err
 	}
 	if handle, ok := in.GetFh(); ok {
-		return f.handles.get(handle).file.Apply(ctx, client.NewTruncate(int64(in.Size)))
+		return f.handles.get(handle).file.Apply(ctx, content.NewTruncate(int64(in.Size)))
 	}
 	if opened := n.newHandle.Load(); opened != nil && opened.openerID == in.Pid && in.Size == 0 && f.options.WriteBack {
-		err := opened.file.Apply(ctx, client.NewTruncate(0))
+		err := opened.file.Apply(ctx, content.NewTruncate(0))
 		if !n.newHandle.CompareAndSwap(opened, nil) && err == nil {
 			err = opened.file.Sync(ctx) // The handle may have been closed.
 		}
@@ -185,7 +186,7 @@ func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, 
 	return f.volume.Truncate(ctx, n.id, int64(in.Size))
 }
 
-func decodeChange(in *fuse.SetAttrIn) (change client.AttributeChange) {
+func decodeChange(in *fuse.SetAttrIn) (change namespace.AttributeChange) {
 	if mode, ok := in.GetMode(); ok {
 		change.Mode = new(decodeMode(mode))
 	}
@@ -209,7 +210,7 @@ func decodeChange(in *fuse.SetAttrIn) (change client.AttributeChange) {
 // clearSetID removes the setuid and setgid bits, as a write, truncate or chown must. Doing so here
 // saves the kernel a GETATTR and a GETXATTR before each of them.
 func (f *fileSystem) clearSetID(ctx context.Context, n *node) error {
-	if mode := n.lastSeen.Load().mode; mode == client.RemoveSetID(mode) {
+	if mode := n.lastSeen.Load().mode; mode == namespace.RemoveSetID(mode) {
 		return nil
 	}
 	info, err := f.volume.ClearSetID(ctx, n.id)

@@ -6,7 +6,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/lock"
 )
 
 const (
@@ -47,14 +48,14 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 		if err == nil {
 			err = f.volume.CheckLocks(ctx, source.id)
 		}
-		ctx = client.WithLockScope(ctx, newLockScope(destination, in.Pid))
+		ctx = lock.WithScope(ctx, newLockScope(destination, in.Pid))
 		if err == nil && in.Uid != 0 {
 			err = f.clearSetID(ctx, destination)
 		}
 		if err != nil || byteCount == 0 {
 			return err
 		}
-		if err = f.handles.get(in.FhOut).file.Apply(ctx, client.NewWrite(buffer[:byteCount], int64(in.OffOut))); err == nil {
+		if err = f.handles.get(in.FhOut).file.Apply(ctx, content.NewWrite(buffer[:byteCount], int64(in.OffOut))); err == nil {
 			copiedBytes = uint32(byteCount)
 			progress.recordCall(byteCount, isOutpaced(source, in))
 			end = in.OffOut + uint64(byteCount)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 )
 
 // dotCount is the number of entries that precede the stored ones: "." and "..".
@@ -23,7 +23,7 @@ type listing struct {
 	// mutex is uncontended, because the kernel serializes the reads of an open directory.
 	mutex sync.Mutex
 	// page has the entries from startOffset until endOffset. The Position of each is its offset.
-	page                   []client.PositionedEntry
+	page                   []namespace.PositionedEntry
 	startOffset, endOffset uint64
 	// next is the cursor of the following page, or nil if there is none.
 	next []byte
@@ -34,9 +34,9 @@ type listing struct {
 }
 
 // seek returns the entries of one page from offset on. It returns none at the end of the directory.
-func (l *listing) seek(ctx context.Context, f *fileSystem, directory *node, offset uint64) ([]client.PositionedEntry, error) {
+func (l *listing) seek(ctx context.Context, f *fileSystem, directory *node, offset uint64) ([]namespace.PositionedEntry, error) {
 	if offset == 0 || offset < l.startOffset || offset > l.endOffset {
-		l.page, l.endOffset, l.next = nil, offset, client.NewDirectoryCursor(max(offset, dotCount)-dotCount)
+		l.page, l.endOffset, l.next = nil, offset, namespace.NewDirectoryCursor(max(offset, dotCount)-dotCount)
 	}
 	l.startOffset = offset
 	for {
@@ -58,9 +58,9 @@ func (l *listing) fetchNextPage(ctx context.Context, f *fileSystem, directory *n
 	if err != nil {
 		return err
 	}
-	l.page, l.next = []client.PositionedEntry{
-		{Position: 0, Entry: client.Entry{Name: ".", Info: client.Info{ID: directory.id, Mode: fs.ModeDir}}},
-		{Position: 1, Entry: client.Entry{Name: "..", Info: client.Info{ID: directory.lastSeen.Load().parent, Mode: fs.ModeDir}}},
+	l.page, l.next = []namespace.PositionedEntry{
+		{Position: 0, Entry: namespace.Entry{Name: ".", Info: namespace.Info{ID: directory.id, Mode: fs.ModeDir}}},
+		{Position: 1, Entry: namespace.Entry{Name: "..", Info: namespace.Info{ID: directory.lastSeen.Load().parent, Mode: fs.ModeDir}}},
 	}, next
 	l.endOffset = max(l.endOffset, dotCount)
 	for _, entry := range entries {
@@ -80,12 +80,12 @@ func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenO
 }
 
 func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return f.listEntries(interrupt, in, func(_ *listing, entry fuse.DirEntry, _ client.Info) bool { return out.AddDirEntry(entry) })
+	return f.listEntries(interrupt, in, func(_ *listing, entry fuse.DirEntry, _ namespace.Info) bool { return out.AddDirEntry(entry) })
 }
 
 // ReadDirPlus also fills the kernel's cache, unless that could hide a change that this mount has made.
 func (f *fileSystem) ReadDirPlus(interrupt <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return f.listEntries(interrupt, in, func(position *listing, entry fuse.DirEntry, info client.Info) bool {
+	return f.listEntries(interrupt, in, func(position *listing, entry fuse.DirEntry, info namespace.Info) bool {
 		cached := out.AddDirLookupEntry(entry)
 		timeout := f.options.CacheTimeout - time.Since(position.fetchTime)
 		isCurrent := !f.volume.IsBuffering(info.ID) && position.changeCount == f.activity.changeCount.Load()
@@ -97,7 +97,7 @@ func (f *fileSystem) ReadDirPlus(interrupt <-chan struct{}, in *fuse.ReadIn, out
 }
 
 // listEntries calls add for the entries from the request's offset, until it reports that the reply is full.
-func (f *fileSystem) listEntries(interrupt <-chan struct{}, in *fuse.ReadIn, add func(*listing, fuse.DirEntry, client.Info) bool) fuse.Status {
+func (f *fileSystem) listEntries(interrupt <-chan struct{}, in *fuse.ReadIn, add func(*listing, fuse.DirEntry, namespace.Info) bool) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, directory *node) error {
 		position := &f.handles.get(in.Fh).listing
 		position.mutex.Lock()

@@ -11,7 +11,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -30,7 +30,7 @@ const (
 // file, and any lock on it therefore excludes other mounts.
 const sharedMemorySuffix = "-shm"
 
-// lockTypes is indexed by client.LockMode.
+// lockTypes is indexed by lock.Mode.
 var lockTypes = []uint32{syscall.F_UNLCK, syscall.F_RDLCK, syscall.F_WRLCK}
 
 // lockUse records that an owner has requested a lock through a file handle.
@@ -85,9 +85,9 @@ func (u *lockUses) mayBeReleased(owner uint64) bool {
 	return owner != 0
 }
 
-func decodeLock(file *node, in *fuse.LkIn) client.Lock {
-	return client.Lock{
-		Mode:      client.LockMode(slices.Index(lockTypes, in.Lk.Typ)),
+func decodeLock(file *node, in *fuse.LkIn) lock.Lock {
+	return lock.Lock{
+		Mode:      lock.Mode(slices.Index(lockTypes, in.Lk.Typ)),
 		IsFlock:   in.LkFlags&fuse.LK_FLOCK != 0,
 		First:     int64(in.Lk.Start),
 		Last:      int64(in.Lk.End),
@@ -138,7 +138,7 @@ func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Statu
 }
 
 // waitForLock is the only wait that any signal ends. It is safe to restart, since it changes nothing.
-func (f *fileSystem) waitForLock(ctx context.Context, interrupt <-chan struct{}, conflict *client.LockConflict) error {
+func (f *fileSystem) waitForLock(ctx context.Context, interrupt <-chan struct{}, conflict *lock.Conflict) error {
 	if !f.lockWaitSlots.TryAcquire(1) {
 		return errnoError(syscall.ENOLCK)
 	}
@@ -158,18 +158,18 @@ func (f *fileSystem) waitForLock(ctx context.Context, interrupt <-chan struct{},
 	return nil
 }
 
-func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*client.LockConflict, error) {
+func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*lock.Conflict, error) {
 	if in.Lk.Typ != syscall.F_UNLCK {
 		if err := f.checkLockPath(ctx, file, f.handles.get(in.Fh)); err != nil {
 			return nil, err
 		}
 	}
 	change := decodeLock(file, in)
-	if change.IsFlock && change.Mode != client.Unlocked {
+	if change.IsFlock && change.Mode != lock.Unlocked {
 		change.ProcessID = f.findFlockHolder(in)
 	}
 	use := lockUse{owner: in.Owner, handle: in.Fh, isFlock: change.IsFlock}
-	if change.Mode != client.ExclusiveLock {
+	if change.Mode != lock.Exclusive {
 		// This can release bytes, so buffered writes come first, to any file that the lock may guard.
 		// Their handles report a failed commit.
 		f.synchronizeFile(file)
@@ -177,7 +177,7 @@ func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*c
 			return nil, cmp.Or(err, ctx.Err())
 		}
 	}
-	if change.Mode != client.Unlocked {
+	if change.Mode != lock.Unlocked {
 		// The lock can be granted although the request fails. Another thread can also close the file
 		// before the lock is granted, which forgets the use.
 		file.lockUses.add(use)
@@ -192,7 +192,7 @@ func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*c
 	case conflict != nil && change.IsFlock:
 		// flock(2) releases a lock to convert it, so two upgrades cannot wait for each other.
 		f.releaseLocks(file, use)
-	case conflict == nil && change.Mode != client.Unlocked && err == nil:
+	case conflict == nil && change.Mode != lock.Unlocked && err == nil:
 		err = f.refreshLockedFile(ctx, file, in.Pid)
 	}
 	return conflict, err
@@ -217,7 +217,7 @@ func (f *fileSystem) releaseLocks(file *node, uses ...lockUse) {
 	for _, use := range uses {
 		_ = f.volume.SyncAll(f.lifetime) // The handles that wrote report a failed commit.
 		ctx, cancel := context.WithTimeout(f.lifetime, closeTimeout)
-		_, err := f.volume.SetLock(ctx, file.id, client.Lock{IsFlock: use.isFlock, Last: client.MaxLockOffset, Owner: use.owner})
+		_, err := f.volume.SetLock(ctx, file.id, lock.Lock{IsFlock: use.isFlock, Last: lock.MaxOffset, Owner: use.owner})
 		cancel()
 		if err != nil && f.lifetime.Err() == nil {
 			f.logger.Warn("release of locks is delayed", "file", file.id, "error", err)
@@ -239,8 +239,8 @@ func (f *fileSystem) releaseHandleLocks(in *fuse.ReleaseIn) {
 
 // newLockScope returns the locks on which a request depends: those on its file, and those of the
 // calling process and its ancestors, as in `flock FILE COMMAND`. Only lost locks are ever tested.
-func newLockScope(target *node, threadID uint32) client.LockScope {
-	return func(file format.FileID, held client.Lock) bool {
+func newLockScope(target *node, threadID uint32) lock.Scope {
+	return func(file format.FileID, held lock.Lock) bool {
 		return file == target.id || isDescendant(threadID, held.ProcessID)
 	}
 }

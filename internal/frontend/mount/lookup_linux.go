@@ -9,7 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -25,7 +25,7 @@ type entryKey struct {
 // fetchedEntry is the result of a lookup that began at fetchTime. err is nil or NotFound.
 type fetchedEntry struct {
 	key       entryKey
-	info      client.Info
+	info      namespace.Info
 	err       error
 	fetchTime time.Time
 }
@@ -45,7 +45,7 @@ type cachedEntry struct {
 // changeRecord tells whether a fetched entry is older than what the mount knows about a node.
 type changeRecord struct {
 	mutex sync.Mutex
-	// index is the highest client.Info.ChangeIndex of any reply.
+	// index is the highest namespace.Info.ChangeIndex of any reply.
 	index uint64
 	// localTime is the end of this mount's last request that may have changed the node.
 	localTime time.Time
@@ -103,7 +103,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 	return status
 }
 
-func (f *fileSystem) lookUpEntry(ctx context.Context, threadID uint32, parent *node, name string) (client.Info, error) {
+func (f *fileSystem) lookUpEntry(ctx context.Context, threadID uint32, parent *node, name string) (namespace.Info, error) {
 	if f.walks != nil {
 		if entry, ok := f.lookUpInWalk(ctx, threadID, parent, name); ok {
 			return entry.info, entry.err
@@ -115,7 +115,7 @@ func (f *fileSystem) lookUpEntry(ctx context.Context, threadID uint32, parent *n
 	return f.volume.Lookup(ctx, parent.id, name)
 }
 
-func (f *fileSystem) lookUpInCache(ctx context.Context, parent *node, name string) (client.Info, error) {
+func (f *fileSystem) lookUpInCache(ctx context.Context, parent *node, name string) (namespace.Info, error) {
 	key, parentIndex := entryKey{parent.id, name}, parent.changes.getIndex()
 	if cached, ok := f.entries.Get(key); ok && cached.parentIndex == parentIndex && f.isEntryCurrent(parent, cached.fetchedEntry) {
 		return cached.info, cached.err

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -77,7 +77,7 @@ func (f *fileSystem) writeMappedPages(ctx context.Context, file *node, opened *o
 	if err := opened.file.Sync(ctx); err != nil { // The baselines include buffered changes.
 		return err
 	}
-	for part := range slices.Chunk(data, client.MaxBatchLength*format.BlockSize) {
+	for part := range slices.Chunk(data, content.MaxBatchLength*format.BlockSize) {
 		if err := f.commitStores(ctx, file, offset/format.BlockSize, part); err != nil {
 			return err
 		}

@@ -8,20 +8,20 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // foundEntry is the inode of a reply.
 type foundEntry struct {
-	client.Info
+	namespace.Info
 	needsAlias bool
 	// isLookup is set for LOOKUP, the only such request whose caller may not hold the directory's lock.
 	isLookup bool
 }
 
 // handleEntry is handle for a request whose reply is an entry of the directory that it names.
-func (f *fileSystem) handleEntry(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut, handler func(context.Context, *node) (client.Info, error)) fuse.Status {
+func (f *fileSystem) handleEntry(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut, handler func(context.Context, *node) (namespace.Info, error)) fuse.Status {
 	return f.handleLookup(interrupt, header, name, out, func(ctx context.Context, parent *node) (foundEntry, error) {
 		if err := f.recheckPermission(parent, header.Caller, modifyDirectoryAccess); err != nil {
 			return foundEntry{}, err
@@ -76,15 +76,15 @@ func (f *fileSystem) addEntry(origin requestOrigin, parent *node, name string, e
 func (f *fileSystem) Forget(nodeID, lookupCount uint64) { f.nodes.forget(nodeID, lookupCount) }
 
 // describeInode returns a child of parent that caller owns. The kernel has applied the umask.
-func describeInode(parent *node, caller fuse.Caller, unixMode uint32) client.NewInode {
-	inode := client.NewInode{Mode: decodeMode(unixMode), UID: caller.Uid, GID: caller.Gid}
+func describeInode(parent *node, caller fuse.Caller, unixMode uint32) namespace.NewInode {
+	inode := namespace.NewInode{Mode: decodeMode(unixMode), UID: caller.Uid, GID: caller.Gid}
 	directory := parent.lastSeen.Load()
 	return inode.InheritFrom(directory.mode, directory.gid)
 }
 
 func (f *fileSystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
 	expiry := time.Now().Add(f.options.CacheTimeout)
-	status := f.handleEntry(interrupt, &in.InHeader, name, out, func(ctx context.Context, parent *node) (client.Info, error) {
+	status := f.handleEntry(interrupt, &in.InHeader, name, out, func(ctx context.Context, parent *node) (namespace.Info, error) {
 		return f.volume.Create(ctx, parent.id, name, describeInode(parent, in.Caller, syscall.S_IFDIR|in.Mode))
 	})
 	if status.Ok() && f.options.CacheTimeout > 0 {
@@ -94,7 +94,7 @@ func (f *fileSystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name str
 }
 
 func (f *fileSystem) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.handleEntry(interrupt, &in.InHeader, name, out, func(ctx context.Context, parent *node) (client.Info, error) {
+	return f.handleEntry(interrupt, &in.InHeader, name, out, func(ctx context.Context, parent *node) (namespace.Info, error) {
 		inode := describeInode(parent, in.Caller, in.Mode)
 		inode.Device = uint64(in.Rdev)
 		return f.volume.Create(ctx, parent.id, name, inode)
@@ -102,7 +102,7 @@ func (f *fileSystem) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name str
 }
 
 func (f *fileSystem) Symlink(interrupt <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	return f.handleEntry(interrupt, header, name, out, func(ctx context.Context, parent *node) (client.Info, error) {
+	return f.handleEntry(interrupt, header, name, out, func(ctx context.Context, parent *node) (namespace.Info, error) {
 		inode := describeInode(parent, header.Caller, syscall.S_IFLNK|0o777)
 		inode.Target = target
 		return f.volume.Create(ctx, parent.id, name, inode)
@@ -116,7 +116,7 @@ func (f *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte,
 }
 
 func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.handleEntry(interrupt, &in.InHeader, name, out, func(ctx context.Context, parent *node) (client.Info, error) {
+	return f.handleEntry(interrupt, &in.InHeader, name, out, func(ctx context.Context, parent *node) (namespace.Info, error) {
 		return f.volume.Link(ctx, f.nodes.get(in.Oldnodeid).id, parent.id, name, false)
 	})
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -16,7 +16,7 @@ func isOpenForWriting(flags uint32) bool {
 	return flags&syscall.O_ACCMODE != syscall.O_RDONLY
 }
 
-func (f *fileSystem) openFile(id format.FileID, hold *client.Handle, flags, threadID uint32) fuse.OpenOut {
+func (f *fileSystem) openFile(id format.FileID, hold *namespace.Handle, flags, threadID uint32) fuse.OpenOut {
 	file := f.volume.OpenFile(id, isOpenForWriting(flags))
 	isReadWrite := flags&syscall.O_ACCMODE == syscall.O_RDWR
 	if isReadWrite {
@@ -57,9 +57,9 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 }
 
 func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	return f.handleEntry(interrupt, &in.InHeader, name, &out.EntryOut, func(ctx context.Context, parent *node) (client.Info, error) {
+	return f.handleEntry(interrupt, &in.InHeader, name, &out.EntryOut, func(ctx context.Context, parent *node) (namespace.Info, error) {
 		if err := f.checkCreationPath(ctx, in.Pid, parent, name); err != nil {
-			return client.Info{}, err
+			return namespace.Info{}, err
 		}
 		for {
 			info, err := f.volume.Create(ctx, parent.id, name, describeInode(parent, in.Caller, in.Mode))
@@ -80,12 +80,12 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 //
 // The kernel checks no permission on the reply to CREATE. If the mount cannot decide that, the result is
 // ESTALE, which makes it look the name up again. It does that only once, so this is the last resort.
-func (f *fileSystem) openExisting(ctx context.Context, parent *node, name string, in *fuse.CreateIn) (client.Info, error) {
+func (f *fileSystem) openExisting(ctx context.Context, parent *node, name string, in *fuse.CreateIn) (namespace.Info, error) {
 	info, err := f.volume.Lookup(ctx, parent.id, name)
 	if err != nil {
 		return info, err
 	}
-	if !info.Mode.IsRegular() || info.Mode != client.RemoveSetID(info.Mode) {
+	if !info.Mode.IsRegular() || info.Mode != namespace.RemoveSetID(info.Mode) {
 		return info, errnoError(syscall.ESTALE)
 	}
 	if err := checkPermission(f.options.Owner.applyTo(info), in.Caller, getOpenAccess(in.Flags)); err != nil {
@@ -99,7 +99,7 @@ func (f *fileSystem) openExisting(ctx context.Context, parent *node, name string
 }
 
 func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
-	return f.handleEntry(interrupt, &in.InHeader, "", &out.EntryOut, func(ctx context.Context, parent *node) (client.Info, error) {
+	return f.handleEntry(interrupt, &in.InHeader, "", &out.EntryOut, func(ctx context.Context, parent *node) (namespace.Info, error) {
 		info, hold, err := f.volume.CreateUnlinked(ctx, describeInode(parent, in.Caller, in.Mode))
 		if err == nil {
 			out.OpenOut = f.openFile(info.ID, hold, in.Flags, in.Pid)

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -24,7 +24,7 @@ func ParseOwner(text string) (*Owner, error) {
 }
 
 // applyTo returns info with o as its owner, or unchanged if o is nil.
-func (o *Owner) applyTo(info client.Info) client.Info {
+func (o *Owner) applyTo(info namespace.Info) namespace.Info {
 	if o != nil {
 		info.UID, info.GID = o.UID, o.GID
 	}

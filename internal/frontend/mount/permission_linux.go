@@ -12,7 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -46,7 +46,7 @@ func (f *fileSystem) recheckPermission(n *node, caller fuse.Caller, required fs.
 	if !newest.hasChanged || !needsPermissionChecks(f.options) {
 		return nil
 	}
-	err := checkPermission(client.Info{Mode: decodeMode(newest.mode), UID: newest.uid, GID: newest.gid}, caller, required)
+	err := checkPermission(namespace.Info{Mode: decodeMode(newest.mode), UID: newest.uid, GID: newest.gid}, caller, required)
 	if errors.Is(err, errnoError(syscall.ESTALE)) {
 		return nil
 	}
@@ -59,7 +59,7 @@ func hasCapability(caller fuse.Caller, capability int) bool {
 }
 
 // recheckAttributeChange fails if the kernel has allowed a chmod, chown or utimes by outdated permissions.
-func (f *fileSystem) recheckAttributeChange(n *node, in *fuse.SetAttrIn, change client.AttributeChange) error {
+func (f *fileSystem) recheckAttributeChange(n *node, in *fuse.SetAttrIn, change namespace.AttributeChange) error {
 	newest := n.newestPermissions.Load()
 	if !newest.hasChanged || !needsPermissionChecks(f.options) {
 		return nil
@@ -69,7 +69,7 @@ func (f *fileSystem) recheckAttributeChange(n *node, in *fuse.SetAttrIn, change 
 		return errnoError(syscall.EPERM)
 	}
 	// A chown or truncate can carry a mode or time that its caller did not ask for.
-	if isOwner || isChown || in.Valid&fuse.FATTR_SIZE != 0 || change == (client.AttributeChange{}) || hasCapability(in.Caller, unix.CAP_FOWNER) {
+	if isOwner || isChown || in.Valid&fuse.FATTR_SIZE != 0 || change == (namespace.AttributeChange{}) || hasCapability(in.Caller, unix.CAP_FOWNER) {
 		return nil
 	}
 	const currentTimes = fuse.FATTR_ATIME_NOW | fuse.FATTR_MTIME_NOW
@@ -112,7 +112,7 @@ func getOpenAccess(flags uint32) (required fs.FileMode) {
 
 // checkPermission repeats the kernel's check for the access bits in required. The result is ESTALE if that
 // depends on a capability of the caller, or on groups that the mount cannot see.
-func checkPermission(info client.Info, caller fuse.Caller, required fs.FileMode) error {
+func checkPermission(info namespace.Info, caller fuse.Caller, required fs.FileMode) error {
 	isOwnerPermitted, isGroupPermitted, isPermitted := info.Mode>>6&required == required, info.Mode>>3&required == required, info.Mode&required == required
 	switch {
 	case caller.Uid == 0:

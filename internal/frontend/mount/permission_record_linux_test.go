@@ -8,7 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/frontend/buffered"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
@@ -17,7 +17,7 @@ import (
 func TestOlderReplyRestoresNoPermission(t *testing.T) {
 	f, n := &fileSystem{options: Options{AllowOther: true}}, new(node)
 	recordReply := func(mode fs.FileMode, changeIndex uint64) {
-		n.recordAttributes(client.Info{Mode: mode, UID: 1001, ChangeIndex: changeIndex}, new(fuse.Attr))
+		n.recordAttributes(namespace.Info{Mode: mode, UID: 1001, ChangeIndex: changeIndex}, new(fuse.Attr))
 	}
 	recordReply(0o600, 1)
 	recordReply(0o400, 2)
@@ -30,8 +30,8 @@ func TestOlderReplyRestoresNoPermission(t *testing.T) {
 
 func TestFormerOwnerChangesNoAttribute(t *testing.T) {
 	f, n := &fileSystem{options: Options{AllowOther: true}}, new(node)
-	n.recordAttributes(client.Info{Mode: 0o644, UID: 1001, ChangeIndex: 1}, new(fuse.Attr))
-	n.recordAttributes(client.Info{Mode: 0o644, UID: 1002, ChangeIndex: 2}, new(fuse.Attr))
+	n.recordAttributes(namespace.Info{Mode: 0o644, UID: 1001, ChangeIndex: 1}, new(fuse.Attr))
+	n.recordAttributes(namespace.Info{Mode: 0o644, UID: 1002, ChangeIndex: 2}, new(fuse.Attr))
 	for valid, expected := range map[uint32]syscall.Errno{
 		fuse.FATTR_MODE: syscall.EPERM, fuse.FATTR_GID: syscall.EPERM, fuse.FATTR_MTIME: syscall.EPERM,
 		fuse.FATTR_ATIME | fuse.FATTR_MTIME | fuse.FATTR_ATIME_NOW | fuse.FATTR_MTIME_NOW: syscall.EACCES,
@@ -51,10 +51,10 @@ func TestStickyBitIsRechecked(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		volume, err := cluster.Dial("client", nil).OpenVolume(t.Context(), simcluster.VolumeName)
 		require.NoError(t, err)
-		_, err = volume.Create(t.Context(), format.RootID, "file", client.NewInode{Mode: 0o666, UID: 1001})
+		_, err = volume.Create(t.Context(), format.RootID, "file", namespace.NewInode{Mode: 0o666, UID: 1001})
 		require.NoError(t, err)
 		f, parent := &fileSystem{volume: buffered.New(volume, false)}, &node{id: format.RootID}
-		parent.recordAttributes(client.Info{Mode: fs.ModeDir | fs.ModeSticky | 0o777, UID: 1002}, new(fuse.Attr))
+		parent.recordAttributes(namespace.Info{Mode: fs.ModeDir | fs.ModeSticky | 0o777, UID: 1002}, new(fuse.Attr))
 		for uid, expected := range map[uint32]error{0: nil, 1001: nil, 1002: nil, 1003: errnoError(syscall.EPERM)} {
 			caller := fuse.Caller{Owner: fuse.Owner{Uid: uid}}
 			require.Equal(t, expected, f.recheckStickyBit(t.Context(), parent, "file", caller))

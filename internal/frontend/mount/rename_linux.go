@@ -15,7 +15,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -23,10 +23,10 @@ import (
 // exceeds the number of requests in progress.
 const maxTrackedCallers = 16384
 
-var renameFlags = map[uint32]client.RenameFlags{
+var renameFlags = map[uint32]namespace.RenameFlags{
 	0:                     0,
-	unix.RENAME_NOREPLACE: client.RenameNoReplace,
-	unix.RENAME_EXCHANGE:  client.RenameExchange,
+	unix.RENAME_NOREPLACE: namespace.RenameNoReplace,
+	unix.RENAME_EXCHANGE:  namespace.RenameExchange,
 }
 
 func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
@@ -35,7 +35,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 		return fuse.EINVAL
 	}
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, parent *node) error {
-		newParent, isExchange := f.nodes.get(in.Newdir), flags == client.RenameExchange
+		newParent, isExchange := f.nodes.get(in.Newdir), flags == namespace.RenameExchange
 		for _, directory := range []*node{parent, newParent} {
 			if err := f.recheckPermission(directory, in.Caller, modifyDirectoryAccess); err != nil {
 				return err
@@ -96,7 +96,7 @@ type lookupResult struct {
 // recordLookup records that a thread has found info under key. It reports whether that may be the target
 // of a rename whose source is a former name of the same inode. The kernel would answer RENAME_NOREPLACE with EEXIST
 // even for an alias, so errStaleName makes it repeat that call.
-func (f *fileSystem) recordLookup(threadID uint32, key entryKey, info client.Info) (needsAlias bool, err error) {
+func (f *fileSystem) recordLookup(threadID uint32, key entryKey, info namespace.Info) (needsAlias bool, err error) {
 	pair, _ := f.lookups.Peek(threadID)
 	if pair.last.key != key {
 		pair.previous = pair.last
@@ -124,13 +124,13 @@ func (c pathCall) isExclusiveRename(oldName, newName string) bool {
 }
 
 // mayHaveLostName reports whether an inode may no longer have another name, which it had at changeIndex.
-func mayHaveLostName(info client.Info, changeIndex uint64) bool {
+func mayHaveLostName(info namespace.Info, changeIndex uint64) bool {
 	return info.Mode.IsDir() || info.LinkCount <= 1 || info.ChangeIndex != changeIndex
 }
 
 // invalidateFormerNames reports whether the kernel may have cached an inode under a name that it has
 // lost, and starts to remove such names. That waits for any rename which uses them.
-func (f *fileSystem) invalidateFormerNames(current entryKey, info client.Info) (hasAny bool) {
+func (f *fileSystem) invalidateFormerNames(current entryKey, info namespace.Info) (hasAny bool) {
 	n := f.nodes.find(info.ID)
 	if n == nil || f.options.CacheTimeout == 0 {
 		return false
@@ -146,7 +146,7 @@ func (f *fileSystem) invalidateFormerNames(current entryKey, info client.Info) (
 }
 
 // listFormerNames returns the dentries of n, which info describes, whose name it may have lost.
-func (f *fileSystem) listFormerNames(n *node, current entryKey, info client.Info) []*dentry {
+func (f *fileSystem) listFormerNames(n *node, current entryKey, info namespace.Info) []*dentry {
 	return slices.DeleteFunc(f.nodes.listDentries(n), func(d *dentry) bool {
 		return d.getKey() == current || !mayHaveLostName(info, d.changeIndex)
 	})

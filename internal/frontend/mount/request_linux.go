@@ -12,7 +12,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -68,7 +68,7 @@ func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, ha
 		f.lookups.Remove(callerID)
 	}
 	defer f.activity.recordRequest(header.Opcode, target)
-	err := handler(client.WithLockScope(ctx, newLockScope(target, callerID)), target)
+	err := handler(lock.WithScope(ctx, newLockScope(target, callerID)), target)
 	if err == nil {
 		return fuse.OK
 	}

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -48,7 +49,7 @@ type snapshotNodeKey struct {
 
 type snapshotNode struct {
 	view                *client.Volume
-	info                client.Info
+	info                namespace.Info
 	nodeID, lookupCount uint64
 }
 
@@ -296,7 +297,7 @@ func (n *snapshotNode) listPage(ctx context.Context, offset uint64) ([]fuse.DirE
 		parentNumber = snapshotNodeKey{id, n.info.Parent}.getInodeNumber()
 	}
 	entries := listDotEntries(n.getKey().getInodeNumber(), parentNumber)
-	for cursor := client.NewDirectoryCursor(max(offset, dotCount) - dotCount); cursor != nil && len(entries) == dotCount; {
+	for cursor := namespace.NewDirectoryCursor(max(offset, dotCount) - dotCount); cursor != nil && len(entries) == dotCount; {
 		page, next, err := n.view.ReadDirectoryWithPositions(ctx, n.info.ID, cursor)
 		if err != nil {
 			return nil, err

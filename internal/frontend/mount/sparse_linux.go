@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -58,9 +59,9 @@ func (f *fileSystem) Lseek(interrupt <-chan struct{}, in *fuse.LseekIn, out *fus
 }
 
 func seekFile(ctx context.Context, volume *client.Volume, id format.FileID, in *fuse.LseekIn, out *fuse.LseekOut) error {
-	target := client.SeekData
+	target := content.SeekData
 	if in.Whence == unix.SEEK_HOLE {
-		target = client.SeekHole
+		target = content.SeekHole
 	}
 	offset, err := volume.Seek(ctx, id, int64(in.Offset), target)
 	if errors.Is(err, errcode.NotFound) {

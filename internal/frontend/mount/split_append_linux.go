@@ -9,7 +9,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -95,7 +95,7 @@ func (f *fileSystem) applyUntracedAppend(ctx context.Context, file *node, opened
 		}
 	}()
 	previous := file.lastAppend.Load()
-	if previous.precedes(in) && opened.file.TryJoinBatch(client.NewAppend(data)) {
+	if previous.precedes(in) && opened.file.TryJoinBatch(content.NewAppend(data)) {
 		f.beginAppendPart(ctx, file, in)
 		return nil
 	}
@@ -108,12 +108,12 @@ func (f *fileSystem) applyUntracedAppend(ctx context.Context, file *node, opened
 		if err = opened.file.Sync(ctx); err != nil {
 			return err
 		}
-		if err = f.volume.Commit(ctx, file.id, client.Batch{client.NewExtension(data, previous.fileEnd)}); errors.Is(err, errcode.Conflict) {
+		if err = f.volume.Commit(ctx, file.id, content.Batch{content.NewExtension(data, previous.fileEnd)}); errors.Is(err, errcode.Conflict) {
 			return errnoError(syscall.EINTR)
 		}
 		return err
 	case f.options.WriteBack:
-		return opened.file.Apply(ctx, client.NewAppend(data))
+		return opened.file.Apply(ctx, content.NewAppend(data))
 	}
 	offset, err := f.volume.Append(ctx, file.id, data)
 	part.fileEnd = offset + int64(len(data))

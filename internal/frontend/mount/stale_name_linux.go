@@ -16,7 +16,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -58,7 +58,7 @@ func (f *fileSystem) recordFollowedLink(threadID uint32, link *node) {
 }
 
 // recordRetriedLookup reports whether a lookup follows errStaleName. info is zero if the lookup failed.
-func (f *fileSystem) recordRetriedLookup(threadID uint32, key entryKey, info client.Info) bool {
+func (f *fileSystem) recordRetriedLookup(threadID uint32, key entryKey, info namespace.Info) bool {
 	resolution, _ := f.resolutions.Peek(threadID)
 	if !resolution.isRetry(key) {
 		return false

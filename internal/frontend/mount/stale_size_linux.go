@@ -10,7 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -113,7 +113,7 @@ func (f *fileSystem) applyExtension(ctx context.Context, file *node, opened *ope
 			return errNotAtEnd
 		}
 	}
-	err := opened.file.Apply(ctx, client.NewExtension(data, offset))
+	err := opened.file.Apply(ctx, content.NewExtension(data, offset))
 	if !f.options.WriteBack && errors.Is(err, errcode.Conflict) { // Under write-back, this is an earlier batch's error.
 		return errNotAtEnd
 	}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/frontend/buffered"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -61,7 +61,7 @@ type nodeAttributes struct {
 }
 
 // recordAttributes fills out from info, which describes n.
-func (n *node) recordAttributes(info client.Info, out *fuse.Attr) {
+func (n *node) recordAttributes(info namespace.Info, out *fuse.Attr) {
 	*out = encodeAttributes(n.owner.applyTo(info))
 	n.lastSeen.Store(&nodeAttributes{mode: info.Mode, gid: info.GID, parent: info.Parent, encoded: *out, recordTime: time.Now()})
 	n.recordPermissions(getPermissions(out), info.ChangeIndex)
@@ -79,7 +79,7 @@ type nodeTable struct {
 	lastNodeID uint64
 }
 
-func newNodeTable(root client.Info, owner *Owner) *nodeTable {
+func newNodeTable(root namespace.Info, owner *Owner) *nodeTable {
 	t := &nodeTable{owner: owner, byNodeID: map[uint64]*node{}, byFileID: map[format.FileID]*node{}, dentries: map[entryKey]*dentry{}, lastNodeID: fuse.FUSE_ROOT_ID - 1}
 	t.add(root, false, new(fuse.EntryOut))
 	return t
@@ -100,7 +100,7 @@ func (t *nodeTable) find(id format.FileID) *node {
 }
 
 // add fills out with an entry, and counts the kernel's reference to its node.
-func (t *nodeTable) add(info client.Info, isAlias bool, out *fuse.EntryOut) *node {
+func (t *nodeTable) add(info namespace.Info, isAlias bool, out *fuse.EntryOut) *node {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	n := t.byFileID[info.ID]
@@ -175,7 +175,7 @@ type openHandle struct {
 	// isReadWrite is set if mappingTable counts the handle.
 	isReadWrite bool
 
-	hold *client.Handle
+	hold *namespace.Handle
 	// file is nil for a directory.
 	file    *buffered.File
 	listing listing

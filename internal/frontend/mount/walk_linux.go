@@ -9,7 +9,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -89,7 +89,7 @@ func (f *fileSystem) fetchEntries(ctx context.Context, parent *node, names []str
 }
 
 // statNode answers a GETATTR, from the caller's walk if it has one.
-func (f *fileSystem) statNode(ctx context.Context, threadID uint32, n *node) (client.Info, error) {
+func (f *fileSystem) statNode(ctx context.Context, threadID uint32, n *node) (namespace.Info, error) {
 	if f.walks == nil {
 		return f.volume.Stat(ctx, n.id)
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
 )
 
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
@@ -67,14 +67,14 @@ func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteI
 	if isAppend {
 		return f.applyUntracedAppend(ctx, file, opened, in, data)
 	}
-	return opened.file.Apply(ctx, client.NewWrite(data, int64(in.Offset)))
+	return opened.file.Apply(ctx, content.NewWrite(data, int64(in.Offset)))
 }
 
-func newChange(data []byte, offset uint64, isAppend bool) client.Change {
+func newChange(data []byte, offset uint64, isAppend bool) content.Change {
 	if isAppend {
-		return client.NewAppend(data)
+		return content.NewAppend(data)
 	}
-	return client.NewWrite(data, int64(offset))
+	return content.NewWrite(data, int64(offset))
 }
 
 // Fsync answers ENOSYS if writes are durable anyway. The kernel then lets every fsync succeed by itself.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -72,12 +73,12 @@ func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, header *fuse.InHeader,
 }
 
 func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	var flags client.ExtendedAttributeFlags
+	var flags namespace.ExtendedAttributeFlags
 	if in.Flags&unix.XATTR_CREATE != 0 {
-		flags |= client.ExtendedAttributeCreate
+		flags |= namespace.ExtendedAttributeCreate
 	}
 	if in.Flags&unix.XATTR_REPLACE != 0 {
-		flags |= client.ExtendedAttributeReplace
+		flags |= namespace.ExtendedAttributeReplace
 	}
 	return f.handleXAttr(interrupt, &in.InHeader, name, func(ctx context.Context, n *node) error {
 		if err := f.checkAttributePath(ctx, in.Pid, n); err != nil {

@@ -122,3 +122,8 @@ func GetCode(err error) Code {
 	}
 	return Internal
 }
+
+// IsDamage reports whether err says that no replica has a usable copy of a block version.
+func IsDamage(err error) bool {
+	return errors.Is(err, DataMissing) || errors.Is(err, Corrupt)
+}

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
@@ -23,10 +23,10 @@ func TestTrapReadDuringPurgeStopsNoServer(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		administrator := cluster.Dial("first", nil)
 		volume := openVolume(t, administrator)
-		directory, err := volume.Create(t.Context(), format.RootID, "directory", client.NewInode{Mode: fs.ModeDir})
+		directory, err := volume.Create(t.Context(), format.RootID, "directory", namespace.NewInode{Mode: fs.ModeDir})
 		require.NoError(t, err)
 		for index := range 300 {
-			_, err := volume.Create(t.Context(), directory.ID, fmt.Sprint(index), client.NewInode{Mode: fs.ModeDir})
+			_, err := volume.Create(t.Context(), directory.ID, fmt.Sprint(index), namespace.NewInode{Mode: fs.ModeDir})
 			require.NoError(t, err)
 		}
 		cluster.Net.SetFaults(simnet.Faults{MinDelay: 5 * time.Millisecond, MaxDelay: 5 * time.Millisecond})

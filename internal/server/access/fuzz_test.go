@@ -19,7 +19,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/blindfs/blindfs/internal/admin/backup"
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -139,9 +139,9 @@ func runWorkload(t *testing.T, cluster *simcluster.Cluster) {
 	large := newRandomBytes((format.MaxRelayBlocks + 1) * format.BlockSize)
 	require.NoError(t, volume.WriteAt(ctx, createFile(t, volume, "overwritten", large), large, 0))
 	file := createFile(t, volume, "file", large)
-	directory, err := volume.Create(ctx, format.RootID, "directory", client.NewInode{Mode: fs.ModeDir})
+	directory, err := volume.Create(ctx, format.RootID, "directory", namespace.NewInode{Mode: fs.ModeDir})
 	require.NoError(t, err)
-	mustSucceed(volume.Create(ctx, directory.ID, "child", client.NewInode{Mode: fs.ModeDir}))
+	mustSucceed(volume.Create(ctx, directory.ID, "child", namespace.NewInode{Mode: fs.ModeDir}))
 	mustSucceed(volume.Link(ctx, file, directory.ID, "link", false))
 	require.NoError(t, volume.Rename(ctx, directory.ID, "child", format.RootID, "moved", 0))
 	require.NoError(t, volume.Unlink(ctx, directory.ID, "link"))

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -74,7 +75,7 @@ func TestDirectoryMatchesModelAcrossKeyEpochs(t *testing.T) {
 			}
 			switch random.IntN(6) {
 			case 0, 1:
-				info, err := volume.Create(ctx, format.RootID, name, client.NewInode{Mode: 0o644})
+				info, err := volume.Create(ctx, format.RootID, name, namespace.NewInode{Mode: 0o644})
 				if exists {
 					require.ErrorIs(t, err, errcode.Exists, "step %d", step)
 				} else {
@@ -95,7 +96,7 @@ func TestDirectoryMatchesModelAcrossKeyEpochs(t *testing.T) {
 				require.Equal(t, child, info.ID, "step %d", step)
 			}
 		}
-		_, err := volumes[0].Rekey(ctx, &client.RekeyProgress{})
+		_, err := volumes[0].Rekey(ctx, &namespace.RekeyProgress{})
 		require.NoError(t, err)
 		entries, _, err := volumes[1].ReadDirectory(ctx, format.RootID, nil)
 		require.NoError(t, err)

@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/seal"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -35,7 +37,7 @@ func openVolume(t *testing.T, c *client.Client) *client.Volume {
 }
 
 func createFile(t *testing.T, volume *client.Volume, name string, data []byte) format.FileID {
-	info, err := volume.Create(t.Context(), format.RootID, name, client.NewInode{Mode: 0o644, Data: data})
+	info, err := volume.Create(t.Context(), format.RootID, name, namespace.NewInode{Mode: 0o644, Data: data})
 	require.NoError(t, err)
 	return info.ID
 }
@@ -125,7 +127,7 @@ func TestTrapRetiredCiphertextReachesNoDisk(t *testing.T) {
 				func(v *client.Volume, file format.FileID) error { return v.WriteAt(t.Context(), file, large, 5) },
 				func(v *client.Volume, file format.FileID) error { return v.Truncate(t.Context(), file, 2) },
 				func(v *client.Volume, _ format.FileID) error {
-					_, err := v.Create(t.Context(), format.RootID, "directory", client.NewInode{Mode: fs.ModeDir | 0o755})
+					_, err := v.Create(t.Context(), format.RootID, "directory", namespace.NewInode{Mode: fs.ModeDir | 0o755})
 					return err
 				},
 				func(v *client.Volume, file format.FileID) error {
@@ -133,7 +135,7 @@ func TestTrapRetiredCiphertextReachesNoDisk(t *testing.T) {
 					return err
 				},
 				func(v *client.Volume, file format.FileID) error {
-					_, err := v.SetLock(t.Context(), file, client.Lock{Mode: client.ExclusiveLock, First: 7, Last: 99})
+					_, err := v.SetLock(t.Context(), file, lock.Lock{Mode: lock.Exclusive, First: 7, Last: 99})
 					return err
 				},
 			}
@@ -281,7 +283,7 @@ func TestRekeyIsOnlineAndResumable(t *testing.T) {
 		require.NoError(t, volume.WriteAt(ctx, idle, []byte("between holes"), 1<<50))
 		require.NoError(t, volume.Truncate(ctx, idle, 1<<55))
 		require.NoError(t, volume.SetExtendedAttribute(ctx, idle, "user.client", []byte("value"), 0))
-		_, err := volume.SetAttributes(ctx, dated, client.AttributeChange{ModifyTime: &modifyTime})
+		_, err := volume.SetAttributes(ctx, dated, namespace.AttributeChange{ModifyTime: &modifyTime})
 		require.NoError(t, err)
 		before, err := volume.Stat(ctx, idle)
 		require.NoError(t, err)
@@ -299,7 +301,7 @@ func TestRekeyIsOnlineAndResumable(t *testing.T) {
 				copy(model[offset:], data)
 			}
 		})
-		var progress client.RekeyProgress
+		var progress namespace.RekeyProgress
 		interruptible, interrupt := context.WithCancel(ctx)
 		go func() {
 			for progress.BlockCount.Load() < 50 && ctx.Err() == nil {
@@ -361,7 +363,7 @@ func TestDeletedVolumeIsCollected(t *testing.T) {
 		record, err := administrator.FetchVolume(ctx, volumeName)
 		require.NoError(t, err)
 		require.NoError(t, administrator.DeleteVolume(ctx, volumeName))
-		_, err = doomed.Create(ctx, format.RootID, "late", client.NewInode{Mode: 0o644, Data: []byte("late")})
+		_, err = doomed.Create(ctx, format.RootID, "late", namespace.NewInode{Mode: 0o644, Data: []byte("late")})
 		require.ErrorContains(t, err, "was deleted")
 
 		time.Sleep(time.Minute)

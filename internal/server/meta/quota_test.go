@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -49,7 +50,7 @@ func (f *quotaFixture) getUsedBlocks() uint64 {
 
 func (f *quotaFixture) createFiles(count int) (files []format.FileID) {
 	for index := range count {
-		info, err := f.Create(f.t.Context(), format.RootID, fmt.Sprint(index), client.NewInode{})
+		info, err := f.Create(f.t.Context(), format.RootID, fmt.Sprint(index), namespace.NewInode{})
 		require.NoError(f.t, err)
 		files = append(files, info.ID)
 	}
@@ -69,7 +70,7 @@ func TestQuotaRefusesOnlyGrowth(t *testing.T) {
 			_, err := f.Append(ctx, file, make([]byte, format.BlockSize))
 			require.ErrorIs(t, err, errcode.NoSpace)
 		}
-		_, err := f.Create(ctx, format.RootID, "new", client.NewInode{})
+		_, err := f.Create(ctx, format.RootID, "new", namespace.NewInode{})
 		require.ErrorIs(t, err, errcode.NoSpace)
 
 		f.setLimit(1)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -114,7 +115,7 @@ func TestReleaseNeedsTwoEarlierAdministrators(t *testing.T) {
 func TestDeletedVolumeIsClosedAndLaterPurged(t *testing.T) {
 	runSnapshotTest(t, simcluster.Options{}, func(t *testing.T, f snapshotFixture) {
 		for index := range 3 {
-			file, err := f.volume.Create(t.Context(), format.RootID, fmt.Sprint(index), client.NewInode{Data: make([]byte, 5<<20)})
+			file, err := f.volume.Create(t.Context(), format.RootID, fmt.Sprint(index), namespace.NewInode{Data: make([]byte, 5<<20)})
 			require.NoError(t, err)
 			_, err = f.volume.CreateSnapshot(t.Context(), fmt.Sprint(index))
 			require.NoError(t, err)
@@ -165,7 +166,7 @@ func TestFreezeEndsWithoutItsCoordinator(t *testing.T) {
 		}
 		restartTime := time.Now()
 		for index := range 16 {
-			_, err := f.volume.Create(t.Context(), format.RootID, fmt.Sprint(index), client.NewInode{})
+			_, err := f.volume.Create(t.Context(), format.RootID, fmt.Sprint(index), namespace.NewInode{})
 			require.NoError(t, err)
 		}
 		require.Less(t, time.Since(restartTime), 9*time.Second, "in virtual time, the shards thaw before the creation times out")

@@ -18,7 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/server/meta"
@@ -39,7 +39,7 @@ func scrapeCluster(t *testing.T) map[string]string {
 	scrapes := map[string]string{}
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		volume := cluster.OpenVolume("writer")
-		_, err := volume.Create(t.Context(), format.RootID, "file", client.NewInode{Data: make([]byte, 5<<20)})
+		_, err := volume.Create(t.Context(), format.RootID, "file", namespace.NewInode{Data: make([]byte, 5<<20)})
 		require.NoError(t, err)
 		require.ErrorIs(t, volume.Unlink(t.Context(), format.RootID, "absent"), errcode.NotFound)
 		time.Sleep(10 * time.Second)

@@ -14,11 +14,13 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/config"
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/server/meta/content"
+	metacontent "github.com/blindfs/blindfs/internal/server/meta/content"
 )
 
 var hugeExtentCount = flag.Uint64("huge-extents", 10_000_000, "the number of extents in the file of BenchmarkHugeTruncate")
@@ -35,7 +37,7 @@ func BenchmarkHugeTruncate(b *testing.B) {
 	ctx, cluster := b.Context(), devclustertest.Start(b, devcluster.Options{Layout: deployment.Layout{ShardCount: 1}})
 	loader, volume := devclustertest.OpenVolume(b, cluster), devclustertest.OpenVolume(b, cluster)
 	createFile := func() format.FileID {
-		info, err := loader.Create(ctx, format.RootID, format.NewFileID().String(), client.NewInode{Mode: 0o600, Data: make([]byte, smallFileSize)})
+		info, err := loader.Create(ctx, format.RootID, format.NewFileID().String(), namespace.NewInode{Mode: 0o600, Data: make([]byte, smallFileSize)})
 		require.NoError(b, err)
 		return info.ID
 	}
@@ -82,7 +84,7 @@ func BenchmarkHugeTruncate(b *testing.B) {
 	timeWrites("after the sweep", hasRunEnough)
 
 	require.NoError(b, volume.Truncate(ctx, huge, hugeFileSize))
-	_, err := volume.Seek(ctx, huge, format.BlockSize, client.SeekData)
+	_, err := volume.Seek(ctx, huge, format.BlockSize, content.SeekData)
 	require.ErrorIs(b, err, errcode.NotFound)
 }
 
@@ -101,7 +103,7 @@ func loadExtents(b *testing.B, connection *client.Client, file format.FileID) {
 	cluster, err := connection.Meta().RefreshCluster(b.Context())
 	require.NoError(b, err)
 	shard, stride := format.GetFileShard(file, 1), hugeFileSize/format.BlockSize/(*hugeExtentCount+1)
-	for first, count := range format.SplitRange(1, *hugeExtentCount, content.MaxCommitEntries) {
+	for first, count := range format.SplitRange(1, *hugeExtentCount, metacontent.MaxCommitEntries) {
 		request := &wire.CommitRequest{Volume: volume.Id, File: file[:]}
 		for index := first; index < first+count; index++ {
 			writeID := format.NewWriteID()

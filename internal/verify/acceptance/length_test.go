@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/sdkclient"
 	"github.com/blindfs/blindfs/internal/frontend/dav"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -80,7 +80,7 @@ func traceVersions(t *testing.T, length int64) map[string]string {
 			require.NoError(t, call(), name)
 			trace[name] = takeRequests()
 		}
-		info, err := tree.Create(ctx, format.RootID, "file", client.NewInode{Mode: 0o600, Data: data})
+		info, err := tree.Create(ctx, format.RootID, "file", namespace.NewInode{Mode: 0o600, Data: data})
 		require.NoError(t, err)
 		pinAndTruncate := func(newLength, readSize int64) (readPinned func() error) {
 			pin, err := tree.Pin(ctx, info.ID)

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -174,7 +175,7 @@ func recordRequests() (simcluster.Options, func() string) {
 func traceRequests(t *testing.T, clientCount int, steps [][]call) (trace []string) {
 	options, takeRequests := recordRequests()
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
-		info, err := cluster.OpenVolume("creator").Create(t.Context(), format.RootID, "file", client.NewInode{Mode: 0o600})
+		info, err := cluster.OpenVolume("creator").Create(t.Context(), format.RootID, "file", namespace.NewInode{Mode: 0o600})
 		require.NoError(t, err)
 		volumes := make([]*client.Volume, clientCount)
 		for index := range volumes {

@@ -32,6 +32,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/config"
 	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/seal"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -83,15 +84,15 @@ func storeSecrets(t *testing.T, first, second *client.Client, identity *keyring.
 		require.NoError(t, err)
 	}
 	volume := volumes[0]
-	create := func(parent format.FileID, name string, inode client.NewInode) format.FileID {
+	create := func(parent format.FileID, name string, inode namespace.NewInode) format.FileID {
 		info, err := volume.Create(ctx, parent, name, inode)
 		require.NoError(t, err)
 		return info.ID
 	}
 
-	directory, name := create(format.RootID, secrets.addText("directory name"), client.NewInode{Mode: fs.ModeDir | 0o700}), secrets.addText("file name")
-	file := create(directory, name, client.NewInode{Mode: 0o600, Data: []byte(secrets.addText("initial data"))})
-	create(directory, secrets.addText("symbolic link name"), client.NewInode{Mode: fs.ModeSymlink, Target: secrets.addText("symbolic link target")})
+	directory, name := create(format.RootID, secrets.addText("directory name"), namespace.NewInode{Mode: fs.ModeDir | 0o700}), secrets.addText("file name")
+	file := create(directory, name, namespace.NewInode{Mode: 0o600, Data: []byte(secrets.addText("initial data"))})
+	create(directory, secrets.addText("symbolic link name"), namespace.NewInode{Mode: fs.ModeSymlink, Target: secrets.addText("symbolic link target")})
 	require.NoError(t, volume.SetExtendedAttribute(ctx, file, "user."+secrets.addText("attribute name"), []byte(secrets.addText("attribute value")), 0))
 	require.NoError(t, volume.Rename(ctx, directory, name, format.RootID, secrets.addText("new name"), 0))
 	_, err := volumes[1].Lookup(ctx, directory, secrets.addText("absent name"))

@@ -21,7 +21,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -48,12 +49,12 @@ const (
 
 // Volume is the part of *client.Volume that the workloads use, and the counters of its client and cluster.
 type Volume interface {
-	Create(ctx context.Context, parent format.FileID, name string, inode client.NewInode) (client.Info, error)
-	Lookup(ctx context.Context, parent format.FileID, name string) (client.Info, error)
-	ReadDirectory(ctx context.Context, id format.FileID, cursor []byte) ([]client.Entry, []byte, error)
+	Create(ctx context.Context, parent format.FileID, name string, inode namespace.NewInode) (namespace.Info, error)
+	Lookup(ctx context.Context, parent format.FileID, name string) (namespace.Info, error)
+	ReadDirectory(ctx context.Context, id format.FileID, cursor []byte) ([]namespace.Entry, []byte, error)
 	Unlink(ctx context.Context, parent format.FileID, name string) error
 	RemoveDirectory(ctx context.Context, parent format.FileID, name string) error
-	StatContent(ctx context.Context, file format.FileID) (client.ContentInfo, error)
+	StatContent(ctx context.Context, file format.FileID) (content.Info, error)
 	ReadAt(ctx context.Context, file format.FileID, buffer []byte, offset int64) (int, error)
 	WriteAt(ctx context.Context, file format.FileID, data []byte, offset int64) error
 	Append(ctx context.Context, file format.FileID, data []byte) (int64, error)
@@ -300,12 +301,12 @@ func runParallel(ctx context.Context, count int, function func(ctx context.Conte
 }
 
 func createDirectory(ctx context.Context, volume Volume, parent format.FileID, name string) (format.FileID, error) {
-	info, err := volume.Create(ctx, parent, name, client.NewInode{Mode: fs.ModeDir | 0o755})
+	info, err := volume.Create(ctx, parent, name, namespace.NewInode{Mode: fs.ModeDir | 0o755})
 	return info.ID, err
 }
 
 func createFile(ctx context.Context, volume Volume, parent format.FileID, name string, data []byte) (format.FileID, error) {
-	info, err := volume.Create(ctx, parent, name, client.NewInode{Mode: 0o644, Data: data})
+	info, err := volume.Create(ctx, parent, name, namespace.NewInode{Mode: 0o644, Data: data})
 	return info.ID, err
 }
 

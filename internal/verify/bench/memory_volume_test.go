@@ -6,7 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -22,7 +23,7 @@ type memoryVolume struct {
 	mutex       sync.Mutex
 	random      *rand.Rand
 	files       map[format.FileID][]byte
-	directories map[format.FileID]map[string]client.Info
+	directories map[format.FileID]map[string]namespace.Info
 }
 
 func newMemoryVolume(seed uint64) *memoryVolume {
@@ -30,7 +31,7 @@ func newMemoryVolume(seed uint64) *memoryVolume {
 		maxDelay:    2 * time.Millisecond,
 		random:      rand.New(rand.NewPCG(seed, 0)),
 		files:       map[format.FileID][]byte{},
-		directories: map[format.FileID]map[string]client.Info{format.RootID: {}},
+		directories: map[format.FileID]map[string]namespace.Info{format.RootID: {}},
 	}
 }
 
@@ -55,11 +56,11 @@ func (v *memoryVolume) resize(file format.FileID, size int64) {
 	v.files[file] = append(data[:min(size, int64(len(data)))], make([]byte, max(0, size-int64(len(data))))...)
 }
 
-func (v *memoryVolume) Create(_ context.Context, parent format.FileID, name string, inode client.NewInode) (client.Info, error) {
+func (v *memoryVolume) Create(_ context.Context, parent format.FileID, name string, inode namespace.NewInode) (namespace.Info, error) {
 	defer v.enter()()
-	info := client.Info{ID: format.NewFileID(), Mode: inode.Mode}
+	info := namespace.Info{ID: format.NewFileID(), Mode: inode.Mode}
 	if inode.Mode.IsDir() {
-		v.directories[info.ID] = map[string]client.Info{}
+		v.directories[info.ID] = map[string]namespace.Info{}
 	} else {
 		v.files[info.ID] = append([]byte(nil), inode.Data...)
 	}
@@ -67,18 +68,18 @@ func (v *memoryVolume) Create(_ context.Context, parent format.FileID, name stri
 	return info, nil
 }
 
-func (v *memoryVolume) Lookup(_ context.Context, parent format.FileID, name string) (client.Info, error) {
+func (v *memoryVolume) Lookup(_ context.Context, parent format.FileID, name string) (namespace.Info, error) {
 	defer v.enter()()
 	if info, ok := v.directories[parent][name]; ok {
 		return info, nil
 	}
-	return client.Info{}, errcode.NotFound
+	return namespace.Info{}, errcode.NotFound
 }
 
-func (v *memoryVolume) ReadDirectory(_ context.Context, id format.FileID, _ []byte) (entries []client.Entry, next []byte, err error) {
+func (v *memoryVolume) ReadDirectory(_ context.Context, id format.FileID, _ []byte) (entries []namespace.Entry, next []byte, err error) {
 	defer v.enter()()
 	for name, info := range v.directories[id] {
-		entries = append(entries, client.Entry{Name: name, Info: info})
+		entries = append(entries, namespace.Entry{Name: name, Info: info})
 	}
 	return entries, nil, nil
 }
@@ -99,9 +100,9 @@ func (v *memoryVolume) RemoveDirectory(_ context.Context, parent format.FileID, 
 	return nil
 }
 
-func (v *memoryVolume) StatContent(_ context.Context, file format.FileID) (client.ContentInfo, error) {
+func (v *memoryVolume) StatContent(_ context.Context, file format.FileID) (content.Info, error) {
 	defer v.enter()()
-	return client.ContentInfo{Size: int64(len(v.files[file]))}, nil
+	return content.Info{Size: int64(len(v.files[file]))}, nil
 }
 
 func (v *memoryVolume) ReadAt(_ context.Context, file format.FileID, buffer []byte, offset int64) (int, error) {

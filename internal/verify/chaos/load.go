@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/history"
@@ -225,7 +226,7 @@ func (w *worker) ensureOpen(ctx context.Context, file *openFile, name string) bo
 	return nil == w.recorder.Record(history.Operation{Client: w.name, File: name, Kind: history.Stat}, func(operation *history.Operation) error {
 		info, err := w.volume.Lookup(ctx, format.RootID, name)
 		if errors.Is(err, fs.ErrNotExist) {
-			if info, err = w.volume.Create(ctx, format.RootID, name, client.NewInode{Mode: 0o600}); errors.Is(err, fs.ErrExist) {
+			if info, err = w.volume.Create(ctx, format.RootID, name, namespace.NewInode{Mode: 0o600}); errors.Is(err, fs.ErrExist) {
 				info, err = w.volume.Lookup(ctx, format.RootID, name)
 			}
 		}

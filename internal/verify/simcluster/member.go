@@ -9,6 +9,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/client/member"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -18,7 +19,7 @@ func (c *Cluster) Join(host string, invitation *wire.InvitationSecret) (client.C
 	identity, err := keyring.GenerateIdentity()
 	require.NoError(c.t, err)
 	invitee := rpc.NewMemberPeer(ed25519.NewKeyFromSeed(invitation.Seed).Public().(ed25519.PublicKey))
-	_, err = client.Redeem(context.Background(), c.Net.NewHost(host+"-invitee", invitee), invitation, identity, host)
+	_, err = member.Redeem(context.Background(), c.Net.NewHost(host+"-invitee", invitee), invitation, identity, host)
 	key := identity.VerifyingKey()
 	return client.Config{
 		MetaAddresses:    invitation.MetaAddresses,

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -42,7 +43,7 @@ func TestCallsProceedPastUnreachableLeader(t *testing.T) {
 							for round := range roundCount {
 								start := time.Now()
 								assert.NoError(t, getError(volume.Append(ctx, log, []byte("x"))))
-								assert.NoError(t, getError(volume.Create(ctx, format.RootID, fmt.Sprint(host, "-", round), client.NewInode{Data: []byte("x")})))
+								assert.NoError(t, getError(volume.Create(ctx, format.RootID, fmt.Sprint(host, "-", round), namespace.NewInode{Data: []byte("x")})))
 								assert.Less(t, time.Since(start), 1200*time.Millisecond, "%s, round %d", host, round)
 								time.Sleep(200 * time.Millisecond)
 							}

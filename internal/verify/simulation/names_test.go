@@ -12,6 +12,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -104,7 +105,7 @@ func (w *worker) makeNameCall(ctx context.Context) error {
 	switch call.kind {
 	case "create":
 		call.token = 1 + w.random.Uint32N(1<<30)
-		inode := client.NewInode{UID: call.token, Data: fmt.Append(nil, call.token)}
+		inode := namespace.NewInode{UID: call.token, Data: fmt.Append(nil, call.token)}
 		return w.names.record(call, func(*nameCall) error { return getError(w.volume.Create(ctx, format.RootID, name, inode)) })
 	case "unlink":
 		return w.names.record(call, func(*nameCall) error { return w.volume.Unlink(ctx, format.RootID, name) })
@@ -119,7 +120,7 @@ func (w *worker) makeNameCall(ctx context.Context) error {
 
 // lookUpName also checks the contents of the file that it finds. They may be gone only if the name is.
 func (s *simulation) lookUpName(ctx context.Context, volume *client.Volume, index int) error {
-	lookUp := func() (info client.Info, err error) {
+	lookUp := func() (info namespace.Info, err error) {
 		err = s.names.record(nameCall{kind: "lookup", name: index}, func(call *nameCall) (err error) {
 			info, err = volume.Lookup(ctx, format.RootID, formatName(index))
 			call.token = info.UID

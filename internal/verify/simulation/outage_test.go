@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -21,7 +22,7 @@ import (
 
 func createFile(t *testing.T, volume *client.Volume, name string, data []byte) format.FileID {
 	t.Helper()
-	info, err := volume.Create(t.Context(), format.RootID, name, client.NewInode{Mode: 0o644, Data: data})
+	info, err := volume.Create(t.Context(), format.RootID, name, namespace.NewInode{Mode: 0o644, Data: data})
 	require.NoError(t, err)
 	return info.ID
 }
@@ -97,7 +98,7 @@ func TestCallsEndWithoutQuorum(t *testing.T) {
 					calls := []func() error{
 						func() error { return volume.WriteAt(ctx, file, []byte("before"), 0) },
 						func() error { return volume.Truncate(ctx, file, 6) },
-						func() error { return getError(volume.Create(ctx, format.RootID, "new", client.NewInode{})) },
+						func() error { return getError(volume.Create(ctx, format.RootID, "new", namespace.NewInode{})) },
 					}
 					lost := cluster.Storage[:2]
 					if role == "meta" {

@@ -1,0 +1,155 @@
+package content
+
+import (
+	"context"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// base is the part of a file that mutations are applied to: its state, and the blocks that they may
+// cover only in part. Those blocks are the commit's read set, even if they are overwritten whole.
+type base struct {
+	state *fileState
+	// indices is ascending.
+	indices []uint64
+	blocks  map[uint64]block
+	// damage holds the error for each block that could not be read, and so has no plaintext.
+	damage map[uint64]error
+}
+
+// getBaseIndices returns the ascending indices of the blocks that mutations need under state.
+// Without a state, it leaves out the edge block that an append needs.
+func getBaseIndices(mutations []mutation, state *fileState) []uint64 {
+	indices := make([]uint64, 0, 2)
+	for index := range mutations {
+		if m := &mutations[index]; m.kind != kindAppend {
+			first, last := m.getBoundaryBlocks()
+			indices = append(indices, first, last)
+			if m.rewritesEdge(state) {
+				indices = append(indices, state.getEdgeIndex())
+			}
+		} else if state != nil {
+			indices = append(indices, state.getEdgeIndex())
+		}
+	}
+	slices.Sort(indices)
+	return slices.Compact(indices)
+}
+
+// getCachedBase assembles a base from the cache, or returns nil. It may well be stale.
+func (f *file) getCachedBase(mutations []mutation) *base {
+	state := f.lastState.Load()
+	if state == nil {
+		return nil
+	}
+	result := &base{state: state, indices: getBaseIndices(mutations, state), blocks: map[uint64]block{}}
+	for _, index := range result.indices {
+		if index > state.getEdgeIndex() {
+			continue
+		}
+		found, ok := f.engine.blocks.useBlock(f.getBlockKey(index))
+		if !ok || index == state.getEdgeIndex() && found.writeID != state.edgeWriteID {
+			return nil
+		}
+		result.blocks[index] = found
+	}
+	return result
+}
+
+// loadBase fetches the base of mutations at the versions in current, or in a new lookup if current is
+// nil. A version may be collected at any time after it is superseded, so a block counts as damaged
+// only if a later, linearizable lookup still names it.
+func (f *file) loadBase(ctx context.Context, mutations []mutation, current *blockMap) (*base, error) {
+	var damaged *base
+	for {
+		var err error
+		if current == nil {
+			current, err = f.lookUpBase(ctx, mutations, damaged == nil)
+			if err == nil && !areExtensionsAtEnd(mutations, current.state.Size) { // A stale length must not refuse one.
+				current, err = f.lookUpBase(ctx, mutations, false)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		if damaged != nil && damaged.hasVersions(current) {
+			return damaged, nil
+		}
+		fetched, err := f.fetchBase(ctx, mutations, current)
+		if err != nil || len(fetched.damage) == 0 {
+			return fetched, err
+		}
+		damaged, current = fetched, nil
+	}
+}
+
+// lookUpBase returns the map entries that mutations need.
+func (f *file) lookUpBase(ctx context.Context, mutations []mutation, allowStale bool) (*blockMap, error) {
+	request := &wire.LookupRequest{Ranges: getBaseRanges(mutations), AllowStale: allowStale}
+	f.requestBlocks(request)
+	return f.lookUp(ctx, request)
+}
+
+// getBaseRanges returns the blocks that mutations need whatever the file's length.
+func getBaseRanges(mutations []mutation) (ranges []*wire.BlockRange) {
+	for _, index := range getBaseIndices(mutations, nil) {
+		if last := len(ranges) - 1; last >= 0 && ranges[last].FirstBlock+uint64(ranges[last].BlockCount) == index {
+			ranges[last].BlockCount++
+		} else {
+			ranges = append(ranges, &wire.BlockRange{FirstBlock: index, BlockCount: 1})
+		}
+	}
+	return ranges
+}
+
+// newBase returns the base of mutations under current, without its blocks, and the versions of those.
+func newBase(mutations []mutation, current *blockMap) (result *base, extents []extent) {
+	result = &base{state: current.state, indices: getBaseIndices(mutations, current.state)}
+	for _, index := range result.indices {
+		if version := current.getVersion(index); version != (extent{}) {
+			extents = append(extents, version)
+		}
+	}
+	return result, extents
+}
+
+// fetchBase reads the blocks that mutations need, at the versions in current. A damaged block is no
+// error yet, because a mutation may replace it whole.
+func (f *file) fetchBase(ctx context.Context, mutations []mutation, current *blockMap) (*base, error) {
+	result, extents := newBase(mutations, current)
+	var err error
+	if result.blocks, err = f.getBlocks(ctx, extents); !errcode.IsDamage(err) {
+		return result, err
+	}
+	result.blocks, result.damage = map[uint64]block{}, map[uint64]error{}
+	for _, single := range extents {
+		blocks, err := f.getBlocks(ctx, []extent{single})
+		if errcode.IsDamage(err) {
+			result.damage[single.first] = err
+		} else if err != nil {
+			return nil, err
+		}
+		result.blocks[single.first] = block{writeID: single.writeID, plaintext: blocks[single.first].plaintext}
+	}
+	return result, nil
+}
+
+// hasVersions reports whether current names the same version of every block of the base.
+func (b *base) hasVersions(current *blockMap) bool {
+	return !slices.ContainsFunc(b.indices, func(index uint64) bool {
+		return b.blocks[index].writeID != current.getVersion(index).writeID
+	})
+}
+
+func (b *base) getReadSet() []*wire.BlockVersion {
+	readSet := make([]*wire.BlockVersion, len(b.indices))
+	for position, index := range b.indices {
+		readSet[position] = &wire.BlockVersion{BlockIndex: index}
+		if found, ok := b.blocks[index]; ok {
+			readSet[position].WriteId = found.writeID[:]
+		}
+	}
+	return readSet
+}

@@ -1,0 +1,105 @@
+package content
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+const (
+	// maxCombinerCount bounds the files that a client combines for at once. Each takes an operation slot.
+	maxCombinerCount = 256
+	// maxFilteredSlotCount bounds a combiner's replay filter. The term ends when it is full.
+	maxFilteredSlotCount = 1 << 16
+)
+
+// combiner applies other clients' mutations of one file, batch after batch, until the shard leader ends its term.
+type combiner struct {
+	file  *file
+	lease *lease
+	// operation is the ID of the next commit. It keeps the slot of the client's own mutation, because all
+	// other slots may be waiting in the queue.
+	operation *session.Operation
+	// hasDraft is set if operation may have stored fragments or sent a commit.
+	hasDraft bool
+	replays  replayFilter
+}
+
+// startCombiner serves a term in the background, starting with the grant from the reply to a commit.
+func (f *file) startCombiner(held *lease, op *session.Operation, first *wire.Grant) {
+	c := &combiner{file: f, lease: held, operation: op, replays: replayFilter{}}
+	isStarted := f.Volume.Client.StartTask(func(lifetime context.Context) {
+		// Close waits for the batch and the release, because an abandoned lease stalls the file until it expires.
+		ctx, cancel := context.WithCancel(context.WithoutCancel(lifetime))
+		defer cancel()
+		defer context.AfterFunc(lifetime, func() { time.AfterFunc(session.CleanupTimeout, cancel) })()
+		isRetired := c.serveTerm(ctx, lifetime, first)
+		if held.stop(false); !isRetired {
+			held.sendUpdate(ctx, true)
+		}
+		if c.hasDraft {
+			c.operation.AbortInBackground()
+		} else {
+			c.operation.Finish()
+		}
+	})
+	if !isStarted {
+		held.stop(false)
+		op.Finish()
+	}
+}
+
+// serveTerm reports whether the leader ended the term. It returns no error: the operations go back to their
+// own clients, which see any error that lasts.
+func (c *combiner) serveTerm(ctx, lifetime context.Context, grant *wire.Grant) (isRetired bool) {
+	f, client := c.file, c.file.Volume.Client
+	isOverLimit := f.engine.combinerCount.Add(1) > maxCombinerCount
+	defer f.engine.combinerCount.Add(-1)
+	for {
+		if grant.Lease != 0 {
+			grant = c.commitBatch(ctx, grant)
+		}
+		f.isShared.Store(true)
+		if grant == nil || lifetime.Err() != nil || isOverLimit || len(c.replays) > maxFilteredSlotCount {
+			return false
+		}
+		f.combinerID.Store(c.lease.combinerID)
+		if grant.Lease == 0 {
+			request := &wire.AwaitBatchRequest{Volume: uint64(f.Volume.ID), File: f.ID[:], CombinerId: c.lease.combinerID, LastLease: c.lease.getID()}
+			reply, err := session.Call(lifetime, client, f.Shard, wire.AwaitBatch, request)
+			if grant = reply.GetNext(); grant == nil {
+				return err == nil
+			}
+		}
+	}
+}
+
+// commitBatch returns the next grant, which is empty if there is no batch yet, or nil to end the term.
+func (c *combiner) commitBatch(ctx context.Context, grant *wire.Grant) *wire.Grant {
+	t := &transaction{file: c.file, operation: c.operation}
+	result, err := t.commitGrant(ctx, c.lease, grant, c.openBatch(ctx, grant.Batch))
+	if c.hasDraft = !result.isApplied; result.isApplied {
+		c.operation = c.operation.NewSuccessor()
+	}
+	if errors.Is(err, errcode.NoSpace) || errors.Is(err, errcode.Conflict) {
+		// AwaitBatch declines the batch. Alone, a mutation may fit the quota, and a truncate may use the space reserve.
+		return &wire.Grant{}
+	}
+	return result.next
+}
+
+// openBatch leaves out the operations that it cannot authenticate or has seen before. Their own clients then
+// apply them.
+func (c *combiner) openBatch(ctx context.Context, batch []*wire.QueuedOperation) []mutation {
+	mutations := make([]mutation, 0, len(batch))
+	for _, queued := range batch {
+		if m, err := c.file.openCopy(ctx, queued, c.lease.combinerID); err == nil && c.replays.admitCopy(queued) {
+			mutations = append(mutations, m)
+		}
+	}
+	return mutations
+}

@@ -1,0 +1,96 @@
+package content
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// Every draft discloses whether its appends add a block, even if its commit is then refused. A server that
+// could have one append drafted on many bases, or in many batches, would find its size by bisection. This
+// file bounds those disclosures (journal/length-oracle.md).
+
+const (
+	// maxDisclosureCount leaves at least half of the 12 bits of an append's size within a block unknown.
+	maxDisclosureCount = 6
+	// reservedDraftCount of those are kept for the client's own leases. Combiners that exit can void any number
+	// of copies without a fault, and a failover then voids one lease.
+	reservedDraftCount = 2
+	// A draft past maxDisclosureCount waits for extraDraftDelay, which exceeds session.DefaultTimeout, and each further one
+	// 1<<extraDraftDelayShift times as long. So a call without a timeout never fails, and 12 drafts take two years.
+	extraDraftDelay      = time.Minute
+	extraDraftDelayShift = 4
+)
+
+// errDisclosureLimit means that awaitExtraDraft must precede the next draft.
+var errDisclosureLimit = fmt.Errorf("%w: more attempts would reveal the size of the data", session.ErrAttemptLimit)
+
+// disclosures counts the drafts that a transaction's mutations may be part of: its own, and one for each
+// copy that it seals for a combiner.
+type disclosures struct {
+	count int
+	// extraCount is the number of drafts that awaitExtraDraft has allowed.
+	extraCount int
+	// lastEdgeWriteID identifies the base of the last draft. Another draft on it discloses nothing new.
+	lastEdgeWriteID format.WriteID
+}
+
+// recordDraft precedes a draft on start. It fails with errDisclosureLimit if none is left.
+func (t *transaction) recordDraft(start *base) error {
+	hasAppend := slices.ContainsFunc(t.mutations, func(m mutation) bool { return m.kind == kindAppend })
+	if !hasAppend || start.state.edgeWriteID == t.disclosures.lastEdgeWriteID {
+		return nil
+	}
+	if t.disclosures.count == maxDisclosureCount+t.disclosures.extraCount {
+		return errDisclosureLimit
+	}
+	t.disclosures.count++
+	t.disclosures.lastEdgeWriteID = start.state.edgeWriteID
+	return nil
+}
+
+// awaitExtraDraft allows one more draft after a delay, unless the call times out first. The caller holds no lease.
+func (t *transaction) awaitExtraDraft(ctx context.Context) error {
+	client, delay := t.file.Volume.Client, extraDraftDelay<<(extraDraftDelayShift*t.disclosures.extraCount)
+	client.Config().Logger.Warn("delaying an append, because more attempts would reveal its size", "file", t.file.ID, "attempts", t.disclosures.count, "delay", delay)
+	ctx, cancel := client.WithTimeout(ctx)
+	defer cancel()
+	if err := periodic.Sleep(ctx, delay); err != nil {
+		return fmt.Errorf("%w: %w", errcode.New(errcode.Unavailable, "append to file %v after %d attempts: %v", t.file.ID, t.disclosures.count, err), errDisclosureLimit)
+	}
+	t.disclosures.extraCount++
+	return nil
+}
+
+func (d *disclosures) canSealCopy() bool { return d.count < maxDisclosureCount-reservedDraftCount }
+
+// replayFilter lets a combiner draft each sealed copy once. It holds the latest copy of each slot.
+type replayFilter map[slotKey]copyPosition
+
+type slotKey struct {
+	sessionID uint64
+	slot      uint32
+}
+
+type copyPosition struct {
+	sequence   uint64
+	copyNumber uint32
+}
+
+// admitCopy reports whether an authenticated copy is later than all others of its slot, and records it.
+func (f replayFilter) admitCopy(queued *wire.QueuedOperation) bool {
+	key := slotKey{queued.Operation.GetSession(), queued.Operation.GetSlot()}
+	last, next := f[key], copyPosition{queued.Operation.GetSequence(), queued.CopyNumber}
+	if next.sequence < last.sequence || next.sequence == last.sequence && next.copyNumber <= last.copyNumber {
+		return false
+	}
+	f[key] = next
+	return true
+}

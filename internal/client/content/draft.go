@@ -1,0 +1,132 @@
+package content
+
+import (
+	"maps"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// draft is the result of applying mutations to a base in memory. It does no I/O.
+type draft struct {
+	base   *base
+	length int64
+	// blocks holds the plaintext of each block to write. It can alias a mutation's data, so a block
+	// is replaced and never modified.
+	blocks map[uint64][]byte
+	// aliasesData is set if any block does.
+	aliasesData bool
+	// truncatedBlockCount is the lowest block count that a truncate set, or 0.
+	truncatedBlockCount uint64
+	// hasEdge is set if the commit must write the edge block and reseal the length.
+	hasEdge bool
+	// hole is the blocks that a kindZero removes, or nil.
+	hole *wire.BlockRange
+	// appliedCount is the number of mutations in the draft.
+	appliedCount int
+}
+
+func newDraft(base *base) *draft {
+	return &draft{base: base, length: base.state.Size, blocks: map[uint64][]byte{}}
+}
+
+// apply adds a mutation and returns the offset at which it took effect. After an error the draft is
+// unchanged.
+func (d *draft) apply(m mutation) (offset int64, err error) {
+	if m.kind == kindAppend {
+		m.offset = d.length
+	}
+	if err := m.validate(); err != nil {
+		return 0, err
+	}
+	if m.mustExtend && m.offset != d.length {
+		return 0, errcode.New(errcode.Conflict, "a write that may be an append has offset %d, and another client has changed the length to %d", m.offset, d.length)
+	}
+	switch m.kind {
+	case kindTruncate:
+		err = d.truncate(m.offset)
+	case kindZero:
+		err = d.zero(m)
+	case kindEdit:
+		err = d.edit(m)
+	default:
+		err = d.write(m)
+	}
+	if err == nil {
+		d.appliedCount++
+	}
+	return m.offset, err
+}
+
+// isPureTruncate reports whether the draft is one truncate and nothing else.
+func (d *draft) isPureTruncate() bool { return d.appliedCount == 1 && d.truncatedBlockCount != 0 }
+
+func (d *draft) write(m mutation) error {
+	first, last := m.getBoundaryBlocks()
+	data, offset, end := m.data, m.offset, m.getEnd()
+	firstBlock, err := d.mergeBlock(first, data, offset)
+	if err != nil {
+		return err
+	}
+	lastBlock := firstBlock
+	if last != first {
+		if lastBlock, err = d.mergeBlock(last, data, offset); err != nil {
+			return err
+		}
+	}
+	d.blocks[first], d.blocks[last] = firstBlock, lastBlock
+	for index := first + 1; index < last; index++ {
+		d.blocks[index], d.aliasesData = data[getBlockOffset(index)-offset:][:format.BlockSize], true
+	}
+	if last >= getBlockIndex(d.length) {
+		d.length, d.hasEdge = max(d.length, end), true
+		if edge := getBlockIndex(d.length); edge > last {
+			d.blocks[edge] = newPlaintext()
+		}
+	}
+	return nil
+}
+
+// mergeBlock returns a copy of a block with the overlapping part of a write applied.
+func (d *draft) mergeBlock(index uint64, data []byte, offset int64) ([]byte, error) {
+	merged, start := newPlaintext(), getBlockOffset(index)
+	// Bytes past the length are zeros, so covering the bytes before it replaces the block whole.
+	if offset > start || offset+int64(len(data)) < min(start+format.BlockSize, d.length) {
+		old, err := d.getBlock(index)
+		if err != nil {
+			return nil, err
+		}
+		copy(merged, old)
+	}
+	copyOverlap(merged, start, data, offset)
+	return merged, nil
+}
+
+func (d *draft) truncate(length int64) error {
+	edge, edgeBlock := getBlockIndex(length), newPlaintext()
+	if keptCount := length - getBlockOffset(edge); keptCount > 0 {
+		old, err := d.getBlock(edge)
+		if err != nil {
+			return err
+		}
+		copy(edgeBlock[:keptCount], old)
+	}
+	maps.DeleteFunc(d.blocks, func(index uint64, _ []byte) bool { return index > edge })
+	d.blocks[edge], d.length, d.hasEdge = edgeBlock, length, true
+	if d.truncatedBlockCount == 0 || edge < d.truncatedBlockCount {
+		d.truncatedBlockCount = edge + 1
+	}
+	return nil
+}
+
+// getBlock returns the current plaintext of a boundary block, or nil for a hole.
+func (d *draft) getBlock(index uint64) ([]byte, error) {
+	if plaintext, ok := d.blocks[index]; ok {
+		return plaintext, nil
+	}
+	if d.truncatedBlockCount != 0 && index >= d.truncatedBlockCount {
+		return nil, nil
+	}
+	return d.base.blocks[index].plaintext, d.base.damage[index]
+}

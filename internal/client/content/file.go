@@ -1,0 +1,129 @@
+package content
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/client/seal"
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// Info describes the contents of a file at one generation.
+type Info struct {
+	Size       int64
+	Generation uint64
+	BlockCount uint64
+	// StoredBlockCount leaves out holes. For a while it can include blocks that were truncated or replaced.
+	StoredBlockCount uint64
+	CommitTime       time.Time
+	// ResealCount is the number of newest generations that changed no plaintext.
+	ResealCount uint64
+}
+
+// GetPlaintextGeneration returns the last generation that did more than reseal the contents.
+func (c Info) GetPlaintextGeneration() uint64 { return c.Generation - c.ResealCount }
+
+// fileState is an authenticated wire.FileState.
+type fileState struct {
+	Info
+	edgeWriteID format.WriteID
+	// edgeKeyEpoch is the epoch of the length, which is always sealed together with the edge block.
+	edgeKeyEpoch uint32
+}
+
+func (s *fileState) getEdgeIndex() uint64 { return s.BlockCount - 1 }
+
+// file is what the client remembers about a file. All of it can be recomputed.
+type file struct {
+	*session.File
+	store  *Store
+	engine *Engine
+	// lastState is the newest state that this client has seen, or nil.
+	lastState atomic.Pointer[fileState]
+	// isShared is set while other writers seem active, so cached blocks are probably stale.
+	isShared atomic.Bool
+	// combinerID is the combiner that the shard leader last announced, or 0.
+	combinerID atomic.Uint64
+	// noSpaceTime is when a write last failed with NoSpace, or nil.
+	noSpaceTime atomic.Pointer[time.Time]
+}
+
+func (f *file) getBlockKey(index uint64) blockKey {
+	return blockKey{volume: f.Volume.ID, file: f.ID, index: index}
+}
+
+// openState authenticates a state and remembers it.
+func (f *file) openState(ctx context.Context, sealed *wire.FileState) (*fileState, error) {
+	edgeWriteID, err := format.ParseID[format.WriteID](sealed.GetEdgeWriteId())
+	if err != nil {
+		return nil, errcode.New(errcode.Corrupt, "state of file %v: %v", f.ID, err)
+	}
+	state := &fileState{edgeWriteID: edgeWriteID, edgeKeyEpoch: seal.GetEpoch(sealed.SealedLength), Info: Info{
+		Generation:       sealed.Generation,
+		BlockCount:       sealed.BlockCount,
+		StoredBlockCount: sealed.StoredBlockCount,
+		CommitTime:       time.Unix(0, sealed.CommitTimeNs),
+		ResealCount:      sealed.ResealCount,
+	}}
+	err = f.UseKeys(ctx, func(keys *seal.FileKeys) (err error) {
+		state.Size, err = keys.OpenLength(sealed.SealedLength, sealed.BlockCount, edgeWriteID)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if previous := f.lastState.Load(); previous == nil || previous.Generation != state.Generation {
+		f.Volume.GetFile(f.ID).RecordChange() // The volume may have evicted f.File.
+	}
+	f.recordState(state)
+	return state, nil
+}
+
+// recordState ignores the older state of a pin or a stale lookup. Its length would make mayReachEdge take a
+// write at the end of the file for an interior one.
+func (f *file) recordState(state *fileState) {
+	for previous := f.lastState.Load(); previous == nil || previous.Generation <= state.Generation; previous = f.lastState.Load() {
+		if f.lastState.CompareAndSwap(previous, state) {
+			if previous != nil {
+				f.isShared.Store(previous.GetPlaintextGeneration() != state.GetPlaintextGeneration())
+			}
+			return
+		}
+	}
+}
+
+// lookUp reads the state and parts of the map at one generation. It fills in the request's file.
+func (f *file) lookUp(ctx context.Context, request *wire.LookupRequest) (*blockMap, error) {
+	request.Volume, request.File, request.Snapshot = uint64(f.Volume.ID), f.ID[:], f.Volume.SnapshotID
+	reply, err := session.Call(ctx, f.Volume.Client, f.Shard, wire.Lookup, request)
+	if err != nil {
+		return nil, err
+	}
+	current, err := f.openMap(ctx, reply)
+	if err == nil && request.Pin == nil && request.Snapshot == 0 {
+		f.cacheLookup(request.Ranges, current)
+	}
+	return current, err
+}
+
+// StatContent returns the current size and generation of a file.
+func (s *Store) StatContent(ctx context.Context, id format.FileID) (Info, error) {
+	current, err := s.getFile(id).lookUp(ctx, &wire.LookupRequest{})
+	if err != nil {
+		return Info{}, err
+	}
+	return current.state.Info, nil
+}
+
+// OpenState authenticates the state of a file that came with a reply about its inode.
+func (s *Store) OpenState(ctx context.Context, id format.FileID, sealed *wire.FileState) (Info, error) {
+	state, err := s.getFile(id).openState(ctx, sealed)
+	if err != nil {
+		return Info{}, err
+	}
+	return state.Info, nil
+}

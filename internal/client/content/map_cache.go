@@ -1,0 +1,167 @@
+package content
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"sync"
+	"unsafe"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+const (
+	// regionBlocks is the unit in which maps are cached. A shard reads a stripe's map with one scan.
+	regionBlocks = format.StripeBlocks
+	// regionBytes is the memory of a region without extents, its LRU entry included.
+	regionBytes = 256
+	extentBytes = int64(unsafe.Sizeof(extent{}))
+	// requiredConfirmations is the number of consecutive lookups that must agree with a region after a
+	// misprediction. A conflict costs about as much as that many lookups.
+	requiredConfirmations = 4
+)
+
+// mapCache predicts block maps from those that the client has seen or committed. A prediction may be
+// stale, so a lookup or the commit check validates every use.
+type mapCache struct {
+	mutex                    sync.Mutex
+	regions                  *simplelru.LRU[blockKey, *mapRegion]
+	usedBytes, capacityBytes int64
+}
+
+type mapRegion struct {
+	// extents is ascending and disjoint. Gaps are holes if isComplete is set. Otherwise it has only this
+	// client's commits.
+	extents    []extent
+	isComplete bool
+	// generation is that of the newest update.
+	generation uint64
+	// missCount counts the failed predictions of an incomplete region.
+	missCount            int
+	missingConfirmations int
+}
+
+// mapUpdate is the map of the blocks first to end-1 at a generation.
+type mapUpdate struct {
+	first, end uint64
+	extents    []extent
+	generation uint64
+	// isObserved is set for the result of a lookup, which tests the prediction that it replaces.
+	isObserved bool
+}
+
+func newMapCache(capacityBytes int64) *mapCache {
+	c := &mapCache{capacityBytes: capacityBytes}
+	// It fails only for a size below 1.
+	c.regions, _ = simplelru.NewLRU(math.MaxInt, func(_ blockKey, region *mapRegion) { c.usedBytes -= region.getSize() })
+	return c
+}
+
+// predictExtents returns the extents of the blocks first to end-1. If it has no prediction, it may name a
+// region that is worth loading: one that has missed before, so that a single access loads nothing.
+func (c *mapCache) predictExtents(f *file, first, end uint64) (extents []extent, isPredicted bool, regionsToLoad []uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	defer c.evictRegions(c.capacityBytes)
+	isPredicted = true
+	for start, count := range format.SplitRange(first, end-first, regionBlocks) {
+		region := c.getRegion(f, start)
+		isPredicted = isPredicted && region.isComplete && region.missingConfirmations == 0
+		for _, piece := range clipExtents(region.extents, start, start+count) {
+			extents = appendBlock(extents, piece)
+		}
+		if !region.isComplete {
+			if region.missCount++; region.missCount%2 == 0 {
+				regionsToLoad = append(regionsToLoad, start/regionBlocks)
+			}
+		}
+	}
+	return extents, isPredicted, regionsToLoad
+}
+
+// applyUpdate completes the regions that an update covers, and changes the complete ones that it overlaps.
+func (c *mapCache) applyUpdate(f *file, update mapUpdate) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	defer c.evictRegions(c.capacityBytes)
+	for start, count := range format.SplitRange(update.first, update.end-update.first, regionBlocks) {
+		region := c.getRegion(f, start)
+		c.usedBytes -= region.getSize()
+		region.applyUpdate(update, start, start+count)
+		c.usedBytes += region.getSize()
+	}
+}
+
+// recordMisprediction suspends the predictions for the regions of some blocks.
+func (c *mapCache) recordMisprediction(f *file, indices []uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, index := range indices {
+		if region, ok := c.regions.Peek(f.getBlockKey(index / regionBlocks)); ok {
+			region.missingConfirmations = requiredConfirmations
+		}
+	}
+}
+
+// trim evicts all but the most recently used keptBytes.
+func (c *mapCache) trim(keptBytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.evictRegions(keptBytes)
+}
+
+// getRegion returns the region of a block, and adds an incomplete one if there is none.
+func (c *mapCache) getRegion(f *file, index uint64) *mapRegion {
+	key := f.getBlockKey(index / regionBlocks)
+	region, ok := c.regions.Get(key)
+	if !ok {
+		region = new(mapRegion)
+		c.regions.Add(key, region)
+		c.usedBytes += region.getSize()
+	}
+	return region
+}
+
+func (c *mapCache) evictRegions(keptBytes int64) {
+	for c.usedBytes > max(keptBytes, 0) {
+		c.regions.RemoveOldest()
+	}
+}
+
+// applyUpdate applies the part of an update that lies in the region: the blocks first to end-1.
+func (r *mapRegion) applyUpdate(update mapUpdate, first, end uint64) {
+	extents, isWhole := clipExtents(update.extents, first, end), end-first == regionBlocks
+	isOvertaken := update.generation < r.generation
+	switch {
+	case !update.isObserved:
+	case r.isComplete && isOvertaken, !r.isComplete && !isWhole:
+		return
+	case r.isComplete && slices.Equal(extents, clipExtents(r.extents, first, end)):
+		r.missingConfirmations = max(r.missingConfirmations-1, 0)
+		return
+	case r.isComplete:
+		r.missingConfirmations = requiredConfirmations
+	case isOvertaken: // A busy writer's commits overtake every load.
+		for _, committed := range r.extents {
+			extents = replaceExtents(extents, committed.first, committed.end, []extent{committed})
+		}
+	}
+	r.extents = replaceExtents(r.extents, first, end, extents)
+	r.generation, r.isComplete = max(r.generation, update.generation), r.isComplete || isWhole
+}
+
+func (r *mapRegion) getSize() int64 { return regionBytes + int64(cap(r.extents))*extentBytes }
+
+// replaceExtents replaces the blocks first to end-1 of ascending extents, in place.
+func replaceExtents(extents []extent, first, end uint64, inserted []extent) []extent {
+	low := sort.Search(len(extents), func(position int) bool { return extents[position].end >= first })
+	high := sort.Search(len(extents), func(position int) bool { return extents[position].first > end })
+	// Adjacent extents are included, so that the pieces of one write merge as they do in a lookup.
+	merged := clipExtents(extents[low:high], 0, first)
+	for _, next := range slices.Concat(inserted, clipExtents(extents[low:high], end, math.MaxUint64)) {
+		merged = appendBlock(merged, next)
+	}
+	return slices.Replace(extents, low, high, merged...)
+}

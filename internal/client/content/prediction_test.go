@@ -1,0 +1,75 @@
+package content_test
+
+import (
+	"bytes"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/client/clienttest"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+func TestWritesByACachedMapNeedNoLookup(t *testing.T) {
+	var lookupCount atomic.Int64
+	options := simcluster.Options{Observe: func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		if _, isLookup := request.(*wire.LookupRequest); isLookup {
+			lookupCount.Add(1)
+		}
+	}}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		creator, other, model := cluster.OpenVolume("creator"), cluster.OpenVolume("other"), clienttest.NewRandomBytes(1, 500*format.BlockSize)
+		file := clienttest.CreateFile(t, creator, model)
+		for _, test := range []struct {
+			isCreator     bool
+			expectedCount int64
+		}{{true, 0}, {false, 4}} { // The first for the length, two misses, and the load of the region.
+			volume := other
+			if lookupCount.Store(0); test.isCreator {
+				volume = creator
+			}
+			for index := range 100 {
+				data, offset := clienttest.NewRandomBytes(uint64(index), format.BlockSize), 4*index*format.BlockSize+7+int(test.expectedCount)
+				require.NoError(t, volume.WriteAt(t.Context(), file, data, int64(offset)))
+				model = clienttest.WriteModel(model, data, offset)
+				synctest.Wait() // for a load in the background
+			}
+			require.Equal(t, test.expectedCount, lookupCount.Load())
+		}
+		require.True(t, bytes.Equal(model, clienttest.ReadFile(t, creator, file)))
+	})
+}
+
+// Storage has the superseded versions at first, and lacks them after a minute.
+func TestStaleMapsChangeNoResult(t *testing.T) {
+	for _, delay := range []time.Duration{0, time.Minute} {
+		simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+			ctx, stale, other := t.Context(), cluster.OpenVolume("stale"), cluster.OpenVolume("other")
+			original, replacement := bytes.Repeat([]byte("a"), 200*format.BlockSize), bytes.Repeat([]byte("b"), 200*format.BlockSize)
+			read, written, truncated := clienttest.CreateFile(t, stale, original), clienttest.CreateFile(t, stale, original), clienttest.CreateFile(t, stale, original)
+			require.NoError(t, other.WriteAt(ctx, read, replacement, 0))
+			require.NoError(t, other.WriteAt(ctx, written, replacement, 0))
+			require.NoError(t, other.Truncate(ctx, truncated, 5))
+			time.Sleep(delay)
+
+			buffer := make([]byte, 100*format.BlockSize)
+			byteCount, err := stale.ReadAt(ctx, truncated, buffer, 0)
+			require.NoError(t, err)
+			require.Equal(t, 5, byteCount)
+			require.Equal(t, 5, bytes.Count(buffer, []byte("a")), "truncated bytes in the buffer")
+
+			_, err = stale.ReadAt(ctx, read, buffer[:3], 0)
+			require.NoError(t, err)
+			require.Equal(t, "bbb", string(buffer[:3]))
+
+			require.NoError(t, stale.WriteAt(ctx, written, []byte("c"), 1))
+			require.Equal(t, "bcb", string(clienttest.ReadFile(t, other, written)[:3]))
+		})
+	}
+}

@@ -1,0 +1,108 @@
+package content
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// applyQueued submits the mutation to its file's queue until the combiner or this client has applied it, and
+// returns its sealed result.
+func (t *transaction) applyQueued(ctx context.Context) ([]byte, error) {
+	f, client := t.file, t.file.Volume.Client
+	waitContext, cancel := client.WithTimeout(ctx)
+	defer func() { cancel() }()
+	for request := t.newSubmission(ctx, f.combinerID.Load()); ; {
+		reply, err := t.submit(waitContext, request)
+		switch {
+		case err != nil:
+			return nil, err
+		case reply.Applied:
+			f.isShared.Store(true)
+			return reply.SealedResult, nil
+		case reply.CombinerId != 0:
+			f.combinerID.Store(reply.CombinerId)
+			request = t.newSubmission(ctx, reply.CombinerId)
+		case reply.Grant != nil:
+			f.combinerID.CompareAndSwap(request.Queued.CombinerId, 0)
+			if result, err := t.applyUnderLease(ctx, reply.Grant, request.CandidateId); err != nil || result.isApplied {
+				return result.sealedResult, err
+			}
+			request = t.newSubmission(ctx, 0)
+		}
+		if reply.InProgress || reply.Grant != nil {
+			cancel()
+			waitContext, cancel = client.WithTimeout(ctx)
+		}
+	}
+}
+
+func (t *transaction) submit(ctx context.Context, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
+	f := t.file
+	if err := ctx.Err(); err != nil {
+		return nil, errcode.New(errcode.Unavailable, "wait in the queue of file %v: %v", f.ID, err)
+	}
+	if err := t.operation.MarkSent(ctx); err != nil {
+		return nil, err
+	}
+	return metaclient.Call(ctx, f.Volume.Client.Meta(), f.Shard, wire.Submit, request)
+}
+
+// newSubmission returns a request that carries the mutation for a combiner, unless combinerID is 0 or only
+// this client may apply it.
+func (t *transaction) newSubmission(ctx context.Context, combinerID uint64) *wire.SubmitRequest {
+	f, client := t.file, t.file.Volume.Client
+	request := &wire.SubmitRequest{
+		Volume:      uint64(f.Volume.ID),
+		File:        f.ID[:],
+		Queued:      &wire.QueuedOperation{Operation: t.operation.ID},
+		Range:       getCoveringRange(t.mutations),
+		Relay:       f.engine.getRelayMode(),
+		RoundTripUs: uint32(min(client.Meta().GetShortestRoundTrip().Microseconds(), math.MaxUint32)),
+	}
+	isSupported, _ := client.HasMetaFeatureLevel(ctx, format.FeatureLevel1)
+	if isSupported && len(t.mutations) == 1 && t.mutations[0].isQueueable() && !t.isSolo && t.disclosures.canSealCopy() {
+		if request.CandidateId = session.NewNonce() | 1; combinerID != 0 {
+			request.Queued = t.sealCopy(combinerID)
+		}
+	}
+	return request
+}
+
+// applyUnderLease commits the client's own mutations. If the leader then makes it the combiner, it continues
+// under candidateID in the background.
+func (t *transaction) applyUnderLease(ctx context.Context, grant *wire.Grant, candidateID uint64) (outcome, error) {
+	held := t.file.newLease(candidateID)
+	result, err := t.commitGrant(ctx, held, grant, nil)
+	if result.isApplied && result.next != nil {
+		t.file.startCombiner(held, t.operation.NewSuccessor(), result.next)
+	} else {
+		held.stop(!result.isApplied)
+	}
+	return result, err
+}
+
+// commitGrant applies the transaction's mutations and then the queued ones to the state in grant.
+func (t *transaction) commitGrant(ctx context.Context, held *lease, grant *wire.Grant, queued []mutation) (outcome, error) {
+	held.setID(grant.Lease)
+	t.lease = held
+	defer func() { t.lease = nil }()
+	current, err := t.file.openMap(ctx, grant.Current)
+	if err != nil {
+		return outcome{}, err
+	}
+	if len(t.mutations) > 1 {
+		current = nil // It has only the first and last block of the submitted range.
+	}
+	start, err := t.file.loadBase(ctx, slices.Concat(t.mutations, queued), current)
+	if err != nil {
+		return outcome{}, err
+	}
+	return t.attemptCommit(ctx, start, queued)
+}

@@ -1,0 +1,72 @@
+package content
+
+import (
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// defaultDistantRoundTrip is the round-trip time from which a saved round trip outweighs the relay's load.
+// It is above the queueing delay of a saturated local network, where a new client may never see a short
+// round trip (journal/scale.md).
+const defaultDistantRoundTrip = 20 * time.Millisecond
+
+// getRelayMode asks for the relay if the client is distant. It goes by the shortest round trip, because overload
+// lengthens the others.
+func (e *Engine) getRelayMode() wire.RelayMode {
+	if !e.client.HasRelay() || e.client.Meta().GetShortestRoundTrip() < e.distantRoundTrip {
+		return wire.RelayMode_RELAY_NONE
+	}
+	return wire.RelayMode_RELAY_BLOCKS
+}
+
+// shouldRelay reports whether a commit carries its blocks to the leader. A batch does at any
+// distance, because its clients would otherwise wait while the combiner connects to storage servers.
+func (t *transaction) shouldRelay(request *wire.CommitRequest, blockCount int) bool {
+	engine := t.file.engine
+	return engine.client.HasRelay() && blockCount > 0 && blockCount <= format.MaxRelayBlocks && !t.hasRelayFailed &&
+		(len(request.Combined) > 0 || engine.getRelayMode() != wire.RelayMode_RELAY_NONE)
+}
+
+// requestBlocks asks for the blocks of a lookup's ranges to come with its reply, unless they are cached.
+// That loads a metadata server to save a round trip, so only a distant client does it.
+func (f *file) requestBlocks(request *wire.LookupRequest) {
+	engine, ranges := f.engine, request.Ranges
+	if engine.getRelayMode() == wire.RelayMode_RELAY_NONE {
+		return
+	}
+	if state := f.lastState.Load(); state != nil && len(ranges) == 1 && ranges[0].BlockCount > maxCachedBlocks && ranges[0].FirstBlock < state.BlockCount {
+		// Programs read small files into large buffers.
+		first := ranges[0].FirstBlock
+		ranges = []*wire.BlockRange{{FirstBlock: first, BlockCount: uint32(min(uint64(ranges[0].BlockCount), state.BlockCount-first))}}
+	}
+	var blockCount uint64
+	for _, blocks := range ranges {
+		blockCount += uint64(blocks.BlockCount)
+	}
+	if blockCount == 0 || blockCount > maxCachedBlocks {
+		return
+	}
+	request.Relay = wire.RelayMode_RELAY_BLOCKS
+	for _, blocks := range ranges {
+		for index := range uint64(blocks.BlockCount) {
+			if found, ok := engine.blocks.peekBlock(f.getBlockKey(blocks.FirstBlock + index)); ok {
+				request.Cached = append(request.Cached, &wire.BlockVersion{BlockIndex: blocks.FirstBlock + index, WriteId: found.writeID[:]})
+			}
+		}
+	}
+}
+
+// cacheRelayedBlocks decrypts the blocks that came with a map into the cache. One that fails
+// authentication is dropped, so it is read from the replicas, which finds and reports the bad copy.
+func (f *file) cacheRelayedBlocks(current *blockMap, reply *wire.LookupResponse) {
+	engine, keys := f.engine, f.GetKeys()
+	for _, sealed := range reply.Blocks {
+		version := current.getVersion(sealed.BlockIndex)
+		opened := block{writeID: version.writeID, plaintext: newPlaintext()}
+		if version.openBlock(keys, opened.plaintext, sealed.Data, sealed.BlockIndex) == nil {
+			engine.blocks.setBlock(f.getBlockKey(sealed.BlockIndex), opened)
+		}
+	}
+}

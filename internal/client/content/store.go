@@ -1,0 +1,71 @@
+package content
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+const defaultCacheBytes = 32 << 20
+
+// Engine holds the caches and the background work that all volumes of a client share.
+type Engine struct {
+	client                            *session.Client
+	defragmentDelay, distantRoundTrip time.Duration
+
+	blocks       *blockCache
+	maps         *mapCache
+	merges       mergeQueue
+	uploadWindow uploadWindow
+	// combinerCount is the number of files that this client is combining for.
+	combinerCount atomic.Int32
+}
+
+// NewEngine returns an Engine with empty caches. Its background work ends when client is closed.
+func NewEngine(client *session.Client) *Engine {
+	config := client.Config()
+	cacheBytes := cmp.Or(config.CacheBytes, defaultCacheBytes)
+	return &Engine{
+		client:           client,
+		defragmentDelay:  cmp.Or(config.DefragmentDelay, defaultDefragmentDelay),
+		distantRoundTrip: cmp.Or(config.DistantRoundTrip, defaultDistantRoundTrip),
+		blocks:           newBlockCache(cacheBytes),
+		maps:             newMapCache(cacheBytes / 4),
+	}
+}
+
+// Store reads and mutates the contents of the files of one volume.
+type Store struct {
+	engine *Engine
+	volume *session.Volume
+	files  *lru.Cache[format.FileID, *file]
+}
+
+// NewStore returns the Store of volume, which must belong to the client of engine.
+func NewStore(engine *Engine, volume *session.Volume) *Store {
+	return &Store{engine: engine, volume: volume, files: session.NewCache[format.FileID, *file](session.MaxCachedFiles)}
+}
+
+func (s *Store) getFile(id format.FileID) *file {
+	f, ok := s.files.Get(id)
+	if !ok {
+		f = &file{File: s.volume.GetFile(id), store: s, engine: s.engine}
+		s.files.Add(id, f)
+	}
+	return f
+}
+
+// TrimCaches frees all but the most used blocks and files, for a client that has become idle.
+func (s *Store) TrimCaches() {
+	cache := s.engine.blocks
+	cache.blocks.Resize(min(session.IdleCacheEntries, cache.capacity))
+	cache.blocks.Resize(cache.capacity)
+	s.engine.maps.trim(session.IdleCacheEntries * regionBytes)
+	session.TrimCache(s.files)
+	s.volume.TrimFiles()
+}

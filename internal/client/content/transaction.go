@@ -1,0 +1,214 @@
+package content
+
+import (
+	"context"
+	"errors"
+
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// maxOptimisticAppendSize is the size from which an append is not tried without the lease. Every block
+// of an append depends on its offset, so a conflict wastes the whole upload.
+const maxOptimisticAppendSize = 4 << 20
+
+// transaction applies mutations to one file, in order and as one operation, in as many attempts as that
+// takes.
+type transaction struct {
+	file *file
+	// mutations has more than one element only for a Batch, and is empty only for a combiner.
+	mutations  []mutation
+	isCreation bool
+	// expectedGeneration, if not 0, is the only plaintext generation that the mutations may follow.
+	expectedGeneration uint64
+
+	operation   *session.Operation
+	disclosures disclosures
+	// interior is the uploaded part of a large write that does not depend on the base, or nil.
+	interior *wire.Extent
+	// isSolo keeps the mutations from other clients: this client waits for a lease and applies them itself.
+	isSolo bool
+	// hasRelayFailed keeps later attempts from using the relay.
+	hasRelayFailed bool
+	// lease is set while this client holds the file's lease.
+	lease *lease
+}
+
+// outcome is what the shard answered. The zero value means that the operation is still pending.
+type outcome struct {
+	isApplied    bool
+	sealedResult []byte
+	// next is set while this client is the file's combiner.
+	next *wire.Grant
+}
+
+func (s *Store) newTransaction(id format.FileID, mutations ...mutation) *transaction {
+	f := s.getFile(id)
+	state := f.lastState.Load()
+	isAfterTruncate := false
+	for index := range mutations {
+		m := &mutations[index]
+		m.includesEnd = isAfterTruncate || mayReachEdge(state, m.getEnd())
+		isAfterTruncate = isAfterTruncate || m.kind == kindTruncate
+	}
+	return &transaction{file: f, mutations: mutations}
+}
+
+// run applies the mutations at most once, and returns the offset at which the first took effect.
+func (t *transaction) run(ctx context.Context) (offset int64, err error) {
+	if len(t.mutations) == 1 && len(t.mutations[0].data) == 0 {
+		return t.runOperations(ctx) // It may free space.
+	}
+	err = t.file.paceWrite(ctx, func() (err error) {
+		offset, err = t.runOperations(ctx)
+		return err
+	})
+	return offset, err
+}
+
+// runOperations starts another operation only if a session ends before the previous one is sent.
+func (t *transaction) runOperations(ctx context.Context) (int64, error) {
+	for index := range t.mutations {
+		if err := t.mutations[index].validate(); err != nil {
+			return 0, err
+		}
+	}
+	for {
+		op, err := t.file.BeginOperation(ctx)
+		if err != nil {
+			return 0, err
+		}
+		t.operation, t.interior = op, nil
+		sealedResult, err := t.applyWithRetries(ctx)
+		if err == nil {
+			op.Finish()
+		} else if sealedResult, err = op.Abandon(ctx, err); errors.Is(err, session.ErrReplaced) {
+			continue
+		} else if err != nil {
+			return 0, err
+		}
+		return t.file.openResult(ctx, op.ID, &t.mutations[0], sealedResult)
+	}
+}
+
+// applyWithRetries repeats apply while a replica is unreachable, or a server refuses the key epoch.
+func (t *transaction) applyWithRetries(ctx context.Context) (sealedResult []byte, err error) {
+	volume := t.file.Volume
+	err = volume.Client.RetryUnreachable(ctx, func() error {
+		return volume.RetryStaleKeys(ctx, func() (err error) {
+			if sealedResult, err = t.applyWithDelays(ctx); errors.Is(err, errcode.StaleKeyEpoch) {
+				t.interior = nil
+			}
+			return err
+		})
+	})
+	return sealedResult, err
+}
+
+// applyWithDelays repeats apply while it reaches the limit on disclosures.
+func (t *transaction) applyWithDelays(ctx context.Context) ([]byte, error) {
+	for {
+		if sealedResult, err := t.apply(ctx); !errors.Is(err, errDisclosureLimit) {
+			return sealedResult, err
+		}
+		if err := t.awaitExtraDraft(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// apply commits directly, or through the file's queue if it meets or expects another writer.
+func (t *transaction) apply(ctx context.Context) (sealedResult []byte, err error) {
+	start, err := t.selectBase(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if start != nil {
+		if result, err := t.attemptCommit(ctx, start, nil); err != nil && !t.isRefusedEdit(err) || result.isApplied {
+			return result.sealedResult, err
+		}
+		t.file.isShared.Store(true)
+		t.file.engine.maps.recordMisprediction(t.file, start.indices)
+	}
+	return t.applyQueued(ctx)
+}
+
+// selectBase returns the base of a direct commit, or nil if the queue is the faster way.
+func (t *transaction) selectBase(ctx context.Context) (*base, error) {
+	if t.isCreation {
+		return &base{state: &fileState{Info: Info{BlockCount: 1}}}, nil
+	}
+	first, isShared := &t.mutations[0], t.file.isShared.Load()
+	if t.disclosures.count > 0 {
+		return nil, nil // A retry spends its remaining drafts under a lease.
+	}
+	if !isShared && (first.kind != kindAppend || len(first.data) < maxOptimisticAppendSize) {
+		if cached := t.file.getCachedBase(t.mutations); cached != nil && areExtensionsAtEnd(t.mutations, cached.state.Size) {
+			return cached, nil
+		}
+	}
+	// A submission returns the file's state as a lookup does, and nobody can overtake it.
+	if first.kind == kindAppend || first.kind == kindTruncate && isShared {
+		return nil, nil
+	}
+	if predicted, err := t.file.predictBase(ctx, t.mutations); predicted != nil || err != nil {
+		return predicted, err
+	}
+	return t.file.loadBase(ctx, t.mutations, nil)
+}
+
+// attemptCommit runs steps 2 to 4 of the package comment: it applies the client's mutations and then the
+// queued ones of others to start, uploads the draft and commits it.
+func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []mutation) (outcome, error) {
+	if err := t.recordDraft(start); err != nil {
+		return outcome{}, err
+	}
+	for {
+		keys := t.file.GetKeys()
+		d, request, err := t.buildDraft(keys, start, queued)
+		if err != nil {
+			return outcome{}, err
+		}
+		if err := t.uploadDraft(ctx, keys, d, request); err != nil {
+			return outcome{}, err
+		}
+		reply, err := t.commitDraft(ctx, keys, d, request)
+		if !errors.Is(err, errUploadObsolete) {
+			return outcome{isApplied: isApplied(reply), sealedResult: reply.GetSealedResult(), next: reply.GetNext()}, err
+		}
+		t.interior, t.hasRelayFailed = nil, true
+	}
+}
+
+// buildDraft also returns the draft's commit, without extents and edge. A queued mutation that fails is
+// left out; its own client then runs it and sees the error.
+func (t *transaction) buildDraft(keys *session.FileKeys, start *base, queued []mutation) (*draft, *wire.CommitRequest, error) {
+	// An older base is only stale, and the shard decides.
+	if generation := start.state.GetPlaintextGeneration(); t.expectedGeneration != 0 && generation > t.expectedGeneration {
+		return nil, nil, errcode.New(errcode.Conflict, "file %v has generation %d, expected %d", t.file.ID, generation, t.expectedGeneration)
+	}
+	d, request := newDraft(start), t.file.newCommit(t.operation, start.getReadSet())
+	request.ExpectedGeneration = t.expectedGeneration
+	for index, m := range t.mutations {
+		offset, err := d.apply(m)
+		if err != nil {
+			return nil, nil, err
+		}
+		if index == 0 {
+			request.SealedResult = sealResult(keys, t.operation.ID, m.kind, offset)
+		}
+	}
+	for _, m := range queued {
+		if offset, err := d.apply(m); err == nil {
+			request.Combined = append(request.Combined, &wire.CombinedOperation{Operation: m.operation, SealedResult: sealResult(keys, m.operation, m.kind, offset)})
+		}
+	}
+	if d.appliedCount == 0 {
+		return nil, nil, errcode.New(errcode.Conflict, "none of %d queued operations on file %v can be applied", len(queued), t.file.ID)
+	}
+	request.Create, request.Hole, request.Lease = t.isCreation, d.hole, t.lease.getID()
+	request.UseReserve = !t.isCreation && (d.isPureTruncate() || d.hole != nil)
+	return d, request, nil
+}

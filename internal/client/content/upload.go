@@ -1,0 +1,139 @@
+package content
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// uploadDraft sets a commit's extents. It makes the draft's blocks durable, or leaves that to
+// the relay. The blocks strictly inside a write that is too large to be combined are uploaded
+// once, however often its boundary blocks conflict.
+func (t *transaction) uploadDraft(ctx context.Context, keys *session.FileKeys, d *draft, request *wire.CommitRequest) error {
+	transfer := upload{file: t.file, keys: keys, blocks: d.blocks, commit: request, lease: t.lease}
+	if t.interior != nil {
+		return transfer.putBoundary(ctx, t.interior)
+	}
+	transfer.assignExtents()
+	if t.shouldRelay(request, len(d.blocks)) {
+		transfer.attachBlocks()
+		return nil
+	}
+	if err := transfer.putBlocks(ctx); err != nil {
+		return err
+	}
+	if len(t.mutations) == 1 && t.mutations[0].kind == kindWrite && !t.mutations[0].isQueueable() {
+		first, last := t.mutations[0].getBoundaryBlocks()
+		t.interior = proto.CloneOf(request.Extents[0])
+		t.interior.FirstBlock, t.interior.BlockCount = first+1, uint32(last-first-1)
+	}
+	return nil
+}
+
+// upload seals the blocks of a draft for a commit.
+type upload struct {
+	file   *file
+	keys   *session.FileKeys
+	blocks map[uint64][]byte
+	commit *wire.CommitRequest
+	// lease, if not nil, is told of each stored fragment.
+	lease *lease
+}
+
+// assignExtents gives each run of consecutive blocks a fresh write ID.
+func (u *upload) assignExtents() {
+	var runs []extent
+	for _, index := range slices.Sorted(maps.Keys(u.blocks)) {
+		runs = appendBlock(runs, extent{first: index, end: index + 1})
+	}
+	for _, run := range runs {
+		writeID := format.NewWriteID()
+		u.commit.Extents = append(u.commit.Extents, &wire.Extent{FirstBlock: run.first, BlockCount: uint32(run.end - run.first), WriteId: writeID[:], KeyEpoch: u.keys.Epoch})
+	}
+}
+
+// attachBlocks adds the sealed blocks to the commit itself.
+func (u *upload) attachBlocks() {
+	sealed := make([]byte, 0, len(u.blocks)*format.SealedBlockSize)
+	for _, whole := range u.commit.Extents {
+		sealed = u.appendSealed(sealed, extent{first: whole.FirstBlock, end: whole.FirstBlock + uint64(whole.BlockCount), writeID: format.WriteID(whole.WriteId)})
+	}
+	u.commit.Relay, u.commit.SealedBlocks = wire.RelayMode_RELAY_BLOCKS, sealed
+}
+
+// putBlocks returns once a storage quorum holds every fragment of the commit's extents.
+func (u *upload) putBlocks(ctx context.Context) error {
+	type fragment struct {
+		blocks extent
+		parent *wire.Extent
+	}
+	var fragments []fragment
+	for _, whole := range u.commit.Extents {
+		whole.PlacementEpoch = math.MaxUint64
+		for first, count := range format.SplitRange(whole.FirstBlock, uint64(whole.BlockCount), format.FragmentBlocks) {
+			fragments = append(fragments, fragment{blocks: extent{first: first, end: first + count, writeID: format.WriteID(whole.WriteId)}, parent: whole})
+		}
+	}
+	var mutex sync.Mutex
+	window := &u.file.engine.uploadWindow
+	return session.RunWithConcurrency(ctx, window.getConcurrency(), fragments, func(ctx context.Context, next fragment) error {
+		start := time.Now()
+		epoch, err := u.putFragment(ctx, next.blocks)
+		window.recordPut(next.blocks, time.Since(start), u.file.Volume.Client.Meta().GetShortestRoundTrip())
+		if err != nil {
+			return fmt.Errorf("store blocks [%d, %d) of file %v: %w", next.blocks.first, next.blocks.end, u.file.ID, err)
+		}
+		u.lease.noteProgress()
+		mutex.Lock()
+		defer mutex.Unlock()
+		next.parent.PlacementEpoch = min(next.parent.PlacementEpoch, epoch)
+		return nil
+	})
+}
+
+// putBoundary puts only the blocks outside interior, which an earlier attempt has stored.
+func (u *upload) putBoundary(ctx context.Context, interior *wire.Extent) error {
+	for offset := range uint64(interior.BlockCount) {
+		delete(u.blocks, interior.FirstBlock+offset)
+	}
+	u.assignExtents()
+	if err := u.putBlocks(ctx); err != nil {
+		return err
+	}
+	u.commit.Extents = append(u.commit.Extents, interior)
+	slices.SortFunc(u.commit.Extents, func(a, b *wire.Extent) int { return cmp.Compare(a.FirstBlock, b.FirstBlock) })
+	return nil
+}
+
+func (u *upload) putFragment(ctx context.Context, blocks extent) (placementEpoch uint64, err error) {
+	client := u.file.Volume.Client
+	ctx, cancel := client.WithTimeout(ctx)
+	defer cancel()
+	return client.Storage().Put(ctx, &wire.PutRequest{
+		Range:        u.file.newFragmentRange(blocks),
+		Operation:    u.commit.Operation,
+		UseReserve:   u.commit.UseReserve,
+		SealedBlocks: u.appendSealed(make([]byte, 0, (blocks.end-blocks.first)*format.SealedBlockSize), blocks),
+	})
+}
+
+// appendSealed seals blocks into the spare capacity of sealed.
+func (u *upload) appendSealed(sealed []byte, blocks extent) []byte {
+	for index := blocks.first; index < blocks.end; index++ {
+		start := len(sealed)
+		sealed = sealed[:start+format.SealedBlockSize]
+		u.keys.SealBlock(sealed[start:], u.blocks[index], index, blocks.writeID)
+	}
+	return sealed
+}

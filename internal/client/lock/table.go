@@ -1,0 +1,211 @@
+package lock
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// Scope reports whether a call depends on a lock that the client holds on file.
+type Scope func(file format.FileID, held Lock) bool
+
+type lockScopeKey struct{}
+
+// WithScope returns a context whose mutations depend only on the locks in scope. By default a
+// mutation depends on every lock of its client, since a lock on one file often guards others.
+func WithScope(ctx context.Context, scope Scope) context.Context {
+	return context.WithValue(ctx, lockScopeKey{}, scope)
+}
+
+type lockKey struct {
+	volume format.VolumeID
+	file   format.FileID
+}
+
+// Table has the files on which a client holds or is changing locks.
+type Table struct {
+	client *session.Client
+
+	mutex sync.Mutex
+	files map[lockKey]*lockedFile
+	// bySession has the files whose held locks are not empty.
+	bySession map[uint64]map[*lockedFile]bool
+	queue     lockQueue
+}
+
+// NewTable returns an empty Table, and installs it as the guard of client.
+func NewTable(client *session.Client) *Table {
+	t := &Table{client: client, files: map[lockKey]*lockedFile{}, bySession: map[uint64]map[*lockedFile]bool{}}
+	client.SetGuard(t)
+	return t
+}
+
+// lockedFile is a client's view of the locks on one file. Its steps run one at a time, in call order.
+// A step changes sessionID, held and changed under the table's mutex, and alone uses remote and lostSession.
+type lockedFile struct {
+	table *Table
+	file  *session.File
+	// sessionID is the session that acquired held.
+	sessionID uint64
+	held      lockSet
+	// changed is closed and replaced when held changes.
+	changed chan struct{}
+	remote  remoteLocks
+	// lostSession is the last session whose locks could not be recovered.
+	lostSession uint64
+	// lastStep is closed when the last queued step has ended.
+	lastStep chan struct{}
+}
+
+// runStep queues step on a file and waits for it. The step runs on even if ctx ends, until it has
+// an answer or the client closes, so that the client always knows which locks it holds.
+func (t *Table) runStep(ctx context.Context, file *session.File, step func(context.Context, *lockedFile) error) error {
+	key, done := lockKey{file.Volume.ID, file.ID}, make(chan struct{})
+	t.mutex.Lock()
+	if t.files[key] == nil {
+		t.files[key] = &lockedFile{table: t, file: file, changed: make(chan struct{})}
+	}
+	locked := t.files[key]
+	previous := locked.lastStep
+	locked.lastStep = done
+	t.mutex.Unlock()
+
+	var err error
+	isStarted := t.client.StartTask(func(lifetime context.Context) {
+		defer close(done)
+		if previous != nil {
+			<-previous
+		}
+		err = step(session.WithoutGuard(lifetime), locked)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if locked.lastStep == done && len(locked.held) == 0 {
+			delete(t.files, key)
+		}
+	})
+	if !isStarted {
+		close(done)
+		return t.client.CheckOpen()
+	}
+	select {
+	case <-done:
+		return err
+	case <-ctx.Done():
+		return session.NewOutcomeUnknown(ctx.Err())
+	}
+}
+
+func (t *Table) setHeld(locked *lockedFile, sessionID uint64, held lockSet) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if delete(t.bySession[locked.sessionID], locked); len(t.bySession[locked.sessionID]) == 0 {
+		delete(t.bySession, locked.sessionID)
+	}
+	if len(held) > 0 {
+		if t.bySession[sessionID] == nil {
+			t.bySession[sessionID] = map[*lockedFile]bool{}
+		}
+		t.bySession[sessionID][locked] = true
+	}
+	close(locked.changed)
+	locked.sessionID, locked.held, locked.changed = sessionID, held, make(chan struct{})
+}
+
+// listExpired returns a copy of each file whose locks belong to a session before sessionID.
+func (t *Table) listExpired(sessionID uint64) (expired []lockedFile) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for holder, files := range t.bySession {
+		if holder < sessionID {
+			for locked := range files {
+				expired = append(expired, lockedFile{table: t, file: locked.file, sessionID: holder, held: locked.held})
+			}
+		}
+	}
+	return expired
+}
+
+// CheckSession fails if a call that runs under sessionID depends on a lock of an earlier session that cannot
+// be recovered. An operation keeps its session, so one that passes applies only while its locks are held.
+func (t *Table) CheckSession(ctx context.Context, sessionID uint64) error {
+	for _, locked := range t.listExpired(sessionID) {
+		scope, isScoped := ctx.Value(lockScopeKey{}).(Scope)
+		if !isScoped || slices.ContainsFunc(locked.held, func(held Lock) bool { return scope(locked.file.ID, held) }) {
+			if err := locked.requireRecovery(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// HasLostLocks reports whether the client may have lost a lock on any file. It sends no request.
+func (m *Manager) HasLostLocks() bool {
+	t := m.table
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for holder := range t.bySession {
+		if !t.client.IsSessionFresh(holder) {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *lockedFile) newLostError() error {
+	return errcode.New(errcode.LockLost, "locks on file %v ended with session %d; unlock or close the file to continue", l.file.ID, l.sessionID)
+}
+
+// CheckLocks fails with LockLost if the client has lost a lock on a file. A reader calls it after
+// reading. It sends a request only if the file is locked, and the session is overdue for renewal or
+// another client has changed the file. The second condition covers a client whose clock has stopped.
+func (m *Manager) CheckLocks(ctx context.Context, id format.FileID) error {
+	t := m.table
+	t.mutex.Lock()
+	var observed lockedFile
+	if locked := t.files[lockKey{m.volume.ID, id}]; locked != nil {
+		observed = lockedFile{table: t, file: locked.file, sessionID: locked.sessionID, held: locked.held}
+	}
+	t.mutex.Unlock()
+	if len(observed.held) == 0 {
+		return nil
+	}
+	sessionID, err := m.volume.Client.GetSessionID(ctx)
+	if err != nil {
+		return err
+	}
+	if sessionID != observed.sessionID {
+		return observed.requireRecovery(ctx)
+	}
+	file := m.volume.GetFile(id)
+	err = file.CheckAfterChange(func() error {
+		ctx, cancel := t.client.WithTimeout(ctx)
+		defer cancel()
+		return t.runStep(ctx, file, func(_ context.Context, locked *lockedFile) error { return locked.checkRecord(ctx) })
+	})
+	if errors.Is(err, errcode.LockLost) {
+		return observed.requireRecovery(ctx)
+	}
+	return err
+}
+
+// checkRecord fails with LockLost if the shard has dropped the held locks.
+func (l *lockedFile) checkRecord(ctx context.Context) error {
+	if len(l.held) == 0 {
+		return nil
+	}
+	if err := l.readTable(ctx); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(l.remote.records, func(record *wire.LockRecord) bool { return record.Session == l.sessionID }) {
+		return nil
+	}
+	l.file.Volume.Client.DiscardSession(l.sessionID)
+	return l.newLostError()
+}

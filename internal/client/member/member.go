@@ -1,0 +1,299 @@
+// Package member changes who has the keys of a volume: it invites, approves and revokes devices, and starts key
+// epochs. Package keyring does the cryptography, and this one the requests.
+//
+// Servers are not trusted with membership. Every change starts from a verified keyring, wraps keys only to
+// devices that the keyring or a signed invitation authenticates, and starts over after a concurrent change.
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// maxMemberAttempts bounds how often a change of members yields to concurrent ones.
+const maxMemberAttempts = 32
+
+// Manager changes the members of the volumes that its client administers. It is safe for concurrent use.
+type Manager struct{ client *session.Client }
+
+// NewManager returns a Manager that acts with the identity of client.
+func NewManager(client *session.Client) *Manager { return &Manager{client: client} }
+
+// changeKeyring calls change with the current keyring of a volume, and again after each conflict.
+func (m *Manager) changeKeyring(ctx context.Context, volume string, change func(*keyring.Keyring) error) (err error) {
+	for range maxMemberAttempts {
+		var current *keyring.Keyring
+		if current, err = m.client.OpenKeyring(ctx, volume); err != nil {
+			return err
+		}
+		if err = current.CheckAdministrator(); err != nil {
+			return err
+		}
+		if err = change(current); !errors.Is(err, errcode.Conflict) {
+			break
+		}
+	}
+	return err
+}
+
+// Invite creates an invitation for one device. The caller adds the cluster's authority to the result.
+func (m *Manager) Invite(ctx context.Context, volume, memberName string, role wire.Role, lifetime time.Duration) (secret *wire.InvitationSecret, err error) {
+	err = m.changeKeyring(ctx, volume, func(current *keyring.Keyring) (err error) {
+		var invitation *wire.Invitation
+		if invitation, secret, err = current.Invite(memberName, role, time.Now().Add(lifetime)); err != nil {
+			return err
+		}
+		issued, err := session.CallCluster(ctx, m.client, wire.CreateInvitation, invitation)
+		secret.Certificates, secret.MetaAddresses = issued.GetCertificates(), m.client.Config().MetaAddresses
+		return err
+	})
+	return secret, err
+}
+
+// Redeem binds an invitation to identity, and returns the certificate chain of its signing key. network
+// authenticates with the invitation's key. It can be repeated until the device is approved.
+func Redeem(ctx context.Context, network rpc.Network, secret *wire.InvitationSecret, identity *keyring.Identity, deviceName string) ([][]byte, error) {
+	pool := rpc.NewPool(network)
+	defer pool.Close()
+	key := identity.VerifyingKey()
+	issued, err := metaclient.Call(ctx, metaclient.New(pool, secret.MetaAddresses), format.ClusterGroup, wire.RedeemInvitation, &wire.RedeemInvitationRequest{
+		Volume:     secret.VolumeId,
+		MemberName: secret.MemberName,
+		Device:     &wire.Device{Key: key[:], Name: deviceName, Recipient: identity.Recipient().String()},
+	})
+	return issued.GetCertificates(), err
+}
+
+// Approve admits the device with the given fingerprint, which has redeemed an invitation for
+// memberName, in the role of that invitation. It succeeds if the member has that device already.
+func (m *Manager) Approve(ctx context.Context, volume, memberName string, fingerprint keyring.Fingerprint) (approved keyring.Device, err error) {
+	matches := func(device keyring.Device) bool {
+		return device.MemberName == memberName && device.Fingerprint() == fingerprint
+	}
+	err = m.changeKeyring(ctx, volume, func(current *keyring.Keyring) error {
+		applicants, err := m.listApplicants(ctx, current, memberName)
+		if err != nil {
+			return err
+		}
+		if index := slices.IndexFunc(applicants, func(a keyring.Applicant) bool { return a.HasJoined && matches(a.Device) }); index >= 0 {
+			approved = applicants[index].Device
+			return m.addDevices(ctx, current, []keyring.Device{approved})
+		}
+		_, devices, err := m.listDevices(ctx, volume, current, false)
+		if err != nil {
+			return err
+		}
+		if index := slices.IndexFunc(devices, matches); index >= 0 {
+			approved = devices[index]
+			return nil
+		}
+		if slices.ContainsFunc(applicants, func(a keyring.Applicant) bool { return a.HasJoined }) {
+			return errcode.New(errcode.PermissionDenied, "the device that joined volume %q as %q does not have fingerprint %v; if that is what the member's join printed, someone else has used the invitation", volume, memberName, fingerprint)
+		}
+		return errcode.New(errcode.NotFound, "no device has joined volume %q as %q with an unexpired invitation from a current administrator", volume, memberName)
+	})
+	return approved, err
+}
+
+// AddDevices admits devices whose identities the caller holds.
+func (m *Manager) AddDevices(ctx context.Context, volume string, devices ...keyring.Device) error {
+	return m.changeKeyring(ctx, volume, func(current *keyring.Keyring) error { return m.addDevices(ctx, current, devices) })
+}
+
+func (m *Manager) addDevices(ctx context.Context, current *keyring.Keyring, devices []keyring.Device) error {
+	return sendInBatches(ctx, devices, func(ctx context.Context, batch []keyring.Device) error {
+		request := &wire.AddMembersRequest{Volume: current.VolumeID()}
+		for _, device := range batch {
+			member, err := current.Approve(device)
+			if err != nil {
+				return err
+			}
+			request.Members = append(request.Members, member)
+		}
+		_, err := session.CallCluster(ctx, m.client, wire.AddMembers, request)
+		return err
+	})
+}
+
+// sendInBatches calls send, which encrypts to each device, on all cores.
+func sendInBatches(ctx context.Context, devices []keyring.Device, send func(context.Context, []keyring.Device) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(min(runtime.GOMAXPROCS(0)+1, 16))
+	for batch := range slices.Chunk(devices, wire.MaxMembersPerRequest) {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return send(ctx, batch)
+		})
+	}
+	return group.Wait()
+}
+
+// ListMembers returns the authenticated devices of a volume, and its open invitations.
+func (m *Manager) ListMembers(ctx context.Context, volume string) (devices []keyring.Device, applicants []keyring.Applicant, err error) {
+	err = m.changeKeyring(ctx, volume, func(current *keyring.Keyring) (err error) {
+		if current, devices, err = m.listDevices(ctx, volume, current, false); err == nil {
+			applicants, err = m.listApplicants(ctx, current, "")
+		}
+		return err
+	})
+	return devices, applicants, err
+}
+
+// listApplicants leaves out the invitations that have expired or that no current administrator signed.
+func (m *Manager) listApplicants(ctx context.Context, current *keyring.Keyring, memberName string) (applicants []keyring.Applicant, err error) {
+	for query := (&wire.InvitationQuery{Volume: current.VolumeID(), MemberName: memberName}); ; {
+		page, err := session.CallCluster(ctx, m.client, wire.ListInvitations, query)
+		if err != nil {
+			return nil, err
+		}
+		for _, invitation := range page.Invitations {
+			if applicant, err := current.VerifyInvitation(invitation); err == nil && applicant.Expiry.After(time.Now()) {
+				applicants = append(applicants, applicant)
+			}
+		}
+		if query.PageToken = page.NextPageToken; len(query.PageToken) == 0 {
+			return applicants, nil
+		}
+	}
+}
+
+// listDevices returns the devices in the epoch of known, and a keyring that is at least as recent.
+func (m *Manager) listDevices(ctx context.Context, volume string, known *keyring.Keyring, includeRecipients bool) (*keyring.Keyring, []keyring.Device, error) {
+	var members []*wire.Member
+	request := &wire.ListMembersRequest{Volume: known.VolumeID(), KeyEpoch: known.Epoch(), IncludeRecipients: includeRecipients}
+	for more := true; more; more = len(request.PageToken) > 0 {
+		page, err := session.CallCluster(ctx, m.client, wire.ListMembers, request)
+		if err != nil {
+			return nil, nil, err
+		}
+		members, request.PageToken = append(members, page.Members...), page.NextPageToken
+	}
+	current, err := m.client.OpenKeyring(ctx, volume)
+	if err != nil {
+		return nil, nil, err
+	}
+	if current.VolumeID() != known.VolumeID() || current.Epoch() != known.Epoch() {
+		return nil, nil, errcode.New(errcode.Conflict, "volume %q has left key epoch %d", volume, known.Epoch())
+	}
+	devices, err := current.VerifyMembers(members)
+	return current, devices, err
+}
+
+// Revoke ends the access of a member's device, which is given by name or fingerprint, and starts a key
+// epoch. An empty device selects all of the member's devices and open invitations.
+func (m *Manager) Revoke(ctx context.Context, volume, memberName, device string) error {
+	hadInvitations := false
+	if device == "" {
+		err := m.changeKeyring(ctx, volume, func(current *keyring.Keyring) error {
+			applicants, err := m.listApplicants(ctx, current, memberName)
+			if hadInvitations = len(applicants) > 0; hadInvitations {
+				_, err = session.CallCluster(ctx, m.client, wire.CancelInvitations, &wire.InvitationQuery{Volume: current.VolumeID(), MemberName: memberName})
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if err := m.SetRole(ctx, volume, memberName, device, wire.Role_NONE); !hadInvitations || !errors.Is(err, errcode.NotFound) {
+		return err
+	}
+	return nil
+}
+
+// SetRole changes the role of a member's device, or of all if device is empty, and starts a key epoch.
+func (m *Manager) SetRole(ctx context.Context, volume, memberName, device string, role wire.Role) error {
+	fingerprint, _ := keyring.ParseFingerprint(device)
+	isSelected := func(d keyring.Device) bool {
+		return d.MemberName == memberName && (device == "" || d.Name == device || d.Fingerprint() == fingerprint)
+	}
+	return m.startEpoch(ctx, volume, func(devices []keyring.Device) error {
+		first := slices.IndexFunc(devices, isSelected)
+		switch {
+		case first < 0 && device == "":
+			return errcode.New(errcode.NotFound, "volume %q has no member %q", volume, memberName)
+		case first < 0:
+			return errcode.New(errcode.NotFound, "member %q of volume %q has no device %q", memberName, volume, device)
+		case device != "" && slices.ContainsFunc(devices[first+1:], isSelected):
+			return errcode.New(errcode.InvalidArgument, "member %q has several devices called %q; give a fingerprint instead", memberName, device)
+		}
+		return nil
+	}, func(d keyring.Device) wire.Role {
+		if isSelected(d) {
+			return role
+		}
+		return d.Role
+	})
+}
+
+// RotateKey starts a key epoch with the same members.
+func (m *Manager) RotateKey(ctx context.Context, volume string) error {
+	return m.startEpoch(ctx, volume, func([]keyring.Device) error { return nil }, func(d keyring.Device) wire.Role { return d.Role })
+}
+
+// startEpoch wraps a new key to the devices that keep a role. When it returns, no server accepts data
+// under an older key. Each attempt has its own key; see keyring.Rotation.
+func (m *Manager) startEpoch(ctx context.Context, volume string, check func([]keyring.Device) error, getRole func(keyring.Device) wire.Role) error {
+	return m.changeKeyring(ctx, volume, func(known *keyring.Keyring) error {
+		current, devices, err := m.listDevices(ctx, volume, known, true)
+		if err != nil {
+			return err
+		}
+		if err := check(devices); err != nil {
+			return err
+		}
+		rotation := keyring.NewRotation()
+		request, remaining, err := current.Rotate(rotation, devices, getRole)
+		if err != nil {
+			return err
+		}
+		if err := m.stageGrants(ctx, current, rotation, remaining); err != nil {
+			return err
+		}
+		if _, err = session.CallCluster(ctx, m.client, wire.StartEpoch, request); errors.Is(err, errcode.Unavailable) {
+			return session.NewOutcomeUnknown(err)
+		} else if err != nil {
+			return err
+		}
+		// This stores the new head, so that this client never accepts a keyring without the change.
+		next, err := m.client.OpenKeyring(ctx, volume)
+		if err == nil && !next.HasRecord(request.Record) {
+			err = errcode.New(errcode.Corrupt, "the server confirmed the change, but its keyring of %d records does not contain it", next.Epoch())
+		}
+		if err != nil {
+			return fmt.Errorf("read the keyring after starting key epoch %d: %w", current.Epoch()+1, err)
+		}
+		return nil
+	})
+}
+
+func (m *Manager) stageGrants(ctx context.Context, current *keyring.Keyring, rotation keyring.Rotation, devices []keyring.Device) error {
+	return sendInBatches(ctx, devices, func(ctx context.Context, batch []keyring.Device) error {
+		request := &wire.StageGrantsRequest{Volume: current.VolumeID(), KeyEpoch: current.Epoch(), KeyCommitment: rotation.Commitment()}
+		for _, device := range batch {
+			grant, err := rotation.Wrap(device)
+			if err != nil {
+				return err
+			}
+			request.Grants = append(request.Grants, &wire.StageGrantsRequest_Grant{DeviceKey: device.Key[:], Grant: grant})
+		}
+		_, err := session.CallCluster(ctx, m.client, wire.StageGrants, request)
+		return err
+	})
+}

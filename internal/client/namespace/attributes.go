@@ -1,0 +1,251 @@
+package namespace
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/seal"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// permissionBits are the bits of a mode that SetAttributes changes.
+const permissionBits = fs.ModePerm | fs.ModeSetuid | fs.ModeSetgid | fs.ModeSticky
+
+// Info describes an inode.
+type Info struct {
+	ID format.FileID
+	// Parent is the parent of a directory. The root is its own parent.
+	Parent format.FileID
+	// Mode includes the type bits.
+	Mode     fs.FileMode
+	UID, GID uint32
+	// LinkCount is 0 once the inode is unlinked. For a directory it is 2 plus its subdirectories.
+	LinkCount uint32
+	// Size is the length of a regular file or of a symbolic link's target, and 0 otherwise.
+	Size int64
+	// Generation increases with every change to a file's contents or a directory's entries.
+	Generation uint64
+	// PlaintextGeneration is the last generation that did more than reseal the contents.
+	PlaintextGeneration uint64
+	BlockCount          uint64
+	StoredBlockCount    uint64
+	// ChangeIndex increases with every change to the inode, apart from a file's contents. For a directory,
+	// that includes its entries and the attributes that are set on its subdirectories.
+	ChangeIndex uint64
+	// AccessTime is the creation time unless it was set. Reads do not change it.
+	AccessTime time.Time
+	ModifyTime time.Time
+	ChangeTime time.Time
+	// Target is the target of a symbolic link.
+	Target string
+	// Device is the number of a device file.
+	Device uint64
+}
+
+// AttributeChange lists attributes to set. A nil field is left unchanged.
+type AttributeChange struct {
+	// Mode's type bits are ignored.
+	Mode       *fs.FileMode
+	UID, GID   *uint32
+	AccessTime *time.Time
+	// ModifyTime holds until the contents change.
+	ModifyTime *time.Time
+}
+
+func getInodeType(mode fs.FileMode) wire.Inode_Type {
+	switch {
+	case mode.IsRegular():
+		return wire.Inode_FILE
+	case mode.IsDir():
+		return wire.Inode_DIRECTORY
+	default:
+		return wire.Inode_SPECIAL
+	}
+}
+
+func encodeTime(t time.Time) *wire.InodeAttributes_Time {
+	return &wire.InodeAttributes_Time{UnixSeconds: t.Unix(), Nanoseconds: uint32(t.Nanosecond())}
+}
+
+func decodeTime(t *wire.InodeAttributes_Time) time.Time {
+	return time.Unix(t.UnixSeconds, int64(t.Nanoseconds))
+}
+
+// openedInode is an InodeView whose attributes have been authenticated.
+type openedInode struct {
+	id         format.FileID
+	view       *wire.InodeView
+	attributes *wire.InodeAttributes
+}
+
+// openInode authenticates the attributes of view, and with them its type, as those of inode id.
+func (t *Tree) openInode(ctx context.Context, id format.FileID, view *wire.InodeView) (openedInode, error) {
+	opened := openedInode{id, view, &wire.InodeAttributes{}}
+	if sealed := view.GetInode().GetAttributes(); sealed == nil && id == format.RootID {
+		// The IDs are -1 on Windows.
+		opened.attributes = &wire.InodeAttributes{Mode: uint32(fs.ModeDir | 0o755), Uid: uint32(max(os.Getuid(), 0)), Gid: uint32(max(os.Getgid(), 0))}
+	} else if err := t.openVersioned(ctx, id, seal.PurposeAttributes, sealed, opened.attributes); err != nil {
+		return openedInode{}, err
+	}
+	if expected := getInodeType(fs.FileMode(opened.attributes.Mode)); view.GetInode().GetType() != expected {
+		return openedInode{}, errcode.New(errcode.Corrupt, "inode %s has type %s, but its attributes are of type %s", id, view.GetInode().GetType(), expected)
+	}
+	return opened, nil
+}
+
+// openContents returns what stands for the contents of an inode of any type.
+func (t *Tree) openContents(ctx context.Context, opened openedInode) (content.Info, error) {
+	inode := opened.view.Inode
+	switch {
+	case inode.Type != wire.Inode_FILE:
+		return content.Info{Size: int64(len(opened.attributes.Target)), Generation: inode.Generation, CommitTime: time.Unix(0, inode.ModifyTimeNs)}, nil
+	case opened.view.State == nil:
+		return content.Info{}, errcode.New(errcode.DataMissing, "inode %s has no contents", opened.id)
+	}
+	return t.contents.OpenState(ctx, opened.id, opened.view.State)
+}
+
+func (t *Tree) openInfo(ctx context.Context, id format.FileID, view *wire.InodeView) (Info, error) {
+	opened, err := t.openInode(ctx, id, view)
+	if err != nil {
+		return Info{}, err
+	}
+	contents, err := t.openContents(ctx, opened)
+	if err != nil {
+		return Info{}, err
+	}
+	return opened.buildInfo(contents), nil
+}
+
+// openChangedInfo is openInfo for the reply to a mutation that has applied. If the reply was delayed
+// until the file was reclaimed, the Info describes no contents.
+func (t *Tree) openChangedInfo(ctx context.Context, id format.FileID, view *wire.InodeView) (Info, error) {
+	if view.GetInode().GetType() != wire.Inode_FILE || view.State != nil {
+		return t.openInfo(ctx, id, view)
+	}
+	opened, err := t.openInode(ctx, id, view)
+	if err != nil {
+		return Info{}, err
+	}
+	return opened.buildInfo(content.Info{}), nil
+}
+
+func (o openedInode) buildInfo(contents content.Info) Info {
+	inode, attributes := o.view.Inode, o.attributes
+	info := Info{
+		ID:                  o.id,
+		Mode:                fs.FileMode(attributes.Mode),
+		UID:                 attributes.Uid,
+		GID:                 attributes.Gid,
+		LinkCount:           inode.LinkCount,
+		Size:                contents.Size,
+		Generation:          contents.Generation,
+		PlaintextGeneration: contents.GetPlaintextGeneration(),
+		BlockCount:          contents.BlockCount,
+		StoredBlockCount:    contents.StoredBlockCount,
+		ChangeIndex:         inode.ChangeIndex,
+		AccessTime:          time.Unix(0, inode.CreateTimeNs),
+		ModifyTime:          contents.CommitTime,
+		ChangeTime:          time.Unix(0, inode.ChangeTimeNs),
+		Target:              string(attributes.Target),
+		Device:              attributes.Device,
+	}
+	if inode.Type == wire.Inode_DIRECTORY && inode.LinkCount > 0 {
+		copy(info.Parent[:], inode.Parent)
+		info.LinkCount = 2 + inode.SubdirectoryCount
+	}
+	if inode.Type == wire.Inode_FILE && contents.GetPlaintextGeneration() == 1 {
+		info.ModifyTime = time.Unix(0, inode.CreateTimeNs) // The contents may be those of a spare file.
+	}
+	if contents.CommitTime.After(info.ChangeTime) {
+		info.ChangeTime = contents.CommitTime
+	}
+	if attributes.AccessTime != nil {
+		info.AccessTime = decodeTime(attributes.AccessTime)
+	}
+	if attributes.ModifyTime != nil && contents.Generation-attributes.ModifyGeneration <= contents.ResealCount {
+		info.ModifyTime = decodeTime(attributes.ModifyTime)
+	}
+	return info
+}
+
+// SetAttributes atomically changes attributes of an inode.
+func (t *Tree) SetAttributes(ctx context.Context, id format.FileID, change AttributeChange) (Info, error) {
+	var reply *wire.InodeView
+	var start *inodeVersion // of the first read
+	err := t.retryInodeChange(ctx, id, func(ctx context.Context) error {
+		view, isCurrent, err := t.predictInode(ctx, id, change.ModifyTime != nil || start != nil)
+		if err != nil {
+			return err
+		}
+		opened, err := t.openInode(ctx, id, view)
+		if err != nil {
+			return err
+		}
+		if start != nil && change.isOverwrittenIn(opened, *start) {
+			reply = view
+			return nil
+		}
+		if start == nil && isCurrent {
+			start = new(opened.getVersion())
+		}
+		change.applyTo(opened)
+		reply, err = t.replaceVersioned(ctx, id, seal.PurposeAttributes, view.Inode.Attributes, opened.attributes)
+		return err
+	})
+	if err != nil {
+		return Info{}, err
+	}
+	t.recentInodes.Add(id, reply.Inode)
+	return t.openChangedInfo(ctx, id, reply)
+}
+
+// predictInode returns an inode as it is, or as it was last seen. The compare-and-swap does not check
+// the state of the contents, so the inode is current if needsState is set.
+func (t *Tree) predictInode(ctx context.Context, id format.FileID, needsState bool) (view *wire.InodeView, isCurrent bool, err error) {
+	if inode, ok := t.recentInodes.Peek(id); ok && !needsState {
+		t.recentInodes.Remove(id)
+		return &wire.InodeView{File: id[:], Inode: inode}, false, nil
+	}
+	view, err = t.fetchInode(ctx, &wire.GetInodeRequest{File: id[:], OmitState: !needsState})
+	return view, true, err
+}
+
+func (change AttributeChange) applyTo(opened openedInode) {
+	attributes, version := opened.attributes, opened.getVersion()
+	attributes.ChangeVersion, attributes.ChangedFields = version.attributeVersion+1, change.getFieldMask()
+	if change.Mode != nil {
+		attributes.Mode = uint32(fs.FileMode(attributes.Mode).Type() | *change.Mode&permissionBits)
+	}
+	if change.UID != nil {
+		attributes.Uid = *change.UID
+	}
+	if change.GID != nil {
+		attributes.Gid = *change.GID
+	}
+	if change.AccessTime != nil {
+		attributes.AccessTime = encodeTime(*change.AccessTime)
+	}
+	if change.ModifyTime != nil {
+		// A write that commits after this generation was read is ordered after the change.
+		attributes.ModifyTime, attributes.ModifyGeneration = encodeTime(*change.ModifyTime), version.generation
+	}
+}
+
+// retryOnConflict repeats a read followed by a compare-and-swap. Each conflict means that another
+// client has made progress. Within ChangeIf, a conflict is final, because a failed condition fails again.
+func (t *Tree) retryOnConflict(ctx context.Context, attempt func(context.Context) error) error {
+	ctx, cancel := t.volume.Client.WithTimeout(ctx)
+	defer cancel()
+	for {
+		if err := attempt(ctx); !errors.Is(err, errcode.Conflict) || ctx.Value(conditionKey{}) != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package namespace
+
+// A change of names can depend on the contents of files, which other shards hold. The client freezes
+// those files, compares their generations, and sends the change with conditions on their entries. A freeze
+// is part of a lock record, so it lasts until the change can no longer apply, even if the client crashes.
+
+import (
+	"context"
+	"errors"
+
+	"github.com/blindfs/blindfs/internal/client/seal"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// EntryCondition holds while an entry has the inode of Expected and, for a regular file, its contents.
+type EntryCondition struct {
+	Parent format.FileID
+	Name   string
+	// Expected is nil if the entry must not exist.
+	Expected *Info
+}
+
+// conditionSet is the context value under conditionKey. Its files were frozen by session.
+type conditionSet struct {
+	conditions []EntryCondition
+	sessionID  uint64
+}
+
+type conditionKey struct{}
+
+// ChangeIf calls change with a context whose namespace mutations apply only while all conditions hold,
+// and otherwise fail with Conflict. Writes to the files of the conditions wait until it returns.
+func (t *Tree) ChangeIf(ctx context.Context, conditions []EntryCondition, change func(context.Context) error) error {
+	if len(conditions) == 0 {
+		return change(ctx)
+	}
+	// A server of the first release would ignore the conditions.
+	if isSupported, err := t.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel1); err != nil {
+		return err
+	} else if !isSupported {
+		return errcode.New(errcode.UnsupportedVersion, "a conditional change needs feature level %d; upgrade every metadata server", format.FeatureLevel1)
+	}
+	sessionID, err := t.volume.Client.GetSessionID(ctx)
+	if err != nil {
+		return err
+	}
+	for _, condition := range conditions {
+		if expected := condition.Expected; expected != nil && expected.Mode.IsRegular() {
+			unfreeze, err := t.locks.Freeze(ctx, expected.ID)
+			defer unfreeze()
+			if err == nil {
+				err = t.checkGeneration(ctx, expected)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return change(context.WithValue(ctx, conditionKey{}, conditionSet{conditions, sessionID}))
+}
+
+func (t *Tree) checkGeneration(ctx context.Context, expected *Info) error {
+	actual, err := t.Stat(ctx, expected.ID)
+	if errors.Is(err, errcode.FileDeleted) || err == nil && actual.PlaintextGeneration != expected.PlaintextGeneration {
+		return errcode.New(errcode.Conflict, "file %v no longer has generation %d", expected.ID, expected.PlaintextGeneration)
+	}
+	return err
+}
+
+// addConditions adds the conditions of an enclosing ChangeIf to request.
+func (t *Tree) addConditions(ctx context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
+	set, isConditional := ctx.Value(conditionKey{}).(conditionSet)
+	if isConditional && set.sessionID != request.Operation.Session {
+		return errcode.New(errcode.LockLost, "session %d expired after it checked the conditions", set.sessionID)
+	}
+	for _, condition := range set.conditions {
+		key, err := t.buildChangeKey(ctx, keys, entryName{condition.Parent, condition.Name})
+		if err != nil {
+			return err
+		}
+		encoded := &wire.EntryCondition{Key: key}
+		if condition.Expected != nil {
+			encoded.Child = condition.Expected.ID[:]
+		}
+		request.Conditions = append(request.Conditions, encoded)
+	}
+	return nil
+}

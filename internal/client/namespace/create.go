@@ -1,0 +1,180 @@
+package namespace
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"strings"
+
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/seal"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// maxTargetSize is Linux's limit on the target of a symbolic link.
+const maxTargetSize = 4095
+
+// NewInode describes an inode to create.
+type NewInode struct {
+	// Mode includes the type bits.
+	Mode     fs.FileMode
+	UID, GID uint32
+	// Target is the target of a symbolic link.
+	Target string
+	// Device is the number of a device file.
+	Device uint64
+	// Data is the initial contents of a regular file.
+	Data []byte
+}
+
+// InheritFrom returns n as a new child of a directory with parentMode and parentGID. A setgid directory
+// passes its group to every child, and the setgid bit to subdirectories. Servers cannot apply this rule,
+// because modes and groups are sealed, so every front end must.
+func (n NewInode) InheritFrom(parentMode fs.FileMode, parentGID uint32) NewInode {
+	if parentMode&fs.ModeSetgid != 0 {
+		n.GID = parentGID
+		if n.Mode.IsDir() {
+			n.Mode |= fs.ModeSetgid
+		}
+	}
+	return n
+}
+
+func (n NewInode) validate() error {
+	switch n.Mode.Type() {
+	case 0, fs.ModeDir, fs.ModeSymlink, fs.ModeNamedPipe, fs.ModeSocket, fs.ModeDevice, fs.ModeDevice | fs.ModeCharDevice:
+	default:
+		return errcode.New(errcode.InvalidArgument, "mode %s has no supported type", n.Mode)
+	}
+	switch {
+	case len(n.Target) > maxTargetSize:
+		return errcode.New(errcode.NameTooLong, "target has %d bytes, expected at most %d", len(n.Target), maxTargetSize)
+	case (n.Target != "") != (n.Mode.Type() == fs.ModeSymlink) || strings.Contains(n.Target, "\x00"):
+		return errcode.New(errcode.InvalidArgument, "target %q is not valid for mode %s", n.Target, n.Mode)
+	case len(n.Data) > 0 && !n.Mode.IsRegular():
+		return errcode.New(errcode.InvalidArgument, "an inode of mode %s cannot have data", n.Mode)
+	}
+	return nil
+}
+
+// Create makes an inode under a new name. A regular file appears with all of its Data.
+func (t *Tree) Create(ctx context.Context, parent format.FileID, name string, inode NewInode) (Info, error) {
+	if err := validateNames(name); err != nil {
+		return Info{}, err
+	}
+	c := &creation{inode: inode, name: &entryName{parent, name}}
+	info, err := t.createInode(ctx, c)
+	t.recordHint(*c.name, info)
+	return info, err
+}
+
+// CreateUnlinked makes an inode without a name. It is deleted unless Link names it before the handle
+// is closed or the session ends.
+func (t *Tree) CreateUnlinked(ctx context.Context, inode NewInode) (Info, *Handle, error) {
+	if inode.Mode.IsDir() {
+		return Info{}, nil, errcode.New(errcode.InvalidArgument, "a directory cannot be created without a name")
+	}
+	c := &creation{inode: inode, holdToken: rand.Uint64()}
+	info, err := t.createInode(ctx, c)
+	if err != nil {
+		if errors.Is(err, errcode.OutcomeUnknown) {
+			t.openHandle(c.id, c.holdToken, c.sessionID).Close()
+		}
+		return Info{}, nil, err
+	}
+	return info, t.openHandle(c.id, c.holdToken, c.sessionID), nil
+}
+
+// creation is a Create or CreateUnlinked in progress.
+type creation struct {
+	inode     NewInode
+	name      *entryName // nil for CreateUnlinked
+	holdToken uint64
+
+	// The file ID and the session of the current attempt.
+	id        format.FileID
+	sessionID uint64
+}
+
+// errCreatorReplaced means that the session that committed the contents of a new file has ended, so
+// its shard may delete them. It is not a SessionExpired error, which would discard the new session.
+var errCreatorReplaced = errors.New("the session was replaced during the creation")
+
+func (t *Tree) createInode(ctx context.Context, c *creation) (Info, error) {
+	if err := c.inode.validate(); err != nil {
+		return Info{}, err
+	}
+	for {
+		if info, err := t.attemptCreation(ctx, c); !errors.Is(err, errCreatorReplaced) {
+			return info, err
+		}
+	}
+}
+
+// prepareContents sets the file ID of an attempt. For a regular file, it has committed contents.
+func (t *Tree) prepareContents(ctx context.Context, c *creation) (content.Info, error) {
+	c.id = format.NewFileID()
+	if !c.inode.Mode.IsRegular() {
+		return content.Info{}, nil
+	}
+	if len(c.inode.Data) == 0 {
+		if spare, ok := t.takeSpareFile(c.sessionID); ok {
+			c.id = spare.id
+			return spare.contents, nil
+		}
+	}
+	contents, err := t.contents.CreateContent(ctx, c.id, c.inode.Data)
+	if errors.Is(err, errcode.OutcomeUnknown) {
+		// Whatever became of the contents, no inode refers to them.
+		err = errcode.New(errcode.Unavailable, "the file was not created: %v", err)
+	}
+	return contents, err
+}
+
+func (t *Tree) attemptCreation(ctx context.Context, c *creation) (Info, error) {
+	mode := c.inode.Mode & (fs.ModeType | permissionBits)
+	padded, err := padAttributes(&wire.InodeAttributes{Mode: uint32(mode), Uid: c.inode.UID, Gid: c.inode.GID, Device: c.inode.Device, Target: []byte(c.inode.Target)})
+	if err != nil {
+		return Info{}, err
+	}
+	if c.sessionID, err = t.volume.Client.GetSessionID(ctx); err != nil {
+		return Info{}, err
+	}
+	contents, err := t.prepareContents(ctx, c)
+	if err != nil {
+		return Info{}, err
+	}
+
+	view, err := t.changeNamespace(ctx, func(ctx context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) (err error) {
+		if request.Operation.Session != c.sessionID {
+			return errCreatorReplaced
+		}
+		create := &wire.ChangeNamespaceRequest_Create{
+			File:             c.id[:],
+			Type:             getInodeType(mode),
+			SealedAttributes: sealVersioned(keys.File(c.id), seal.PurposeAttributes, 1, padded).Sealed,
+			HoldToken:        c.holdToken,
+		}
+		if c.name != nil {
+			create.SealedName = c.name.buildValue(keys, c.id).SealedName
+			create.Key, err = t.buildChangeKey(ctx, keys, *c.name)
+		}
+		request.Change = &wire.ChangeNamespaceRequest_Create_{Create: create}
+		return err
+	})
+	if err != nil {
+		return Info{}, err
+	}
+	t.recentInodes.Add(c.id, view.Inode)
+	if !mode.IsRegular() {
+		return t.openInfo(ctx, c.id, view)
+	}
+	opened, err := t.openInode(ctx, c.id, view)
+	if err != nil {
+		return Info{}, err
+	}
+	return opened.buildInfo(contents), nil
+}

@@ -1,0 +1,90 @@
+package namespace
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/blindfs/blindfs/internal/client/seal"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// entryName is the plaintext of a wire.EntryKey.
+type entryName struct {
+	parent format.FileID
+	name   string
+}
+
+func validateNames(names ...string) error {
+	for _, name := range names {
+		if len(name) > seal.MaxNameLength {
+			return errcode.New(errcode.NameTooLong, "name has %d bytes, expected at most %d", len(name), seal.MaxNameLength)
+		}
+		if name == "" || name == "." || name == ".." || strings.ContainsAny(name, "/\x00") {
+			return errcode.New(errcode.InvalidArgument, "%q is not a valid name for a directory entry", name)
+		}
+	}
+	return nil
+}
+
+func (e entryName) buildValue(keys *seal.Keys, child format.FileID) *wire.EntryValue {
+	return &wire.EntryValue{Child: child[:], SealedName: keys.File(e.parent).SealName(e.name, child)}
+}
+
+// openEntry authenticates that parent has given the returned name to the returned child.
+func (t *Tree) openEntry(ctx context.Context, parent format.FileID, view *wire.InodeView) (name string, child format.FileID, err error) {
+	if child, err = format.ParseID[format.FileID](view.File); err != nil {
+		return "", child, errcode.New(errcode.Corrupt, "entry of directory %s: %v", parent, err)
+	}
+	err = t.volume.GetFile(parent).UseKeys(ctx, func(keys *seal.FileKeys) (err error) {
+		name, err = keys.OpenName(view.SealedName, child)
+		return err
+	})
+	// Another member could seal a name such as "..", which a recursive copy would follow.
+	if err == nil && validateNames(name) != nil {
+		err = errcode.New(errcode.Corrupt, "directory %s has an entry with the invalid name %q", parent, name)
+	}
+	return name, child, err
+}
+
+// verifyEntry authenticates that view is the entry that was requested, and returns its child.
+func (t *Tree) verifyEntry(ctx context.Context, requested entryName, view *wire.InodeView) (format.FileID, error) {
+	name, child, err := t.openEntry(ctx, requested.parent, view)
+	if err == nil && name != requested.name {
+		err = errcode.New(errcode.Corrupt, "lookup of %q in directory %s returned the entry %q", requested.name, requested.parent, name)
+	}
+	return child, err
+}
+
+// changeNamespace applies a mutation at most once. build sets the request's change, and is called
+// again if the keys turn out to be retired.
+func (t *Tree) changeNamespace(ctx context.Context, build func(context.Context, *seal.Keys, *wire.ChangeNamespaceRequest) error) (reply *wire.InodeView, err error) {
+	if err := t.volume.CheckLive(); err != nil {
+		return nil, err
+	}
+	err = t.volume.Client.RunOperation(ctx, t.volume.Shard, func(ctx context.Context, operation *wire.OperationID) error {
+		var refusal error
+		err := t.volume.RetryStaleKeys(ctx, func() error {
+			keys := t.volume.Keys()
+			request := &wire.ChangeNamespaceRequest{Volume: uint64(t.volume.ID), Operation: operation, KeyEpoch: keys.Epoch()}
+			if err := t.addConditions(ctx, keys, request); err != nil {
+				return err
+			}
+			if err := build(ctx, keys, request); err != nil {
+				return err
+			}
+			reply, refusal = metaclient.Call(ctx, t.volume.Client.Meta(), t.volume.Shard, wire.ChangeNamespace, request)
+			return refusal
+		})
+		if errors.Is(refusal, errcode.StaleKeyEpoch) {
+			// No request followed the refusal, and RunOperation must know that it may be of a second copy.
+			return fmt.Errorf("%w, after %w", err, refusal)
+		}
+		return err
+	})
+	return reply, err
+}

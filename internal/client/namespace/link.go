@@ -1,0 +1,103 @@
+package namespace
+
+import (
+	"context"
+
+	"github.com/blindfs/blindfs/internal/client/seal"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// RenameFlags selects a variant of Rename, as in renameat2(2).
+type RenameFlags uint32
+
+const (
+	// RenameNoReplace fails with Exists if the new name is in use.
+	RenameNoReplace RenameFlags = 1 << iota
+	// RenameExchange swaps the children of two existing entries.
+	RenameExchange
+)
+
+// Link adds a name to an inode that is not a directory. With replace, it atomically takes the name
+// from another such inode.
+func (t *Tree) Link(ctx context.Context, id, parent format.FileID, name string, replace bool) (Info, error) {
+	if err := validateNames(name); err != nil {
+		return Info{}, err
+	}
+	entry := entryName{parent, name}
+	view, err := t.changeNamespace(ctx, func(ctx context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
+		key, err := t.buildChangeKey(ctx, keys, entry)
+		link := &wire.ChangeNamespaceRequest_Link{Key: key, Value: entry.buildValue(keys, id), Replace: replace}
+		request.Change = &wire.ChangeNamespaceRequest_Link_{Link: link}
+		return err
+	})
+	if err != nil {
+		return Info{}, err
+	}
+	return t.openChangedInfo(ctx, id, view)
+}
+
+// Unlink removes an entry whose child is not a directory.
+func (t *Tree) Unlink(ctx context.Context, parent format.FileID, name string) error {
+	return t.removeEntry(ctx, entryName{parent, name}, false)
+}
+
+// RemoveDirectory removes an entry whose child is an empty directory.
+func (t *Tree) RemoveDirectory(ctx context.Context, parent format.FileID, name string) error {
+	return t.removeEntry(ctx, entryName{parent, name}, true)
+}
+
+func (t *Tree) removeEntry(ctx context.Context, entry entryName, isDirectory bool) error {
+	if err := validateNames(entry.name); err != nil {
+		return err
+	}
+	_, err := t.changeNamespace(ctx, func(ctx context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
+		key, err := t.buildChangeKey(ctx, keys, entry)
+		remove := &wire.ChangeNamespaceRequest_Remove{Key: key, Directory: isDirectory}
+		request.Change = &wire.ChangeNamespaceRequest_Remove_{Remove: remove}
+		return err
+	})
+	return err
+}
+
+// Rename atomically moves an entry, with the semantics of rename(2).
+func (t *Tree) Rename(ctx context.Context, oldParent format.FileID, oldName string, newParent format.FileID, newName string, flags RenameFlags) error {
+	if flags != 0 && flags != RenameNoReplace && flags != RenameExchange {
+		return errcode.New(errcode.InvalidArgument, "rename flags %#x are not supported", flags)
+	}
+	if err := validateNames(oldName, newName); err != nil {
+		return err
+	}
+	source, destination := entryName{oldParent, oldName}, entryName{newParent, newName}
+	// A sealed name binds its child, so the children must be known first.
+	return t.retryOnConflict(ctx, func(ctx context.Context) error {
+		var destinationChild format.FileID
+		sourceChild, err := t.predictChild(ctx, source)
+		if err == nil && flags == RenameExchange {
+			destinationChild, err = t.predictChild(ctx, destination)
+		}
+		if err != nil {
+			return err
+		}
+		_, err = t.changeNamespace(ctx, func(ctx context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
+			sourceKey, err := t.buildChangeKey(ctx, keys, source)
+			if err != nil {
+				return err
+			}
+			destinationKey, err := t.buildChangeKey(ctx, keys, destination)
+			rename := &wire.ChangeNamespaceRequest_Rename{
+				Source:           sourceKey,
+				Destination:      destinationKey,
+				DestinationValue: destination.buildValue(keys, sourceChild),
+				NoReplace:        flags == RenameNoReplace,
+			}
+			if flags == RenameExchange {
+				rename.SourceValue = source.buildValue(keys, destinationChild)
+			}
+			request.Change = &wire.ChangeNamespaceRequest_Rename_{Rename: rename}
+			return err
+		})
+		return err
+	})
+}

@@ -1,0 +1,203 @@
+package namespace
+
+import (
+	"context"
+	"io/fs"
+
+	"github.com/blindfs/blindfs/internal/client/seal"
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+const (
+	// maxDirectoryHints is the number of entries per volume whose subdirectory is remembered.
+	maxDirectoryHints = 16384
+	// maxRecentHints is the number of looked-up entries, and of inodes, that are remembered for a
+	// mutation that follows.
+	maxRecentHints = 1024
+)
+
+// Entry is a directory entry.
+type Entry struct {
+	Name string
+	Info Info
+}
+
+// Stat describes an inode. It works for an unlinked inode until that is reclaimed, and then fails
+// with FileDeleted.
+func (t *Tree) Stat(ctx context.Context, id format.FileID) (Info, error) {
+	view, err := t.fetchInode(ctx, &wire.GetInodeRequest{File: id[:]})
+	if err != nil {
+		return Info{}, err
+	}
+	return t.openInfo(ctx, id, view)
+}
+
+func (t *Tree) fetchInode(ctx context.Context, request *wire.GetInodeRequest) (*wire.InodeView, error) {
+	request.Volume, request.Snapshot = uint64(t.volume.ID), t.volume.SnapshotID
+	return session.Call(ctx, t.volume.Client, t.volume.Shard, wire.GetInode, request)
+}
+
+// Lookup describes the child of a directory entry.
+func (t *Tree) Lookup(ctx context.Context, parent format.FileID, name string) (Info, error) {
+	infos, err := t.ResolveFrom(ctx, parent, []string{name})
+	if err != nil {
+		return Info{}, err
+	}
+	return infos[0], nil
+}
+
+// Resolve is ResolveFrom for the root directory.
+func (t *Tree) Resolve(ctx context.Context, names []string) ([]Info, error) {
+	return t.ResolveFrom(ctx, format.RootID, names)
+}
+
+// ResolveFrom looks up each name in the child of the previous one, and returns an Info per name. It
+// stops after a symbolic link. With an error, it returns the Infos of the names before the failure.
+//
+// It takes one round trip, and one more per directory that it has not seen under its current name.
+func (t *Tree) ResolveFrom(ctx context.Context, directory format.FileID, names []string) ([]Info, error) {
+	infos := make([]Info, 0, len(names))
+	for len(infos) < len(names) {
+		if err := validateNames(names[len(infos)]); err != nil {
+			return infos, err
+		}
+		steps := t.predictSteps(directory, names[len(infos):])
+		views, err := t.fetchEntries(ctx, steps, false)
+		if err != nil {
+			return infos, err
+		}
+		for i, step := range steps {
+			if step.parent != directory {
+				break // The prediction was wrong.
+			}
+			if i == len(views) {
+				return infos, newNotFoundError(step)
+			}
+			info, err := t.openStep(ctx, step, views[i])
+			if err != nil {
+				return infos, err
+			}
+			infos, directory = append(infos, info), info.ID
+			if len(infos) == len(names) || info.Mode.Type() == fs.ModeSymlink {
+				return infos, nil
+			}
+			if !info.Mode.IsDir() {
+				return infos, errcode.New(errcode.NotDirectory, "%q", step.name)
+			}
+		}
+	}
+	return infos, nil
+}
+
+func newNotFoundError(missing entryName) error {
+	return errcode.New(errcode.NotFound, "no entry %q", missing.name)
+}
+
+// predictSteps returns steps for as many names as have a known or hinted parent.
+func (t *Tree) predictSteps(parent format.FileID, names []string) []entryName {
+	var steps []entryName
+	for hinted := true; hinted && len(steps) < min(len(names), wire.MaxResolveSteps); {
+		step := entryName{parent, names[len(steps)]}
+		if validateNames(step.name) != nil {
+			break
+		}
+		steps = append(steps, step)
+		parent, hinted = t.directoryHints.Get(step)
+	}
+	return steps
+}
+
+func (t *Tree) openStep(ctx context.Context, step entryName, view *wire.InodeView) (Info, error) {
+	child, err := t.verifyEntry(ctx, step, view)
+	if err != nil {
+		return Info{}, err
+	}
+	info, err := t.openInfo(ctx, child, view)
+	t.recordHint(step, info)
+	t.recentChildren.Add(step, child)
+	t.recentInodes.Add(child, view.Inode)
+	return info, err
+}
+
+func (t *Tree) recordHint(name entryName, child Info) {
+	if child.Mode.IsDir() {
+		t.directoryHints.Add(name, child.ID)
+	}
+}
+
+func (t *Tree) fetchEntries(ctx context.Context, steps []entryName, omitState bool) (views []*wire.InodeView, err error) {
+	ctx, cancel := t.volume.Client.WithTimeout(ctx)
+	defer cancel()
+	err = t.volume.RetryStaleKeys(ctx, func() (err error) {
+		keys, entryKeys := t.volume.Keys(), make([]*wire.EntryKey, len(steps))
+		for i, step := range steps {
+			if entryKeys[i], err = t.buildEntryKey(ctx, keys, step, wire.MaxRetiredHashes/len(steps)); err != nil {
+				return err
+			}
+		}
+		if views, err = t.resolveKeys(ctx, keys, entryKeys, omitState); err == nil {
+			t.recordRetiredHashes(keys, steps, views)
+		}
+		return err
+	})
+	return views, err
+}
+
+func (t *Tree) resolveKeys(ctx context.Context, keys *seal.Keys, steps []*wire.EntryKey, omitState bool) ([]*wire.InodeView, error) {
+	request := &wire.ResolveNamesRequest{Volume: uint64(t.volume.ID), Snapshot: t.volume.SnapshotID, Steps: steps, OmitState: omitState, KeyEpoch: keys.Epoch()}
+	response, err := metaclient.Call(ctx, t.volume.Client.Meta(), t.volume.Shard, wire.ResolveNames, request)
+	return response.GetViews(), err
+}
+
+// predictChild returns the child that an entry has, or had at its last lookup. A lookup serves one call.
+func (t *Tree) predictChild(ctx context.Context, name entryName) (format.FileID, error) {
+	if child, ok := t.recentChildren.Peek(name); ok {
+		t.recentChildren.Remove(name)
+		return child, nil
+	}
+	views, err := t.fetchEntries(ctx, []entryName{name}, true)
+	if err != nil {
+		return format.FileID{}, err
+	}
+	if len(views) == 0 {
+		return format.FileID{}, newNotFoundError(name)
+	}
+	return t.verifyEntry(ctx, name, views[0])
+}
+
+// ReadDirectory returns a page of entries, in no meaningful order. cursor is nil for the first page
+// and next for each later one; next is nil after the last. A page can be empty. A listing holds every
+// entry that exists throughout it exactly once, and no name twice.
+func (t *Tree) ReadDirectory(ctx context.Context, id format.FileID, cursor []byte) (entries []Entry, next []byte, err error) {
+	entries, _, next, err = t.readPage(ctx, id, cursor)
+	return entries, next, err
+}
+
+func (t *Tree) readPage(ctx context.Context, id format.FileID, cursor []byte) (entries []Entry, nameHashes [][]byte, next []byte, err error) {
+	ctx, cancel := t.volume.Client.WithTimeout(ctx)
+	defer cancel()
+	request := &wire.ListDirectoryRequest{Volume: uint64(t.volume.ID), Snapshot: t.volume.SnapshotID, Directory: id[:], PageToken: cursor}
+	page, err := metaclient.Call(ctx, t.volume.Client.Meta(), t.volume.Shard, wire.ListDirectory, request)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	entries, nameHashes = make([]Entry, len(page.Views)), make([][]byte, len(page.Views))
+	for i, view := range page.Views {
+		name, child, err := t.openEntry(ctx, id, view)
+		if err != nil {
+			return nil, nil, nil, err
+		}
+		info, err := t.openInfo(ctx, child, view)
+		if err != nil {
+			return nil, nil, nil, err
+		}
+		entries[i], nameHashes[i] = Entry{name, info}, view.NameHash
+		t.recordHint(entryName{id, name}, info)
+	}
+	// The copy is nil for an empty token, and does not keep the page in memory.
+	return entries, nameHashes, append([]byte(nil), page.NextPageToken...), nil
+}

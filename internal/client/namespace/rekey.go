@@ -1,0 +1,155 @@
+package namespace
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/blindfs/blindfs/internal/client/seal"
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// RekeyProgress counts the work of Rekey. It can be read while Rekey runs.
+type RekeyProgress struct {
+	// BlockCount and ValueCount are the numbers of blocks, and of names and attributes, that were resealed.
+	BlockCount, ValueCount atomic.Int64
+}
+
+// rekeyer reseals the values of a volume that are older than an epoch.
+type rekeyer struct {
+	*Tree
+	epoch    uint32
+	progress *RekeyProgress
+}
+
+// Rekey reseals every block, length, name and attribute that is under a retired key epoch, and returns
+// the epoch that all of them have then reached. Each step is an ordinary conditional mutation that
+// changes no plaintext or modification time, so other clients can work meanwhile. It keeps no state:
+// after a crash it skips what is done. It ends with a pass that finds nothing.
+func (t *Tree) Rekey(ctx context.Context, progress *RekeyProgress) (epoch uint32, err error) {
+	if epoch, err = t.volume.RefreshKeys(ctx); err != nil {
+		return 0, err
+	}
+	r := rekeyer{t, epoch, progress}
+	countResealed := func() int64 { return progress.BlockCount.Load() + progress.ValueCount.Load() }
+	for previous := int64(-1); err == nil && countResealed() > previous; {
+		previous = countResealed()
+		err = r.runPass(ctx)
+	}
+	return r.epoch, err
+}
+
+// runPass goes on after damaged data, so that one bad block does not keep the rest under an old key.
+func (r rekeyer) runPass(ctx context.Context) error {
+	var firstDamage atomic.Pointer[error]
+	for request := (&wire.ListInodesRequest{Volume: uint64(r.volume.ID)}); ; {
+		page, err := session.Call(ctx, r.volume.Client, r.volume.Shard, wire.ListInodes, request)
+		if err != nil {
+			return err
+		}
+		if len(page.Files) == 0 {
+			break
+		}
+		err = session.RunParallel(ctx, page.Files, func(ctx context.Context, encoded []byte) error {
+			id, err := format.ParseID[format.FileID](encoded)
+			if err == nil {
+				err = r.resealInode(ctx, id)
+			}
+			if err == nil || errors.Is(err, errcode.FileDeleted) || errors.Is(err, errcode.NotFound) {
+				return nil
+			}
+			if err = fmt.Errorf("rekey inode %v: %w", id, err); errcode.IsDamage(err) {
+				firstDamage.CompareAndSwap(nil, &err)
+				return nil
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		request.After = page.Files[len(page.Files)-1]
+	}
+	if damage := firstDamage.Load(); damage != nil {
+		return *damage
+	}
+	return nil
+}
+
+func (r rekeyer) isRetired(sealed []byte) bool {
+	return len(sealed) > 0 && seal.GetEpoch(sealed) < r.epoch
+}
+
+func (r rekeyer) resealInode(ctx context.Context, id format.FileID) error {
+	var view *wire.InodeView
+	err := r.retryInodeChange(ctx, id, func(ctx context.Context) (err error) {
+		if view, err = r.fetchInode(ctx, &wire.GetInodeRequest{File: id[:], OmitState: true, IncludeExtendedAttributes: true}); err != nil {
+			return err
+		}
+		if err := r.resealVersioned(ctx, id, seal.PurposeAttributes, view.Inode.GetAttributes(), &wire.InodeAttributes{}); err != nil {
+			return err
+		}
+		return r.resealVersioned(ctx, id, seal.PurposeExtendedAttributes, view.ExtendedAttributes, &wire.ExtendedAttributes{})
+	})
+	switch {
+	case err != nil:
+		return err
+	case view.Inode.GetType() == wire.Inode_DIRECTORY:
+		return r.resealNames(ctx, id)
+	case view.Inode.GetType() == wire.Inode_FILE:
+		return r.contents.RekeyContent(ctx, id, r.epoch, &r.progress.BlockCount)
+	}
+	return nil
+}
+
+func (r rekeyer) resealVersioned(ctx context.Context, id format.FileID, purpose seal.Purpose, value *wire.VersionedValue, message attributeMessage) error {
+	if !r.isRetired(value.GetSealed()) {
+		return nil
+	}
+	err := r.openVersioned(ctx, id, purpose, value, message)
+	if err == nil {
+		_, err = r.replaceVersioned(ctx, id, purpose, value, message)
+	}
+	if err == nil {
+		r.progress.ValueCount.Add(1)
+	}
+	return err
+}
+
+func (r rekeyer) resealNames(ctx context.Context, directory format.FileID) error {
+	request := &wire.ListDirectoryRequest{Volume: uint64(r.volume.ID), Directory: directory[:]}
+	for more := true; more; more = len(request.PageToken) > 0 {
+		page, err := session.Call(ctx, r.volume.Client, r.volume.Shard, wire.ListDirectory, request)
+		if err != nil {
+			return err
+		}
+		err = session.RunParallel(ctx, page.Views, func(ctx context.Context, view *wire.InodeView) error {
+			if !r.isRetired(view.SealedName) {
+				return nil
+			}
+			name, child, err := r.openEntry(ctx, directory, view)
+			if err != nil {
+				return err
+			}
+			entry := entryName{directory, name}
+			_, err = r.changeNamespace(ctx, func(ctx context.Context, keys *seal.Keys, change *wire.ChangeNamespaceRequest) error {
+				key, err := r.buildChangeKey(ctx, keys, entry)
+				reseal := &wire.ChangeNamespaceRequest_ResealName{Key: key, Value: entry.buildValue(keys, child)}
+				change.Change = &wire.ChangeNamespaceRequest_ResealName_{ResealName: reseal}
+				return err
+			})
+			if err == nil {
+				r.progress.ValueCount.Add(1)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		request.PageToken = page.NextPageToken
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package namespace
+
+import (
+	"context"
+	"sync"
+
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// maxSpareFiles bounds the spare files of a volume, including those being committed.
+const maxSpareFiles = 32
+
+// spareFile is the committed, empty contents of a file that has no inode yet. Its shard deletes it
+// unless it gets one before its session ends.
+type spareFile struct {
+	id        format.FileID
+	sessionID uint64
+	contents  content.Info
+}
+
+// spareFiles lets the creation of an empty file skip the commit of its contents. The zero value is
+// disabled.
+type spareFiles struct {
+	mutex        sync.Mutex
+	isEnabled    bool
+	ready        []spareFile
+	pendingCount int
+}
+
+// EnableSpareFiles makes each creation of an empty file commit the contents of a later one in the
+// background, so that creations take one round trip. It is for long-lived clients, since up to
+// maxSpareFiles commits are wasted (journal/mount-speed.md).
+func (t *Tree) EnableSpareFiles() {
+	t.spares.mutex.Lock()
+	defer t.spares.mutex.Unlock()
+	t.spares.isEnabled = true
+}
+
+// takeSpareFile returns a spare file of session, if one is ready. Every call starts to commit another,
+// so their number grows until the calls stop missing.
+func (t *Tree) takeSpareFile(sessionID uint64) (spare spareFile, ok bool) {
+	s := &t.spares
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for !ok && len(s.ready) > 0 {
+		spare, s.ready = s.ready[0], s.ready[1:]
+		ok = spare.sessionID == sessionID
+	}
+	if s.isEnabled && len(s.ready)+s.pendingCount < maxSpareFiles {
+		s.pendingCount++
+		t.volume.Client.StartTask(func(ctx context.Context) { t.addSpareFile(ctx, sessionID) })
+	}
+	return spare, ok
+}
+
+// addSpareFile may commit under a later session than the given one, which no creation then has.
+func (t *Tree) addSpareFile(ctx context.Context, sessionID uint64) {
+	id := format.NewFileID()
+	contents, err := t.contents.CreateContent(ctx, id, nil)
+	s := &t.spares
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.pendingCount--; err == nil {
+		s.ready = append(s.ready, spareFile{id, sessionID, contents})
+	}
+}

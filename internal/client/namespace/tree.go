@@ -1,0 +1,44 @@
+package namespace
+
+import (
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// Tree reads and changes the directories and inodes of one volume. It is safe for concurrent use.
+type Tree struct {
+	volume   *session.Volume
+	contents *content.Store
+	locks    *lock.Manager
+
+	// directoryHints predicts the subdirectory of an entry. Every use is checked by a server.
+	directoryHints *lru.Cache[entryName, format.FileID]
+	// recentChildren and recentInodes save Rename and SetAttributes a read. A server checks them too.
+	recentChildren *lru.Cache[entryName, format.FileID]
+	recentInodes   *lru.Cache[format.FileID, *wire.Inode]
+	// nameEpochs and retiredHashes stay empty in the first key epoch. See name_hash.go.
+	nameEpochs    *lru.Cache[epochDirectory, []uint32]
+	retiredHashes *lru.Cache[epochName, []byte]
+	handles       handleTable
+	spares        spareFiles
+}
+
+// NewTree returns the Tree of volume. contents and locks must be those of the same volume.
+func NewTree(volume *session.Volume, contents *content.Store, locks *lock.Manager) *Tree {
+	return &Tree{
+		volume:   volume,
+		contents: contents,
+		locks:    locks,
+
+		directoryHints: session.NewCache[entryName, format.FileID](maxDirectoryHints),
+		recentChildren: session.NewCache[entryName, format.FileID](maxRecentHints),
+		recentInodes:   session.NewCache[format.FileID, *wire.Inode](maxRecentHints),
+		nameEpochs:     session.NewCache[epochDirectory, []uint32](maxDirectoryHints),
+		retiredHashes:  session.NewCache[epochName, []byte](maxDirectoryHints),
+	}
+}

@@ -1,0 +1,182 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/pki"
+	"github.com/blindfs/blindfs/internal/protocol/replica"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+)
+
+const (
+	// DefaultTimeout is the default of Config.Timeout.
+	DefaultTimeout = 30 * time.Second
+	// CleanupTimeout bounds requests whose loss only delays the release of resources on servers.
+	CleanupTimeout = 2 * time.Second
+)
+
+// Config configures a Client and the packages that are built on it.
+type Config struct {
+	// MetaAddresses lists at least one metadata server.
+	MetaAddresses []string
+	Network       rpc.Network
+	Identity      *keyring.Identity
+	Trust         keyring.Trust
+	// Credentials is the source of Network, which the client keeps up to date. It is nil on a network
+	// without certificates.
+	Credentials *pki.Store
+	// Timeout bounds how long a call may go without progress. Zero selects 30 s, and a negative
+	// value disables the bound.
+	Timeout time.Duration
+	// CacheBytes bounds the cache of decrypted blocks. Zero selects 32 MiB. Block maps take a quarter more.
+	CacheBytes int64
+	// DefragmentDelay is how long a fragmented page must go unwritten before the client merges its
+	// extents. Zero selects 1 minute, and a negative value disables background defragmentation.
+	DefragmentDelay time.Duration
+	// DistantRoundTrip is the round-trip time from which small transfers go through the metadata servers.
+	// Zero selects 20 ms.
+	DistantRoundTrip time.Duration
+	Logger           *slog.Logger
+	// WallClock reveals that the machine was suspended. The default is time.Now.
+	WallClock func() time.Time
+}
+
+// Client is one session with a cluster, with its own connections. It replaces a session that expires.
+type Client struct {
+	config     Config
+	pool       *rpc.Pool
+	meta       *metaclient.Client
+	storage    *replica.Client
+	shardCount uint32
+	hasRelay   bool
+	sessions   *sessionKeeper
+	slots      *slotPool
+	aborts     abortSet
+	// guard is nil until SetGuard.
+	guard Guard
+
+	// lifetime ends when the client is closed. The mutex orders its end with tasks.Go.
+	mutex       sync.Mutex
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	tasks       sync.WaitGroup
+}
+
+// Dial connects to a cluster. The session is opened by the first call that needs one.
+func Dial(ctx context.Context, config Config) (*Client, error) {
+	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.WallClock == nil {
+		config.WallClock = time.Now
+	}
+	c := &Client{
+		config: config,
+		pool:   rpc.NewPool(config.Network),
+		slots:  newSlotPool(),
+	}
+	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	c.meta = metaclient.New(c.pool, config.MetaAddresses)
+	c.storage = replica.New(c.pool, c.meta)
+	c.sessions = newSessionKeeper(c)
+
+	ctx, cancel := c.WithTimeout(ctx)
+	defer cancel()
+	cluster, err := c.meta.GetCluster(ctx)
+	if err != nil {
+		c.Close()
+		return nil, fmt.Errorf("connect to %v: %w", config.MetaAddresses, err)
+	}
+	c.shardCount, c.hasRelay = cluster.ShardCount, !cluster.IsRelayDisabled
+	if config.Credentials != nil {
+		c.maintainCredentials(ctx, cluster.MetaAddresses)
+	}
+	return c, nil
+}
+
+// Config returns the configuration, which the caller must not change.
+func (c *Client) Config() *Config { return &c.config }
+
+// Meta returns the connection to the metadata service.
+func (c *Client) Meta() *metaclient.Client { return c.meta }
+
+// Storage returns the connection to the storage servers.
+func (c *Client) Storage() *replica.Client { return c.storage }
+
+// Pool returns the connections to all servers.
+func (c *Client) Pool() *rpc.Pool { return c.pool }
+
+// ShardCount returns the number of the cluster's shards.
+func (c *Client) ShardCount() uint32 { return c.shardCount }
+
+// HasRelay reports whether the metadata servers transfer blocks for clients.
+func (c *Client) HasRelay() bool { return c.hasRelay }
+
+// Lifetime returns a context that ends when the client is closed.
+func (c *Client) Lifetime() context.Context { return c.lifetime }
+
+// Close ends the session, which releases its locks, pins and open files, and closes the connections.
+func (c *Client) Close() error {
+	c.mutex.Lock()
+	c.endLifetime()
+	c.mutex.Unlock()
+	c.tasks.Wait()
+	c.sessions.close()
+	c.pool.Close()
+	return nil
+}
+
+// StartTask runs task in the background unless the client is closed. Close cancels it and waits.
+func (c *Client) StartTask(task func(ctx context.Context)) (started bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.lifetime.Err() != nil {
+		return false
+	}
+	c.tasks.Go(func() { task(c.lifetime) })
+	return true
+}
+
+// CheckOpen fails with Closed once Close has been called.
+func (c *Client) CheckOpen() error {
+	if c.lifetime.Err() != nil {
+		return errcode.New(errcode.Closed, "client is closed")
+	}
+	return nil
+}
+
+// WithTimeout applies Config.Timeout to one step of a call.
+func (c *Client) WithTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if c.config.Timeout < 0 {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, c.config.Timeout)
+}
+
+// Call sends a request to the leader of a Raft group, within Config.Timeout.
+func Call[Request, Response any](ctx context.Context, c *Client, group uint32, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
+	ctx, cancel := c.WithTimeout(ctx)
+	defer cancel()
+	return metaclient.Call(ctx, c.meta, group, method, request)
+}
+
+// CallCluster is Call for the cluster group.
+func CallCluster[Request, Response any](ctx context.Context, c *Client, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
+	return Call(ctx, c, format.ClusterGroup, method, request)
+}
+
+// HasMetaFeatureLevel reports whether every metadata server supports level. It can turn true late.
+func (c *Client) HasMetaFeatureLevel(ctx context.Context, level uint32) (bool, error) {
+	ctx, cancel := c.WithTimeout(ctx)
+	defer cancel()
+	cluster, err := c.meta.GetCluster(ctx)
+	return cluster.GetPlacement().GetMetaFeatureLevel() >= level, err
+}

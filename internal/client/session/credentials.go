@@ -1,0 +1,66 @@
+package session
+
+import (
+	"context"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/pki"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// credentialsInterval is the period at which a client reads the revocations and checks its own expiry.
+const credentialsInterval = time.Minute
+
+// maintainCredentials updates the credentials once before it returns, so that short commands do so too,
+// and then in the background. A failure leaves the client usable, and the next period retries.
+func (c *Client) maintainCredentials(ctx context.Context, metaAddresses []string) {
+	update := func(ctx context.Context) {
+		c.fetchRevocations(ctx, metaAddresses)
+		c.renewCertificateIfDue(ctx)
+	}
+	update(ctx)
+	c.StartTask(func(ctx context.Context) {
+		for range periodic.Ticks(ctx, credentialsInterval) {
+			update(ctx)
+		}
+	})
+}
+
+// fetchRevocations asks every metadata server, because a revoked one would withhold its own revocation.
+// It waits only for a majority, so that a server that is down causes no delay.
+func (c *Client) fetchRevocations(ctx context.Context, addresses []string) {
+	results := make(chan error, len(addresses))
+	for _, address := range addresses {
+		c.StartTask(func(ctx context.Context) {
+			_, err := c.config.Credentials.SyncWithServer(ctx, c.pool, wire.SyncMetaCredentials, address, &wire.ServerCredentials{})
+			results <- err
+		})
+	}
+	for resultCount, successCount := 0, 0; resultCount < len(addresses) && successCount <= len(addresses)/2; resultCount++ {
+		select {
+		case err := <-results:
+			if err == nil {
+				successCount++
+			} else {
+				c.config.Logger.Debug("revocations were not updated", "error", err)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *Client) renewCertificateIfDue(ctx context.Context) {
+	credentials := c.config.Credentials.GetCredentials()
+	if !credentials.Peer.IsMember || time.Until(credentials.GetExpiry()) > pki.RenewalPeriod {
+		return
+	}
+	chain, err := CallCluster(ctx, c, wire.RenewMemberCertificate, &wire.Empty{})
+	if err == nil {
+		err = c.config.Credentials.InstallCertificate(chain.Certificates)
+	}
+	if err != nil {
+		c.config.Logger.Warn("certificate was not renewed", "expiry", credentials.GetExpiry(), "error", err)
+	}
+}

@@ -1,0 +1,76 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// maxKeyEpochs bounds the keyring that a client downloads.
+const maxKeyEpochs = 1 << 20
+
+// CreateVolume creates an empty volume with new keys.
+func (c *Client) CreateVolume(ctx context.Context, name string) error {
+	volume, err := keyring.Create(name, c.config.Identity, c.config.Trust)
+	if err != nil {
+		return err
+	}
+	if _, err = CallCluster(ctx, c, wire.CreateVolume, volume); err != nil {
+		return err
+	}
+	// This stores the head, so that this client never accepts an earlier volume of the same name.
+	_, err = keyring.Open(name, volume, c.config.Identity, c.config.Trust)
+	return err
+}
+
+// DeleteVolume deletes a volume with its keys. Its blocks are collected in the background.
+func (c *Client) DeleteVolume(ctx context.Context, name string) error {
+	volume, err := CallCluster(ctx, c, wire.GetVolume, &wire.GetVolumeRequest{Name: name, AfterEpoch: math.MaxUint32})
+	if err == nil {
+		_, err = CallCluster(ctx, c, wire.DeleteVolume, &wire.DeleteVolumeRequest{Volume: volume.Id})
+	}
+	return err
+}
+
+// FetchVolume returns a volume as the servers store it, with its whole keyring and this client's grant.
+// Nothing in it is verified.
+func (c *Client) FetchVolume(ctx context.Context, name string) (*wire.Volume, error) {
+	request := &wire.GetVolumeRequest{Name: name}
+	if c.config.Identity != nil {
+		key := c.config.Identity.VerifyingKey()
+		request.DeviceKey = key[:]
+	}
+	var records [][]byte
+	for {
+		volume, err := CallCluster(ctx, c, wire.GetVolume, request)
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, volume.Keyring...)
+		if request.AfterEpoch = uint32(len(records)); len(volume.Keyring) == 0 || request.AfterEpoch >= min(volume.KeyEpoch, maxKeyEpochs) {
+			volume.Keyring = records
+			return volume, nil
+		}
+	}
+}
+
+// OpenKeyring fetches and verifies the keyring of a volume.
+func (c *Client) OpenKeyring(ctx context.Context, name string) (*keyring.Keyring, error) {
+	// The head is read after the reply. If another client has advanced it meanwhile, an honest reply
+	// looks rolled back, and a later one does not.
+	for previousEpoch := uint32(0); ; {
+		volume, err := c.FetchVolume(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		opened, err := keyring.Open(name, volume, c.config.Identity, c.config.Trust)
+		if !errors.Is(err, errcode.Corrupt) || volume.KeyEpoch <= previousEpoch {
+			return opened, err
+		}
+		previousEpoch = volume.KeyEpoch
+	}
+}

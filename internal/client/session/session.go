@@ -1,0 +1,133 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// renewalsPerTimeout is how often a session is renewed within its timeout.
+const renewalsPerTimeout = 5
+
+// session is the immutable result of one opening or renewal.
+type session struct {
+	id        uint64
+	timeout   time.Duration
+	renewedAt time.Time
+	// renewedAtWall has no monotonic reading.
+	renewedAtWall time.Time
+}
+
+// isFresh reports whether the session is very likely alive. The answer only spares applications
+// OutcomeUnknown errors; safety does not depend on it. The wall clock is consulted as well, because
+// the monotonic clock stops while a laptop is suspended.
+func (s *session) isFresh(wallTime time.Time) bool {
+	return max(time.Since(s.renewedAt), wallTime.Sub(s.renewedAtWall)) < s.timeout*2/3
+}
+
+// sessionKeeper opens a session on demand, renews it, and replaces it once it has expired.
+type sessionKeeper struct {
+	client  *Client
+	current atomic.Pointer[session]
+	// renewal admits one opening or renewal at a time, and guards isRenewing.
+	renewal    *semaphore.Weighted
+	isRenewing bool
+}
+
+func newSessionKeeper(client *Client) *sessionKeeper {
+	return &sessionKeeper{client: client, renewal: semaphore.NewWeighted(1)}
+}
+
+// GetSessionID returns the ID of a session that was recently confirmed to be alive. Later sessions have higher IDs.
+func (c *Client) GetSessionID(ctx context.Context) (uint64, error) {
+	if err := c.CheckOpen(); err != nil {
+		return 0, err
+	}
+	current := c.sessions.current.Load()
+	for current == nil || !current.isFresh(c.config.WallClock()) {
+		if err := c.sessions.renew(ctx, current); err != nil {
+			return 0, err
+		}
+		current = c.sessions.current.Load()
+	}
+	return current.id, nil
+}
+
+// IsSessionFresh reports whether GetSessionID would return id without a request.
+func (c *Client) IsSessionFresh(id uint64) bool {
+	current := c.sessions.current.Load()
+	return current != nil && current.id == id && current.isFresh(c.config.WallClock())
+}
+
+// renew extends the observed session, or opens a new one if there is none or it has expired. It does
+// nothing if another caller has done so meanwhile.
+func (k *sessionKeeper) renew(ctx context.Context, observed *session) error {
+	ctx, cancel := k.client.WithTimeout(ctx)
+	defer cancel()
+	if err := k.renewal.Acquire(ctx, 1); err != nil {
+		return errcode.New(errcode.Unavailable, "renew session: %v", err)
+	}
+	defer k.renewal.Release(1)
+	if k.current.Load() != observed {
+		return nil
+	}
+
+	var reply *wire.Session
+	var err error
+	start, wallStart := time.Now(), k.client.config.WallClock().Round(0)
+	if observed != nil {
+		reply, err = metaclient.Call(ctx, k.client.meta, format.ClusterGroup, wire.RenewSession, &wire.SessionRequest{Id: observed.id})
+	}
+	if observed == nil || errors.Is(err, errcode.SessionExpired) {
+		reply, err = metaclient.Call(ctx, k.client.meta, format.ClusterGroup, wire.OpenSession, &wire.Empty{})
+	}
+	if err != nil {
+		return err
+	}
+	renewed := &session{id: reply.Id, timeout: time.Duration(reply.TimeoutMs) * time.Millisecond, renewedAt: start, renewedAtWall: wallStart}
+	// A session that a shard refused during the call stays discarded.
+	if !k.current.CompareAndSwap(observed, renewed) {
+		return nil
+	}
+	k.client.meta.NotePlacementEpoch(reply.PlacementEpoch)
+	if (observed == nil || observed.id != renewed.id) && k.isRenewing && k.client.guard != nil {
+		k.client.StartTask(func(ctx context.Context) { k.client.guard.RecoverSession(ctx, renewed.id) })
+	}
+	if !k.isRenewing {
+		k.isRenewing = k.client.StartTask(func(ctx context.Context) { k.renewPeriodically(ctx, renewed.timeout/renewalsPerTimeout) })
+	}
+	return nil
+}
+
+func (k *sessionKeeper) renewPeriodically(ctx context.Context, interval time.Duration) {
+	for range periodic.Ticks(ctx, interval) {
+		if err := k.renew(ctx, k.current.Load()); err != nil && ctx.Err() == nil {
+			k.client.config.Logger.Warn("session renewal failed", "error", err)
+		}
+	}
+}
+
+// DiscardSession forgets the session with the given ID, after a shard has refused it.
+func (c *Client) DiscardSession(id uint64) {
+	for current := c.sessions.current.Load(); current != nil && current.id == id; current = c.sessions.current.Load() {
+		c.sessions.current.CompareAndSwap(current, nil)
+	}
+}
+
+// close ends the session. If the cluster is unreachable, the session expires instead.
+func (k *sessionKeeper) close() {
+	if current := k.current.Swap(nil); current != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), CleanupTimeout)
+		defer cancel()
+		_, _ = metaclient.Call(ctx, k.client.meta, format.ClusterGroup, wire.CloseSession, &wire.SessionRequest{Id: current.id})
+	}
+}

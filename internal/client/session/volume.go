@@ -1,0 +1,141 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/blindfs/blindfs/internal/client/seal"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// Volume identifies an open volume, or a snapshot of one, and holds its keys. Its exported fields never change.
+type Volume struct {
+	Client *Client
+	ID     format.VolumeID
+	// Shard holds the directory tree.
+	Shard uint32
+	// SnapshotID is 0 unless the Volume is from WithSnapshot.
+	SnapshotID uint64
+
+	name  string
+	keys  atomic.Pointer[seal.Keys]
+	files *lru.Cache[format.FileID, *File]
+	// isReadOnly is that of the keyring loaded last.
+	isReadOnly        atomic.Bool
+	isRecoveryEnabled atomic.Bool
+}
+
+// OpenVolume returns a volume with its verified keys.
+func (c *Client) OpenVolume(ctx context.Context, name string) (*Volume, error) {
+	opened, err := c.OpenKeyring(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	v := c.newVolume(name, format.VolumeID(opened.VolumeID()), opened.Keys())
+	v.isReadOnly.Store(opened.IsReadOnly())
+	return v, nil
+}
+
+func (c *Client) newVolume(name string, id format.VolumeID, keys *seal.Keys) *Volume {
+	v := &Volume{Client: c, ID: id, Shard: format.GetVolumeShard(id, c.shardCount), name: name, files: NewCache[format.FileID, *File](MaxCachedFiles)}
+	v.keys.Store(keys)
+	return v
+}
+
+// WithSnapshot returns a read-only Volume for the snapshot of v that has snapshotID.
+func (v *Volume) WithSnapshot(snapshotID uint64) *Volume {
+	snapshot := v.Client.newVolume(v.name, v.ID, v.Keys())
+	snapshot.SnapshotID = snapshotID
+	return snapshot
+}
+
+// CheckLive fails with PermissionDenied if v is a snapshot. It must precede every mutation.
+func (v *Volume) CheckLive() error {
+	if v.SnapshotID != 0 {
+		return errcode.New(errcode.PermissionDenied, "a snapshot of volume %q is read-only", v.name)
+	}
+	return nil
+}
+
+// SetRecoveryEnabled sets whether the locks and open files of v outlast a session that expires.
+func (v *Volume) SetRecoveryEnabled(isEnabled bool) { v.isRecoveryEnabled.Store(isEnabled) }
+
+// IsRecoveryEnabled returns the last argument of SetRecoveryEnabled.
+func (v *Volume) IsRecoveryEnabled() bool { return v.isRecoveryEnabled.Load() }
+
+// CanRecover reports whether recovery is enabled and the cluster supports it.
+func (v *Volume) CanRecover(ctx context.Context) (bool, error) {
+	if !v.IsRecoveryEnabled() {
+		return false, nil
+	}
+	return v.Client.meta.HasFeatureLevel(ctx, format.FeatureLevel1)
+}
+
+// Keys returns the keys of the newest keyring that v has loaded.
+func (v *Volume) Keys() *seal.Keys { return v.keys.Load() }
+
+// RefreshKeys loads the keys of the volume's current epoch, and returns that epoch.
+func (v *Volume) RefreshKeys(ctx context.Context) (epoch uint32, err error) {
+	current, err := v.Client.OpenKeyring(ctx, v.name)
+	if err != nil {
+		return 0, err
+	}
+	return current.Epoch(), v.LoadKeys(ctx, current.Epoch())
+}
+
+// RetryStaleKeys calls attempt, and again with a reloaded keyring for as long as it reports StaleKeyEpoch.
+func (v *Volume) RetryStaleKeys(ctx context.Context, attempt func() error) error {
+	for {
+		epoch := v.keys.Load().Epoch()
+		if err := attempt(); !errors.Is(err, errcode.StaleKeyEpoch) {
+			return err
+		}
+		if err := v.LoadKeys(ctx, epoch+1); err != nil {
+			return err
+		}
+	}
+}
+
+// LoadKeys reloads the keyring unless the volume has the keys of epoch already.
+func (v *Volume) LoadKeys(ctx context.Context, epoch uint32) error {
+	for v.keys.Load().Epoch() < epoch {
+		if err := v.reloadKeyring(ctx, epoch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reloadKeyring fetches the keyring, which must have the keys of epoch.
+func (v *Volume) reloadKeyring(ctx context.Context, epoch uint32) error {
+	current := v.keys.Load()
+	opened, err := v.Client.OpenKeyring(ctx, v.name)
+	switch {
+	case err != nil:
+		return err
+	case format.VolumeID(opened.VolumeID()) != v.ID:
+		return errcode.New(errcode.FileDeleted, "volume %q was deleted and created again", v.name)
+	case opened.Epoch() < epoch:
+		return errcode.New(errcode.Corrupt, "data names key epoch %d or later, but the keyring of volume %q ends at epoch %d", epoch, v.name, opened.Epoch())
+	case opened.Epoch() > current.Epoch():
+		v.keys.CompareAndSwap(current, opened.Keys())
+	}
+	v.isReadOnly.Store(opened.IsReadOnly())
+	return nil
+}
+
+// CheckWritable fails with PermissionDenied if the member is a reader. It sends a request only if the
+// member was one when the keyring was last loaded.
+func (v *Volume) CheckWritable(ctx context.Context) error {
+	if err := v.CheckLive(); err != nil || !v.isReadOnly.Load() {
+		return err
+	}
+	if err := v.reloadKeyring(ctx, 0); err != nil || !v.isReadOnly.Load() {
+		return err
+	}
+	return errcode.New(errcode.PermissionDenied, "the member has the role reader in volume %q", v.name)
+}
