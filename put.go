@@ -81,7 +81,7 @@ func (v *Volume) WriteFileIfUnchanged(ctx context.Context, path string, data []b
 			err = clearSetID(ctx, v.tree, target.info.ID, target.info.Mode)
 		}
 		if err == nil {
-			err = v.tree.CommitIfGeneration(ctx, known.info.ID, replacement, known.info.PlaintextGeneration)
+			err = v.tree.CommitIfUnchanged(ctx, known.info.ID, replacement, known.info.PlaintextGeneration)
 		}
 	} else if err == nil {
 		err = errcode.New(errcode.Conflict, "path has file %v, expected %v", target.info.ID, known.info.ID)

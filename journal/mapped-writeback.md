@@ -18,7 +18,7 @@ The kernel writes back whole pages, up to its own size of the file, and the moun
 | **Keep each page as the kernel read it, and merge the difference** | Chosen, with the previous row as the fallback once the copy is evicted. |
 
 The merge runs inside the client's transaction (`EditBlocks`), so the commit check covers the blocks that it read and the length that it
-cut at. A loop around `CommitIfGeneration` (reasoned) would starve beside an appender. Where both sides changed one byte, the writeback
+cut at. A loop around `CommitIfUnchanged` (reasoned) would starve beside an appender. Where both sides changed one byte, the writeback
 fails: the store may predate a truncate, and would bring cut bytes back into another record.
 
 A store of the value that the mapping already shows cannot be seen, so it does not undo another client's change to that byte.

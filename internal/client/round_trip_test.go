@@ -61,7 +61,7 @@ func TestRoundTripsOfADistantClient(t *testing.T) {
 	}
 }
 
-func TestUploadWindowWidensOnlyOnAFastLink(t *testing.T) {
+func TestUploadLimitRisesOnlyOnAFastLink(t *testing.T) {
 	const roundTrip, fragmentSize = 30 * time.Millisecond, format.FragmentBlocks * format.BlockSize
 	t.Parallel()
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {

@@ -62,12 +62,12 @@ func (b Batch) ReplacesContents() bool {
 
 // Commit applies a batch in order, as one generation.
 func (s *Store) Commit(ctx context.Context, id format.FileID, batch Batch) error {
-	return s.CommitIfGeneration(ctx, id, batch, 0)
+	return s.CommitIfUnchanged(ctx, id, batch, 0)
 }
 
-// CommitIfGeneration is like Commit, but fails with Conflict unless expectedGeneration is 0 or the
-// file's plaintext generation. expectedGeneration must be one that the file has had.
-func (s *Store) CommitIfGeneration(ctx context.Context, id format.FileID, batch Batch, expectedGeneration uint64) error {
+// CommitIfUnchanged is like Commit, but fails with Conflict if the plaintext has changed since
+// expectedPlaintextGeneration. That must be one that the file has had, or 0 for no condition.
+func (s *Store) CommitIfUnchanged(ctx context.Context, id format.FileID, batch Batch, expectedPlaintextGeneration uint64) error {
 	if len(batch) == 0 {
 		return nil
 	}
@@ -82,7 +82,7 @@ func (s *Store) CommitIfGeneration(ctx context.Context, id format.FileID, batch 
 		mutations[index] = change.mutation
 	}
 	t := s.newTransaction(id, mutations...)
-	t.expectedGeneration, t.isSolo = expectedGeneration, expectedGeneration != 0 // A combiner would not check it.
+	t.expectedPlaintextGeneration, t.isSolo = expectedPlaintextGeneration, expectedPlaintextGeneration != 0 // A combiner would not check it.
 	_, err := t.run(ctx)
 	return err
 }
@@ -92,20 +92,20 @@ func (b Batch) HasAppend() bool {
 	return slices.ContainsFunc(b, func(change Change) bool { return change.mutation.kind == kindAppend })
 }
 
-// Overlay applies b to a window of a file with the given size, and returns the new size. The window
-// starts at offset and holds zeros past the size. It may be empty.
-func (b Batch) Overlay(window []byte, offset, size int64) int64 {
+// Overlay applies b to buffer, which holds the bytes from offset on of a file with the given size, and returns
+// the new size. buffer holds zeros past the size, and may be empty.
+func (b Batch) Overlay(buffer []byte, offset, size int64) int64 {
 	for index := range b {
 		m := b[index].mutation
 		switch m.kind {
 		case kindTruncate:
-			clear(window[min(max(m.offset-offset, 0), int64(len(window))):])
+			clear(buffer[min(max(m.offset-offset, 0), int64(len(buffer))):])
 			size = m.offset
 			continue
 		case kindAppend:
 			m.offset = size
 		}
-		copyOverlap(window, offset, m.data, m.offset)
+		copyOverlap(buffer, offset, m.data, m.offset)
 		size = max(size, m.offset+int64(len(m.data)))
 	}
 	return size

@@ -79,7 +79,7 @@ func (p *Pin) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, err
 	for {
 		chunk := buffer[total:min(len(buffer), total+maxLookupBytes)]
 		var byteCount int
-		err := p.file.Volume.Client.RetryUnreachable(ctx, func() (err error) {
+		err := p.file.Volume.Retry(ctx, func() (err error) {
 			byteCount, _, err = p.file.read(ctx, chunk, offset+int64(total), p.id, &fileState{Info: p.info})
 			if errors.Is(err, errcode.DataMissing) {
 				// If the pin was lost after the lookup, its blocks were collected and no data is lost.

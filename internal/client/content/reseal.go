@@ -26,7 +26,7 @@ func (f *file) resealBlocks(ctx context.Context, state *fileState, extents []ext
 	if err != nil {
 		return err
 	}
-	err = f.Volume.RetryStaleKeys(ctx, func() error {
+	err = f.Volume.Retry(ctx, func() error {
 		request := f.newCommit(op, readSet)
 		request.Reseal = true
 		transfer := upload{file: f, keys: f.GetKeys(), blocks: blocks, commit: request}

@@ -18,10 +18,10 @@ type Engine struct {
 	client                            *session.Client
 	defragmentDelay, distantRoundTrip time.Duration
 
-	blocks       *blockCache
-	maps         *mapCache
-	merges       mergeQueue
-	uploadWindow uploadWindow
+	blocks      *blockCache
+	maps        *mapCache
+	merges      mergeQueue
+	uploadLimit uploadLimit
 	// combinerCount is the number of files that this client is combining for.
 	combinerCount atomic.Int32
 }

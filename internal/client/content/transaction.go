@@ -21,10 +21,11 @@ type transaction struct {
 	// mutations has more than one element only for a Batch, and is empty only for a combiner.
 	mutations  []mutation
 	isCreation bool
-	// expectedGeneration, if not 0, is the only plaintext generation that the mutations may follow.
-	expectedGeneration uint64
+	// expectedPlaintextGeneration, if not 0, is the only plaintext generation that the mutations may follow.
+	expectedPlaintextGeneration uint64
 
 	operation   *session.Operation
+	retrier     session.Retrier
 	disclosures disclosures
 	// interior is the uploaded part of a large write that does not depend on the base, or nil.
 	interior *wire.Extent
@@ -58,68 +59,62 @@ func (s *Store) newTransaction(id format.FileID, mutations ...mutation) *transac
 
 // run applies the mutations at most once, and returns the offset at which the first took effect.
 func (t *transaction) run(ctx context.Context) (offset int64, err error) {
-	if len(t.mutations) == 1 && len(t.mutations[0].data) == 0 {
-		return t.runOperations(ctx) // It may free space.
-	}
-	err = t.file.paceWrite(ctx, func() (err error) {
-		offset, err = t.runOperations(ctx)
-		return err
-	})
-	return offset, err
-}
-
-// runOperations starts another operation only if a session ends before the previous one is sent.
-func (t *transaction) runOperations(ctx context.Context) (int64, error) {
 	for index := range t.mutations {
 		if err := t.mutations[index].validate(); err != nil {
 			return 0, err
 		}
 	}
-	for {
-		op, err := t.file.BeginOperation(ctx)
-		if err != nil {
-			return 0, err
-		}
-		t.operation, t.interior = op, nil
-		sealedResult, err := t.applyWithRetries(ctx)
-		if err == nil {
-			op.Finish()
-		} else if sealedResult, err = op.Abandon(ctx, err); errors.Is(err, session.ErrReplaced) {
-			continue
-		} else if err != nil {
-			return 0, err
-		}
-		return t.file.openResult(ctx, op.ID, &t.mutations[0], sealedResult)
+	if len(t.mutations) == 1 && len(t.mutations[0].data) == 0 {
+		return t.runAttempts(ctx) // A mutation without data may free space, so a full cluster must not delay it.
 	}
-}
-
-// applyWithRetries repeats apply while a replica is unreachable, or a server refuses the key epoch.
-func (t *transaction) applyWithRetries(ctx context.Context) (sealedResult []byte, err error) {
-	volume := t.file.Volume
-	err = volume.Client.RetryUnreachable(ctx, func() error {
-		return volume.RetryStaleKeys(ctx, func() (err error) {
-			if sealedResult, err = t.applyWithDelays(ctx); errors.Is(err, errcode.StaleKeyEpoch) {
-				t.interior = nil
-			}
-			return err
-		})
+	err = t.file.paceWrite(ctx, func() (err error) {
+		offset, err = t.runAttempts(ctx)
+		return err
 	})
-	return sealedResult, err
+	return offset, err
 }
 
-// applyWithDelays repeats apply while it reaches the limit on disclosures.
-func (t *transaction) applyWithDelays(ctx context.Context) ([]byte, error) {
+// runAttempts is the retry loop of a mutation. Its attempts share one operation, so at most one of them applies.
+func (t *transaction) runAttempts(ctx context.Context) (offset int64, err error) {
+	var sealedResult []byte
 	for {
-		if sealedResult, err := t.apply(ctx); !errors.Is(err, errDisclosureLimit) {
-			return sealedResult, err
+		if t.operation == nil {
+			if t.operation, err = t.file.BeginOperation(ctx); err != nil {
+				return 0, err
+			}
+			t.retrier, t.interior = t.file.Volume.NewRetrier(), nil
 		}
-		if err := t.awaitExtraDraft(ctx); err != nil {
-			return nil, err
+		if sealedResult, err = t.apply(ctx); err == nil {
+			t.operation.Finish()
+			break
 		}
+		if err = t.prepareRetry(ctx, err); err == nil {
+			continue
+		}
+		if sealedResult, err = t.operation.Abandon(ctx, err); err == nil {
+			break // An attempt had applied, and its reply was lost.
+		}
+		if !errors.Is(err, session.ErrReplaced) {
+			return 0, err
+		}
+		t.operation = nil // No shard has seen it, so a new operation cannot apply the mutations twice.
 	}
+	return t.file.openResult(ctx, t.operation.ID, &t.mutations[0], sealedResult)
 }
 
-// apply commits directly, or through the file's queue if it meets or expects another writer.
+// prepareRetry adds the limit on disclosures to the policy of session.Retrier.
+func (t *transaction) prepareRetry(ctx context.Context, cause error) error {
+	if errors.Is(cause, errDisclosureLimit) {
+		return t.awaitExtraDraft(ctx)
+	}
+	if errors.Is(cause, errcode.StaleKeyEpoch) {
+		t.interior = nil // Its blocks are sealed under the retired key.
+	}
+	return t.retrier.PrepareRetry(ctx, cause)
+}
+
+// apply is one attempt. It commits directly if it expects no other writer. Otherwise, or after a conflict, it goes
+// through the file's queue, because repeated direct commits would lose to nearer clients every time.
 func (t *transaction) apply(ctx context.Context) (sealedResult []byte, err error) {
 	start, err := t.selectBase(ctx)
 	if err != nil {
@@ -142,14 +137,17 @@ func (t *transaction) selectBase(ctx context.Context) (*base, error) {
 	}
 	first, isShared := &t.mutations[0], t.file.isShared.Load()
 	if t.disclosures.count > 0 {
-		return nil, nil // A retry spends its remaining drafts under a lease.
+		// An earlier attempt has used up some of the append's limited drafts (disclosure.go). A direct commit
+		// could lose another to a conflict, which the queue's lease prevents.
+		return nil, nil
 	}
 	if !isShared && (first.kind != kindAppend || len(first.data) < maxOptimisticAppendSize) {
 		if cached := t.file.getCachedBase(t.mutations); cached != nil && areExtensionsAtEnd(t.mutations, cached.state.Size) {
 			return cached, nil
 		}
 	}
-	// A submission returns the file's state as a lookup does, and nobody can overtake it.
+	// These mutations need the current edge block, which costs a round trip either way. The queue returns it
+	// together with a lease, so unlike the result of a lookup it is still current at the commit.
 	if first.kind == kindAppend || first.kind == kindTruncate && isShared {
 		return nil, nil
 	}
@@ -160,7 +158,8 @@ func (t *transaction) selectBase(ctx context.Context) (*base, error) {
 }
 
 // attemptCommit runs steps 2 to 4 of the package comment: it applies the client's mutations and then the
-// queued ones of others to start, uploads the draft and commits it.
+// queued ones of others to start, uploads the draft and commits it. If the shard cannot use the upload, it repeats
+// that here, because a new attempt would give up the lease.
 func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []mutation) (outcome, error) {
 	if err := t.recordDraft(start); err != nil {
 		return outcome{}, err
@@ -185,12 +184,13 @@ func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []m
 // buildDraft also returns the draft's commit, without extents and edge. A queued mutation that fails is
 // left out; its own client then runs it and sees the error.
 func (t *transaction) buildDraft(keys *session.FileKeys, start *base, queued []mutation) (*draft, *wire.CommitRequest, error) {
-	// An older base is only stale, and the shard decides.
-	if generation := start.state.GetPlaintextGeneration(); t.expectedGeneration != 0 && generation > t.expectedGeneration {
-		return nil, nil, errcode.New(errcode.Conflict, "file %v has generation %d, expected %d", t.file.ID, generation, t.expectedGeneration)
+	// A later plaintext generation proves a conflict. An earlier one only means that start is from the cache,
+	// so the shard makes the comparison.
+	if generation := start.state.GetPlaintextGeneration(); t.expectedPlaintextGeneration != 0 && generation > t.expectedPlaintextGeneration {
+		return nil, nil, errcode.New(errcode.Conflict, "file %v has plaintext generation %d, expected %d", t.file.ID, generation, t.expectedPlaintextGeneration)
 	}
 	d, request := newDraft(start), t.file.newCommit(t.operation, start.getReadSet())
-	request.ExpectedGeneration = t.expectedGeneration
+	request.ExpectedGeneration = t.expectedPlaintextGeneration
 	for index, m := range t.mutations {
 		offset, err := d.apply(m)
 		if err != nil {

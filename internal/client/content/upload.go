@@ -86,11 +86,11 @@ func (u *upload) putBlocks(ctx context.Context) error {
 		}
 	}
 	var mutex sync.Mutex
-	window := &u.file.engine.uploadWindow
-	return session.RunWithConcurrency(ctx, window.getConcurrency(), fragments, func(ctx context.Context, next fragment) error {
+	limit := &u.file.engine.uploadLimit
+	return session.RunWithConcurrency(ctx, limit.getConcurrency(), fragments, func(ctx context.Context, next fragment) error {
 		start := time.Now()
 		epoch, err := u.putFragment(ctx, next.blocks)
-		window.recordPut(next.blocks, time.Since(start), u.file.Volume.Client.Meta().GetShortestRoundTrip())
+		limit.recordPut(next.blocks, time.Since(start), u.file.Volume.Client.Meta().GetShortestRoundTrip())
 		if err != nil {
 			return fmt.Errorf("store blocks [%d, %d) of file %v: %w", next.blocks.first, next.blocks.end, u.file.ID, err)
 		}

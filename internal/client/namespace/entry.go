@@ -68,7 +68,7 @@ func (t *Tree) changeNamespace(ctx context.Context, build func(context.Context, 
 	}
 	err = t.volume.Client.RunOperation(ctx, t.volume.Shard, func(ctx context.Context, operation *wire.OperationID) error {
 		var refusal error
-		err := t.volume.RetryStaleKeys(ctx, func() error {
+		err := t.volume.Retry(ctx, func() error {
 			keys := t.volume.Keys()
 			request := &wire.ChangeNamespaceRequest{Volume: uint64(t.volume.ID), Operation: operation, KeyEpoch: keys.Epoch()}
 			if err := t.addConditions(ctx, keys, request); err != nil {

@@ -69,7 +69,7 @@ func (t *Tree) findNameHash(ctx context.Context, name entryName) ([]byte, error)
 	ctx, cancel := t.volume.Client.WithTimeout(ctx)
 	defer cancel()
 	var key *wire.EntryKey
-	err := t.volume.RetryStaleKeys(ctx, func() (err error) {
+	err := t.volume.Retry(ctx, func() (err error) {
 		key, err = t.buildChangeKey(ctx, t.volume.Keys(), name)
 		return err
 	})

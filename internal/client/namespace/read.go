@@ -132,7 +132,7 @@ func (t *Tree) recordHint(name entryName, child Info) {
 func (t *Tree) fetchEntries(ctx context.Context, steps []entryName, omitState bool) (views []*wire.InodeView, err error) {
 	ctx, cancel := t.volume.Client.WithTimeout(ctx)
 	defer cancel()
-	err = t.volume.RetryStaleKeys(ctx, func() (err error) {
+	err = t.volume.Retry(ctx, func() (err error) {
 		keys, entryKeys := t.volume.Keys(), make([]*wire.EntryKey, len(steps))
 		for i, step := range steps {
 			if entryKeys[i], err = t.buildEntryKey(ctx, keys, step, wire.MaxRetiredHashes/len(steps)); err != nil {

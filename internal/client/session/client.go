@@ -155,10 +155,14 @@ func (c *Client) CheckOpen() error {
 
 // WithTimeout applies Config.Timeout to one step of a call.
 func (c *Client) WithTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return c.withTimeoutFrom(ctx, time.Now())
+}
+
+func (c *Client) withTimeoutFrom(ctx context.Context, start time.Time) (context.Context, context.CancelFunc) {
 	if c.config.Timeout < 0 {
 		return ctx, func() {}
 	}
-	return context.WithTimeout(ctx, c.config.Timeout)
+	return context.WithDeadline(ctx, start.Add(c.config.Timeout))
 }
 
 // Call sends a request to the leader of a Raft group, within Config.Timeout.

@@ -6,6 +6,7 @@
 //   - An [Operation] holds one of the session's slots (slot_pool.go). A shard records the last outcome of each
 //     slot, so it recognizes a request that is sent again.
 //   - A [Volume] holds the keys of a verified keyring (keyring.go), and a [File] those derived for one inode.
+//   - A [Retrier] decides after which errors a call starts another attempt.
 //   - A [Guard] keeps an operation from starting if it depends on a lock of an expired session.
 //
 // # Invariants

@@ -50,9 +50,9 @@ func (f *File) GetKeys() *FileKeys {
 	return keys
 }
 
-// UseKeys calls use with the file's newest keys, under RetryStaleKeys.
+// UseKeys calls use with the file's newest keys, under Volume.Retry.
 func (f *File) UseKeys(ctx context.Context, use func(*seal.FileKeys) error) error {
-	return f.Volume.RetryStaleKeys(ctx, func() error { return use(f.GetKeys().FileKeys) })
+	return f.Volume.Retry(ctx, func() error { return use(f.GetKeys().FileKeys) })
 }
 
 // BeginOperation starts an operation in the file's shard.

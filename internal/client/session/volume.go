@@ -2,7 +2,6 @@ package session
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -85,19 +84,6 @@ func (v *Volume) RefreshKeys(ctx context.Context) (epoch uint32, err error) {
 		return 0, err
 	}
 	return current.Epoch(), v.LoadKeys(ctx, current.Epoch())
-}
-
-// RetryStaleKeys calls attempt, and again with a reloaded keyring for as long as it reports StaleKeyEpoch.
-func (v *Volume) RetryStaleKeys(ctx context.Context, attempt func() error) error {
-	for {
-		epoch := v.keys.Load().Epoch()
-		if err := attempt(); !errors.Is(err, errcode.StaleKeyEpoch) {
-			return err
-		}
-		if err := v.LoadKeys(ctx, epoch+1); err != nil {
-			return err
-		}
-	}
 }
 
 // LoadKeys reloads the keyring unless the volume has the keys of epoch already.

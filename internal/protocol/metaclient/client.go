@@ -20,8 +20,8 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// distantRoundTrip is above the round-trip time of a data center, and below that of a home or office link.
-const distantRoundTrip = 5 * time.Millisecond
+// MinWANRoundTrip is above the round-trip time of a data center, and below that of a home or office link.
+const MinWANRoundTrip = 5 * time.Millisecond
 
 // Client is safe for concurrent use. It has no goroutines, so it needs no Close.
 type Client struct {
@@ -161,8 +161,8 @@ func (c *Client) GetShortestRoundTrip() time.Duration {
 	return c.findShortest(func(status rpc.ServerStatus) time.Duration { return status.ShortestRoundTrip })
 }
 
-// IsDistant reports whether the servers are beyond the local network.
-func (c *Client) IsDistant() bool { return c.GetShortestRoundTrip() >= distantRoundTrip }
+// IsOnWAN reports whether the servers are beyond the local network.
+func (c *Client) IsOnWAN() bool { return c.GetShortestRoundTrip() >= MinWANRoundTrip }
 
 func (c *Client) findShortest(getDuration func(rpc.ServerStatus) time.Duration) time.Duration {
 	var shortest time.Duration

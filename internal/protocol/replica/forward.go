@@ -26,9 +26,9 @@ const (
 
 // shouldForward decides between one upload and three (journal/one-upload.md). Forwarding saves the client
 // two thirds of its messages and bytes, but a large fragment then crosses two links in sequence. That pays
-// only if the first is much the slower, which is assumed of a distant client.
+// only if the first is much the slower, which is assumed of a client on a WAN.
 func (c *Client) shouldForward(cluster *wire.ClusterInfo, blockCount uint32) bool {
-	return cluster.GetPlacement().GetFeatureLevel() >= format.FeatureLevel1 && (blockCount < largePutBlocks || c.meta.IsDistant())
+	return cluster.GetPlacement().GetFeatureLevel() >= format.FeatureLevel1 && (blockCount < largePutBlocks || c.meta.IsOnWAN())
 }
 
 // putThroughReplica uploads the fragment to one server, the forwarder, which sends it to the others and
