@@ -497,6 +497,114 @@ func (x *ResolveFragmentsResponse) GetResolutions() []*ResolveFragmentsResponse_
 	return nil
 }
 
+// GetGroupDigestRequest asks for the format.Digest of the block versions of one placement group that a
+// shard referenced at a recent position of its feed. It needs feature level 1.
+type GetGroupDigestRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Group uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	// As in ReadChangesRequest.
+	Cursor        uint64 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetGroupDigestRequest) Reset() {
+	*x = GetGroupDigestRequest{}
+	mi := &file_reference_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetGroupDigestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetGroupDigestRequest) ProtoMessage() {}
+
+func (x *GetGroupDigestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reference_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetGroupDigestRequest.ProtoReflect.Descriptor instead.
+func (*GetGroupDigestRequest) Descriptor() ([]byte, []int) {
+	return file_reference_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GetGroupDigestRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *GetGroupDigestRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *GetGroupDigestRequest) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+type GetGroupDigestResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if the cursor is trimmed or far from the end of the feed.
+	Digest        *uint64 `protobuf:"fixed64,1,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetGroupDigestResponse) Reset() {
+	*x = GetGroupDigestResponse{}
+	mi := &file_reference_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetGroupDigestResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetGroupDigestResponse) ProtoMessage() {}
+
+func (x *GetGroupDigestResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reference_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetGroupDigestResponse.ProtoReflect.Descriptor instead.
+func (*GetGroupDigestResponse) Descriptor() ([]byte, []int) {
+	return file_reference_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetGroupDigestResponse) GetDigest() uint64 {
+	if x != nil && x.Digest != nil {
+		return *x.Digest
+	}
+	return 0
+}
+
 type ResolveFragmentsRequest_Fragment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *FragmentRange         `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -508,7 +616,7 @@ type ResolveFragmentsRequest_Fragment struct {
 
 func (x *ResolveFragmentsRequest_Fragment) Reset() {
 	*x = ResolveFragmentsRequest_Fragment{}
-	mi := &file_reference_proto_msgTypes[7]
+	mi := &file_reference_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +628,7 @@ func (x *ResolveFragmentsRequest_Fragment) String() string {
 func (*ResolveFragmentsRequest_Fragment) ProtoMessage() {}
 
 func (x *ResolveFragmentsRequest_Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_reference_proto_msgTypes[7]
+	mi := &file_reference_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +671,7 @@ type ResolveFragmentsResponse_Resolution struct {
 
 func (x *ResolveFragmentsResponse_Resolution) Reset() {
 	*x = ResolveFragmentsResponse_Resolution{}
-	mi := &file_reference_proto_msgTypes[8]
+	mi := &file_reference_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +683,7 @@ func (x *ResolveFragmentsResponse_Resolution) String() string {
 func (*ResolveFragmentsResponse_Resolution) ProtoMessage() {}
 
 func (x *ResolveFragmentsResponse_Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_reference_proto_msgTypes[8]
+	mi := &file_reference_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +759,14 @@ const file_reference_proto_rawDesc = "" +
 	"\apending\x18\x01 \x01(\bR\apending\x12\x1e\n" +
 	"\n" +
 	"referenced\x18\x02 \x01(\fR\n" +
-	"referencedB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"referenced\"[\n" +
+	"\x15GetGroupDigestRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\rR\x05group\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\"@\n" +
+	"\x16GetGroupDigestResponse\x12\x1b\n" +
+	"\x06digest\x18\x01 \x01(\x06H\x00R\x06digest\x88\x01\x01B\t\n" +
+	"\a_digestB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_reference_proto_rawDescOnce sync.Once
@@ -666,7 +781,7 @@ func file_reference_proto_rawDescGZIP() []byte {
 }
 
 var file_reference_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reference_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_reference_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_reference_proto_goTypes = []any{
 	(Change_Kind)(0),                            // 0: blindfs.Change.Kind
 	(*Change)(nil),                              // 1: blindfs.Change
@@ -676,20 +791,22 @@ var file_reference_proto_goTypes = []any{
 	(*ListGroupResponse)(nil),                   // 5: blindfs.ListGroupResponse
 	(*ResolveFragmentsRequest)(nil),             // 6: blindfs.ResolveFragmentsRequest
 	(*ResolveFragmentsResponse)(nil),            // 7: blindfs.ResolveFragmentsResponse
-	(*ResolveFragmentsRequest_Fragment)(nil),    // 8: blindfs.ResolveFragmentsRequest.Fragment
-	(*ResolveFragmentsResponse_Resolution)(nil), // 9: blindfs.ResolveFragmentsResponse.Resolution
-	(*FragmentRange)(nil),                       // 10: blindfs.FragmentRange
-	(*OperationID)(nil),                         // 11: blindfs.OperationID
+	(*GetGroupDigestRequest)(nil),               // 8: blindfs.GetGroupDigestRequest
+	(*GetGroupDigestResponse)(nil),              // 9: blindfs.GetGroupDigestResponse
+	(*ResolveFragmentsRequest_Fragment)(nil),    // 10: blindfs.ResolveFragmentsRequest.Fragment
+	(*ResolveFragmentsResponse_Resolution)(nil), // 11: blindfs.ResolveFragmentsResponse.Resolution
+	(*FragmentRange)(nil),                       // 12: blindfs.FragmentRange
+	(*OperationID)(nil),                         // 13: blindfs.OperationID
 }
 var file_reference_proto_depIdxs = []int32{
 	0,  // 0: blindfs.Change.kind:type_name -> blindfs.Change.Kind
-	10, // 1: blindfs.Change.range:type_name -> blindfs.FragmentRange
+	12, // 1: blindfs.Change.range:type_name -> blindfs.FragmentRange
 	1,  // 2: blindfs.ReadChangesResponse.changes:type_name -> blindfs.Change
-	10, // 3: blindfs.ListGroupResponse.ranges:type_name -> blindfs.FragmentRange
-	8,  // 4: blindfs.ResolveFragmentsRequest.fragments:type_name -> blindfs.ResolveFragmentsRequest.Fragment
-	9,  // 5: blindfs.ResolveFragmentsResponse.resolutions:type_name -> blindfs.ResolveFragmentsResponse.Resolution
-	10, // 6: blindfs.ResolveFragmentsRequest.Fragment.range:type_name -> blindfs.FragmentRange
-	11, // 7: blindfs.ResolveFragmentsRequest.Fragment.operation:type_name -> blindfs.OperationID
+	12, // 3: blindfs.ListGroupResponse.ranges:type_name -> blindfs.FragmentRange
+	10, // 4: blindfs.ResolveFragmentsRequest.fragments:type_name -> blindfs.ResolveFragmentsRequest.Fragment
+	11, // 5: blindfs.ResolveFragmentsResponse.resolutions:type_name -> blindfs.ResolveFragmentsResponse.Resolution
+	12, // 6: blindfs.ResolveFragmentsRequest.Fragment.range:type_name -> blindfs.FragmentRange
+	13, // 7: blindfs.ResolveFragmentsRequest.Fragment.operation:type_name -> blindfs.OperationID
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -704,13 +821,14 @@ func file_reference_proto_init() {
 	}
 	file_common_proto_init()
 	file_storage_proto_init()
+	file_reference_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reference_proto_rawDesc), len(file_reference_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

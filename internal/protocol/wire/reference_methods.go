@@ -7,4 +7,5 @@ var (
 	ReadChanges      = rpc.NewMethod[ReadChangesRequest, ReadChangesResponse](50, "ReadChanges", rpc.RoleMeta, rpc.RoleStorage, rpc.RoleClient)
 	ListGroup        = rpc.NewMethod[ListGroupRequest, ListGroupResponse](51, "ListGroup", rpc.RoleMeta, rpc.RoleStorage, rpc.RoleClient)
 	ResolveFragments = rpc.NewMethod[ResolveFragmentsRequest, ResolveFragmentsResponse](52, "ResolveFragments", rpc.RoleMeta, rpc.RoleStorage, rpc.RoleClient)
+	GetGroupDigest   = rpc.NewMethod[GetGroupDigestRequest, GetGroupDigestResponse](53, "GetGroupDigest", rpc.RoleMeta, rpc.RoleStorage)
 )

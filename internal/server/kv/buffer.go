@@ -114,3 +114,18 @@ func (b *buffer) newCursor(lower, upper []byte) cursor {
 		return append([]byte{}, current.key...), current.value, nil
 	}
 }
+
+// copyRange is like newCursor, but later puts do not affect the result.
+func (b *buffer) copyRange(lower, upper []byte) cursor {
+	var keys, values [][]byte
+	next := b.newCursor(lower, upper)
+	for key, value, _ := next(); key != nil; key, value, _ = next() {
+		keys, values = append(keys, key), append(values, value)
+	}
+	return func() (key, value []byte, err error) {
+		if len(keys) > 0 {
+			key, value, keys, values = keys[0], values[0], keys[1:], values[1:]
+		}
+		return key, value, nil
+	}
+}

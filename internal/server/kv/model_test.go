@@ -160,7 +160,16 @@ func (m *modelTest) checkSnapshot(store *Store, model *storeModel) {
 	defer snapshot.Close()
 	require.Equal(m, model.applied, snapshot.Index)
 	m.updateStore(store, model)
+	var scan DetachedScan
+	require.NoError(m, store.View(func(r Reader) error {
+		scan = DetachScan(r, nil, nil)
+		return nil
+	}))
+	detached, expected := state{}, model.states[model.applied]
+	m.updateStore(store, model)
 	m.restoreStore(store, model)
+	require.NoError(m, scan(detached.addRecord))
+	require.Equal(m, expected, detached)
 	actual := state{}
 	require.NoError(m, snapshot.Scan(nil, nil, actual.addRecord))
 	require.Equal(m, model.states[snapshot.Index], actual)

@@ -22,6 +22,9 @@ type Reader interface {
 	Scan(lower, upper []byte, visit func(key, value []byte) bool)
 }
 
+// DetachedScan must be called exactly once, before the DB is closed.
+type DetachedScan func(visit func(key, value []byte) bool) error
+
 // Writer is a Reader that sees its own writes. It must not be written during a Scan.
 type Writer interface {
 	Reader
@@ -108,14 +111,19 @@ func (s *Store) recoverReadFailure(err *error, isUpdate bool) {
 	switch value := recover().(type) {
 	case nil:
 	case readFailure:
-		s.db.fail(fmt.Errorf("read group %d: %w", s.group, value.err))
-		*err = s.db.Err()
+		*err = s.failRead(value.err)
 	default:
 		if isUpdate {
 			s.db.fail(fmt.Errorf("panic in group %d: %v", s.group, value)) // A partial Update is never written.
 		}
 		panic(value)
 	}
+}
+
+// failRead fails the DB with the error of a read, and returns the DB's error.
+func (s *Store) failRead(err error) error {
+	s.db.fail(fmt.Errorf("read group %d: %w", s.group, err))
+	return s.db.Err()
 }
 
 func (s *Store) readPebble(section byte, key []byte) ([]byte, error) {
@@ -157,18 +165,40 @@ func (r reader) Scan(lower, upper []byte, visit func(key, value []byte) bool) {
 	if upper != nil && bytes.Compare(lower, upper) >= 0 {
 		return
 	}
-	s := r.store
-	var options pebble.IterOptions
-	options.LowerBound, options.UpperBound = getBounds(s.group, lower, upper)
-	iterator, err := s.db.pebble.NewIter(&options)
-	if err != nil {
-		panic(readFailure{err})
-	}
+	s, iterator := r.store, r.newIterator(lower, upper)
 	defer iterator.Close()
-	err = mergeCursors(visit, s.active.newCursor(lower, upper), s.frozen.newCursor(lower, upper), newPebbleCursor(iterator))
+	err := mergeCursors(visit, s.active.newCursor(lower, upper), s.frozen.newCursor(lower, upper), newPebbleCursor(iterator))
 	if err != nil {
 		panic(readFailure{err})
 	}
+}
+
+// DetachScan prepares a Scan that can run after the View that supplied view has ended, and so delays no
+// Update. The scan reads the state of that View.
+func DetachScan(view Reader, lower, upper []byte) DetachedScan {
+	if upper != nil && bytes.Compare(lower, upper) >= 0 {
+		return func(func(key, value []byte) bool) error { return nil }
+	}
+	r := view.(reader)
+	s, iterator := r.store, r.newIterator(lower, upper)
+	active, frozen := s.active.copyRange(lower, upper), s.frozen.copyRange(lower, upper)
+	return func(visit func(key, value []byte) bool) error {
+		defer iterator.Close()
+		if err := mergeCursors(visit, active, frozen, newPebbleCursor(iterator)); err != nil {
+			return s.failRead(err)
+		}
+		return nil
+	}
+}
+
+func (r reader) newIterator(lower, upper []byte) *pebble.Iterator {
+	var options pebble.IterOptions
+	options.LowerBound, options.UpperBound = getBounds(r.store.group, lower, upper)
+	iterator, err := r.store.db.pebble.NewIter(&options)
+	if err != nil {
+		panic(readFailure{err})
+	}
+	return iterator
 }
 
 type writer struct{ reader }

@@ -23,14 +23,20 @@ const (
 )
 
 func (s *Server) handleReadChanges(ctx context.Context, _ rpc.Peer, request *wire.ReadChangesRequest) (*wire.ReadChangesResponse, error) {
-	target, err := s.parseShard(request.Shard)
+	target, err := s.getCurrentShard(ctx, request.Shard)
 	if err != nil {
 		return nil, err
 	}
-	if err := target.waitForCommits(ctx); err != nil {
+	return target.feedCache.ReadChanges(target.group.ReadLocal, request)
+}
+
+// getCurrentShard returns a shard after waitForCommits.
+func (s *Server) getCurrentShard(ctx context.Context, index uint32) (*shard, error) {
+	target, err := s.parseShard(index)
+	if err != nil {
 		return nil, err
 	}
-	return target.feedCache.ReadChanges(target.group.ReadLocal, request)
+	return target, target.waitForCommits(ctx)
 }
 
 // waitForCommits returns once every local read includes the commands acknowledged before the call.
@@ -39,11 +45,19 @@ func (s *shard) waitForCommits(ctx context.Context) error {
 }
 
 func (s *Server) handleListGroup(ctx context.Context, _ rpc.Peer, request *wire.ListGroupRequest) (*wire.ListGroupResponse, error) {
-	target, err := s.parseShard(request.Shard)
+	target, err := s.getCurrentShard(ctx, request.Shard)
 	if err != nil {
 		return nil, err
 	}
-	return serveRead(ctx, target, request, target.ListGroup)
+	return target.ListGroup(target.group.ReadLocal, request)
+}
+
+func (s *Server) handleGetGroupDigest(ctx context.Context, _ rpc.Peer, request *wire.GetGroupDigestRequest) (*wire.GetGroupDigestResponse, error) {
+	target, err := s.getCurrentShard(ctx, request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	return target.feedCache.GetGroupDigest(target.group.ReadLocal, request)
 }
 
 func (s *Server) handleResolveFragments(ctx context.Context, _ rpc.Peer, request *wire.ResolveFragmentsRequest) (*wire.ResolveFragmentsResponse, error) {

@@ -22,6 +22,7 @@ func (s *Server) registerHandlers() {
 	wire.ReadLocks.Handle(s.rpcServer, s.handleReadLocks)
 	wire.ReadChanges.Handle(s.rpcServer, s.handleReadChanges)
 	wire.ListGroup.Handle(s.rpcServer, s.handleListGroup)
+	wire.GetGroupDigest.Handle(s.rpcServer, s.handleGetGroupDigest)
 	wire.ResolveFragments.Handle(s.rpcServer, s.handleResolveFragments)
 	wire.RestoreWindow.Handle(s.rpcServer, s.handleRestoreWindow)
 	wire.RestoreEntries.Handle(s.rpcServer, s.handleRestoreEntries)

@@ -94,6 +94,7 @@ func NewStorageCollector(server *storage.Server) prometheus.Collector {
 		w.writeGauge("storage_fragments", float64(stats.FragmentCount), "Stored fragments.")
 		w.writeGauge("storage_unconfirmed_fragments", float64(stats.UnconfirmedCount), "Fragments whose commit the server has not seen yet.")
 		w.writeGauge("storage_damaged_fragments", float64(stats.DamagedCount), "Fragments that failed a checksum or authentication and await repair.")
+		w.writeCounter("storage_listed_groups_total", server.GetListedGroupCount(), "Comparisons of a placement group with the maps that digests did not settle.")
 	})
 }
 

@@ -84,8 +84,9 @@ func (s *Server) installAssignment(ctx context.Context, next *assignment) error 
 	defer s.assignmentLock.Release(1)
 	isFirst := s.assignment.Load() == nil
 	if isFirst {
+		saved := loadCursors(&s.config)
 		for shard := range next.shardCount {
-			s.followers = append(s.followers, newFollower(shard+1))
+			s.followers = append(s.followers, newFollower(shard+1, saved))
 		}
 	}
 	metaclient.ExpectStorageNames(s.pool, next.PlacementMap)

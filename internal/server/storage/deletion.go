@@ -46,6 +46,28 @@ func (queue *deletionQueue) pop(maxChanges int) (batch deletionBatch, found bool
 	return batch, true
 }
 
+func (queue *deletionQueue) visitChanges(visit func(*fragment.Change)) {
+	queue.mutex.Lock()
+	batches := slices.Clone(queue.batches)
+	queue.mutex.Unlock()
+	for _, batch := range batches {
+		for index := range batch.changes {
+			visit(&batch.changes[index])
+		}
+	}
+}
+
+// listGroup returns the blocks of a group that the queue will delete whether or not they are confirmed.
+func (queue *deletionQueue) listGroup(group uint32) map[fragment.Key]fragment.Bitmap {
+	queued := map[fragment.Key]fragment.Bitmap{}
+	queue.visitChanges(func(change *fragment.Change) {
+		if change.Key.Group == group && change.Operation == (fragment.Operation{}) {
+			queued[change.Key] = queued[change.Key].Or(change.Blocks)
+		}
+	})
+	return queued
+}
+
 // countUnqueuedBytes returns the size of the blocks of changes that the queue does not hold already.
 func (queue *deletionQueue) countUnqueuedBytes(changes []fragment.Change) (byteCount int64) {
 	if len(changes) == 0 {
@@ -55,16 +77,11 @@ func (queue *deletionQueue) countUnqueuedBytes(changes []fragment.Change) (byteC
 	for _, change := range changes {
 		unqueued[change.Key] = unqueued[change.Key].Or(change.Blocks)
 	}
-	queue.mutex.Lock()
-	batches := slices.Clone(queue.batches)
-	queue.mutex.Unlock()
-	for _, batch := range batches {
-		for _, change := range batch.changes {
-			if blocks, found := unqueued[change.Key]; found {
-				unqueued[change.Key] = blocks.AndNot(change.Blocks)
-			}
+	queue.visitChanges(func(change *fragment.Change) {
+		if blocks, found := unqueued[change.Key]; found {
+			unqueued[change.Key] = blocks.AndNot(change.Blocks)
 		}
-	}
+	})
 	for _, blocks := range unqueued {
 		byteCount += getBlocksSize(blocks)
 	}

@@ -2,12 +2,15 @@ package storage
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/storage/fragment"
 )
@@ -15,18 +18,66 @@ import (
 // follower is this server's position in the change feed of one shard.
 type follower struct {
 	shard uint32
-	// started is closed once the cursor is set. A listing that begins later covers every change
-	// before the cursor.
-	started chan struct{}
-	lock    *semaphore.Weighted // guards cursor
-	cursor  uint64
+	// started is closed once the cursor has first reached the end of the feed. A reconciliation that begins
+	// later covers every change before the cursor.
+	started   chan struct{}
+	lock      *semaphore.Weighted // guards isStarted
+	isStarted bool
+	cursor    uint64 // written with lock and Server.feedLock held
 }
 
-// noCursor asks a shard for the end of its feed.
-const noCursor = math.MaxUint64
+const (
+	// noCursor asks a shard for the end of its feed.
+	noCursor = math.MaxUint64
+	// exclusiveWeight acquires Server.feedLock against all followers.
+	exclusiveWeight = math.MaxInt32
+)
 
-func newFollower(shard uint32) *follower {
-	return &follower{shard: shard, started: make(chan struct{}), lock: semaphore.NewWeighted(1), cursor: noCursor}
+func newFollower(shard uint32, saved feedCursors) *follower {
+	cursor, isSaved := saved[shard]
+	if !isSaved {
+		cursor = noCursor
+	}
+	return &follower{shard: shard, started: make(chan struct{}), lock: semaphore.NewWeighted(1), cursor: cursor}
+}
+
+// waitForFeeds returns once every follower has started.
+func (s *Server) waitForFeeds(ctx context.Context) error {
+	for _, follower := range s.followers {
+		select {
+		case <-follower.started:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// pauseFeeds calls inspect while the store and the queues reflect exactly the changes up to the returned cursors.
+func (s *Server) pauseFeeds(ctx context.Context, inspect func() error) (feedCursors, error) {
+	if err := s.feedLock.Acquire(ctx, exclusiveWeight); err != nil {
+		return nil, err
+	}
+	defer s.feedLock.Release(exclusiveWeight)
+	cursors := feedCursors{}
+	for _, follower := range s.followers {
+		cursors[follower.shard] = follower.cursor
+	}
+	return cursors, inspect()
+}
+
+// followFeeds is followFeed for all shards at once.
+func (s *Server) followFeeds(ctx context.Context) error {
+	var feeds errgroup.Group
+	for _, follower := range s.followers {
+		feeds.Go(func() error {
+			if err := s.followFeed(ctx, follower); err != nil {
+				return fmt.Errorf("behind on the change feed of shard %d: %w", follower.shard, err)
+			}
+			return nil
+		})
+	}
+	return feeds.Wait()
 }
 
 // followFeed processes every change that the shard had committed when the call began.
@@ -41,27 +92,63 @@ func (s *Server) followFeed(ctx context.Context, f *follower) error {
 		if err != nil {
 			return err
 		}
-		if f.cursor == noCursor {
-			f.cursor = response.NewestIndex
-			close(f.started)
-			return nil
-		}
 		// The response omits a group that was assigned meanwhile, and may reach past that group's listing.
 		if !slices.Equal(current.heldGroups, s.assignment.Load().heldGroups) {
 			continue
 		}
-		if response.Trimmed {
+		if !f.isStarted {
+			if err := s.prepareReplay(ctx, current, response); err != nil {
+				return err
+			}
+		} else if response.Trimmed {
 			s.config.Logger.Warn("change feed was trimmed; reconciling all groups", "shard", f.shard, "cursor", f.cursor, "next_cursor", response.Cursor)
 			s.groups.markUnreconciled(current.heldGroups...)
 		}
-		if err := s.applyChanges(current, response.Changes); err != nil {
+		if err := s.advanceCursor(ctx, f, current, response); err != nil {
 			return err
 		}
-		f.cursor, endIndex = response.Cursor, min(endIndex, response.NewestIndex)
-		if f.cursor >= endIndex || (!response.More && !response.Trimmed) {
-			return nil
+		if endIndex = min(endIndex, response.NewestIndex); f.cursor >= endIndex || (!response.More && !response.Trimmed) {
+			break
 		}
 	}
+	if !f.isStarted {
+		f.isStarted = true
+		close(f.started)
+	}
+	return nil
+}
+
+// prepareReplay adapts a response to a cursor that is unset or was saved before a restart.
+func (s *Server) prepareReplay(ctx context.Context, current *assignment, response *wire.ReadChangesResponse) error {
+	response.Cursor = min(response.Cursor, response.NewestIndex)
+	// Many deleted blocks are gone or never arrived. In the queue they would count as garbage.
+	response.Changes = slices.DeleteFunc(response.Changes, func(change *wire.Change) bool {
+		r, err := current.parseRange(change.Range)
+		if err != nil || change.Kind == wire.Change_ADDED {
+			return false
+		}
+		info, err := s.store.GetInfo(r.Key())
+		return err == nil && info.Live.Or(info.Damaged).And(r.Blocks()).IsEmpty()
+	})
+	// A replay outruns the repairs, and an overflow of their queue would cost a listing of every group.
+	for s.missing.getLength() > s.config.MaxMissingRanges/2 {
+		if err := periodic.Sleep(ctx, s.config.PollInterval/4); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Server) advanceCursor(ctx context.Context, f *follower, current *assignment, response *wire.ReadChangesResponse) error {
+	if err := s.feedLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.feedLock.Release(1)
+	err := s.applyChanges(current, response.Changes)
+	if err == nil {
+		f.cursor = response.Cursor
+	}
+	return err
 }
 
 // applyChanges confirms the added blocks that are stored, and queues the fetches and deletions.

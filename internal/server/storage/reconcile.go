@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/blindfs/blindfs/internal/base/periodic"
-	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/storage/fragment"
 )
@@ -14,12 +12,8 @@ const reconcileWorkerCount = 4
 
 // reconcileDueGroups reconciles groups until none is due or one fails.
 func (s *Server) reconcileDueGroups(ctx context.Context) error {
-	for _, follower := range s.followers {
-		select {
-		case <-follower.started:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	if err := s.waitForFeeds(ctx); err != nil {
+		return err
 	}
 	for {
 		next, found := s.groups.startPass()
@@ -34,85 +28,87 @@ func (s *Server) reconcileDueGroups(ctx context.Context) error {
 	}
 }
 
-// reconcileGroup deletes what the maps do not reference, and fetches what they do, a page at a time.
-// The feeds cover whatever changes meanwhile.
+// reconcileGroup makes the store equal to what the maps reference in a group. The feeds cover whatever
+// changes meanwhile. A move needs the listings, because only they report the shards' fences.
 func (s *Server) reconcileGroup(ctx context.Context, current pass) (passOutcome, error) {
-	outcome := passOutcome{fenceEpoch: current.fenceEpoch}
+	if current.fenceEpoch == 0 {
+		if isEqual, err := s.matchDigest(ctx, current.group); isEqual || err != nil {
+			return passOutcome{}, err
+		}
+	}
+	s.listedGroupCount.Add(1)
+	c := comparison{server: s, outcome: passOutcome{fenceEpoch: current.fenceEpoch}}
+	for _, follower := range s.followers {
+		c.listings = append(c.listings, &listing{request: &wire.ListGroupRequest{Shard: follower.shard, Group: current.group}, fenceEpoch: current.fenceEpoch})
+	}
 	listPage := func(after *fragment.Key) ([]fragment.Info, error) {
 		return s.store.ListGroup(current.group, after, pageSize)
 	}
-	err := visitPages(ctx, listPage, func(infos []fragment.Info) error {
-		// The garbage may have been truncated rather than superseded, so it is erased.
-		garbage, err := s.findGarbage(ctx, infos, fragment.Erase)
-		if err != nil {
-			return err
-		}
-		return s.scheduleDeletions(garbage)
-	})
-	if err != nil {
-		return outcome, err
+	err := visitPages(ctx, listPage, func(infos []fragment.Info) error { return c.comparePage(ctx, infos) })
+	if err == nil {
+		err = c.comparePage(ctx, nil)
 	}
-	var lastFailure error
-	for _, follower := range s.followers {
-		err := s.visitReferences(ctx, follower.shard, current, func(sets []blockSet) error {
-			failures, err := s.repairBlocks(ctx, sets)
-			for _, failure := range failures {
-				outcome.missingCount++
-				outcome.blocked = outcome.blocked || !failure.isLost()
-				lastFailure = failure.err
+	if err == nil && c.lastFailure != nil {
+		s.config.Logger.Warn("referenced blocks could not be fetched", "group", current.group, "range_count", c.outcome.missingCount, "error", c.lastFailure)
+	}
+	return c.outcome, err
+}
+
+// comparison is a merge join of a group's stored fragments with the shards' listings. The two sides are
+// read at different times, so each difference is checked again before a block is fetched or deleted.
+type comparison struct {
+	server      *Server
+	listings    []*listing
+	outcome     passOutcome
+	lastFailure error
+}
+
+// comparePage joins the next stored fragments with the references up to their last window, or with all
+// remaining references if infos is empty.
+func (c *comparison) comparePage(ctx context.Context, infos []fragment.Info) error {
+	var last *fragment.Key
+	unlisted := make(map[fragment.Key]fragment.Bitmap, len(infos))
+	for index, info := range infos {
+		unlisted[info.Key], last = info.Live, &infos[index].Key
+	}
+	for _, listing := range c.listings {
+		err := c.server.visitReferences(ctx, listing, last, func(sets []blockSet) error {
+			var unmatched []blockSet
+			for _, set := range sets {
+				stored, isStored := unlisted[set.key]
+				if isStored {
+					unlisted[set.key] = stored.AndNot(set.blocks)
+				}
+				if !set.blocks.AndNot(stored).IsEmpty() {
+					unmatched = append(unmatched, set)
+				}
 			}
-			return err
+			return c.repairBlocks(ctx, unmatched)
 		})
 		if err != nil {
-			return outcome, err
-		}
-	}
-	if lastFailure != nil {
-		s.config.Logger.Warn("referenced blocks could not be fetched", "group", current.group, "range_count", outcome.missingCount, "error", lastFailure)
-	}
-	return outcome, nil
-}
-
-// visitReferences calls visit with the ranges of a group that shard references, pageSize at a time.
-func (s *Server) visitReferences(ctx context.Context, shard uint32, current pass, visit func([]blockSet) error) error {
-	request := &wire.ListGroupRequest{Shard: shard, Group: current.group}
-	for {
-		response, err := s.listFencedPage(ctx, request, current.fenceEpoch)
-		if err != nil {
 			return err
 		}
-		for ranges := range slices.Chunk(response.Ranges, pageSize) {
-			sets := make([]blockSet, len(ranges))
-			for index, encoded := range ranges {
-				r, err := s.assignment.Load().parseRange(encoded)
-				if err != nil {
-					return err
-				}
-				sets[index] = blockSet{key: r.Key(), blocks: r.Blocks()}
-			}
-			if err := visit(sets); err != nil {
-				return err
-			}
-		}
-		if len(response.NextPageToken) == 0 {
-			return nil
-		}
-		request.PageToken = response.NextPageToken
 	}
+	isSettled := func(info fragment.Info) bool { return unlisted[info.Key].IsEmpty() && info.Unconfirmed.IsEmpty() }
+	return c.server.eraseGarbage(ctx, slices.DeleteFunc(slices.Clone(infos), isSettled))
 }
 
-// listFencedPage waits until the shard enforces fenceEpoch. An earlier listing could miss a fragment
-// that was put on the old servers and commits afterwards.
-func (s *Server) listFencedPage(ctx context.Context, request *wire.ListGroupRequest, fenceEpoch uint64) (*wire.ListGroupResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.config.CallTimeout)
-	defer cancel()
-	for {
-		response, err := callMeta(ctx, s, request.Shard, wire.ListGroup, request)
-		if err != nil || response.GroupEpoch >= fenceEpoch {
-			return response, err
-		}
-		if periodic.Sleep(ctx, s.config.PollInterval/4) != nil {
-			return nil, errcode.New(errcode.Unavailable, "shard %d enforces epoch %d for group %d, expected %d", request.Shard, response.GroupEpoch, request.Group, fenceEpoch)
-		}
+func (c *comparison) repairBlocks(ctx context.Context, sets []blockSet) error {
+	failures, err := c.server.repairBlocks(ctx, sets)
+	for _, failure := range failures {
+		c.outcome.missingCount++
+		c.outcome.blocked = c.outcome.blocked || !failure.isLost()
+		c.lastFailure = failure.err
 	}
+	return err
+}
+
+// eraseGarbage confirms the referenced blocks of stored fragments, and queues the deletion of those that
+// can never be referenced. These may have been truncated rather than superseded, so they are erased.
+func (s *Server) eraseGarbage(ctx context.Context, infos []fragment.Info) error {
+	garbage, err := s.findGarbage(ctx, infos, fragment.Erase)
+	if err != nil {
+		return err
+	}
+	return s.scheduleDeletions(garbage)
 }

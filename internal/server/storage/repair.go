@@ -47,6 +47,24 @@ func (queue *missingQueue) peek(dueTime time.Time, limit int) (sets []blockSet) 
 	return sets
 }
 
+// listGroup returns the entries of a group.
+func (queue *missingQueue) listGroup(group uint32) (sets []blockSet) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	for _, entry := range queue.entries {
+		if entry.key.Group == group {
+			sets = append(sets, entry.blockSet)
+		}
+	}
+	return sets
+}
+
+func (queue *missingQueue) getLength() int {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	return len(queue.entries)
+}
+
 func (queue *missingQueue) remove(entryCount int) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()

@@ -8,15 +8,17 @@
 //   - It asks about fragments that no commit has confirmed (resolve.go).
 //   - It compares a whole group with the maps whenever the feed may not tell everything: after every
 //     start, since an old disk cannot be recognized, after a trimmed cursor, when the group moves, and
-//     periodically (reconcile.go).
+//     periodically. It compares digests first (digest.go), and lists the group only if they differ
+//     (reconcile.go).
 //
 // Invariants:
 //
 //   - A block is deleted only if a shard has said that it can never be referenced again, or if a map
 //     says that its group has finished moving away. No timer deletes anything by itself.
 //   - No request is served before a map has been read linearizably from the directory's own cluster.
-//   - No cursor or progress is persisted, so a disk of any age needs no special case.
-//   - Following a feed never waits for a peer, and every queue overflows into reconciliation.
+//   - No saved cursor or progress is trusted, so a disk of any age needs no special case.
+//   - Following a feed waits for a peer only during the replay after a start, and every
+//     queue overflows into reconciliation.
 package storage
 
 import (
@@ -66,6 +68,8 @@ type Server struct {
 	// assignment is nil until the first heartbeat has been answered. followers is set before it.
 	assignment atomic.Pointer[assignment]
 	followers  []*follower
+	// feedLock is shared by the followers while they apply changes and advance their cursors.
+	feedLock *semaphore.Weighted
 	// assignmentLock is held to change the assignment, and to delete blocks on its authority.
 	assignmentLock *semaphore.Weighted
 	heartbeats     heartbeatState
@@ -74,6 +78,8 @@ type Server struct {
 	missing   missingQueue
 	deletions deletionQueue
 	peers     peerHistory
+	// listedGroupCount counts the reconciliations that digests did not settle.
+	listedGroupCount atomic.Uint64
 
 	activePuts    atomic.Int64
 	stalls        stallDetector
@@ -109,6 +115,7 @@ func Start(config Config) (*Server, error) {
 		receiptSecret:  receipt.NewSecret(),
 		address:        cmp.Or(config.AdvertiseAddress, listener.Address()),
 		failed:         make(chan error, 1),
+		feedLock:       semaphore.NewWeighted(exclusiveWeight),
 		assignmentLock: semaphore.NewWeighted(1),
 		heartbeats:     heartbeatState{lock: semaphore.NewWeighted(1), clusterID: clusterID},
 		groups:         groupTable{reconcileInterval: config.ReconcileInterval, retryInterval: config.PollInterval},
@@ -162,6 +169,7 @@ func (s *Server) startConvergence() {
 	for range reconcileWorkerCount {
 		s.startTask("reconcile groups", s.config.PollInterval, s.reconcileDueGroups)
 	}
+	s.startTask("save feed cursors", cursorSaveInterval, s.newCursorSaver())
 	s.startTask("apply deletions", s.config.PollInterval, s.applyDueDeletions)
 	s.startTask("fetch missing blocks", s.config.PollInterval, s.repairMissing)
 	s.startTask("repair damaged blocks", s.config.MaintenanceInterval, s.repairDamaged)

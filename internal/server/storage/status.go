@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -77,16 +75,7 @@ func (s *Server) measureBacklog(ctx context.Context) (missingCounts map[uint32]u
 	if err := s.refreshAssignment(ctx); err != nil {
 		return nil, 0, fmt.Errorf("cannot read the placement map: %w", err)
 	}
-	var feeds errgroup.Group
-	for _, follower := range s.followers {
-		feeds.Go(func() error {
-			if err := s.followFeed(ctx, follower); err != nil {
-				return fmt.Errorf("behind on the change feed of shard %d: %w", follower.shard, err)
-			}
-			return nil
-		})
-	}
-	if err := feeds.Wait(); err != nil {
+	if err := s.followFeeds(ctx); err != nil {
 		return nil, 0, err
 	}
 	if missingCounts, err = s.countMissing(ctx); err != nil {

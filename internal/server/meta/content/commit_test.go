@@ -163,7 +163,7 @@ func TestFences(t *testing.T) {
 	fence.GroupEpochs[moved] = 5
 	mustApply(f, (*Batch).FencePlacement, fence)
 	mustApply(f, (*Batch).FencePlacement, &wire.FencePlacementCommand{MapEpoch: 4, GroupEpochs: make([]uint64, 3)})
-	require.EqualValues(t, 5, mustQuery(f, f.ListGroup, &wire.ListGroupRequest{Group: moved}).GroupEpoch)
+	require.EqualValues(t, 5, f.listGroup(&wire.ListGroupRequest{Group: moved}).GroupEpoch)
 
 	f.commit(f.newWrite(key, 0, format.StripeBlocks))
 	request := f.newWrite(key, format.StripeBlocks-1, format.StripeBlocks+1)

@@ -27,6 +27,8 @@ type FeedCache struct {
 	// plus evictedCount.
 	positions    map[uint32][]int
 	evictedCount int
+	// digests holds the groups that were asked for. Each is valid at its cursor or at endCursor, whichever is later.
+	digests map[uint32]groupDigest
 }
 
 type cachedChange struct {
@@ -36,7 +38,7 @@ type cachedChange struct {
 
 // NewFeedCache returns an empty cache that retains at most capacity changes between calls.
 func (s Shard) NewFeedCache(capacity int) *FeedCache {
-	return &FeedCache{shard: s, capacity: capacity, positions: map[uint32][]int{}}
+	return &FeedCache{shard: s, capacity: capacity, positions: map[uint32][]int{}, digests: map[uint32]groupDigest{}}
 }
 
 // ReadChanges reads the change feed from a cursor.
@@ -94,6 +96,7 @@ func (c *FeedCache) readCached(view ViewFunc, cursor uint64, groups []uint32) (c
 	if cursor >= c.endCursor {
 		// The cache is more than one scan behind, as on a new leader, or a trim has passed its end.
 		c.evictChanges(0)
+		c.dropDigests(cursor)
 		c.startCursor, c.endCursor = cursor, cursor
 		return nil, cursor, nil
 	}
@@ -136,6 +139,7 @@ func (c *FeedCache) loadRecords(view ViewFunc) error {
 			group := c.shard.getChangeGroup(decoded)
 			c.positions[group] = append(c.positions[group], c.evictedCount+len(c.changes))
 			c.changes = append(c.changes, cachedChange{decoded, c.endCursor})
+			c.updateDigest(group, decoded)
 		})
 	}
 	return nil

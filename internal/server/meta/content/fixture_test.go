@@ -246,3 +246,9 @@ func (f *fixture) countKeys(first, last byte) int {
 		return count
 	})
 }
+
+func (f *fixture) listGroup(request *wire.ListGroupRequest) *wire.ListGroupResponse {
+	response, err := f.ListGroup(f.store.View, request)
+	require.NoError(f, err)
+	return response
+}

@@ -255,7 +255,7 @@ func (m *model) listGroups() map[blockVersion]bool {
 	listed := map[blockVersion]bool{}
 	for group := range m.PlacementGroupCount {
 		for request := (&wire.ListGroupRequest{Group: group}); request != nil; {
-			response := mustQuery(m.fixture, m.ListGroup, request)
+			response := m.listGroup(request)
 			for _, blocks := range response.Ranges {
 				require.Equal(m, group, format.GetPlacementGroup(format.FileID(blocks.File), blocks.FirstBlock, m.PlacementGroupCount))
 				for _, version := range m.expandRange(blocks) {

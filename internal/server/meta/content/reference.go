@@ -2,6 +2,7 @@ package content
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -14,27 +15,36 @@ const maxListExtents = 4096
 
 // ListGroup returns one page of the ranges that the shard references in a placement group. A
 // listing holds every range that is referenced from its first page to its last, because an extent
-// only ever moves to a higher key.
+// only ever moves to a higher key. Commits do not wait for the scan.
 //
 // A page token is the group's epoch at the first page, followed by the rest of the next key. Every
 // page reports that epoch, because a fence that arrives later says nothing about earlier pages.
-func (s Shard) ListGroup(reader kv.Reader, request *wire.ListGroupRequest) (*wire.ListGroupResponse, error) {
+func (s Shard) ListGroup(view ViewFunc, request *wire.ListGroupRequest) (*wire.ListGroupResponse, error) {
 	if err := s.validateGroup(request.Group); err != nil {
 		return nil, err
 	}
-	response := &wire.ListGroupResponse{GroupEpoch: loadPlacementFence(reader).getGroupEpoch(request.Group)}
+	response := &wire.ListGroupResponse{GroupEpoch: math.MaxUint64}
 	lower := appendGroupPrefix(nil, request.Group)
 	upper := kv.GetPrefixEnd(lower)
 	if token := request.PageToken; len(token) > 0 {
 		if len(token) <= 8 || len(token) > 2*pageKeySize {
 			return nil, newInvalidError("page_token of %d bytes is malformed", len(token))
 		}
-		response.GroupEpoch = min(response.GroupEpoch, decodeInteger(token))
+		response.GroupEpoch = decodeInteger(token)
 		lower = append(lower, token[8:]...)
+	}
+	var scan kv.DetachedScan
+	err := view(func(reader kv.Reader) error {
+		response.GroupEpoch = min(response.GroupEpoch, loadPlacementFence(reader).getGroupEpoch(request.Group))
+		scan = kv.DetachScan(reader, lower, upper)
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	var last change
 	extentCount := 0
-	reader.Scan(lower, upper, func(key, value []byte) bool {
+	err = scan(func(key, value []byte) bool {
 		if extentCount >= maxListExtents {
 			response.NextPageToken = append(binary.BigEndian.AppendUint64(nil, response.GroupEpoch), key[groupPrefixSize:]...)
 			return false
@@ -53,7 +63,7 @@ func (s Shard) ListGroup(reader kv.Reader, request *wire.ListGroupRequest) (*wir
 		})
 		return true
 	})
-	return response, nil
+	return response, err
 }
 
 // ResolveFragment reports which blocks of a stored fragment are referenced, and whether others

@@ -158,7 +158,7 @@ func TestListingSpansChangesBetweenPages(t *testing.T) {
 	actual := map[uint64]format.WriteID{}
 	request, pageCount := new(wire.ListGroupRequest), uint64(0)
 	for ; pageCount == 0 || request.PageToken != nil; pageCount++ {
-		response := mustQuery(f, f.ListGroup, request)
+		response := f.listGroup(request)
 		require.Zero(t, response.GroupEpoch, "a fence after the first page must not be reported")
 		for _, listed := range response.Ranges {
 			actual[listed.FirstBlock] = format.WriteID(listed.WriteId)

@@ -122,4 +122,5 @@ func (s *Store) setEntry(key Key, previous, next *entry) {
 	// Adding first keeps the counters of a segment that holds live blocks throughout.
 	s.counters.addEntry(key.Group, next, 1)
 	s.counters.addEntry(key.Group, previous, -1)
+	s.counters.getGroupDigest(key.Group).delta += next.getDigest(key) - previous.getDigest(key)
 }

@@ -49,12 +49,14 @@ type counters struct {
 	usedBytes     int64 // of all segments
 	dirtySegments map[uint64]struct{}
 	dirtyGroups   map[uint32]struct{}
+	digests       map[uint32]*groupDigest // not saved
 }
 
 func newCounters() counters {
 	return counters{
 		segments: map[uint64]segmentUsage{}, dirtySegments: map[uint64]struct{}{},
 		groups: map[uint32]GroupStats{}, dirtyGroups: map[uint32]struct{}{},
+		digests: map[uint32]*groupDigest{},
 	}
 }
 
@@ -106,6 +108,8 @@ func (c *counters) saveChanges(setValue func(key, value []byte)) {
 		setValue(binary.BigEndian.AppendUint64([]byte{segmentTable}, number), value)
 	}
 	for group := range c.dirtyGroups {
+		digest := c.getGroupDigest(group)
+		digest.publishedDelta = digest.delta
 		var value []byte
 		if stats, ok := c.groups[group]; ok {
 			value = encodeIntegers(stats.LiveBytes, stats.FragmentCount, stats.UnconfirmedCount, stats.DamagedCount)

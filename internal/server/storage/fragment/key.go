@@ -1,6 +1,8 @@
 package fragment
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"iter"
@@ -45,6 +47,11 @@ type Operation struct {
 
 func (k Key) String() string {
 	return fmt.Sprintf("volume %d file %v window %d write ID %v", k.Volume, k.File, k.Window, k.WriteID)
+}
+
+// CompareWindow orders two keys of one group as listings do, but ignores their write IDs.
+func (k Key) CompareWindow(other Key) int {
+	return cmp.Or(cmp.Compare(k.Volume, other.Volume), bytes.Compare(k.File[:], other.File[:]), cmp.Compare(k.Window, other.Window))
 }
 
 // Ranges yields the runs of blocks.

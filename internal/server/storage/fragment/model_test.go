@@ -69,10 +69,12 @@ func listAll(t *testing.T, list func(after *Key, limit int) ([]Info, error)) (ke
 func (m model) verify(t *testing.T, s *Store) {
 	require.Equal(t, m, readModel(t, s))
 	var present, unconfirmed, damaged []Key
+	digests := map[uint32]format.Digest{}
 	var liveBytes int64
 	for id, f := range m {
 		key := newRange(id, 0, 1).Key()
 		requireReadable(t, s, slices.Collect(key.Ranges(f.live))...)
+		digests[key.Group] += key.GetDigest(f.live.AndNot(f.unconfirmed))
 		liveBytes += int64(f.live.Count()) * format.SealedBlockSize
 		for list, blocks := range map[*[]Key]Bitmap{&present: f.live.Or(f.damaged), &unconfirmed: f.unconfirmed, &damaged: f.damaged} {
 			if !blocks.IsEmpty() {
@@ -80,6 +82,11 @@ func (m model) verify(t *testing.T, s *Store) {
 				slices.SortFunc(*list, func(a, b Key) int { return bytes.Compare(appendKey(nil, a), appendKey(nil, b)) })
 			}
 		}
+	}
+	for group, expected := range digests {
+		digest, err := s.GetDigest(group)
+		require.NoError(t, err)
+		require.Equal(t, expected, digest, "group %d", group)
 	}
 	require.Equal(t, damaged, listAll(t, s.ListDamaged))
 	require.Equal(t, unconfirmed, listAll(t, func(after *Key, limit int) ([]Info, error) {
