@@ -21,7 +21,7 @@ func newMountCommand(app *application) *cobra.Command {
 
 By default, every write is durable when it returns and visible on all mounts at once. While the cluster is
 unreachable, calls block. With --timeout or a configured timeout, they fail with EIO after that time.`,
-		Example: "  blindfs mount /mnt/blindfs &\n  blindfs mount --volume matter-17 --allow-other /mnt/matter-17\n  blindfs mount --write-back --cache-timeout 1m ~/work",
+		Example: "  blindfs mount /mnt/blindfs &\n  blindfs mount --volume matter-17 --allow-other /mnt/matter-17\n  blindfs mount --write-back ~/work",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
@@ -41,8 +41,6 @@ unreachable, calls block. With --timeout or a configured timeout, they fail with
 		return err
 	})
 	command.Flags().BoolVar(&options.WriteBack, "write-back", false, "buffer writes in memory until fsync, close or unlock")
-	command.Flags().DurationVar(&options.CacheTimeout, "cache-timeout", 0, "reuse names, attributes and prefetched data for this `duration`, which delays other mounts' changes to them")
-	command.Flags().BoolVar(&options.PrefetchPaths, "prefetch-paths", false, "resolve a whole path in one round trip, by reading it from the calling process")
 	command.Flags().BoolVar(&options.Debug, "debug", false, "log every FUSE request, with file names and the start of the data")
 	command.Flags().StringVar(&profileAddress, "pprof", "", "serve Go profiles on this loopback `address`")
 	return command

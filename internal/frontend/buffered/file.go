@@ -27,19 +27,19 @@ func (v *Volume) OpenFile(id format.FileID, isWritable bool) *File {
 
 // ReadAt is client.Volume.ReadAt, with the buffered changes applied.
 func (f *File) ReadAt(ctx context.Context, window []byte, offset int64) (int, error) {
-	byteCount, _, err := f.ReadWithTolerance(ctx, window, offset, Tolerance{})
+	byteCount, _, err := f.ReadWithGeneration(ctx, window, offset)
 	return byteCount, err
 }
 
-// ReadWithTolerance is like ReadAt, but a sequential read can be as stale as tolerance allows. It also returns the
-// plaintext generation of the data, or 0 if that is unknown or buffered changes apply.
-func (f *File) ReadWithTolerance(ctx context.Context, window []byte, offset int64, tolerance Tolerance) (byteCount int, generation uint64, err error) {
+// ReadWithGeneration is like ReadAt, and also returns the plaintext generation of the data,
+// or 0 if that is unknown or buffered changes apply.
+func (f *File) ReadWithGeneration(ctx context.Context, window []byte, offset int64) (byteCount int, generation uint64, err error) {
 	pending, release, err := f.volume.holdPending(ctx, f.id)
 	if err != nil {
 		return 0, 0, err
 	}
 	defer release()
-	byteCount, generation, err = f.readAhead.readAt(ctx, window, offset, tolerance)
+	byteCount, generation, err = f.readAhead.readAt(ctx, window, offset)
 	if err != nil || len(pending.batch) == 0 {
 		return byteCount, generation, err
 	}

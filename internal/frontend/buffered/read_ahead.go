@@ -21,29 +21,9 @@ const (
 	maxPrefetchedChunks = 64
 	// chunkLifetime is how long the chunks of a file outlive its last read.
 	chunkLifetime = 5 * time.Second
-	// maxCheckAge bounds Tolerance.MaxAge. One round trip in this time costs a reader little.
-	maxCheckAge = time.Second
 )
 
 var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
-
-// Tolerance lets a read of prefetched data reuse an earlier read's check of the generation, which saves
-// its round trip. It can then miss other clients' changes. The zero value keeps a read linearizable.
-type Tolerance struct {
-	// MaxAge is the age of the oldest check that may be reused.
-	MaxAge time.Duration
-	// Epoch must equal that of the read that made the check. The caller raises it after each change that
-	// it makes, and whenever else it must see all changes, such as after taking a lock.
-	Epoch uint64
-}
-
-// check is a linearizable lookup of a file's state.
-type check struct {
-	content.Info
-	// startTime, epoch and commitCount precede the lookup.
-	startTime          time.Time
-	epoch, commitCount uint64
-}
 
 // chunk is an aligned part of a file. data and generation are set once fetched is closed.
 type chunk struct {
@@ -67,13 +47,14 @@ type readAhead struct {
 	// chunks are consecutive, from chunk index firstChunk.
 	chunks     []*chunk
 	firstChunk uint64
-	lastCheck  check
-	expiry     *time.Timer
+	// lastCheck is the state that the last read found by a linearizable lookup.
+	lastCheck content.Info
+	expiry    *time.Timer
 }
 
-func (r *readAhead) readAt(ctx context.Context, window []byte, offset int64, tolerance Tolerance) (int, uint64, error) {
+func (r *readAhead) readAt(ctx context.Context, window []byte, offset int64) (int, uint64, error) {
 	if offset >= 0 && offset < format.MaxFileSize && len(window) > 0 && r.isBusy.CompareAndSwap(false, true) {
-		byteCount, isServed := r.readChunks(ctx, window, offset, tolerance)
+		byteCount, isServed := r.readChunks(ctx, window, offset)
 		generation := r.lastCheck.GetPlaintextGeneration()
 		r.endRead()
 		if isServed {
@@ -85,7 +66,7 @@ func (r *readAhead) readAt(ctx context.Context, window []byte, offset int64, tol
 }
 
 // readChunks fills window from the chunks if it can. The direct read that follows otherwise reports any error.
-func (r *readAhead) readChunks(ctx context.Context, window []byte, offset int64, tolerance Tolerance) (byteCount int, isServed bool) {
+func (r *readAhead) readChunks(ctx context.Context, window []byte, offset int64) (byteCount int, isServed bool) {
 	first, last := uint64(offset)/format.BlockSize, (uint64(offset)+uint64(len(window))-1)/format.BlockSize
 	if first != r.lastBlock && first != r.lastBlock+1 {
 		r.restart(first)
@@ -95,8 +76,8 @@ func (r *readAhead) readChunks(ctx context.Context, window []byte, offset int64,
 	if sequentialChunks < minSequentialChunks {
 		return 0, false
 	}
-	isServed = r.checkGeneration(ctx, last, tolerance)
-	if isServed {
+	var err error
+	if r.lastCheck, err = r.volume.StatContent(ctx, r.id); err == nil {
 		r.prefetch(first/chunkBlocks, last/chunkBlocks+min(sequentialChunks, maxChunksAhead))
 		isServed = r.waitForChunks(ctx, last)
 	}
@@ -109,21 +90,6 @@ func (r *readAhead) readChunks(ctx context.Context, window []byte, offset int64,
 		byteCount += copy(window[byteCount:], r.chunks[index].data[skipped:])
 	}
 	return byteCount, true
-}
-
-// checkGeneration renews lastCheck unless tolerance allows it for a read up to lastBlock, and reports
-// whether that succeeded. The end of the file is always checked.
-func (r *readAhead) checkGeneration(ctx context.Context, lastBlock uint64, tolerance Tolerance) bool {
-	next := check{startTime: time.Now(), epoch: tolerance.Epoch, commitCount: r.volume.commitCount.Load()}
-	last := &r.lastCheck
-	isRecent := next.startTime.Sub(last.startTime) < min(tolerance.MaxAge, maxCheckAge)
-	if isRecent && next.epoch == last.epoch && next.commitCount == last.commitCount && len(r.chunks) > 0 && lastBlock+1 < last.BlockCount {
-		return true
-	}
-	var err error
-	next.Info, err = r.volume.StatContent(ctx, r.id)
-	r.lastCheck = next
-	return err == nil
 }
 
 // prefetch moves the chunks to the indices first to last, as far as the file and the memory reach.

@@ -83,50 +83,14 @@ func TestPrefetchedReadTakesOneRoundTrip(t *testing.T) {
 	})
 }
 
-func TestToleranceSkipsOnlyRecentChecks(t *testing.T) {
-	tolerance := Tolerance{MaxAge: time.Hour}
-	// Each case follows another client's change, and returns the tolerance and size of a read that must see it.
-	for name, invalidate := range map[string]func(*fixture) (Tolerance, int){
-		"no tolerance":    func(*fixture) (Tolerance, int) { return Tolerance{}, 100 },
-		"new epoch":       func(*fixture) (Tolerance, int) { return Tolerance{MaxAge: time.Hour, Epoch: 1}, 100 },
-		"end of the file": func(*fixture) (Tolerance, int) { return tolerance, 2 * chunkSize },
-		"old check": func(*fixture) (Tolerance, int) {
-			time.Sleep(maxCheckAge)
-			return tolerance, 100
-		},
-		"commit of buffered changes": func(f *fixture) (Tolerance, int) {
-			f.apply(content.NewWrite([]byte("own"), 0))
-			require.NoError(f, f.file.Sync(f.Context()))
-			return tolerance, 100
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runFixture(t, simcluster.Options{}, true, func(f *fixture) {
-				model := f.fillFile(4 * chunkSize)
-				offset := f.startReadAhead(model)
-				f.requireWindow(model, offset, 100)
-				require.NoError(f, f.other.WriteAt(f.Context(), f.id, []byte("other"), int64(offset)))
-				readPrefix := func(tolerance Tolerance, size int) string {
-					window := make([]byte, size)
-					_, _, err := f.file.ReadWithTolerance(f.Context(), window, int64(offset), tolerance)
-					require.NoError(f, err)
-					return string(window[:len("other")])
-				}
-				require.Equal(f, string(model[offset:][:len("other")]), readPrefix(tolerance, 100))
-				require.Equal(f, "other", readPrefix(invalidate(f)))
-			})
-		})
-	}
-}
-
-func TestToleranceDoesNotMixGenerations(t *testing.T) {
+func TestReadAheadDoesNotMixGenerations(t *testing.T) {
 	runFixture(t, simcluster.Options{}, false, func(f *fixture) {
 		model := f.fillFile(8 * chunkSize)
 		offset := f.startReadAhead(model)
 		f.requireWindow(model, offset, 100)
 		model = f.fillFile(8 * chunkSize)
 		window := make([]byte, 4*chunkSize) // It ends past the prefetched chunks.
-		_, _, err := f.file.ReadWithTolerance(f.Context(), window, int64(offset), Tolerance{MaxAge: time.Hour})
+		_, err := f.file.ReadAt(f.Context(), window, int64(offset))
 		require.NoError(f, err)
 		require.True(f, bytes.HasPrefix(model[offset:], window), "the read has data of the old generation")
 	})

@@ -4,7 +4,7 @@
 // # Read-ahead
 //
 // Prefetched data is returned only after a linearizable lookup, made during the read, has found its
-// generation. Reads therefore stay linearizable, unless the caller passes a Tolerance.
+// generation. Reads therefore stay linearizable.
 //
 // # Write-back
 //
@@ -94,9 +94,6 @@ func (v *Volume) Sync(ctx context.Context, id format.FileID) error {
 	return nil
 }
 
-// IsBuffering reports whether a file may have buffered changes, which ReadDirectory does not show.
-func (v *Volume) IsBuffering(id format.FileID) bool { return v.findBuffer(id) != nil }
-
 // Truncate is client.Volume.Truncate, ordered after the buffered changes.
 func (v *Volume) Truncate(ctx context.Context, id format.FileID, length int64) error {
 	if err := v.Sync(ctx, id); err != nil {
@@ -133,21 +130,6 @@ func (v *Volume) Stat(ctx context.Context, id format.FileID) (namespace.Info, er
 // Lookup is client.Volume.Lookup.
 func (v *Volume) Lookup(ctx context.Context, parent format.FileID, name string) (namespace.Info, error) {
 	return v.overlayInfo(ctx, func() (namespace.Info, error) { return v.Volume.Lookup(ctx, parent, name) })
-}
-
-// ResolveFrom is client.Volume.ResolveFrom.
-func (v *Volume) ResolveFrom(ctx context.Context, directory format.FileID, names []string) (infos []namespace.Info, resolveErr error) {
-	last, err := v.overlayInfo(ctx, func() (namespace.Info, error) {
-		if infos, resolveErr = v.Volume.ResolveFrom(ctx, directory, names); len(infos) == 0 {
-			return namespace.Info{}, resolveErr
-		}
-		return infos[len(infos)-1], nil // No other can be a regular file.
-	})
-	if err != nil {
-		return nil, err
-	}
-	infos[len(infos)-1] = last
-	return infos, resolveErr
 }
 
 // overlayInfo applies the buffered changes of a file to the Info that fetch returns.

@@ -21,27 +21,24 @@ const minReleasedBytes = 4 << 20
 
 // The opcodes in linux/fuse.h of frequent requests that change nothing.
 const (
-	opcodeLookup      = 1
-	opcodeGetAttr     = 3
-	opcodeRead        = 15
-	opcodeGetXAttr    = 22
-	opcodeReadDir     = 28
-	opcodeAccess      = 34
-	opcodeReadDirPlus = 44
+	opcodeLookup   = 1
+	opcodeGetAttr  = 3
+	opcodeRead     = 15
+	opcodeGetXAttr = 22
+	opcodeReadDir  = 28
+	opcodeAccess   = 34
 )
 
 // activityMonitor counts the requests that have been handled.
 type activityMonitor struct {
-	// changeCount counts those that may have changed the volume, and readCount the others.
-	changeCount, readCount atomic.Uint64
+	requestCount atomic.Uint64
 }
 
 func (m *activityMonitor) recordRequest(opcode uint32, target *node) {
+	m.requestCount.Add(1)
 	switch opcode {
-	case opcodeLookup, opcodeGetAttr, opcodeRead, opcodeGetXAttr, opcodeReadDir, opcodeAccess, opcodeReadDirPlus:
-		m.readCount.Add(1)
+	case opcodeLookup, opcodeGetAttr, opcodeRead, opcodeGetXAttr, opcodeReadDir, opcodeAccess:
 	default:
-		m.changeCount.Add(1)
 		target.changes.recordLocalChange()
 	}
 }
@@ -50,7 +47,7 @@ func (m *activityMonitor) recordRequest(opcode uint32, target *node) {
 func (m *activityMonitor) releaseMemoryWhenIdle(ctx context.Context, trimCaches func()) {
 	var previousCount, allocatedAtRelease uint64
 	for range periodic.Ticks(ctx, idleInterval) {
-		count := m.changeCount.Load() + m.readCount.Load()
+		count := m.requestCount.Load()
 		if count == previousCount && getAllocatedBytes() >= allocatedAtRelease+minReleasedBytes {
 			trimCaches()
 			runtime.GC() // A sync.Pool keeps its items through one collection.

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"context"
 	"sync"
 	"time"
 
@@ -85,18 +84,6 @@ func (f *fileSystem) waitForRenames(alias *dentry) {
 			return
 		}
 		time.Sleep(probePollInterval)
-	}
-}
-
-// prepareAnonymousRetry precedes errStaleName for an OPEN of replaced. The kernel retries only once, so the lookup must
-// not give an alias, even if the kernel knows the replacement under a former name.
-func (f *fileSystem) prepareAnonymousRetry(ctx context.Context, replaced *node) {
-	for _, stale := range f.nodes.listDentries(replaced) {
-		info, err := f.volume.Volume.Lookup(ctx, stale.parent.id, stale.name)
-		if replacement := f.nodes.find(info.ID); err == nil && replacement != nil && info.ID != replaced.id {
-			f.invalidateDentries(f.listFormerNames(replacement, stale.getKey(), info))
-			f.waitForRenames(&dentry{stale.parent, replacement, stale.name, info.ChangeIndex})
-		}
 	}
 }
 

@@ -89,12 +89,11 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		// No raise waits for this request, so it can outlast them all.
 		return retryOutdatedSize(math.MaxInt, func() error {
 			origin := newOrigin(in.Pid)
-			info, err := f.statNode(ctx, in.Pid, n)
+			info, err := f.volume.Stat(ctx, n.id)
 			if err != nil {
 				return err
 			}
 			n.recordAttributes(info, &out.Attr)
-			out.SetTimeout(f.options.CacheTimeout)
 			isDropped, isCapped := f.reportAttributes(n, origin, &out.Attr)
 			if isCapped && !hasHandle {
 				return errOutdatedSize // stat must not exceed the kernel's size, which limits copies and stores.
@@ -125,11 +124,6 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 			}
 		}()
 		change := decodeChange(in)
-		if !isTruncate && change != (namespace.AttributeChange{}) {
-			if err := f.checkAttributePath(ctx, in.Pid, n); err != nil {
-				return err
-			}
-		}
 		if err := f.recheckAttributeChange(n, in, change); err != nil {
 			return err
 		}
@@ -177,7 +171,7 @@ func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, 
 		}
 		return err
 	}
-	if err := f.checkFilePath(ctx, in.Pid, n, true); err != nil {
+	if err := f.refuseAlias(in.Pid, n); err != nil {
 		return err
 	}
 	if err := f.recheckPermission(n, in.Caller, fuse.W_OK); err != nil {

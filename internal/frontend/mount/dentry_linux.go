@@ -29,12 +29,6 @@ func (t *nodeTable) removeName(key entryKey) {
 	t.deleteDentry(t.dentries[key])
 }
 
-func (t *nodeTable) removeDentry(d *dentry) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.deleteDentry(d)
-}
-
 // moveDentry follows a rename, and returns the dentries that it made.
 func (t *nodeTable) moveDentry(oldParent *node, oldName string, newParent *node, newName string, isExchange bool) (moved []*dentry) {
 	t.mutex.Lock()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io/fs"
 	"sync"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -27,10 +26,6 @@ type listing struct {
 	startOffset, endOffset uint64
 	// next is the cursor of the following page, or nil if there is none.
 	next []byte
-	// fetchTime and changeCount are the time and activityMonitor.changeCount before the page was fetched.
-	fetchTime   time.Time
-	changeCount uint64
-	origin      requestOrigin
 }
 
 // seek returns the entries of one page from offset on. It returns none at the end of the directory.
@@ -53,7 +48,6 @@ func (l *listing) seek(ctx context.Context, f *fileSystem, directory *node, offs
 }
 
 func (l *listing) fetchNextPage(ctx context.Context, f *fileSystem, directory *node) error {
-	l.fetchTime, l.changeCount, l.origin = time.Now(), f.activity.changeCount.Load(), newOrigin(0)
 	entries, next, err := f.volume.ReadDirectoryWithPositions(ctx, directory.id, l.next)
 	if err != nil {
 		return err
@@ -80,32 +74,13 @@ func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenO
 }
 
 func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return f.listEntries(interrupt, in, func(_ *listing, entry fuse.DirEntry, _ namespace.Info) bool { return out.AddDirEntry(entry) })
-}
-
-// ReadDirPlus also fills the kernel's cache, unless that could hide a change that this mount has made.
-func (f *fileSystem) ReadDirPlus(interrupt <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return f.listEntries(interrupt, in, func(position *listing, entry fuse.DirEntry, info namespace.Info) bool {
-		cached := out.AddDirLookupEntry(entry)
-		timeout := f.options.CacheTimeout - time.Since(position.fetchTime)
-		isCurrent := !f.volume.IsBuffering(info.ID) && position.changeCount == f.activity.changeCount.Load()
-		if cached != nil && timeout > 0 && isCurrent && entry.Name != "." && entry.Name != ".." {
-			f.addEntry(position.origin, f.nodes.get(in.NodeId), entry.Name, foundEntry{Info: info}, timeout, cached)
-		}
-		return cached != nil
-	})
-}
-
-// listEntries calls add for the entries from the request's offset, until it reports that the reply is full.
-func (f *fileSystem) listEntries(interrupt <-chan struct{}, in *fuse.ReadIn, add func(*listing, fuse.DirEntry, namespace.Info) bool) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, directory *node) error {
 		position := &f.handles.get(in.Fh).listing
 		position.mutex.Lock()
 		defer position.mutex.Unlock()
 		entries, err := position.seek(ctx, f, directory, in.Offset)
 		for _, entry := range entries {
-			directory.allowName(entry.Name)
-			if !add(position, fuse.DirEntry{Name: entry.Name, Ino: getInodeNumber(entry.Info.ID), Mode: encodeMode(entry.Info.Mode), Off: entry.Position + 1}, entry.Info) {
+			if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Ino: getInodeNumber(entry.Info.ID), Mode: encodeMode(entry.Info.Mode), Off: entry.Position + 1}) {
 				break
 			}
 		}

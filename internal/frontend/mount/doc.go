@@ -5,8 +5,8 @@
 //
 // The kernel caches no entry, attribute or data: timeouts are zero and files are opened for direct
 // I/O. Each request is one linearizable call of package client, so all mounts agree. The exception is
-// mmap, which needs the page cache. Options.WriteBack and Options.CacheTimeout each relax this. A LOOKUP
-// may be answered from an earlier reply of the same system call: see entryCache and pathWalk.
+// mmap, which needs the page cache. Options.WriteBack relaxes this. A LOOKUP
+// may be answered from an earlier reply of the same system call: see entryCache.
 // rename_linux.go and stale_name_linux.go keep the kernel from acting on names that are outdated.
 //
 // The kernel's idea of a file's size may be stale, so a write with O_APPEND ignores its offset and
@@ -26,7 +26,6 @@ package mount
 
 import (
 	"log/slog"
-	"time"
 )
 
 // Options configures Mount.
@@ -41,15 +40,6 @@ type Options struct {
 	// off because a crash loses the buffered writes and other mounts do not see them. It is meant for
 	// distant clients and bulk copies (journal/mount-speed.md).
 	WriteBack bool
-	// CacheTimeout lets the kernel reuse names and attributes, and sequential reads their check for
-	// changes. That saves a round trip per path component and per read. It is 0 because they then show
-	// other mounts' changes that much later. It is meant for trees that one mount works in
-	// (journal/mount-speed.md, journal/mount-data-path.md).
-	CacheTimeout time.Duration
-	// PrefetchPaths reads the caller's path from its memory and resolves all components in one round trip.
-	// It is off because the mount cannot prove that two requests belong to one system call. It is meant for
-	// deep trees that several mounts change (journal/path-lookups.md).
-	PrefetchPaths bool
 	// Debug logs every request, with file names and some data, to standard error.
 	Debug bool
 	// Logger receives the cause of each EIO.

@@ -159,11 +159,6 @@ func (f *fileSystem) waitForLock(ctx context.Context, interrupt <-chan struct{},
 }
 
 func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*lock.Conflict, error) {
-	if in.Lk.Typ != syscall.F_UNLCK {
-		if err := f.checkLockPath(ctx, file, f.handles.get(in.Fh)); err != nil {
-			return nil, err
-		}
-	}
 	change := decodeLock(file, in)
 	if change.IsFlock && change.Mode != lock.Unlocked {
 		change.ProcessID = f.findFlockHolder(in)

@@ -24,14 +24,13 @@ type entryKey struct {
 
 // fetchedEntry is the result of a lookup that began at fetchTime. err is nil or NotFound.
 type fetchedEntry struct {
-	key       entryKey
 	info      namespace.Info
 	err       error
 	fetchTime time.Time
 }
 
-// entryCache holds subdirectories and missing names, for a mount with default_permissions and no
-// Options.CacheTimeout. There the kernel checks search permission, with a GETATTR of the directory, before
+// entryCache holds subdirectories and missing names, for a mount with default_permissions.
+// There the kernel checks search permission, with a GETATTR of the directory, before
 // each LOOKUP of a system call. An entry is used only if no reply, including that one, has shown a
 // change of the directory since it was fetched. So it was current at some instant of the call.
 type entryCache = lru.Cache[entryKey, cachedEntry]
@@ -76,39 +75,25 @@ func (r *changeRecord) hasLocalChangeSince(start time.Time) bool {
 }
 
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if timeout := f.nodes.get(header.NodeId).getAbsenceTimeout(name); timeout > 0 {
-		out.SetEntryTimeout(timeout)
-		return fuse.OK
-	}
-	status := f.handleLookup(interrupt, header, name, out, func(ctx context.Context, parent *node) (foundEntry, error) {
+	return f.handleLookup(interrupt, header, name, out, func(ctx context.Context, parent *node) (foundEntry, error) {
 		if err := f.recheckPermission(parent, header.Caller, fuse.X_OK); err != nil {
 			return foundEntry{}, err
 		}
 		key := entryKey{parent.id, name}
-		info, err := f.lookUpEntry(ctx, header.Pid, parent, name)
+		info, err := f.lookUpEntry(ctx, parent, name)
 		if errors.Is(err, errcode.NotFound) {
 			f.nodes.removeName(key)
 		}
-		isRetriedOpen := f.recordRetriedLookup(header.Pid, key, info)
+		isRetriedOpen := f.recordRetriedLookup(header.Pid, key, err == nil)
 		if err != nil {
 			return foundEntry{}, err
 		}
 		needsAlias, err := f.recordLookup(header.Pid, key, info)
 		return foundEntry{Info: info, needsAlias: needsAlias && !isRetriedOpen, isLookup: true}, err
 	})
-	if status == fuse.ENOENT && f.options.CacheTimeout > 0 {
-		out.SetEntryTimeout(f.options.CacheTimeout) // An entry without a node ID is a cached ENOENT.
-		return fuse.OK
-	}
-	return status
 }
 
-func (f *fileSystem) lookUpEntry(ctx context.Context, threadID uint32, parent *node, name string) (namespace.Info, error) {
-	if f.walks != nil {
-		if entry, ok := f.lookUpInWalk(ctx, threadID, parent, name); ok {
-			return entry.info, entry.err
-		}
-	}
+func (f *fileSystem) lookUpEntry(ctx context.Context, parent *node, name string) (namespace.Info, error) {
 	if f.entries != nil {
 		return f.lookUpInCache(ctx, parent, name)
 	}
@@ -120,7 +105,7 @@ func (f *fileSystem) lookUpInCache(ctx context.Context, parent *node, name strin
 	if cached, ok := f.entries.Get(key); ok && cached.parentIndex == parentIndex && f.isEntryCurrent(parent, cached.fetchedEntry) {
 		return cached.info, cached.err
 	}
-	entry := fetchedEntry{key: key, fetchTime: time.Now()}
+	entry := fetchedEntry{fetchTime: time.Now()}
 	entry.info, entry.err = f.volume.Lookup(ctx, parent.id, name)
 	if entry.info.Mode.IsDir() || errors.Is(entry.err, errcode.NotFound) {
 		f.entries.Add(key, cachedEntry{entry, parentIndex})
@@ -140,9 +125,6 @@ func (f *fileSystem) areAttributesCurrent(entry fetchedEntry) bool {
 		return true
 	}
 	seen, fetched := child.lastSeen.Load(), encodeAttributes(child.owner.applyTo(entry.info))
-	if entry.info.Mode.IsDir() {
-		// The kernel uses no other stored attribute of a directory.
-		return seen.encoded.Mode == fetched.Mode && seen.encoded.Owner == fetched.Owner
-	}
-	return !child.changes.hasLocalChangeSince(entry.fetchTime) && (seen.recordTime.Before(entry.fetchTime) || seen.encoded == fetched)
+	// The kernel uses no other stored attribute of a directory.
+	return seen.encoded.Mode == fetched.Mode && seen.encoded.Owner == fetched.Owner
 }

@@ -33,20 +33,15 @@ func TestLookupsFromEarlierReplies(t *testing.T) {
 		statReadCount int
 	}{
 		"EntryCache": {[]string{"--allow-other"}, 6},
-		"Walks":      {[]string{"--prefetch-paths"}, 1},
-		"Both":       {[]string{"--allow-other", "--prefetch-paths", "--write-back"}, 2},
+		"WriteBack":  {[]string{"--allow-other", "--write-back"}, 6},
 	} {
 		(&fixture{T: t, cluster: cluster, rootA: rootA, rootB: startMount(t, cluster, test.flags...).path}).runCase(name, func(f *fixture) {
-			runtime.LockOSThread() // A walk belongs to a thread.
-			defer runtime.UnlockOSThread()
 			checkReadCount(f, test.statReadCount)
 			checkConcurrentChanges(f)
 			checkCallsThatEndAtADirectory(f)
 			checkRepeatedCalls(f)
 			checkOwnChanges(f)
-			if name != "Walks" {
-				checkRevokedPermission(f)
-			}
+			checkRevokedPermission(f)
 		})
 	}
 }

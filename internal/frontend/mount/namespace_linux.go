@@ -4,7 +4,6 @@ import (
 	"context"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -35,17 +34,16 @@ func (f *fileSystem) handleEntry(interrupt <-chan struct{}, header *fuse.InHeade
 func (f *fileSystem) handleLookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut, handler func(context.Context, *node) (foundEntry, error)) fuse.Status {
 	return f.handle(interrupt, header, func(ctx context.Context, parent *node) error {
 		origin := newOrigin(header.Pid)
-		parent.allowName(name)
 		entry, err := handler(ctx, parent)
 		if err == nil {
-			f.addEntry(origin, parent, name, entry, f.options.CacheTimeout, out)
+			f.addEntry(origin, parent, name, entry, out)
 		}
 		return err
 	})
 }
 
-// addEntry fills out with an entry that the kernel may reuse until timeout.
-func (f *fileSystem) addEntry(origin requestOrigin, parent *node, name string, entry foundEntry, timeout time.Duration, out *fuse.EntryOut) {
+// addEntry fills out with an entry that expires on arrival.
+func (f *fileSystem) addEntry(origin requestOrigin, parent *node, name string, entry foundEntry, out *fuse.EntryOut) {
 	n := f.nodes.add(entry.Info, entry.needsAlias, out)
 	for origin.threadID == 0 && !n.isAlias && !n.names.recordUse(entryKey{parent.id, name}, entry.Info, !entry.isLookup) {
 		if entry.Mode.IsDir() { // It has no page cache, so its second node can stay.
@@ -56,9 +54,6 @@ func (f *fileSystem) addEntry(origin requestOrigin, parent *node, name string, e
 	}
 	added := &dentry{parent, n, name, entry.ChangeIndex}
 	f.nodes.addDentry(added)
-	if n.isAlias {
-		timeout = 0
-	}
 	if n.isAlias && origin.threadID == 0 {
 		n.anonymousEntry.Store(added)
 		if !entry.Mode.IsRegular() && !entry.Mode.IsDir() { // No OPEN follows.
@@ -69,8 +64,6 @@ func (f *fileSystem) addEntry(origin requestOrigin, parent *node, name string, e
 	if strings.HasSuffix(name, sharedMemorySuffix) {
 		n.isSharedMemory.Store(true)
 	}
-	out.SetEntryTimeout(timeout)
-	out.SetAttrTimeout(timeout)
 }
 
 func (f *fileSystem) Forget(nodeID, lookupCount uint64) { f.nodes.forget(nodeID, lookupCount) }
@@ -83,14 +76,9 @@ func describeInode(parent *node, caller fuse.Caller, unixMode uint32) namespace.
 }
 
 func (f *fileSystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	expiry := time.Now().Add(f.options.CacheTimeout)
-	status := f.handleEntry(interrupt, &in.InHeader, name, out, func(ctx context.Context, parent *node) (namespace.Info, error) {
+	return f.handleEntry(interrupt, &in.InHeader, name, out, func(ctx context.Context, parent *node) (namespace.Info, error) {
 		return f.volume.Create(ctx, parent.id, name, describeInode(parent, in.Caller, syscall.S_IFDIR|in.Mode))
 	})
-	if status.Ok() && f.options.CacheTimeout > 0 {
-		f.nodes.get(out.NodeId).possibleNames.Store(&nameSet{expiry: expiry})
-	}
-	return status
 }
 
 func (f *fileSystem) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
@@ -110,9 +98,7 @@ func (f *fileSystem) Symlink(interrupt <-chan struct{}, header *fuse.InHeader, t
 }
 
 func (f *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
-	link := f.nodes.get(header.NodeId)
-	f.recordFollowedLink(header.Pid, link)
-	return []byte(link.target), fuse.OK
+	return []byte(f.nodes.get(header.NodeId).target), fuse.OK
 }
 
 func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {

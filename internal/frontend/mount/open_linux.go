@@ -28,11 +28,7 @@ func (f *fileSystem) openFile(id format.FileID, hold *namespace.Handle, flags, t
 // Open never has O_TRUNC, which follows as a SETATTR without a handle.
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
-		resolution, _ := f.resolutions.Peek(in.Pid)
-		if err := f.checkFilePath(ctx, in.Pid, file, isOpenForWriting(in.Flags)); err != nil {
-			if in.Pid == 0 && !file.isAlias && errors.Is(err, errStaleName) {
-				f.prepareAnonymousRetry(ctx, file)
-			}
+		if err := f.refuseAlias(in.Pid, file); err != nil {
 			return err
 		}
 		if err := f.recheckPermission(file, in.Caller, getOpenAccess(in.Flags)); err != nil {
@@ -49,8 +45,6 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		*out = f.openFile(file.id, f.volume.Open(file.id), in.Flags, in.Pid)
 		if isOpenForWriting(in.Flags) {
 			file.newHandle.Store(f.handles.get(out.Fh))
-		} else if f.options.CacheTimeout > 0 {
-			f.handles.get(out.Fh).uncheckedPath.Store(&pathResolution{links: resolution.links})
 		}
 		return nil
 	})
@@ -58,9 +52,6 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 
 func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	return f.handleEntry(interrupt, &in.InHeader, name, &out.EntryOut, func(ctx context.Context, parent *node) (namespace.Info, error) {
-		if err := f.checkCreationPath(ctx, in.Pid, parent, name); err != nil {
-			return namespace.Info{}, err
-		}
 		for {
 			info, err := f.volume.Create(ctx, parent.id, name, describeInode(parent, in.Caller, in.Mode))
 			if errors.Is(err, errcode.Exists) && in.Flags&syscall.O_EXCL == 0 {

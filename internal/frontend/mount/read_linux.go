@@ -4,8 +4,6 @@ import (
 	"context"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-
-	"github.com/blindfs/blindfs/internal/frontend/buffered"
 )
 
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (result fuse.ReadResult, status fuse.Status) {
@@ -36,8 +34,7 @@ func (f *fileSystem) readDirect(ctx context.Context, _ *node, in *fuse.ReadIn, b
 		return f.serveJoinedRead(opened, in, joined, buffer), nil
 	}
 	previous, _ := f.readParts.Peek(in.Pid)
-	tolerance := buffered.Tolerance{MaxAge: f.options.CacheTimeout, Epoch: f.activity.changeCount.Load()}
-	byteCount, generation, err := opened.file.ReadWithTolerance(ctx, buffer, int64(in.Offset), tolerance)
+	byteCount, generation, err := opened.file.ReadWithGeneration(ctx, buffer, int64(in.Offset))
 	if err != nil {
 		return 0, err
 	}
@@ -52,7 +49,7 @@ func (f *fileSystem) readDirect(ctx context.Context, _ *node, in *fuse.ReadIn, b
 	return byteCount, nil
 }
 
-// readPages reads for the page cache, which would keep stale data for longer than any tolerance. The kernel fills
+// readPages reads for the page cache. The kernel fills
 // a short read with zeros, and returns those below its own size as data.
 func (f *fileSystem) readPages(ctx context.Context, file *node, in *fuse.ReadIn, buffer []byte) (byteCount int, err error) {
 	if err := checkCachedRead(file, f.handles.get(in.Fh), in.Pid); err != nil {

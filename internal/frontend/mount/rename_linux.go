@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"path"
-	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -45,8 +44,6 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 			return err
 		}
 		defer newParent.changes.recordLocalChange()
-		parent.allowName(oldName)
-		newParent.allowName(newName)
 		err := f.syncTree(ctx, parent, oldName)
 		if err == nil && isExchange {
 			err = f.syncTree(ctx, newParent, newName)
@@ -107,11 +104,11 @@ func (f *fileSystem) recordLookup(threadID uint32, key entryKey, info namespace.
 	}
 
 	hasMoved := pair.previous.file == info.ID && mayHaveLostName(info, pair.previous.changeIndex)
-	if hasCachedSource := f.invalidateFormerNames(key, info); !hasMoved && !hasCachedSource {
+	if !hasMoved {
 		return false, nil
 	}
 	call, isTraced := readPathCall(threadID)
-	if isTraced && hasMoved && call.isExclusiveRename(pair.previous.key.name, key.name) {
+	if isTraced && call.isExclusiveRename(pair.previous.key.name, key.name) {
 		f.lookups.Remove(threadID)
 		return false, errStaleName
 	}
@@ -126,35 +123,4 @@ func (c pathCall) isExclusiveRename(oldName, newName string) bool {
 // mayHaveLostName reports whether an inode may no longer have another name, which it had at changeIndex.
 func mayHaveLostName(info namespace.Info, changeIndex uint64) bool {
 	return info.Mode.IsDir() || info.LinkCount <= 1 || info.ChangeIndex != changeIndex
-}
-
-// invalidateFormerNames reports whether the kernel may have cached an inode under a name that it has
-// lost, and starts to remove such names. That waits for any rename which uses them.
-func (f *fileSystem) invalidateFormerNames(current entryKey, info namespace.Info) (hasAny bool) {
-	n := f.nodes.find(info.ID)
-	if n == nil || f.options.CacheTimeout == 0 {
-		return false
-	}
-	former := f.listFormerNames(n, current, info)
-	if len(former) > 0 && n.isInvalidating.CompareAndSwap(false, true) {
-		go func() {
-			defer n.isInvalidating.Store(false)
-			f.invalidateDentries(former)
-		}()
-	}
-	return len(former) > 0
-}
-
-// listFormerNames returns the dentries of n, which info describes, whose name it may have lost.
-func (f *fileSystem) listFormerNames(n *node, current entryKey, info namespace.Info) []*dentry {
-	return slices.DeleteFunc(f.nodes.listDentries(n), func(d *dentry) bool {
-		return d.getKey() == current || !mayHaveLostName(info, d.changeIndex)
-	})
-}
-
-func (f *fileSystem) invalidateDentries(dentries []*dentry) {
-	for _, d := range dentries {
-		f.kernel.EntryNotify(d.parent.nodeID, d.name)
-		f.nodes.removeDentry(d)
-	}
 }

@@ -48,13 +48,12 @@ type fileSystem struct {
 	// lifetime ends when the mount stops serving.
 	lifetime context.Context
 
-	// entries and walks are nil unless the options let the mount use them.
+	// entries is nil unless the kernel checks permissions.
 	entries *entryCache
-	walks   *walkTable
 
-	lookups     *lookupTable
-	resolutions *resolutionTable
-	readParts   *lru.Cache[uint32, readPart]
+	lookups   *lookupTable
+	refusals  *refusalTable
+	readParts *lru.Cache[uint32, readPart]
 
 	nodes       *nodeTable
 	handles     handleTable
@@ -88,12 +87,6 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	if err := checkMountpoint(mountpoint); err != nil {
 		return nil, err
 	}
-	if options.CacheTimeout < 0 {
-		return nil, errcode.New(errcode.InvalidArgument, "cache timeout %v is negative", options.CacheTimeout)
-	}
-	if options.CacheTimeout > 0 && options.PrefetchPaths {
-		return nil, errcode.New(errcode.InvalidArgument, "path prefetching needs a cache timeout of 0, not %v", options.CacheTimeout)
-	}
 	volume.EnableSpareFiles()
 	root, err := volume.Stat(ctx, format.RootID)
 	if err != nil {
@@ -113,12 +106,9 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	}
 	f.lookups, _ = lru.New[uint32, lookupPair](maxTrackedCallers)
 	f.readParts, _ = lru.New[uint32, readPart](maxTrackedCallers)
-	f.resolutions, _ = lru.New[uint32, pathResolution](maxTrackedCallers)
-	if needsPermissionChecks(options) && options.CacheTimeout == 0 {
+	f.refusals, _ = lru.New[uint32, []entryKey](maxTrackedCallers)
+	if needsPermissionChecks(options) {
 		f.entries, _ = lru.New[entryKey, cachedEntry](maxCachedEntries)
-	}
-	if options.PrefetchPaths {
-		f.walks, _ = lru.New[uint32, *pathWalk](maxWalks)
 	}
 	s := &Server{volume: f.volume, mountpoint: mountpoint, logger: f.logger, stopped: make(chan struct{})}
 	if s.prober, err = newProber(mountpoint); err != nil {
@@ -179,7 +169,7 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 		EnableLocks:             true,
 		DisableSplice:           true,
 		// READDIRPLUS saves no request if its attributes expire on arrival.
-		DisableReadDirPlus: options.CacheTimeout == 0,
+		DisableReadDirPlus: true,
 		// CAP_ASYNC_DIO must stay off: it would send the parts of a large append concurrently.
 		// So must CAP_ATOMIC_O_TRUNC, with which the kernel sets its size to 0 at some time after OPEN, without a request.
 		ExtraCapabilities: fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_HANDLE_KILLPRIV_V2,

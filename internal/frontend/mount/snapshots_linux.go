@@ -245,22 +245,11 @@ func (h *snapshotHandler) ListXAttr(interrupt <-chan struct{}, header *fuse.InHe
 	return size, status
 }
 
+// ReadDir keeps no state between requests. The position of a snapshot is its ID.
 func (h *snapshotHandler) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	if !isSnapshotNode(in.NodeId) {
 		return h.probeHandler.ReadDir(interrupt, in, out)
 	}
-	return h.listNode(interrupt, in, out.AddDirEntry)
-}
-
-func (h *snapshotHandler) ReadDirPlus(interrupt <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	if !isSnapshotNode(in.NodeId) {
-		return h.probeHandler.ReadDirPlus(interrupt, in, out)
-	}
-	return h.listNode(interrupt, in, func(entry fuse.DirEntry) bool { return out.AddDirLookupEntry(entry) != nil })
-}
-
-// listNode keeps no state between requests. The position of a snapshot is its ID.
-func (h *snapshotHandler) listNode(interrupt <-chan struct{}, in *fuse.ReadIn, add func(fuse.DirEntry) bool) fuse.Status {
 	return h.handleNode(interrupt, &in.InHeader, func(ctx context.Context, n *snapshotNode) (err error) {
 		var entries []fuse.DirEntry
 		if n == nil {
@@ -269,7 +258,7 @@ func (h *snapshotHandler) listNode(interrupt <-chan struct{}, in *fuse.ReadIn, a
 			entries, err = n.listPage(ctx, in.Offset)
 		}
 		for _, entry := range entries {
-			if entry.Off > in.Offset && !add(entry) {
+			if entry.Off > in.Offset && !out.AddDirEntry(entry) {
 				break
 			}
 		}

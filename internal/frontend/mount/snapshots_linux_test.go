@@ -50,7 +50,7 @@ require_failure 'No such file' cat $past/file
 
 func TestSnapshotsDirectory(t *testing.T) {
 	t.Parallel()
-	for _, flags := range []string{"", "--allow-other", "--prefetch-paths", "--write-back --cache-timeout 1ms"} {
+	for _, flags := range []string{"", "--allow-other", "--write-back"} {
 		t.Run(flags, func(t *testing.T) {
 			t.Parallel()
 			cluster := startCluster(t)

@@ -23,13 +23,12 @@ import (
 func runOnMountVariants(t *testing.T, cases map[string]func(*fixture)) {
 	t.Parallel()
 	cluster := startCluster(t)
-	rootA, cached := startMount(t, cluster).path, []string{"--write-back", "--cache-timeout", "1h"}
+	rootA := startMount(t, cluster).path
 	for variant, rootB := range map[string]string{
-		"default":            startMount(t, cluster).path,
-		"prefetching":        startMount(t, cluster, "--prefetch-paths").path,
-		"untraceable":        startMountWithCloneFlags(t, cluster, getUntraceableCloneFlags()).path,
-		"cached":             startMount(t, cluster, cached...).path,
-		"cached untraceable": startMountWithCloneFlags(t, cluster, getUntraceableCloneFlags(), cached...).path,
+		"default":              startMount(t, cluster).path,
+		"untraceable":          startMountWithCloneFlags(t, cluster, getUntraceableCloneFlags()).path,
+		"buffered":             startMount(t, cluster, "--write-back").path,
+		"buffered untraceable": startMountWithCloneFlags(t, cluster, getUntraceableCloneFlags(), "--write-back").path,
 	} {
 		t.Run(variant, func(t *testing.T) {
 			t.Parallel()
@@ -124,9 +123,8 @@ func TestWritesUseNoStaleName(t *testing.T) {
 				return unix.Flock(int(f.openFile(path, flag).Fd()), unix.LOCK_EX|unix.LOCK_NB)
 			}
 			require.NoError(f, tryLock(f.onA("file"), os.O_RDONLY))
-			require.Contains(f, []error{unix.EWOULDBLOCK, unix.EIO}, tryLock(f.onB("file"), os.O_RDONLY))
-			require.ErrorIs(f, tryLock(f.onB("file"), os.O_RDWR), unix.EWOULDBLOCK)
 			require.ErrorIs(f, tryLock(f.onB("file"), os.O_RDONLY), unix.EWOULDBLOCK)
+			require.ErrorIs(f, tryLock(f.onB("file"), os.O_RDWR), unix.EWOULDBLOCK)
 		},
 		"removed file": func(f *fixture) {
 			f.writeFile(f.onB("file"), "v1")
@@ -206,7 +204,7 @@ func TestWritesUseNoStaleName(t *testing.T) {
 
 func TestRenamePublishesOnlyCompleteFiles(t *testing.T) {
 	t.Parallel()
-	root := newFixture(t, "--write-back", "--cache-timeout", "1h")
+	root := newFixture(t, "--write-back")
 	root.runCase("buffered writes are committed", func(f *fixture) {
 		require.NoError(f, os.Mkdir(f.onB("staging"), 0o755))
 		file := f.openFile(f.onB("staging/temporary"), os.O_CREATE|os.O_WRONLY)
@@ -240,7 +238,7 @@ func TestRenamePublishesOnlyCompleteFiles(t *testing.T) {
 func TestLostLockFailsNoBufferedWriteOfAnotherProcess(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterWithOptions(t, devcluster.Options{StorageCount: 3, Layout: deployment.Layout{SessionTimeout: 6 * time.Second}})
-	paused := startMount(t, cluster, "--write-back", "--cache-timeout", "1m")
+	paused := startMount(t, cluster, "--write-back")
 	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}
 	f.writeFile(f.onA("file"), "v1")
 	holder := exec.Command("flock", "--no-fork", f.onA("lock"), "sh", "-c", "echo; exec sleep infinity")

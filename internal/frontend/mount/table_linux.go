@@ -4,7 +4,6 @@ import (
 	"io/fs"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -29,8 +28,6 @@ type node struct {
 	lastAppend     atomic.Pointer[appendPart]
 	// hasLostCapability is set from the kernel's removal of capabilityAttribute until the SETATTR of the same call.
 	hasLostCapability atomic.Bool
-	// isInvalidating is set while former names of the node are being removed from the kernel.
-	isInvalidating atomic.Bool
 	// dentries and lookupCount are guarded by nodeTable.mutex.
 	dentries          []*dentry
 	lookupCount       uint64
@@ -45,25 +42,22 @@ type node struct {
 	pageReadTime atomic.Uint64
 	// isSharedMemory is set once the node has had a name with sharedMemorySuffix.
 	isSharedMemory atomic.Bool
-	// possibleNames is set for a directory that this mount has made, if Options.CacheTimeout is.
-	possibleNames atomic.Pointer[nameSet]
 }
 
 // nodeAttributes are those that the kernel was last given, usually within the current system call.
 // They decide only what a new inode inherits, whether to clear the setuid bit, the entry "..", the
 // reply to a truncate, and whether a fetched entry is outdated.
 type nodeAttributes struct {
-	mode       fs.FileMode
-	gid        uint32
-	parent     format.FileID
-	encoded    fuse.Attr
-	recordTime time.Time
+	mode    fs.FileMode
+	gid     uint32
+	parent  format.FileID
+	encoded fuse.Attr
 }
 
 // recordAttributes fills out from info, which describes n.
 func (n *node) recordAttributes(info namespace.Info, out *fuse.Attr) {
 	*out = encodeAttributes(n.owner.applyTo(info))
-	n.lastSeen.Store(&nodeAttributes{mode: info.Mode, gid: info.GID, parent: info.Parent, encoded: *out, recordTime: time.Now()})
+	n.lastSeen.Store(&nodeAttributes{mode: info.Mode, gid: info.GID, parent: info.Parent, encoded: *out})
 	n.recordPermissions(getPermissions(out), info.ChangeIndex)
 	n.changes.raiseIndex(info.ChangeIndex)
 }
@@ -168,8 +162,6 @@ type openHandle struct {
 	refusedWrite atomic.Pointer[refusedWrite]
 	splitWrites  splitWrites
 	copyProgress atomic.Pointer[copyProgress]
-	// uncheckedPath is set while it is unknown whether the file was opened by a stale name.
-	uncheckedPath atomic.Pointer[pathResolution]
 	// joinedReads maps a thread to the *joinedRead of its call in progress.
 	joinedReads sync.Map
 	// isReadWrite is set if mappingTable counts the handle.
@@ -187,32 +179,11 @@ type openHandle struct {
 type handleTable struct {
 	handles sync.Map
 	lastID  atomic.Uint64
-
-	mutex        sync.Mutex
-	countsByFile map[format.FileID]int
-}
-
-func (t *handleTable) isOpen(file format.FileID) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.countsByFile[file] > 0
-}
-
-func (t *handleTable) addToCount(file format.FileID, delta int) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.countsByFile == nil {
-		t.countsByFile = map[format.FileID]int{}
-	}
-	if t.countsByFile[file] += delta; t.countsByFile[file] == 0 {
-		delete(t.countsByFile, file)
-	}
 }
 
 func (t *handleTable) add(handle *openHandle) uint64 {
 	id := t.lastID.Add(1)
 	t.handles.Store(id, handle)
-	t.addToCount(handle.fileID, 1)
 	return id
 }
 
@@ -223,7 +194,6 @@ func (t *handleTable) get(id uint64) *openHandle {
 
 func (t *handleTable) release(id uint64) {
 	if handle, ok := t.handles.LoadAndDelete(id); ok {
-		t.addToCount(handle.(*openHandle).fileID, -1)
 		handle.(*openHandle).hold.Close()
 	}
 }

@@ -81,9 +81,6 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 		flags |= namespace.ExtendedAttributeReplace
 	}
 	return f.handleXAttr(interrupt, &in.InHeader, name, func(ctx context.Context, n *node) error {
-		if err := f.checkAttributePath(ctx, in.Pid, n); err != nil {
-			return err
-		}
 		if err := f.recheckPermission(n, in.Caller, unix.W_OK); err != nil {
 			return err
 		}
@@ -96,9 +93,6 @@ func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeade
 		n.hasLostCapability.Store(true)
 	}
 	return f.handleXAttr(interrupt, header, name, func(ctx context.Context, n *node) error {
-		if err := f.checkAttributePath(ctx, header.Pid, n); err != nil {
-			return err
-		}
 		if err := f.recheckPermission(n, header.Caller, unix.W_OK); err != nil {
 			return err
 		}
