@@ -21,7 +21,8 @@ func newClusterCommand(app *application) *cobra.Command {
 
 func addLayoutFlags(command *cobra.Command, layout *deployment.Layout) {
 	flags := command.Flags()
-	flags.Uint32Var(&layout.ShardCount, "shards", 0, "number of metadata shards; never changes (default 4, or 9 for five metadata servers)")
+	flags.Uint32Var(&layout.ShardCount, "shards", 0, "number of metadata shards; never changes (default 4, or about 2 per metadata server)")
+	flags.Uint32Var(&layout.ReplicaCount, "replicas", 0, "number of metadata servers that hold each shard: 3 or 5 (default 5, if there are as many)")
 	flags.Uint32Var(&layout.PlacementGroupCount, "placement-groups", 0, "number of placement groups; never changes (default: 25 to 50 per storage server, and at least 256)")
 	flags.Var((*sizeFlag)(&layout.CapacityBytes), "capacity", "limit of each storage server's disk use (default: the disk)")
 	flags.DurationVar(&layout.SessionTimeout, "session-timeout", 0, "time after which a silent client's session ends (default 15s)")
@@ -72,7 +73,7 @@ Then create the first volume, and move %s offline:
 		},
 	}
 	command.Flags().StringVar(&directory, "dir", "", "output `directory`")
-	command.Flags().StringSliceVar(&metaAddresses, "meta", nil, "`addresses` of an odd number of metadata servers")
+	command.Flags().StringSliceVar(&metaAddresses, "meta", nil, "`addresses` of at least 3 metadata servers, or of 1")
 	command.Flags().StringSliceVar(&storageAddresses, "storage", nil, "`addresses` of at least 3 storage servers")
 	addLayoutFlags(command, &plan.Layout)
 	requireFlags(command, "dir", "meta", "storage")

@@ -27,6 +27,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/server/process"
+	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
 // Names within a node's directory.
@@ -54,6 +55,8 @@ type NodePlan struct {
 // Layout holds the optional settings of a new cluster. A zero value selects the default.
 type Layout struct {
 	ShardCount, PlacementGroupCount uint32
+	// ReplicaCount is the number of metadata servers that hold each shard.
+	ReplicaCount uint32
 	// CapacityBytes limits the disk use of each storage server.
 	CapacityBytes int64
 	// CacheBytes is the cache memory of each server.
@@ -98,8 +101,10 @@ func (plan *Plan) UseHostsAsFailureDomains() {
 
 func (plan *Plan) validate() error {
 	switch layout := plan.Layout; {
-	case len(plan.Meta)%2 == 0:
-		return errcode.New(errcode.InvalidArgument, "the cluster has %d metadata servers, expected an odd number", len(plan.Meta))
+	case len(plan.Meta) == 0 || len(plan.Meta) == 2 || len(plan.Meta) > topology.MaxMemberCount:
+		return errcode.New(errcode.InvalidArgument, "the cluster has %d metadata servers, expected 1, or 3 to %d", len(plan.Meta), topology.MaxMemberCount)
+	case layout.ReplicaCount != 0 && topology.CheckReplicaCount(layout.ReplicaCount, len(plan.Meta)) != nil:
+		return topology.CheckReplicaCount(layout.ReplicaCount, len(plan.Meta))
 	case len(plan.Storage) < replicaCount:
 		return errcode.New(errcode.InvalidArgument, "the cluster has %d storage servers, expected at least %d", len(plan.Storage), replicaCount)
 	case layout.ShardCount > meta.MaxShardCount:
@@ -155,6 +160,7 @@ func Create(directory string, plan Plan) (servers []*process.Config, err error) 
 	metaTemplate := process.Config{Role: process.RoleMeta, MetaServers: members, CacheBytes: layout.CacheBytes, Cluster: &process.Cluster{
 		ShardCount:          cmp.Or(layout.ShardCount, getDefaultShardCount(len(plan.Meta))),
 		PlacementGroupCount: cmp.Or(layout.PlacementGroupCount, getDefaultGroupCount(len(plan.Storage))),
+		ReplicaCount:        cmp.Or(layout.ReplicaCount, getDefaultReplicaCount(len(plan.Meta))),
 		StorageServerCount:  len(plan.Storage),
 		SessionTimeout:      configfile.Duration{Duration: layout.SessionTimeout},
 		EvictionDelay:       configfile.Duration{Duration: layout.EvictionDelay},

@@ -58,7 +58,7 @@ func TestHostsAreFailureDomains(t *testing.T) {
 
 func TestCreateRejectsBadPlanBeforeWriting(t *testing.T) {
 	for message, change := range map[string]func(*Plan){
-		"odd number":  func(plan *Plan) { plan.Meta = nil },
+		"1, or 3 to":  func(plan *Plan) { plan.Meta = nil },
 		"at least 3":  func(plan *Plan) { plan.Storage = plan.Storage[:2] },
 		"host:port":   func(plan *Plan) { plan.Storage[1].Address = "b.invalid" },
 		"two servers": func(plan *Plan) { plan.Storage[1] = plan.Storage[0] },

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
 // groupsPerServer gives each storage server about 75 groups, so that many peers share its repair.
@@ -16,6 +17,14 @@ func getDefaultShardCount(metaCount int) uint32 {
 		return meta.DefaultShardCount
 	}
 	return uint32(min(2*metaCount-1, meta.MaxShardCount))
+}
+
+// getDefaultReplicaCount returns 0, which stands for all servers, if that gives the same layout.
+func getDefaultReplicaCount(metaCount int) uint32 {
+	if topology.GetReplicaCount(topology.DefaultReplicaCount, metaCount) == metaCount {
+		return 0
+	}
+	return topology.DefaultReplicaCount
 }
 
 // getDefaultGroupCount rounds up to a power of two.

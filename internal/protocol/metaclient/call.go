@@ -49,7 +49,7 @@ func route[Request, Response any](ctx context.Context, c *Client, group uint32, 
 	}
 	results, returned := make(chan result, 1), make(chan struct{})
 	defer close(returned)
-	r := router{client: c, latency: c.getLatency(method.Name()), startTime: time.Now(), isRetryDue: true, backoff: retry.Backoff{Initial: 10 * time.Millisecond, Max: 200 * time.Millisecond}}
+	r := router{client: c, group: group, latency: c.getLatency(method.Name()), startTime: time.Now(), isRetryDue: true, backoff: retry.Backoff{Initial: 10 * time.Millisecond, Max: 200 * time.Millisecond}}
 	r.send = func(sent attempt) {
 		deliverResult := func(response *Response, err error) {
 			select {
@@ -100,6 +100,7 @@ func route[Request, Response any](ctx context.Context, c *Client, group uint32, 
 // router decides where and when one Call sends copies of its request.
 type router struct {
 	client    *Client
+	group     uint32
 	latency   *retry.LatencyPeak
 	startTime time.Time
 	send      func(attempt)
@@ -108,8 +109,9 @@ type router struct {
 	inFlight []attempt
 	// preferred is the server that the last reply pointed to, if any.
 	preferred string
-	// last is the position in the rotation over all servers.
-	last string
+	// last is the position in the rotation over the servers.
+	last          string
+	rotationCount int
 	// confirmed is the server that the last reply redirected to, if it has a copy in flight.
 	confirmed string
 	// lastSendTime is when any copy was last sent.
@@ -224,8 +226,22 @@ func (r *router) isProbeDue() bool {
 func (r *router) canSend(address string) bool { return r.findAttempt(address) < 0 }
 
 // rotate returns the next server that can get a copy, a responsive one if possible, or "".
+// The group may have left all the servers that the client knows of, so after a round of those any server has a turn.
 func (r *router) rotate() string {
-	addresses := r.client.getAddresses()
+	addresses := r.client.getGroupAddresses(r.group)
+	isSubset := len(addresses) < len(r.client.getAddresses())
+	if r.rotationCount++; isSubset && len(r.refusers) == 0 && r.rotationCount%(len(addresses)+1) != 0 {
+		if selected := r.rotateAmong(addresses); selected != "" {
+			return selected
+		}
+	}
+	return r.rotateAmong(r.client.getAddresses())
+}
+
+func (r *router) rotateAmong(addresses []string) string {
+	if len(addresses) == 0 {
+		return ""
+	}
 	start := slices.Index(addresses, r.last) + 1
 	if start == 0 {
 		start = rand.N(len(addresses)) // The clients of a failed server must not all turn to its neighbour.

@@ -30,7 +30,9 @@ type Client struct {
 	mutex sync.RWMutex
 	// addresses is replaced, never modified.
 	addresses []string
-	leaders   map[uint32]string
+	// groupAddresses has the servers of each group, if they are known. It is replaced, never modified.
+	groupAddresses [][]string
+	leaders        map[uint32]string
 	// latencies maps each method's name to its *retry.LatencyPeak.
 	latencies sync.Map
 
@@ -101,7 +103,7 @@ func (c *Client) loadCluster(ctx context.Context, isFresh func(*clusterCache) bo
 	if cache.info, err = c.fetchCluster(ctx); err != nil {
 		return nil, err
 	}
-	c.SetAddresses(cache.info.MetaAddresses)
+	c.SetServers(cache.info)
 	expectMetaNames(c.pool, cache.info)
 	ExpectStorageNames(c.pool, cache.info.Placement)
 	c.cluster.Store(cache)
@@ -193,14 +195,32 @@ func (c *Client) getAddresses() []string {
 	return c.addresses
 }
 
-// SetAddresses replaces the list of servers, unless addresses is empty. The caller must not modify it afterwards.
-func (c *Client) SetAddresses(addresses []string) {
+// getGroupAddresses returns the servers that probably hold group.
+func (c *Client) getGroupAddresses(group uint32) []string {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if int(group) < len(c.groupAddresses) {
+		return c.groupAddresses[group]
+	}
+	return nil
+}
+
+// SetServers adopts the metadata servers and their groups from info, unless it has none. The caller must not modify it afterwards.
+func (c *Client) SetServers(info *wire.ClusterInfo) {
+	addresses, groupAddresses := info.MetaAddresses, make([][]string, len(info.Groups))
 	if len(addresses) == 0 {
 		return
 	}
+	for group, servers := range info.Groups {
+		for _, index := range servers.Servers {
+			if uint64(index) < uint64(len(addresses)) {
+				groupAddresses[group] = append(groupAddresses[group], addresses[index])
+			}
+		}
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.addresses = addresses
+	c.addresses, c.groupAddresses = addresses, groupAddresses
 	for group, leader := range c.leaders {
 		if !slices.Contains(addresses, leader) {
 			delete(c.leaders, group)
@@ -214,6 +234,9 @@ func (c *Client) getLeader(group uint32) string {
 	defer c.mutex.RUnlock()
 	if leader, ok := c.leaders[group]; ok || len(c.addresses) == 0 {
 		return leader
+	}
+	if int(group) < len(c.groupAddresses) && len(c.groupAddresses[group]) > 0 {
+		return c.groupAddresses[group][0]
 	}
 	return c.addresses[group%uint32(len(c.addresses))]
 }

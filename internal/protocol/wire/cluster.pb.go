@@ -32,8 +32,10 @@ type ClusterInfo struct {
 	MetaNames []string `protobuf:"bytes,10,rep,name=meta_names,json=metaNames,proto3" json:"meta_names,omitempty"`
 	// The server that answers moves no blocks for clients.
 	IsRelayDisabled bool `protobuf:"varint,40,opt,name=is_relay_disabled,json=isRelayDisabled,proto3" json:"is_relay_disabled,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Indexed by Raft group. It is a hint: a server that is not among a group's servers redirects to one that is.
+	Groups        []*GroupServers `protobuf:"bytes,50,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterInfo) Reset() {
@@ -101,6 +103,58 @@ func (x *ClusterInfo) GetIsRelayDisabled() bool {
 	return false
 }
 
+func (x *ClusterInfo) GetGroups() []*GroupServers {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type GroupServers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Indices into meta_addresses, the preferred leader first.
+	Servers       []uint32 `protobuf:"varint,1,rep,packed,name=servers,proto3" json:"servers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupServers) Reset() {
+	*x = GroupServers{}
+	mi := &file_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupServers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupServers) ProtoMessage() {}
+
+func (x *GroupServers) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupServers.ProtoReflect.Descriptor instead.
+func (*GroupServers) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GroupServers) GetServers() []uint32 {
+	if x != nil {
+		return x.Servers
+	}
+	return nil
+}
+
 type GetClusterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The epoch of the placement map that the caller has, or 0.
@@ -111,7 +165,7 @@ type GetClusterRequest struct {
 
 func (x *GetClusterRequest) Reset() {
 	*x = GetClusterRequest{}
-	mi := &file_cluster_proto_msgTypes[1]
+	mi := &file_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -123,7 +177,7 @@ func (x *GetClusterRequest) String() string {
 func (*GetClusterRequest) ProtoMessage() {}
 
 func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[1]
+	mi := &file_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -136,7 +190,7 @@ func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{1}
+	return file_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetClusterRequest) GetKnownEpoch() uint64 {
@@ -166,7 +220,7 @@ type PlacementMap struct {
 
 func (x *PlacementMap) Reset() {
 	*x = PlacementMap{}
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +232,7 @@ func (x *PlacementMap) String() string {
 func (*PlacementMap) ProtoMessage() {}
 
 func (x *PlacementMap) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +245,7 @@ func (x *PlacementMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementMap.ProtoReflect.Descriptor instead.
 func (*PlacementMap) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{2}
+	return file_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PlacementMap) GetEpoch() uint64 {
@@ -258,7 +312,7 @@ type StorageServer struct {
 
 func (x *StorageServer) Reset() {
 	*x = StorageServer{}
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +324,7 @@ func (x *StorageServer) String() string {
 func (*StorageServer) ProtoMessage() {}
 
 func (x *StorageServer) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +337,7 @@ func (x *StorageServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageServer.ProtoReflect.Descriptor instead.
 func (*StorageServer) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{3}
+	return file_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StorageServer) GetName() string {
@@ -357,7 +411,7 @@ type PlacementGroup struct {
 
 func (x *PlacementGroup) Reset() {
 	*x = PlacementGroup{}
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +423,7 @@ func (x *PlacementGroup) String() string {
 func (*PlacementGroup) ProtoMessage() {}
 
 func (x *PlacementGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +436,7 @@ func (x *PlacementGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementGroup.ProtoReflect.Descriptor instead.
 func (*PlacementGroup) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PlacementGroup) GetServers() []uint32 {
@@ -419,7 +473,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +485,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +498,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Session) GetId() uint64 {
@@ -477,7 +531,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +543,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +556,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SessionRequest) GetId() uint64 {
@@ -527,7 +581,7 @@ type LiveSessions struct {
 
 func (x *LiveSessions) Reset() {
 	*x = LiveSessions{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +593,7 @@ func (x *LiveSessions) String() string {
 func (*LiveSessions) ProtoMessage() {}
 
 func (x *LiveSessions) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +606,7 @@ func (x *LiveSessions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiveSessions.ProtoReflect.Descriptor instead.
 func (*LiveSessions) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LiveSessions) GetVersion() uint64 {
@@ -603,7 +657,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +669,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +682,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Volume) GetId() uint64 {
@@ -721,7 +775,7 @@ type GetVolumeRequest struct {
 
 func (x *GetVolumeRequest) Reset() {
 	*x = GetVolumeRequest{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +787,7 @@ func (x *GetVolumeRequest) String() string {
 func (*GetVolumeRequest) ProtoMessage() {}
 
 func (x *GetVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +800,7 @@ func (x *GetVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVolumeRequest.ProtoReflect.Descriptor instead.
 func (*GetVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetVolumeRequest) GetName() string {
@@ -791,7 +845,7 @@ type ClusterCommand struct {
 
 func (x *ClusterCommand) Reset() {
 	*x = ClusterCommand{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +857,7 @@ func (x *ClusterCommand) String() string {
 func (*ClusterCommand) ProtoMessage() {}
 
 func (x *ClusterCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +870,7 @@ func (x *ClusterCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterCommand.ProtoReflect.Descriptor instead.
 func (*ClusterCommand) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClusterCommand) GetSetQuota() *Quota {
@@ -893,7 +947,7 @@ type Downtimes struct {
 
 func (x *Downtimes) Reset() {
 	*x = Downtimes{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +959,7 @@ func (x *Downtimes) String() string {
 func (*Downtimes) ProtoMessage() {}
 
 func (x *Downtimes) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +972,7 @@ func (x *Downtimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downtimes.ProtoReflect.Descriptor instead.
 func (*Downtimes) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Downtimes) GetSeconds() []uint32 {
@@ -932,7 +986,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\ablindfs\x1a\vquota.proto\x1a\rkeyring.proto\x1a\rmembers.proto\x1a\x0esnapshot.proto\"\xd5\x01\n" +
+	"\rcluster.proto\x12\ablindfs\x1a\vquota.proto\x1a\rkeyring.proto\x1a\rmembers.proto\x1a\x0esnapshot.proto\"\x84\x02\n" +
 	"\vClusterInfo\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12%\n" +
@@ -941,7 +995,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"meta_names\x18\n" +
 	" \x03(\tR\tmetaNames\x12*\n" +
-	"\x11is_relay_disabled\x18( \x01(\bR\x0fisRelayDisabled\"4\n" +
+	"\x11is_relay_disabled\x18( \x01(\bR\x0fisRelayDisabled\x12-\n" +
+	"\x06groups\x182 \x03(\v2\x15.blindfs.GroupServersR\x06groups\"(\n" +
+	"\fGroupServers\x12\x18\n" +
+	"\aservers\x18\x01 \x03(\rR\aservers\"4\n" +
 	"\x11GetClusterRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\xf9\x01\n" +
@@ -1026,41 +1083,43 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_cluster_proto_goTypes = []any{
 	(*ClusterInfo)(nil),       // 0: blindfs.ClusterInfo
-	(*GetClusterRequest)(nil), // 1: blindfs.GetClusterRequest
-	(*PlacementMap)(nil),      // 2: blindfs.PlacementMap
-	(*StorageServer)(nil),     // 3: blindfs.StorageServer
-	(*PlacementGroup)(nil),    // 4: blindfs.PlacementGroup
-	(*Session)(nil),           // 5: blindfs.Session
-	(*SessionRequest)(nil),    // 6: blindfs.SessionRequest
-	(*LiveSessions)(nil),      // 7: blindfs.LiveSessions
-	(*Volume)(nil),            // 8: blindfs.Volume
-	(*GetVolumeRequest)(nil),  // 9: blindfs.GetVolumeRequest
-	(*ClusterCommand)(nil),    // 10: blindfs.ClusterCommand
-	(*Downtimes)(nil),         // 11: blindfs.Downtimes
-	(*Member)(nil),            // 12: blindfs.Member
-	(*Quota)(nil),             // 13: blindfs.Quota
-	(*MemberCommand)(nil),     // 14: blindfs.MemberCommand
-	(*SnapshotCommand)(nil),   // 15: blindfs.SnapshotCommand
+	(*GroupServers)(nil),      // 1: blindfs.GroupServers
+	(*GetClusterRequest)(nil), // 2: blindfs.GetClusterRequest
+	(*PlacementMap)(nil),      // 3: blindfs.PlacementMap
+	(*StorageServer)(nil),     // 4: blindfs.StorageServer
+	(*PlacementGroup)(nil),    // 5: blindfs.PlacementGroup
+	(*Session)(nil),           // 6: blindfs.Session
+	(*SessionRequest)(nil),    // 7: blindfs.SessionRequest
+	(*LiveSessions)(nil),      // 8: blindfs.LiveSessions
+	(*Volume)(nil),            // 9: blindfs.Volume
+	(*GetVolumeRequest)(nil),  // 10: blindfs.GetVolumeRequest
+	(*ClusterCommand)(nil),    // 11: blindfs.ClusterCommand
+	(*Downtimes)(nil),         // 12: blindfs.Downtimes
+	(*Member)(nil),            // 13: blindfs.Member
+	(*Quota)(nil),             // 14: blindfs.Quota
+	(*MemberCommand)(nil),     // 15: blindfs.MemberCommand
+	(*SnapshotCommand)(nil),   // 16: blindfs.SnapshotCommand
 }
 var file_cluster_proto_depIdxs = []int32{
-	2,  // 0: blindfs.ClusterInfo.placement:type_name -> blindfs.PlacementMap
-	3,  // 1: blindfs.PlacementMap.servers:type_name -> blindfs.StorageServer
-	4,  // 2: blindfs.PlacementMap.groups:type_name -> blindfs.PlacementGroup
-	12, // 3: blindfs.Volume.members:type_name -> blindfs.Member
-	13, // 4: blindfs.ClusterCommand.set_quota:type_name -> blindfs.Quota
-	8,  // 5: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
-	2,  // 6: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
-	11, // 7: blindfs.ClusterCommand.set_downtimes:type_name -> blindfs.Downtimes
-	14, // 8: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
-	15, // 9: blindfs.ClusterCommand.snapshot:type_name -> blindfs.SnapshotCommand
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 0: blindfs.ClusterInfo.placement:type_name -> blindfs.PlacementMap
+	1,  // 1: blindfs.ClusterInfo.groups:type_name -> blindfs.GroupServers
+	4,  // 2: blindfs.PlacementMap.servers:type_name -> blindfs.StorageServer
+	5,  // 3: blindfs.PlacementMap.groups:type_name -> blindfs.PlacementGroup
+	13, // 4: blindfs.Volume.members:type_name -> blindfs.Member
+	14, // 5: blindfs.ClusterCommand.set_quota:type_name -> blindfs.Quota
+	9,  // 6: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
+	3,  // 7: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
+	12, // 8: blindfs.ClusterCommand.set_downtimes:type_name -> blindfs.Downtimes
+	15, // 9: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
+	16, // 10: blindfs.ClusterCommand.snapshot:type_name -> blindfs.SnapshotCommand
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1072,14 +1131,14 @@ func file_cluster_proto_init() {
 	file_keyring_proto_init()
 	file_members_proto_init()
 	file_snapshot_proto_init()
-	file_cluster_proto_msgTypes[10].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

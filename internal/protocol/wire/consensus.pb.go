@@ -345,7 +345,11 @@ type CommandBatch struct {
 	UnixNanoseconds int64                  `protobuf:"fixed64,1,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
 	Commands        [][]byte               `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
 	// In group 0 only: a member's new address.
-	Replacement   *MetaMember `protobuf:"bytes,3,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	Replacement *MetaMember `protobuf:"bytes,3,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	// In group 0 only: the next topology. It applies only if its version is that of the current one.
+	Topology *Topology `protobuf:"bytes,20,opt,name=topology,proto3" json:"topology,omitempty"`
+	// An entry that has a configuration has no other field but the time.
+	Configuration *GroupConfiguration `protobuf:"bytes,21,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +405,74 @@ func (x *CommandBatch) GetReplacement() *MetaMember {
 	return nil
 }
 
+func (x *CommandBatch) GetTopology() *Topology {
+	if x != nil {
+		return x.Topology
+	}
+	return nil
+}
+
+func (x *CommandBatch) GetConfiguration() *GroupConfiguration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
+// GroupConfiguration takes effect on a replica as soon as it is in its log.
+type GroupConfiguration struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Voters []string               `protobuf:"bytes,1,rep,name=voters,proto3" json:"voters,omitempty"`
+	// What the leader knew. The voters are holders in it.
+	Topology      *Topology `protobuf:"bytes,2,opt,name=topology,proto3" json:"topology,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupConfiguration) Reset() {
+	*x = GroupConfiguration{}
+	mi := &file_consensus_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupConfiguration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupConfiguration) ProtoMessage() {}
+
+func (x *GroupConfiguration) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupConfiguration.ProtoReflect.Descriptor instead.
+func (*GroupConfiguration) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GroupConfiguration) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *GroupConfiguration) GetTopology() *Topology {
+	if x != nil {
+		return x.Topology
+	}
+	return nil
+}
+
 // RaftLogRecord is a record of the log that a server's groups share.
 type RaftLogRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -417,7 +489,7 @@ type RaftLogRecord struct {
 
 func (x *RaftLogRecord) Reset() {
 	*x = RaftLogRecord{}
-	mi := &file_consensus_proto_msgTypes[5]
+	mi := &file_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +501,7 @@ func (x *RaftLogRecord) String() string {
 func (*RaftLogRecord) ProtoMessage() {}
 
 func (x *RaftLogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[5]
+	mi := &file_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +514,7 @@ func (x *RaftLogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftLogRecord.ProtoReflect.Descriptor instead.
 func (*RaftLogRecord) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{5}
+	return file_consensus_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaftLogRecord) GetGroup() uint32 {
@@ -481,16 +553,21 @@ func (x *RaftLogRecord) GetPreviousTerm() uint64 {
 }
 
 type MetaMember struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// In a Topology, empty stands for the configured address.
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// An operator asked for the server to be emptied.
+	Draining bool `protobuf:"varint,20,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The entry stays, so that the server cannot join again.
+	Removed       bool `protobuf:"varint,21,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MetaMember) Reset() {
 	*x = MetaMember{}
-	mi := &file_consensus_proto_msgTypes[6]
+	mi := &file_consensus_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +579,7 @@ func (x *MetaMember) String() string {
 func (*MetaMember) ProtoMessage() {}
 
 func (x *MetaMember) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[6]
+	mi := &file_consensus_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +592,7 @@ func (x *MetaMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaMember.ProtoReflect.Descriptor instead.
 func (*MetaMember) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{6}
+	return file_consensus_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MetaMember) GetName() string {
@@ -532,31 +609,50 @@ func (x *MetaMember) GetAddress() string {
 	return ""
 }
 
-// Replacements lists the members whose address overrides the configured one.
-type Replacements struct {
+func (x *MetaMember) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+func (x *MetaMember) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
+}
+
+// Topology says which metadata servers exist, and which of them hold each Raft group. Until its first change other
+// than an address, which needs feature level 1, it has no groups and lists only the members with a new address.
+type Topology struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The index in group 0 of the last replacement.
-	Version       uint64        `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Members       []*MetaMember `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// The index in group 0 of the last change.
+	Version uint64        `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Members []*MetaMember `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// Indexed by group.
+	Groups []*Assignment `protobuf:"bytes,20,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The number of servers that a group has if the cluster has as many.
+	ReplicaCount  uint32 `protobuf:"varint,21,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Replacements) Reset() {
-	*x = Replacements{}
-	mi := &file_consensus_proto_msgTypes[7]
+func (x *Topology) Reset() {
+	*x = Topology{}
+	mi := &file_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Replacements) String() string {
+func (x *Topology) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Replacements) ProtoMessage() {}
+func (*Topology) ProtoMessage() {}
 
-func (x *Replacements) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[7]
+func (x *Topology) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,21 +663,116 @@ func (x *Replacements) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Replacements.ProtoReflect.Descriptor instead.
-func (*Replacements) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{7}
+// Deprecated: Use Topology.ProtoReflect.Descriptor instead.
+func (*Topology) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Replacements) GetVersion() uint64 {
+func (x *Topology) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
 	}
 	return 0
 }
 
-func (x *Replacements) GetMembers() []*MetaMember {
+func (x *Topology) GetMembers() []*MetaMember {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *Topology) GetGroups() []*Assignment {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Topology) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
+// Assignment names the servers of one Raft group.
+type Assignment struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// In the order in which they should lead.
+	Servers []string `protobuf:"bytes,2,rep,name=servers,proto3" json:"servers,omitempty"`
+	// Servers that the group is moving away from. They keep their replicas until the move ends.
+	PreviousServers []string `protobuf:"bytes,3,rep,name=previous_servers,json=previousServers,proto3" json:"previous_servers,omitempty"`
+	// The group's voters may still differ from its servers.
+	Moving bool `protobuf:"varint,4,opt,name=moving,proto3" json:"moving,omitempty"`
+	// The voters of a log without a GroupConfiguration. They never change.
+	Founders      []string `protobuf:"bytes,5,rep,name=founders,proto3" json:"founders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Assignment) Reset() {
+	*x = Assignment{}
+	mi := &file_consensus_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Assignment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Assignment) ProtoMessage() {}
+
+func (x *Assignment) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
+func (*Assignment) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Assignment) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Assignment) GetServers() []string {
+	if x != nil {
+		return x.Servers
+	}
+	return nil
+}
+
+func (x *Assignment) GetPreviousServers() []string {
+	if x != nil {
+		return x.PreviousServers
+	}
+	return nil
+}
+
+func (x *Assignment) GetMoving() bool {
+	if x != nil {
+		return x.Moving
+	}
+	return false
+}
+
+func (x *Assignment) GetFounders() []string {
+	if x != nil {
+		return x.Founders
 	}
 	return nil
 }
@@ -590,16 +781,16 @@ func (x *Replacements) GetMembers() []*MetaMember {
 type MembershipFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	// Ascending. A member's Raft ID is its index plus one.
-	Names         []string      `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
-	Replacements  *Replacements `protobuf:"bytes,3,opt,name=replacements,proto3" json:"replacements,omitempty"`
+	// The servers that the cluster was created with, ascending. The Raft ID of each is its index plus one.
+	Names         []string  `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	Topology      *Topology `protobuf:"bytes,3,opt,name=topology,proto3" json:"topology,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MembershipFile) Reset() {
 	*x = MembershipFile{}
-	mi := &file_consensus_proto_msgTypes[8]
+	mi := &file_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +802,7 @@ func (x *MembershipFile) String() string {
 func (*MembershipFile) ProtoMessage() {}
 
 func (x *MembershipFile) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[8]
+	mi := &file_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +815,7 @@ func (x *MembershipFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipFile.ProtoReflect.Descriptor instead.
 func (*MembershipFile) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{8}
+	return file_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MembershipFile) GetFormatVersion() uint32 {
@@ -641,9 +832,9 @@ func (x *MembershipFile) GetNames() []string {
 	return nil
 }
 
-func (x *MembershipFile) GetReplacements() *Replacements {
+func (x *MembershipFile) GetTopology() *Topology {
 	if x != nil {
-		return x.Replacements
+		return x.Topology
 	}
 	return nil
 }
@@ -670,7 +861,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_consensus_proto_msgTypes[9]
+	mi := &file_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +873,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[9]
+	mi := &file_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +886,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{9}
+	return file_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotChunk) GetSender() *RaftSender {
@@ -771,14 +962,14 @@ func (x *SnapshotChunk) GetValues() [][]byte {
 type SurveyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sender        *RaftSender            `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	Replacements  *Replacements          `protobuf:"bytes,2,opt,name=replacements,proto3" json:"replacements,omitempty"`
+	Topology      *Topology              `protobuf:"bytes,2,opt,name=topology,proto3" json:"topology,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_consensus_proto_msgTypes[10]
+	mi := &file_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +981,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[10]
+	mi := &file_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +994,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{10}
+	return file_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SurveyRequest) GetSender() *RaftSender {
@@ -813,9 +1004,9 @@ func (x *SurveyRequest) GetSender() *RaftSender {
 	return nil
 }
 
-func (x *SurveyRequest) GetReplacements() *Replacements {
+func (x *SurveyRequest) GetTopology() *Topology {
 	if x != nil {
-		return x.Replacements
+		return x.Topology
 	}
 	return nil
 }
@@ -823,7 +1014,7 @@ func (x *SurveyRequest) GetReplacements() *Replacements {
 type SurveyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Replacements  *Replacements          `protobuf:"bytes,2,opt,name=replacements,proto3" json:"replacements,omitempty"`
+	Topology      *Topology              `protobuf:"bytes,2,opt,name=topology,proto3" json:"topology,omitempty"`
 	Groups        []*GroupReport         `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
 	Name          string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	Layout        string                 `protobuf:"bytes,5,opt,name=layout,proto3" json:"layout,omitempty"`
@@ -833,7 +1024,7 @@ type SurveyResponse struct {
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_consensus_proto_msgTypes[11]
+	mi := &file_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +1036,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[11]
+	mi := &file_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +1049,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{11}
+	return file_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SurveyResponse) GetIncarnation() uint64 {
@@ -868,9 +1059,9 @@ func (x *SurveyResponse) GetIncarnation() uint64 {
 	return 0
 }
 
-func (x *SurveyResponse) GetReplacements() *Replacements {
+func (x *SurveyResponse) GetTopology() *Topology {
 	if x != nil {
-		return x.Replacements
+		return x.Topology
 	}
 	return nil
 }
@@ -905,14 +1096,16 @@ type GroupReport struct {
 	Leader    bool                   `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	Candidate bool                   `protobuf:"varint,5,opt,name=candidate,proto3" json:"candidate,omitempty"`
 	// The server started on an empty disk and the replica has not caught up.
-	Empty         bool `protobuf:"varint,6,opt,name=empty,proto3" json:"empty,omitempty"`
+	Empty bool `protobuf:"varint,6,opt,name=empty,proto3" json:"empty,omitempty"`
+	// The voters of the log's last GroupConfiguration, if it has one.
+	Voters        []string `protobuf:"bytes,20,rep,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_consensus_proto_msgTypes[12]
+	mi := &file_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1117,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[12]
+	mi := &file_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1130,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{12}
+	return file_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupReport) GetTerm() uint64 {
@@ -982,17 +1175,26 @@ func (x *GroupReport) GetEmpty() bool {
 	return false
 }
 
+func (x *GroupReport) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 type AddLearnerRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sender        *RaftSender            `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	Group         uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Sender *RaftSender            `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Group  uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	// The replica's Raft ID, unless that is the sender's incarnation.
+	LearnerId     uint64 `protobuf:"fixed64,20,opt,name=learner_id,json=learnerId,proto3" json:"learner_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddLearnerRequest) Reset() {
 	*x = AddLearnerRequest{}
-	mi := &file_consensus_proto_msgTypes[13]
+	mi := &file_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1206,7 @@ func (x *AddLearnerRequest) String() string {
 func (*AddLearnerRequest) ProtoMessage() {}
 
 func (x *AddLearnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[13]
+	mi := &file_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1219,7 @@ func (x *AddLearnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLearnerRequest.ProtoReflect.Descriptor instead.
 func (*AddLearnerRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{13}
+	return file_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddLearnerRequest) GetSender() *RaftSender {
@@ -1034,6 +1236,13 @@ func (x *AddLearnerRequest) GetGroup() uint32 {
 	return 0
 }
 
+func (x *AddLearnerRequest) GetLearnerId() uint64 {
+	if x != nil {
+		return x.LearnerId
+	}
+	return 0
+}
+
 type AddLearnerResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A committed entry that was created after the request arrived.
@@ -1044,7 +1253,7 @@ type AddLearnerResponse struct {
 
 func (x *AddLearnerResponse) Reset() {
 	*x = AddLearnerResponse{}
-	mi := &file_consensus_proto_msgTypes[14]
+	mi := &file_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1265,7 @@ func (x *AddLearnerResponse) String() string {
 func (*AddLearnerResponse) ProtoMessage() {}
 
 func (x *AddLearnerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[14]
+	mi := &file_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1278,7 @@ func (x *AddLearnerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLearnerResponse.ProtoReflect.Descriptor instead.
 func (*AddLearnerResponse) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{14}
+	return file_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddLearnerResponse) GetBarrierIndex() uint64 {
@@ -1089,7 +1298,7 @@ type ForceRejoinRequest struct {
 
 func (x *ForceRejoinRequest) Reset() {
 	*x = ForceRejoinRequest{}
-	mi := &file_consensus_proto_msgTypes[15]
+	mi := &file_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1310,7 @@ func (x *ForceRejoinRequest) String() string {
 func (*ForceRejoinRequest) ProtoMessage() {}
 
 func (x *ForceRejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[15]
+	mi := &file_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1323,7 @@ func (x *ForceRejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRejoinRequest.ProtoReflect.Descriptor instead.
 func (*ForceRejoinRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{15}
+	return file_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ForceRejoinRequest) GetLostMembers() []string {
@@ -1137,14 +1346,16 @@ type ConsensusStatus struct {
 	// The server has less free disk space than its reserve.
 	LowOnSpace bool `protobuf:"varint,6,opt,name=low_on_space,json=lowOnSpace,proto3" json:"low_on_space,omitempty"`
 	// The highest that the server supports.
-	FeatureLevel  uint32 `protobuf:"varint,7,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	FeatureLevel uint32 `protobuf:"varint,7,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// The server started on an empty disk, and has not yet recorded that it has caught up.
+	Empty         bool `protobuf:"varint,20,opt,name=empty,proto3" json:"empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConsensusStatus) Reset() {
 	*x = ConsensusStatus{}
-	mi := &file_consensus_proto_msgTypes[16]
+	mi := &file_consensus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1367,7 @@ func (x *ConsensusStatus) String() string {
 func (*ConsensusStatus) ProtoMessage() {}
 
 func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[16]
+	mi := &file_consensus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1380,7 @@ func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusStatus.ProtoReflect.Descriptor instead.
 func (*ConsensusStatus) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{16}
+	return file_consensus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConsensusStatus) GetName() string {
@@ -1221,6 +1432,13 @@ func (x *ConsensusStatus) GetFeatureLevel() uint32 {
 	return 0
 }
 
+func (x *ConsensusStatus) GetEmpty() bool {
+	if x != nil {
+		return x.Empty
+	}
+	return false
+}
+
 type RaftGroupStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A member's name, or empty if no leader is known.
@@ -1230,14 +1448,20 @@ type RaftGroupStatus struct {
 	AppliedIndex uint64 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	Voter        bool   `protobuf:"varint,5,opt,name=voter,proto3" json:"voter,omitempty"`
 	// The replica votes, knows a leader, and has applied what that leader had committed a second ago.
-	CaughtUp      bool `protobuf:"varint,6,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	CaughtUp bool `protobuf:"varint,6,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// The server has no replica of the group. No other field is set.
+	Absent bool `protobuf:"varint,20,opt,name=absent,proto3" json:"absent,omitempty"`
+	// The version of an Assignment whose servers the group has committed as its voters.
+	SettledVersion uint64 `protobuf:"varint,21,opt,name=settled_version,json=settledVersion,proto3" json:"settled_version,omitempty"`
+	// The commands and reads that the replica has accepted since the server started.
+	RequestCount  uint64 `protobuf:"varint,22,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftGroupStatus) Reset() {
 	*x = RaftGroupStatus{}
-	mi := &file_consensus_proto_msgTypes[17]
+	mi := &file_consensus_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1473,7 @@ func (x *RaftGroupStatus) String() string {
 func (*RaftGroupStatus) ProtoMessage() {}
 
 func (x *RaftGroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[17]
+	mi := &file_consensus_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1486,7 @@ func (x *RaftGroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftGroupStatus.ProtoReflect.Descriptor instead.
 func (*RaftGroupStatus) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{17}
+	return file_consensus_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RaftGroupStatus) GetLeader() string {
@@ -1307,6 +1531,27 @@ func (x *RaftGroupStatus) GetCaughtUp() bool {
 	return false
 }
 
+func (x *RaftGroupStatus) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
+}
+
+func (x *RaftGroupStatus) GetSettledVersion() uint64 {
+	if x != nil {
+		return x.SettledVersion
+	}
+	return 0
+}
+
+func (x *RaftGroupStatus) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
 var File_consensus_proto protoreflect.FileDescriptor
 
 const file_consensus_proto_rawDesc = "" +
@@ -1339,28 +1584,44 @@ const file_consensus_proto_rawDesc = "" +
 	"\tRaftEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x8c\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xfe\x01\n" +
 	"\fCommandBatch\x12)\n" +
 	"\x10unix_nanoseconds\x18\x01 \x01(\x10R\x0funixNanoseconds\x12\x1a\n" +
 	"\bcommands\x18\x02 \x03(\fR\bcommands\x125\n" +
-	"\vreplacement\x18\x03 \x01(\v2\x13.blindfs.MetaMemberR\vreplacement\"\x9c\x01\n" +
+	"\vreplacement\x18\x03 \x01(\v2\x13.blindfs.MetaMemberR\vreplacement\x12-\n" +
+	"\btopology\x18\x14 \x01(\v2\x11.blindfs.TopologyR\btopology\x12A\n" +
+	"\rconfiguration\x18\x15 \x01(\v2\x1b.blindfs.GroupConfigurationR\rconfiguration\"[\n" +
+	"\x12GroupConfiguration\x12\x16\n" +
+	"\x06voters\x18\x01 \x03(\tR\x06voters\x12-\n" +
+	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\"\x9c\x01\n" +
 	"\rRaftLogRecord\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x03 \x01(\x04R\x04vote\x12(\n" +
 	"\x05entry\x18\x04 \x01(\v2\x12.blindfs.RaftEntryR\x05entry\x12#\n" +
-	"\rprevious_term\x18\x05 \x01(\x04R\fpreviousTerm\":\n" +
+	"\rprevious_term\x18\x05 \x01(\x04R\fpreviousTerm\"p\n" +
 	"\n" +
 	"MetaMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"W\n" +
-	"\fReplacements\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
+	"\bdraining\x18\x14 \x01(\bR\bdraining\x12\x18\n" +
+	"\aremoved\x18\x15 \x01(\bR\aremoved\"\xa5\x01\n" +
+	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
-	"\amembers\x18\x02 \x03(\v2\x13.blindfs.MetaMemberR\amembers\"\x88\x01\n" +
+	"\amembers\x18\x02 \x03(\v2\x13.blindfs.MetaMemberR\amembers\x12+\n" +
+	"\x06groups\x18\x14 \x03(\v2\x13.blindfs.AssignmentR\x06groups\x12#\n" +
+	"\rreplica_count\x18\x15 \x01(\rR\freplicaCount\"\x9f\x01\n" +
+	"\n" +
+	"Assignment\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
+	"\aservers\x18\x02 \x03(\tR\aservers\x12)\n" +
+	"\x10previous_servers\x18\x03 \x03(\tR\x0fpreviousServers\x12\x16\n" +
+	"\x06moving\x18\x04 \x01(\bR\x06moving\x12\x1a\n" +
+	"\bfounders\x18\x05 \x03(\tR\bfounders\"|\n" +
 	"\x0eMembershipFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\x129\n" +
-	"\freplacements\x18\x03 \x01(\v2\x15.blindfs.ReplacementsR\freplacements\"\x94\x02\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\x12-\n" +
+	"\btopology\x18\x03 \x01(\v2\x11.blindfs.TopologyR\btopology\"\x94\x02\n" +
 	"\rSnapshotChunk\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
@@ -1373,16 +1634,16 @@ const file_consensus_proto_rawDesc = "" +
 	"\x04term\x18\b \x01(\x04R\x04term\x12\x12\n" +
 	"\x04keys\x18\t \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\n" +
-	" \x03(\fR\x06values\"w\n" +
+	" \x03(\fR\x06values\"k\n" +
 	"\rSurveyRequest\x12+\n" +
-	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x129\n" +
-	"\freplacements\x18\x02 \x01(\v2\x15.blindfs.ReplacementsR\freplacements\"\xc7\x01\n" +
+	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x12-\n" +
+	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\"\xbb\x01\n" +
 	"\x0eSurveyResponse\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x129\n" +
-	"\freplacements\x18\x02 \x01(\v2\x15.blindfs.ReplacementsR\freplacements\x12,\n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
+	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\x12,\n" +
 	"\x06groups\x18\x03 \x03(\v2\x14.blindfs.GroupReportR\x06groups\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x16\n" +
-	"\x06layout\x18\x05 \x01(\tR\x06layout\"\xa9\x01\n" +
+	"\x06layout\x18\x05 \x01(\tR\x06layout\"\xc1\x01\n" +
 	"\vGroupReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -1390,14 +1651,17 @@ const file_consensus_proto_rawDesc = "" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\bR\x06leader\x12\x1c\n" +
 	"\tcandidate\x18\x05 \x01(\bR\tcandidate\x12\x14\n" +
-	"\x05empty\x18\x06 \x01(\bR\x05empty\"V\n" +
+	"\x05empty\x18\x06 \x01(\bR\x05empty\x12\x16\n" +
+	"\x06voters\x18\x14 \x03(\tR\x06voters\"u\n" +
 	"\x11AddLearnerRequest\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x12\x14\n" +
-	"\x05group\x18\x02 \x01(\rR\x05group\"9\n" +
+	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
+	"\n" +
+	"learner_id\x18\x14 \x01(\x06R\tlearnerId\"9\n" +
 	"\x12AddLearnerResponse\x12#\n" +
 	"\rbarrier_index\x18\x01 \x01(\x04R\fbarrierIndex\"7\n" +
 	"\x12ForceRejoinRequest\x12!\n" +
-	"\flost_members\x18\x01 \x03(\tR\vlostMembers\"\x91\x02\n" +
+	"\flost_members\x18\x01 \x03(\tR\vlostMembers\"\xa7\x02\n" +
 	"\x0fConsensusStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.blindfs.MetaMemberR\amembers\x120\n" +
@@ -1406,14 +1670,18 @@ const file_consensus_proto_rawDesc = "" +
 	"\x0erejoin_blocker\x18\x05 \x01(\tR\rrejoinBlocker\x12 \n" +
 	"\flow_on_space\x18\x06 \x01(\bR\n" +
 	"lowOnSpace\x12#\n" +
-	"\rfeature_level\x18\a \x01(\rR\ffeatureLevel\"\xb8\x01\n" +
+	"\rfeature_level\x18\a \x01(\rR\ffeatureLevel\x12\x14\n" +
+	"\x05empty\x18\x14 \x01(\bR\x05empty\"\x9e\x02\n" +
 	"\x0fRaftGroupStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12#\n" +
 	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12\x14\n" +
 	"\x05voter\x18\x05 \x01(\bR\x05voter\x12\x1b\n" +
-	"\tcaught_up\x18\x06 \x01(\bR\bcaughtUpB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\tcaught_up\x18\x06 \x01(\bR\bcaughtUp\x12\x16\n" +
+	"\x06absent\x18\x14 \x01(\bR\x06absent\x12'\n" +
+	"\x0fsettled_version\x18\x15 \x01(\x04R\x0esettledVersion\x12#\n" +
+	"\rrequest_count\x18\x16 \x01(\x04R\frequestCountB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_consensus_proto_rawDescOnce sync.Once
@@ -1427,48 +1695,54 @@ func file_consensus_proto_rawDescGZIP() []byte {
 	return file_consensus_proto_rawDescData
 }
 
-var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_consensus_proto_goTypes = []any{
 	(*RaftSender)(nil),         // 0: blindfs.RaftSender
 	(*RaftBatch)(nil),          // 1: blindfs.RaftBatch
 	(*RaftMessage)(nil),        // 2: blindfs.RaftMessage
 	(*RaftEntry)(nil),          // 3: blindfs.RaftEntry
 	(*CommandBatch)(nil),       // 4: blindfs.CommandBatch
-	(*RaftLogRecord)(nil),      // 5: blindfs.RaftLogRecord
-	(*MetaMember)(nil),         // 6: blindfs.MetaMember
-	(*Replacements)(nil),       // 7: blindfs.Replacements
-	(*MembershipFile)(nil),     // 8: blindfs.MembershipFile
-	(*SnapshotChunk)(nil),      // 9: blindfs.SnapshotChunk
-	(*SurveyRequest)(nil),      // 10: blindfs.SurveyRequest
-	(*SurveyResponse)(nil),     // 11: blindfs.SurveyResponse
-	(*GroupReport)(nil),        // 12: blindfs.GroupReport
-	(*AddLearnerRequest)(nil),  // 13: blindfs.AddLearnerRequest
-	(*AddLearnerResponse)(nil), // 14: blindfs.AddLearnerResponse
-	(*ForceRejoinRequest)(nil), // 15: blindfs.ForceRejoinRequest
-	(*ConsensusStatus)(nil),    // 16: blindfs.ConsensusStatus
-	(*RaftGroupStatus)(nil),    // 17: blindfs.RaftGroupStatus
+	(*GroupConfiguration)(nil), // 5: blindfs.GroupConfiguration
+	(*RaftLogRecord)(nil),      // 6: blindfs.RaftLogRecord
+	(*MetaMember)(nil),         // 7: blindfs.MetaMember
+	(*Topology)(nil),           // 8: blindfs.Topology
+	(*Assignment)(nil),         // 9: blindfs.Assignment
+	(*MembershipFile)(nil),     // 10: blindfs.MembershipFile
+	(*SnapshotChunk)(nil),      // 11: blindfs.SnapshotChunk
+	(*SurveyRequest)(nil),      // 12: blindfs.SurveyRequest
+	(*SurveyResponse)(nil),     // 13: blindfs.SurveyResponse
+	(*GroupReport)(nil),        // 14: blindfs.GroupReport
+	(*AddLearnerRequest)(nil),  // 15: blindfs.AddLearnerRequest
+	(*AddLearnerResponse)(nil), // 16: blindfs.AddLearnerResponse
+	(*ForceRejoinRequest)(nil), // 17: blindfs.ForceRejoinRequest
+	(*ConsensusStatus)(nil),    // 18: blindfs.ConsensusStatus
+	(*RaftGroupStatus)(nil),    // 19: blindfs.RaftGroupStatus
 }
 var file_consensus_proto_depIdxs = []int32{
 	0,  // 0: blindfs.RaftBatch.sender:type_name -> blindfs.RaftSender
 	2,  // 1: blindfs.RaftBatch.messages:type_name -> blindfs.RaftMessage
 	3,  // 2: blindfs.RaftMessage.entries:type_name -> blindfs.RaftEntry
-	6,  // 3: blindfs.CommandBatch.replacement:type_name -> blindfs.MetaMember
-	3,  // 4: blindfs.RaftLogRecord.entry:type_name -> blindfs.RaftEntry
-	6,  // 5: blindfs.Replacements.members:type_name -> blindfs.MetaMember
-	7,  // 6: blindfs.MembershipFile.replacements:type_name -> blindfs.Replacements
-	0,  // 7: blindfs.SnapshotChunk.sender:type_name -> blindfs.RaftSender
-	0,  // 8: blindfs.SurveyRequest.sender:type_name -> blindfs.RaftSender
-	7,  // 9: blindfs.SurveyRequest.replacements:type_name -> blindfs.Replacements
-	7,  // 10: blindfs.SurveyResponse.replacements:type_name -> blindfs.Replacements
-	12, // 11: blindfs.SurveyResponse.groups:type_name -> blindfs.GroupReport
-	0,  // 12: blindfs.AddLearnerRequest.sender:type_name -> blindfs.RaftSender
-	6,  // 13: blindfs.ConsensusStatus.members:type_name -> blindfs.MetaMember
-	17, // 14: blindfs.ConsensusStatus.groups:type_name -> blindfs.RaftGroupStatus
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 3: blindfs.CommandBatch.replacement:type_name -> blindfs.MetaMember
+	8,  // 4: blindfs.CommandBatch.topology:type_name -> blindfs.Topology
+	5,  // 5: blindfs.CommandBatch.configuration:type_name -> blindfs.GroupConfiguration
+	8,  // 6: blindfs.GroupConfiguration.topology:type_name -> blindfs.Topology
+	3,  // 7: blindfs.RaftLogRecord.entry:type_name -> blindfs.RaftEntry
+	7,  // 8: blindfs.Topology.members:type_name -> blindfs.MetaMember
+	9,  // 9: blindfs.Topology.groups:type_name -> blindfs.Assignment
+	8,  // 10: blindfs.MembershipFile.topology:type_name -> blindfs.Topology
+	0,  // 11: blindfs.SnapshotChunk.sender:type_name -> blindfs.RaftSender
+	0,  // 12: blindfs.SurveyRequest.sender:type_name -> blindfs.RaftSender
+	8,  // 13: blindfs.SurveyRequest.topology:type_name -> blindfs.Topology
+	8,  // 14: blindfs.SurveyResponse.topology:type_name -> blindfs.Topology
+	14, // 15: blindfs.SurveyResponse.groups:type_name -> blindfs.GroupReport
+	0,  // 16: blindfs.AddLearnerRequest.sender:type_name -> blindfs.RaftSender
+	7,  // 17: blindfs.ConsensusStatus.members:type_name -> blindfs.MetaMember
+	19, // 18: blindfs.ConsensusStatus.groups:type_name -> blindfs.RaftGroupStatus
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_consensus_proto_init() }
@@ -1482,7 +1756,7 @@ func file_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensus_proto_rawDesc), len(file_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,6 +26,14 @@ func (g *Group) runApply() {
 				}
 			}
 			receiver.abortIfObsolete()
+		case <-g.topologyChanged:
+			if err := g.followTopology(); err != nil {
+				g.node.fail(fmt.Errorf("delete the replica of group %d: %w", g.index, err))
+				return
+			}
+			if !g.isHeld.Load() {
+				receiver.abort()
+			}
 		case chunk := <-g.chunks:
 			chunk.done(nil, receiver.addChunk(chunk))
 		case <-g.node.ctx.Done():
@@ -55,25 +63,28 @@ func (g *Group) applyEntry(entry *raftpb.Entry) error {
 	}
 	results := make([]any, len(batch.Commands))
 	g.prefetchWindow.commandCount += len(batch.Commands)
-	var replaceErr error
+	controlResult := at.index
 	err := g.store.Update(at.index, at.term, func(tx kv.Writer) {
 		if len(batch.Commands) > 0 {
 			g.stateMachine.Apply(tx, Entry{Index: at.index, Time: time.Unix(0, batch.UnixNanoseconds)}, batch.Commands, results)
 		}
-		if batch.Replacement != nil {
-			replaceErr = storeReplacement(tx, at.index, batch.Replacement)
+		switch {
+		case batch.Replacement != nil:
+			storeReplacement(tx, at.index, batch.Replacement)
+		case batch.Configuration != nil:
+			tx.Set([]byte(configurationKey), wire.MustMarshal(batch.Configuration))
+		case batch.Topology != nil && !storeTopology(tx, at.index, batch.Topology):
+			controlResult = 0
 		}
 	})
-	if err == nil && batch.Replacement != nil {
-		if err = replaceErr; err == nil {
-			err = g.node.adoptStoredReplacements()
-		}
+	if err == nil && (batch.Replacement != nil || batch.Configuration != nil || batch.Topology != nil) {
+		err = g.loadStoredConfiguration()
 	}
 	if err != nil {
 		return err
 	}
 	if len(batch.Commands) == 0 {
-		results = append(results, at.index) // for commitControlEntry
+		results = append(results, controlResult) // for commitControlEntry
 	}
 
 	if !g.lock() {

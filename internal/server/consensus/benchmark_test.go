@@ -68,10 +68,10 @@ func startProcessNode(t testing.TB, config processConfig) *Node {
 	require.NoError(t, err)
 	member, network := config.Members[config.Index], rpc.NewTLSNetwork(credentials.TLSConfig())
 	directory, pool, server := filepath.Join(config.Directory, member.Name), rpc.NewPool(network), rpc.NewServer(nil)
-	require.NoError(t, Initialize(vfs.Default, directory, config.Members))
+	require.NoError(t, Initialize(vfs.Default, directory, config.Members, 0))
 	node, err := Start(Config{
 		Name: member.Name, Members: config.Members, FS: vfs.Default, Directory: directory, Pool: pool, Server: server,
-		StateMachines: slices.Repeat([]StateMachine{overwriteMachine{}}, benchmarkGroupCount),
+		GroupCount: benchmarkGroupCount, NewStateMachine: func(uint32) StateMachine { return overwriteMachine{} },
 	})
 	require.NoError(t, err)
 	listener, err := network.Listen(member.Address)
@@ -124,7 +124,7 @@ func startProcesses(b *testing.B) (node *Node, ledGroups []*Group) {
 	}
 	node = startProcessNode(b, config)
 	for index := 0; index < benchmarkGroupCount; index += 3 {
-		g := node.groups[index]
+		g := node.Group(uint32(index))
 		require.Eventually(b, func() bool { return g.isLeader() && node.GetStatus().CaughtUp }, time.Minute, 10*time.Millisecond)
 		ledGroups = append(ledGroups, g)
 	}
@@ -174,7 +174,7 @@ func BenchmarkCluster(b *testing.B) {
 			latencies := make([]time.Duration, b.N)
 			for iteration := range latencies {
 				start := time.Now()
-				require.NoError(b, node.groups[index].Read(b.Context(), func(kv.Reader) error { return nil }))
+				require.NoError(b, node.Group(uint32(index)).Read(b.Context(), func(kv.Reader) error { return nil }))
 				latencies[iteration] = time.Since(start)
 			}
 			reportLatencies(b, latencies)

@@ -134,7 +134,7 @@ func runCluster(t *testing.T, options clusterOptions, test func(*testing.T, *tes
 		for _, member := range members {
 			s := &testServer{name: member.Name, members: members, disk: vfs.NewCrashableMem()}
 			s.syncDelay.Store(int64(200 * time.Microsecond))
-			require.NoError(t, Initialize(s.disk, testDirectory, members))
+			require.NoError(t, Initialize(s.disk, testDirectory, members, 0))
 			c.servers = append(c.servers, s)
 			c.start(s)
 		}
@@ -158,9 +158,9 @@ func (c *testCluster) start(servers ...*testServer) {
 		s.pool, s.rpcServer = rpc.NewPool(host), rpc.NewServer(nil)
 		node, err := Start(Config{
 			Name: s.name, Members: s.members, Layout: s.layout, Directory: testDirectory, Pool: s.pool, Server: s.rpcServer,
-			FS:              errorfs.Wrap(s.disk, errorfs.InjectorFunc(s.injectDiskFault)),
-			Logger:          slog.New(slog.NewTextHandler(testLog{c.t}, nil)).With("server", s.name),
-			StateMachines:   slices.Repeat([]StateMachine{listMachine{s}}, c.groupCount),
+			FS:         errorfs.Wrap(s.disk, errorfs.InjectorFunc(s.injectDiskFault)),
+			Logger:     slog.New(slog.NewTextHandler(testLog{c.t}, nil)).With("server", s.name),
+			GroupCount: c.groupCount, NewStateMachine: func(uint32) StateMachine { return listMachine{s} },
 			Database:        kv.Options{MemoryBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)},
 			LogSegmentBytes: c.segmentBytes, LogRetentionBytes: c.retentionBytes,
 		})

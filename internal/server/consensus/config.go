@@ -43,11 +43,16 @@ type Member struct {
 
 // Config configures a Node. A zero size selects its default.
 type Config struct {
-	// Name is this server's name in Members.
+	// Name is this server's name in Members or AddedMembers.
 	Name string
-	// Members lists an odd number of servers, identically on each of them but in any order. An
-	// address set by ReplaceMember overrides the one given here.
-	Members   []Member
+	// Members lists the servers that the cluster was created with, identically on every server but in any
+	// order. An address set by ReplaceMember overrides the one given here.
+	Members []Member
+	// AddedMembers lists any of the servers that were added later. They are asked for the topology too.
+	AddedMembers []Member
+	// GroupCount and ReplicaCount are the arguments of topology.New, and never change.
+	GroupCount, ReplicaCount int
+
 	FS        vfs.FS
 	Directory string
 	Pool      *rpc.Pool
@@ -56,8 +61,8 @@ type Config struct {
 	Logger *slog.Logger
 	// WallClock supplies Entry.Time. The default is time.Now.
 	WallClock func() time.Time
-	// StateMachines has one element per group.
-	StateMachines []StateMachine
+	// NewStateMachine is called once for each group.
+	NewStateMachine func(group uint32) StateMachine
 	// Layout describes the settings that the state machines depend on. A server does not rejoin
 	// peers that have another layout or another number of groups.
 	Layout string
@@ -85,9 +90,9 @@ func (config Config) withDefaults() Config {
 }
 
 // sortMembers validates members and returns them in the order of their Raft IDs.
-func sortMembers(members []Member) ([]Member, error) {
-	if len(members)%2 == 0 {
-		return nil, errcode.New(errcode.InvalidArgument, "the number of metadata servers is %d, expected an odd number", len(members))
+func sortMembers(members []Member, replicaCount int) ([]Member, error) {
+	if replicaCount == 0 && len(members)%2 == 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "the number of metadata servers is %d, expected an odd number or a replica count", len(members))
 	}
 	sorted := slices.SortedFunc(slices.Values(members), func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
 	for index, member := range sorted {

@@ -17,33 +17,14 @@ const deferralInterval = 4 * time.Millisecond
 // deferralState batches the messages that no request waits for: those to the followers beyond a quorum,
 // and those that only announce a commit index. To Raft this is a slower network, so safety does not depend on it.
 type deferralState struct {
-	// followers is ordered by the last acknowledgement that helped to commit an entry. The first half
-	// forms a quorum with the leader.
+	// followers is ordered by the last acknowledgement that helped to commit an entry. As many as half
+	// of the voters form a quorum with the leader.
 	followers []*follower
 }
 
-// follower is a peer with the leader's messages that wait for runDeferredSends.
-type follower struct {
-	*peer
-	deferredAppend, deferredHeartbeat *wire.RaftMessage
-}
-
-// newDeferralState starts with the servers after this one, so that the servers' quorums differ.
-func newDeferralState(n *Node) (state deferralState) {
-	for _, p := range slices.Concat(n.members[n.self.id:], n.members[:n.self.id-1]) {
-		state.followers = append(state.followers, &follower{peer: p})
-	}
-	return state
-}
-
-func (g *Group) findFollower(p *peer) int {
-	return slices.IndexFunc(g.followers, func(f *follower) bool { return f.peer == p })
-}
-
 // sendOrDefer queues m for a peer, with the deferred messages before it, unless m can wait too.
-func (g *Group) sendOrDefer(to *peer, m *wire.RaftMessage) {
-	index := g.findFollower(to)
-	f, isInQuorum := g.followers[index], index < len(g.followers)/2
+func (g *Group) sendOrDefer(f *follower, m *wire.RaftMessage) {
+	isInQuorum := slices.Index(g.followers, f) < g.voterCount/2
 	switch getType(m) {
 	case raftpb.MsgApp:
 		f.deferAppend(m)
@@ -92,18 +73,17 @@ func (f *follower) sendDeferred() {
 }
 
 // promoteFollower moves a peer into the quorum, instead of the one that has helped least recently.
-func (g *Group) promoteFollower(p *peer) {
-	index := g.findFollower(p)
-	promoted := g.followers[index]
-	copy(g.followers[1:], g.followers[:index])
+func (g *Group) promoteFollower(promoted *follower) {
+	copy(g.followers[1:], g.followers[:slices.Index(g.followers, promoted)])
 	g.followers[0] = promoted
 }
 
 // demoteSilentFollowers covers a group with reads only, which has no acknowledgements to order by.
+// It demotes those that do not vote too.
 func (g *Group) demoteSilentFollowers() {
 	var silent []*follower
 	g.followers = slices.DeleteFunc(g.followers, func(f *follower) bool {
-		isSilent := g.tickCount-g.contacts[f.id-1].tickCount > 2*heartbeatTicks
+		isSilent := !f.isVoter || g.tickCount-f.contact.tickCount > 2*heartbeatTicks
 		if isSilent {
 			silent = append(silent, f)
 		}
@@ -122,7 +102,10 @@ func (n *Node) runDeferredSends() {
 		if periodic.Sleep(n.ctx, deferralInterval) != nil {
 			return
 		}
-		for _, g := range n.groups {
+		for _, g := range n.getGroups() {
+			if !g.isHeld.Load() {
+				continue
+			}
 			g.mutex.Lock()
 			for _, f := range g.followers {
 				f.sendDeferred()

@@ -20,8 +20,8 @@ const (
 
 // Initialize prepares directory for a member of a new cluster. It must not be called for a server
 // that replaces a lost one: that server would claim that nothing had ever been stored on it.
-func Initialize(fs vfs.FS, directory string, members []Member) error {
-	members, err := sortMembers(members)
+func Initialize(fs vfs.FS, directory string, members []Member, replicaCount int) error {
+	members, err := sortMembers(members, replicaCount)
 	if err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func readMembershipFile(fs vfs.FS, directory string) (*wire.MembershipFile, erro
 		return nil, err
 	}
 	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, 1<<20))
+	data, err := io.ReadAll(io.LimitReader(file, 16<<20))
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func readMembershipFile(fs vfs.FS, directory string) (*wire.MembershipFile, erro
 	return contents, nil
 }
 
-func writeMembershipFile(fs vfs.FS, directory string, names []string, replacements *wire.Replacements) error {
-	contents := &wire.MembershipFile{FormatVersion: formatVersion, Names: names, Replacements: replacements}
+func writeMembershipFile(fs vfs.FS, directory string, names []string, stored *wire.Topology) error {
+	contents := &wire.MembershipFile{FormatVersion: formatVersion, Names: names, Topology: stored}
 	return disk.WriteFile(fs, directory, membershipFileName, wire.MustMarshal(contents))
 }

@@ -16,7 +16,7 @@ import (
 // getStartError starts a server that is expected to refuse its directory.
 func getStartError(s *testServer) error {
 	node, err := Start(Config{
-		Name: s.name, Members: s.members, FS: s.disk, Directory: testDirectory, Server: rpc.NewServer(nil), StateMachines: []StateMachine{listMachine{s}},
+		Name: s.name, Members: s.members, FS: s.disk, Directory: testDirectory, Server: rpc.NewServer(nil), GroupCount: 1, NewStateMachine: func(uint32) StateMachine { return listMachine{s} },
 	})
 	if err == nil {
 		_ = node.Close()
@@ -61,7 +61,7 @@ func TestDatabaseBehindLogCountsAsEmptyDisk(t *testing.T) {
 
 func TestNewerMembershipFileIsRefused(t *testing.T) {
 	s := &testServer{name: "n1", members: []Member{{Name: "n1"}}, disk: vfs.NewMem()}
-	require.NoError(t, Initialize(s.disk, testDirectory, s.members))
+	require.NoError(t, Initialize(s.disk, testDirectory, s.members, 0))
 	require.NoError(t, disk.WriteFile(s.disk, testDirectory, membershipFileName, wire.MustMarshal(&wire.MembershipFile{FormatVersion: formatVersion + 1})))
 	require.ErrorIs(t, getStartError(s), errcode.UnsupportedVersion)
 }

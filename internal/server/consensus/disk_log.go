@@ -10,6 +10,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/segmentlog"
+	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
 const (
@@ -54,10 +55,10 @@ func (n *Node) openLog() (err error) {
 		if err := record.UnmarshalVTUnsafe(payload); err != nil || record.Entry != nil && record.Entry.Index == 0 {
 			return errcode.New(errcode.Corrupt, "the Raft log record at offset %d of segment %d is malformed", at.Offset, at.Segment)
 		}
-		if int(record.Group) >= len(n.groups) {
-			return errcode.New(errcode.InvalidArgument, "the Raft log has group %d, but only %d groups are configured", record.Group, len(n.groups))
+		if record.Group >= topology.MaxGroupCount {
+			return errcode.New(errcode.Corrupt, "the Raft log has group %d, expected one below %d", record.Group, topology.MaxGroupCount)
 		}
-		n.groups[record.Group].replayRecord(&record)
+		n.Group(record.Group).replayRecord(&record)
 		return nil
 	})
 }
@@ -91,10 +92,12 @@ func (g *Group) checkStoreAgainstLog() error {
 	case applied > 0 && g.term == 0:
 		loss = errcode.New(errcode.Corrupt, "the database of group %d ends at entry %d, but its log has no record", g.index, applied)
 	}
-	if loss == nil || len(g.node.peers) == 0 {
+	if loss == nil || len(g.node.membership.founders) == 1 {
 		return loss
 	}
-	g.logger.Warn("the disk counts as empty", "cause", loss)
+	if g.isAssigned() { // The log outlasts a deleted replica.
+		g.logger.Warn("the disk counts as empty", "cause", loss)
+	}
 	g.isEmpty = true
 	return nil
 }
@@ -207,7 +210,7 @@ func (n *Node) runCheckpoints() {
 // restart a peer that is slightly behind does not need a snapshot.
 func (n *Node) truncateLog() error {
 	segment := n.getActiveSegment()
-	for _, g := range n.groups {
+	for _, g := range n.getGroups() {
 		if !g.lock() {
 			return n.newStoppedError()
 		}

@@ -1,6 +1,10 @@
 // Package consensus replicates state machines over the metadata servers, with one etcd Raft group
-// per state machine. Every server hosts every group, and the groups of a server share one log on
-// disk, one key-value database and one connection to each peer.
+// per state machine. The groups of a server share one log on disk, one key-value database and one
+// connection to each peer.
+//
+// Topology. Group 0 stores which servers hold each group (membership.go), and every server follows it,
+// with or without a vote. Servers create and delete their replicas to match (replica.go), and each
+// group's leader changes its voters (configuration.go).
 //
 // Concurrency. No goroutine owns a group. Whichever goroutine has an event (a proposal, a read, a
 // message, a tick or a finished sync) locks the group, steps Raft and handles its output. Nothing

@@ -46,13 +46,11 @@ type Group struct {
 	appliedIndex uint64
 	softState    raft.SoftState
 	tickCount    uint64
-	// candidateIncarnations holds, for each member, the incarnation of its last vote request.
-	candidateIncarnations []uint64
-	// contacts describes the last message from each member.
-	contacts []contact
-	// probes describes the last entries that were sent to each member.
-	probes []appendProbe
+	// requestCount counts commands and reads, as a measure of load.
+	requestCount uint64
 
+	replicaState
+	configurationState
 	writeState
 	proposalState
 	readState
@@ -65,28 +63,33 @@ type Group struct {
 	prefetchWindow prefetchWindow
 }
 
-type contact struct{ raftID, tickCount uint64 }
-
-func newGroup(n *Node, index uint32, stateMachine StateMachine) *Group {
+func newGroup(n *Node, index uint32) *Group {
 	g := &Group{
-		node:                  n,
-		index:                 index,
-		logger:                n.logger.With("group", index),
-		stateMachine:          stateMachine,
-		store:                 n.database.Store(index),
-		committed:             newSignal(),
-		chunks:                make(chan receivedChunk),
-		candidateIncarnations: make([]uint64, len(n.members)),
-		contacts:              make([]contact, len(n.members)),
-		probes:                make([]appendProbe, len(n.members)),
-		deferralState:         newDeferralState(n),
+		node:         n,
+		index:        index,
+		logger:       n.logger.With("group", index),
+		stateMachine: n.config.NewStateMachine(index),
+		store:        n.database.Store(index),
+		committed:    newSignal(),
+		chunks:       make(chan receivedChunk),
 	}
-	g.learnerIDs = make([]uint64, len(n.members))
-	g.isEmpty = !n.membership.isInitialized
+	g.learnerID, g.topologyChanged = n.sender.Incarnation, newSignal()
+	g.isEmpty = !n.membership.isInitialized.Load()
 	g.leaderTermStarted = make(chan struct{})
 	g.log.reset(position{})
 	g.leadership.Store(&leadership{})
 	return g
+}
+
+// Index returns the group's index in the topology.
+func (g *Group) Index() uint32 { return g.index }
+
+// startGoroutine runs a function that Node.Close waits for, unless the group has stopped.
+func (g *Group) startGoroutine(run func()) {
+	if g.lock() {
+		defer g.mutex.Unlock()
+		g.node.goroutines.Go(run)
+	}
 }
 
 // lock locks the group and returns true, unless the group has stopped.
@@ -149,6 +152,8 @@ func (g *Group) raiseTerm(term uint64) {
 
 // restartRaft builds a follower from the group's fields. Raft's output must have been drained.
 func (g *Group) restartRaft() {
+	g.findLastConfiguration()
+	g.computeRaftMembers()
 	rawNode, err := raft.NewRawNode(&raft.Config{
 		ID:                        g.getRaftID(),
 		Storage:                   raftStorage{memoryLog: &g.log, group: g},
@@ -168,7 +173,9 @@ func (g *Group) restartRaft() {
 		panic(err) // the configuration is constant
 	}
 	g.raft, g.softState = rawNode, raft.SoftState{}
-	clear(g.learnerIDs)
+	for _, f := range g.followers {
+		f.learnerID = raft.None
+	}
 	g.observeLeadership()
 }
 
@@ -188,6 +195,7 @@ func (g *Group) drainRaft() {
 			g.log.put(entry)
 		}
 		g.writeRecords(ready.Entries)
+		g.observeEntries(ready.Entries)
 		g.observeLeadership()
 		for _, state := range ready.ReadStates {
 			g.confirmRead(state)
@@ -211,8 +219,8 @@ func (g *Group) dispatchMessage(m *raftpb.Message) {
 				continue
 			}
 			encoded := encodeMessage(g.index, response)
-			if response.GetType() == raftpb.MsgVoteResp {
-				encoded.CandidateIncarnation = g.candidateIncarnations[response.GetTo()-1]
+			if to := g.findFollower(response.GetTo()); to != nil && response.GetType() == raftpb.MsgVoteResp {
+				encoded.CandidateIncarnation = to.candidateIncarnation
 			}
 			g.sendWhenDurable(encoded)
 		}
@@ -233,13 +241,14 @@ func (g *Group) step(m *raftpb.Message) { _ = g.raft.Step(m) }
 func (g *Group) send(m *wire.RaftMessage) {
 	if m.To == g.getRaftID() {
 		g.step(decodeMessage(m))
-	} else if to := g.findPeer(m.To); to != nil && !g.isBelowVoteFloor(m) {
+	} else if to := g.findFollower(m.To); to != nil && !g.isBelowVoteFloor(m) {
 		g.sendOrDefer(to, m)
 	}
 }
 
 func (g *Group) receive(from *peer, incarnation uint64, m *wire.RaftMessage) {
-	if m.To != g.getRaftID() || m.From != from.id && m.From != incarnation || g.isBelowVoteFloor(m) {
+	sender := g.getFollower(from)
+	if m.To != g.getRaftID() || m.From != from.id && m.From < minLearnerID || g.isBelowVoteFloor(m) {
 		return
 	}
 	switch getType(m) {
@@ -254,7 +263,7 @@ func (g *Group) receive(from *peer, incarnation uint64, m *wire.RaftMessage) {
 		if g.isWriteQueueFull() || m.From != from.id {
 			return
 		}
-		g.candidateIncarnations[from.id-1] = incarnation
+		sender.candidateIncarnation = incarnation
 	case raftpb.MsgVoteResp:
 		// An earlier incarnation may have campaigned in the same term with another log.
 		if m.CandidateIncarnation != g.node.sender.Incarnation {
@@ -263,11 +272,11 @@ func (g *Group) receive(from *peer, incarnation uint64, m *wire.RaftMessage) {
 	default:
 		return
 	}
-	g.contacts[from.id-1] = contact{raftID: m.From, tickCount: g.tickCount}
+	sender.contact = contact{raftID: m.From, tickCount: g.tickCount}
 	if m.From == from.id {
 		g.setLearner(from, raft.None)
-		if getType(m) == raftpb.MsgAppResp && !m.Reject && m.Index > g.commitIndex {
-			g.promoteFollower(from)
+		if getType(m) == raftpb.MsgAppResp && !m.Reject && m.Index > g.commitIndex && sender.isVoter {
+			g.promoteFollower(sender)
 		}
 	}
 	g.step(decodeMessage(m))
@@ -275,8 +284,8 @@ func (g *Group) receive(from *peer, incarnation uint64, m *wire.RaftMessage) {
 
 // isResponding reports whether a peer has used the Raft ID id within the last two election timeouts.
 func (g *Group) isResponding(id uint64) bool {
-	return slices.ContainsFunc(g.contacts, func(last contact) bool {
-		return last.raftID == id && g.tickCount-last.tickCount <= 2*electionTicks
+	return slices.ContainsFunc(g.followers, func(f *follower) bool {
+		return f.contact.raftID == id && g.tickCount-f.contact.tickCount <= 2*electionTicks
 	})
 }
 
@@ -294,6 +303,7 @@ func (g *Group) tick() {
 	g.raft.Tick()
 	g.drainRaft()
 	g.isTransferring = false
+	g.tickConfiguration()
 	g.tickReads()
 	if g.isLeader() {
 		g.demoteSilentFollowers()
@@ -306,7 +316,7 @@ func (g *Group) tick() {
 // compactLog drops old applied entries from memory. A leader keeps more of them for a peer that is
 // catching up, which would otherwise need another snapshot as soon as it has installed one.
 func (g *Group) compactLog() {
-	share := g.node.config.LogRetentionBytes / len(g.node.groups)
+	share := g.node.config.LogRetentionBytes / g.node.getView().replicaCount
 	index := g.log.findSuffix(g.appliedIndex, share)
 	if base := g.log.getBaseIndex(); index > base && g.isLeader() {
 		g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 
@@ -82,6 +83,11 @@ func (g *Group) newNotLeaderError() error {
 	err := errcode.New(errcode.NotLeader, "metadata server %s does not lead group %d", g.node.self.name, g.index)
 	if current := g.leadership.Load(); current.leader != nil && !current.isLeader {
 		err.Redirect = current.leader.getAddress()
+	} else if servers := getAssignment(g.node.GetTopology(), g.index).GetServers(); len(servers) > 0 && !g.HasReplica() {
+		// Any of them knows the leader, and the preferred one may be down.
+		if holder := g.node.getView().peers[servers[rand.N(len(servers))]]; holder != nil {
+			err.Redirect = holder.getAddress()
+		}
 	}
 	return err
 }
@@ -90,11 +96,7 @@ func (g *Group) newNotLeaderError() error {
 // group, after everything committed in earlier terms has applied. The context ends with the term.
 // Calls of one run function never overlap.
 func (g *Group) RunAsLeader(run func(ctx context.Context)) {
-	if !g.lock() {
-		return
-	}
-	defer g.unlock()
-	g.node.goroutines.Go(func() {
+	g.startGoroutine(func() {
 		for g.lock() {
 			term, nextTermStarted := g.leaderTerm, g.leaderTermStarted
 			g.mutex.Unlock()
@@ -114,7 +116,10 @@ func (g *Group) RunAsLeader(run func(ctx context.Context)) {
 func (g *Group) observeLeadership() {
 	current := leadership{term: g.term, isLeader: g.softState.RaftState == raft.StateLeader}
 	if id := g.softState.Lead; id != raft.None {
-		current.leader, g.lastLeaderID = g.node.members[id-1], id
+		current.leader, g.lastLeaderID = g.node.self, id
+		if f := g.findFollower(id); f != nil {
+			current.leader = f.peer
+		}
 	}
 	previous := g.leadership.Load()
 	if current == *previous {
@@ -147,20 +152,13 @@ func (g *Group) endLeaderTerm() {
 	}
 }
 
+// getRank returns a member's index in the group's order of preferred leaders. Any other member comes last.
 func (g *Group) getRank(member *peer) int {
-	return getLeaderRank(int(g.index), int(member.id-1), len(g.node.members))
-}
-
-// getLeaderRank returns a member's index in a group's order of preferred leaders. Consecutive groups
-// have different first choices, and groups with the same first choice have different second choices,
-// which spreads the groups of a failed server.
-func getLeaderRank(groupIndex, memberIndex, memberCount int) int {
-	distance := (memberIndex + memberCount - groupIndex%memberCount) % memberCount
-	if distance == 0 {
-		return 0
+	servers := getAssignment(g.node.GetTopology(), g.index).GetServers()
+	if rank := slices.Index(servers, member.name); rank >= 0 {
+		return rank
 	}
-	otherCount := memberCount - 1
-	return 1 + (distance-1+otherCount-groupIndex/memberCount%otherCount)%otherCount
+	return len(servers)
 }
 
 // scheduleEarlyCampaign shortens the first election of a group that is known to have no leader.
@@ -207,8 +205,8 @@ func (g *Group) tickElection() {
 // requestCommitIndices lets each replica find out whether it lags. One that waits for a snapshot gets only
 // heartbeats, which do not carry the leader's commit index.
 func (n *Node) requestCommitIndices() {
-	for _, g := range n.groups {
-		if g.lock() {
+	for _, g := range n.getGroups() {
+		if g.isHeld.Load() && g.lock() {
 			g.joinReadBatch()
 			g.unlock()
 		}
@@ -218,7 +216,7 @@ func (n *Node) requestCommitIndices() {
 // hasLaggingGroup keeps a server that is still catching up from leading, because a shard's leader
 // also reads its replica of the cluster group, and competes with the other replicas for the disk.
 func (n *Node) hasLaggingGroup() bool {
-	return slices.ContainsFunc(n.groups, func(g *Group) bool { return g.isLagging.Load() })
+	return slices.ContainsFunc(n.getGroups(), func(g *Group) bool { return g.isLagging.Load() })
 }
 
 // transferToFastestFollower hands the group to the voter that has synced the most, unless that is the leader.

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,21 +10,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
-
-func TestLeaderRanksArePermutations(t *testing.T) {
-	for memberCount := 1; memberCount <= 9; memberCount += 2 {
-		for groupIndex := range 100 {
-			var ranks []int
-			for memberIndex := range memberCount {
-				ranks = append(ranks, getLeaderRank(groupIndex, memberIndex, memberCount))
-			}
-			slices.Sort(ranks)
-			for expected, rank := range ranks {
-				require.Equal(t, expected, rank)
-			}
-		}
-	}
-}
 
 func TestGroupsOfFailedServerAreSpread(t *testing.T) {
 	const groupCount = 20

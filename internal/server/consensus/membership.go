@@ -1,70 +1,157 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
 const (
-	// replacementsKey holds a wire.Replacements in group 0.
-	replacementsKey = "\x00replacements"
+	// topologyKey holds a wire.Topology in group 0.
+	topologyKey     = "\x00replacements"
 	maxAddressBytes = 255
 	// livenessTimeout is how long ReplaceMember waits for an answer from the old address.
 	livenessTimeout = 500 * time.Millisecond
 )
 
-// membership holds the newest replacements that this server has heard of. They are all committed,
-// so they are adopted from any source: group 0, the membership file or a survey.
+// membership holds the newest topology that this server has heard of. Every topology is committed, so it is adopted
+// from any source: group 0, the membership file, a survey or another group's log.
 type membership struct {
-	// isInitialized is true if the membership file existed at the start.
-	isInitialized bool
-	changed       signal
+	// founders has the sorted names of Config.Members.
+	founders []string
+	// isInitialized is true once the membership file exists. recordedVersion serves isRecorded.
+	isInitialized   atomic.Bool
+	recordedVersion atomic.Uint64
+	changed         signal
 
-	mutex        sync.Mutex
-	replacements *wire.Replacements // immutable
+	// mutex serializes the changes of view.
+	mutex sync.Mutex
+	view  atomic.Pointer[membershipView]
+}
+
+// membershipView is an immutable topology, completed from the configuration.
+type membershipView struct {
+	*wire.Topology
+	// stored is what is written and sent. It is nil in a cluster that has never changed.
+	stored *wire.Topology
+	// members has the members that are not removed.
+	members []Member
+	// peers and peerList have the other members, and the configured servers that the topology lacks.
+	peers    map[string]*peer
+	peerList []*peer
+	selfName string
+	// replicaCount is the number of this server's replicas.
+	replicaCount int
+}
+
+func (n *Node) getView() *membershipView { return n.membership.view.Load() }
+
+// isAssigned reports whether this server should have a replica of group. Every server follows group 0.
+func (view *membershipView) isAssigned(group uint32) bool {
+	return group == 0 || topology.IsHolder(getAssignment(view.Topology, group), view.selfName)
+}
+
+// getAssignment returns nil for a group that does not exist in current.
+func getAssignment(current *wire.Topology, group uint32) *wire.Assignment {
+	if groups := current.GetGroups(); int(group) < len(groups) {
+		return groups[group]
+	}
+	return nil
+}
+
+// getMemberID returns a server's Raft ID. That of an added server depends only on its name, so that it is known
+// on an empty disk.
+func (n *Node) getMemberID(name string) uint64 {
+	if index, isFounder := slices.BinarySearch(n.membership.founders, name); isFounder {
+		return uint64(index + 1)
+	}
+	return 1<<32 | uint64(crc32.ChecksumIEEE([]byte(name)))
+}
+
+func (n *Node) newPeer(member Member) *peer {
+	p := &peer{id: n.getMemberID(member.Name), name: member.Name, configuredAddress: member.Address}
+	p.address.Store(&member.Address)
+	return p
 }
 
 func (n *Node) loadMembership() error {
-	members, err := sortMembers(n.config.Members)
+	founders, err := sortMembers(n.config.Members, n.config.ReplicaCount)
 	if err != nil {
 		return err
 	}
-	for index, member := range members {
-		p := &peer{id: uint64(index + 1), name: member.Name, configuredAddress: member.Address}
-		p.address.Store(&member.Address)
-		n.members = append(n.members, p)
-		if member.Name != n.config.Name {
-			n.peers = append(n.peers, p)
-		}
+	n.membership.founders, n.membership.changed = listNames(founders), newSignal()
+	configured := map[string]*peer{}
+	for _, member := range slices.Concat(n.config.AddedMembers, founders) {
+		configured[member.Name] = n.newPeer(member)
 	}
-	if n.self = n.findMember(n.config.Name); n.self == nil {
+	if n.self = configured[n.config.Name]; n.self == nil {
 		return newUnknownMemberError(n.config.Name)
 	}
-	n.membership.changed = newSignal()
+	n.membership.view.Store(n.newView(nil, configured))
 	file, err := readMembershipFile(n.config.FS, n.config.Directory)
 	if err != nil {
 		return err
 	}
-	if file == nil && len(members) == 1 {
+	if file == nil && len(founders) == 1 {
 		return errcode.New(errcode.NotFound, "directory %s is not initialized, and there is no other metadata server to copy from", n.config.Directory)
 	}
 	if file == nil {
 		return nil
 	}
-	if names := listNames(members); !slices.Equal(names, file.Names) {
+	if names := n.membership.founders; !slices.Equal(names, file.Names) {
 		return errcode.New(errcode.InvalidArgument, "the configured metadata servers are %v, but directory %s belongs to %v", names, n.config.Directory, file.Names)
 	}
-	n.membership.isInitialized = true
-	n.adoptReplacements(file.Replacements)
+	n.membership.isInitialized.Store(true)
+	n.membership.recordedVersion.Store(file.Topology.GetVersion())
+	n.adoptTopology(file.Topology)
 	return nil
+}
+
+// newView reuses knownPeers, and updates their addresses.
+func (n *Node) newView(stored *wire.Topology, knownPeers map[string]*peer) *membershipView {
+	view := &membershipView{Topology: stored, stored: stored, peers: maps.Clone(knownPeers), selfName: n.self.name}
+	if len(stored.GetGroups()) == 0 {
+		view.Topology = topology.New(n.membership.founders, n.config.GroupCount, n.config.ReplicaCount)
+		view.Version = stored.GetVersion()
+		for _, member := range view.Members {
+			member.Address = topology.FindMember(stored, member.Name).GetAddress()
+		}
+	}
+	view.peers[n.self.name] = n.self
+	for _, member := range view.Members {
+		if member.Removed {
+			delete(view.peers, member.Name)
+			continue
+		}
+		p := cmp.Or(view.peers[member.Name], n.newPeer(Member{Name: member.Name, Address: member.Address}))
+		if member.Address != "" && member.Address != p.getAddress() {
+			p.address.Store(&member.Address)
+			n.logger.Info("a metadata server has a new address", "member", member.Name, "address", member.Address)
+		}
+		view.peers[member.Name], view.members = p, append(view.members, Member{Name: p.name, Address: p.getAddress()})
+	}
+	delete(view.peers, n.self.name)
+	view.peerList = slices.SortedFunc(maps.Values(view.peers), func(a, b *peer) int { return cmp.Compare(a.name, b.name) })
+	for group := range view.Groups {
+		if view.isAssigned(uint32(group)) {
+			view.replicaCount++
+		}
+	}
+	return view
 }
 
 func listNames(members []Member) (names []string) {
@@ -78,13 +165,38 @@ func newUnknownMemberError(name string) error {
 	return errcode.New(errcode.NotFound, "%q is not one of the metadata servers", name)
 }
 
-// GetMembers returns the members with their current addresses, in order of name.
-func (n *Node) GetMembers() []Member {
-	members := make([]Member, len(n.members))
-	for index, member := range n.members {
-		members[index] = Member{Name: member.name, Address: member.getAddress()}
+// GetMembers returns the members with their current addresses. The caller must not modify the result.
+func (n *Node) GetMembers() []Member { return n.getView().members }
+
+// GetTopology returns the newest topology that this server knows. It includes every change that a read of group 0
+// has seen. The caller must not modify it.
+func (n *Node) GetTopology() *wire.Topology { return n.getView().Topology }
+
+// UpdateTopology commits the changes, if any, that modify makes to a copy of the topology. modify may be called
+// more than once. Only the leader of group 0 accepts it, and every server must support feature level 1.
+func (n *Node) UpdateTopology(ctx context.Context, modify func(*wire.Topology) error) error {
+	g := n.Group(0)
+	for {
+		if err := cmp.Or(g.Read(ctx, func(kv.Reader) error { return nil }), g.CheckLeader()); err != nil {
+			return err
+		}
+		previous := n.GetTopology()
+		next := proto.CloneOf(previous)
+		if err := modify(next); err != nil || proto.Equal(next, previous) {
+			return err
+		}
+		namesByID := map[uint64]string{}
+		for _, member := range next.Members {
+			id := n.getMemberID(member.Name)
+			if other, isTaken := namesByID[id]; isTaken {
+				return errcode.New(errcode.Exists, "metadata servers %s and %s would have the same Raft ID; choose another name", other, member.Name)
+			}
+			namesByID[id] = member.Name
+		}
+		if index, err := g.commitControlEntry(ctx, &wire.CommandBatch{Topology: next}); index != 0 || err != nil {
+			return err
+		}
 	}
-	return members
 }
 
 // ReplaceMember moves a member to a new address, where a server with the same name then starts,
@@ -93,21 +205,16 @@ func (n *Node) GetMembers() []Member {
 // The old server must never run again. This is refused while it answers, and servers that have
 // learned of the replacement ignore it.
 func (n *Node) ReplaceMember(ctx context.Context, replacement Member) error {
-	g := n.groups[0]
+	g := n.Group(0)
 	if err := g.CheckLeader(); err != nil {
 		return err
 	}
 	member := n.findMember(replacement.Name)
-	if member == nil {
+	if member == nil || topology.FindMember(n.GetTopology(), member.name) == nil {
 		return newUnknownMemberError(replacement.Name)
 	}
-	if size := len(replacement.Address); size == 0 || size > maxAddressBytes {
-		return errcode.New(errcode.InvalidArgument, "the address has %d bytes, expected 1 to %d", size, maxAddressBytes)
-	}
-	for _, other := range n.members {
-		if other != member && other.getAddress() == replacement.Address {
-			return errcode.New(errcode.Exists, "address %s belongs to metadata server %s", replacement.Address, other.name)
-		}
+	if err := n.CheckAddress(replacement); err != nil {
+		return err
 	}
 	if address := member.getAddress(); address != replacement.Address && n.isAnswering(ctx, member) {
 		return errcode.New(errcode.Conflict, "metadata server %s still runs at %s: stop it first", member.name, address)
@@ -116,86 +223,92 @@ func (n *Node) ReplaceMember(ctx context.Context, replacement Member) error {
 	return err
 }
 
+// CheckAddress fails if the address of member is malformed or belongs to another one.
+func (n *Node) CheckAddress(member Member) error {
+	if size := len(member.Address); size == 0 || size > maxAddressBytes {
+		return errcode.New(errcode.InvalidArgument, "the address has %d bytes, expected 1 to %d", size, maxAddressBytes)
+	}
+	for _, other := range n.GetMembers() {
+		if other.Name != member.Name && other.Address == member.Address {
+			return errcode.New(errcode.Exists, "address %s belongs to metadata server %s", member.Address, other.Name)
+		}
+	}
+	return nil
+}
+
 func (n *Node) isAnswering(ctx context.Context, member *peer) bool {
 	if member == n.self {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
 	defer cancel()
-	status, err := wire.GetConsensusStatus.Call(ctx, n.config.Pool, member.getAddress(), &wire.Empty{})
-	return err == nil && status.Name == member.name
+	return len(n.QueryMembers(ctx, func(name string) bool { return name == member.name })) > 0
 }
 
 func (n *Node) handleReplaceMember(ctx context.Context, _ rpc.Peer, request *wire.MetaMember) (*wire.Empty, error) {
 	return &wire.Empty{}, n.ReplaceMember(ctx, Member{Name: request.Name, Address: request.Address})
 }
 
-func loadReplacements(reader kv.Reader) (*wire.Replacements, error) {
-	replacements := &wire.Replacements{}
-	if err := replacements.UnmarshalVTUnsafe(reader.Get([]byte(replacementsKey))); err != nil {
-		return nil, errcode.New(errcode.Corrupt, "decode the replacements of metadata servers: %v", err)
+func loadTopology(reader kv.Reader) *wire.Topology {
+	return cmp.Or(wire.DecodeStored[wire.Topology](reader.Get([]byte(topologyKey))), &wire.Topology{})
+}
+
+// storeTopology reports whether next was derived from the stored topology, and so replaced it.
+func storeTopology(tx kv.Writer, index uint64, next *wire.Topology) bool {
+	if next.Version != loadTopology(tx).Version {
+		return false
 	}
-	return replacements, nil
+	next.Version = index
+	tx.Set([]byte(topologyKey), wire.MustMarshal(next))
+	return true
 }
 
-func storeReplacement(tx kv.Writer, index uint64, replacement *wire.MetaMember) error {
-	replacements, err := loadReplacements(tx)
-	if err != nil {
-		return err
-	}
-	others := slices.DeleteFunc(replacements.Members, func(member *wire.MetaMember) bool { return member.Name == replacement.Name })
-	tx.Set([]byte(replacementsKey), wire.MustMarshal(&wire.Replacements{Version: index, Members: append(others, replacement)}))
-	return nil
+func storeReplacement(tx kv.Writer, index uint64, replacement *wire.MetaMember) {
+	next := loadTopology(tx)
+	member := cmp.Or(topology.FindMember(next, replacement.Name), replacement)
+	member.Address = replacement.Address
+	next.Members = append(slices.DeleteFunc(next.Members, func(other *wire.MetaMember) bool { return other == member }), member)
+	storeTopology(tx, index, next)
 }
 
-func (n *Node) adoptStoredReplacements() error {
-	return n.groups[0].store.View(func(reader kv.Reader) error {
-		replacements, err := loadReplacements(reader)
-		n.adoptReplacements(replacements)
-		return err
-	})
-}
-
-func (n *Node) adoptReplacements(replacements *wire.Replacements) {
+// adoptTopology may be called with a group locked.
+func (n *Node) adoptTopology(stored *wire.Topology) {
 	n.membership.mutex.Lock()
 	defer n.membership.mutex.Unlock()
-	if replacements.GetVersion() <= n.membership.replacements.GetVersion() {
-		return
-	}
-	n.membership.replacements = replacements
-	n.membership.changed.notify()
-	for _, replacement := range replacements.Members {
-		if member := n.findMember(replacement.Name); member != nil && member.getAddress() != replacement.Address {
-			member.address.Store(&replacement.Address)
-			n.logger.Info("a metadata server has a new address", "member", member.name, "address", replacement.Address)
-		}
-	}
-}
-
-func (n *Node) getReplacements() *wire.Replacements {
-	n.membership.mutex.Lock()
-	defer n.membership.mutex.Unlock()
-	return n.membership.replacements
-}
-
-// runMembershipWriter keeps the membership file current. It starts when every group has rejoined,
-// because the file also states that the disk no longer counts as empty.
-func (n *Node) runMembershipWriter() {
-	if !n.membership.isInitialized {
+	if view := n.getView(); stored.GetVersion() > view.Version {
+		n.membership.view.Store(n.newView(stored, view.peers))
 		n.membership.changed.notify()
 	}
+}
+
+// isRecorded reports whether the server would, after a restart, either know view or count as empty.
+func (n *Node) isRecorded(view *membershipView) bool {
+	return n.membership.recordedVersion.Load() >= view.Version
+}
+
+// runMembershipWriter keeps the membership file current, and then lets the groups follow the topology. The file also
+// states that the disk no longer counts as empty, so the first one waits until every replica has rejoined.
+func (n *Node) runMembershipWriter() {
 	for {
+		view, isInitialized := n.getView(), n.membership.isInitialized.Load()
+		if isInitialized && !n.isRecorded(view) || !isInitialized && len(n.listRejoiningGroups(view)) == 0 {
+			err := n.log.Sync()
+			if err == nil {
+				err = writeMembershipFile(n.config.FS, n.config.Directory, n.membership.founders, view.stored)
+			}
+			if err != nil {
+				n.fail(fmt.Errorf("write the membership file: %w", err))
+				return
+			}
+			n.membership.isInitialized.Store(true)
+		}
+		n.membership.recordedVersion.Store(view.Version)
+		for index := range view.Groups {
+			n.Group(uint32(index)).topologyChanged.notify()
+		}
 		select {
 		case <-n.membership.changed:
 		case <-n.ctx.Done():
-			return
-		}
-		err := n.log.Sync()
-		if err == nil {
-			err = writeMembershipFile(n.config.FS, n.config.Directory, listNames(n.GetMembers()), n.getReplacements())
-		}
-		if err != nil {
-			n.fail(fmt.Errorf("write the membership file: %w", err))
 			return
 		}
 	}

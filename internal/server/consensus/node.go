@@ -1,11 +1,11 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/disk"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/segmentlog"
+	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
 const (
@@ -23,18 +24,16 @@ const (
 	stateDirectoryName = "state"
 )
 
-// Node is one server's replicas of all groups. It is safe for concurrent use.
+// Node is one server's replicas. It is safe for concurrent use.
 type Node struct {
 	config   Config
 	logger   *slog.Logger
 	sender   *wire.RaftSender
 	self     *peer
-	members  []*peer // indexed by Raft ID - 1
-	peers    []*peer // members without self
-	groups   []*Group
 	database *kv.DB
 	log      *segmentlog.Log
 
+	groups     groupTable
 	membership membership
 	rejoin     rejoinState
 	space      spaceState
@@ -57,8 +56,8 @@ type Node struct {
 // directory that Initialize has not prepared is taken to be the replacement of a lost disk.
 func Start(config Config) (*Node, error) {
 	config = config.withDefaults()
-	if len(config.StateMachines) == 0 {
-		return nil, errcode.New(errcode.InvalidArgument, "StateMachines is empty")
+	if config.GroupCount < 1 || config.GroupCount > topology.MaxGroupCount {
+		return nil, errcode.New(errcode.InvalidArgument, "GroupCount is %d, expected 1 to %d", config.GroupCount, topology.MaxGroupCount)
 	}
 	n := &Node{
 		config:          config,
@@ -71,8 +70,7 @@ func Start(config Config) (*Node, error) {
 	if err := n.loadMembership(); err != nil {
 		return nil, err
 	}
-	// The fixed bits keep an incarnation apart from voter IDs and from Raft's reserved IDs.
-	n.sender = &wire.RaftSender{Incarnation: rand.Uint64()>>2 | 1<<62, Address: n.self.configuredAddress, FeatureLevel: format.CurrentFeatureLevel}
+	n.sender = &wire.RaftSender{Incarnation: newLearnerID(), Address: n.self.configuredAddress, FeatureLevel: format.CurrentFeatureLevel}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.config.FS = disk.NewSpaceRetryingFS(config.FS, n.waitForSpace)
 	n.closeOnce = sync.OnceValue(n.close)
@@ -89,9 +87,8 @@ func Start(config Config) (*Node, error) {
 	wire.GetConsensusStatus.Handle(config.Server, n.handleGetStatus)
 	wire.ReplaceMember.Handle(config.Server, n.handleReplaceMember)
 	wire.ForceRejoin.Handle(config.Server, n.handleForceRejoin)
-	for _, g := range n.groups {
-		n.goroutines.Go(g.runApply)
-	}
+	n.ForEachGroup(func(g *Group) { g.startGoroutine(g.runApply) })
+	n.goroutines.Go(n.runMembershipWriter)
 	n.goroutines.Go(n.runTicks)
 	n.goroutines.Go(n.runDeferredSends)
 	n.goroutines.Go(n.runCheckpoints)
@@ -108,27 +105,11 @@ func (n *Node) openStorage() (err error) {
 	if n.database, err = kv.Open(fs, fs.PathJoin(n.config.Directory, stateDirectoryName), n.config.Database); err != nil {
 		return err
 	}
-	for index, stateMachine := range n.config.StateMachines {
-		n.groups = append(n.groups, newGroup(n, uint32(index), stateMachine))
-	}
-	if err := n.database.Err(); err != nil {
-		return err
-	}
 	if err := n.openLog(); err != nil {
 		return err
 	}
-	for _, g := range n.groups {
-		if err := g.checkStoreAgainstLog(); err != nil {
-			return err
-		}
-		g.adoptStorePosition(g.store.Applied())
-		g.restartRaft()
-	}
-	return n.adoptStoredReplacements()
+	return cmp.Or(n.openGroups(), n.database.Err())
 }
-
-// Group returns the group with the given index in Config.StateMachines.
-func (n *Node) Group(index uint32) *Group { return n.groups[index] }
 
 // Failed delivers the error that stopped the node, if one does. The caller must still call Close.
 func (n *Node) Failed() <-chan error { return n.failed }
@@ -166,12 +147,6 @@ func (n *Node) newStoppedError() error {
 	return errcode.New(errcode.Unavailable, "metadata server %s has stopped", n.self.name)
 }
 
-func (n *Node) stopGroups() {
-	for _, g := range n.groups {
-		g.stop()
-	}
-}
-
 // runTicks ticks all groups together, so that their heartbeats share batches.
 func (n *Node) runTicks() {
 	ticker := time.NewTicker(tickInterval)
@@ -179,8 +154,8 @@ func (n *Node) runTicks() {
 	for {
 		select {
 		case <-ticker.C:
-			for _, g := range n.groups {
-				if g.lock() {
+			for _, g := range n.getGroups() {
+				if g.isHeld.Load() && g.lock() {
 					g.tick()
 					g.unlockWithoutFlush()
 				}

@@ -15,11 +15,14 @@ type appendProbe struct {
 // causes one. Those copies would fill the connection, so that the confirmation is delayed further and
 // the other groups' messages are dropped (journal/overload.md).
 func (g *Group) admitAppend(m *raftpb.Message) bool {
-	to := g.findPeer(m.GetTo())
+	to := g.findFollower(m.GetTo())
 	if to == nil || len(m.Entries) == 0 {
 		return true
 	}
-	last := &g.probes[to.id-1]
+	if _, isMember := g.raftMembers[to.id]; !isMember && m.GetTo() == to.id {
+		return false // Raft made the message before it learned of the removal that it carries; see computeRaftMembers.
+	}
+	last := &to.probe
 	next := appendProbe{to: m.GetTo(), term: m.GetTerm(), previousIndex: m.GetIndex(), sendTick: g.tickCount, intervalTicks: 1}
 	if next.to == last.to && next.term == last.term && next.previousIndex == last.previousIndex {
 		if g.tickCount-last.sendTick < last.intervalTicks {

@@ -92,6 +92,7 @@ func (g *Group) enqueueCommand(command []byte, done callback) error {
 	g.queuedCommands = append(g.queuedCommands, command)
 	g.queuedCallbacks = append(g.queuedCallbacks, done)
 	g.queuedBytes += len(command)
+	g.requestCount++
 	return nil
 }
 

@@ -20,16 +20,20 @@ type raftStorage struct {
 	group *Group
 }
 
-// InitialState implements raft.Storage. The voters never change, and learners are not replicated.
+// InitialState implements raft.Storage. Learners are not replicated.
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	g, configuration := s.group, &raftpb.ConfState{}
-	for _, member := range g.node.members {
-		configuration.Voters = append(configuration.Voters, member.id)
+	g, state := s.group, &raftpb.ConfState{}
+	for id, isVoter := range g.raftMembers {
+		if isVoter {
+			state.Voters = append(state.Voters, id)
+		} else {
+			state.Learners = append(state.Learners, id)
+		}
 	}
 	if !g.isVoter {
-		configuration.Learners = []uint64{g.getRaftID()}
+		state.Learners = append(state.Learners, g.learnerID)
 	}
-	return &raftpb.HardState{Term: new(g.term), Vote: new(g.vote), Commit: new(g.commitIndex)}, configuration, nil
+	return &raftpb.HardState{Term: new(g.term), Vote: new(g.vote), Commit: new(g.commitIndex)}, state, nil
 }
 
 // Snapshot implements raft.Storage. It only names a position; sendSnapshot streams the state.

@@ -44,11 +44,17 @@ func (batch *readBatch) finish(err error) {
 }
 
 // Read calls read with a state that includes every command acknowledged before the call. It works
-// on leaders and followers, and returns Unavailable if it cannot get such a state within seconds.
+// on leaders and followers, and returns Unavailable if it cannot get such a state within seconds. A
+// server without a replica returns NotLeader.
 func (g *Group) Read(ctx context.Context, read func(kv.Reader) error) error {
 	if !g.lock() {
 		return g.node.newStoppedError()
 	}
+	if !g.HasReplica() {
+		g.unlock()
+		return g.newNotLeaderError()
+	}
+	g.requestCount++
 	batch := g.joinReadBatch()
 	g.unlock()
 	select {
@@ -75,7 +81,12 @@ func (g *Group) joinReadBatch() *readBatch {
 // ReadLocal calls read with the state that this server has applied. The state is committed, but may
 // be stale, and may be older after a restart than before it. Commands wait until read returns.
 func (g *Group) ReadLocal(read func(kv.Reader) error) error {
-	err := g.store.View(read)
+	err := g.store.View(func(reader kv.Reader) error {
+		if !g.HasReplica() {
+			return g.newNotLeaderError()
+		}
+		return read(reader)
+	})
 	if err == nil {
 		return nil
 	}
@@ -92,7 +103,12 @@ func (g *Group) NewSnapshot(ctx context.Context) (*kv.Snapshot, error) {
 	if err := g.Read(ctx, func(kv.Reader) error { return nil }); err != nil {
 		return nil, err
 	}
-	return g.store.NewSnapshot()
+	snapshot, err := g.store.NewSnapshot()
+	if err == nil && g.checkLocked(func() bool { return snapshot.Index < g.deletedIndex }) {
+		snapshot.Close()
+		return nil, g.newNotLeaderError()
+	}
+	return snapshot, err
 }
 
 // requestReadIndex asks the leader for a read index, if a batch needs one, and reports whether it did.

@@ -8,15 +8,17 @@ package consensus
 // earlier incarnation can have acknowledged, so the leader's Progress.Match is true again. A vote that
 // it has forgotten is void, because the candidate lacks an entry that a majority has.
 //
-// Survey, while the group has none. Every other server reports its term and log position, twice in a
-// row and from the same incarnations. The replica moves above the highest term, which voids its old
+// Survey, while the group has none. Every other holder reports its term and log position, twice in a
+// row, from the same incarnations and without revealing a newer assignment.
+// The replica moves above the highest term, which voids its old
 // votes and acknowledgements, and takes the highest position as its vote floor: it votes only for a
 // candidate whose log reaches the floor, whether or not its own log does.
 //
-// No acknowledged command is lost if, at every moment, fewer than half of the servers have lost
-// synced data and not yet caught up. journal/raft-rejoin.md has the reasoning.
+// No acknowledged command is lost if, at every moment, fewer than half of a group's present or former voters
+// have lost synced data and not yet caught up. journal/raft-rejoin.md and journal/shard-moves.md have the reasoning.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,17 +32,20 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
 const (
 	surveyTimeout     = time.Second
 	minSurveyInterval = 5 * time.Millisecond
 	maxSurveyInterval = 200 * time.Millisecond
+	// idleSurveyInterval is the period at which a server that knows no leader of group 0 asks for the topology.
+	idleSurveyInterval = time.Second
 	// rejoinWarningInterval spaces the log messages of a server that cannot rejoin.
 	rejoinWarningInterval = 10 * time.Second
 )
 
-// voterState is a replica's progress from learner to voter, and a leader's record of learners.
+// voterState is a replica's progress from learner to voter.
 type voterState struct {
 	isVoter bool
 	// barrierIndex is zero until a leader has committed a barrier for this incarnation.
@@ -49,8 +54,6 @@ type voterState struct {
 	voteFloor position
 	// isEmpty is true from a start on an empty or incomplete disk until hasRejoined.
 	isEmpty bool
-	// learnerIDs holds each member's learner ID in this replica's Raft configuration, or zero.
-	learnerIDs []uint64
 }
 
 // rejoinState is what the rejoin goroutine shares with the rest of the node.
@@ -66,7 +69,7 @@ func (g *Group) getRaftID() uint64 {
 	if g.isVoter {
 		return g.node.self.id
 	}
-	return g.node.sender.Incarnation
+	return g.learnerID
 }
 
 func (g *Group) hasRejoined() bool { return g.isVoter && g.voteFloor == position{} }
@@ -88,20 +91,22 @@ func (g *Group) advanceRejoin() {
 	if g.isVoter && g.log.getLastPosition().reaches(g.voteFloor) {
 		g.voteFloor, g.isEmpty = position{}, false
 	}
+	g.admitReads()
 }
 
 // setLearner replaces the learner ID of member. Learners count in no quorum, so the change needs no consensus.
 func (g *Group) setLearner(member *peer, id uint64) {
-	previous := g.learnerIDs[member.id-1]
+	f := g.getFollower(member)
+	previous := f.learnerID
 	if id == previous {
 		return
 	}
-	g.learnerIDs[member.id-1] = id
+	f.learnerID = id
 	if previous != raft.None {
-		g.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &previous})
+		g.changeRaftMember(raftpb.ConfChangeRemoveNode, previous)
 	}
 	if id != raft.None {
-		g.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: &id})
+		g.changeRaftMember(raftpb.ConfChangeAddLearnerNode, id)
 		g.raft.ReportUnreachable(member.id)
 	}
 }
@@ -117,7 +122,7 @@ func (n *Node) handleAddLearner(ctx context.Context, caller rpc.Peer, request *w
 	}
 	if g.lock() {
 		if g.isLeader() {
-			g.setLearner(from, request.Sender.Incarnation)
+			g.setLearner(from, cmp.Or(request.LearnerId, request.Sender.Incarnation)|minLearnerID)
 		}
 		g.unlock()
 	}
@@ -127,10 +132,19 @@ func (n *Node) handleAddLearner(ctx context.Context, caller rpc.Peer, request *w
 
 // requestBarrier asks leader to replicate to this learner. A failure is retried in the next round.
 func (g *Group) requestBarrier(ctx context.Context, leader *peer) {
+	g.mutex.Lock()
+	learnerID, isDue := g.learnerID, g.isHeld.Load() && !g.isVoter
+	g.mutex.Unlock()
+	if !isDue {
+		return
+	}
 	request := &wire.AddLearnerRequest{Sender: g.node.sender, Group: g.index}
+	if learnerID != request.Sender.Incarnation {
+		request.LearnerId = learnerID
+	}
 	response, err := wire.AddLearner.Call(ctx, g.node.config.Pool, leader.getAddress(), request)
 	if err == nil && g.lock() {
-		if g.barrierIndex == 0 {
+		if g.barrierIndex == 0 && g.learnerID == learnerID {
 			g.barrierIndex = response.BarrierIndex
 		}
 		g.unlock()
@@ -138,39 +152,96 @@ func (g *Group) requestBarrier(ctx context.Context, leader *peer) {
 }
 
 func (n *Node) handleSurvey(_ context.Context, caller rpc.Peer, request *wire.SurveyRequest) (*wire.SurveyResponse, error) {
-	if n.findMember(caller.Name) != nil {
-		n.adoptReplacements(request.Replacements)
+	if n.findMember(caller.Name) != nil || topology.FindMember(request.Topology, caller.Name) != nil {
+		n.adoptTopology(request.Topology)
 	}
-	if _, err := n.identifySender(caller, request.Sender); err != nil {
+	from, err := n.identifySender(caller, request.Sender)
+	if err != nil {
 		return nil, err
 	}
-	response := &wire.SurveyResponse{Name: n.self.name, Layout: n.config.Layout, Incarnation: n.sender.Incarnation, Replacements: n.getReplacements()}
-	for _, g := range n.groups {
+	response := &wire.SurveyResponse{Name: n.self.name, Layout: n.config.Layout, Incarnation: n.sender.Incarnation}
+	for index := range n.GetTopology().Groups {
+		g := n.Group(uint32(index))
 		g.mutex.Lock()
-		last := g.log.getLastPosition()
-		response.Groups = append(response.Groups, &wire.GroupReport{
-			Term: g.term, LastIndex: last.index, LastTerm: last.term,
-			Leader: g.isLeader(), Candidate: g.softState.RaftState == raft.StateCandidate, Empty: g.isEmpty,
-		})
+		response.Groups = append(response.Groups, g.getReport())
 		g.mutex.Unlock()
 	}
+	// The topology is read last, so that it explains any replica that was deleted before its report.
+	response.Topology = n.getView().stored
 	// The sender may be the server that this one's own survey waits for.
-	if n.findMember(caller.Name).surveyingIncarnation.Swap(request.Sender.Incarnation) != request.Sender.Incarnation {
+	if from.surveyingIncarnation.Swap(request.Sender.Incarnation) != request.Sender.Incarnation {
 		n.rejoin.wake.notify()
 	}
 	return response, nil
 }
 
-// runRejoin surveys the peers until every group has rejoined.
+func (g *Group) getReport() *wire.GroupReport {
+	last := g.log.getLastPosition()
+	return &wire.GroupReport{
+		Term: g.term, LastIndex: last.index, LastTerm: last.term, Voters: g.lastConfiguration.voters,
+		Leader: g.isLeader(), Candidate: g.softState.RaftState == raft.StateCandidate, Empty: g.isEmpty,
+	}
+}
+
+func getLastPosition(report *wire.GroupReport) position {
+	return position{term: report.LastTerm, index: report.LastIndex}
+}
+
+func (n *Node) listRejoiningGroups(view *membershipView) (groups []*Group) {
+	for index := range uint32(len(view.Groups)) {
+		if g := n.Group(index); view.isAssigned(index) && !g.checkLocked(g.hasRejoined) {
+			groups = append(groups, g)
+		}
+	}
+	return groups
+}
+
+// runRejoin rejoins the replicas that exist at the start, and those that are created later.
 func (n *Node) runRejoin() {
+	for n.rejoinGroups(); n.waitForSurvey(idleSurveyInterval); n.rejoinGroups() {
+		// The leader may be a server that was added while this one was partitioned.
+		if n.Group(0).leadership.Load().leader == nil {
+			n.surveyPeers(n.getView(), []*Group{n.Group(0)})
+		}
+	}
+}
+
+// waitForSurvey returns false if the node has stopped.
+func (n *Node) waitForSurvey(interval time.Duration) bool {
+	select {
+	case <-time.After(interval):
+	case <-n.rejoin.wake:
+	case <-n.ctx.Done():
+	}
+	return n.ctx.Err() == nil
+}
+
+// rejoinGroups surveys the peers until every replica has rejoined.
+func (n *Node) rejoinGroups() {
 	var previous survey
-	interval, lastWarning := minSurveyInterval, time.Now()
-	for slices.ContainsFunc(n.groups, func(g *Group) bool { return !g.checkLocked(g.hasRejoined) }) {
-		current, blocker := n.surveyPeers()
-		if blocker == nil && previous.hasSameIncarnations(current) {
-			blocker = n.finishSurvey(current)
-		} else if blocker == nil && previous == nil {
-			interval = 0
+	for interval, lastWarning := minSurveyInterval, time.Now(); ; interval = min(max(2*interval, minSurveyInterval), maxSurveyInterval) {
+		view := n.getView()
+		groups := n.listRejoiningGroups(view)
+		if len(groups) == 0 {
+			n.setRejoinBlocker(nil)
+			if !n.membership.isInitialized.Load() {
+				n.membership.changed.notify()
+			}
+			return
+		}
+		current := n.surveyPeers(view, groups)
+		var blocker error
+		for _, g := range groups {
+			err := current.checkComplete(g)
+			if err == nil && previous.isConsistent(current, g) {
+				if g.lock() {
+					err = g.finishSurvey(current)
+					g.unlock()
+				}
+			} else if err == nil && (previous.view == nil || previous.checkComplete(g) != nil) {
+				interval = 0
+			}
+			blocker = cmp.Or(blocker, err)
 		}
 		previous = current
 		n.setRejoinBlocker(blocker)
@@ -178,16 +249,10 @@ func (n *Node) runRejoin() {
 			lastWarning = time.Now()
 			n.logger.Warn("this server does not vote yet", "cause", blocker)
 		}
-		select {
-		case <-time.After(interval):
-		case <-n.rejoin.wake:
-		case <-n.ctx.Done():
+		if !n.waitForSurvey(interval) {
 			return
 		}
-		interval = min(max(2*interval, minSurveyInterval), maxSurveyInterval)
 	}
-	n.setRejoinBlocker(nil)
-	n.runMembershipWriter()
 }
 
 // checkLocked evaluates condition with the group locked.
@@ -209,104 +274,123 @@ func (n *Node) setRejoinBlocker(blocker error) {
 	n.rejoin.blocker = blocker
 }
 
-// survey holds a response for each element of Node.peers, or nil for a lost member that gave none.
-// It is nil itself if any other response is missing.
-type survey []*wire.SurveyResponse
-
-// hasSameIncarnations reports whether all responders ran at once at some moment between two surveys.
-// Otherwise an entry could move between restarting servers and be missing from every response.
-func (s survey) hasSameIncarnations(next survey) bool {
-	return s != nil && slices.EqualFunc(s, next, func(a, b *wire.SurveyResponse) bool {
-		return a.GetIncarnation() == b.GetIncarnation()
-	})
+// survey is one round of requests.
+type survey struct {
+	// view is what this server knew before it sent them.
+	view *membershipView
+	// responses and failures are by name. A lost member that gave no response is in neither.
+	responses map[string]*wire.SurveyResponse
+	failures  map[string]error
 }
 
-// surveyPeers asks every peer for its reports, and each leader among them for a barrier.
-func (n *Node) surveyPeers() (survey, error) {
+// checkComplete returns the failures of the holders of g.
+func (s survey) checkComplete(g *Group) error {
+	var failures []error
+	for _, name := range topology.ListHolders(getAssignment(s.view.Topology, g.index)) {
+		failures = append(failures, s.failures[name])
+	}
+	return errors.Join(failures...)
+}
+
+// isConsistent reports whether all holders of g ran at once at some moment between two surveys.
+// Otherwise an entry could move between restarting servers and be missing from every response.
+func (s survey) isConsistent(next survey, g *Group) bool {
+	return s.view != nil && s.hasAssignment(next.view, g) && s.checkComplete(g) == nil &&
+		!slices.ContainsFunc(topology.ListHolders(next.view.Groups[g.index]), func(name string) bool {
+			return s.responses[name].GetIncarnation() != next.responses[name].GetIncarnation()
+		})
+}
+
+// hasAssignment reports whether the survey began with the assignment that g has in view.
+func (s survey) hasAssignment(view *membershipView, g *Group) bool {
+	assignment := getAssignment(s.view.Topology, g.index)
+	return assignment != nil && assignment.Version == view.Groups[g.index].Version
+}
+
+// surveyPeers asks the holders of groups for their reports, and each leader among them for a barrier. For group 0 it
+// asks every peer, because the holders that this server knows may be gone.
+func (n *Node) surveyPeers(view *membershipView, groups []*Group) survey {
 	ctx, cancel := context.WithTimeout(n.ctx, surveyTimeout)
 	defer cancel()
-	responses, failures := make(survey, len(n.peers)), make([]error, len(n.peers))
+	result := survey{view: view, responses: map[string]*wire.SurveyResponse{}, failures: map[string]error{}}
+	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for index, p := range n.peers {
+	for _, p := range view.peerList {
+		if !slices.ContainsFunc(groups, func(g *Group) bool { return g.index == 0 || topology.IsHolder(view.Groups[g.index], p.name) }) {
+			continue
+		}
 		calls.Go(func() {
-			response, err := n.surveyPeer(ctx, p)
-			if err != nil && !n.isLost(p) {
-				failures[index] = fmt.Errorf("no report from metadata server %s: %w", p.name, err)
-			}
-			responses[index] = response
-			for index, report := range response.GetGroups() {
-				if g := n.groups[index]; report.Leader && !g.checkLocked(func() bool { return g.isVoter }) {
+			response, err := n.surveyPeer(ctx, view, p)
+			for _, g := range groups {
+				if err == nil && response.Groups[g.index].Leader {
 					calls.Go(func() { g.requestBarrier(ctx, p) })
 				}
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
+				result.responses[p.name] = response
+			} else if !n.isLost(p.name) {
+				result.failures[p.name] = fmt.Errorf("no report from metadata server %s: %w", p.name, err)
 			}
 		})
 	}
 	calls.Wait()
-	if err := errors.Join(failures...); err != nil {
-		return nil, err
-	}
-	return responses, nil
+	return result
 }
 
-func (n *Node) surveyPeer(ctx context.Context, p *peer) (*wire.SurveyResponse, error) {
-	request := &wire.SurveyRequest{Sender: n.sender, Replacements: n.getReplacements()}
+func (n *Node) surveyPeer(ctx context.Context, view *membershipView, p *peer) (*wire.SurveyResponse, error) {
+	request := &wire.SurveyRequest{Sender: n.sender, Topology: view.stored}
 	response, err := wire.Survey.Call(ctx, n.config.Pool, p.getAddress(), request)
 	if err != nil {
 		return nil, err
 	}
-	if response.Name != p.name || len(response.Groups) != len(n.groups) {
+	if response.Name != p.name || len(response.Groups) < len(view.Groups) || len(response.Groups) > max(len(view.Groups), len(response.Topology.GetGroups())) {
 		return nil, errcode.New(errcode.InvalidArgument, "the server at %s is %q with %d groups, expected %q with %d",
-			p.getAddress(), response.Name, len(response.Groups), p.name, len(n.groups))
+			p.getAddress(), response.Name, len(response.Groups), p.name, len(view.Groups))
 	}
 	if response.Layout != n.config.Layout {
 		return nil, errcode.New(errcode.InvalidArgument, "its layout is %q, but this server's is %q", response.Layout, n.config.Layout)
 	}
-	n.adoptReplacements(response.Replacements)
+	n.adoptTopology(response.Topology)
 	return response, nil
 }
 
-// finishSurvey applies a consistent survey to each group, and returns why a group could not use it.
-func (n *Node) finishSurvey(responses survey) (blocker error) {
-	for _, g := range n.groups {
-		if g.lock() {
-			if err := g.finishSurvey(responses); err != nil {
-				blocker = err
-			}
-			g.unlock()
-		}
-	}
-	return blocker
-}
-
-func (g *Group) finishSurvey(responses survey) error {
-	if g.hasRejoined() {
+// finishSurvey applies the second of two consistent surveys, or returns why the group cannot use it.
+func (g *Group) finishSurvey(s survey) error {
+	n, holders := g.node, topology.ListHolders(s.view.Groups[g.index])
+	if g.hasRejoined() || !g.isHeld.Load() || !s.hasAssignment(n.getView(), g) {
 		return nil
 	}
-	n := g.node
+	if !slices.Contains(holders, n.self.name) {
+		return fmt.Errorf("group %d waits for a leader among metadata servers %v", g.index, holders)
+	}
 	var floor position
 	var highestTerm uint64
-	var emptyMembers []string
-	if g.isEmpty && !n.isLost(n.self) {
-		emptyMembers = append(emptyMembers, n.self.name)
-	}
-	for index, response := range responses {
-		if response == nil {
+	best := g.getReport()
+	reports := map[string]*wire.GroupReport{n.self.name: best}
+	for _, name := range holders {
+		if s.responses[name] == nil {
 			continue
 		}
-		p, report := n.peers[index], response.Groups[g.index]
+		report := s.responses[name].Groups[g.index]
 		if report.Leader || report.Candidate {
 			// A new term would depose it. If it has no quorum, it steps down within an election timeout.
-			return fmt.Errorf("group %d is catching up from metadata server %s", g.index, p.name)
+			return fmt.Errorf("group %d is catching up from metadata server %s", g.index, name)
 		}
-		if last := (position{term: report.LastTerm, index: report.LastIndex}); last.reaches(floor) {
-			floor = last
+		if getLastPosition(report).reaches(floor) {
+			floor = getLastPosition(report)
 		}
-		highestTerm = max(highestTerm, report.Term)
-		if report.Empty && !n.isLost(p) {
-			emptyMembers = append(emptyMembers, p.name)
+		if getLastPosition(report).reaches(getLastPosition(best)) {
+			best = report
 		}
+		reports[name], highestTerm = report, max(highestTerm, report.Term)
 	}
-	if len(emptyMembers) > len(n.members)/2 {
+	voters := g.resolveVoters(best.Voters)
+	emptyMembers := slices.DeleteFunc(slices.Sorted(slices.Values(voters)), func(name string) bool {
+		return reports[name] != nil && !reports[name].Empty || n.isLost(name)
+	})
+	if 2*len(emptyMembers) >= len(voters) {
 		return fmt.Errorf("metadata servers %v, a majority, started on empty disks: restore one, or run 'blindfs cluster force-rejoin' and accept that recent writes may be lost", emptyMembers)
 	}
 	// A voter repeats the survey in case the only holder of its floor has lost that entry.
@@ -327,7 +411,7 @@ func (g *Group) finishSurvey(responses survey) error {
 // restarts, and is needed on each server that waits.
 func (n *Node) ForceRejoin(lostMembers []string) error {
 	for _, name := range lostMembers {
-		if n.findMember(name) == nil {
+		if topology.FindMember(n.GetTopology(), name) == nil {
 			return newUnknownMemberError(name)
 		}
 	}
@@ -343,8 +427,8 @@ func (n *Node) handleForceRejoin(_ context.Context, _ rpc.Peer, request *wire.Fo
 	return &wire.Empty{}, n.ForceRejoin(request.LostMembers)
 }
 
-func (n *Node) isLost(member *peer) bool {
+func (n *Node) isLost(name string) bool {
 	n.rejoin.mutex.Lock()
 	defer n.rejoin.mutex.Unlock()
-	return slices.Contains(n.rejoin.lostMembers, member.name)
+	return slices.Contains(n.rejoin.lostMembers, name)
 }

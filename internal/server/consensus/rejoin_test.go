@@ -153,7 +153,7 @@ func TestVoteForEarlierIncarnationIsIgnored(t *testing.T) {
 		s := c.servers[1]
 		c.network.Isolate(s.name)
 		g := s.getGroup(0)
-		voter := g.node.peers[0]
+		voter := g.node.getView().peerList[0]
 		deliver := func(messageType raftpb.MessageType, candidateIncarnation uint64) {
 			require.True(t, g.lock())
 			defer g.unlock()
@@ -290,13 +290,13 @@ func TestReplaceMember(t *testing.T) {
 
 func TestInvalidConfiguration(t *testing.T) {
 	fs, members := vfs.NewMem(), []Member{{"a", "a:1"}, {"b", "b:1"}, {"c", "c:1"}}
-	require.ErrorIs(t, Initialize(fs, "meta", members[:2]), errcode.InvalidArgument)
-	require.ErrorIs(t, Initialize(fs, "meta", []Member{members[0], members[1], members[0]}), errcode.InvalidArgument)
-	require.NoError(t, Initialize(fs, "meta", members))
-	require.ErrorIs(t, Initialize(fs, "meta", members), errcode.Exists)
+	require.ErrorIs(t, Initialize(fs, "meta", members[:2], 0), errcode.InvalidArgument)
+	require.ErrorIs(t, Initialize(fs, "meta", []Member{members[0], members[1], members[0]}, 0), errcode.InvalidArgument)
+	require.NoError(t, Initialize(fs, "meta", members, 0))
+	require.ErrorIs(t, Initialize(fs, "meta", members, 0), errcode.Exists)
 
 	start := func(name, directory string, members []Member) error {
-		_, err := Start(Config{Name: name, Members: members, FS: fs, Directory: directory, StateMachines: []StateMachine{listMachine{}}})
+		_, err := Start(Config{Name: name, Members: members, FS: fs, Directory: directory, GroupCount: 1, NewStateMachine: func(uint32) StateMachine { return listMachine{} }})
 		return err
 	}
 	require.ErrorIs(t, start("d", "meta", members), errcode.NotFound)

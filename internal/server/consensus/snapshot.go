@@ -22,13 +22,13 @@ const (
 
 // startSnapshot streams the group's state to the voter or learner id, and reports the outcome to Raft.
 func (g *Group) startSnapshot(id uint64) {
-	to, term := g.findPeer(id), g.term
+	to, term := g.findFollower(id), g.term
 	if to == nil {
 		return
 	}
 	g.node.goroutines.Go(func() {
 		status := raft.SnapshotFinish
-		if err := g.sendSnapshot(to, id, term); err != nil {
+		if err := g.sendSnapshot(to.peer, id, term); err != nil {
 			status = raft.SnapshotFailure
 			g.logger.Warn("snapshot transfer failed", "peer", to.name, "error", err)
 		}
@@ -142,6 +142,9 @@ func (r *snapshotReceiver) abortIfObsolete() {
 
 func (r *snapshotReceiver) addChunk(chunk receivedChunk) error {
 	g := r.group
+	if !g.isHeld.Load() {
+		return errcode.New(errcode.Conflict, "metadata server %s has no replica of group %d", g.node.self.name, g.index)
+	}
 	if chunk.Index <= g.appliedIndex {
 		g.acknowledgeObsoleteSnapshot(chunk)
 		return errcode.New(errcode.Conflict, "snapshot index %d is not above applied index %d", chunk.Index, g.appliedIndex)
@@ -181,7 +184,7 @@ func (r *snapshotReceiver) writeChunk(chunk receivedChunk) (err error) {
 	if err := r.restorer.Commit(); err != nil {
 		return err
 	}
-	return r.group.node.adoptStoredReplacements()
+	return r.group.loadStoredConfiguration()
 }
 
 // finishSnapshot moves the replica to the position of a snapshot that its store has installed.

@@ -3,7 +3,7 @@ package consensus
 import (
 	"context"
 	"errors"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +12,7 @@ import (
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
 const (
@@ -30,15 +31,15 @@ type spaceState struct {
 	isLow atomic.Bool
 	// canWait is set once Start has opened the disk. Nothing could interrupt a wait before that.
 	canWait atomic.Bool
-	// isQuorumLow is set while no quorum can be formed without a server that is low on space.
-	isQuorumLow atomic.Bool
+	// lowGroups marks the groups in which no quorum can be formed without a server that is low on space.
+	lowGroups [topology.MaxGroupCount]atomic.Bool
 }
 
 // CheckSpace returns NoSpace if commands that add data should be refused, so that the remaining space
 // is left to those that remove it. A minority of full disks refuses nothing.
-func (n *Node) CheckSpace() error {
-	if n.space.isQuorumLow.Load() {
-		return errcode.New(errcode.NoSpace, "fewer than %d metadata servers have more free disk space than their reserve", len(n.members)/2+1)
+func (g *Group) CheckSpace() error {
+	if g.node.space.lowGroups[g.index].Load() {
+		return errcode.New(errcode.NoSpace, "most metadata servers of group %d have less free disk space than their reserve", g.index)
 	}
 	return nil
 }
@@ -65,29 +66,30 @@ func (n *Node) runSpaceMonitor() {
 				n.logger.Warn("the disk is nearly full", "available_bytes", usage.AvailBytes)
 			}
 		}
-		lowCount, sufficientCount := n.countServersBySpace()
-		n.space.isQuorumLow.Store(lowCount > 0 && sufficientCount <= len(n.members)/2 && lowCount+sufficientCount > len(n.members)/2)
+		n.markLowGroups()
 	}
 }
 
-// countServersBySpace counts this server and the peers that answer.
-func (n *Node) countServersBySpace() (lowCount, sufficientCount int) {
+// markLowGroups counts, in each group of this server, the servers that answer.
+func (n *Node) markLowGroups() {
 	ctx, cancel := context.WithTimeout(n.ctx, spaceCheckInterval)
 	defer cancel()
-	statuses := make([]*wire.ConsensusStatus, len(n.peers))
-	var calls sync.WaitGroup
-	for index, p := range n.peers {
-		calls.Go(func() {
-			statuses[index], _ = wire.GetConsensusStatus.Call(ctx, n.config.Pool, p.getAddress(), &wire.Empty{})
+	view := n.getView()
+	statuses := n.QueryMembers(ctx, func(name string) bool {
+		return name != n.self.name && slices.ContainsFunc(view.Groups, func(assignment *wire.Assignment) bool {
+			return topology.IsHolder(assignment, name) && topology.IsHolder(assignment, n.self.name)
 		})
-	}
-	calls.Wait()
-	for _, status := range append(statuses, &wire.ConsensusStatus{LowOnSpace: n.space.isLow.Load()}) {
-		if status.GetLowOnSpace() {
-			lowCount++
-		} else if status != nil {
-			sufficientCount++
+	})
+	statuses[n.self.name] = &wire.ConsensusStatus{LowOnSpace: n.space.isLow.Load()}
+	for index, assignment := range view.Groups {
+		lowCount, sufficientCount, half := 0, 0, len(assignment.Servers)/2
+		for _, name := range assignment.Servers {
+			if status := statuses[name]; status.GetLowOnSpace() {
+				lowCount++
+			} else if status != nil {
+				sufficientCount++
+			}
 		}
+		n.space.lowGroups[index].Store(sufficientCount <= half && lowCount+sufficientCount > half)
 	}
-	return lowCount, sufficientCount
 }

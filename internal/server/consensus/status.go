@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"sync"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -33,14 +34,17 @@ func (g *Group) isCaughtUp() bool {
 // GetStatus returns this server's view of its groups. It involves no other server.
 func (n *Node) GetStatus() *wire.ConsensusStatus {
 	status := &wire.ConsensusStatus{Name: n.self.name, CaughtUp: true, LowOnSpace: n.space.isLow.Load(), FeatureLevel: format.CurrentFeatureLevel}
+	status.Empty = !n.membership.isInitialized.Load()
 	for _, member := range n.GetMembers() {
 		status.Members = append(status.Members, &wire.MetaMember{Name: member.Name, Address: member.Address})
 	}
 	allVote := true
-	for _, g := range n.groups {
-		group := g.getStatus()
+	for index := range n.GetTopology().Groups {
+		group := n.Group(uint32(index)).getStatus()
 		status.Groups = append(status.Groups, group)
-		status.CaughtUp, allVote = status.CaughtUp && group.CaughtUp, allVote && group.Voter
+		if !group.Absent {
+			status.CaughtUp, allVote = status.CaughtUp && group.CaughtUp, allVote && group.Voter
+		}
 	}
 	if blocker := n.getRejoinBlocker(); !allVote && blocker != nil {
 		status.RejoinBlocker = blocker.Error()
@@ -51,8 +55,12 @@ func (n *Node) GetStatus() *wire.ConsensusStatus {
 func (g *Group) getStatus() *wire.RaftGroupStatus {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if !g.isHeld.Load() && !g.isAssigned() {
+		return &wire.RaftGroupStatus{Absent: true}
+	}
 	status := &wire.RaftGroupStatus{
 		Term: g.term, CommitIndex: g.commitIndex, AppliedIndex: g.appliedIndex, Voter: g.isVoter, CaughtUp: g.isCaughtUp(),
+		SettledVersion: g.appliedConfiguration.getSettledVersion(), RequestCount: g.requestCount,
 	}
 	if leader := g.leadership.Load().leader; leader != nil {
 		status.Leader = leader.name
@@ -62,4 +70,25 @@ func (g *Group) getStatus() *wire.RaftGroupStatus {
 
 func (n *Node) handleGetStatus(context.Context, rpc.Peer, *wire.Empty) (*wire.ConsensusStatus, error) {
 	return n.GetStatus(), nil
+}
+
+// QueryMembers returns, by name, the statuses of the selected members that answer before ctx ends.
+func (n *Node) QueryMembers(ctx context.Context, isSelected func(name string) bool) map[string]*wire.ConsensusStatus {
+	statuses := map[string]*wire.ConsensusStatus{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, member := range n.GetMembers() {
+		if !isSelected(member.Name) {
+			continue
+		}
+		calls.Go(func() {
+			if status, err := wire.GetConsensusStatus.Call(ctx, n.config.Pool, member.Address, &wire.Empty{}); err == nil && status.Name == member.Name {
+				mutex.Lock()
+				defer mutex.Unlock()
+				statuses[member.Name] = status
+			}
+		})
+	}
+	calls.Wait()
+	return statuses
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -37,7 +36,7 @@ func (p *peer) enqueue(m *wire.RaftMessage) {
 
 // flushPeers sends the queued messages without blocking. Raft recovers from any that are lost.
 func (n *Node) flushPeers() {
-	for _, p := range n.peers {
+	for _, p := range n.getView().peerList {
 		if p.hasMessages.Load() {
 			n.flushPeer(p)
 		}
@@ -88,7 +87,7 @@ func (n *Node) identifySender(caller rpc.Peer, sender *wire.RaftSender) (*peer, 
 	if from == nil || from == n.self {
 		return nil, errcode.New(errcode.PermissionDenied, "%q is not a peer of metadata server %s", caller.Name, n.self.name)
 	}
-	if sender.GetIncarnation() <= uint64(len(n.members)) {
+	if sender.GetIncarnation() < minLearnerID {
 		return nil, errcode.New(errcode.InvalidArgument, "incarnation %d of %s is not valid", sender.GetIncarnation(), from.name)
 	}
 	if expected := from.getAddress(); sender.Address != expected {
@@ -105,26 +104,10 @@ func (n *Node) identifySender(caller rpc.Peer, sender *wire.RaftSender) (*peer, 
 // RequireFeatureLevel makes the node refuse peers below level, which would misapply the log.
 func (n *Node) RequireFeatureLevel(level uint32) { n.minFeatureLevel.Store(level) }
 
+// findMember returns nil for a server that is unknown or removed.
 func (n *Node) findMember(name string) *peer {
-	if index := slices.IndexFunc(n.members, func(member *peer) bool { return member.name == name }); index >= 0 {
-		return n.members[index]
+	if name == n.self.name {
+		return n.self
 	}
-	return nil
-}
-
-func (n *Node) findGroup(index uint32) (*Group, error) {
-	if uint64(index) >= uint64(len(n.groups)) {
-		return nil, errcode.New(errcode.InvalidArgument, "group %d does not exist: the group count is %d", index, len(n.groups))
-	}
-	return n.groups[index], nil
-}
-
-// findPeer returns the member that has the given voter or learner ID, or nil.
-func (g *Group) findPeer(id uint64) *peer {
-	for _, p := range g.node.peers {
-		if id != 0 && (id == p.id || id == g.learnerIDs[p.id-1]) {
-			return p
-		}
-	}
-	return nil
+	return n.getView().peers[name]
 }

@@ -49,6 +49,15 @@ func (s *Store) NewRestorer(index, term uint64) (*Restorer, error) {
 	return r, nil
 }
 
+// Clear durably deletes the state of the Store.
+func (s *Store) Clear() error {
+	r, err := s.NewRestorer(0, 0)
+	if err != nil {
+		return err
+	}
+	return r.Commit()
+}
+
 // Add copies a record into the new state. Keys must be strictly ascending. An error aborts the
 // restore.
 func (r *Restorer) Add(key, value []byte) error {

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -14,13 +15,9 @@ import (
 const maxStepChanges = 64
 
 // isAccessApplied reports whether every shard has committed the fences of the access log through version.
-func (s *Server) isAccessApplied(version uint64) bool {
-	for _, replica := range s.shards {
-		if applied, err := readLocal(replica.group, content.FenceCursor.Get); err != nil || applied < version {
-			return false
-		}
-	}
-	return true
+func (s *Server) isAccessApplied(ctx context.Context, version uint64) bool {
+	factsByShard, err := s.queryAllShards(ctx, &wire.ShardQuery{}, s.queryShard)
+	return err == nil && !slices.ContainsFunc(factsByShard, func(facts *wire.ShardFacts) bool { return facts.AccessVersion < version })
 }
 
 func (l *shardLeader) listAccessChanges(cursor content.AccessCursor) ([]*wire.AccessChange, error) {

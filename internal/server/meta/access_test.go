@@ -16,7 +16,7 @@ import (
 func TestShardsAreFencedBeforeTheReply(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		mustCall(c, format.ClusterGroup, wire.DeleteVolume, &wire.DeleteVolumeRequest{Volume: testVolume})
-		for _, replica := range c.servers[0].shards {
+		for _, replica := range c.servers[0].shards[1 : 1+c.servers[0].router.GetShardCount()] {
 			require.NoError(c, replica.group.Read(c.Context(), func(reader kv.Reader) error {
 				require.Equal(c, uint64(math.MaxUint64), content.GetKeyEpochFence(reader, testVolume), "shard %d", replica.Index)
 				return nil

@@ -22,7 +22,7 @@ func (s *Server) handleCommit(_ rpc.Peer, request *wire.CommitRequest, reply fun
 		err = relay.ValidateBlocks(request)
 	}
 	if err == nil && !request.UseReserve {
-		err = s.node.CheckSpace()
+		err = s.getFileShard(key.File).group.CheckSpace()
 	}
 	if err != nil {
 		reply(nil, err)
@@ -76,39 +76,53 @@ func (s *Server) relayCommit(target *shard, request *wire.CommitRequest, finish 
 
 // proposeCommit calls finish once a quorum has logged the commit and shardMachine.Apply has checked it.
 func (s *shard) proposeCommit(request *wire.CommitRequest, finish func(*wire.CommitResponse, error)) {
-	command, err := s.encodeCommit(request)
-	if err != nil {
-		finish(nil, err)
-		return
-	}
-	s.group.ProposeAsync(command, func(result any, err error) { finish(convertResult[wire.CommitResponse](result, err)) })
+	s.encodeCommit(request, func(command []byte, err error) {
+		if err != nil {
+			finish(nil, err)
+			return
+		}
+		s.group.ProposeAsync(command, func(result any, err error) { finish(convertResult[wire.CommitResponse](result, err)) })
+	})
 }
 
-// encodeCommit returns the command of a commit. If the commit can grow a file of a volume with a
-// quota, the command carries this shard's part of it: what the local replicas of the other shards
-// leave. Every replica then decides alike, and exactly as far as this shard's files are concerned.
-func (s *shard) encodeCommit(request *wire.CommitRequest) ([]byte, error) {
-	if request.Edge == nil {
-		return encodeCommand(kindCommit, request)
+// encodeCommit passes the command of a commit to done. If the commit can grow a file of a volume with a
+// quota, the command carries this shard's part of it: what the other shards are known to leave. Every
+// replica then decides alike, and exactly as far as this shard's files are concerned.
+func (s *shard) encodeCommit(request *wire.CommitRequest, done func([]byte, error)) {
+	var limit uint64
+	var err error
+	if request.Edge != nil {
+		limit, err = readLocal(s.node.Group(format.ClusterGroup), func(reader kv.Reader) uint64 { return cluster.GetQuota(reader, request.Volume) })
 	}
-	limit, err := readLocal(s.node.Group(format.ClusterGroup), func(reader kv.Reader) uint64 { return cluster.GetQuota(reader, request.Volume) })
-	if err != nil {
-		return nil, err
+	switch {
+	case err != nil:
+		done(nil, err)
+	case limit == 0:
+		done(encodeCommand(kindCommit, request))
+	default:
+		s.encodeLimitedCommit(request, limit, done)
 	}
-	if limit == 0 {
-		return encodeCommand(kindCommit, request)
-	}
-	for index := uint32(1); index <= s.ShardCount; index++ {
-		if index == s.Index {
-			continue
-		}
-		used, err := readLocal(s.node.Group(index), func(reader kv.Reader) uint64 {
-			return content.GetUsedBlocks(reader, format.VolumeID(request.Volume))
-		})
+}
+
+func (s *shard) encodeLimitedCommit(request *wire.CommitRequest, limit uint64, done func([]byte, error)) {
+	readUsage := func(reader kv.Reader) uint64 { return content.GetUsedBlocks(reader, format.VolumeID(request.Volume)) }
+	s.usage.getBlockCounts(request.Volume, func(polledCounts []uint64, err error) {
 		if err != nil {
-			return nil, err
+			done(nil, err)
+			return
 		}
-		limit -= min(limit, used)
-	}
-	return encodeCommand(kindLimitedCommit, &wire.LimitedCommitCommand{Commit: request, ShardLimitBlocks: limit})
+		for index, used := range polledCounts {
+			other := s.node.Group(uint32(index + 1))
+			if other == s.group {
+				continue
+			}
+			if other.HasReplica() {
+				if current, err := readLocal(other, readUsage); err == nil {
+					used = current
+				}
+			}
+			limit -= min(limit, used)
+		}
+		done(encodeCommand(kindLimitedCommit, &wire.LimitedCommitCommand{Commit: request, ShardLimitBlocks: limit}))
+	})
 }

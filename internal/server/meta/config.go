@@ -13,12 +13,13 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
 // Defaults and limits of a cluster's layout.
 const (
 	DefaultShardCount          = 4
-	MaxShardCount              = 256
+	MaxShardCount              = topology.MaxGroupCount - 1
 	DefaultPlacementGroupCount = 256
 	MaxPlacementGroupCount     = 65536
 )
@@ -26,14 +27,16 @@ const (
 // Config configures a metadata server. Name, Members, Directory and Network are required, and any
 // other zero field selects its default.
 type Config struct {
-	// Name is this server's name in Members and in its certificate.
-	Name    string
-	Members []consensus.Member
-	// ListenAddress defaults to this server's address in Members.
+	// Name is this server's name in Members or AddedMembers, and in its certificate.
+	Name string
+	// Members and AddedMembers are those of consensus.Config.
+	Members, AddedMembers []consensus.Member
+	// ListenAddress defaults to this server's address among them.
 	ListenAddress string
-	// ShardCount and PlacementGroupCount are the same on every member, and never change.
-	ShardCount          uint32
-	PlacementGroupCount uint32
+	// These counts are those that the cluster was created with. They are the same on every member, and never change.
+	// A ReplicaCount of 0 puts each shard on all of Members.
+	ShardCount, ReplicaCount uint32
+	PlacementGroupCount      uint32
 
 	// FS defaults to the operating system's file system.
 	FS        vfs.FS
@@ -77,10 +80,11 @@ func (config *Config) applyDefaults() error {
 	config.FeedRetention = cmp.Or(config.FeedRetention, 10*time.Minute)
 	config.MaxFeedBytes = cmp.Or(config.MaxFeedBytes, 512<<20)
 
-	index := slices.IndexFunc(config.Members, func(member consensus.Member) bool { return member.Name == config.Name })
+	members := config.listMembers()
+	index := slices.IndexFunc(members, func(member consensus.Member) bool { return member.Name == config.Name })
 	switch {
 	case index < 0:
-		return errcode.New(errcode.InvalidArgument, "name %q is not among the members %v", config.Name, config.Members)
+		return errcode.New(errcode.InvalidArgument, "name %q is not among the members %v", config.Name, members)
 	case config.Directory == "":
 		return errcode.New(errcode.InvalidArgument, "the data directory is not set")
 	case config.ShardCount > MaxShardCount:
@@ -90,6 +94,10 @@ func (config *Config) applyDefaults() error {
 	case config.PollInterval < 0 || config.FeedRetention < 0:
 		return errcode.New(errcode.InvalidArgument, "poll interval %v and feed retention %v must not be negative", config.PollInterval, config.FeedRetention)
 	}
-	config.ListenAddress = cmp.Or(config.ListenAddress, config.Members[index].Address)
+	config.ListenAddress = cmp.Or(config.ListenAddress, members[index].Address)
 	return nil
+}
+
+func (config *Config) listMembers() []consensus.Member {
+	return slices.Concat(config.Members, config.AddedMembers)
 }

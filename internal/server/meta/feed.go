@@ -16,6 +16,8 @@ const (
 	// maxCachedChanges is the total capacity of the shards' feed caches: about 32 MB, or six polls of the
 	// storage servers at 40,000 overwrites per second.
 	maxCachedChanges = 1 << 18
+	// typicalReplicaCount is the number of shards on one server of a large cluster, which share that capacity.
+	typicalReplicaCount = 10
 	// maxResolveFragments limits a ResolveFragments request.
 	maxResolveFragments = 4096
 	// resolveChunkSize is the number of fragments that are resolved while commits wait.

@@ -4,38 +4,29 @@ import (
 	"context"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 	"github.com/blindfs/blindfs/internal/server/meta/namespace"
 )
 
-// applyTombstones deletes the next few files that each shard's namespace has unlinked.
-func (l *shardLeader) applyTombstones(ctx context.Context) (more bool, err error) {
-	for _, source := range l.server.shards {
-		cursor, err := readLocal(l.group, func(reader kv.Reader) uint64 { return content.GetTombstoneCursor(reader, source.Index) })
-		if err != nil {
-			return false, err
-		}
-		tombstones, err := readLocal(source.group, func(reader kv.Reader) []content.Tombstone {
-			return namespace.ListTombstones(reader, l.Index, cursor, maxStepFiles)
-		})
-		if err != nil {
-			return false, err
-		}
-		if len(tombstones) == 0 {
-			continue
-		}
-		command := &wire.DeleteFilesCommand{SourceShard: source.Index, Cursor: tombstones[len(tombstones)-1].Sequence}
-		for _, tombstone := range tombstones {
-			command.FileKeys = append(command.FileKeys, tombstone.Key.Encode())
-		}
-		if err := l.proposeStep(ctx, kindDeleteFiles, command); err != nil {
-			return false, err
-		}
-		more = more || len(tombstones) == maxStepFiles
+// handleDeliverTombstones deletes files that a namespace has unlinked, except those of an earlier delivery.
+func (s *Server) handleDeliverTombstones(ctx context.Context, _ rpc.Peer, command *wire.DeleteFilesCommand) (*wire.Empty, error) {
+	keys, err := content.ParseFileKeys(command.FileKeys)
+	if err != nil || len(keys) == 0 {
+		return &wire.Empty{}, err
 	}
-	return more, nil
+	target := s.getFileShard(keys[0].File)
+	if err := target.group.AwaitLeader(ctx); err != nil {
+		return nil, err
+	}
+	cursor, err := readLocal(target.group, func(reader kv.Reader) uint64 { return content.GetTombstoneCursor(reader, command.SourceShard) })
+	if err == nil && cursor < command.Cursor {
+		command.FileKeys = command.FileKeys[len(keys)-int(min(command.Cursor-cursor, uint64(len(keys)))):]
+		_, err = proposeCommand[wire.Empty](ctx, target, kindDeleteFiles, command)
+	}
+	return &wire.Empty{}, err
 }
 
 // sweepFiles gives the next few files a step each, in rotation, so that a huge one delays no other.

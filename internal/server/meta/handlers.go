@@ -27,6 +27,8 @@ func (s *Server) registerHandlers() {
 	wire.RestoreWindow.Handle(s.rpcServer, s.handleRestoreWindow)
 	wire.RestoreEntries.Handle(s.rpcServer, s.handleRestoreEntries)
 	wire.StepSnapshot.Handle(s.rpcServer, s.handleStepSnapshot)
+	wire.QueryShard.Handle(s.rpcServer, s.handleQueryShard)
+	wire.DeliverTombstones.Handle(s.rpcServer, s.handleDeliverTombstones)
 	wire.GetQuota.Handle(s.rpcServer, s.handleGetQuota)
 	wire.SyncMetaCredentials.Handle(s.rpcServer, s.config.Credentials.HandleSync)
 	wire.RenewMemberCertificate.Handle(s.rpcServer, s.config.Credentials.HandleMemberRenewal)

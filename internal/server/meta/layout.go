@@ -28,7 +28,11 @@ func splitMarker(marker string) (layout string, featureLevel uint64) {
 }
 
 func formatLayout(config *Config) string {
-	return fmt.Sprintf("format=%d,shards=%d,placement-groups=%d", format.Version, config.ShardCount, config.PlacementGroupCount)
+	layout := fmt.Sprintf("format=%d,shards=%d,placement-groups=%d", format.Version, config.ShardCount, config.PlacementGroupCount)
+	if config.ReplicaCount != 0 {
+		layout += fmt.Sprintf(",replicas=%d", config.ReplicaCount)
+	}
+	return layout
 }
 
 // checkLayout fails if the directory was created with another layout.

@@ -63,7 +63,6 @@ func (s *Server) leadShard(ctx context.Context, replica *shard) {
 	startTask("follow access log", leader.followAccess)
 	startTask("purge volumes", leader.purgeVolumes)
 	startTask("clean sessions", leader.cleanSessions)
-	startTask("apply tombstones", leader.applyTombstones)
 	startTask("sweep files", leader.sweepFiles)
 	startTask("trim feed", leader.trimFeed)
 	startTask("thaw volumes", leader.thawVolumes)

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -11,7 +12,6 @@ import (
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 	"github.com/blindfs/blindfs/internal/server/meta/lock"
-	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
 
 // maxLockWait bounds how long a server holds a ReadLocks request. Clients do not send cancellations.
@@ -96,11 +96,9 @@ func (l *shardLeader) dropLocks(ctx context.Context, id uint64) (isDone bool, er
 		if err != nil || len(files) == 0 {
 			return err == nil, err
 		}
-		for _, other := range l.server.shards {
-			isExpired, err := readLocal(other.group, func(reader kv.Reader) bool { return session.IsExpired(reader, id) })
-			if err != nil || !isExpired {
-				return false, err
-			}
+		factsByShard, err := l.server.queryAllShards(ctx, &wire.ShardQuery{Session: id}, l.server.queryShard)
+		if err != nil || slices.ContainsFunc(factsByShard, func(facts *wire.ShardFacts) bool { return !facts.SessionExpired }) {
+			return false, err
 		}
 		command := &wire.DropLocksCommand{Session: id, FileKeys: files, AddTombstones: l.server.features.HasLevel(format.FeatureLevel1)}
 		if err := l.proposeStep(ctx, kindDropLocks, command); err != nil {

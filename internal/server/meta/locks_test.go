@@ -48,7 +48,7 @@ func TestLocksOutlastSessionInEveryShard(t *testing.T) {
 		expireIn := func(shard uint32) {
 			c.waitUntil("the shard has ended the session", func() bool {
 				return slices.ContainsFunc(c.servers, func(server *Server) bool {
-					_, err := proposeCommand[wire.Empty](c.Context(), server.shards[shard-1], kindSetLiveSessions, &wire.LiveSessions{Version: 1000, HighestId: id})
+					_, err := proposeCommand[wire.Empty](c.Context(), server.getShard(shard), kindSetLiveSessions, &wire.LiveSessions{Version: 1000, HighestId: id})
 					return err == nil
 				})
 			})

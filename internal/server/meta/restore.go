@@ -24,7 +24,7 @@ func (s *Server) handleRestoreEntries(ctx context.Context, _ rpc.Peer, request *
 	if err := namespace.ValidateRestore(request); err != nil {
 		return nil, err
 	}
-	target := s.shards[format.GetVolumeShard(format.VolumeID(request.Id.Volume), s.config.ShardCount)-1]
+	target := s.getShard(format.GetVolumeShard(format.VolumeID(request.Id.Volume), s.config.ShardCount))
 	return s.proposeRestore(ctx, request.Id, target, kindRestoreEntries, request)
 }
 

@@ -1,13 +1,13 @@
-// Package meta is the metadata server. It hosts a replica of the cluster group and of every shard,
+// Package meta is the metadata server. It hosts a replica of the cluster group and of some shards,
 // and serves their requests.
 //
 // A shard's state machine dispatches each command to package session, content, lock or namespace.
 // Any replica answers reads, linearizably. Only the leader accepts mutations, which it validates before
 // they enter the log.
 //
-// Groups call each other only to cut and drop snapshots. A shard's leader reads the other groups in this
-// server's own replicas, which can lag, and proposes only what follows from facts that stay true: a session has
-// expired, a placement epoch was reached, a tombstone exists.
+// There are no distributed transactions. A shard's leader reads the other groups in this server's own replicas,
+// which can lag, or else asks their servers (query.go). It proposes only what follows from facts that stay true:
+// a session has expired, a placement epoch was reached, a tombstone exists.
 //
 // handlers.go lists the requests, and leader.go the background tasks. A write passes through commit.go
 // from top to bottom, and is then applied by machine.go.
@@ -30,10 +30,10 @@ import (
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
-	"github.com/blindfs/blindfs/internal/server/meta/combine"
-	"github.com/blindfs/blindfs/internal/server/meta/content"
 	"github.com/blindfs/blindfs/internal/server/meta/namespace"
 	"github.com/blindfs/blindfs/internal/server/meta/relay"
+	"github.com/blindfs/blindfs/internal/server/meta/routing"
+	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
 // Server is a running metadata server.
@@ -47,8 +47,10 @@ type Server struct {
 	node      *consensus.Node
 	features  *cluster.FeatureGate
 	gate      *access.Gate
-	// shards holds shard i at index i-1.
-	shards      []*shard
+	router    *routing.Router
+	// shards has an element for each group of node but the cluster group. getShard reads it.
+	shards      [topology.MaxGroupCount]*shard
+	usage       *usageCache
 	relay       *relay.Relay
 	commitTasks workers.Group
 
@@ -63,7 +65,7 @@ func Initialize(config Config) error {
 	if err := config.applyDefaults(); err != nil {
 		return err
 	}
-	if err := consensus.Initialize(config.FS, config.Directory, config.Members); err != nil {
+	if err := consensus.Initialize(config.FS, config.Directory, config.Members, int(config.ReplicaCount)); err != nil {
 		return err
 	}
 	return recordLayout(&config, 0)
@@ -90,6 +92,7 @@ func Start(config Config) (*Server, error) {
 		pool:      rpc.NewPool(config.Network),
 		proxyPool: rpc.NewPool(config.Network),
 		rpcServer: rpc.NewServer(config.Logger),
+		usage:     newUsageCache(),
 		failed:    make(chan error, 1),
 	}
 	if err := s.startNode(); err != nil {
@@ -97,9 +100,9 @@ func Start(config Config) (*Server, error) {
 		s.proxyPool.Close()
 		return nil, errors.Join(err, listener.Close())
 	}
-	addresses := make([]string, len(config.Members))
-	for index, member := range config.Members {
-		addresses[index] = member.Address
+	var addresses []string
+	for _, member := range config.listMembers() {
+		addresses = append(addresses, member.Address)
 	}
 	s.relay = relay.New(s.pool, addresses, config.DisableRelay)
 	s.registerServices()
@@ -109,6 +112,7 @@ func Start(config Config) (*Server, error) {
 	s.goroutines.Go(func() { s.gate.Run(ctx) })
 	s.goroutines.Go(func() { s.reportFailure(s.rpcServer.Serve(listener)) })
 	s.goroutines.Go(func() { s.followPlacement(ctx) })
+	s.goroutines.Go(func() { s.pollUsage(ctx) })
 	s.goroutines.Go(func() { s.preventDowngrade(ctx) })
 	s.goroutines.Go(func() {
 		select {
@@ -122,22 +126,19 @@ func Start(config Config) (*Server, error) {
 
 func (s *Server) startNode() (err error) {
 	config := &s.config
-	stateMachines := []consensus.StateMachine{format.ClusterGroup: cluster.StateMachine{}}
-	for index := range config.ShardCount {
-		layout := content.Shard{Index: index + 1, ShardCount: config.ShardCount, PlacementGroupCount: config.PlacementGroupCount}
-		stateMachines = append(stateMachines, shardMachine{layout})
-		s.shards = append(s.shards, &shard{Shard: layout, feedCache: layout.NewFeedCache(maxCachedChanges / int(layout.ShardCount))})
-	}
 	s.node, err = consensus.Start(consensus.Config{
 		Name:              config.Name,
 		Members:           config.Members,
+		AddedMembers:      config.AddedMembers,
+		GroupCount:        int(config.ShardCount) + 1,
+		ReplicaCount:      int(config.ReplicaCount),
 		FS:                config.FS,
 		Directory:         config.Directory,
 		Pool:              s.pool,
 		Server:            s.rpcServer,
 		Logger:            config.Logger,
 		WallClock:         config.WallClock,
-		StateMachines:     stateMachines,
+		NewStateMachine:   s.newStateMachine,
 		Layout:            formatLayout(config),
 		Database:          kv.Options{MemoryBytes: config.MemoryBytes},
 		LogSegmentBytes:   config.LogSegmentBytes,
@@ -149,12 +150,15 @@ func (s *Server) startNode() (err error) {
 	if err := recordLayout(config, 0); err != nil {
 		return errors.Join(err, s.node.Close())
 	}
-	s.features = cluster.NewFeatureGate(s.node)
-	for _, replica := range s.shards {
-		replica.node, replica.group = s.node, s.node.Group(replica.Index)
-		replica.queues = combine.NewCoordinator(replica.Shard, replica.group)
-	}
+	s.features, s.router = cluster.NewFeatureGate(s.node), routing.New(s.node, s.pool)
 	return nil
+}
+
+func (s *Server) newStateMachine(group uint32) consensus.StateMachine {
+	if group == format.ClusterGroup {
+		return cluster.StateMachine{}
+	}
+	return shardMachine{s.getShardLayout(group)}
 }
 
 // registerServices installs every handler and leader task.
@@ -166,6 +170,7 @@ func (s *Server) registerServices() {
 		ShardCount:          config.ShardCount,
 		PlacementGroupCount: config.PlacementGroupCount,
 		Pool:                s.pool,
+		Router:              s.router,
 		Logger:              config.Logger,
 		IssueCertificate:    config.Credentials.IssueMember,
 		IsAccessApplied:     s.isAccessApplied,
@@ -176,17 +181,13 @@ func (s *Server) registerServices() {
 	})
 	namespace.Register(s.rpcServer, s.node, namespace.Config{
 		ShardCount:  config.ShardCount,
+		Router:      s.router,
 		Logger:      config.Logger,
 		GracePeriod: config.UnlinkGracePeriod,
 	})
 	s.registerHandlers()
 	s.rpcServer.EnableForwarding(s.proxyPool, s.isMemberAddress)
-	for _, replica := range s.shards {
-		replica.group.RunAsLeader(func(ctx context.Context) {
-			defer replica.queues.Reset()
-			s.leadShard(ctx, replica)
-		})
-	}
+	s.node.ForEachGroup(s.addShard)
 	s.node.Group(format.ClusterGroup).RunAsLeader(func(ctx context.Context) {
 		s.runSteps(ctx, format.ClusterGroup, "end cloned sessions", s.endClonedSessions)
 	})

@@ -225,7 +225,7 @@ func TestCreationSurvivesWhileLinkCanApply(t *testing.T) {
 		c.commit(newCreation(file, c.newOperation(id), 1))
 		c.waitUntil("the file's shard has ended the session", func() bool {
 			return slices.ContainsFunc(c.servers, func(server *Server) bool {
-				_, err := proposeCommand[wire.Empty](c.Context(), server.shards[contentShard-1], kindSetLiveSessions, &wire.LiveSessions{Version: 100, HighestId: id})
+				_, err := proposeCommand[wire.Empty](c.Context(), server.getShard(contentShard), kindSetLiveSessions, &wire.LiveSessions{Version: 100, HighestId: id})
 				return err == nil
 			})
 		})

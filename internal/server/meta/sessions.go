@@ -9,7 +9,6 @@ import (
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
-	"github.com/blindfs/blindfs/internal/server/meta/namespace"
 	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
 
@@ -52,7 +51,7 @@ func (l *shardLeader) cleanSession(ctx context.Context, id uint64) error {
 			return err
 		}
 		for _, creationCursor = range creations {
-			if err := l.settleCreation(command, creationCursor); err != nil {
+			if err := l.settleCreation(ctx, command, creationCursor); err != nil {
 				return err
 			}
 		}
@@ -69,27 +68,29 @@ func (l *shardLeader) cleanSession(ctx context.Context, id uint64) error {
 
 // settleCreation adds a file to the linked or unlinked files of command, if that is decided. Both
 // findings stay true: a tombstone follows every inode, and no expired session can create one.
-func (l *shardLeader) settleCreation(command *wire.CleanSessionCommand, key content.FileKey) error {
-	return l.server.node.Group(format.GetVolumeShard(key.Volume, l.ShardCount)).ReadLocal(func(reader kv.Reader) error {
-		if namespace.HasInode(reader, key.Volume, key.File) {
-			command.Linked = append(command.Linked, key.Encode())
-		} else if session.IsExpired(reader, command.Session) {
-			command.Unlinked = append(command.Unlinked, key.Encode())
-		}
-		return nil
+func (l *shardLeader) settleCreation(ctx context.Context, command *wire.CleanSessionCommand, key content.FileKey) error {
+	facts, err := l.server.queryShard(ctx, &wire.ShardQuery{
+		Shard: format.GetVolumeShard(key.Volume, l.ShardCount), Session: command.Session, InodeKeys: [][]byte{key.Encode()},
 	})
+	if err != nil {
+		return err
+	}
+	if facts.HasInode[0] {
+		command.Linked = append(command.Linked, key.Encode())
+	} else if facts.SessionExpired {
+		command.Unlinked = append(command.Unlinked, key.Encode())
+	}
+	return nil
 }
 
 // endClonedSessions runs on the leader of the cluster group. It ends, everywhere, the sessions that
 // some shard has found to be cloned.
 func (s *Server) endClonedSessions(ctx context.Context) (bool, error) {
 	command := new(wire.ClusterCommand)
-	for _, source := range s.shards {
-		ids, err := readLocal(source.group, session.ListCloned)
-		if err != nil {
-			return false, err
-		}
-		command.EndSessions = append(command.EndSessions, ids...)
+	// A shard that fails is asked again at the next step.
+	factsByShard, _ := s.queryAllShards(ctx, &wire.ShardQuery{ListClonedSessions: true}, s.queryShard)
+	for _, facts := range factsByShard {
+		command.EndSessions = append(command.EndSessions, facts.GetClonedSessions()...)
 	}
 	if len(command.EndSessions) == 0 {
 		return false, nil

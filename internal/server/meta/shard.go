@@ -13,19 +13,42 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/lock"
 )
 
-// shard is this server's replica of a shard.
+// shard is this server's part in a shard. If it has no replica, its group answers every request with a redirect.
 type shard struct {
 	content.Shard
 	node   *consensus.Node
 	group  *consensus.Group
 	queues *combine.Coordinator
 
+	usage        *usageCache
 	feedCache    *content.FeedCache
 	lockWatchers lock.Watchers
 }
 
+func (s *Server) getShardLayout(index uint32) content.Shard {
+	return content.Shard{Index: index, ShardCount: s.config.ShardCount, PlacementGroupCount: s.config.PlacementGroupCount}
+}
+
+func (s *Server) addShard(group *consensus.Group) {
+	if group.Index() == format.ClusterGroup {
+		return
+	}
+	layout := s.getShardLayout(group.Index())
+	added := &shard{
+		Shard: layout, node: s.node, group: group, usage: s.usage, queues: combine.NewCoordinator(layout, group),
+		feedCache: layout.NewFeedCache(maxCachedChanges / int(min(s.router.GetShardCount(), typicalReplicaCount))),
+	}
+	s.shards[layout.Index] = added
+	group.RunAsLeader(func(ctx context.Context) {
+		defer added.queues.Reset()
+		s.leadShard(ctx, added)
+	})
+}
+
+func (s *Server) getShard(index uint32) *shard { return s.shards[s.node.Group(index).Index()] }
+
 func (s *Server) getFileShard(file format.FileID) *shard {
-	return s.shards[format.GetFileShard(file, s.config.ShardCount)-1]
+	return s.getShard(format.GetFileShard(file, s.config.ShardCount))
 }
 
 // parseFileShard validates the volume and file fields of a request, and returns the file's shard.
@@ -39,10 +62,10 @@ func (s *Server) parseFileShard(volume uint64, file []byte) (*shard, error) {
 
 // parseShard validates the shard field of a request.
 func (s *Server) parseShard(index uint32) (*shard, error) {
-	if index < 1 || index > s.config.ShardCount {
-		return nil, errcode.New(errcode.InvalidArgument, "shard is %d, expected 1 to %d", index, s.config.ShardCount)
+	if count := s.router.GetShardCount(); index < 1 || index > count {
+		return nil, errcode.New(errcode.InvalidArgument, "shard is %d, expected 1 to %d", index, count)
 	}
-	return s.shards[index-1], nil
+	return s.getShard(index), nil
 }
 
 // serveRead answers a request from a linearizable read of a shard.

@@ -5,12 +5,10 @@ import (
 	"maps"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
-	"github.com/blindfs/blindfs/internal/server/meta/content"
 	"github.com/blindfs/blindfs/internal/server/meta/snapshot"
 )
 
@@ -44,12 +42,11 @@ func (l *shardLeader) thawVolumes(ctx context.Context) (bool, error) {
 	return false, nil
 }
 
-// countSnapshotBlocks sums content.GetSnapshotBlocks over the local replicas.
-func (s *Server) countSnapshotBlocks(volume uint64) (total uint64) {
-	for _, replica := range s.shards {
-		// A failure stops the node.
-		count, _ := readLocal(replica.group, func(reader kv.Reader) uint64 { return content.GetSnapshotBlocks(reader, format.VolumeID(volume)) })
-		total += count
+// countSnapshotBlocks sums content.GetSnapshotBlocks over the shards. After an error, the sum lacks some.
+func (s *Server) countSnapshotBlocks(ctx context.Context, volume uint64) (total uint64, err error) {
+	factsByShard, err := s.queryAllShards(ctx, &wire.ShardQuery{SnapshotVolume: &volume}, s.queryShard)
+	for _, facts := range factsByShard {
+		total += facts.GetSnapshotBlocks()
 	}
-	return total
+	return total, err
 }

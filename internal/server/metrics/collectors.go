@@ -56,6 +56,9 @@ func (c *statusCache) getStatus() *wire.ClusterStatus {
 
 func (w writer) writeRaft(status *wire.ConsensusStatus) {
 	for index, group := range status.Groups {
+		if group.Absent {
+			continue
+		}
 		w := w.withLabels(prometheus.Labels{"group": strconv.Itoa(index)})
 		w.writeFlag("raft_leader", group.Leader == status.Name, "Whether this server leads the group. Group 0 is the cluster group, and the others are shards.")
 		w.writeFlag("raft_voter", group.Voter, "Whether this server votes.")

@@ -56,7 +56,8 @@ type Member struct {
 
 // Cluster holds the settings that only metadata servers have.
 type Cluster struct {
-	ShardCount          uint32              `toml:"shard_count" comment:"Never changes."`
+	ShardCount          uint32              `toml:"shard_count" comment:"As when the cluster was created. Never edit it."`
+	ReplicaCount        uint32              `toml:"replica_count,omitempty" comment:"As when the cluster was created. Never edit it."`
 	PlacementGroupCount uint32              `toml:"placement_group_count" comment:"Never changes."`
 	StorageServerCount  int                 `toml:"storage_server_count" comment:"A new cluster accepts writes once this many storage servers have registered."`
 	RelayRate           int                 `toml:"relay_rate,omitempty" comment:"-1 turns the relay off. Other values have no effect."`
@@ -181,6 +182,7 @@ func (c *Config) getMetaConfig(network rpc.Network, logger *slog.Logger) meta.Co
 	metaConfig := meta.Config{
 		Name: c.Name, ListenAddress: cmp.Or(c.ListenAddress, c.Address), Directory: c.DataDirectory, Network: network, Logger: logger,
 		ShardCount: c.Cluster.ShardCount, PlacementGroupCount: c.Cluster.PlacementGroupCount, MemoryBytes: c.CacheBytes, DisableRelay: c.Cluster.RelayRate < 0,
+		ReplicaCount: c.Cluster.ReplicaCount,
 		Cluster: cluster.Options{
 			StorageServerCount: c.Cluster.StorageServerCount,
 			SessionTimeout:     c.Cluster.SessionTimeout.Duration,

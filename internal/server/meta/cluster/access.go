@@ -145,7 +145,7 @@ func (s *service) enforceAccessLog(ctx context.Context) error {
 	if err := s.refreshGates(ctx); err != nil {
 		return err
 	}
-	for s.config.IsAccessApplied != nil && !s.config.IsAccessApplied(version) && ctx.Err() == nil {
+	for s.config.IsAccessApplied != nil && !s.config.IsAccessApplied(ctx, version) && ctx.Err() == nil {
 		time.Sleep(enforcementPollInterval)
 	}
 	return ctx.Err()

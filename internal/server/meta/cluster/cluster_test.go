@@ -22,6 +22,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/server/meta/routing"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
@@ -58,11 +59,11 @@ func runGroup(t *testing.T, options cluster.Options, test func(*testGroup)) {
 func (g *testGroup) startServer(member consensus.Member, members []consensus.Member, options cluster.Options) {
 	network, disk := g.net.NewHost(member.Name, rpc.Peer{Role: rpc.RoleMeta, Name: member.Name}), vfs.NewMem()
 	pool, server := rpc.NewPool(network), rpc.NewServer(nil)
-	require.NoError(g, consensus.Initialize(disk, "/meta", members))
+	require.NoError(g, consensus.Initialize(disk, "/meta", members, 0))
 	node, err := consensus.Start(consensus.Config{Name: member.Name, Members: members, FS: disk, Directory: "/meta", Pool: pool, Server: server,
-		StateMachines: []consensus.StateMachine{cluster.StateMachine{}}, Database: kv.Options{MemoryBytes: 1 << 20}, LogSegmentBytes: 64 << 10})
+		GroupCount: 1, NewStateMachine: func(uint32) consensus.StateMachine { return cluster.StateMachine{} }, Database: kv.Options{MemoryBytes: 1 << 20}, LogSegmentBytes: 64 << 10})
 	require.NoError(g, err)
-	cluster.Register(server, node, cluster.Config{ShardCount: 1, PlacementGroupCount: 8, Pool: pool, Options: options})
+	cluster.Register(server, node, cluster.Config{Router: routing.New(node, pool), ShardCount: 1, PlacementGroupCount: 8, Pool: pool, Options: options})
 	listener, err := network.Listen(member.Address)
 	require.NoError(g, err)
 	served := make(chan error, 1)

@@ -25,6 +25,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/routing"
 )
 
 // Options are the settings that an operator can change. A zero value selects the default.
@@ -54,14 +55,15 @@ type Config struct {
 	// PlacementGroupCount takes effect when the cluster is created.
 	PlacementGroupCount uint32
 	Pool                *rpc.Pool
+	Router              *routing.Router
 	Logger              *slog.Logger
 	// IssueCertificate certifies a member's Ed25519 key. It is nil on a network without certificates.
 	IssueCertificate func(publicKey []byte) (certificates [][]byte, err error)
 	// IsAccessApplied reports whether every shard enforces the access log through version. It is nil
 	// if there are no shards.
-	IsAccessApplied func(version uint64) bool
+	IsAccessApplied func(ctx context.Context, version uint64) bool
 	// CountSnapshotBlocks returns the number of blocks that the snapshots of a volume retain, or of all for 0.
-	CountSnapshotBlocks func(volume uint64) uint64
+	CountSnapshotBlocks func(ctx context.Context, volume uint64) (uint64, error)
 	// WallClock is the clock of the entries that this server proposes. The default is time.Now.
 	WallClock func() time.Time
 	Options
@@ -71,7 +73,7 @@ type Config struct {
 
 func (config *Config) setDefaults() {
 	if config.CountSnapshotBlocks == nil {
-		config.CountSnapshotBlocks = func(uint64) uint64 { return 0 }
+		config.CountSnapshotBlocks = func(context.Context, uint64) (uint64, error) { return 0, nil }
 	}
 	if config.WallClock == nil {
 		config.WallClock = time.Now
@@ -94,7 +96,6 @@ type service struct {
 	namedEpoch   atomic.Uint64                     // the epoch of the map whose server names the pool has
 
 	features      *FeatureGate
-	shardClient   *metaclient.Client
 	creationLocks [creationLockCount]chan struct{}
 }
 
@@ -102,7 +103,7 @@ type service struct {
 func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	config.setDefaults()
 	s := &service{config: config, node: node, group: node.Group(format.ClusterGroup)}
-	s.features, s.shardClient = NewFeatureGate(node), metaclient.New(config.Pool, nil)
+	s.features = NewFeatureGate(node)
 	for index := range s.creationLocks {
 		s.creationLocks[index] = make(chan struct{}, 1)
 	}
@@ -151,13 +152,10 @@ func (s *service) handleGetCluster(ctx context.Context, _ rpc.Peer, request *wir
 	if err != nil {
 		return nil, err
 	}
-	info := &wire.ClusterInfo{IsRelayDisabled: s.config.IsRelayDisabled, ShardCount: s.config.ShardCount}
+	info := s.config.Router.DescribeServers()
+	info.IsRelayDisabled, info.ShardCount = s.config.IsRelayDisabled, s.config.ShardCount
 	if placementMap.Epoch != request.KnownEpoch {
 		info.Placement = placementMap
-	}
-	for _, member := range s.node.GetMembers() {
-		info.MetaAddresses = append(info.MetaAddresses, member.Address)
-		info.MetaNames = append(info.MetaNames, member.Name)
 	}
 	return info, nil
 }

@@ -197,7 +197,10 @@ func (s *service) handleDeleteSnapshot(ctx context.Context, peer rpc.Peer, refer
 func (s *service) handleListSnapshots(ctx context.Context, _ rpc.Peer, request *wire.ListSnapshotsRequest) (*wire.ListSnapshotsResponse, error) {
 	response := &wire.ListSnapshotsResponse{}
 	if request.Name == "" {
-		response.RetainedBlocks = s.config.CountSnapshotBlocks(request.Volume)
+		var err error
+		if response.RetainedBlocks, err = s.config.CountSnapshotBlocks(ctx, request.Volume); err != nil {
+			return nil, err
+		}
 	} else if len(request.Name) > MaxNameSize {
 		return nil, errcode.New(errcode.NameTooLong, "snapshot name has %d bytes, limit %d", len(request.Name), MaxNameSize)
 	}

@@ -13,10 +13,10 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/routing"
 )
 
 const (
@@ -82,11 +82,11 @@ func (s *service) proposeDiscard(ctx context.Context, id uint64) error {
 
 // stepShards applies one step in all shards in parallel.
 func (s *service) stepShards(ctx context.Context, volume, id uint64, action wire.SnapshotStep_Action) (more bool, err error) {
-	client, responses := s.getShardClient(), make([]*wire.SnapshotStepResponse, s.config.ShardCount)
+	responses := make([]*wire.SnapshotStepResponse, s.config.Router.GetShardCount())
 	var calls errgroup.Group
-	for index := range s.config.ShardCount {
+	for index := range uint32(len(responses)) {
 		calls.Go(func() (err error) {
-			responses[index], err = metaclient.Call(ctx, client, index+1, wire.StepSnapshot, &wire.SnapshotStep{Shard: index + 1, Volume: volume, Id: id, Action: action})
+			responses[index], err = routing.Call(ctx, s.config.Router, index+1, wire.StepSnapshot, &wire.SnapshotStep{Shard: index + 1, Volume: volume, Id: id, Action: action})
 			return err
 		})
 	}
@@ -95,15 +95,6 @@ func (s *service) stepShards(ctx context.Context, volume, id uint64, action wire
 		more = more || response.GetMore()
 	}
 	return more, err
-}
-
-func (s *service) getShardClient() *metaclient.Client {
-	var addresses []string
-	for _, member := range s.node.GetMembers() {
-		addresses = append(addresses, member.Address)
-	}
-	s.shardClient.SetAddresses(addresses)
-	return s.shardClient
 }
 
 // snapshotJob is a bounded amount of the leader's background work.

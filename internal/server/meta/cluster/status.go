@@ -27,7 +27,10 @@ func (s *service) handleGetStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty
 	if err != nil {
 		return nil, err
 	}
-	status := &wire.ClusterStatus{PlacementEpoch: placementMap.Epoch, SnapshotBlocks: s.config.CountSnapshotBlocks(0)}
+	status := &wire.ClusterStatus{PlacementEpoch: placementMap.Epoch}
+	if status.SnapshotBlocks, err = s.config.CountSnapshotBlocks(ctx, 0); err != nil {
+		status.Problems = append(status.Problems, fmt.Sprintf("a shard does not answer: %v", err))
+	}
 	err = s.group.ReadLocal(func(reader kv.Reader) error {
 		status.SessionCount, status.VolumeCount = sessionCount.get(reader), volumeCount.get(reader)
 		status.SnapshotCount = snapshotCount.get(reader)
@@ -114,7 +117,7 @@ func (s *service) queryMetaServer(ctx context.Context, member consensus.Member) 
 		if group.Leader == member.Name {
 			node.LedGroups = append(node.LedGroups, uint32(index))
 		}
-		if !group.CaughtUp {
+		if !group.CaughtUp && !group.Absent {
 			laggingGroups = append(laggingGroups, index)
 		}
 	}

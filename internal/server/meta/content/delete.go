@@ -24,7 +24,7 @@ func GetTombstoneCursor(reader kv.Reader, sourceShard uint32) uint64 {
 
 // DeleteFiles applies tombstones. It is idempotent.
 func (b *Batch) DeleteFiles(command *wire.DeleteFilesCommand) error {
-	keys, err := parseFileKeys(command.FileKeys)
+	keys, err := ParseFileKeys(command.FileKeys)
 	if err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (b *Batch) CleanSession(command *wire.CleanSessionCommand) error {
 	if !session.IsExpired(b.tx, command.Session) {
 		return newInvalidError("session %d has not expired", command.Session)
 	}
-	keys, err := parseFileKeys(slices.Concat(command.Unlinked, command.Linked))
+	keys, err := ParseFileKeys(slices.Concat(command.Unlinked, command.Linked))
 	if err != nil {
 		return err
 	}

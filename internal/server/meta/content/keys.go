@@ -62,8 +62,8 @@ func decodeFileKey(encoded []byte) FileKey {
 	return FileKey{Volume: format.VolumeID(binary.BigEndian.Uint64(encoded)), File: format.FileID(encoded[8:fileKeySize])}
 }
 
-// parseFileKeys decodes the file keys of a command.
-func parseFileKeys(encodedKeys [][]byte) ([]FileKey, error) {
+// ParseFileKeys decodes the file keys of a command.
+func ParseFileKeys(encodedKeys [][]byte) ([]FileKey, error) {
 	keys := make([]FileKey, len(encodedKeys))
 	for i, encoded := range encodedKeys {
 		if len(encoded) != fileKeySize {

@@ -49,7 +49,7 @@ func ListSweeps(reader kv.Reader, after FileKey, limit int) []FileKey {
 
 // Sweep applies range tombstones and releases unpinned extents. The files share one step's budget equally.
 func (b *Batch) Sweep(command *wire.SweepCommand) error {
-	keys, err := parseFileKeys(command.FileKeys)
+	keys, err := ParseFileKeys(command.FileKeys)
 	if err != nil {
 		return err
 	}

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
-	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/routing"
 	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
 
@@ -16,6 +18,10 @@ const (
 	passesPerGracePeriod = 10
 	// holdersPerPass is the number of sessions with holds that one pass checks for expiry.
 	holdersPerPass = 256
+	// tombstonesPerDelivery keeps the apply time of the target's Raft entry short.
+	tombstonesPerDelivery = 32
+	// deliveryTimeout bounds how long a shard without a quorum delays a pass.
+	deliveryTimeout = time.Second
 )
 
 // cleaner proposes the cleanup commands of one shard during one term of leadership.
@@ -31,7 +37,7 @@ type cleaner struct {
 func (s *service) runCleaner(ctx context.Context, shard uint32) {
 	c := &cleaner{service: s, shard: shard}
 	for periodic.Sleep(ctx, s.GracePeriod/passesPerGracePeriod) == nil {
-		err := errors.Join(c.releaseExpiredHolds(ctx), c.reclaimOrphans(ctx), c.trimTombstones(ctx))
+		err := errors.Join(c.releaseExpiredHolds(ctx), c.reclaimOrphans(ctx), c.deliverAllTombstones(ctx))
 		if err != nil && ctx.Err() == nil {
 			s.Logger.Debug("namespace cleanup failed", "shard", shard, "error", err)
 		}
@@ -90,22 +96,42 @@ func (c *cleaner) reclaimOrphans(ctx context.Context) error {
 	return c.proposeUntilDone(ctx, &wire.NamespaceCommand{Command: &wire.NamespaceCommand_ReclaimOrphans_{ReclaimOrphans: reclaim}})
 }
 
-func (c *cleaner) trimTombstones(ctx context.Context) error {
-	for target := uint32(1); target <= c.ShardCount; target++ {
-		trim := &wire.NamespaceCommand_TrimTombstones{TargetShard: target}
-		removed, _, err := c.getQueueBounds(getTombstoneQueue(target))
-		if err == nil {
-			err = c.node.Group(target).ReadLocal(func(r kv.Reader) error {
-				trim.ThroughSequence = content.GetTombstoneCursor(r, c.shard)
-				return nil
+func (c *cleaner) deliverAllTombstones(ctx context.Context) error {
+	var deliveries errgroup.Group
+	for target := uint32(1); target <= c.Router.GetShardCount(); target++ {
+		if removed, added, _ := c.getQueueBounds(getTombstoneQueue(target)); removed < added { // A failure ends the term.
+			deliveries.Go(func() error {
+				delivered, err := c.deliverTombstones(ctx, target, removed)
+				if delivered == removed {
+					return err
+				}
+				trim := &wire.NamespaceCommand_TrimTombstones{TargetShard: target, ThroughSequence: delivered}
+				return errors.Join(err, c.proposeUntilDone(ctx, &wire.NamespaceCommand{Command: &wire.NamespaceCommand_TrimTombstones_{TrimTombstones: trim}}))
 			})
 		}
-		if err == nil && trim.ThroughSequence > removed {
-			err = c.proposeUntilDone(ctx, &wire.NamespaceCommand{Command: &wire.NamespaceCommand_TrimTombstones_{TrimTombstones: trim}})
-		}
-		if err != nil {
-			return err
-		}
 	}
-	return nil
+	return deliveries.Wait()
+}
+
+// deliverTombstones sends target its tombstones above sequence, and returns the sequence of the last that it has applied.
+func (c *cleaner) deliverTombstones(ctx context.Context, target uint32, sequence uint64) (uint64, error) {
+	for {
+		command := &wire.DeleteFilesCommand{SourceShard: c.shard}
+		err := c.node.Group(c.shard).ReadLocal(func(r kv.Reader) error {
+			for _, tombstone := range ListTombstones(r, target, sequence, tombstonesPerDelivery) {
+				command.Cursor, command.FileKeys = tombstone.Sequence, append(command.FileKeys, tombstone.Key.Encode())
+			}
+			return nil
+		})
+		if err != nil || command.Cursor == 0 {
+			return sequence, err
+		}
+		callContext, cancel := context.WithTimeout(ctx, deliveryTimeout)
+		_, err = routing.Call(callContext, c.Router, target, wire.DeliverTombstones, command)
+		cancel()
+		if err != nil {
+			return sequence, err
+		}
+		sequence = command.Cursor
+	}
 }

@@ -3,16 +3,19 @@ package namespace
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/routing"
 )
 
 // viewsPerLock bounds the point reads under one lock of a shard, which delays its commits.
@@ -74,7 +77,7 @@ func (s *service) runQuery(ctx context.Context, version treeVersion, omitState b
 
 // joinStates linearizably reads the states of the regular files among views, all shards in parallel.
 func (s *service) joinStates(ctx context.Context, version treeVersion, views ...*wire.InodeView) error {
-	byShard := make([][]*wire.InodeView, s.ShardCount+1)
+	byShard := map[uint32][]*wire.InodeView{}
 	for _, view := range views {
 		if view.Inode.GetType() == wire.Inode_FILE {
 			shard := format.GetFileShard(format.FileID(view.File), s.ShardCount)
@@ -92,7 +95,44 @@ func (s *service) joinStates(ctx context.Context, version treeVersion, views ...
 
 // readStates linearizably reads the states of files, which are all in one shard.
 func (s *service) readStates(ctx context.Context, version treeVersion, files []*wire.InodeView) error {
-	group := s.node.Group(format.GetFileShard(format.FileID(files[0].File), s.ShardCount))
+	group := s.getFileGroup(files[0])
+	if group.HasReplica() {
+		// A redirect would send the client to the servers of the wrong shard.
+		if err := readLocalStates(ctx, group, version, files); !errors.Is(err, errcode.NotLeader) {
+			return err
+		}
+	}
+	request := &wire.FileStates{Volume: version.volume, Snapshot: version.snapshot}
+	for _, view := range files {
+		request.Views = append(request.Views, &wire.InodeView{File: view.File})
+	}
+	response, err := routing.Call(ctx, s.Router, group.Index(), wire.ReadFileStates, request)
+	if err != nil {
+		return err
+	}
+	for index, view := range files {
+		view.State = response.Views[index].State
+	}
+	return nil
+}
+
+func (s *service) getFileGroup(view *wire.InodeView) *consensus.Group {
+	return s.node.Group(format.GetFileShard(format.FileID(view.File), s.ShardCount))
+}
+
+func (s *service) readFileStates(ctx context.Context, _ rpc.Peer, request *wire.FileStates) (*wire.FileStates, error) {
+	for _, view := range request.Views {
+		if err := validateID(view.File); err != nil {
+			return nil, err
+		}
+	}
+	if len(request.Views) == 0 {
+		return request, nil
+	}
+	return request, readLocalStates(ctx, s.getFileGroup(request.Views[0]), treeVersion{request.Volume, request.Snapshot}, request.Views)
+}
+
+func readLocalStates(ctx context.Context, group *consensus.Group, version treeVersion, files []*wire.InodeView) error {
 	readState := func(t treeReader, view *wire.InodeView) {
 		view.State = content.GetState(t.reader, content.FileKey{Volume: t.volume, File: format.FileID(view.File)})
 	}

@@ -14,11 +14,14 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/server/meta/routing"
+	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
 // Config configures the namespace service of a metadata server.
 type Config struct {
 	ShardCount uint32
+	Router     *routing.Router
 	Logger     *slog.Logger
 	// GracePeriod is the least time for which an inode outlives its last link or hold. It must exceed
 	// the 2 s that a client takes to hold an open file. The default is 10 s.
@@ -28,7 +31,7 @@ type Config struct {
 type service struct {
 	Config
 	node      *consensus.Node
-	snapshots map[uint32]*exportSnapshots // by shard
+	snapshots [topology.MaxGroupCount]*exportSnapshots // by shard
 	features  *cluster.FeatureGate
 
 	reservations reservationTable
@@ -38,7 +41,7 @@ type service struct {
 func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	config.GracePeriod = cmp.Or(config.GracePeriod, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &service{config, node, map[uint32]*exportSnapshots{}, cluster.NewFeatureGate(node), reservationTable{byInode: map[address]*reservation{}}}
+	s := &service{Config: config, node: node, features: cluster.NewFeatureGate(node), reservations: reservationTable{byInode: map[address]*reservation{}}}
 	wire.GetInode.Handle(server, s.getInode)
 	wire.ResolveNames.Handle(server, s.resolveNames)
 	wire.ListNameEpochs.Handle(server, s.listNameEpochs)
@@ -48,11 +51,14 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.ReserveInode.Handle(server, s.reserveInode)
 	wire.ExportDirectory.Handle(server, s.exportDirectory)
 	wire.UpdateHolds.Handle(server, s.updateHolds)
-	for shard := uint32(1); shard <= config.ShardCount; shard++ {
-		node.Group(shard).RunAsLeader(func(ctx context.Context) { s.runCleaner(ctx, shard) })
-		s.snapshots[shard] = &exportSnapshots{group: node.Group(shard), lock: semaphore.NewWeighted(1)}
-		node.Group(shard).RunAsLeader(s.snapshots[shard].run)
-	}
+	wire.ReadFileStates.Handle(server, s.readFileStates)
+	node.ForEachGroup(func(group *consensus.Group) {
+		if shard := group.Index(); shard != format.ClusterGroup {
+			group.RunAsLeader(func(ctx context.Context) { s.runCleaner(ctx, shard) })
+			s.snapshots[shard] = &exportSnapshots{group: group, lock: semaphore.NewWeighted(1)}
+			group.RunAsLeader(s.snapshots[shard].run)
+		}
+	})
 }
 
 func (s *service) getVolumeShard(volume uint64) uint32 {

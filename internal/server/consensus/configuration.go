@@ -1,0 +1,227 @@
+package consensus
+
+// The topology says where a group should be, and the group's own log says who votes. The leader closes the gap:
+//
+//  1. It commits the new topology to the group's log, so that every later survey learns of the new holders.
+//  2. It makes each new server a voter once that has caught up as a learner.
+//  3. It removes each previous server, or hands the group over if that is itself.
+//
+// A configuration differs from the last in one voter at most, takes effect when it is appended, and is proposed only
+// when the last one and an entry of the leader's term are committed. model/rejoin.pml checks this with restarts.
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/topology"
+)
+
+// configurationKey holds a group's last applied wire.GroupConfiguration.
+const configurationKey = "\x00configuration"
+
+// The field numbers of wire.CommandBatch that decodeConfiguration looks for.
+const (
+	timeFieldNumber          = 1
+	configurationFieldNumber = 21
+)
+
+// configuration is zero in a group that has never moved.
+type configuration struct {
+	// index is that of the entry, or a later applied one.
+	index      uint64
+	voters     []string
+	assignment *wire.Assignment
+}
+
+type configurationState struct {
+	// appliedConfiguration is the store's, baseConfiguration precedes the unapplied entries, and lastConfiguration is in effect.
+	appliedConfiguration, baseConfiguration, lastConfiguration configuration
+	// raftMembers has the member IDs in Raft's configuration, and whether each votes. It was built from raftView.
+	raftMembers map[uint64]bool
+	raftView    *membershipView
+	voterCount  int
+	// nextHandoverTick spaces a leaving leader's attempts, during which the group accepts no command.
+	nextHandoverTick uint64
+}
+
+// getSettledVersion returns the version of the assignment that the configuration completes, or 0.
+func (c configuration) getSettledVersion() uint64 {
+	if servers := c.assignment.GetServers(); len(servers) != len(c.voters) || len(topology.Exclude(servers, c.voters...)) > 0 {
+		return 0
+	}
+	return c.assignment.GetVersion()
+}
+
+// decodeConfiguration returns the configuration in an entry's data, or nil. It decodes no other entry.
+func decodeConfiguration(data []byte) *wire.GroupConfiguration {
+	if number, _, size := protowire.ConsumeField(data); number == timeFieldNumber {
+		data = data[size:]
+	}
+	if number, _, _ := protowire.ConsumeTag(data); number != configurationFieldNumber {
+		return nil
+	}
+	var batch wire.CommandBatch
+	if batch.UnmarshalVTUnsafe(data) != nil {
+		return nil // Applying the entry stops the node.
+	}
+	return batch.Configuration
+}
+
+// adoptConfiguration also adopts its topology, which is committed even if the configuration is not.
+func (g *Group) adoptConfiguration(index uint64, decoded *wire.GroupConfiguration) configuration {
+	g.node.adoptTopology(decoded.GetTopology())
+	return configuration{index: index, voters: decoded.GetVoters(), assignment: getAssignment(decoded.GetTopology(), g.index)}
+}
+
+// loadStoredConfiguration reads what this package keeps in the store. The apply goroutine calls it, with the group unlocked.
+func (g *Group) loadStoredConfiguration() error {
+	var decoded *wire.GroupConfiguration
+	err := g.store.View(func(reader kv.Reader) error {
+		decoded = wire.DecodeStored[wire.GroupConfiguration](reader.Get([]byte(configurationKey)))
+		g.node.adoptTopology(loadTopology(reader))
+		return nil
+	})
+	if index, _ := g.store.Applied(); decoded != nil {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.baseConfiguration, g.appliedConfiguration = g.appliedConfiguration, g.adoptConfiguration(index, decoded)
+		g.raftView = nil
+	}
+	return err
+}
+
+func (g *Group) findLastConfiguration() {
+	// While a snapshot is being installed, the store is ahead of the log.
+	if g.appliedConfiguration.index <= g.commitIndex {
+		g.baseConfiguration = g.appliedConfiguration
+	}
+	g.lastConfiguration = g.baseConfiguration
+	for index := g.log.getLastIndex(); index > g.appliedIndex; index-- {
+		if decoded := decodeConfiguration(g.log.getSlot(index).entry.Data); decoded != nil {
+			g.lastConfiguration = g.adoptConfiguration(index, decoded)
+			return
+		}
+	}
+}
+
+// observeEntries follows the configuration after entries were put into the log, perhaps in place of others.
+func (g *Group) observeEntries(entries []*raftpb.Entry) {
+	if slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool {
+		return entry.GetIndex() <= g.lastConfiguration.index || decodeConfiguration(entry.Data) != nil
+	}) {
+		g.findLastConfiguration()
+		g.reconfigureRaft()
+	}
+}
+
+// resolveVoters returns the voters of a log whose last configuration has the given ones.
+func (g *Group) resolveVoters(voters []string) []string {
+	if len(voters) > 0 {
+		return voters
+	}
+	if assignment := getAssignment(g.node.GetTopology(), g.index); assignment != nil {
+		return assignment.Founders
+	}
+	return g.node.membership.founders // Raft needs a voter, even for a group that does not exist yet.
+}
+
+// computeRaftMembers sets raftMembers. The other servers of the group, and in group 0 all others, are learners.
+func (g *Group) computeRaftMembers() {
+	g.raftView, g.raftMembers = g.node.getView(), map[uint64]bool{}
+	voters, learners := g.resolveVoters(g.lastConfiguration.voters), getAssignment(g.raftView.Topology, g.index).GetServers()
+	if g.index == 0 {
+		learners = listNames(g.raftView.members)
+	}
+	// A voter must not get its own removal before that is committed: it could then neither campaign nor vote for a
+	// shorter log, and the others may need its vote.
+	learners = topology.Exclude(learners, g.resolveVoters(g.appliedConfiguration.voters)...)
+	for _, name := range slices.Concat(voters, learners) {
+		g.raftMembers[g.node.getMemberID(name)] = slices.Contains(voters, name)
+	}
+	g.voterCount = len(voters)
+	g.addFollowers()
+}
+
+// reconfigureRaft brings Raft in line with the last configuration and the newest topology.
+func (g *Group) reconfigureRaft() {
+	previous := g.raftMembers
+	g.computeRaftMembers()
+	for id, isVoter := range g.raftMembers { // Additions come first, because Raft needs a voter at all times.
+		if isVoter && !previous[id] {
+			g.changeRaftMember(raftpb.ConfChangeAddNode, id)
+		}
+	}
+	for id, isVoter := range g.raftMembers {
+		if wasVoter, wasMember := previous[id]; !isVoter && (wasVoter || !wasMember) {
+			g.changeRaftMember(raftpb.ConfChangeAddLearnerNode, id)
+		}
+	}
+	for id := range previous {
+		if _, isMember := g.raftMembers[id]; !isMember {
+			g.changeRaftMember(raftpb.ConfChangeRemoveNode, id)
+		}
+	}
+}
+
+func (g *Group) changeRaftMember(change raftpb.ConfChangeType, id uint64) {
+	g.raft.ApplyConfChange(&raftpb.ConfChange{Type: &change, NodeId: &id})
+}
+
+// tickConfiguration follows the topology and, on a leader, takes the next step of a move. Raft's output must have
+// been drained.
+func (g *Group) tickConfiguration() {
+	if g.raftView != g.node.getView() {
+		g.reconfigureRaft()
+	}
+	assignment, last := getAssignment(g.raftView.Topology, g.index), g.lastConfiguration
+	if g.leaderTerm == nil || last.index > g.appliedIndex {
+		return
+	}
+	voters := g.resolveVoters(last.voters)
+	if last.assignment.GetVersion() == assignment.Version {
+		if !assignment.Moving {
+			return
+		}
+		if voters = g.selectNextVoters(voters, assignment.Servers); voters == nil {
+			return
+		}
+	}
+	if g.proposeEntry(&wire.CommandBatch{Configuration: &wire.GroupConfiguration{Voters: voters, Topology: g.raftView.stored}}, nil) {
+		g.logger.Info("proposed a configuration", "voters", voters, "assignment_version", assignment.Version)
+		g.drainRaft()
+	}
+}
+
+// selectNextVoters returns voters one step closer to servers, or nil if no such step is due.
+func (g *Group) selectNextVoters(voters, servers []string) []string {
+	if missing := topology.Exclude(servers, voters...); len(missing) > 0 {
+		if index := slices.IndexFunc(missing, g.isUpToDate); index >= 0 {
+			return append(slices.Clone(voters), missing[index])
+		}
+		return nil
+	}
+	self := g.node.self.name
+	isSilent := func(name string) bool { return name != self && !g.isResponding(g.node.getMemberID(name)) }
+	leaving := topology.Exclude(voters, servers...)
+	for _, name := range topology.Exclude(leaving, self) {
+		remaining := topology.Exclude(voters, name)
+		if responding := slices.DeleteFunc(slices.Clone(remaining), isSilent); len(responding) > len(remaining)/2 {
+			return remaining
+		}
+	}
+	if index := slices.IndexFunc(servers, g.isUpToDate); index >= 0 && slices.Contains(leaving, self) && g.tickCount >= g.nextHandoverTick {
+		g.nextHandoverTick = g.tickCount + rebalanceTicks
+		g.raft.TransferLeader(g.node.getMemberID(servers[index]))
+	}
+	return nil
+}
+
+// isUpToDate reports whether a member has rejoined, and has synced the last configuration and what was committed recently.
+func (g *Group) isUpToDate(name string) bool {
+	id := g.node.getMemberID(name)
+	return g.isResponding(id) && g.raft.Status().Progress[id].Match >= max(g.lastConfiguration.index, g.commitSamples[1])
+}

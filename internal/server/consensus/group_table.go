@@ -1,0 +1,84 @@
+package consensus
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+// groupTable has a Group for every group of the cluster, whether or not this server holds a replica of it.
+type groupTable struct {
+	// list is replaced with mutex held, and only grows.
+	list atomic.Pointer[[]*Group]
+
+	mutex sync.Mutex
+	// initializers are called for each new group.
+	initializers []func(*Group)
+}
+
+func (n *Node) getGroups() []*Group {
+	if list := n.groups.list.Load(); list != nil {
+		return *list
+	}
+	return nil
+}
+
+// Group returns the group with the given index, which is below topology.MaxGroupCount. Where this server holds
+// no replica, or has not yet learned of the group, proposals and reads fail with NotLeader.
+func (n *Node) Group(index uint32) *Group {
+	if groups := n.getGroups(); int(index) < len(groups) {
+		return groups[index]
+	}
+	n.groups.mutex.Lock()
+	defer n.groups.mutex.Unlock()
+	groups := n.getGroups()
+	for len(groups) <= int(index) {
+		g := newGroup(n, uint32(len(groups)))
+		for _, initialize := range n.groups.initializers {
+			initialize(g)
+		}
+		groups = append(groups, g)
+	}
+	n.groups.list.Store(&groups)
+	return groups[index]
+}
+
+// ForEachGroup calls initialize for each group in order, and later for each new one before Group returns it.
+// initialize must not call Group for the group that it is given.
+func (n *Node) ForEachGroup(initialize func(*Group)) {
+	n.groups.mutex.Lock()
+	defer n.groups.mutex.Unlock()
+	n.groups.initializers = append(n.groups.initializers, initialize)
+	for _, g := range n.getGroups() {
+		initialize(g)
+	}
+}
+
+// findGroup validates the group index of a peer's request.
+func (n *Node) findGroup(index uint32) (*Group, error) {
+	if count := len(n.GetTopology().Groups); uint64(index) >= uint64(count) {
+		return nil, errcode.New(errcode.InvalidArgument, "group %d does not exist: the group count is %d", index, count)
+	}
+	return n.Group(index), nil
+}
+
+// openGroups follows the replay of the log. Each group can reveal a newer topology, with more groups.
+func (n *Node) openGroups() error {
+	for index := 0; index < max(len(n.getGroups()), len(n.GetTopology().Groups)); index++ {
+		g := n.Group(uint32(index))
+		if err := cmp.Or(g.loadStoredConfiguration(), g.checkStoreAgainstLog()); err != nil {
+			return err
+		}
+		g.adoptStorePosition(g.store.Applied())
+		g.findLastConfiguration()
+	}
+	n.ForEachGroup((*Group).restartRaft)
+	for _, g := range n.getGroups() {
+		g.openReplica()
+	}
+	return nil
+}
+
+func (n *Node) stopGroups() { n.ForEachGroup((*Group).stop) }

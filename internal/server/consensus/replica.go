@@ -1,0 +1,91 @@
+package consensus
+
+// A server has a replica of group 0, and of each group of which the topology makes it a holder. Any other Group is
+// an empty learner that no leader knows. So a new replica joins as a restarted one does (rejoin.go).
+
+import (
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+)
+
+// replicaState is written with the group locked.
+type replicaState struct {
+	// isHeld is set while the replica exists. Only the apply goroutine changes it.
+	isHeld atomic.Bool
+	// isReadable is cleared when the replica is deleted, until a new one has caught up. So the state that local reads
+	// see never goes back while the server runs.
+	isReadable atomic.Bool
+	// deletedIndex is the highest applied index at which the replica was deleted.
+	deletedIndex uint64
+	// learnerID is the replica's Raft ID until it has rejoined. Each replica has its own, because a leader
+	// remembers what a learner has acknowledged.
+	learnerID uint64
+	// topologyChanged wakes the apply goroutine.
+	topologyChanged signal
+}
+
+// minLearnerID keeps learner IDs apart from those of members.
+const minLearnerID = 1 << 62
+
+// newLearnerID leaves the highest bit clear, which Raft's reserved IDs have.
+func newLearnerID() uint64 { return rand.Uint64()>>2 | minLearnerID }
+
+// HasReplica reports whether this server can answer reads of the group.
+func (g *Group) HasReplica() bool { return g.isReadable.Load() }
+
+// isAssigned reports whether the newest known topology gives this server a replica.
+func (g *Group) isAssigned() bool { return g.node.getView().isAssigned(g.index) }
+
+// openReplica keeps a replica that is no longer assigned from answering, until followTopology deletes it.
+func (g *Group) openReplica() {
+	g.isReadable.Store(g.isAssigned())
+	g.isHeld.Store(g.isAssigned() || g.log.getLastIndex() > 0)
+}
+
+// followTopology creates or deletes the replica. It runs on the apply goroutine.
+func (g *Group) followTopology() error {
+	if !g.lock() {
+		return nil
+	}
+	view, isDeleted := g.node.getView(), false
+	switch isAssigned := view.isAssigned(g.index); {
+	case isAssigned == g.isHeld.Load():
+	case isAssigned:
+		g.isHeld.Store(true)
+		g.isEmpty = !g.node.membership.isInitialized.Load()
+		g.node.rejoin.wake.notify()
+		g.logger.Info("created a replica")
+	case g.node.isRecorded(view):
+		// A server that forgot both its log and why would be stale, and nobody could tell.
+		g.resetReplica()
+		isDeleted = true
+	}
+	g.unlock()
+	if !isDeleted {
+		return nil
+	}
+	g.logger.Info("deleting the replica, because the group has moved")
+	return g.store.Clear()
+}
+
+// resetReplica forgets all but the term and the vote.
+func (g *Group) resetReplica() {
+	g.isHeld.Store(false)
+	g.isReadable.Store(false)
+	g.isLagging.Store(false)
+	g.deletedIndex, g.learnerID = max(g.deletedIndex, g.appliedIndex), newLearnerID()
+	g.voterState, g.lagState, g.appliedConfiguration = voterState{}, lagState{}, configuration{}
+	g.log.reset(position{})
+	g.adoptStorePosition(0, 0)
+	g.restartRaft()
+	g.rejectProposals(0, g.newNotLeaderError())
+	g.rejectReads(math.MaxUint64, g.newNotLeaderError())
+}
+
+// admitReads makes a new replica readable once it has caught up.
+func (g *Group) admitReads() {
+	if !g.isReadable.Load() && g.hasRejoined() && g.appliedIndex >= max(g.deletedIndex, g.barrierIndex) {
+		g.isReadable.Store(true)
+	}
+}

@@ -1,0 +1,89 @@
+package meta
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/namespace"
+	"github.com/blindfs/blindfs/internal/server/meta/routing"
+	"github.com/blindfs/blindfs/internal/server/meta/session"
+)
+
+// queryTimeout bounds how long a shard without a quorum delays the background work of the others.
+const queryTimeout = time.Second
+
+// handleQueryShard reads linearizably, so that a replica that is partitioned from its group does not keep answering.
+func (s *Server) handleQueryShard(ctx context.Context, _ rpc.Peer, query *wire.ShardQuery) (*wire.ShardFacts, error) {
+	target, err := s.parseShard(query.Shard)
+	if err != nil {
+		return nil, err
+	}
+	return serveRead(ctx, target, query, readFacts)
+}
+
+func readFacts(reader kv.Reader, query *wire.ShardQuery) (*wire.ShardFacts, error) {
+	facts := &wire.ShardFacts{
+		AccessVersion: content.FenceCursor.Get(reader), PlacementEpoch: content.GetFenceEpoch(reader), SessionsVersion: session.GetVersion(reader),
+		SessionExpired: query.Session != 0 && session.IsExpired(reader, query.Session),
+	}
+	for _, volume := range query.UsageVolumes {
+		facts.UsedBlocks = append(facts.UsedBlocks, content.GetUsedBlocks(reader, format.VolumeID(volume)))
+	}
+	if query.SnapshotVolume != nil {
+		facts.SnapshotBlocks = content.GetSnapshotBlocks(reader, format.VolumeID(*query.SnapshotVolume))
+	}
+	if query.ListClonedSessions {
+		facts.ClonedSessions = session.ListCloned(reader)
+	}
+	keys, err := content.ParseFileKeys(query.InodeKeys)
+	for _, key := range keys {
+		facts.HasInode = append(facts.HasInode, namespace.HasInode(reader, key.Volume, key.File))
+	}
+	return facts, err
+}
+
+// queryShard reads this server's replica if it has one. That can lag, so the caller may act only on facts that stay true.
+func (s *Server) queryShard(ctx context.Context, query *wire.ShardQuery) (facts *wire.ShardFacts, err error) {
+	if group := s.node.Group(query.Shard); group.HasReplica() {
+		err = group.ReadLocal(func(reader kv.Reader) (err error) {
+			facts, err = readFacts(reader, query)
+			return err
+		})
+		return facts, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	return s.queryShardLinearizably(ctx, query)
+}
+
+func (s *Server) queryShardLinearizably(ctx context.Context, query *wire.ShardQuery) (*wire.ShardFacts, error) {
+	if s.node.Group(query.Shard).HasReplica() {
+		return s.handleQueryShard(ctx, rpc.Peer{}, query)
+	}
+	return routing.Call(ctx, s.router, query.Shard, wire.QueryShard, query)
+}
+
+// queryAllShards runs a query on each shard in parallel. The facts of a shard that fails are nil.
+func (s *Server) queryAllShards(ctx context.Context, template *wire.ShardQuery,
+	run func(context.Context, *wire.ShardQuery) (*wire.ShardFacts, error),
+) ([]*wire.ShardFacts, error) {
+	facts := make([]*wire.ShardFacts, s.router.GetShardCount())
+	var queries errgroup.Group
+	for index := range facts {
+		query := proto.CloneOf(template)
+		query.Shard = uint32(index + 1)
+		queries.Go(func() (err error) {
+			facts[index], err = run(ctx, query)
+			return err
+		})
+	}
+	return facts, queries.Wait()
+}

@@ -1,0 +1,61 @@
+// Package routing sends a metadata server's own requests to the other Raft groups, wherever they are.
+package routing
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
+)
+
+// Router is safe for concurrent use.
+type Router struct {
+	node   *consensus.Node
+	client *metaclient.Client
+	// topology is the one that client was given last.
+	topology atomic.Pointer[wire.Topology]
+}
+
+// New returns a Router that follows the topology of node.
+func New(node *consensus.Node, pool *rpc.Pool) *Router {
+	r := &Router{node: node, client: metaclient.New(pool, nil)}
+	r.followTopology()
+	return r
+}
+
+// GetShardCount returns the number of shards in the newest known topology.
+func (r *Router) GetShardCount() uint32 { return uint32(len(r.node.GetTopology().Groups) - 1) }
+
+// DescribeServers returns the part of a ClusterInfo that says where the groups are.
+func (r *Router) DescribeServers() *wire.ClusterInfo {
+	info := &wire.ClusterInfo{}
+	indices := map[string]uint32{}
+	for index, member := range r.node.GetMembers() {
+		info.MetaAddresses, info.MetaNames = append(info.MetaAddresses, member.Address), append(info.MetaNames, member.Name)
+		indices[member.Name] = uint32(index)
+	}
+	for _, assignment := range r.node.GetTopology().Groups {
+		group := &wire.GroupServers{}
+		for _, name := range assignment.Servers {
+			group.Servers = append(group.Servers, indices[name])
+		}
+		info.Groups = append(info.Groups, group)
+	}
+	return info
+}
+
+func (r *Router) followTopology() {
+	if current := r.node.GetTopology(); r.topology.Load() != current {
+		r.client.SetServers(r.DescribeServers())
+		r.topology.Store(current)
+	}
+}
+
+// Call is metaclient.Call.
+func Call[Request, Response any](ctx context.Context, r *Router, group uint32, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
+	r.followTopology()
+	return metaclient.Call(ctx, r.client, group, method, request)
+}
