@@ -11,9 +11,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/replica"
 	"github.com/blindfs/blindfs/internal/protocol/retry"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -156,19 +158,15 @@ func (r *importer) restoreWindow(ctx context.Context, window *wire.BackupWindow)
 
 // putWindow makes a window's blocks durable, and returns its extents with their placement epochs.
 func (r *importer) putWindow(ctx context.Context, window *wire.BackupWindow, operation *wire.OperationID) ([]*wire.Extent, error) {
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.SetLimit(putConcurrency)
-	var extents []*wire.Extent
-	sealed := window.SealedBlocks
-	for _, exported := range window.Extents {
-		extent := &wire.Extent{FirstBlock: exported.FirstBlock, BlockCount: exported.BlockCount, WriteId: exported.WriteId, KeyEpoch: exported.KeyEpoch}
-		size := int(extent.BlockCount) * format.SealedBlockSize
-		request := &wire.PutRequest{Range: newFragmentRange(r.id.Volume, window.File, extent), Operation: operation, SealedBlocks: sealed[:size]}
-		extents, sealed = append(extents, extent), sealed[size:]
-		tasks.Go(func() (err error) {
-			extent.PlacementEpoch, err = r.client.Storage().Put(ctx, request)
-			return err
-		})
+	extents := make([]*wire.Extent, len(window.Extents))
+	for index, exported := range window.Extents {
+		extents[index] = &wire.Extent{FirstBlock: exported.FirstBlock, BlockCount: exported.BlockCount, WriteId: exported.WriteId, KeyEpoch: exported.KeyEpoch}
 	}
-	return extents, tasks.Wait()
+	upload := replica.NewUpload(&wire.CommitRequest{Volume: r.id.Volume, File: window.File, Operation: operation, Extents: extents, SealedBlocks: window.SealedBlocks})
+	err := session.RunWithConcurrency(ctx, putConcurrency, upload.Puts, func(ctx context.Context, put *wire.PutRequest) error {
+		_, err := r.client.Storage().Put(ctx, put)
+		return err
+	})
+	upload.RecordPlacement()
+	return extents, err
 }

@@ -5,15 +5,14 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/replica"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -74,32 +73,12 @@ func (u *upload) attachBlocks() {
 
 // putBlocks returns once a storage quorum holds every fragment of the commit's extents.
 func (u *upload) putBlocks(ctx context.Context) error {
-	type fragment struct {
-		blocks extent
-		parent *wire.Extent
+	fragments := replica.NewUpload(u.commit)
+	if err := session.RunWithConcurrency(ctx, u.file.engine.uploadLimit.getConcurrency(), fragments.Puts, u.putFragment); err != nil {
+		return err
 	}
-	var fragments []fragment
-	for _, whole := range u.commit.Extents {
-		whole.PlacementEpoch = math.MaxUint64
-		for first, count := range format.SplitRange(whole.FirstBlock, uint64(whole.BlockCount), format.FragmentBlocks) {
-			fragments = append(fragments, fragment{blocks: extent{first: first, end: first + count, writeID: format.WriteID(whole.WriteId)}, parent: whole})
-		}
-	}
-	var mutex sync.Mutex
-	limit := &u.file.engine.uploadLimit
-	return session.RunWithConcurrency(ctx, limit.getConcurrency(), fragments, func(ctx context.Context, next fragment) error {
-		start := time.Now()
-		epoch, err := u.putFragment(ctx, next.blocks)
-		limit.recordPut(next.blocks, time.Since(start), u.file.Volume.Client.Meta().GetShortestRoundTrip())
-		if err != nil {
-			return fmt.Errorf("store blocks [%d, %d) of file %v: %w", next.blocks.first, next.blocks.end, u.file.ID, err)
-		}
-		u.lease.noteProgress()
-		mutex.Lock()
-		defer mutex.Unlock()
-		next.parent.PlacementEpoch = min(next.parent.PlacementEpoch, epoch)
-		return nil
-	})
+	fragments.RecordPlacement()
+	return nil
 }
 
 // putBoundary puts only the blocks outside interior, which an earlier attempt has stored.
@@ -116,16 +95,22 @@ func (u *upload) putBoundary(ctx context.Context, interior *wire.Extent) error {
 	return nil
 }
 
-func (u *upload) putFragment(ctx context.Context, blocks extent) (placementEpoch uint64, err error) {
-	client := u.file.Volume.Client
+// putFragment seals and stores the blocks of put.Range. Only fragments in flight take memory for ciphertext.
+func (u *upload) putFragment(ctx context.Context, put *wire.PutRequest) error {
+	client, start := u.file.Volume.Client, time.Now()
 	ctx, cancel := client.WithTimeout(ctx)
 	defer cancel()
-	return client.Storage().Put(ctx, &wire.PutRequest{
-		Range:        u.file.newFragmentRange(blocks),
-		Operation:    u.commit.Operation,
-		UseReserve:   u.commit.UseReserve,
-		SealedBlocks: u.appendSealed(make([]byte, 0, (blocks.end-blocks.first)*format.SealedBlockSize), blocks),
-	})
+	first, count := put.Range.FirstBlock, uint64(put.Range.BlockCount)
+	blocks := extent{first: first, end: first + count, writeID: format.WriteID(put.Range.WriteId)}
+	put.SealedBlocks = u.appendSealed(make([]byte, 0, count*format.SealedBlockSize), blocks)
+	_, err := client.Storage().Put(ctx, put)
+	put.SealedBlocks = nil
+	u.file.engine.uploadLimit.recordPut(blocks, time.Since(start), client.Meta().GetShortestRoundTrip())
+	if err != nil {
+		return fmt.Errorf("store blocks [%d, %d) of file %v: %w", blocks.first, blocks.end, u.file.ID, err)
+	}
+	u.lease.noteProgress()
+	return nil
 }
 
 // appendSealed seals blocks into the spare capacity of sealed.

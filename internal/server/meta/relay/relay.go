@@ -180,35 +180,20 @@ func (r *Relay) Store(request *wire.CommitRequest) error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), max(storeTimeout, r.storage.GetSlowThreshold()))
 	defer cancel()
-	var puts []*wire.PutRequest
-	var parents []*wire.Extent
-	var tasks []func() error
-	remaining := request.SealedBlocks
-	for _, extent := range request.Extents {
-		for first, count := range format.SplitRange(extent.FirstBlock, uint64(extent.BlockCount), format.FragmentBlocks) {
-			put := &wire.PutRequest{
-				Range:        &wire.FragmentRange{Volume: request.Volume, File: request.File, WriteId: extent.WriteId, FirstBlock: first, BlockCount: uint32(count)},
-				Operation:    request.Operation,
-				UseReserve:   request.UseReserve,
-				SealedBlocks: remaining[:count*format.SealedBlockSize],
-			}
-			remaining = remaining[len(put.SealedBlocks):]
-			puts, parents = append(puts, put), append(parents, extent)
-			tasks = append(tasks, func() error {
-				_, err := r.storage.Put(ctx, put)
-				return err
-			})
+	upload := replica.NewUpload(request)
+	tasks := make([]func() error, len(upload.Puts))
+	for index, put := range upload.Puts {
+		tasks[index] = func() error {
+			_, err := r.storage.Put(ctx, put)
+			return err
 		}
-		extent.PlacementEpoch = ^uint64(0)
 	}
-	if err := r.runTransfer(ctx, puts[0].Range, tasks); err != nil {
+	if err := r.runTransfer(ctx, upload.Puts[0].Range, tasks); err != nil {
 		return err
 	}
-	for position, put := range puts {
-		parents[position].PlacementEpoch = min(parents[position].PlacementEpoch, put.PlacementEpoch)
-	}
+	upload.RecordPlacement()
 	if edge := request.Edge; edge != nil {
-		key := blockKey{request.Volume, format.FileID(request.File), format.WriteID(parents[len(parents)-1].WriteId), edge.BlockCount - 1}
+		key := blockKey{request.Volume, format.FileID(request.File), format.WriteID(request.Extents[len(request.Extents)-1].WriteId), edge.BlockCount - 1}
 		r.edges.Add(key, bytes.Clone(request.SealedBlocks[len(request.SealedBlocks)-format.SealedBlockSize:]))
 	}
 	request.SealedBlocks = nil
