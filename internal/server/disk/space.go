@@ -20,12 +20,6 @@ func NewSpaceRetryingFS(fs vfs.FS, waitForSpace func() bool) vfs.FS {
 	return &spaceRetryingFS{fs, waitForSpace, ""} // Pebble compares file systems, and a function is not comparable.
 }
 
-// NewManifestRetryingFS is NewSpaceRetryingFS for only Pebble's manifest and the marker that names it.
-// An open Pebble database panics if such a write fails.
-func NewManifestRetryingFS(fs vfs.FS, waitForSpace func() bool) vfs.FS {
-	return &spaceRetryingFS{fs, waitForSpace, "MANIFEST"}
-}
-
 // retrier waits for space, and reports whether to repeat the operation.
 type retrier func() bool
 

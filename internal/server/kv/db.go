@@ -75,9 +75,9 @@ type DB struct {
 	storesMutex sync.Mutex
 	stores      map[uint32]*Store
 
-	isOpen          atomic.Bool
-	manifestBlocked chan struct{} // see waitForManifestSpace
-	closeOnce       sync.Once
+	isOpen        atomic.Bool
+	manifestGuard disk.ManifestGuard
+	closeOnce     sync.Once
 }
 
 // Open opens the database in directory, and creates it if it does not exist.
@@ -90,12 +90,12 @@ func Open(fs vfs.FS, directory string, options Options) (*DB, error) {
 		maxDirtyBytes:      memoryBytes / 8,
 		writeLock:          make(chan struct{}, 1),
 		writeBackRequested: make(chan struct{}, 1),
-		manifestBlocked:    make(chan struct{}),
+		manifestGuard:      disk.NewManifestGuard(),
 		stores:             map[uint32]*Store{},
 	}
 	db.alive, db.fail = context.WithCancelCause(context.Background())
 	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	db.pebbleOptions = newPebbleOptions(disk.NewManifestRetryingFS(fs, db.waitForManifestSpace), memoryBytes/4, logger, db.fail)
+	db.pebbleOptions = newPebbleOptions(db.manifestGuard.WrapFS(fs, db.failOnFullManifest), memoryBytes/4, logger, db.fail)
 
 	var err error
 	if db.pebble, err = pebble.Open(directory, db.pebbleOptions); err != nil {

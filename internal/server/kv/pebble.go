@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -58,8 +56,6 @@ func decodePosition(record []byte) (position, error) {
 // abandonedCallTimeout is how long Close waits for the calls that callPebble has abandoned.
 const abandonedCallTimeout = time.Second
 
-const manifestRetryInterval = 100 * time.Millisecond
-
 // callPebble runs a call that can wait for a flush, and abandons it when the DB fails. Pebble repeats a
 // failed flush forever, and neither a stalled write nor an ingestion can be canceled.
 func (db *DB) callPebble(call func() error) error {
@@ -79,56 +75,36 @@ func (db *DB) closePebble() error {
 	go func() {
 		db.pebbleCalls.Wait()
 		close(idle)
-		closed <- db.pebble.Close()
+		closed <- db.manifestGuard.RunClose(db.pebble.Close)
 	}()
 	select {
 	case <-idle:
-		select {
-		case err := <-closed:
-			return err
-		case <-db.manifestBlocked:
-		}
+		return <-closed
 	case <-time.After(abandonedCallTimeout):
+		return errcode.New(errcode.Unavailable, "metadata database %s is still waiting for its disk", db.directory)
 	}
-	return errcode.New(errcode.Unavailable, "metadata database %s is still waiting for its disk", db.directory)
 }
 
-// waitForManifestSpace fails the DB instead of the write to Pebble's manifest, which is repeated in the
-// background until it succeeds or the process exits.
-func (db *DB) waitForManifestSpace() bool {
+// failOnFullManifest fails an open DB instead of the write to Pebble's manifest, and reports whether that write
+// must be repeated. While it opens, Pebble returns the error.
+func (db *DB) failOnFullManifest() (shouldRetry bool) {
 	if !db.isOpen.Load() {
 		return false
 	}
 	db.fail(fmt.Errorf("write the manifest of metadata database %s: %w", db.directory, syscall.ENOSPC))
-	select {
-	case db.manifestBlocked <- struct{}{}:
-	case <-time.After(manifestRetryInterval):
-	}
 	return true
 }
 
 func newPebbleOptions(fs vfs.FS, memoryBytes int64, logger *slog.Logger, fail func(error)) *pebble.Options {
 	const memTableCount = 4
-	options := &pebble.Options{
-		FS:                          fs,
-		Logger:                      disk.PebbleLogger{Logger: logger, Name: "pebble"},
-		FormatMajorVersion:          pebble.FormatColumnarBlocks,
-		DisableWAL:                  true,
-		CacheSize:                   2 * memoryBytes, // Pebble charges its memtables to the cache.
-		MemTableSize:                uint64(min(max(memoryBytes/memTableCount, 64<<10), 1<<30)),
-		MemTableStopWritesThreshold: memTableCount,
-		L0StopWritesThreshold:       36,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
-		EventListener: &pebble.EventListener{
-			BackgroundError: fail,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { fail(info.Details) },
-		},
-	}
+	options := disk.NewPebbleOptions(fs, logger, "pebble", fail)
+	options.CacheSize = 2 * memoryBytes // Pebble charges its memtables to the cache.
+	options.MemTableSize = uint64(min(max(memoryBytes/memTableCount, 64<<10), 1<<30))
+	options.MemTableStopWritesThreshold = memTableCount
+	options.L0StopWritesThreshold = 36
+	options.CompactionConcurrencyRange = func() (int, int) { return 1, 3 }
 	// A flushable ingestion is durable only through the write-ahead log.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	// The values are mostly ciphertext and random IDs.
-	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	options.EnsureDefaults()
 	return options
 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/blindfs/blindfs/internal/server/disk"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -29,27 +27,17 @@ func encodeIndexKey(table byte, key Key) []byte {
 }
 
 func (s *Store) openIndex() (*pebble.DB, error) {
-	options := &pebble.Options{
-		FS:                 disk.NewManifestRetryingFS(disk.NewSpaceRetryingFS(s.options.FS, s.waitForSpace), s.waitForManifestSpace),
-		Logger:             disk.PebbleLogger{Logger: s.options.Logger, Name: "fragment index"},
-		FormatMajorVersion: pebble.FormatColumnarBlocks,
-		DisableWAL:         true,
-		CacheSize:          s.options.CacheBytes / 4,
-		MemTableSize:       uint64(min(max(s.options.CacheBytes/256, 256<<10), 64<<20)),
-		// Each checkpoint waits for its flush, which bounds the memtables. A write stall could not
-		// be interrupted when the store fails.
-		MemTableStopWritesThreshold: 1 << 10,
-		L0StopWritesThreshold:       1 << 20,
-		// Keys are random, so each compaction of level 0 rewrites the whole level below it. A busy store
-		// flushes twice a second, and Pebble's default would compact after every second flush.
-		L0CompactionThreshold: 16,
-		EventListener: &pebble.EventListener{
-			BackgroundError: s.fail,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(info.Details) },
-		},
-	}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	fs := s.manifestGuard.WrapFS(disk.NewSpaceRetryingFS(s.options.FS, s.waitForSpace), func() bool { return true })
+	options := disk.NewPebbleOptions(fs, s.options.Logger, "fragment index", s.fail)
+	options.CacheSize = s.options.CacheBytes / 4
+	options.MemTableSize = uint64(min(max(s.options.CacheBytes/256, 256<<10), 64<<20))
+	// Each checkpoint waits for its flush, which bounds the memtables. A write stall could not
+	// be interrupted when the store fails.
+	options.MemTableStopWritesThreshold = 1 << 10
+	options.L0StopWritesThreshold = 1 << 20
+	// Keys are random, so each compaction of level 0 rewrites the whole level below it. A busy store
+	// flushes twice a second, and Pebble's default would compact after every second flush.
+	options.L0CompactionThreshold = 16
 	return pebble.Open(s.getPath("index"), options)
 }
 

@@ -3,7 +3,6 @@ package fragment
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 )
@@ -13,13 +12,6 @@ func (s *Store) waitForSpace() bool {
 	s.noteDiskFull()
 	s.indexBlocked.notify()
 	return s.releaseBallast() == nil && periodic.Sleep(s.ctx, indexRetryDelay) == nil
-}
-
-// waitForManifestSpace delays a write to the index's manifest after waitForSpace has returned false.
-func (s *Store) waitForManifestSpace() bool {
-	s.manifestBlocked.notify()
-	time.Sleep(indexRetryDelay)
-	return true
 }
 
 // runIndexMonitor is a task of its own, because Pebble's Metrics waits for a write to the manifest, and

@@ -27,7 +27,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -43,8 +42,6 @@ const (
 	defaultMaxGarbageAge = 7 * 24 * time.Hour
 	defaultScrubInterval = 14 * 24 * time.Hour
 	maxSpareBytes        = 1 << 30
-	// maxCloseRetries is the number of failed manifest writes after which Close stops waiting.
-	maxCloseRetries = 10
 )
 
 // Options configures a Store. Only FS and Directory are required.
@@ -86,7 +83,8 @@ type Store struct {
 
 	checkpointLock, reclaimLock                                  semaphore
 	checkpointNeeded, reclaimNeeded, refreshNeeded, filterNeeded signal
-	indexCompactionNeeded, indexBlocked, manifestBlocked         signal
+	indexCompactionNeeded, indexBlocked                          signal
+	manifestGuard                                                disk.ManifestGuard
 	// reserveLock serializes the puts that go to the log's reserve files.
 	reserveLock semaphore
 	// isFlushed and pendingFlush are guarded by checkpointLock.
@@ -134,7 +132,7 @@ func Open(options Options) (*Store, error) {
 		filterNeeded:          make(signal, 1),
 		indexCompactionNeeded: make(signal, 1),
 		indexBlocked:          make(signal, 1),
-		manifestBlocked:       make(signal, 1),
+		manifestGuard:         disk.NewManifestGuard(),
 		reserveLock:           make(semaphore, 1),
 		hashSeed:              maphash.MakeSeed(),
 		isFlushed:             true,
@@ -208,17 +206,11 @@ func (s *Store) stop(err error) bool {
 func (s *Store) Close() error { return s.closeOnce() }
 
 func (s *Store) close() error {
-	result := make(chan error, 1)
-	go func() { result <- s.shutDown() }()
-	for range maxCloseRetries {
-		select {
-		case err := <-result:
-			return err
-		case <-s.manifestBlocked:
-		}
+	if err := s.manifestGuard.RunClose(s.shutDown); err != nil {
+		s.markClosed()
+		return fmt.Errorf("close fragment store %s: %w", s.options.Directory, err)
 	}
-	s.markClosed()
-	return fmt.Errorf("close fragment store %s: write the index's manifest: %w", s.options.Directory, syscall.ENOSPC)
+	return nil
 }
 
 func (s *Store) markClosed() {

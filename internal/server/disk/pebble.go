@@ -1,0 +1,99 @@
+package disk
+
+import (
+	"fmt"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	manifestRetryInterval = 100 * time.Millisecond
+	// maxCloseRetries is the number of failed writes to the manifest that RunClose waits for.
+	maxCloseRetries = 10
+)
+
+// NewPebbleOptions returns the options that the servers' databases share. They have no write-ahead log,
+// because each is recovered from another log. name labels messages, and fail receives background errors.
+func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, name string, fail func(error)) *pebble.Options {
+	options := &pebble.Options{
+		FS:                 fs,
+		Logger:             pebbleLogger{logger: logger, name: name},
+		FormatMajorVersion: pebble.FormatColumnarBlocks,
+		DisableWAL:         true,
+		EventListener: &pebble.EventListener{
+			BackgroundError: fail,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { fail(info.Details) },
+		},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// The data is mostly ciphertext and random IDs.
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	return options
+}
+
+// ManifestGuard keeps a full disk from crashing a Pebble database or hanging its shutdown. Pebble panics if a
+// write to its manifest fails, so that write is repeated until it succeeds, and Pebble's Close waits for it.
+type ManifestGuard struct{ blocked chan struct{} }
+
+// NewManifestGuard returns the guard of one database.
+func NewManifestGuard() ManifestGuard { return ManifestGuard{blocked: make(chan struct{}, 1)} }
+
+// WrapFS is NewSpaceRetryingFS for only the manifest and the marker that names it. It repeats a write that
+// lacked space, after a delay, if shouldRetry returns true.
+func (g ManifestGuard) WrapFS(fs vfs.FS, shouldRetry func() bool) vfs.FS {
+	return &spaceRetryingFS{FS: fs, nameSubstring: "MANIFEST", retrier: func() bool {
+		if !shouldRetry() {
+			return false
+		}
+		select {
+		case g.blocked <- struct{}{}:
+		default:
+		}
+		time.Sleep(manifestRetryInterval)
+		return true
+	}}
+}
+
+// RunClose returns the result of closeDatabase, or ENOSPC if a write to the manifest keeps failing.
+// closeDatabase then continues in the background, and ending the process is as safe as a crash.
+func (g ManifestGuard) RunClose(closeDatabase func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- closeDatabase() }()
+	for range maxCloseRetries {
+		select {
+		case err := <-result:
+			return err
+		case <-g.blocked:
+		}
+	}
+	return fmt.Errorf("write the manifest: %w", syscall.ENOSPC)
+}
+
+// pebbleLogger implements pebble.Logger. It demotes routine messages to the debug level.
+type pebbleLogger struct {
+	logger *slog.Logger
+	// name identifies the database in each message.
+	name string
+}
+
+// Infof implements pebble.Logger.
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug(l.name, "message", fmt.Sprintf(format, arguments...))
+}
+
+// Errorf implements pebble.Logger.
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error(l.name, "message", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble calls it when continuing could damage the database, as after a
+// failed write to its manifest.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic(l.name + ": " + fmt.Sprintf(format, arguments...))
+}
