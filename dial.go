@@ -39,6 +39,9 @@ type Config struct {
 	Timeout time.Duration
 	// CacheBytes is the size of the block cache. The default is 32 MiB.
 	CacheBytes int64
+	// DefragmentDelay is how long a fragmented range must go unwritten before the client merges it. The
+	// default is 1 minute, and a negative value means never.
+	DefragmentDelay time.Duration
 	// Logger receives the failures of background work. By default they are discarded.
 	Logger *slog.Logger
 }
@@ -76,8 +79,9 @@ func Dial(ctx context.Context, c Config) (*Client, error) {
 	}
 	file := config.File{
 		MetaAddresses: c.MetaAddresses, Timeout: configfile.Duration{Duration: c.Timeout}, CacheBytes: c.CacheBytes,
-		Keys: config.Keys{RootKey: c.RootKey, RecoveryRecipient: c.RecoveryRecipientPath, CreatorApproval: c.CreatorApproval, HeadDirectory: c.HeadDirectory},
-		TLS:  configfile.TLS{Authority: c.AuthorityPath, Certificate: c.CertificatePath, Key: c.KeyPath},
+		DefragmentDelay: configfile.Duration{Duration: c.DefragmentDelay},
+		Keys:            config.Keys{RootKey: c.RootKey, RecoveryRecipient: c.RecoveryRecipientPath, CreatorApproval: c.CreatorApproval, HeadDirectory: c.HeadDirectory},
+		TLS:             configfile.TLS{Authority: c.AuthorityPath, Certificate: c.CertificatePath, Key: c.KeyPath},
 	}
 	clientConfig, err := file.ClientConfigWithIdentity(identity)
 	if err != nil {

@@ -1,22 +1,17 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
-	"regexp"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/config"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
-	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -54,18 +49,21 @@ func (app *application) loadClientConfig() (*config.File, client.Config, error) 
 	return file, clientConfig, err
 }
 
-// connection is the client of one command.
+// connection is the client of one administrative command.
 type connection struct {
 	*client.Client
 	config        client.Config
-	sdk           *blindfs.Client
 	defaultVolume string
 }
 
-// withConnection adapts a command body that needs a client.
+// withConnection adapts a command body that needs a connection.
 func (app *application) withConnection(run func(*cobra.Command, *connection, []string) error) func(*cobra.Command, []string) error {
+	return withClient(app.connect, run)
+}
+
+func withClient[Client io.Closer](connect func(context.Context) (Client, error), run func(*cobra.Command, Client, []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
-		c, err := app.connect(command.Context())
+		c, err := connect(command.Context())
 		if err != nil {
 			return err
 		}
@@ -83,7 +81,6 @@ func (app *application) connect(ctx context.Context) (*connection, error) {
 	if c.Client, err = client.Dial(ctx, c.config); err != nil {
 		return nil, err
 	}
-	c.sdk = (*blindfs.Client)(sdkclient.New(c.Client, file.Volume))
 	return c, nil
 }
 
@@ -100,68 +97,4 @@ func callCluster[Request, Response any](ctx context.Context, c *connection, meth
 	ctx, cancel := context.WithTimeout(ctx, c.getTimeout())
 	defer cancel()
 	return metaclient.Call(ctx, c.Meta(), format.ClusterGroup, method, request)
-}
-
-// location is a parsed PATH argument.
-type location struct {
-	volume     *blindfs.Volume
-	volumeName string
-	// snapshotName is empty for the live volume.
-	snapshotName string
-	path         string
-}
-
-// locationPattern matches [VOLUME:][@SNAPSHOT][/dir/file]. Neither name can contain ':' or '/'.
-var locationPattern = regexp.MustCompile(`(?s)^(?:([^:/]+):)?(?:@([^:/]+))?(/.*)?$`)
-
-// parseLocation leaves the names that argument omits empty. Only a snapshot can omit the path, which is then its root.
-func parseLocation(argument string) (location, error) {
-	match := locationPattern.FindStringSubmatch(argument)
-	if match == nil || match[2]+match[3] == "" {
-		return location{}, errcode.New(errcode.InvalidArgument, "path is %q, expected /dir/file or VOLUME:/dir/file", argument)
-	}
-	return location{volumeName: match[1], snapshotName: match[2], path: cmp.Or(match[3], "/")}, nil
-}
-
-func (c *connection) openLocation(ctx context.Context, argument string) (l location, err error) {
-	if l, err = parseLocation(argument); err != nil {
-		return l, err
-	}
-	if l.volumeName == "" {
-		l.volumeName = c.defaultVolume
-	}
-	if l.volume, err = c.sdk.Volume(ctx, l.volumeName); err == nil && l.snapshotName != "" {
-		l.volume, err = l.volume.OpenSnapshot(ctx, l.snapshotName)
-	}
-	return l, err
-}
-
-// withLocations adapts a command body that is run for each PATH argument. As in coreutils, a
-// failure does not keep the remaining arguments from being processed.
-func (app *application) withLocations(run func(*cobra.Command, location) error) func(*cobra.Command, []string) error {
-	return app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
-		var failures []error
-		for _, argument := range arguments {
-			target, err := c.openLocation(command.Context(), argument)
-			if err == nil {
-				err = run(command, target)
-			}
-			failures = append(failures, err)
-		}
-		return errors.Join(failures...)
-	})
-}
-
-// isDirectory reports whether l is an existing directory. A path that ends in a slash must be one.
-func (l location) isDirectory(ctx context.Context) (bool, error) {
-	info, err := l.volume.Stat(ctx, l.path)
-	switch mustBeDirectory := strings.HasSuffix(l.path, "/"); {
-	case errors.Is(err, fs.ErrNotExist) && !mustBeDirectory:
-		return false, nil
-	case err != nil:
-		return false, err
-	case mustBeDirectory && !info.IsDir():
-		return false, errcode.New(errcode.NotDirectory, "%s", l.path)
-	}
-	return info.IsDir(), nil
 }

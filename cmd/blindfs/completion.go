@@ -59,11 +59,6 @@ func (app *application) listCandidates(ctx context.Context, prefix string) (cand
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(max(0, app.timeout), completionTimeout))
 	defer cancel()
-	c, err := app.connect(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer c.Close()
 	addCandidate := func(candidate string) {
 		// Control characters would reach the terminal, and tabs and line breaks are protocol separators.
 		if strings.HasPrefix(candidate, prefix) && escapeText(candidate) == candidate {
@@ -72,12 +67,22 @@ func (app *application) listCandidates(ctx context.Context, prefix string) (cand
 	}
 	directoryArgument, namePrefix := path.Split(prefix)
 	if directoryArgument == "" {
-		err := c.visitVolumes(ctx, func(volume *wire.Volume) error {
+		c, err := app.connect(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer c.Close()
+		err = c.visitVolumes(ctx, func(volume *wire.Volume) error {
 			addCandidate(volume.Name + ":/")
 			return nil
 		})
 		return candidates, err
 	}
+	c, err := app.connectSDK(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
 	target, err := c.openLocation(ctx, directoryArgument)
 	if err != nil {
 		return nil, err

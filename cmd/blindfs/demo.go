@@ -44,6 +44,7 @@ type demo struct {
 	cluster    *devcluster.Cluster
 	app        *application
 	connection *connection
+	sdk        *sdkConnection
 	volume     *blindfs.Volume
 }
 
@@ -86,7 +87,11 @@ func (d *demo) run(ctx context.Context, directory string) (err error) {
 		return err
 	}
 	defer d.connection.Close()
-	if d.volume, err = d.connection.sdk.Volume(ctx, ""); err != nil {
+	if d.sdk, err = d.app.connectSDK(ctx); err != nil {
+		return err
+	}
+	defer d.sdk.Close()
+	if d.volume, err = d.sdk.Volume(ctx, ""); err != nil {
 		return err
 	}
 
@@ -228,6 +233,7 @@ func (d *demo) showCiphertext(ctx context.Context) error {
 
 // searchDisks stops the servers and fails if one of their files holds the file's name or text.
 func (d *demo) searchDisks() error {
+	d.sdk.Close()
 	d.connection.Close()
 	if err := d.cluster.KillAll(); err != nil {
 		return err

@@ -17,7 +17,7 @@ func newMvCommand(app *application) *cobra.Command {
 		Short:   "Rename a file, or move files into a directory, within one volume",
 		Example: "  blindfs mv /draft.txt /final.txt\n  blindfs mv /a.txt /b.txt /archive",
 		Args:    cobra.MinimumNArgs(2),
-		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
+		RunE: app.withSDK(func(command *cobra.Command, c *sdkConnection, arguments []string) error {
 			ctx, sources := command.Context(), arguments[:len(arguments)-1]
 			target, err := c.openLocation(ctx, arguments[len(sources)])
 			if err != nil {
@@ -38,7 +38,7 @@ func newMvCommand(app *application) *cobra.Command {
 	}
 }
 
-func moveFile(ctx context.Context, c *connection, argument string, target location, isDirectory bool) error {
+func moveFile(ctx context.Context, c *sdkConnection, argument string, target location, isDirectory bool) error {
 	source, err := c.openLocation(ctx, argument)
 	if err != nil {
 		return err

@@ -10,8 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/client"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
 	"github.com/blindfs/blindfs/internal/frontend/transfer"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
@@ -45,7 +43,7 @@ func checkStreamFlags(command *cobra.Command) error {
 }
 
 // runTransfer completes options from the flags of command, and calls run with them.
-func (c *connection) runTransfer(command *cobra.Command, options transfer.Options, volumeArgument string, run func(transfer.Options) error) error {
+func (c *sdkConnection) runTransfer(command *cobra.Command, options transfer.Options, volumeArgument string, run func(transfer.Options) error) error {
 	if isDryRun, _ := command.Flags().GetBool("dry-run"); isDryRun {
 		formatName := newNameFormatter(command.OutOrStdout())
 		options.DryRun = func(destination string) error {
@@ -55,12 +53,11 @@ func (c *connection) runTransfer(command *cobra.Command, options transfer.Option
 		return run(options)
 	}
 	if verifies, _ := command.Flags().GetBool("verify"); verifies {
-		session, err := client.Dial(command.Context(), c.config)
+		verifier, err := dialSDK(command.Context(), c.config)
 		if err != nil {
 			return err
 		}
-		defer session.Close()
-		verifier := &connection{sdk: (*blindfs.Client)(sdkclient.New(session, c.defaultVolume))}
+		defer verifier.Close()
 		opened, err := verifier.openLocation(command.Context(), volumeArgument)
 		if err != nil {
 			return err
@@ -87,7 +84,7 @@ func newPutCommand(app *application) *cobra.Command {
   tar -c src | blindfs put - backups:/src.tar`,
 		Args:   cobra.ExactArgs(2),
 		PreRun: limitInterruptDelay,
-		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
+		RunE: app.withSDK(func(command *cobra.Command, c *sdkConnection, arguments []string) error {
 			ctx, localPath := command.Context(), arguments[0]
 			target, err := c.openLocation(ctx, arguments[1])
 			if err != nil {

@@ -13,7 +13,7 @@ import (
 )
 
 // openSnapshotLocation returns a path in a snapshot, and the same path in the live volume.
-func (c *connection) openSnapshotLocation(ctx context.Context, argument string) (past, live location, err error) {
+func (c *sdkConnection) openSnapshotLocation(ctx context.Context, argument string) (past, live location, err error) {
 	if past, err = c.openLocation(ctx, argument); err != nil {
 		return past, live, err
 	}
@@ -21,7 +21,7 @@ func (c *connection) openSnapshotLocation(ctx context.Context, argument string) 
 		return past, live, errcode.New(errcode.InvalidArgument, "path is %q, expected @SNAPSHOT/dir/file or VOLUME:@SNAPSHOT/dir/file", argument)
 	}
 	live = location{volumeName: past.volumeName, path: past.path}
-	live.volume, err = c.sdk.Volume(ctx, past.volumeName)
+	live.volume, err = c.Volume(ctx, past.volumeName)
 	return past, live, err
 }
 
@@ -34,7 +34,7 @@ and then replaces each file that differs, atomically. Files that the snapshot la
 interrupted, run it again.`,
 		Example: "  blindfs snapshot restore legal:@monday/briefs\n  blindfs snapshot restore @monday/report.pdf /report-monday.pdf",
 		Args:    cobra.RangeArgs(1, 2),
-		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
+		RunE: app.withSDK(func(command *cobra.Command, c *sdkConnection, arguments []string) error {
 			ctx := command.Context()
 			source, target, err := c.openSnapshotLocation(ctx, arguments[0])
 			if err == nil && len(arguments) > 1 {
@@ -66,7 +66,7 @@ func newSnapshotDiffCommand(app *application) *cobra.Command {
 		Short:   "Print the paths that were added (A), deleted (D) or modified (M) since a snapshot",
 		Example: "  blindfs snapshot diff legal:@monday/briefs\n  blindfs snapshot diff @monday --to tuesday",
 		Args:    cobra.ExactArgs(1),
-		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
+		RunE: app.withSDK(func(command *cobra.Command, c *sdkConnection, arguments []string) error {
 			earlier, later, err := c.openSnapshotLocation(command.Context(), arguments[0])
 			if err == nil && laterName != "" {
 				later.volume, err = later.volume.OpenSnapshot(command.Context(), laterName)

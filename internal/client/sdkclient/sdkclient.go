@@ -1,5 +1,5 @@
-// Package sdkclient defines the representation of blindfs.Client, so that this module can wrap a session
-// that it has dialled without a constructor in the public API:
+// Package sdkclient defines the representation of blindfs.Client, so that tests can wrap a client of a
+// simulated cluster without a constructor in the public API:
 //
 //	(*blindfs.Client)(sdkclient.New(session, defaultVolume))
 package sdkclient
