@@ -68,8 +68,8 @@ func (m *blockMap) getVersion(index uint64) extent {
 	if index == m.state.getEdgeIndex() {
 		return extent{first: index, end: index + 1, writeID: m.state.edgeWriteID, keyEpoch: m.state.edgeKeyEpoch}
 	}
-	if found := clipExtents(m.extents, index, index+1); len(found) > 0 {
-		return found[0]
+	if following := skipExtents(m.extents, index); len(following) > 0 && following[0].first <= index {
+		return following[0].getPiece(index, 1)
 	}
 	return extent{}
 }
@@ -86,12 +86,16 @@ func (m *blockMap) getExtents(first, end uint64) []extent {
 
 // clipExtents returns a copy of the parts of ascending extents from block first to end-1.
 func clipExtents(extents []extent, first, end uint64) (clipped []extent) {
-	start := sort.Search(len(extents), func(position int) bool { return extents[position].end > first })
-	for _, next := range extents[start:] {
+	for _, next := range skipExtents(extents, first) {
 		if next.first, next.end = max(next.first, first), min(next.end, end); next.first >= next.end {
 			break
 		}
 		clipped = append(clipped, next)
 	}
 	return clipped
+}
+
+// skipExtents returns ascending extents without those that end before the block at index.
+func skipExtents(extents []extent, index uint64) []extent {
+	return extents[sort.Search(len(extents), func(position int) bool { return extents[position].end > index }):]
 }

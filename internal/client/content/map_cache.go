@@ -87,6 +87,11 @@ func (c *mapCache) applyUpdate(f *file, update mapUpdate) {
 	defer c.mutex.Unlock()
 	defer c.evictRegions(c.capacityBytes)
 	for start, count := range format.SplitRange(update.first, update.end-update.first, regionBlocks) {
+		// A commit can make a hole of hundreds of regions. Adding them all would evict regions that are in use.
+		isInsideHole := !update.isObserved && len(update.extents) == 0 && update.first < start && start+count < update.end
+		if isInsideHole && !c.regions.Contains(f.getBlockKey(start/regionBlocks)) {
+			continue
+		}
 		region := c.getRegion(f, start)
 		c.usedBytes -= region.getSize()
 		region.applyUpdate(update, start, start+count)
