@@ -37,19 +37,21 @@ type Client struct {
 	readCount, forwardCount atomic.Uint32
 	// latency covers the puts that reached a quorum and the successful gets.
 	latency retry.LatencyPeak
+	// lateForwarderTime is when a forwarded put last missed its quorum, or nil.
+	lateForwarderTime atomic.Pointer[time.Time]
 
 	mutex     sync.Mutex
 	latencies [sizeClassCount]latencyEstimate
 	// slowUntil is keyed by the addresses of servers that have lost a hedged read or delayed a put.
 	slowUntil map[string]time.Time
 	// receiptKeys and keyWaiters are keyed by server name.
-	receiptKeys map[string]*wire.ReceiptKey
+	receiptKeys map[string]cachedKey
 	keyWaiters  map[string][]chan<- string
 }
 
 // New returns a Client that takes placement maps from meta.
 func New(pool *rpc.Pool, meta *metaclient.Client) *Client {
-	return &Client{pool: pool, meta: meta, slowUntil: map[string]time.Time{}, receiptKeys: map[string]*wire.ReceiptKey{}, keyWaiters: map[string][]chan<- string{}}
+	return &Client{pool: pool, meta: meta, slowUntil: map[string]time.Time{}, receiptKeys: map[string]cachedKey{}, keyWaiters: map[string][]chan<- string{}}
 }
 
 func (c *Client) getStatus(address string) rpc.ServerStatus {

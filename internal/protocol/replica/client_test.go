@@ -46,7 +46,8 @@ type fakeStorage struct {
 	stalled                                       bool
 	putCount, getCount, reportCount, forwardCount int
 	// computeReceipt, if set, supplies the receipts for a put with forwards. Nothing is forwarded.
-	computeReceipt func(authenticator []byte) []byte
+	computeReceipt      func(authenticator []byte) []byte
+	hasSecondPeerFailed bool
 }
 
 func runWithCluster(t *testing.T, test func(*testing.T, *fakeCluster)) {
@@ -93,7 +94,8 @@ func (c *fakeCluster) registerStorage(server *rpc.Server, name string, s *fakeSt
 		case s.stalled:
 		case len(request.Forwards) > 0 && s.computeReceipt != nil:
 			result := &wire.ForwardResult{Receipt: s.computeReceipt(request.Forwards[0].Authenticator)}
-			reply(&wire.PutResponse{Forwards: []*wire.ForwardResult{result, result, result}}, nil)
+			second := &wire.ForwardResult{Receipt: result.Receipt, HasFailed: s.hasSecondPeerFailed}
+			reply(&wire.PutResponse{Forwards: []*wire.ForwardResult{result, second, result}}, nil)
 		case s.putErr != nil:
 			reply(nil, s.putErr)
 		case request.PlacementEpoch < c.placement.Epoch:

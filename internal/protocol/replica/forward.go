@@ -16,9 +16,15 @@ import (
 const (
 	// largePutBlocks is the size from which the time of a put follows its bytes, and not its messages.
 	largePutBlocks = 32
-	// maxForwarderSilence is how long, beyond a round trip, a forwarder may send nothing at all.
+	// maxForwarderWait is how long a client on a LAN waits for a forwarder.
+	maxForwarderWait = 4 * rpc.ProbeInterval
+	// maxForwardingLatency is the recent peak latency above which small puts are not forwarded.
+	maxForwardingLatency = maxForwarderWait - rpc.ProbeInterval
+	// lateForwarderPeriod is how long a late forwarder counts as a sign of congested servers.
+	lateForwarderPeriod = 10 * time.Second
+	// maxForwarderSilence is how long, beyond a round trip, the forwarder of a client on a WAN may send nothing at all.
 	maxForwarderSilence = 3 * rpc.ProbeInterval
-	// maxForwarderHold is how long it may hold a fragment that has arrived, unless all puts are slow.
+	// maxForwarderHold is how long it may hold a fragment that has arrived, unless the upload took longer.
 	maxForwarderHold = 2 * rpc.ProbeInterval
 	// maxForwarderUpload is how long it may claim to be receiving, beyond what recent puts explain.
 	maxForwarderUpload = 5 * time.Second
@@ -26,9 +32,22 @@ const (
 
 // shouldForward decides between one upload and three (journal/one-upload.md). Forwarding saves the client
 // two thirds of its messages and bytes, but a large fragment then crosses two links in sequence. That pays
-// only if the first is much the slower, which is assumed of a client on a WAN.
+// only if the first is much the slower, which is assumed of a client on a WAN. A congested forwarder looks like a
+// hung one, so small puts then go to all three servers, which does not add to their writes.
 func (c *Client) shouldForward(cluster *wire.ClusterInfo, blockCount uint32) bool {
-	return cluster.GetPlacement().GetFeatureLevel() >= format.FeatureLevel1 && (blockCount < largePutBlocks || c.meta.IsOnWAN())
+	switch {
+	case cluster.GetPlacement().GetFeatureLevel() < format.FeatureLevel1:
+		return false
+	case blockCount >= largePutBlocks:
+		return c.meta.IsOnWAN()
+	}
+	// The latency of a client on a WAN may be that of its own link, unless a forwarder has held a put.
+	return c.latency.GetPeak() <= maxForwardingLatency || c.meta.IsOnWAN() && !c.wasForwarderLate()
+}
+
+func (c *Client) wasForwarderLate() bool {
+	lateTime := c.lateForwarderTime.Load()
+	return lateTime != nil && time.Since(*lateTime) < lateForwarderPeriod
 }
 
 // putThroughReplica uploads the fragment to one server, the forwarder, which sends it to the others and
@@ -43,10 +62,13 @@ func (p *quorumPut) putThroughReplica(ctx context.Context) bool {
 	answered := p.sendToForwarder(ctx, forwarderIndex, peerIndices, keys)
 	p.sendToRemaining(ctx, append(slices.Clip(peerIndices), forwarderIndex)) // Its answer may have run forgetSend already.
 	address := p.location.current[forwarderIndex].Address
-	p.client.awaitForwarder(ctx, address, answered)
+	for _, failedIndex := range p.client.awaitForwarder(ctx, address, answered) {
+		p.send(ctx, failedIndex) // Even with a quorum: a stale key must not leave a copy to repair.
+	}
 	_, confirmedCount := p.getProgress()
 	if confirmedCount < quorumSize && ctx.Err() == nil {
 		p.client.markSlow(address)
+		p.client.lateForwarderTime.Store(new(time.Now()))
 		p.forgetSend(forwarderIndex) // It may hold its answer for a hung peer, although its own copy is durable.
 	}
 	return confirmedCount >= quorumSize
@@ -68,8 +90,8 @@ func (p *quorumPut) selectForwarder(keys groupKeys) (forwarderIndex int, peerInd
 	return forwarderIndex, peerIndices
 }
 
-// sendToForwarder returns a channel that is closed once the forwarder's answer is recorded.
-func (p *quorumPut) sendToForwarder(ctx context.Context, forwarderIndex int, peerIndices []int, keys groupKeys) <-chan struct{} {
+// sendToForwarder returns a channel that delivers the indices of the failed peers once the forwarder's answer is recorded.
+func (p *quorumPut) sendToForwarder(ctx context.Context, forwarderIndex int, peerIndices []int, keys groupKeys) <-chan []int {
 	request, digest := receipt.CopyPut(p.request), receipt.HashPut(p.request)
 	var expectedReceipts [replicaCount][]byte
 	for _, index := range peerIndices {
@@ -78,9 +100,9 @@ func (p *quorumPut) sendToForwarder(ctx context.Context, forwarderIndex int, pee
 		expectedReceipts[index] = key.ComputeReceipt(authenticator)
 		request.Forwards = append(request.Forwards, &wire.PutForward{Server: p.location.current[index].Name, Authenticator: authenticator})
 	}
-	answered, sendTime := make(chan struct{}), p.recordSend(forwarderIndex)
+	answered, sendTime := make(chan []int, 1), p.recordSend(forwarderIndex)
 	wire.Put.Start(p.client.pool, p.location.current[forwarderIndex].Address, request, retry.GetAttemptTimeout(ctx), func(response *wire.PutResponse, err error) {
-		defer close(answered)
+		var failedIndices []int
 		results := response.GetForwards()
 		for resultIndex, result := range results[:min(len(results), len(peerIndices))] {
 			if index := peerIndices[resultIndex]; hmac.Equal(result.Receipt, expectedReceipts[index]) {
@@ -88,6 +110,7 @@ func (p *quorumPut) sendToForwarder(ctx context.Context, forwarderIndex int, pee
 			} else if result.HasFailed {
 				// The peer may have restarted. The failure is not recorded, because the forwarder could invent it.
 				p.client.dropKey(p.location.current[index])
+				failedIndices = append(failedIndices, index)
 			}
 		}
 		if response.GetIsUnconfirmed() {
@@ -95,6 +118,7 @@ func (p *quorumPut) sendToForwarder(ctx context.Context, forwarderIndex int, pee
 		} else {
 			p.recordResult(forwarderIndex, sendTime, response.GetIncarnation(), err)
 		}
+		answered <- failedIndices
 	})
 	return answered
 }
@@ -106,24 +130,27 @@ func (p *quorumPut) forgetSend(index int) {
 	p.targets[index].sendTime = time.Time{}
 }
 
-// awaitForwarder returns once the forwarder has answered or is late. A fixed timeout cannot tell a hung
-// server from a slow link, so it watches the connection: a live server reports progress during the upload,
+// awaitForwarder returns once the forwarder has answered or is late. A fixed timeout cannot tell a hung server
+// from a slow WAN link, so it watches the connection: a live server reports progress during the upload,
 // and answers a later ping only when the fragment has arrived. Time is counted in ticks, so that a client
 // that was itself suspended does not blame the server.
-func (c *Client) awaitForwarder(ctx context.Context, address string, answered <-chan struct{}) {
+func (c *Client) awaitForwarder(ctx context.Context, address string, answered <-chan []int) (failedIndices []int) {
 	ticker := time.NewTicker(rpc.ProbeInterval)
 	defer ticker.Stop()
 	sendTime, previous := time.Now(), c.getStatus(address)
 	var age, silence, holdTime time.Duration
 	for {
 		select {
-		case <-answered:
-			return
+		case failedIndices = <-answered:
+			return failedIndices
 		case <-ctx.Done():
-			return
+			return nil
 		case <-ticker.C:
 		}
-		status, slowThreshold := c.getStatus(address), c.GetSlowThreshold()
+		status, maxAge := c.getStatus(address), maxForwarderWait
+		if c.meta.IsOnWAN() {
+			maxAge = maxForwarderUpload + c.GetSlowThreshold()
+		}
 		age += rpc.ProbeInterval
 		if silence += rpc.ProbeInterval; status.ReceivedBytes != previous.ReceivedBytes {
 			silence = 0
@@ -131,8 +158,8 @@ func (c *Client) awaitForwarder(ctx context.Context, address string, answered <-
 		if previous.AcknowledgedTime.After(sendTime) {
 			holdTime += rpc.ProbeInterval
 		}
-		if silence >= maxForwarderSilence+status.RoundTrip || holdTime >= max(maxForwarderHold, slowThreshold) || age >= maxForwarderUpload+slowThreshold {
-			return
+		if silence >= maxForwarderSilence+status.RoundTrip || holdTime >= max(maxForwarderHold, age-holdTime) || age >= maxAge {
+			return nil
 		}
 		previous = status
 		c.pool.ProbeServer(address, rpc.RoleStorage)

@@ -10,6 +10,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/receipt"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 func (c *fakeCluster) putFragment(t *testing.T) error {
@@ -59,6 +60,48 @@ func TestOnlyValidReceiptsCountTowardQuorum(t *testing.T) {
 				})
 				require.ErrorIs(t, c.putFragment(t), test.expected)
 				require.Equal(t, []int{0, 0, 1, 0, 0}, c.getCounts(countForwards))
+			})
+		})
+	}
+}
+
+func TestFailedPeerGetsDirectPutDespiteQuorum(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.raiseFeatureLevel(t)
+		c.withLock(func() {
+			c.servers[2].computeReceipt, c.servers[2].hasSecondPeerFailed = receipt.Key("s0").ComputeReceipt, true
+		})
+		_, err := c.putBlock(t, 1)
+		require.NoError(t, err)
+		require.Equal(t, []int{1, 2, 1, 0, 0}, c.getCounts(countFragments))
+	})
+}
+
+// A forwarder that is given up on doubles the servers' writes, so that must stay rare while all servers are slow.
+func TestForwardingPausesWhileServersAreCongested(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"nearby": roundTrip / 2, "distant": 15 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+				c.net.SetFaults(simnet.Faults{MinDelay: delay})
+				c.net.ResetConnections("client")
+				c.raiseFeatureLevel(t)
+				countForwardedPuts := func(putLatency time.Duration) (total int) {
+					c.withLock(func() {
+						for index := range c.servers {
+							c.servers[index].putLatency, c.servers[index].forwardCount = putLatency, 0
+						}
+					})
+					for range 20 {
+						require.NoError(t, c.putFragment(t))
+					}
+					for _, count := range c.getCounts(countForwards) {
+						total += count
+					}
+					return total
+				}
+				require.Equal(t, 1, countForwardedPuts(400*time.Millisecond))
+				time.Sleep(10 * time.Second)
+				require.NotZero(t, countForwardedPuts(0))
 			})
 		})
 	}

@@ -19,11 +19,25 @@ const (
 // groupKeys has the receipt key of each current server of a location, or nil.
 type groupKeys [replicaCount]*wire.ReceiptKey
 
+type cachedKey struct {
+	*wire.ReceiptKey
+	arrivalTime time.Time
+}
+
+// getCachedKeys drops a key that is older than the connection to its server, which has probably restarted. A
+// forwarder reports a stale key only if the refusal precedes its quorum.
 func (c *Client) getCachedKeys(l location) (keys groupKeys, keyCount int) {
+	var dialTimes [replicaCount]time.Time
+	for index, server := range l.current {
+		dialTimes[index] = c.getStatus(server.Address).DialTime
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index, server := range l.current {
-		if keys[index] = c.receiptKeys[server.Name]; keys[index] != nil {
+		if cached, ok := c.receiptKeys[server.Name]; ok && cached.arrivalTime.Before(dialTimes[index]) {
+			delete(c.receiptKeys, server.Name)
+		} else if ok {
+			keys[index] = cached.ReceiptKey
 			keyCount++
 		}
 	}
@@ -71,7 +85,7 @@ func (c *Client) loadKeys(ctx context.Context, l location, blockCount uint32) gr
 // Concurrent callers share one request.
 func (c *Client) fetchKey(server *wire.StorageServer, answered chan<- string) {
 	c.mutex.Lock()
-	waiters, isCached := c.keyWaiters[server.Name], c.receiptKeys[server.Name] != nil
+	waiters, isCached := c.keyWaiters[server.Name], c.receiptKeys[server.Name].ReceiptKey != nil
 	if isCached {
 		answered <- server.Address
 	} else {
@@ -85,7 +99,7 @@ func (c *Client) fetchKey(server *wire.StorageServer, answered chan<- string) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if err == nil {
-			c.receiptKeys[server.Name] = key
+			c.receiptKeys[server.Name] = cachedKey{key, time.Now()}
 		}
 		for _, waiter := range c.keyWaiters[server.Name] {
 			waiter <- server.Address

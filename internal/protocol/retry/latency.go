@@ -33,11 +33,16 @@ func (l *LatencyPeak) Record(latency time.Duration) {
 	l.peak, l.recordTime = max(latency, l.getPeakLocked()), time.Now()
 }
 
-// GetSlowThreshold returns the age from which a request is slower than congestion explains.
-func (l *LatencyPeak) GetSlowThreshold() time.Duration {
+// GetPeak returns the peak as it has decayed by now.
+func (l *LatencyPeak) GetPeak() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return min(3*l.getPeakLocked(), maxSlowThreshold)
+	return l.getPeakLocked()
+}
+
+// GetSlowThreshold returns the age from which a request is slower than congestion explains.
+func (l *LatencyPeak) GetSlowThreshold() time.Duration {
+	return min(3*l.GetPeak(), maxSlowThreshold)
 }
 
 func (l *LatencyPeak) getPeakLocked() time.Duration {

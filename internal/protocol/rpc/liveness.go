@@ -70,6 +70,7 @@ func (l *liveness) getStatus() ServerStatus {
 		RoundTrip:         time.Duration(l.roundTrip.Load()),
 		AcknowledgedTime:  l.startTime.Add(time.Duration(l.acknowledgedAge.Load())),
 		ReceivedBytes:     l.receivedBytes.Load(),
+		DialTime:          l.startTime,
 	}
 }
 

@@ -71,6 +71,8 @@ type ServerStatus struct {
 	AcknowledgedTime time.Time
 	// ReceivedBytes counts what the server has sent on the current connection.
 	ReceivedBytes int64
+	// DialTime is when the current connection was begun.
+	DialTime time.Time
 }
 
 // GetServerStatus does not block. If the connection has failed, it begins a new one, so a caller that
