@@ -129,7 +129,7 @@ func TestCombinerWithoutStorageGivesUpItsLease(t *testing.T) {
 		appending.Wait()
 		a.stop()
 		require.NotZero(t, observer.handoverCount.Load())
-		require.Less(t, a.longestWait, 7*time.Second)
+		require.Less(t, a.longestWait, 2*time.Second)
 	})
 }
 

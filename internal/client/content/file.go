@@ -48,6 +48,8 @@ type file struct {
 	isShared atomic.Bool
 	// combinerID is the combiner that the shard leader last announced, or 0.
 	combinerID atomic.Uint64
+	// stalledTransfer is the last transfer under a lease that reached no storage quorum, or nil.
+	stalledTransfer atomic.Pointer[blockTransfer]
 	// noSpaceTime is when a write last failed with NoSpace, or nil.
 	noSpaceTime atomic.Pointer[time.Time]
 }

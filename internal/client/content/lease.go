@@ -2,10 +2,14 @@ package content
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -13,8 +17,11 @@ import (
 const (
 	// leaseRenewalInterval is a quarter of the time after which the leader ends a lease.
 	leaseRenewalInterval = 250 * time.Millisecond
-	// leaseProgressTimeout is how long a client keeps its lease without receiving a grant or storing a
-	// fragment. One that reaches metadata but not storage must not block the file.
+	// leaseStallTimeout is how long, beyond leaseStallRoundTrips, a client renews its lease without progress, which
+	// is a received grant or a stored fragment. It allows two renewals, so a stalled client blocks the file for 1.5 s.
+	leaseStallTimeout    = 600 * time.Millisecond
+	leaseStallRoundTrips = 4
+	// leaseProgressTimeout replaces it while a transfer explains the delay.
 	leaseProgressTimeout = 5 * time.Second
 )
 
@@ -23,12 +30,25 @@ type lease struct {
 	file *file
 	// combinerID is the ID under which the holder offered to combine, or 0.
 	combinerID uint64
+	// transfer is nil while the holder waits for metadata servers.
+	transfer atomic.Pointer[blockTransfer]
 
 	mutex      sync.Mutex
 	id         uint64
 	progressAt time.Time
+	// roundTrip is the duration of the newest answered renewal, which was sent at renewedAt.
+	roundTrip time.Duration
+	renewedAt time.Time
+	// receivedBytes is what the leader had sent at the last call of renewPeriodically.
+	receivedBytes int64
 	// timer is nil once the lease is stopped.
 	timer *time.Timer
+}
+
+// blockTransfer is the phase of a lease in which its holder reads a base and stores a draft.
+type blockTransfer struct {
+	baseIndices []uint64
+	hasEnded    atomic.Bool
 }
 
 func (f *file) newLease(combinerID uint64) *lease {
@@ -66,6 +86,23 @@ func (l *lease) noteProgress() {
 	}
 }
 
+// beginTransfer does nothing on a nil lease.
+func (l *lease) beginTransfer(baseIndices []uint64) {
+	if l != nil {
+		l.transfer.Store(&blockTransfer{baseIndices: baseIndices})
+	}
+}
+
+// endTransfer does nothing on a nil lease, or without a transfer.
+func (l *lease) endTransfer() {
+	if l == nil {
+		return
+	}
+	if transfer := l.transfer.Swap(nil); transfer != nil {
+		transfer.hasEnded.Store(true)
+	}
+}
+
 // renewPeriodically does not wait for replies, so renewals keep their pace at any round-trip time.
 func (l *lease) renewPeriodically() {
 	l.mutex.Lock()
@@ -74,8 +111,52 @@ func (l *lease) renewPeriodically() {
 		return
 	}
 	l.timer.Reset(leaseRenewalInterval)
-	if time.Since(l.progressAt) < leaseProgressTimeout {
-		l.file.Volume.Client.StartTask(func(ctx context.Context) { l.sendUpdate(ctx, false) })
+	client := l.file.Volume.Client
+	age, transfer, previousBytes := time.Since(l.progressAt), l.transfer.Load(), l.receivedBytes
+	l.receivedBytes = client.Meta().GetLeaderStatus(l.file.Shard).ReceivedBytes
+	if age >= leaseProgressTimeout {
+		return
+	}
+	hasProgressed := age < leaseStallTimeout+leaseStallRoundTrips*l.roundTrip
+	isReceivingGrant := transfer == nil && l.receivedBytes-previousBytes >= format.BlockSize // Other replies are far smaller.
+	isLeaderAnswering := l.renewedAt.After(l.progressAt)
+	client.StartTask(func(ctx context.Context) {
+		switch stalled := &l.file.stalledTransfer; {
+		case hasProgressed || isReceivingGrant || transfer != nil && l.file.canReachStorage(ctx, transfer.baseIndices):
+			stalled.CompareAndSwap(transfer, nil)
+			l.renew(ctx)
+		case transfer != nil && stalled.Swap(transfer) == transfer && isLeaderAnswering:
+			// Storage alone was silent twice in a row. It took 1 s to notice, so the others must not wait for the expiry too.
+			l.sendUpdate(ctx, true)
+		}
+	})
+}
+
+// renew measures the round trip itself, because the estimate from pings follows an overload only slowly.
+func (l *lease) renew(ctx context.Context) {
+	start := time.Now()
+	isAnswered := l.sendUpdate(ctx, false)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if isAnswered && start.After(l.renewedAt) {
+		l.roundTrip, l.renewedAt = time.Since(start), start
+	}
+}
+
+// canReachStorage reports whether each of the blocks has a quorum of responsive storage servers.
+func (f *file) canReachStorage(ctx context.Context, indices []uint64) bool {
+	return !slices.ContainsFunc(indices, func(index uint64) bool {
+		return f.Volume.Client.Storage().IsCutOff(ctx, f.newFragmentRange(extent{first: index, end: index + 1}))
+	})
+}
+
+// awaitStalledTransfer keeps a client that reaches no storage quorum out of the queue. Each of its mutations
+// would otherwise block the file for a lease of its own.
+func (f *file) awaitStalledTransfer(ctx context.Context) {
+	for transfer := f.stalledTransfer.Load(); transfer != nil && !transfer.hasEnded.Load(); transfer = f.stalledTransfer.Load() {
+		if periodic.Sleep(ctx, leaseRenewalInterval) != nil {
+			return
+		}
 	}
 }
 
@@ -91,10 +172,11 @@ func (l *lease) stop(release bool) {
 	}
 }
 
-func (l *lease) sendUpdate(ctx context.Context, release bool) {
+func (l *lease) sendUpdate(ctx context.Context, release bool) (isAnswered bool) {
 	ctx, cancel := context.WithTimeout(ctx, session.CleanupTimeout)
 	defer cancel()
 	f := l.file
 	request := &wire.LeaseRequest{Volume: uint64(f.Volume.ID), File: f.ID[:], Lease: l.getID(), CombinerId: l.combinerID, Release: release}
-	_, _ = metaclient.Call(ctx, f.Volume.Client.Meta(), f.Shard, wire.UpdateLease, request)
+	_, err := metaclient.Call(ctx, f.Volume.Client.Meta(), f.Shard, wire.UpdateLease, request)
+	return err == nil
 }

@@ -45,6 +45,7 @@ func (t *transaction) applyQueued(ctx context.Context) ([]byte, error) {
 
 func (t *transaction) submit(ctx context.Context, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
 	f := t.file
+	f.awaitStalledTransfer(ctx)
 	if err := ctx.Err(); err != nil {
 		return nil, errcode.New(errcode.Unavailable, "wait in the queue of file %v: %v", f.ID, err)
 	}
@@ -97,10 +98,13 @@ func (t *transaction) commitGrant(ctx context.Context, held *lease, grant *wire.
 	if err != nil {
 		return outcome{}, err
 	}
+	mutations := slices.Concat(t.mutations, queued)
+	held.beginTransfer(getBaseIndices(mutations, current.state))
+	defer held.endTransfer()
 	if len(t.mutations) > 1 {
 		current = nil // It has only the first and last block of the submitted range.
 	}
-	start, err := t.file.loadBase(ctx, slices.Concat(t.mutations, queued), current)
+	start, err := t.file.loadBase(ctx, mutations, current)
 	if err != nil {
 		return outcome{}, err
 	}

@@ -173,11 +173,13 @@ func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []m
 		if err := t.uploadDraft(ctx, keys, d, request); err != nil {
 			return outcome{}, err
 		}
+		t.lease.endTransfer()
 		reply, err := t.commitDraft(ctx, keys, d, request)
 		if !errors.Is(err, errUploadObsolete) {
 			return outcome{isApplied: isApplied(reply), sealedResult: reply.GetSealedResult(), next: reply.GetNext()}, err
 		}
 		t.interior, t.hasRelayFailed = nil, true
+		t.lease.beginTransfer(start.indices)
 	}
 }
 

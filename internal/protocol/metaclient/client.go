@@ -177,6 +177,11 @@ func (c *Client) findShortest(getDuration func(rpc.ServerStatus) time.Duration) 
 	return shortest
 }
 
+// GetLeaderStatus returns the status of the connection to the server that last answered for group.
+func (c *Client) GetLeaderStatus(group uint32) rpc.ServerStatus {
+	return c.getStatus(c.getLeader(group))
+}
+
 func (c *Client) getStatus(address string) rpc.ServerStatus {
 	return c.pool.GetServerStatus(address, rpc.RoleMeta)
 }
