@@ -94,6 +94,8 @@ func NewStorageCollector(server *storage.Server) prometheus.Collector {
 		w.writeGauge("storage_disk_bytes", float64(usage.DiskBytes), "The size of the server's files.")
 		w.writeGauge("storage_stored_bytes", float64(usage.StoredBytes), "Sealed blocks that are not known to be garbage.")
 		w.writeGauge("storage_garbage_bytes", float64(usage.GarbageBytes), "Unreferenced blocks that still occupy the disk: the garbage backlog.")
+		w.writeCounter("storage_put_bytes_total", uint64(stats.PutBytes), "Bytes that puts and repairs have written to the log.")
+		w.writeCounter("storage_compaction_bytes_total", uint64(stats.MovedBytes), "Bytes that compaction has copied.")
 		w.writeGauge("storage_fragments", float64(stats.FragmentCount), "Stored fragments.")
 		w.writeGauge("storage_unconfirmed_fragments", float64(stats.UnconfirmedCount), "Fragments whose commit the server has not seen yet.")
 		w.writeGauge("storage_damaged_fragments", float64(stats.DamagedCount), "Fragments that failed a checksum or authentication and await repair.")

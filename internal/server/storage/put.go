@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -107,6 +108,15 @@ func (s *Server) storePut(current *assignment, request *wire.PutRequest, reply f
 	s.store.Put(r, operation, request.SealedBlocks, request.UseReserve, func(err error) {
 		s.activePuts.Add(-1)
 		cohort.finishPut()
-		reply(&wire.PutResponse{Incarnation: s.incarnation}, err)
+		reply(&wire.PutResponse{Incarnation: s.incarnation}, s.convertShortage(err))
 	})
+}
+
+// convertShortage replaces NoSpace by Overloaded, which clients retry with backoff, if compaction and the delayed
+// deletions will make room for the put.
+func (s *Server) convertShortage(err error) error {
+	if shortage, ok := errors.AsType[*fragment.ShortageError](err); ok && shortage.MissingBytes <= s.deletions.byteCount.Load() {
+		return errcode.New(errcode.Overloaded, "storage server %q has no space until it has freed its garbage", s.config.Name)
+	}
+	return err
 }

@@ -23,10 +23,12 @@ type Stats struct {
 	CapacityBytes int64
 	// DiskBytes is the size of the store's files.
 	DiskBytes int64
-	// AvailableBytes is the space that ordinary puts can still take.
+	// AvailableBytes is the space that ordinary puts can still take, with the garbage that compaction would free for them.
 	AvailableBytes int64
 	// GarbageBytes is the log space that compaction can free.
 	GarbageBytes int64
+	// PutBytes and MovedBytes are the records that puts and compaction have written since Open.
+	PutBytes, MovedBytes int64
 
 	LiveBytes        int64
 	FragmentCount    int64
@@ -152,9 +154,11 @@ func (s *Store) GetStats() Stats {
 		CapacityBytes: s.space.capacityBytes,
 		DiskBytes:     usage.FileBytes + usage.SpareBytes + usage.ReserveFileBytes + s.space.indexBytes + s.space.ballastBytes,
 		GarbageBytes:  max(usage.RecordBytes-s.counters.usedBytes, 0),
+		PutBytes:      s.space.putBytes,
+		MovedBytes:    s.space.chargedBytes - s.space.putBytes,
 	}
-	if s.space.canAllocate(0, false) {
-		stats.AvailableBytes = s.space.getAvailableBytes() - s.space.reserveBytes
+	if !s.space.isExhausted() {
+		stats.AvailableBytes = max(s.space.getHeadroom(s.counters.usedBytes)-s.space.unfreeableBytes, 0)
 	}
 	for _, group := range s.counters.groups {
 		stats.LiveBytes += group.LiveBytes

@@ -11,10 +11,13 @@ import (
 // further deletion lowers usedBytes, which leaves a time in the future, and that restarts the age.
 const erasedGarbageTime = 1 << 62
 
+// erasureDivisor sets the most garbage that is erased in place, as a fraction of its segment's used bytes.
+const erasureDivisor = 4
+
 // isCheaperToErase reports whether an expired segment's dead blocks should be overwritten in place. That
 // writes about two pages for each and frees nothing, whereas compaction writes every live block.
 func (c candidate) isCheaperToErase() bool {
-	return c.isExpired && !c.isInterrupted && c.Size-c.usedBytes < c.usedBytes/garbageDivisor
+	return c.isExpired && !c.isInterrupted && c.getGarbageBytes() < c.usedBytes/erasureDivisor
 }
 
 // queueDeadBlocks adds the dead blocks of a sealed segment to the erasure queue. It reports false if damaged

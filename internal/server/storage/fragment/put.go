@@ -98,8 +98,10 @@ func (s *Store) admitPut(key Key, blocks Bitmap, operation Operation, useReserve
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// On a full disk the checkpoint that empties the cache can wait indefinitely.
-	if s.cache.isFull() && !s.space.canAllocate(getRecordSize(blocks), useReserve) {
-		return Bitmap{}, s.newNoSpaceError()
+	if s.cache.isFull() {
+		if err := s.checkSpace(getRecordSize(blocks), useReserve); err != nil {
+			return Bitmap{}, err
+		}
 	}
 	if err := s.waitForCache(); err != nil {
 		return Bitmap{}, err
@@ -109,8 +111,8 @@ func (s *Store) admitPut(key Key, blocks Bitmap, operation Operation, useReserve
 		return blocks, err
 	}
 	size := getRecordSize(blocks)
-	if !s.space.canAllocate(size, useReserve) {
-		return Bitmap{}, s.newNoSpaceError()
+	if err := s.checkSpace(size, useReserve); err != nil {
+		return Bitmap{}, err
 	}
 	s.space.putBytes += size
 	s.chargeSpace(size)

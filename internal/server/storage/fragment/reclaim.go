@@ -14,16 +14,6 @@ import (
 const (
 	// reclaimInterval is the time between rounds, and the time limit of the compaction in one round.
 	reclaimInterval = 10 * time.Second
-	// garbageDivisor sets the garbage that is tolerated at rest, as a fraction of the live data.
-	garbageDivisor = 4
-	// minGarbageDivisor sets the garbage that is tolerated under any load. Less would multiply the copying.
-	minGarbageDivisor = 10
-	// Rounds run every busyReclaimInterval while the puts of one reclaimInterval exceed 1/busyDivisor of
-	// the used bytes, and every minReclaimInterval above 1/veryBusyDivisor. See journal/steady-garbage.md.
-	busyReclaimInterval = 2 * time.Second
-	busyDivisor         = 64
-	minReclaimInterval  = 500 * time.Millisecond
-	veryBusyDivisor     = 8
 	// A store is idle while the puts of one reclaimInterval are below SegmentSize / idleDivisor.
 	idleDivisor = 8
 	// maxSpareAge is the age at which a round deletes a spare, or seals the segment that recycles it, since
@@ -34,6 +24,8 @@ const (
 	maxRetainedSpares = 2
 	// minGainDivisor sets the least garbage, as a fraction of a segment, that justifies copying it.
 	minGainDivisor = 32
+	// The active segment is sealed early once it holds 1/activeGarbageDivisor of the tolerated garbage.
+	activeGarbageDivisor = 8
 	// A segment is small if it has less than SegmentSize / smallSegmentDivisor bytes. Small segments
 	// are merged when there are more than maxSmallSegments.
 	smallSegmentDivisor = 16
@@ -43,38 +35,6 @@ const (
 	// typicalIndexEntrySize is the size of a fragment in a compacted index.
 	typicalIndexEntrySize = 64
 )
-
-// reclaimer is the state that reclaimLock guards.
-type reclaimer struct {
-	putBytes    int64 // space.putBytes at the previous round
-	recentBytes int64 // put per reclaimInterval
-	roundTime   time.Time
-	interval    time.Duration // from the start of the previous round to that of the next
-}
-
-// planRound sets the interval until the next round, and returns the garbage that this one may leave and
-// the bytes put per reclaimInterval. It aims at a log of at most 1.5 times the live data.
-func (r *reclaimer) planRound(usedBytes, putBytes int64) (toleratedBytes, recentBytes int64) {
-	// recentBytes averages the rate over at least busyReclaimInterval.
-	elapsed := time.Since(r.roundTime)
-	period := max(elapsed, busyReclaimInterval)
-	r.recentBytes = int64(float64(r.recentBytes)*max(1-elapsed.Seconds()/period.Seconds(), 0) +
-		float64(putBytes-r.putBytes)*max(reclaimInterval.Seconds()/period.Seconds(), 1))
-	r.putBytes, r.roundTime, r.interval = putBytes, time.Now(), reclaimInterval
-	toleratedBytes, recentBytes = usedBytes/garbageDivisor, r.recentBytes
-	switch {
-	case recentBytes > usedBytes/8*3:
-		// At this rate the superseded blocks that await deletion put the aim out of reach. Recent blocks
-		// are the likeliest to be superseded, so waiting a round avoids copying them.
-		return toleratedBytes + recentBytes, recentBytes
-	case recentBytes > usedBytes/veryBusyDivisor:
-		r.interval = minReclaimInterval
-	case recentBytes > usedBytes/busyDivisor:
-		r.interval = busyReclaimInterval
-	}
-	// Blocks that await deletion count as used here. They are about half of recentBytes.
-	return max(toleratedBytes-recentBytes/2, usedBytes/minGarbageDivisor), recentBytes
-}
 
 // candidate is a segment with its usage.
 type candidate struct {
@@ -87,15 +47,26 @@ type candidate struct {
 	isErasedInPlace bool
 }
 
+func (c candidate) getGarbageBytes() int64 { return c.Size - c.usedBytes }
+
 // getFreeableBytes returns the disk space that compacting the segment would free.
 func (c candidate) getFreeableBytes() int64 { return c.FileSize - c.usedBytes }
 
+// getPriority returns the space that compaction frees per byte copied, weighted by the segment's age. A young
+// segment still loses blocks quickly, so it is cheaper to copy later. See journal/write-amplification.md.
+func (c candidate) getPriority(activeSegment uint64) float64 {
+	return float64(c.getFreeableBytes()) / float64(c.usedBytes) * math.Sqrt(float64(activeSegment-c.Number))
+}
+
 // reclaimPolicy selects the segments of one round.
 type reclaimPolicy struct {
-	toleratedBytes   int64 // of garbage
-	isExhaustive     bool  // compact any segment with garbage
-	maxMovedBytes    int64
+	toleratedBytes int64 // of garbage
+	isExhaustive   bool  // compact any segment with garbage
+	maxMovedBytes  int64
+	// roundBytes is the copying after which the round ends, since copies and their sources exist together until then.
+	roundBytes       int64
 	usesReserveFiles bool // for the copies
+	keepsSpares      bool
 	// spareAgeLimit is maxSpareAge if a segment takes several rounds to fill, and otherwise 0.
 	spareAgeLimit time.Duration
 }
@@ -137,19 +108,7 @@ func (s *Store) runReclaimer(ctx context.Context) error {
 func (s *Store) runReclaimRound(ctx context.Context, isExhaustive bool) (isComplete bool, err error) {
 	s.reclaimLock.acquire()
 	defer s.reclaimLock.release()
-	space := s.getSpace()
-	s.mutex.Lock()
-	toleratedBytes, recentBytes := s.reclaimer.planRound(s.counters.usedBytes, space.putBytes)
-	s.mutex.Unlock()
-	policy := reclaimPolicy{isExhaustive: isExhaustive}
-	policy.maxMovedBytes, policy.usesReserveFiles = space.getCompactionBudget(s.log.GetUsage())
-	if !isExhaustive && !space.isLow() {
-		policy.toleratedBytes = toleratedBytes
-	}
-	keepsSpares := !isExhaustive && !space.isLow() && recentBytes >= int64(s.options.SegmentSize/idleDivisor)
-	if keepsSpares && recentBytes < int64(s.options.SegmentSize) {
-		policy.spareAgeLimit = maxSpareAge
-	}
+	policy := s.choosePolicy(isExhaustive)
 	// An expired spare must not become the active segment after needsRotation has checked that.
 	if err := s.log.TrimSpares(math.MaxInt, maxSpareAge); err != nil {
 		return false, err
@@ -168,7 +127,7 @@ func (s *Store) runReclaimRound(ctx context.Context, isExhaustive bool) (isCompl
 	if err := s.removeGarbage(ctx); err != nil {
 		return false, err
 	}
-	if !keepsSpares {
+	if !policy.keepsSpares {
 		if err := s.log.ReleaseSpares(); err != nil {
 			return false, err
 		}
@@ -177,7 +136,31 @@ func (s *Store) runReclaimRound(ctx context.Context, isExhaustive bool) (isCompl
 	return isComplete, cmp.Or(compactionErr, s.refreshSpace())
 }
 
-// compactSegments empties the segments that policy selects, until it has copied policy.maxMovedBytes
+// choosePolicy starts a round. The caller holds reclaimLock.
+func (s *Store) choosePolicy(isExhaustive bool) reclaimPolicy {
+	liveBytes, usage := s.GetStats().LiveBytes, s.log.GetUsage()
+	s.mutex.Lock()
+	space, usedBytes := s.space, s.counters.usedBytes
+	s.mutex.Unlock()
+	s.reclaimer.updatePutRate(space.putBytes)
+	otherBytes := space.indexBytes + space.ballastBytes + usage.ReserveFileBytes + maxRetainedSpares*int64(s.options.SegmentSize)
+	toleratedBytes := s.reclaimer.planRound(liveBytes, usedBytes, otherBytes)
+
+	policy := reclaimPolicy{isExhaustive: isExhaustive, roundBytes: max(usedBytes/copyDivisor, int64(s.options.SegmentSize))}
+	policy.maxMovedBytes, policy.usesReserveFiles = space.getCompactionBudget(usage)
+	if isExhaustive || space.isExhausted() {
+		return policy
+	}
+	// Garbage takes at most half of the headroom, and none that the largest put needs.
+	policy.toleratedBytes = max(min(toleratedBytes, (space.getHeadroom(usedBytes)-maxRecordSize)/2), 0)
+	policy.keepsSpares = space.canAllocate(0, false) && s.reclaimer.recentBytes >= int64(s.options.SegmentSize/idleDivisor)
+	if policy.keepsSpares && s.reclaimer.estimatePutBytes(s.reclaimer.interval) < maxRetainedSpares*int64(s.options.SegmentSize) {
+		policy.spareAgeLimit = maxSpareAge
+	}
+	return policy
+}
+
+// compactSegments empties the segments that policy selects, until it has copied as much as policy allows
 // or run for reclaimInterval.
 func (s *Store) compactSegments(ctx context.Context, policy reclaimPolicy) (isComplete bool, err error) {
 	if s.needsRotation(policy) {
@@ -186,11 +169,12 @@ func (s *Store) compactSegments(ctx context.Context, policy reclaimPolicy) (isCo
 		}
 	}
 	c, deadline := s.newCompactor(policy.usesReserveFiles), time.Now().Add(reclaimInterval)
+	hasFreedGarbage := false
 	for _, victim := range s.selectVictims(policy) {
+		if time.Now().After(deadline) {
+			return false, nil
+		}
 		if victim.isErasedInPlace {
-			if time.Now().After(deadline) {
-				return false, nil
-			}
 			if isQueued, err := s.queueDeadBlocks(ctx, victim); err != nil {
 				return false, err
 			} else if isQueued {
@@ -200,9 +184,11 @@ func (s *Store) compactSegments(ctx context.Context, policy reclaimPolicy) (isCo
 		if victim.usedBytes > max(policy.maxMovedBytes, 0) {
 			continue // A partial copy frees nothing, and takes the space that truncates and the index need.
 		}
-		if c.movedBytes > 0 && c.movedBytes+victim.usedBytes > policy.maxMovedBytes || time.Now().After(deadline) {
-			return false, nil
+		if c.movedBytes > 0 && c.movedBytes+victim.usedBytes > policy.maxMovedBytes || c.movedBytes > policy.roundBytes {
+			// Copies can have as much padding as their sources, so rounds that free only padding need not end.
+			return !hasFreedGarbage, nil
 		}
+		hasFreedGarbage = hasFreedGarbage || victim.getGarbageBytes() > 0
 		if err := c.emptySegment(ctx, victim.Number); err != nil {
 			return false, err
 		}
@@ -280,26 +266,27 @@ func (s *Store) listCandidates() (sealed []candidate, active candidate) {
 // after it is sealed.
 func (s *Store) needsRotation(policy reclaimPolicy) bool {
 	_, active := s.listCandidates()
-	garbageBytes := active.Size - active.usedBytes
 	if active.Recycled && time.Since(active.RemovalTime) >= policy.spareAgeLimit || active.isExpired {
 		return true
 	}
 	s.mutex.Lock()
 	hasErasures := s.lastErasureSegment >= active.Number
 	s.mutex.Unlock()
-	return hasErasures || policy.isWorthCopying(garbageBytes, active.Size) && s.GetStats().GarbageBytes > policy.toleratedBytes
+	return hasErasures || policy.isWorthCopying(active.getGarbageBytes(), active.Size) && active.getGarbageBytes() > policy.toleratedBytes/activeGarbageDivisor &&
+		s.GetStats().GarbageBytes > policy.toleratedBytes
 }
 
 func (p reclaimPolicy) isWorthCopying(freeableBytes, size int64) bool {
 	return freeableBytes > 0 && (p.isExhaustive || freeableBytes >= size/minGainDivisor)
 }
 
-// selectVictims returns the segments to compact or erase: those with expired garbage, then the emptiest ones
+// selectVictims returns the segments to compact or erase: those with expired garbage, then others by priority
 // until the remaining garbage is tolerable.
 func (s *Store) selectVictims(policy reclaimPolicy) (victims []candidate) {
-	sealed, _ := s.listCandidates()
+	sealed, active := s.listCandidates()
+	s.countUnfreeableBytes(policy, sealed, active)
 	isSmall := func(c candidate) bool { return c.Size < int64(s.options.SegmentSize/smallSegmentDivisor) }
-	excessBytes, smallCount := -policy.toleratedBytes, 0
+	excessBytes, smallCount := active.getGarbageBytes()-policy.toleratedBytes, 0
 	var others []candidate
 	for _, c := range sealed {
 		if c.isExpired && !c.isCheaperToErase() || c.usedBytes == 0 {
@@ -312,7 +299,9 @@ func (s *Store) selectVictims(policy reclaimPolicy) (victims []candidate) {
 			smallCount++
 		}
 	}
-	slices.SortFunc(others, func(a, b candidate) int { return cmp.Compare(a.usedBytes*b.FileSize, b.usedBytes*a.FileSize) })
+	slices.SortFunc(others, func(a, b candidate) int {
+		return cmp.Compare(b.getPriority(active.Number), a.getPriority(active.Number))
+	})
 	for _, c := range others {
 		if excessBytes > 0 && policy.isWorthCopying(c.getFreeableBytes(), c.FileSize) || smallCount > maxSmallSegments && isSmall(c) {
 			victims = append(victims, c)
@@ -323,7 +312,20 @@ func (s *Store) selectVictims(policy reclaimPolicy) (victims []candidate) {
 		}
 	}
 	// The deadline of expired garbage must not wait for a compaction that never catches up.
-	isUnexpired := func(c candidate) bool { return !c.isExpired }
-	expired := slices.DeleteFunc(slices.Clone(victims), isUnexpired)
-	return append(expired, slices.DeleteFunc(victims, func(c candidate) bool { return c.isExpired })...)
+	rank := map[bool]int{true: 0, false: 1}
+	slices.SortStableFunc(victims, func(a, b candidate) int { return rank[a.isExpired] - rank[b.isExpired] })
+	return victims
+}
+
+// countUnfreeableBytes records the garbage that compaction leaves even on a full disk, so that no put waits for it.
+func (s *Store) countUnfreeableBytes(policy reclaimPolicy, sealed []candidate, active candidate) {
+	var byteCount int64
+	for _, c := range append(sealed, active) {
+		if !policy.isWorthCopying(c.getGarbageBytes(), c.Size) || c.usedBytes > policy.maxMovedBytes {
+			byteCount += c.getGarbageBytes()
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.space.unfreeableBytes = byteCount
 }

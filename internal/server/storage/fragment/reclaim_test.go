@@ -13,54 +13,75 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Uniform overwrites are the worst case for compaction. Deletions are delayed as on a server.
+// overwriteLoad overwrites fragments twice a second. Deletions are delayed as on a server.
+type overwriteLoad struct {
+	fragmentCount, blockCount, overwritesPerTick, tickCount int
+	chooseIndex                                             func() int
+}
+
+// measureCost returns the peak log size over the live data, and the log bytes written per byte put, for the second
+// half of the load.
+func (load overwriteLoad) measureCost(t *testing.T, s *Store) (sizeRatio, amplification float64) {
+	const tick = 500 * time.Millisecond
+	liveIDs := make([]int, load.fragmentCount)
+	for id := range liveIDs {
+		liveIDs[id] = id
+		mustPut(t, s, newRange(id, 0, load.blockCount))
+	}
+	liveBytes, nextID := s.GetStats().LiveBytes, load.fragmentCount
+	var superseded [supersededLifetime / tick][]Range
+	var peakBytes int64
+	var before *space
+	for index := range load.tickCount {
+		due := &superseded[index%len(superseded)]
+		mustApply(t, s, Delete, *due...)
+		*due = nil
+		for range load.overwritesPerTick {
+			id := &liveIDs[load.chooseIndex()]
+			*due, *id, nextID = append(*due, newRange(*id, 0, load.blockCount)), nextID, nextID+1
+			mustPut(t, s, newRange(*id, 0, load.blockCount))
+		}
+		time.Sleep(tick)
+		synctest.Wait()
+		if index == load.tickCount/2 {
+			before = s.getSpace()
+		} else if usage := s.log.GetUsage(); index > load.tickCount/2 {
+			peakBytes = max(peakBytes, usage.FileBytes+usage.SpareBytes)
+		}
+	}
+	after := s.getSpace()
+	sizeRatio = float64(peakBytes) / float64(liveBytes)
+	amplification = float64(after.chargedBytes-before.chargedBytes) / float64(after.putBytes-before.putBytes)
+	t.Logf("peak log size over live data %.2f, write amplification %.2f", sizeRatio, amplification)
+	return sizeRatio, amplification
+}
+
+// Uniform overwrites are the worst case for compaction.
 func TestDiskUseStaysBoundedUnderSteadyOverwrites(t *testing.T) {
 	for overwritesPerTick, maxAmplification := range map[int]float64{3: 4, 12: 4, 18: 4, 33: 5} {
 		t.Run(fmt.Sprint(overwritesPerTick), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				const (
-					fragmentCount      = 2000
-					tick               = 500 * time.Millisecond
-					deletionDelayTicks = 11
-					tickCount          = 400
-				)
-				s := openStore(t, vfs.NewMem(), func(options *Options) { options.SegmentSize = 64 << 10 })
-				random, liveIDs := rand.New(rand.NewPCG(1, 0)), make([]int, fragmentCount)
-				for id := range liveIDs {
-					liveIDs[id] = id
-					mustPut(t, s, newRange(id, 0, 1))
-				}
-				liveBytes, nextID := s.GetStats().LiveBytes, fragmentCount
-				var superseded [deletionDelayTicks][]Range
-				var peakBytes int64
-				var before *space
-				for index := range tickCount {
-					due := &superseded[index%deletionDelayTicks]
-					mustApply(t, s, Delete, *due...)
-					*due = nil
-					for range overwritesPerTick {
-						id := &liveIDs[random.IntN(fragmentCount)]
-						*due, *id, nextID = append(*due, newRange(*id, 0, 1)), nextID, nextID+1
-						mustPut(t, s, newRange(*id, 0, 1))
-					}
-					time.Sleep(tick)
-					synctest.Wait()
-					if index == tickCount/2 {
-						before = s.getSpace()
-					} else if usage := s.log.GetUsage(); index > tickCount/2 {
-						peakBytes = max(peakBytes, usage.FileBytes+usage.SpareBytes)
-					}
-				}
-				after := s.getSpace()
-				ratio := float64(peakBytes) / float64(liveBytes)
-				amplification := float64(after.chargedBytes-before.chargedBytes) / float64(after.putBytes-before.putBytes)
-				t.Logf("peak log size over live data %.2f, write amplification %.2f", ratio, amplification)
-				require.Less(t, ratio, 1.5)
+				load, random := overwriteLoad{fragmentCount: 2000, blockCount: 1, overwritesPerTick: overwritesPerTick, tickCount: 400}, rand.New(rand.NewPCG(1, 0))
+				load.chooseIndex = func() int { return random.IntN(load.fragmentCount) }
+				sizeRatio, amplification := load.measureCost(t, openStore(t, vfs.NewMem(), func(options *Options) { options.SegmentSize = 64 << 10 }))
+				require.Less(t, sizeRatio, 1.5)
 				require.Less(t, amplification, maxAmplification)
 			})
 		})
 	}
+}
+
+func TestWriteAmplificationStaysBoundedUnderZipfOverwrites(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		load, random := overwriteLoad{fragmentCount: 4000, blockCount: 2, overwritesPerTick: 6, tickCount: 4000}, rand.New(rand.NewPCG(1, 0))
+		ranks, indices := rand.NewZipf(random, 1.05, 1, uint64(load.fragmentCount-1)), random.Perm(load.fragmentCount)
+		load.chooseIndex = func() int { return indices[ranks.Uint64()] }
+		sizeRatio, amplification := load.measureCost(t, openStore(t, vfs.NewMem(), func(options *Options) { options.SegmentSize = 256 << 10 }))
+		require.Less(t, sizeRatio, 1.5)
+		require.Less(t, amplification, 2.3)
+	})
 }
 
 // nearlyFullFS reports availableBytes as free, once that is set.

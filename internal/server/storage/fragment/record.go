@@ -14,6 +14,7 @@ const (
 	checksumSize     = 4
 	recordHeaderSize = 1 + keySize + bitmapSize + operationSize + checksumSize
 	slotSize         = checksumSize + format.SealedBlockSize
+	maxRecordSize    = segmentlog.HeaderSize + recordHeaderSize + format.FragmentBlocks*slotSize
 )
 
 type recordKind byte

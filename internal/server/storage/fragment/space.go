@@ -37,11 +37,22 @@ type space struct {
 	putBytes, chargedBytes int64
 	// measuredBytes were available when chargedBytes was measuredAt.
 	measuredBytes, measuredAt int64
+	// recordLimitBytes is the size that the log's records could reach at that measurement.
+	recordLimitBytes int64
+	// unfreeableBytes is the garbage that the last round found too costly to free.
+	unfreeableBytes int64
+	// earlierPutBytes holds putBytes at the last two checks of the space monitor, oldest first.
+	earlierPutBytes [2]int64
 	// isDiskFull is set from a write's ENOSPC until the next measurement.
 	isDiskFull bool
 }
 
 func (p *space) getAvailableBytes() int64 { return p.measuredBytes - (p.chargedBytes - p.measuredAt) }
+
+// getHeadroom returns the space that puts could take if the log held only usedBytes.
+func (p *space) getHeadroom(usedBytes int64) int64 {
+	return p.recordLimitBytes - usedBytes - p.reserveBytes
+}
 
 func (p *space) isLow() bool { return p.isDiskFull || p.getAvailableBytes() < 2*p.reserveBytes }
 
@@ -81,6 +92,30 @@ func (s *Store) chargeSpace(size int64) {
 	// Other writers can share the file system, so a measurement ages with the bytes written too.
 	if s.space.chargedBytes += size; s.space.chargedBytes-s.space.measuredAt > s.space.reserveBytes/8 {
 		s.refreshNeeded.notify()
+	}
+}
+
+// ShortageError is an errcode.NoSpace that may pass without any action by the user.
+type ShortageError struct {
+	error
+	// MissingBytes is what a put of the largest size will still lack after compaction, unless more blocks are deleted.
+	// With less room than that, waiting writers would time out. Each put of the last seconds is assumed to supersede
+	// as much as it added.
+	MissingBytes int64
+}
+
+func (e *ShortageError) Unwrap() error { return e.error }
+
+// checkSpace returns an error unless a put of size bytes fits. The caller holds the mutex.
+func (s *Store) checkSpace(size int64, useReserve bool) error {
+	switch p := &s.space; {
+	case p.canAllocate(size, useReserve):
+		return nil
+	case p.isExhausted():
+		return s.newNoSpaceError()
+	default:
+		expectedBytes := p.getHeadroom(s.counters.usedBytes) - p.unfreeableBytes + p.putBytes - p.earlierPutBytes[0]
+		return &ShortageError{error: s.newNoSpaceError(), MissingBytes: maxRecordSize - expectedBytes}
 	}
 }
 

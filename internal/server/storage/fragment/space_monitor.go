@@ -20,6 +20,9 @@ func (s *Store) runSpaceMonitor(ctx context.Context) error {
 		}
 		if !time.Now().Before(nextCheck) {
 			nextCheck = time.Now().Add(spaceRefreshInterval)
+			s.mutex.Lock()
+			s.space.earlierPutBytes = [2]int64{s.space.earlierPutBytes[1], s.space.putBytes}
+			s.mutex.Unlock()
 			if err := s.manageSpace(); disk.LacksSpace(err) {
 				s.noteDiskFull()
 			} else if err != nil {
@@ -47,6 +50,7 @@ func (s *Store) refreshSpace() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.space.measuredBytes, s.space.measuredAt = available-logUsage.PendingBytes, before.chargedBytes
+	s.space.recordLimitBytes = available + logUsage.RecordBytes
 	return nil
 }
 
@@ -58,7 +62,12 @@ func (s *Store) manageSpace() error {
 	}
 	if logErr == nil && space.canAllocate(0, false) {
 		ballastBytes := min(space.reserveBytes/8, max(minBallastBytes, s.GetStats().LiveBytes/512))
-		if err := cmp.Or(s.log.ResizeReserveFiles(s.getReserveFileTarget()), s.growBallast(ballastBytes)); err != nil || !space.isLow() {
+		if space.isLow() {
+			defer s.reclaimNeeded.notify()
+		}
+		// Spares count as available, but only the log can write to them.
+		hasFreeSpace := space.getAvailableBytes()-s.log.GetUsage().SpareBytes >= space.reserveBytes/2
+		if err := cmp.Or(s.log.ResizeReserveFiles(s.getReserveFileTarget()), s.growBallast(ballastBytes)); err != nil || hasFreeSpace {
 			return err
 		}
 	}

@@ -1,0 +1,63 @@
+package fragment
+
+import (
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// Every byte of garbage that may stay saves copying, so the budget takes all the disk use that is allowed.
+// See journal/steady-garbage.md and journal/write-amplification.md.
+const (
+	// targetDiskRatio is the peak size of all files over the plaintext of the referenced blocks. The limit is 1.5.
+	targetDiskRatio = 1.47
+	// minGarbageDivisor sets the garbage that is tolerated under any load. Less would multiply the copying.
+	minGarbageDivisor = 10
+	// The puts between two rounds are about 1/roundDivisor of the used bytes, within the limits of the interval.
+	roundDivisor       = 64
+	minReclaimInterval = 500 * time.Millisecond
+	// copyDivisor sets the copying of one round, as a fraction of the used bytes.
+	copyDivisor = 32
+	// ratePeriod is the least time over which the rate of puts is averaged.
+	ratePeriod = 2 * time.Second
+	// supersededLifetime is how long a server takes to delete a superseded block, which is live until then.
+	supersededLifetime = 5500 * time.Millisecond
+)
+
+// reclaimer is the state that reclaimLock guards.
+type reclaimer struct {
+	putBytes    int64 // space.putBytes at the previous round
+	recentBytes int64 // put per reclaimInterval
+	roundTime   time.Time
+	interval    time.Duration // from the start of the previous round to that of the next
+}
+
+func (r *reclaimer) updatePutRate(putBytes int64) {
+	elapsed := time.Since(r.roundTime)
+	period := max(elapsed, ratePeriod)
+	r.recentBytes = int64(float64(r.recentBytes)*max(1-elapsed.Seconds()/period.Seconds(), 0) +
+		float64(putBytes-r.putBytes)*max(reclaimInterval.Seconds()/period.Seconds(), 1))
+	r.putBytes, r.roundTime = putBytes, time.Now()
+}
+
+// estimatePutBytes returns the bytes that are put during period at the recent rate.
+func (r *reclaimer) estimatePutBytes(period time.Duration) int64 {
+	return int64(float64(r.recentBytes) * period.Seconds() / reclaimInterval.Seconds())
+}
+
+// planRound sets the interval until the next round, and returns the garbage that this one may leave.
+// usedBytes is the log space of the liveBytes of sealed blocks, and otherBytes is the size of the files outside the log.
+func (r *reclaimer) planRound(liveBytes, usedBytes, otherBytes int64) (toleratedBytes int64) {
+	r.interval = reclaimInterval
+	if r.recentBytes > usedBytes/8*3 {
+		// At this rate the superseded blocks that await deletion put the target out of reach. Recent blocks
+		// are the likeliest to be superseded, so waiting a round avoids copying them.
+		return usedBytes/4 + r.recentBytes
+	}
+	if roundBytes := usedBytes / roundDivisor; r.recentBytes > roundBytes {
+		r.interval = max(time.Duration(float64(reclaimInterval)*float64(roundBytes)/float64(r.recentBytes)), minReclaimInterval)
+	}
+	plaintextBytes := (liveBytes - r.estimatePutBytes(supersededLifetime)) / format.SealedBlockSize * format.BlockSize
+	requiredBytes := usedBytes + otherBytes + usedBytes/copyDivisor + r.estimatePutBytes(r.interval)
+	return max(int64(targetDiskRatio*float64(plaintextBytes))-requiredBytes, usedBytes/minGarbageDivisor)
+}
