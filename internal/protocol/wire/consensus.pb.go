@@ -959,6 +959,51 @@ func (x *SnapshotChunk) GetValues() [][]byte {
 	return nil
 }
 
+type SnapshotChunkResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The receiver handles chunks in the order of their arrival, so several may be in flight.
+	KeepsOrder    bool `protobuf:"varint,1,opt,name=keeps_order,json=keepsOrder,proto3" json:"keeps_order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotChunkResponse) Reset() {
+	*x = SnapshotChunkResponse{}
+	mi := &file_consensus_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotChunkResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotChunkResponse) ProtoMessage() {}
+
+func (x *SnapshotChunkResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotChunkResponse.ProtoReflect.Descriptor instead.
+func (*SnapshotChunkResponse) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SnapshotChunkResponse) GetKeepsOrder() bool {
+	if x != nil {
+		return x.KeepsOrder
+	}
+	return false
+}
+
 type SurveyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sender        *RaftSender            `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
@@ -969,7 +1014,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_consensus_proto_msgTypes[12]
+	mi := &file_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1026,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[12]
+	mi := &file_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1039,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{12}
+	return file_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SurveyRequest) GetSender() *RaftSender {
@@ -1024,7 +1069,7 @@ type SurveyResponse struct {
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_consensus_proto_msgTypes[13]
+	mi := &file_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1081,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[13]
+	mi := &file_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1094,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{13}
+	return file_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SurveyResponse) GetIncarnation() uint64 {
@@ -1105,7 +1150,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_consensus_proto_msgTypes[14]
+	mi := &file_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1162,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[14]
+	mi := &file_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1175,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{14}
+	return file_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupReport) GetTerm() uint64 {
@@ -1194,7 +1239,7 @@ type AddLearnerRequest struct {
 
 func (x *AddLearnerRequest) Reset() {
 	*x = AddLearnerRequest{}
-	mi := &file_consensus_proto_msgTypes[15]
+	mi := &file_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1251,7 @@ func (x *AddLearnerRequest) String() string {
 func (*AddLearnerRequest) ProtoMessage() {}
 
 func (x *AddLearnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[15]
+	mi := &file_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1264,7 @@ func (x *AddLearnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLearnerRequest.ProtoReflect.Descriptor instead.
 func (*AddLearnerRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{15}
+	return file_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddLearnerRequest) GetSender() *RaftSender {
@@ -1253,7 +1298,7 @@ type AddLearnerResponse struct {
 
 func (x *AddLearnerResponse) Reset() {
 	*x = AddLearnerResponse{}
-	mi := &file_consensus_proto_msgTypes[16]
+	mi := &file_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1310,7 @@ func (x *AddLearnerResponse) String() string {
 func (*AddLearnerResponse) ProtoMessage() {}
 
 func (x *AddLearnerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[16]
+	mi := &file_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1323,7 @@ func (x *AddLearnerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLearnerResponse.ProtoReflect.Descriptor instead.
 func (*AddLearnerResponse) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{16}
+	return file_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddLearnerResponse) GetBarrierIndex() uint64 {
@@ -1298,7 +1343,7 @@ type ForceRejoinRequest struct {
 
 func (x *ForceRejoinRequest) Reset() {
 	*x = ForceRejoinRequest{}
-	mi := &file_consensus_proto_msgTypes[17]
+	mi := &file_consensus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1355,7 @@ func (x *ForceRejoinRequest) String() string {
 func (*ForceRejoinRequest) ProtoMessage() {}
 
 func (x *ForceRejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[17]
+	mi := &file_consensus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1368,7 @@ func (x *ForceRejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRejoinRequest.ProtoReflect.Descriptor instead.
 func (*ForceRejoinRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{17}
+	return file_consensus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ForceRejoinRequest) GetLostMembers() []string {
@@ -1355,7 +1400,7 @@ type ConsensusStatus struct {
 
 func (x *ConsensusStatus) Reset() {
 	*x = ConsensusStatus{}
-	mi := &file_consensus_proto_msgTypes[18]
+	mi := &file_consensus_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1412,7 @@ func (x *ConsensusStatus) String() string {
 func (*ConsensusStatus) ProtoMessage() {}
 
 func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[18]
+	mi := &file_consensus_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1425,7 @@ func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusStatus.ProtoReflect.Descriptor instead.
 func (*ConsensusStatus) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{18}
+	return file_consensus_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConsensusStatus) GetName() string {
@@ -1461,7 +1506,7 @@ type RaftGroupStatus struct {
 
 func (x *RaftGroupStatus) Reset() {
 	*x = RaftGroupStatus{}
-	mi := &file_consensus_proto_msgTypes[19]
+	mi := &file_consensus_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1518,7 @@ func (x *RaftGroupStatus) String() string {
 func (*RaftGroupStatus) ProtoMessage() {}
 
 func (x *RaftGroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[19]
+	mi := &file_consensus_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1531,7 @@ func (x *RaftGroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftGroupStatus.ProtoReflect.Descriptor instead.
 func (*RaftGroupStatus) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{19}
+	return file_consensus_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RaftGroupStatus) GetLeader() string {
@@ -1634,7 +1679,10 @@ const file_consensus_proto_rawDesc = "" +
 	"\x04term\x18\b \x01(\x04R\x04term\x12\x12\n" +
 	"\x04keys\x18\t \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\n" +
-	" \x03(\fR\x06values\"k\n" +
+	" \x03(\fR\x06values\"8\n" +
+	"\x15SnapshotChunkResponse\x12\x1f\n" +
+	"\vkeeps_order\x18\x01 \x01(\bR\n" +
+	"keepsOrder\"k\n" +
 	"\rSurveyRequest\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x12-\n" +
 	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\"\xbb\x01\n" +
@@ -1695,28 +1743,29 @@ func file_consensus_proto_rawDescGZIP() []byte {
 	return file_consensus_proto_rawDescData
 }
 
-var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_consensus_proto_goTypes = []any{
-	(*RaftSender)(nil),         // 0: blindfs.RaftSender
-	(*RaftBatch)(nil),          // 1: blindfs.RaftBatch
-	(*RaftMessage)(nil),        // 2: blindfs.RaftMessage
-	(*RaftEntry)(nil),          // 3: blindfs.RaftEntry
-	(*CommandBatch)(nil),       // 4: blindfs.CommandBatch
-	(*GroupConfiguration)(nil), // 5: blindfs.GroupConfiguration
-	(*RaftLogRecord)(nil),      // 6: blindfs.RaftLogRecord
-	(*MetaMember)(nil),         // 7: blindfs.MetaMember
-	(*Topology)(nil),           // 8: blindfs.Topology
-	(*Assignment)(nil),         // 9: blindfs.Assignment
-	(*MembershipFile)(nil),     // 10: blindfs.MembershipFile
-	(*SnapshotChunk)(nil),      // 11: blindfs.SnapshotChunk
-	(*SurveyRequest)(nil),      // 12: blindfs.SurveyRequest
-	(*SurveyResponse)(nil),     // 13: blindfs.SurveyResponse
-	(*GroupReport)(nil),        // 14: blindfs.GroupReport
-	(*AddLearnerRequest)(nil),  // 15: blindfs.AddLearnerRequest
-	(*AddLearnerResponse)(nil), // 16: blindfs.AddLearnerResponse
-	(*ForceRejoinRequest)(nil), // 17: blindfs.ForceRejoinRequest
-	(*ConsensusStatus)(nil),    // 18: blindfs.ConsensusStatus
-	(*RaftGroupStatus)(nil),    // 19: blindfs.RaftGroupStatus
+	(*RaftSender)(nil),            // 0: blindfs.RaftSender
+	(*RaftBatch)(nil),             // 1: blindfs.RaftBatch
+	(*RaftMessage)(nil),           // 2: blindfs.RaftMessage
+	(*RaftEntry)(nil),             // 3: blindfs.RaftEntry
+	(*CommandBatch)(nil),          // 4: blindfs.CommandBatch
+	(*GroupConfiguration)(nil),    // 5: blindfs.GroupConfiguration
+	(*RaftLogRecord)(nil),         // 6: blindfs.RaftLogRecord
+	(*MetaMember)(nil),            // 7: blindfs.MetaMember
+	(*Topology)(nil),              // 8: blindfs.Topology
+	(*Assignment)(nil),            // 9: blindfs.Assignment
+	(*MembershipFile)(nil),        // 10: blindfs.MembershipFile
+	(*SnapshotChunk)(nil),         // 11: blindfs.SnapshotChunk
+	(*SnapshotChunkResponse)(nil), // 12: blindfs.SnapshotChunkResponse
+	(*SurveyRequest)(nil),         // 13: blindfs.SurveyRequest
+	(*SurveyResponse)(nil),        // 14: blindfs.SurveyResponse
+	(*GroupReport)(nil),           // 15: blindfs.GroupReport
+	(*AddLearnerRequest)(nil),     // 16: blindfs.AddLearnerRequest
+	(*AddLearnerResponse)(nil),    // 17: blindfs.AddLearnerResponse
+	(*ForceRejoinRequest)(nil),    // 18: blindfs.ForceRejoinRequest
+	(*ConsensusStatus)(nil),       // 19: blindfs.ConsensusStatus
+	(*RaftGroupStatus)(nil),       // 20: blindfs.RaftGroupStatus
 }
 var file_consensus_proto_depIdxs = []int32{
 	0,  // 0: blindfs.RaftBatch.sender:type_name -> blindfs.RaftSender
@@ -1734,10 +1783,10 @@ var file_consensus_proto_depIdxs = []int32{
 	0,  // 12: blindfs.SurveyRequest.sender:type_name -> blindfs.RaftSender
 	8,  // 13: blindfs.SurveyRequest.topology:type_name -> blindfs.Topology
 	8,  // 14: blindfs.SurveyResponse.topology:type_name -> blindfs.Topology
-	14, // 15: blindfs.SurveyResponse.groups:type_name -> blindfs.GroupReport
+	15, // 15: blindfs.SurveyResponse.groups:type_name -> blindfs.GroupReport
 	0,  // 16: blindfs.AddLearnerRequest.sender:type_name -> blindfs.RaftSender
 	7,  // 17: blindfs.ConsensusStatus.members:type_name -> blindfs.MetaMember
-	19, // 18: blindfs.ConsensusStatus.groups:type_name -> blindfs.RaftGroupStatus
+	20, // 18: blindfs.ConsensusStatus.groups:type_name -> blindfs.RaftGroupStatus
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
@@ -1756,7 +1805,7 @@ func file_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensus_proto_rawDesc), len(file_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,7 +35,7 @@ func (g *Group) runApply() {
 				receiver.abort()
 			}
 		case chunk := <-g.chunks:
-			chunk.done(nil, receiver.addChunk(chunk))
+			chunk.reply(receiver.addChunk(chunk))
 		case <-g.node.ctx.Done():
 			return
 		}

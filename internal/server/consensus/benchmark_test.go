@@ -63,13 +63,16 @@ func (config processConfig) getCredentialPaths() (authority, certificate, key st
 	return prefix + ".authority", prefix + ".certificate", prefix + ".key"
 }
 
-func startProcessNode(t testing.TB, config processConfig) *Node {
+func (config processConfig) getDataDirectory() string {
+	return filepath.Join(config.Directory, config.Members[config.Index].Name)
+}
+
+func startProcessNode(t testing.TB, config processConfig) (node *Node, stop func()) {
 	credentials, err := pki.LoadCredentials(config.getCredentialPaths())
 	require.NoError(t, err)
 	member, network := config.Members[config.Index], rpc.NewTLSNetwork(credentials.TLSConfig())
-	directory, pool, server := filepath.Join(config.Directory, member.Name), rpc.NewPool(network), rpc.NewServer(nil)
-	require.NoError(t, Initialize(vfs.Default, directory, config.Members, 0))
-	node, err := Start(Config{
+	directory, pool, server := config.getDataDirectory(), rpc.NewPool(network), rpc.NewServer(nil)
+	node, err = Start(Config{
 		Name: member.Name, Members: config.Members, FS: vfs.Default, Directory: directory, Pool: pool, Server: server,
 		GroupCount: benchmarkGroupCount, NewStateMachine: func(uint32) StateMachine { return overwriteMachine{} },
 	})
@@ -77,12 +80,13 @@ func startProcessNode(t testing.TB, config processConfig) *Node {
 	listener, err := network.Listen(member.Address)
 	require.NoError(t, err)
 	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(func() {
+	stop = sync.OnceFunc(func() {
 		assert.NoError(t, node.Close())
 		server.Close()
 		pool.Close()
 	})
-	return node
+	t.Cleanup(stop)
+	return node, stop
 }
 
 // BenchmarkPeer is the body of the other two processes. It runs until its standard input ends.
@@ -96,7 +100,8 @@ func BenchmarkPeer(b *testing.B) {
 	require.NoError(b, err)
 }
 
-func startProcesses(b *testing.B) (node *Node, ledGroups []*Group) {
+// initializeMembers creates the credentials and data directories of three servers.
+func initializeMembers(b *testing.B) processConfig {
 	authority, err := pki.NewAuthority()
 	require.NoError(b, err)
 	config := processConfig{Directory: b.TempDir()}
@@ -109,6 +114,14 @@ func startProcesses(b *testing.B) (node *Node, ledGroups []*Group) {
 		require.NoError(b, listener.Close())
 		require.NoError(b, credentials.Save(config.getCredentialPaths()))
 	}
+	for config.Index = range config.Members {
+		require.NoError(b, Initialize(vfs.Default, config.getDataDirectory(), config.Members, 0))
+	}
+	return config
+}
+
+func startProcesses(b *testing.B) (node *Node, ledGroups []*Group) {
+	config := initializeMembers(b)
 	for config.Index = 2; config.Index > 0; config.Index-- {
 		encoded, err := json.Marshal(config)
 		require.NoError(b, err)
@@ -122,7 +135,7 @@ func startProcesses(b *testing.B) (node *Node, ledGroups []*Group) {
 			assert.NoError(b, process.Wait())
 		})
 	}
-	node = startProcessNode(b, config)
+	node, _ = startProcessNode(b, config)
 	for index := 0; index < benchmarkGroupCount; index += 3 {
 		g := node.Group(uint32(index))
 		require.Eventually(b, func() bool { return g.isLeader() && node.GetStatus().CaughtUp }, time.Minute, 10*time.Millisecond)

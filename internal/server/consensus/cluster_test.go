@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -83,6 +84,20 @@ type testServer struct {
 	syncDelay atomic.Int64
 	syncFails atomic.Bool
 	applyGate atomic.Pointer[chan struct{}]
+	// diskUsage, if set, is what the disk reports.
+	diskUsage atomic.Pointer[vfs.DiskUsage]
+}
+
+type sizedFS struct {
+	vfs.FS
+	server *testServer
+}
+
+func (f sizedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if usage := f.server.diskUsage.Load(); usage != nil {
+		return *usage, nil
+	}
+	return f.FS.GetDiskUsage(path)
 }
 
 func (s *testServer) injectDiskFault(operation errorfs.Op) error {
@@ -104,8 +119,9 @@ type testCluster struct {
 	random     *rand.Rand
 	groupCount int
 	servers    []*testServer
-	// segmentBytes and retentionBytes apply to servers that start later.
+	// segmentBytes, retentionBytes and archiveBytes apply to servers that start later.
 	segmentBytes, retentionBytes int
+	archiveBytes                 int64
 	// snapshotChunkCount counts the chunks that servers have received.
 	snapshotChunkCount atomic.Int64
 	goroutines         sync.WaitGroup
@@ -114,7 +130,9 @@ type testCluster struct {
 type clusterOptions struct {
 	serverCount, groupCount      int
 	segmentBytes, retentionBytes int
-	seed                         uint64
+	// archiveBytes is Config.LogArchiveBytes, except that 0 disables the archive.
+	archiveBytes int64
+	seed         uint64
 }
 
 // runCluster calls test with a new cluster whose servers have all caught up.
@@ -123,6 +141,7 @@ func runCluster(t *testing.T, options clusterOptions, test func(*testing.T, *tes
 		c := &testCluster{
 			t: t, network: simnet.New(options.seed), random: rand.New(rand.NewPCG(options.seed, 0)),
 			groupCount: max(options.groupCount, 1), segmentBytes: max(options.segmentBytes, 16<<10), retentionBytes: options.retentionBytes,
+			archiveBytes: cmp.Or(options.archiveBytes, -1),
 		}
 		c.network.SetFaults(defaultFaults)
 		var members []Member
@@ -158,11 +177,11 @@ func (c *testCluster) start(servers ...*testServer) {
 		s.pool, s.rpcServer = rpc.NewPool(host), rpc.NewServer(nil)
 		node, err := Start(Config{
 			Name: s.name, Members: s.members, Layout: s.layout, Directory: testDirectory, Pool: s.pool, Server: s.rpcServer,
-			FS:         errorfs.Wrap(s.disk, errorfs.InjectorFunc(s.injectDiskFault)),
+			FS:         sizedFS{errorfs.Wrap(s.disk, errorfs.InjectorFunc(s.injectDiskFault)), s},
 			Logger:     slog.New(slog.NewTextHandler(testLog{c.t}, nil)).With("server", s.name),
 			GroupCount: c.groupCount, NewStateMachine: func(uint32) StateMachine { return listMachine{s} },
 			Database:        kv.Options{MemoryBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)},
-			LogSegmentBytes: c.segmentBytes, LogRetentionBytes: c.retentionBytes,
+			LogSegmentBytes: c.segmentBytes, LogRetentionBytes: c.retentionBytes, LogArchiveBytes: c.archiveBytes,
 		})
 		require.NoError(c.t, err)
 		s.node.Store(node)

@@ -72,10 +72,12 @@ type Config struct {
 	// LogSegmentBytes is the size of a log file; the default is 16 MiB. The log is truncated after
 	// every second file, which bounds what a restart applies again.
 	LogSegmentBytes int
-	// LogRetentionBytes is how much applied log the groups together keep in memory, so that a peer
-	// can catch up without a snapshot; the default is 256 MiB. A leader keeps up to catchUpRetentionFactor
-	// times its share for a peer that is catching up.
+	// LogRetentionBytes is how much applied log the groups together keep in memory for peers that
+	// lag; the default is 256 MiB. See compactLog for the exceptions.
 	LogRetentionBytes int
+	// LogArchiveBytes limits the older entries that are kept on disk while a peer lacks them. The
+	// default is 128 GiB, and a negative value keeps none.
+	LogArchiveBytes int64
 }
 
 func (config Config) withDefaults() Config {
@@ -86,6 +88,7 @@ func (config Config) withDefaults() Config {
 	}
 	config.LogSegmentBytes = cmp.Or(config.LogSegmentBytes, 16<<20)
 	config.LogRetentionBytes = cmp.Or(config.LogRetentionBytes, 256<<20)
+	config.LogArchiveBytes = cmp.Or(config.LogArchiveBytes, 128<<30)
 	return config
 }
 

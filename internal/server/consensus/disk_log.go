@@ -220,6 +220,7 @@ func (n *Node) truncateLog() error {
 		}
 		g.unlock()
 	}
+	n.archiveEntries(0) // A restart must find no gap between the archive and the log.
 	if err := n.database.Persist(); err != nil {
 		return err
 	}

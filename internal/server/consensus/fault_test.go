@@ -144,11 +144,18 @@ func (f *faultInjector) heal() {
 }
 
 // The seed fixes the faults, but not Raft's election timeouts or the order of goroutines.
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { runFaultSeeds(t, clusterOptions{retentionBytes: 64 << 10}) }
+
+func TestRandomFaultsWithArchive(t *testing.T) {
+	runFaultSeeds(t, clusterOptions{retentionBytes: 4 << 10, archiveBytes: 1 << 20})
+}
+
+func runFaultSeeds(t *testing.T, options clusterOptions) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			options := clusterOptions{seed: seed, serverCount: 3 + 2*int(seed%2), groupCount: 2, retentionBytes: 64 << 10}
+			options := options
+			options.seed, options.serverCount, options.groupCount = seed, 3+2*int(seed%2), 2
 			runCluster(t, options, runRandomFaults)
 		})
 	}

@@ -9,7 +9,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -21,8 +20,6 @@ const (
 	maxInflightBytes = 8 << 20
 	// maxBacklogBytes bounds both the unsynced and the committed but unapplied entries of a group.
 	maxBacklogBytes = 16 << 20
-	// catchUpRetentionFactor multiplies Config.LogRetentionBytes while a peer is catching up.
-	catchUpRetentionFactor = 16
 )
 
 // Group is this server's replica of one Raft group. It is safe for concurrent use.
@@ -52,6 +49,7 @@ type Group struct {
 	replicaState
 	configurationState
 	writeState
+	retentionState
 	proposalState
 	readState
 	electionState
@@ -71,7 +69,7 @@ func newGroup(n *Node, index uint32) *Group {
 		stateMachine: n.config.NewStateMachine(index),
 		store:        n.database.Store(index),
 		committed:    newSignal(),
-		chunks:       make(chan receivedChunk),
+		chunks:       make(chan receivedChunk, maxPendingChunks),
 	}
 	g.learnerID, g.topologyChanged = n.sender.Incarnation, newSignal()
 	g.isEmpty = !n.membership.isInitialized.Load()
@@ -129,6 +127,7 @@ func (g *Group) stop() {
 	err := g.node.newStoppedError()
 	g.rejectProposals(0, err)
 	g.rejectReads(math.MaxUint64, err)
+	g.rejectChunks(err)
 	g.endLeaderTerm()
 	g.leadership.Store(&leadership{term: g.term})
 	g.unlockWithoutFlush()
@@ -225,7 +224,7 @@ func (g *Group) dispatchMessage(m *raftpb.Message) {
 			g.sendWhenDurable(encoded)
 		}
 	case raftpb.MsgSnap:
-		g.startSnapshot(m.GetTo())
+		g.startCatchUp(m.GetTo())
 	case raftpb.MsgApp:
 		if g.admitAppend(m) {
 			g.send(encodeMessage(g.index, m))
@@ -309,22 +308,7 @@ func (g *Group) tick() {
 		g.demoteSilentFollowers()
 	}
 	g.tickElection()
+	g.tickHandover()
 	g.sampleLag()
 	g.compactLog()
-}
-
-// compactLog drops old applied entries from memory. A leader keeps more of them for a peer that is
-// catching up, which would otherwise need another snapshot as soon as it has installed one.
-func (g *Group) compactLog() {
-	share := g.node.config.LogRetentionBytes / g.node.getView().replicaCount
-	index := g.log.findSuffix(g.appliedIndex, share)
-	if base := g.log.getBaseIndex(); index > base && g.isLeader() {
-		g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if received := max(progress.Match, progress.PendingSnapshot); received >= base && g.isResponding(id) {
-				index = min(index, received)
-			}
-		})
-		index = max(index, g.log.findSuffix(g.appliedIndex, share*catchUpRetentionFactor))
-	}
-	g.log.compact(index)
 }

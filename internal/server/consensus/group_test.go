@@ -382,7 +382,7 @@ func TestSlowSnapshotUnderLoadIsSentOnce(t *testing.T) {
 			time.Sleep(20 * time.Millisecond)
 		}
 		c.requireList(c.servers, slices.Concat(before, during)...)
-		require.InDelta(t, 1_000_000/snapshotChunkBytes+1, c.snapshotChunkCount.Load(), 1)
+		require.InDelta(t, 1_000_000/chunkBytes+1, c.snapshotChunkCount.Load(), 1)
 	})
 }
 

@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	logDirectoryName   = "log"
-	stateDirectoryName = "state"
+	logDirectoryName     = "log"
+	stateDirectoryName   = "state"
+	archiveDirectoryName = "archive"
 )
 
 // Node is one server's replicas. It is safe for concurrent use.
@@ -37,8 +38,11 @@ type Node struct {
 	membership membership
 	rejoin     rejoinState
 	space      spaceState
+	archive    archiveState
 	// minFeatureLevel is what peers must support.
 	minFeatureLevel atomic.Uint32
+	// isFirstGroupStale is set while the replica of group 0 lags behind a known leader.
+	isFirstGroupStale atomic.Bool
 	// segmentWritten wakes the checkpoint goroutine.
 	segmentWritten signal
 	// messageDeferred wakes runDeferredSends.
@@ -72,6 +76,7 @@ func Start(config Config) (*Node, error) {
 	}
 	n.sender = &wire.RaftSender{Incarnation: newLearnerID(), Address: n.self.configuredAddress, FeatureLevel: format.CurrentFeatureLevel}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.initializeArchive(config.FS)
 	n.config.FS = disk.NewSpaceRetryingFS(config.FS, n.waitForSpace)
 	n.closeOnce = sync.OnceValue(n.close)
 	if err := n.openStorage(); err != nil {
@@ -81,7 +86,7 @@ func Start(config Config) (*Node, error) {
 	n.space.canWait.Store(true)
 
 	wire.StepRaft.HandleInline(config.Server, n.handleStepRaft)
-	wire.InstallSnapshot.Handle(config.Server, n.handleInstallSnapshot)
+	wire.InstallSnapshot.HandleInline(config.Server, n.handleInstallSnapshot)
 	wire.Survey.Handle(config.Server, n.handleSurvey)
 	wire.AddLearner.Handle(config.Server, n.handleAddLearner)
 	wire.GetConsensusStatus.Handle(config.Server, n.handleGetStatus)
@@ -92,6 +97,7 @@ func Start(config Config) (*Node, error) {
 	n.goroutines.Go(n.runTicks)
 	n.goroutines.Go(n.runDeferredSends)
 	n.goroutines.Go(n.runCheckpoints)
+	n.goroutines.Go(n.runArchiver)
 	n.goroutines.Go(n.runRejoin)
 	n.goroutines.Go(n.runSpaceMonitor)
 	return n, nil
@@ -128,7 +134,7 @@ func (n *Node) close() error {
 	if n.database != nil {
 		databaseErr = n.database.Close()
 	}
-	return errors.Join(logErr, databaseErr)
+	return errors.Join(logErr, databaseErr, n.archive.Close())
 }
 
 // fail stops the node. It may be called with a group locked.

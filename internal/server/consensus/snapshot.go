@@ -1,12 +1,8 @@
 package consensus
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
-	"time"
-
-	"go.etcd.io/raft/v3"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -14,33 +10,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
-const (
-	// snapshotChunkBytes is small because heartbeats share the connection.
-	snapshotChunkBytes   = 256 << 10
-	snapshotChunkTimeout = 30 * time.Second
-)
-
-// startSnapshot streams the group's state to the voter or learner id, and reports the outcome to Raft.
-func (g *Group) startSnapshot(id uint64) {
-	to, term := g.findFollower(id), g.term
-	if to == nil {
-		return
-	}
-	g.node.goroutines.Go(func() {
-		status := raft.SnapshotFinish
-		if err := g.sendSnapshot(to.peer, id, term); err != nil {
-			status = raft.SnapshotFailure
-			g.logger.Warn("snapshot transfer failed", "peer", to.name, "error", err)
-		}
-		if g.lock() {
-			if g.term == term {
-				g.raft.ReportSnapshot(id, status)
-			}
-			g.unlock()
-		}
-	})
-}
-
+// sendSnapshot streams the group's state to the voter or learner id.
 func (g *Group) sendSnapshot(to *peer, id, term uint64) error {
 	snapshot, err := g.store.NewSnapshot()
 	if err != nil {
@@ -50,24 +20,29 @@ func (g *Group) sendSnapshot(to *peer, id, term uint64) error {
 	chunk := &wire.SnapshotChunk{
 		Sender: g.node.sender, Group: g.index, TransferId: rand.Uint64(), Index: snapshot.Index, LogTerm: snapshot.Term, Term: term,
 	}
-	byteCount := 0
+	stream := newChunkStream(g.node, to, wire.InstallSnapshot)
+	buffer := make([]byte, 0, chunkBytes)
 	sendChunk := func() error {
-		if !g.isLeaderOf(id, term) {
-			return errcode.New(errcode.Conflict, "term %d has ended, or the peer has restarted", term)
+		if err := g.checkLeaderOf(id, term); err != nil {
+			return err
 		}
-		ctx, cancel := context.WithTimeout(g.node.ctx, snapshotChunkTimeout)
-		defer cancel()
-		_, err := wire.InstallSnapshot.Call(ctx, g.node.config.Pool, to.getAddress(), chunk)
-		chunk.Sequence, chunk.Keys, chunk.Values, byteCount = chunk.Sequence+1, nil, nil, 0
+		err := stream.sendChunk(chunk)
+		if err == nil && (chunk.Last || !stream.lastResponse.GetKeepsOrder()) {
+			err = stream.awaitAllResponses()
+		}
+		chunk.Sequence, chunk.Keys, chunk.Values, buffer = chunk.Sequence+1, chunk.Keys[:0], chunk.Values[:0], buffer[:0]
 		return err
 	}
+	copyToBuffer := func(data []byte) []byte {
+		buffer = append(buffer, data...)
+		return buffer[len(buffer)-len(data):]
+	}
 	var sendErr error
-	err = snapshot.Scan(nil, nil, func(key, value []byte) bool {
-		if byteCount > 0 && byteCount+len(key)+len(value) > snapshotChunkBytes {
+	err = snapshot.ScanBorrowed(func(key, value []byte) bool {
+		if len(buffer) > 0 && len(buffer)+len(key)+len(value) > chunkBytes {
 			sendErr = sendChunk()
 		}
-		chunk.Keys, chunk.Values = append(chunk.Keys, key), append(chunk.Values, value)
-		byteCount += len(key) + len(value)
+		chunk.Keys, chunk.Values = append(chunk.Keys, copyToBuffer(key)), append(chunk.Values, copyToBuffer(value))
 		return sendErr == nil
 	})
 	if err != nil {
@@ -81,40 +56,62 @@ func (g *Group) sendSnapshot(to *peer, id, term uint64) error {
 	return sendChunk()
 }
 
-// isLeaderOf reports whether this server still leads in term, and the peer still uses the Raft ID id.
-func (g *Group) isLeaderOf(id, term uint64) bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.isLeader() && g.term == term && g.isResponding(id)
+// checkLeaderOf returns nil if this server still leads in term, and the peer still uses the Raft ID id.
+func (g *Group) checkLeaderOf(id, term uint64) error {
+	if !g.checkLocked(func() bool { return g.isLeader() && g.term == term && g.isResponding(id) }) {
+		return errcode.New(errcode.Conflict, "term %d has ended, or the peer has restarted", term)
+	}
+	return nil
 }
 
 type receivedChunk struct {
 	*wire.SnapshotChunk
-	from *peer
-	done callback
+	from  *peer
+	reply func(error)
 }
 
-func (n *Node) handleInstallSnapshot(ctx context.Context, caller rpc.Peer, chunk *wire.SnapshotChunk) (*wire.Empty, error) {
+// handleInstallSnapshot runs on the connection's reader, so chunks are queued in the order of their arrival.
+func (n *Node) handleInstallSnapshot(caller rpc.Peer, chunk *wire.SnapshotChunk, respond func(*wire.SnapshotChunkResponse, error)) {
+	reply := func(err error) { respond(&wire.SnapshotChunkResponse{KeepsOrder: true}, err) }
+	if err := n.enqueueChunk(caller, chunk, reply); err != nil {
+		reply(err)
+	}
+}
+
+func (n *Node) enqueueChunk(caller rpc.Peer, chunk *wire.SnapshotChunk, reply func(error)) error {
 	from, err := n.identifySender(caller, chunk.Sender)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	g, err := n.findGroup(chunk.Group)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if len(chunk.Keys) != len(chunk.Values) {
-		return nil, errcode.New(errcode.InvalidArgument, "the snapshot chunk has %d keys and %d values", len(chunk.Keys), len(chunk.Values))
+		return errcode.New(errcode.InvalidArgument, "the snapshot chunk has %d keys and %d values", len(chunk.Keys), len(chunk.Values))
 	}
-	_, err = awaitResult(ctx, func(done callback) {
+	if !g.lock() {
+		return n.newStoppedError()
+	}
+	defer g.mutex.Unlock()
+	select {
+	case g.chunks <- receivedChunk{chunk, from, reply}:
+		return nil
+	default:
+		return errcode.New(errcode.Overloaded, "group %d has %d snapshot chunks queued", g.index, cap(g.chunks))
+	}
+}
+
+// rejectChunks answers the queued chunks of a group that has stopped.
+func (g *Group) rejectChunks(err error) {
+	for {
 		select {
-		case g.chunks <- receivedChunk{chunk, from, done}:
-		case <-ctx.Done():
-		case <-n.ctx.Done():
-			done(nil, n.newStoppedError())
+		case chunk := <-g.chunks:
+			chunk.reply(err)
+		default:
+			return
 		}
-	})
-	return &wire.Empty{}, err
+	}
 }
 
 // snapshotReceiver assembles one snapshot at a time, on the group's apply goroutine. A snapshot is

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,6 +19,10 @@ const (
 	// The reserve is 1/reserveDivisor of the file system, and at most maxReserveBytes.
 	reserveDivisor  = 16
 	maxReserveBytes = 1 << 30
+	// The archive leaves 1/archiveReserveDivisor of the file system free, and at most maxArchiveReserveBytes.
+	// That exceeds the reserve, so the archive is gone before a command is refused.
+	archiveReserveDivisor  = 8
+	maxArchiveReserveBytes = 16 << 30
 	// The log keeps 1/logReserveDivisor of the file system allocated, and at most one segment.
 	logReserveDivisor  = 256
 	spaceRetryInterval = 100 * time.Millisecond
@@ -44,6 +47,19 @@ func (g *Group) CheckSpace() error {
 	return nil
 }
 
+func isBelowReserve(usage vfs.DiskUsage) bool {
+	return usage.AvailBytes < min(usage.TotalBytes/reserveDivisor, maxReserveBytes)
+}
+
+// getArchiveFreeBytes returns how much the archive may grow, or if negative, how much it must shrink.
+func (n *Node) getArchiveFreeBytes() int64 {
+	usage, err := n.config.FS.GetDiskUsage(n.config.Directory)
+	if err != nil {
+		return n.config.LogArchiveBytes
+	}
+	return int64(usage.AvailBytes) - int64(min(usage.TotalBytes/archiveReserveDivisor, maxArchiveReserveBytes))
+}
+
 func (n *Node) getLogReserveBytes() int64 {
 	usage, _ := n.config.FS.GetDiskUsage(n.config.Directory) // A disk of unknown size gets no reserve.
 	return min(int64(usage.TotalBytes/logReserveDivisor), int64(n.config.LogSegmentBytes))
@@ -54,32 +70,38 @@ func (n *Node) waitForSpace() bool {
 	return n.space.canWait.Load() && periodic.Sleep(n.ctx, spaceRetryInterval) == nil
 }
 
+// runSpaceMonitor polls the disk and the peers. Their answers also say which entries need to be kept.
 func (n *Node) runSpaceMonitor() {
 	for range periodic.ImmediateTicks(n.ctx, spaceCheckInterval) {
-		usage, err := n.config.FS.GetDiskUsage(n.config.Directory)
-		if errors.Is(err, vfs.ErrUnsupported) {
-			return
-		}
-		if err == nil {
-			isLow := usage.AvailBytes < min(usage.TotalBytes/reserveDivisor, maxReserveBytes)
+		if usage, err := n.config.FS.GetDiskUsage(n.config.Directory); err == nil {
+			isLow := isBelowReserve(usage)
 			if wasLow := n.space.isLow.Swap(isLow); isLow && !wasLow {
 				n.logger.Warn("the disk is nearly full", "available_bytes", usage.AvailBytes)
 			}
 		}
-		n.markLowGroups()
+		view := n.getView()
+		statuses := n.pollPeers(view)
+		n.markLowGroups(view, statuses)
+		n.recordPeerProgress(view, statuses)
 	}
 }
 
-// markLowGroups counts, in each group of this server, the servers that answer.
-func (n *Node) markLowGroups() {
+// pollPeers returns the statuses of the servers that share a group with this one.
+func (n *Node) pollPeers(view *membershipView) map[string]*wire.ConsensusStatus {
 	ctx, cancel := context.WithTimeout(n.ctx, spaceCheckInterval)
 	defer cancel()
-	view := n.getView()
-	statuses := n.QueryMembers(ctx, func(name string) bool {
-		return name != n.self.name && slices.ContainsFunc(view.Groups, func(assignment *wire.Assignment) bool {
-			return topology.IsHolder(assignment, name) && topology.IsHolder(assignment, n.self.name)
-		})
+	return n.QueryMembers(ctx, func(name string) bool {
+		return slices.ContainsFunc(view.Groups, func(assignment *wire.Assignment) bool { return n.sharesGroup(assignment, name) })
 	})
+}
+
+// sharesGroup reports whether name is another server, and both it and this one hold the group with assignment.
+func (n *Node) sharesGroup(assignment *wire.Assignment, name string) bool {
+	return name != n.self.name && topology.IsHolder(assignment, name) && topology.IsHolder(assignment, n.self.name)
+}
+
+// markLowGroups counts, in each group of this server, the servers that answer.
+func (n *Node) markLowGroups(view *membershipView, statuses map[string]*wire.ConsensusStatus) {
 	statuses[n.self.name] = &wire.ConsensusStatus{LowOnSpace: n.space.isLow.Load()}
 	for index, assignment := range view.Groups {
 		lowCount, sufficientCount, half := 0, 0, len(assignment.Servers)/2

@@ -18,6 +18,8 @@ type lagState struct {
 	leaderCommitIndex uint64
 	// commitSamples holds the commit index at the last two samples, the older first.
 	commitSamples [2]uint64
+	// staleTickCount is the number of consecutive ticks as a leader with Node.isFirstGroupStale set.
+	staleTickCount int
 }
 
 func (g *Group) sampleLag() {

@@ -138,6 +138,8 @@ func (r *Restorer) startTable() error {
 		return err
 	}
 	r.paths = append(r.paths, path)
+	// The disk writes the table while it is built, so that its final sync is short.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: db.pebbleOptions.BytesPerSync})
 	options := db.pebbleOptions.MakeWriterOptions(0, db.pebbleOptions.FormatMajorVersion.MaxTableFormat())
 	r.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	return nil

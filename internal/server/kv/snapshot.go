@@ -34,6 +34,11 @@ func (s *Store) NewSnapshot() (*Snapshot, error) {
 	return snapshot, nil
 }
 
+// EstimateDiskUsage returns about the size of a Snapshot, without the records that are only in memory.
+func (s *Store) EstimateDiskUsage() (uint64, error) {
+	return s.db.pebble.EstimateDiskUsage(getBounds(s.group, nil, nil))
+}
+
 // Scan is like Reader.Scan, but returns an I/O error. visit must not call Scan.
 func (s *Snapshot) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
 	if upper != nil && bytes.Compare(lower, upper) >= 0 {
@@ -41,6 +46,18 @@ func (s *Snapshot) Scan(lower, upper []byte, visit func(key, value []byte) bool)
 	}
 	s.iterator.SetBounds(getBounds(s.group, lower, upper))
 	return mergeCursors(visit, newPebbleCursor(s.iterator))
+}
+
+// ScanBorrowed visits every record without copying it: key and value are valid only until visit returns.
+func (s *Snapshot) ScanBorrowed(visit func(key, value []byte) bool) error {
+	s.iterator.SetBounds(getBounds(s.group, nil, nil))
+	for isValid := s.iterator.First(); isValid; isValid = s.iterator.Next() {
+		value, err := s.iterator.ValueAndErr()
+		if err != nil || !visit(s.iterator.Key()[prefixSize:], value) {
+			return err
+		}
+	}
+	return s.iterator.Error()
 }
 
 // Close releases the state. It is idempotent.

@@ -48,8 +48,9 @@ type Config struct {
 	WallClock func() time.Time
 	// MemoryBytes is the budget of the database's caches and buffers. The default is 512 MiB.
 	MemoryBytes int64
-	// LogSegmentBytes and LogRetentionBytes size the Raft log, as in consensus.Config.
+	// LogSegmentBytes, LogRetentionBytes and LogArchiveBytes size the Raft log, as in consensus.Config.
 	LogSegmentBytes, LogRetentionBytes int
+	LogArchiveBytes                    int64
 
 	// PollInterval is the period at which a shard's leader looks for background work: ended
 	// sessions, placement changes, tombstones, sweeps and trims. The default is 250 ms.

@@ -143,6 +143,7 @@ func (s *Server) startNode() (err error) {
 		Database:          kv.Options{MemoryBytes: config.MemoryBytes},
 		LogSegmentBytes:   config.LogSegmentBytes,
 		LogRetentionBytes: config.LogRetentionBytes,
+		LogArchiveBytes:   config.LogArchiveBytes,
 	})
 	if err != nil {
 		return err

@@ -102,13 +102,15 @@ func (s *simulation) startCluster() {
 	evictionDelay := choose(random, []time.Duration{time.Second, time.Minute})
 	deletionDelay := choose(random, []time.Duration{time.Millisecond, time.Second})
 	relayUsers := choose(random, []string{"nobody", "combiners", "all clients"})
+	// A lagging metadata server catches up from the log archive, or without one from a snapshot.
+	logArchiveBytes := choose(s.newRandom("log archive"), []int64{-1, 1 << 30})
 	options := simcluster.Options{
 		Seed: s.seed, MetaCount: choose(random, []int{3, 3, 5}), StorageCount: choose(random, []int{3, 4, 4}),
 		Observe: newObserver(s.t).observeRequest, AreClientsDistant: relayUsers == "all clients",
 		ConfigureMeta: func(config *meta.Config) {
 			config.ShardCount, config.PlacementGroupCount = shardCount, 4
 			config.MemoryBytes, config.LogSegmentBytes, config.LogRetentionBytes = 1<<20, 32<<10, logRetentionBytes
-			config.DisableRelay = relayUsers == "nobody"
+			config.LogArchiveBytes, config.DisableRelay = logArchiveBytes, relayUsers == "nobody"
 			config.FeedRetention, config.UnlinkGracePeriod = feedRetention, time.Second
 			config.Cluster.SessionTimeout, config.Cluster.DownTimeout, config.Cluster.EvictionDelay = 3*time.Second, 1500*time.Millisecond, evictionDelay
 		},
@@ -124,8 +126,8 @@ func (s *simulation) startCluster() {
 		options.Logger = slog.New(slog.NewTextHandler(s.t.Output(), nil))
 	}
 	s.syncDelay = choose(random, []time.Duration{time.Millisecond, 10 * time.Millisecond})
-	s.logEvent("%d metadata and %d storage servers, log retention %d bytes, feed retention %v, eviction delay %v, deletion delay %v, sync delay %v, relay for %s",
-		options.MetaCount, options.StorageCount, logRetentionBytes, feedRetention, evictionDelay, deletionDelay, s.syncDelay, relayUsers)
+	s.logEvent("%d metadata and %d storage servers, log retention %d bytes, log archive %d bytes, feed retention %v, eviction delay %v, deletion delay %v, sync delay %v, relay for %s",
+		options.MetaCount, options.StorageCount, logRetentionBytes, logArchiveBytes, feedRetention, evictionDelay, deletionDelay, s.syncDelay, relayUsers)
 	s.cluster = simcluster.Start(s.t, options)
 	s.cluster.Net.SetFaults(baseNetwork)
 	for _, node := range s.cluster.GetNodes() {
