@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # Restarts a storage server three times, and prints the time until the cluster is healthy and the CPU time that the
-# metadata server spent meanwhile. The fragments are those of SECONDS of uniformly random small writes.
-# Usage: storage_restart.sh BINARY DIRECTORY SECONDS
+# metadata server spent meanwhile. With SECONDS, it first fragments DATA_SIZE of files by small writes for that long.
+# Usage: storage_restart.sh BINARY DIRECTORY [SECONDS DATA_SIZE]
 set -euo pipefail
-binary=$1 directory=$2 fill_seconds=$3
+binary=$1 directory=$2
 export BLINDFS_CONFIG=$directory/client.toml
 
 get_pid() { jq ".nodes[] | select(.id == \"$1\") | .pid" "$directory/cluster.json"; }
@@ -12,9 +12,11 @@ wait_until_healthy() { until "$binary" status --json | jq -e .healthy >/dev/null
 
 "$binary" dev up --dir "$directory" --meta 1 --storage 3 >/dev/null
 trap '"$binary" dev down --dir "$directory" >/dev/null' EXIT
-# A killed benchmark does not delete its files.
-timeout --foreground -s KILL "$fill_seconds" "$binary" bench --workload small-write --uniform-offsets --data-size 1G --clients 256 --duration 1h || true
-sleep 65
+if (($# > 2)); then
+  # A killed benchmark does not delete its files.
+  timeout --foreground -s KILL "$3" "$binary" bench --workload small-write --uniform-offsets --data-size "$4" --duration 1h || true
+  sleep 65
+fi
 for _ in 1 2 3; do
   wait_until_healthy
   kill -KILL "$(get_pid storage-1)"
