@@ -17,7 +17,7 @@ referenced. At the target, each overwrite causes one addition and one deletion o
 right only if the disk is a consistent snapshot and the queues were drained or stored as well, and a
 directory copied from a running server is neither. So every start reconciles every group in the
 background, while serving. The cost is one listing and one resolution of everything the server holds,
-per restart. That has not been measured at terabytes, and it is the first thing to revisit there.
+per restart. [Digests](group-digests.md) later removed that cost.
 
 **The grace period is on the storage server.** The first protocol had shards hide changes for some
 seconds, so that readers could still fetch superseded versions. That also hid additions: a server that
