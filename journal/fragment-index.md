@@ -87,3 +87,16 @@ tail to recovery, which would drop the acknowledged records after them.
 - On a 64 MiB tmpfs, puts stopped at 87% full and resumed 0.2 s after half of every fragment was erased.
   When another file then took all free space, a write failed with a real `ENOSPC`; reserve puts worked
   again after 0.9 s, and ordinary ones 1.8 s after more deletions. Nothing was lost.
+
+## The key filter at 26 TB
+
+The filter stopped at 64 MiB. A 26 TB server has 25 million full fragments, 38 million last blocks of files, and whatever overwrites
+have fragmented. With the counters of 150 million fragments and one group's filter filled to its rebuild (`TestFiltersOfLargeServerAreAccurateAndBounded`):
+
+| Limit | Memory | False positives |
+|-|-|-|
+| 64 MiB | 67 MB | 44% |
+| 1/65,536 of the live data | 337 MB | 1.1% |
+
+One filter of that size would exist twice during a rebuild, and serve nothing after a restart until the whole index had been read. So each
+placement group has its own. A limit remains, because 26 TB of one-block fragments would need 14 GB.

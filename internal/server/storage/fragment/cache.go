@@ -70,7 +70,7 @@ func (s *Store) waitForCache() error {
 func (s *Store) loadEntry(key Key) (entry, error) {
 	hash := s.hashKey(key)
 	for s.err == nil {
-		if s.filter.excludesKey(hash) {
+		if s.excludesKey(key, hash) {
 			return entry{}, nil
 		}
 		if e, ok := s.cache.findEntry(hash, key); ok {
@@ -112,7 +112,7 @@ func (s *Store) setEntry(key Key, previous, next *entry) {
 	hash := s.hashKey(key)
 	s.cache.generations[0].setEntry(hash, key, previous, next)
 	if next.getFlags()&^previous.getFlags()&isPresent != 0 {
-		s.addToFilters(hash)
+		s.addToFilters(key, hash)
 	}
 	for _, l := range previous.locations {
 		if next.getLiveAt(l.position).IsEmpty() {
@@ -122,5 +122,8 @@ func (s *Store) setEntry(key Key, previous, next *entry) {
 	// Adding first keeps the counters of a segment that holds live blocks throughout.
 	s.counters.addEntry(key.Group, next, 1)
 	s.counters.addEntry(key.Group, previous, -1)
+	if next.getFlags() == 0 && s.counters.groups[key.Group].FragmentCount == 0 {
+		delete(s.filters, key.Group)
+	}
 	s.counters.getGroupDigest(key.Group).delta += next.getDigest(key) - previous.getDigest(key)
 }

@@ -17,8 +17,17 @@ type GroupStats struct {
 	DamagedCount     int64
 }
 
-// Stats describes a store. Its last four fields are the sums of the GroupStats.
+// Add adds other to s.
+func (s *GroupStats) Add(other GroupStats) {
+	s.LiveBytes += other.LiveBytes
+	s.FragmentCount += other.FragmentCount
+	s.UnconfirmedCount += other.UnconfirmedCount
+	s.DamagedCount += other.DamagedCount
+}
+
+// Stats describes a store.
 type Stats struct {
+	GroupStats // of all groups
 	// CapacityBytes is 0 if neither the options nor the file system give one.
 	CapacityBytes int64
 	// DiskBytes is the size of the store's files.
@@ -29,11 +38,6 @@ type Stats struct {
 	GarbageBytes int64
 	// PutBytes and MovedBytes are the records that puts and compaction have written since Open.
 	PutBytes, MovedBytes int64
-
-	LiveBytes        int64
-	FragmentCount    int64
-	UnconfirmedCount int64
-	DamagedCount     int64
 }
 
 // segmentUsage describes a segment that has live blocks.
@@ -151,6 +155,7 @@ func (s *Store) GetStats() Stats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stats := Stats{
+		GroupStats:    s.counters.sumGroups(),
 		CapacityBytes: s.space.capacityBytes,
 		DiskBytes:     usage.FileBytes + usage.SpareBytes + usage.ReserveFileBytes + s.space.indexBytes + s.space.ballastBytes,
 		GarbageBytes:  max(usage.RecordBytes-s.counters.usedBytes, 0),
@@ -160,11 +165,12 @@ func (s *Store) GetStats() Stats {
 	if !s.space.isExhausted() {
 		stats.AvailableBytes = max(s.space.getHeadroom(s.counters.usedBytes)-s.space.unfreeableBytes, 0)
 	}
-	for _, group := range s.counters.groups {
-		stats.LiveBytes += group.LiveBytes
-		stats.FragmentCount += group.FragmentCount
-		stats.UnconfirmedCount += group.UnconfirmedCount
-		stats.DamagedCount += group.DamagedCount
-	}
 	return stats
+}
+
+func (c *counters) sumGroups() (total GroupStats) {
+	for _, group := range c.groups {
+		total.Add(group)
+	}
+	return total
 }

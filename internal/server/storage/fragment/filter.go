@@ -1,6 +1,7 @@
 package fragment
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"math/bits"
@@ -12,6 +13,10 @@ const (
 	// filterBitsPerKey gives about 1% of false positives in a full filter.
 	filterBitsPerKey = 12
 	filterProbeCount = 4
+	// The filters may take 1/filterDivisor of the live data, which is 400 MB of 26 TB, or else an eighth of the cache.
+	filterDivisor = 1 << 16
+	// minFilterCount is the least number of groups among which the filters' fixed headroom is divided.
+	minFilterCount = 64
 	// filterPageSize is the number of keys that a rebuild reads with one iterator.
 	filterPageSize = 1 << 16
 )
@@ -21,7 +26,7 @@ type keyHash uint64
 
 func (s *Store) hashKey(key Key) keyHash { return keyHash(maphash.Comparable(s.hashSeed, key)) }
 
-// keyFilter is a Bloom filter of the keys of all fragments, with all bits of a key in one word.
+// keyFilter is a Bloom filter of the keys of one placement group, with all bits of a key in one word.
 // Nearly every put has a new key, for which it saves the lookups in the cache and in Pebble.
 // Deleted keys stay in it, so it is rebuilt when it is full.
 type keyFilter struct {
@@ -62,19 +67,50 @@ func (f *keyFilter) excludesKey(hash keyHash) bool {
 	return word.Load()&mask != mask
 }
 
+// groupFilters holds the filter of a group. Groups are rebuilt one at a time, so a rebuild needs little memory.
+type groupFilters struct {
+	// current is nil from Open until the first rebuild has ended. next is set during a rebuild.
+	current, next *keyFilter
+}
+
+func (f *groupFilters) needsRebuild() bool {
+	return f.next == nil && (f.current == nil || f.current.remainingCount.Load() < 0)
+}
+
+// excludesKey reports whether the filters prove that key is absent. The caller holds the mutex.
+func (s *Store) excludesKey(key Key, hash keyHash) bool {
+	filters := s.filters[key.Group]
+	return filters == nil || filters.current.excludesKey(hash)
+}
+
 // addToFilters records a key that has become present. The caller holds the mutex.
-func (s *Store) addToFilters(hash keyHash) {
-	s.filter.addKey(hash)
-	s.nextFilter.addKey(hash)
-	if s.filter != nil && s.nextFilter == nil && s.filter.remainingCount.Load() < 0 {
+func (s *Store) addToFilters(key Key, hash keyHash) {
+	filters := s.filters[key.Group]
+	if filters == nil {
+		filters = &groupFilters{current: newKeyFilter(s.getFilterSize(key.Group))}
+		s.filters[key.Group] = filters
+	}
+	filters.current.addKey(hash)
+	filters.next.addKey(hash)
+	if filters.needsRebuild() {
 		s.filterNeeded.notify()
 	}
 }
 
+// getFilterSize returns the capacity of a group's next filter, and its share of the memory. The caller holds the mutex.
+func (s *Store) getFilterSize(group uint32) (keyCount, maxBytes int64) {
+	total, headroom := s.counters.sumGroups(), 8*int64(s.cache.maxGenerationSize)
+	keyCount = s.counters.groups[group].FragmentCount*3/2 + headroom/int64(max(len(s.filters), minFilterCount))
+	share := float64(keyCount) / float64(total.FragmentCount*3/2+headroom)
+	return keyCount, int64(share * float64(max(s.options.CacheBytes/8, total.LiveBytes/filterDivisor)))
+}
+
 func (s *Store) runFilterBuilder(ctx context.Context) error {
 	for {
-		if err := s.rebuildFilter(ctx); err != nil {
-			return err
+		for _, group := range s.listStaleFilters() {
+			if err := cmp.Or(s.rebuildFilter(ctx, group), ctx.Err()); err != nil {
+				return err
+			}
 		}
 		select {
 		case <-ctx.Done():
@@ -84,12 +120,30 @@ func (s *Store) runFilterBuilder(ctx context.Context) error {
 	}
 }
 
-// rebuildFilter replaces the filter. The scan finds the keys that were present when the rebuild began,
-// and addToFilters adds the later ones.
-func (s *Store) rebuildFilter(ctx context.Context) error {
-	next := newKeyFilter(s.GetStats().FragmentCount*3/2+8*int64(s.cache.maxGenerationSize), s.options.CacheBytes/8)
+func (s *Store) listStaleFilters() (groups []uint32) {
 	s.mutex.Lock()
-	s.nextFilter = next
+	defer s.mutex.Unlock()
+	for group, filters := range s.filters {
+		if filters.needsRebuild() {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+// rebuildFilter replaces a group's filter. The scan finds the keys that were present when the rebuild began,
+// and addToFilters adds the later ones.
+func (s *Store) rebuildFilter(ctx context.Context, group uint32) error {
+	s.mutex.Lock()
+	filters := s.filters[group]
+	keyCount, maxBytes := s.getFilterSize(group)
+	s.mutex.Unlock()
+	if filters == nil {
+		return nil
+	}
+	next := newKeyFilter(keyCount, maxBytes)
+	s.mutex.Lock()
+	filters.next = next
 	s.mutex.Unlock()
 	if err := s.publishChanges(isAlwaysNeeded); err != nil {
 		return err
@@ -97,7 +151,7 @@ func (s *Store) rebuildFilter(ctx context.Context) error {
 
 	for after, count := []byte(nil), filterPageSize; count == filterPageSize; {
 		count = 0
-		err := s.scanIndex([]byte{fragmentTable}, after, func(key, _ []byte) (bool, error) {
+		err := s.scanIndex(encodeGroupPrefix(group), after, func(key, _ []byte) (bool, error) {
 			next.addKey(s.hashKey(decodeKey(key[1:])))
 			if count++; count < filterPageSize {
 				return true, nil
@@ -112,6 +166,6 @@ func (s *Store) rebuildFilter(ctx context.Context) error {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.filter, s.nextFilter = next, nil
+	filters.current, filters.next = next, nil
 	return nil
 }

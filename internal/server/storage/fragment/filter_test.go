@@ -1,6 +1,7 @@
 package fragment
 
 import (
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,10 +16,37 @@ import (
 
 func useTinyCache(options *Options) { options.CacheBytes = 32 << 10 }
 
-func getFilter(s *Store) *keyFilter {
+func isExcluded(s *Store, key Key) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.filter
+	return s.excludesKey(key, s.hashKey(key))
+}
+
+// The counters are those of a server with 26 TB in 150 million fragments. One group's filter is then filled.
+func TestFiltersOfLargeServerAreAccurateAndBounded(t *testing.T) {
+	const groupCount, fragmentsPerGroup, probeCount = 75, 2_000_000, 100_000
+	s := &Store{options: Options{CacheBytes: defaultCacheBytes}, counters: newCounters()}
+	setFragmentCount := func(count int64) {
+		for group := range uint32(groupCount) {
+			s.counters.groups[group] = GroupStats{LiveBytes: int64(26e12) / groupCount, FragmentCount: count}
+		}
+	}
+	setFragmentCount(fragmentsPerGroup)
+	filter, random := newKeyFilter(s.getFilterSize(0)), rand.NewPCG(1, 0)
+	for filter.remainingCount.Load() > 0 {
+		filter.addKey(keyHash(random.Uint64()))
+	}
+	falsePositiveCount := 0
+	for range probeCount {
+		if !filter.excludesKey(keyHash(random.Uint64())) {
+			falsePositiveCount++
+		}
+	}
+	t.Logf("%d MB in all, %d false positives in %d", groupCount*8*len(filter.words)/1e6, falsePositiveCount, probeCount)
+	require.Less(t, falsePositiveCount, probeCount/50)
+
+	setFragmentCount(40 * fragmentsPerGroup)
+	require.Less(t, groupCount*8*len(newKeyFilter(s.getFilterSize(0)).words), 400_000_000)
 }
 
 func TestFilterKeepsStoredKeysAcrossRebuilds(t *testing.T) {
@@ -40,7 +68,7 @@ func TestFilterKeepsStoredKeysAcrossRebuilds(t *testing.T) {
 
 		var falsePositiveCount int
 		for id := range 1000 {
-			if !getFilter(s).excludesKey(s.hashKey(newRange(fragmentCount+id, 0, 1).Key())) {
+			if !isExcluded(s, newRange(fragmentCount+id, 0, 1).Key()) {
 				falsePositiveCount++
 			}
 		}
@@ -59,7 +87,7 @@ func TestFilterRebuildKeepsKeysThatAreNotInPebble(t *testing.T) {
 			}
 			return nil
 		})))
-		flushed, cached, concurrent := newRange(1, 0, 1), newRange(2, 0, 1), newRange(3, 0, 1)
+		flushed, cached, concurrent := newRange(1, 0, 1), newRange(4, 0, 1), newRange(7, 0, 1) // of one group
 		mustPut(t, s, flushed)
 		require.NoError(t, s.Checkpoint())
 		synctest.Wait()
@@ -67,7 +95,7 @@ func TestFilterRebuildKeepsKeysThatAreNotInPebble(t *testing.T) {
 
 		resume, result := make(chan struct{}), make(chan error, 1)
 		pause.Store(&resume)
-		go func() { result <- s.rebuildFilter(t.Context()) }()
+		go func() { result <- s.rebuildFilter(t.Context(), flushed.Group) }()
 		synctest.Wait()
 		mustPut(t, s, concurrent)
 		require.Empty(t, result, "the scan has not been paused")

@@ -48,8 +48,10 @@ func benchmarkLargeIndex(b *testing.B, fragmentsPerFile int) {
 		s.mutex.Lock()
 		err := s.waitForCache()
 		s.cache.generations[0].setEntry(s.hashKey(key), key, &entry{}, &e)
-		s.addToFilters(s.hashKey(key))
-		s.counters.groups[0], s.counters.dirtyGroups[0] = GroupStats{FragmentCount: int64(index + 1), LiveBytes: int64(index+1) * format.SealedBlockSize}, struct{}{}
+		s.addToFilters(key, s.hashKey(key))
+		stats := s.counters.groups[key.Group]
+		stats.Add(GroupStats{FragmentCount: 1, LiveBytes: format.SealedBlockSize})
+		s.counters.groups[key.Group], s.counters.dirtyGroups[key.Group] = stats, struct{}{}
 		s.mutex.Unlock()
 		require.NoError(b, err)
 	}
@@ -64,7 +66,7 @@ func benchmarkLargeIndex(b *testing.B, fragmentsPerFile int) {
 	start := time.Now()
 	s = openStore(b, nil, configure)
 	b.ReportMetric(time.Since(start).Seconds()*1000, "restart-ms")
-	for getFilter(s) == nil {
+	for len(s.listStaleFilters()) > 0 {
 		time.Sleep(time.Millisecond)
 	}
 	b.ReportMetric(time.Since(start).Seconds(), "filter-s")
@@ -82,7 +84,9 @@ func benchmarkLargeIndex(b *testing.B, fragmentsPerFile int) {
 	measureLookups("hit-cpu-µs", 0, true)
 	measureLookups("miss-cpu-µs", b.N, false)
 	s.mutex.Lock()
-	s.filter = nil
+	for _, filters := range s.filters {
+		filters.current = nil
+	}
 	s.mutex.Unlock()
 	measureLookups("unfiltered-miss-cpu-µs", 2*b.N, false)
 	var memory runtime.MemStats

@@ -28,7 +28,7 @@ func (s *Store) ListGroup(group uint32, after *Key, limit int) (infos []Info, er
 	if err := s.publishChanges(func(*generation) bool { return after == nil }); err != nil || limit <= 0 {
 		return nil, err
 	}
-	err = s.scanEntries(binary.BigEndian.AppendUint32([]byte{fragmentTable}, group), after, func(key Key, e *entry) bool {
+	err = s.scanEntries(encodeGroupPrefix(group), after, func(key Key, e *entry) bool {
 		s.mutex.Lock()
 		if cached, ok := s.cache.findEntry(s.hashKey(key), key); ok {
 			*e = cached
@@ -126,4 +126,8 @@ func encodeCursor(table byte, after *Key) []byte {
 		return nil
 	}
 	return encodeIndexKey(table, *after)
+}
+
+func encodeGroupPrefix(group uint32) []byte {
+	return binary.BigEndian.AppendUint32([]byte{fragmentTable}, group)
 }

@@ -54,7 +54,11 @@ func (s *Store) loadCheckpoint() error {
 	if err := s.scanIndex([]byte{segmentTable}, nil, s.counters.loadSegment); err != nil {
 		return err
 	}
-	return s.scanIndex([]byte{groupTable}, nil, s.counters.loadGroup)
+	err = s.scanIndex([]byte{groupTable}, nil, s.counters.loadGroup)
+	for group := range s.counters.groups {
+		s.filters[group] = &groupFilters{}
+	}
+	return err
 }
 
 // replayLog applies the records after the checkpoint. It reads only their headers.

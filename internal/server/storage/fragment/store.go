@@ -55,8 +55,8 @@ type Options struct {
 	CapacityBytes int64
 	// SegmentSize is the size of a log segment. The default depends on the capacity.
 	SegmentSize int
-	// CacheBytes is the memory for the index. The default is 512 MiB. The key filter of a large index
-	// takes up to an eighth more, and twice that while it is rebuilt.
+	// CacheBytes is the memory for the index. The default is 512 MiB. The key filters take up to an
+	// eighth more, or 15 MB per TB of live data if that is larger.
 	CacheBytes int64
 	// MaxGarbageAge is the time after which deleted blocks are overwritten or compacted away,
 	// whichever is cheaper. The default is 7 days.
@@ -101,8 +101,7 @@ type Store struct {
 	counters    counters
 	space       space
 	deadRecords deadRecords
-	// filter is nil until the first rebuild has ended. nextFilter is set during a rebuild.
-	filter, nextFilter *keyFilter
+	filters     map[uint32]*groupFilters // of the groups that have fragments
 	// lastErasureSegment is the highest segment that was added to the erasure queue.
 	lastErasureSegment uint64
 }
@@ -137,6 +136,7 @@ func Open(options Options) (*Store, error) {
 		hashSeed:              maphash.MakeSeed(),
 		isFlushed:             true,
 		counters:              newCounters(),
+		filters:               map[uint32]*groupFilters{},
 	}
 	s.cache.initialize(&s.mutex, options.CacheBytes/4*3)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
