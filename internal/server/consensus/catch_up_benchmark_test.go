@@ -75,7 +75,7 @@ func computeChecksum(t testing.TB, g *Group) (checksum uint32) {
 // BenchmarkSnapshot fills an empty server with records of benchmarkCommandSize bytes. Run it with -benchtime 1x.
 func BenchmarkSnapshot(b *testing.B) {
 	for _, groupCount := range []int{1, 4} {
-		for _, byteCount := range []int{200e6, 2000e6} {
+		for _, byteCount := range []int{100e6, 1000e6} {
 			b.Run(fmt.Sprintf("groups=%d/MB=%d", groupCount, byteCount/1e6), func(b *testing.B) {
 				o := startOutage(b, groupCount)
 				require.NoError(b, os.RemoveAll(o.config.getDataDirectory()))
@@ -109,7 +109,7 @@ func fillStore(t testing.TB, g *Group, recordCount int) {
 // BenchmarkArchive commits commands while a server is stopped, restarts another one, and times
 // the catch-up. Run it with -benchtime 1x.
 func BenchmarkArchive(b *testing.B) {
-	for _, commandCount := range []int{500_000, 5_000_000} {
+	for _, commandCount := range []int{400_000, 4_000_000} {
 		b.Run(fmt.Sprintf("commands=%d", commandCount), func(b *testing.B) {
 			o := startOutage(b, 4)
 			start := time.Now()

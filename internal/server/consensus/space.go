@@ -20,9 +20,9 @@ const (
 	reserveDivisor  = 16
 	maxReserveBytes = 1 << 30
 	// The archive leaves 1/archiveReserveDivisor of the file system free, and at most maxArchiveReserveBytes.
-	// That exceeds the reserve, so the archive is gone before a command is refused.
+	// The margin over the reserve covers the writes between two checks, so the archive is gone before a command is refused.
 	archiveReserveDivisor  = 8
-	maxArchiveReserveBytes = 16 << 30
+	maxArchiveReserveBytes = 4 * maxReserveBytes
 	// The log keeps 1/logReserveDivisor of the file system allocated, and at most one segment.
 	logReserveDivisor  = 256
 	spaceRetryInterval = 100 * time.Millisecond

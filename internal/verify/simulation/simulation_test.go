@@ -35,16 +35,14 @@ const (
 
 var baseNetwork = simnet.Faults{MinDelay: 200 * time.Microsecond, MaxDelay: 2 * time.Millisecond}
 
-func TestSeeds(t *testing.T) { runSeeds(t, false) }
+func TestSeeds(t *testing.T) { runSeeds(t, func(*simulation) {}) }
 
-func runSeeds(t *testing.T, withSnapshots bool) {
+func runSeeds(t *testing.T, configure func(*simulation)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := &simulation{seed: seed}
-			if withSnapshots {
-				s.snapshots = &snapshotWorkload{}
-			}
+			configure(s)
 			defer func() {
 				if t.Failed() {
 					t.Logf("faults:\n%sreplay: go test ./internal/verify/simulation -run Seeds -first-seed %d -seeds 1 -count 20 -failfast -server-logs", s.events.String(), seed)
@@ -71,6 +69,8 @@ type simulation struct {
 	workload
 	// snapshots is nil in a run without snapshots.
 	snapshots *snapshotWorkload
+	// catchUp is nil in a run that does not begin with a long outage of a metadata server.
+	catchUp *catchUpObserver
 }
 
 func (s *simulation) run(t *testing.T) {
@@ -80,6 +80,9 @@ func (s *simulation) run(t *testing.T) {
 	s.startFragmenters()
 	if s.snapshots != nil {
 		s.startSnapshots()
+	}
+	if s.catchUp != nil {
+		s.injectMetaOutage()
 	}
 	s.injectFaults()
 	s.logEvent("heal")
@@ -121,6 +124,9 @@ func (s *simulation) startCluster() {
 	}
 	if s.snapshots != nil {
 		options.Observe = delayCuts(options.Observe)
+	}
+	if s.catchUp != nil {
+		logRetentionBytes, logArchiveBytes, options.Observe = 4<<10, 1<<30, s.catchUp.wrapObserver(options.Observe)
 	}
 	if *serverLogs {
 		options.Logger = slog.New(slog.NewTextHandler(s.t.Output(), nil))

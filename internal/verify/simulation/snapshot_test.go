@@ -25,7 +25,9 @@ import (
 const maxMarkCount = 1500
 
 // TestSnapshotSeeds is TestSeeds with a client that creates and deletes snapshots.
-func TestSnapshotSeeds(t *testing.T) { runSeeds(t, true) }
+func TestSnapshotSeeds(t *testing.T) {
+	runSeeds(t, func(s *simulation) { s.snapshots = &snapshotWorkload{} })
+}
 
 // snapshotWorkload is read only after its clients have ended.
 type snapshotWorkload struct {
