@@ -21,5 +21,4 @@ The steps of a write were already in order, but the commit's last step was sprea
 file's keys only to get their reload. `attemptCommit` now calls one function per step, and `retryStaleKeys` is the reload. The queue's file held entries,
 leases and the queue, and is now three. A search for duplicated lines found only import lists, and one for dead code found nothing.
 
-`internal/client` is still one package with about 50 source files. Membership and locks could move out, but they use its unexported sessions, operations and
-keys, so that would export more than it hides.
+`internal/client` stayed one package with about 50 source files, on the guess that a split would export more than it hides. [It was split later](client-packages.md).

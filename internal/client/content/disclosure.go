@@ -20,11 +20,13 @@ import (
 const (
 	// maxDisclosureCount leaves at least half of the 12 bits of an append's size within a block unknown.
 	maxDisclosureCount = 6
-	// reservedDraftCount of those are kept for the client's own leases. Combiners that exit can void any number
-	// of copies without a fault, and a failover then voids one lease.
+	// reservedDraftCount of those drafts are kept for the client's own commits. Any number of copies for combiners
+	// can be wasted without a fault, because combiners exit. Two drafts let the client then commit under its own
+	// lease, and again if a failover ends that lease.
 	reservedDraftCount = 2
-	// A draft past maxDisclosureCount waits for extraDraftDelay, which exceeds session.DefaultTimeout, and each further one
-	// 1<<extraDraftDelayShift times as long. So a call without a timeout never fails, and 12 drafts take two years.
+	// The first draft past maxDisclosureCount waits for extraDraftDelay, and each further one
+	// 1<<extraDraftDelayShift times as long. A call with session.DefaultTimeout fails during the first delay. A
+	// call without a timeout continues, but a server needs two years to obtain 12 drafts from it.
 	extraDraftDelay      = time.Minute
 	extraDraftDelayShift = 4
 )

@@ -16,6 +16,12 @@
 // the same four steps for batch after batch (combiner.go) of the mutations that the others have sealed
 // for it (queued_operation.go).
 //
+// # Terms
+//
+// Every commit raises a file's generation. Its plaintext generation is that of the last commit that did more
+// than reseal or merge blocks; it is what the SDK reports as Generation. A window is an aligned range of
+// format.FragmentBlocks blocks. A client is distant if it uses the relay (Config.DistantRoundTrip).
+//
 // # The other files
 //
 //   - Reads: read.go resolves a block map (block_map.go) and fetches its blocks (fetch.go, cache.go).

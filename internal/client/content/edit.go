@@ -25,8 +25,8 @@ func (s *Store) EditBlocks(ctx context.Context, id format.FileID, firstBlock uin
 	return err
 }
 
-// edit applies a kindEdit. One past the edge rewrites the edge block instead, so that the commit checks the
-// length that it was skipped for.
+// edit applies a kindEdit. An edit of a block past the edge is skipped, which is right only if the base's length
+// is still current. The draft therefore rewrites the edge block unchanged, so that the commit check verifies it.
 func (d *draft) edit(m mutation) error {
 	edge := getBlockIndex(d.length)
 	index := min(getBlockIndex(m.offset), edge)

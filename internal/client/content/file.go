@@ -85,8 +85,9 @@ func (f *file) openState(ctx context.Context, sealed *wire.FileState) (*fileStat
 	return state, nil
 }
 
-// recordState ignores the older state of a pin or a stale lookup. Its length would make mayReachEdge take a
-// write at the end of the file for an interior one.
+// recordState keeps state as lastState unless that is newer. A pin or a stale lookup can return an older state
+// with a greater length, under which mayReachEdge would take a write at the end of the file for an interior one. A
+// change of plaintext that this client did not commit sets isShared.
 func (f *file) recordState(state *fileState) {
 	for previous := f.lastState.Load(); previous == nil || previous.Generation <= state.Generation; previous = f.lastState.Load() {
 		if f.lastState.CompareAndSwap(previous, state) {

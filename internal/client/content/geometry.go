@@ -13,9 +13,10 @@ func getTouchedBlocks(offset int64, byteCount int) (first, last uint64) {
 	return getBlockIndex(offset), getBlockIndex(offset + int64(byteCount) - 1)
 }
 
-// mayReachEdge reports whether a range that ends at offset end may reach the edge block, under a state
-// that can be stale or nil. Such a range includes the block of end even if it has no byte there. Otherwise a
-// range that ends with the file would show servers whether the edge block is empty.
+// mayReachEdge reports whether a range that ends at offset end may reach the edge block, under a state that can be
+// stale or nil. The caller then includes the block that contains offset end, even if the range has no byte in it.
+// Otherwise a range that ends with the file would leave out the edge block exactly when the length is a multiple
+// of the block size, and servers would learn that length.
 func mayReachEdge(state *fileState, end int64) bool {
 	return state == nil || getBlockIndex(end) >= state.getEdgeIndex()
 }

@@ -32,14 +32,15 @@ type mapCache struct {
 }
 
 type mapRegion struct {
-	// extents is ascending and disjoint. Gaps are holes if isComplete is set. Otherwise it has only this
-	// client's commits.
+	// extents is ascending and disjoint. If isComplete is set, it is the map of the whole region, so its gaps are
+	// holes. Otherwise it has only the extents that this client committed, and its gaps are unknown.
 	extents    []extent
 	isComplete bool
 	// generation is that of the newest update.
 	generation uint64
 	// missCount counts the failed predictions of an incomplete region.
-	missCount            int
+	missCount int
+	// missingConfirmations is the number of lookups that must agree with the region before it predicts again.
 	missingConfirmations int
 }
 
@@ -141,14 +142,17 @@ func (r *mapRegion) applyUpdate(update mapUpdate, first, end uint64) {
 	isOvertaken := update.generation < r.generation
 	switch {
 	case !update.isObserved:
+		// A commit of this client always applies.
 	case r.isComplete && isOvertaken, !r.isComplete && !isWhole:
-		return
+		return // The lookup is older than the region, or too small to complete it.
 	case r.isComplete && slices.Equal(extents, clipExtents(r.extents, first, end)):
 		r.missingConfirmations = max(r.missingConfirmations-1, 0)
 		return
 	case r.isComplete:
 		r.missingConfirmations = requiredConfirmations
-	case isOvertaken: // A busy writer's commits overtake every load.
+	case isOvertaken:
+		// This client committed while the lookup was in flight. A busy writer always does, so dropping the
+		// result would leave its regions incomplete. The commits are applied on top instead.
 		for _, committed := range r.extents {
 			extents = replaceExtents(extents, committed.first, committed.end, []extent{committed})
 		}

@@ -30,8 +30,9 @@ type mutation struct {
 	mayExtend bool
 	// edit changes the block at offset, for a kindEdit.
 	edit BlockEditor
-	// includesEnd is the result of mayReachEdge. It is fixed before the first attempt, because two attempts that
-	// differed in it would reveal an aligned end.
+	// includesEnd adds the block at the end offset to the mutation; see mayReachEdge. It is fixed before the first
+	// attempt: it matters only if the end is block-aligned, so servers that saw two attempts with different blocks
+	// would learn the exact end.
 	includesEnd bool
 	// operation is set for another client's mutation.
 	operation *wire.OperationID

@@ -88,8 +88,8 @@ func (s *Store) findRetired(ctx context.Context, f *file, epoch uint32, first, l
 	return current.state, retired, next, nil
 }
 
-// skipHole returns an index such that no block from first up to it is under a retired epoch. Such a
-// block cannot be written any more, so it is in every generation that is pinned now.
+// skipHole returns an index such that no block from first up to it is under a retired epoch. Shards accept no new
+// block under such an epoch, so a range that is a hole in a generation pinned now can never hold one.
 func (s *Store) skipHole(ctx context.Context, f *file, first uint64) (uint64, error) {
 	pin, err := s.Pin(ctx, f.ID)
 	if err != nil {

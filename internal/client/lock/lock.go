@@ -180,7 +180,9 @@ func (l *lockedFile) applyChanges(ctx context.Context, changes []Lock) (*Conflic
 	}
 }
 
-// findLocalConflict treats a lost lock as one on the whole file: no other owner could write there.
+// findLocalConflict returns a lock of this client that prevents changes. If the held locks were lost with an
+// earlier session, their owners get LockLost. For other owners they conflict whatever their ranges, because those
+// owners' writes to the file would fail until the lost locks are released.
 func (l *lockedFile) findLocalConflict(sessionID uint64, changes ...Lock) (*Conflict, error) {
 	isLost := sessionID != l.sessionID
 	for _, change := range changes {
@@ -227,7 +229,8 @@ func (l *lockedFile) storeRecord(ctx context.Context, sessionID uint64, locks lo
 		return nil, session.ErrReplaced
 	}
 	var reply *wire.UpdateLocksResponse
-	// Loading new keys has a timeout, after which a copy under the old keys may still have applied.
+	// Unavailable means here that a reload of the keyring timed out. An earlier copy of the request, under the old
+	// keys, may have applied, so the request is repeated under the same operation until the shard answers.
 	for isPending := true; isPending; isPending = errors.Is(err, errcode.Unavailable) && ctx.Err() == nil {
 		err = f.UseKeys(ctx, func(keys *seal.FileKeys) (err error) {
 			request := &wire.UpdateLocksRequest{Volume: uint64(f.Volume.ID), File: f.ID[:], Operation: op.ID, ObservedVersion: l.remote.version}

@@ -48,7 +48,8 @@ func (l *lockedFile) attemptRecovery(ctx context.Context) error {
 	return nil
 }
 
-// moveRecord is one attempt to store the held locks under session. It succeeds if another is due.
+// moveRecord is one attempt to store the held locks under sessionID. It also returns nil if it had to wait or lost
+// the compare-and-swap. l.sessionID is then unchanged, and the caller tries again.
 func (l *lockedFile) moveRecord(ctx context.Context, sessionID uint64) error {
 	canRecover, err := l.file.Volume.CanRecover(ctx)
 	if err != nil {
@@ -64,7 +65,8 @@ func (l *lockedFile) moveRecord(ctx context.Context, sessionID uint64) error {
 	if index := slices.IndexFunc(l.remote.records, func(record *wire.LockRecord) bool { return record.Session == l.sessionID }); index >= 0 {
 		return (&Conflict{file: l.file, record: l.remote.records[index]}).Wait(ctx)
 	}
-	// The old record lacks some of the held locks if the reply to a release was lost.
+	// If the reply to a release was lost, l.held has locks that the shard had released, and that another client
+	// may have acquired since.
 	if l.findRemoteConflict(sessionID, l.held...) != nil {
 		return l.newLostError()
 	}

@@ -46,8 +46,9 @@ func NewTable(client *session.Client) *Table {
 	return t
 }
 
-// lockedFile is a client's view of the locks on one file. Its steps run one at a time, in call order.
-// A step changes sessionID, held and changed under the table's mutex, and alone uses remote and lostSession.
+// lockedFile is a client's view of the locks on one file. Only steps change it: functions that runStep runs one at
+// a time, in call order. Other goroutines read sessionID, held and changed, so a step changes those under the
+// table's mutex. Only steps use remote and lostSession, which therefore need no mutex.
 type lockedFile struct {
 	table *Table
 	file  *session.File
@@ -131,8 +132,9 @@ func (t *Table) listExpired(sessionID uint64) (expired []lockedFile) {
 	return expired
 }
 
-// CheckSession fails if a call that runs under sessionID depends on a lock of an earlier session that cannot
-// be recovered. An operation keeps its session, so one that passes applies only while its locks are held.
+// CheckSession implements session.Guard. It fails if the call depends on a lock of a session before sessionID that
+// cannot be recovered. If it succeeds, the operation and its locks belong to the same session. A shard refuses the
+// operations of an expired session, so the operation applies only while those locks are held.
 func (t *Table) CheckSession(ctx context.Context, sessionID uint64) error {
 	for _, locked := range t.listExpired(sessionID) {
 		scope, isScoped := ctx.Value(lockScopeKey{}).(Scope)

@@ -13,8 +13,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -129,19 +127,10 @@ func (m *Manager) addDevices(ctx context.Context, current *keyring.Keyring, devi
 	})
 }
 
-// sendInBatches calls send, which encrypts to each device, on all cores.
+// sendInBatches calls send for each batch of devices. It uses all cores, because send encrypts to each device.
 func sendInBatches(ctx context.Context, devices []keyring.Device, send func(context.Context, []keyring.Device) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(runtime.GOMAXPROCS(0)+1, 16))
-	for batch := range slices.Chunk(devices, wire.MaxMembersPerRequest) {
-		group.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			return send(ctx, batch)
-		})
-	}
-	return group.Wait()
+	batches := slices.Collect(slices.Chunk(devices, wire.MaxMembersPerRequest))
+	return session.RunWithConcurrency(ctx, min(runtime.GOMAXPROCS(0)+1, 16), batches, send)
 }
 
 // ListMembers returns the authenticated devices of a volume, and its open invitations.

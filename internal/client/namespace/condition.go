@@ -22,7 +22,7 @@ type EntryCondition struct {
 	Expected *Info
 }
 
-// conditionSet is the context value under conditionKey. Its files were frozen by session.
+// conditionSet is the context value under conditionKey. Its files were frozen by sessionID.
 type conditionSet struct {
 	conditions []EntryCondition
 	sessionID  uint64
@@ -51,7 +51,7 @@ func (t *Tree) ChangeIf(ctx context.Context, conditions []EntryCondition, change
 			unfreeze, err := t.locks.Freeze(ctx, expected.ID)
 			defer unfreeze()
 			if err == nil {
-				err = t.checkGeneration(ctx, expected)
+				err = t.checkPlaintextUnchanged(ctx, expected)
 			}
 			if err != nil {
 				return err
@@ -61,10 +61,10 @@ func (t *Tree) ChangeIf(ctx context.Context, conditions []EntryCondition, change
 	return change(context.WithValue(ctx, conditionKey{}, conditionSet{conditions, sessionID}))
 }
 
-func (t *Tree) checkGeneration(ctx context.Context, expected *Info) error {
+func (t *Tree) checkPlaintextUnchanged(ctx context.Context, expected *Info) error {
 	actual, err := t.Stat(ctx, expected.ID)
 	if errors.Is(err, errcode.FileDeleted) || err == nil && actual.PlaintextGeneration != expected.PlaintextGeneration {
-		return errcode.New(errcode.Conflict, "file %v no longer has generation %d", expected.ID, expected.PlaintextGeneration)
+		return errcode.New(errcode.Conflict, "file %v no longer has plaintext generation %d", expected.ID, expected.PlaintextGeneration)
 	}
 	return err
 }

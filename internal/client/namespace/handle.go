@@ -170,7 +170,7 @@ type holdUpdate struct {
 	release bool
 }
 
-// listUpdates returns the holds that session lacks, followed by those that it no longer needs.
+// listUpdates returns the holds that sessionID lacks, followed by those that it no longer needs.
 func (table *handleTable) listUpdates(sessionID uint64) (updates []holdUpdate) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()

@@ -37,7 +37,7 @@ func (t *Tree) EnableSpareFiles() {
 	t.spares.isEnabled = true
 }
 
-// takeSpareFile returns a spare file of session, if one is ready. Every call starts to commit another,
+// takeSpareFile returns a spare file of sessionID, if one is ready. Every call starts to commit another,
 // so their number grows until the calls stop missing.
 func (t *Tree) takeSpareFile(sessionID uint64) (spare spareFile, ok bool) {
 	s := &t.spares
@@ -54,7 +54,8 @@ func (t *Tree) takeSpareFile(sessionID uint64) (spare spareFile, ok bool) {
 	return spare, ok
 }
 
-// addSpareFile may commit under a later session than the given one, which no creation then has.
+// addSpareFile commits a spare file and labels it with sessionID. If the session is replaced meanwhile, the label
+// is that of an expired session, so takeSpareFile discards the file.
 func (t *Tree) addSpareFile(ctx context.Context, sessionID uint64) {
 	id := format.NewFileID()
 	contents, err := t.contents.CreateContent(ctx, id, nil)

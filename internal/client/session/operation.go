@@ -58,7 +58,8 @@ func NewNonce() uint64 {
 	return binary.BigEndian.Uint64(nonce[:])
 }
 
-// NewSuccessor passes the slot of an operation that has applied to a new one, which so need not wait for one.
+// NewSuccessor starts an operation in the slot of o, which has applied. Unlike BeginOperation, it never waits for
+// a free slot. Finish on o then leaves the slot with the successor.
 func (o *Operation) NewSuccessor() *Operation {
 	o.hasSuccessor = true
 	id := &wire.OperationID{Session: o.ID.Session, Slot: o.ID.Slot, Sequence: o.client.slots.issueSequence(), Nonce: NewNonce()}
@@ -162,7 +163,8 @@ func (c *Client) RunOperation(ctx context.Context, shard uint32, send func(conte
 		return err
 	}
 	if errors.Is(err, errcode.PermissionDenied) || errors.Is(err, errcode.StaleKeyEpoch) || errors.Is(err, rpc.ErrRefused) {
-		// These refusals precede the shard's slot table, so an earlier copy of the request may have applied.
+		// A shard makes these refusals before it consults its outcome table. If the request was resent, an earlier
+		// copy may therefore have applied, and only an abort can tell.
 		result, abortErr := op.Abandon(ctx, err)
 		var outcome wire.NamespaceOutcome
 		if abortErr == nil && (outcome.UnmarshalVTUnsafe(result) != nil || outcome.ErrorCode == 0) {
