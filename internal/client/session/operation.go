@@ -143,6 +143,8 @@ func (o *Operation) AbortInBackground() {
 	}
 }
 
+// NewOutcomeUnknown returns the error of a mutation that may have applied. It quotes cause without wrapping it,
+// so that callers cannot mistake it for a definite failure.
 func NewOutcomeUnknown(cause error) error {
 	return errcode.New(errcode.OutcomeUnknown, "the operation may or may not have taken effect: %v", cause)
 }

@@ -26,25 +26,25 @@ func (v *Volume) OpenFile(id format.FileID, isWritable bool) *File {
 }
 
 // ReadAt is client.Volume.ReadAt, with the buffered changes applied.
-func (f *File) ReadAt(ctx context.Context, window []byte, offset int64) (int, error) {
-	byteCount, _, err := f.ReadWithGeneration(ctx, window, offset)
+func (f *File) ReadAt(ctx context.Context, destination []byte, offset int64) (int, error) {
+	byteCount, _, err := f.ReadWithGeneration(ctx, destination, offset)
 	return byteCount, err
 }
 
 // ReadWithGeneration is like ReadAt, and also returns the plaintext generation of the data,
 // or 0 if that is unknown or buffered changes apply.
-func (f *File) ReadWithGeneration(ctx context.Context, window []byte, offset int64) (byteCount int, generation uint64, err error) {
+func (f *File) ReadWithGeneration(ctx context.Context, destination []byte, offset int64) (byteCount int, plaintextGeneration uint64, err error) {
 	pending, release, err := f.volume.holdPending(ctx, f.id)
 	if err != nil {
 		return 0, 0, err
 	}
 	defer release()
-	byteCount, generation, err = f.readAhead.readAt(ctx, window, offset)
+	byteCount, plaintextGeneration, err = f.readAhead.readAt(ctx, destination, offset)
 	if err != nil || len(pending.batch) == 0 {
-		return byteCount, generation, err
+		return byteCount, plaintextGeneration, err
 	}
-	clear(window[byteCount:])
-	// This is the size as far as it lies within the window, which only an append looks beyond.
+	clear(destination[byteCount:])
+	// This is the size as far as it lies within the destination, which only an append looks beyond.
 	size := offset + int64(byteCount)
 	if pending.batch.HasAppend() {
 		info, err := f.volume.StatContent(ctx, f.id)
@@ -55,8 +55,8 @@ func (f *File) ReadWithGeneration(ctx context.Context, window []byte, offset int
 			size = min(size, info.Size)
 		}
 	}
-	size = pending.batch.Overlay(window, offset, size)
-	return int(min(max(size-offset, 0), int64(len(window)))), 0, nil
+	size = pending.batch.Overlay(destination, offset, size)
+	return int(min(max(size-offset, 0), int64(len(destination)))), 0, nil
 }
 
 // Apply buffers or commits a change. It does not keep the change's data.

@@ -60,11 +60,11 @@ func (f *fixture) apply(change content.Change) {
 // requireWindow reads through the File, into a buffer that does not start out as zeros.
 func (f *fixture) requireWindow(model []byte, offset, size int) {
 	f.Helper()
-	window := bytes.Repeat([]byte{0xff}, size)
-	byteCount, err := f.file.ReadAt(f.Context(), window, int64(offset))
+	destination := bytes.Repeat([]byte{0xff}, size)
+	byteCount, err := f.file.ReadAt(f.Context(), destination, int64(offset))
 	require.NoError(f, err)
 	expected := model[min(offset, len(model)):min(offset+size, len(model))]
-	require.True(f, bytes.Equal(expected, window[:byteCount]), "read of %d bytes at %d returned %d bytes that differ from the %d expected", size, offset, byteCount, len(expected))
+	require.True(f, bytes.Equal(expected, destination[:byteCount]), "read of %d bytes at %d returned %d bytes that differ from the %d expected", size, offset, byteCount, len(expected))
 }
 
 // requireCommitted reads the whole file through the other client.

@@ -25,13 +25,13 @@ const (
 
 var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
-// chunk is an aligned part of a file. data and generation are set once fetched is closed.
+// chunk is an aligned part of a file. data and plaintextGeneration are set once fetched is closed.
 type chunk struct {
 	data *[chunkSize]byte
-	// generation is the plaintext generation of data, or 0 if the fetch failed.
-	generation uint64
-	fetched    chan struct{}
-	discard    context.CancelFunc
+	// plaintextGeneration is that of data, or 0 if the fetch failed.
+	plaintextGeneration uint64
+	fetched             chan struct{}
+	discard             context.CancelFunc
 }
 
 // readAhead prefetches for the sequential reads of one File. Its decisions depend on block indices alone,
@@ -52,22 +52,22 @@ type readAhead struct {
 	expiry    *time.Timer
 }
 
-func (r *readAhead) readAt(ctx context.Context, window []byte, offset int64) (int, uint64, error) {
-	if offset >= 0 && offset < format.MaxFileSize && len(window) > 0 && r.isBusy.CompareAndSwap(false, true) {
-		byteCount, isServed := r.readChunks(ctx, window, offset)
-		generation := r.lastCheck.GetPlaintextGeneration()
+func (r *readAhead) readAt(ctx context.Context, destination []byte, offset int64) (int, uint64, error) {
+	if offset >= 0 && offset < format.MaxFileSize && len(destination) > 0 && r.isBusy.CompareAndSwap(false, true) {
+		byteCount, isServed := r.readChunks(ctx, destination, offset)
+		plaintextGeneration := r.lastCheck.GetPlaintextGeneration()
 		r.endRead()
 		if isServed {
-			return byteCount, generation, nil
+			return byteCount, plaintextGeneration, nil
 		}
 	}
-	byteCount, info, err := r.volume.ReadWithInfo(ctx, r.id, window, offset)
+	byteCount, info, err := r.volume.ReadWithInfo(ctx, r.id, destination, offset)
 	return byteCount, info.GetPlaintextGeneration(), err
 }
 
-// readChunks fills window from the chunks if it can. The direct read that follows otherwise reports any error.
-func (r *readAhead) readChunks(ctx context.Context, window []byte, offset int64) (byteCount int, isServed bool) {
-	first, last := uint64(offset)/format.BlockSize, (uint64(offset)+uint64(len(window))-1)/format.BlockSize
+// readChunks fills destination from the chunks if it can. The direct read that follows otherwise reports any error.
+func (r *readAhead) readChunks(ctx context.Context, destination []byte, offset int64) (byteCount int, isServed bool) {
+	first, last := uint64(offset)/format.BlockSize, (uint64(offset)+uint64(len(destination))-1)/format.BlockSize
 	if first != r.lastBlock && first != r.lastBlock+1 {
 		r.restart(first)
 	}
@@ -85,9 +85,9 @@ func (r *readAhead) readChunks(ctx context.Context, window []byte, offset int64)
 		r.restart(first)
 		return 0, false
 	}
-	window = window[:min(max(r.lastCheck.Size-offset, 0), int64(len(window)))]
-	for index, skipped := 0, offset%chunkSize; byteCount < len(window); index, skipped = index+1, 0 {
-		byteCount += copy(window[byteCount:], r.chunks[index].data[skipped:])
+	destination = destination[:min(max(r.lastCheck.Size-offset, 0), int64(len(destination)))]
+	for index, skipped := 0, offset%chunkSize; byteCount < len(destination); index, skipped = index+1, 0 {
+		byteCount += copy(destination[byteCount:], r.chunks[index].data[skipped:])
 	}
 	return byteCount, true
 }
@@ -112,7 +112,7 @@ func (r *readAhead) startFetch(index uint64) *chunk {
 	c := &chunk{data: chunkPool.Get().(*[chunkSize]byte), fetched: make(chan struct{}), discard: discard}
 	go func() {
 		if _, info, err := r.volume.ReadWithInfo(ctx, r.id, c.data[:], int64(index*chunkSize)); err == nil {
-			c.generation = info.GetPlaintextGeneration()
+			c.plaintextGeneration = info.GetPlaintextGeneration()
 		}
 		close(c.fetched)
 		<-ctx.Done()
@@ -134,7 +134,7 @@ func (r *readAhead) waitForChunks(ctx context.Context, lastBlock uint64) bool {
 		case <-ctx.Done():
 			return false
 		}
-		if c.generation != r.lastCheck.GetPlaintextGeneration() {
+		if c.plaintextGeneration != r.lastCheck.GetPlaintextGeneration() {
 			return false
 		}
 	}

@@ -89,10 +89,10 @@ func TestReadAheadDoesNotMixGenerations(t *testing.T) {
 		offset := f.startReadAhead(model)
 		f.requireWindow(model, offset, 100)
 		model = f.fillFile(8 * chunkSize)
-		window := make([]byte, 4*chunkSize) // It ends past the prefetched chunks.
-		_, err := f.file.ReadAt(f.Context(), window, int64(offset))
+		destination := make([]byte, 4*chunkSize) // It ends past the prefetched chunks.
+		_, err := f.file.ReadAt(f.Context(), destination, int64(offset))
 		require.NoError(f, err)
-		require.True(f, bytes.HasPrefix(model[offset:], window), "the read has data of the old generation")
+		require.True(f, bytes.HasPrefix(model[offset:], destination), "the read has data of the old generation")
 	})
 }
 
