@@ -35,6 +35,13 @@ for safeguard in BARRIER THAW_CHECK SINGLE_FREEZE FROZEN_DELETION; do
   check_model cut_is_linearizable "WITHOUT_$safeguard"
 done
 
+model=$model_directory/read_lease.pml
+check_model none
+for safeguard in VERSION_CHECK TOKEN_ORDER OWN_TOKEN TERM_CHECK TERM_WAIT READ_INDEX LEADER_CHECK PENDING_RECALLS \
+  MISSED_RECALLS SEQUENCE SEND_TIME PAUSE_COUNTING; do
+  check_model cache_is_current "WITHOUT_$safeguard"
+done
+
 model=$model_directory/rejoin.pml
 one_restart=(MAX_TERM=3 MAX_ENTRY=1 MAX_RESTARTS=1)
 five_servers=(SERVERS=5 "${one_restart[@]}" RESTARTABLE=2 CANDIDATES=4)

@@ -41,6 +41,10 @@ unreachable, calls block. With --timeout or a configured timeout, they fail with
 		return err
 	})
 	command.Flags().BoolVar(&options.WriteBack, "write-back", false, "buffer writes in memory until fsync, close or unlock")
+	command.Flags().Func("leases", "`MODE` of read leases, which make repeated reads free: on, off, or auto for on unless the machine is virtual (default auto)", func(text string) (err error) {
+		options.Leases, err = mount.ParseLeaseMode(text)
+		return err
+	})
 	command.Flags().BoolVar(&options.Debug, "debug", false, "log every FUSE request, with file names and the start of the data")
 	command.Flags().StringVar(&profileAddress, "pprof", "", "serve Go profiles on this loopback `address`")
 	return command

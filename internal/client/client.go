@@ -3,6 +3,7 @@
 //
 //	namespace                 directories, inodes and attributes
 //	content, lock, member     the bytes of files; advisory locks; who has a volume's keys
+//	readlease                 the cache that read leases keep current
 //	session                   connections, the session, at-most-once operations, loaded keys
 //	keyring, seal             key management and encryption, without requests
 //

@@ -6,6 +6,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/readlease"
 	"github.com/blindfs/blindfs/internal/client/session"
 )
 
@@ -16,6 +17,7 @@ type Volume struct {
 	*lock.Manager
 	client *Client
 	opened *session.Volume
+	leases *readlease.Cache
 }
 
 // OpenVolume returns a volume with its verified keys.
@@ -28,8 +30,9 @@ func (c *Client) OpenVolume(ctx context.Context, name string) (*Volume, error) {
 }
 
 func (c *Client) newVolume(opened *session.Volume) *Volume {
-	contents, locks := content.NewStore(c.engine, opened), lock.NewManager(c.locks, opened)
-	return &Volume{Tree: namespace.NewTree(opened, contents, locks), Store: contents, Manager: locks, client: c, opened: opened}
+	leases := readlease.New(opened)
+	contents, locks := content.NewStore(c.engine, opened, leases), lock.NewManager(c.locks, opened)
+	return &Volume{Tree: namespace.NewTree(opened, contents, locks, leases), Store: contents, Manager: locks, client: c, opened: opened, leases: leases}
 }
 
 // CheckWritable fails with PermissionDenied if v is a snapshot or the member is a reader.
@@ -48,3 +51,8 @@ func (v *Volume) EnableSessionRecovery() (disable func()) {
 		v.ReleaseRetention()
 	}
 }
+
+// EnableReadLeases lets repeated reads of names, attributes and cached blocks go without a request. They stay
+// linearizable as long as clock counts every pause of this process. It is for long-lived clients, because another
+// client's change of what this one has read then waits for a recall (journal/read-leases.md).
+func (v *Volume) EnableReadLeases(clock readlease.Clock) { v.leases.Enable(clock) }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -87,4 +88,10 @@ func WaitForLock(ctx context.Context, volume *client.Volume, file format.FileID,
 			return err
 		}
 	}
+}
+
+// EnableReadLeases enables leases on Go's clock, which a testing/synctest bubble controls.
+func EnableReadLeases(volume *client.Volume) {
+	start := time.Now()
+	volume.EnableReadLeases(func() time.Duration { return time.Since(start) })
 }

@@ -19,6 +19,11 @@ type extent struct {
 	keyEpoch uint32
 }
 
+// convertExtent converts an extent of this client's own commit.
+func convertExtent(e *wire.Extent) extent {
+	return extent{first: e.FirstBlock, end: e.FirstBlock + uint64(e.BlockCount), writeID: format.WriteID(e.WriteId), keyEpoch: e.KeyEpoch}
+}
+
 // getPiece returns count blocks of the extent, from index first on.
 func (e extent) getPiece(first, count uint64) extent {
 	e.first, e.end = first, first+count

@@ -63,7 +63,7 @@ func (f *file) sendCommit(ctx context.Context, op *session.Operation, request *w
 	if err := op.MarkSent(ctx); err != nil {
 		return nil, err
 	}
-	reply, err := session.Call(ctx, client, f.Shard, wire.Commit, request)
+	reply, err := f.callCommit(ctx, request)
 
 	isPlacementStale := errors.Is(err, errcode.StalePlacement)
 	if isPlacementStale {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/client/readlease"
 	"github.com/blindfs/blindfs/internal/client/seal"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -58,8 +59,8 @@ func (f *file) getBlockKey(index uint64) blockKey {
 	return blockKey{volume: f.Volume.ID, file: f.ID, index: index}
 }
 
-// openState authenticates a state and remembers it.
-func (f *file) openState(ctx context.Context, sealed *wire.FileState) (*fileState, error) {
+// decodeState authenticates a state.
+func (f *file) decodeState(ctx context.Context, sealed *wire.FileState) (*fileState, error) {
 	edgeWriteID, err := format.ParseID[format.WriteID](sealed.GetEdgeWriteId())
 	if err != nil {
 		return nil, errcode.New(errcode.Corrupt, "state of file %v: %v", f.ID, err)
@@ -75,6 +76,12 @@ func (f *file) openState(ctx context.Context, sealed *wire.FileState) (*fileStat
 		state.Size, err = keys.OpenLength(sealed.SealedLength, sealed.BlockCount, edgeWriteID)
 		return err
 	})
+	return state, err
+}
+
+// openState authenticates a state and remembers it.
+func (f *file) openState(ctx context.Context, sealed *wire.FileState) (*fileState, error) {
+	state, err := f.decodeState(ctx, sealed)
 	if err != nil {
 		return nil, err
 	}
@@ -109,12 +116,22 @@ func (f *file) lookUp(ctx context.Context, request *wire.LookupRequest) (*blockM
 	current, err := f.openMap(ctx, reply)
 	if err == nil && request.Pin == nil && request.Snapshot == 0 {
 		f.cacheLookup(request.Ranges, current)
+		if !request.AllowStale {
+			f.leaseMap(request.Ranges, current)
+		}
 	}
 	return current, err
 }
 
 // StatContent returns the current size and generation of a file.
 func (s *Store) StatContent(ctx context.Context, id format.FileID) (Info, error) {
+	var leased Info
+	if s.leases.View(func(view *readlease.View) (ok bool) {
+		leased, ok = GetLeasedInfo(view, id)
+		return ok
+	}) {
+		return leased, nil
+	}
 	current, err := s.getFile(id).lookUp(ctx, &wire.LookupRequest{})
 	if err != nil {
 		return Info{}, err

@@ -87,7 +87,7 @@ func (f *file) cacheCommittedMap(d *draft, extents []*wire.Extent, generation ui
 		maps.applyUpdate(f, mapUpdate{first: first, end: max(first, end), generation: generation})
 	}
 	for _, committed := range extents {
-		written := extent{first: committed.FirstBlock, end: committed.FirstBlock + uint64(committed.BlockCount), writeID: format.WriteID(committed.WriteId), keyEpoch: committed.KeyEpoch}
+		written := convertExtent(committed)
 		maps.applyUpdate(f, mapUpdate{first: written.first, end: written.end, extents: []extent{written}, generation: generation})
 	}
 }

@@ -59,6 +59,10 @@ func (f *file) read(ctx context.Context, buffer []byte, offset int64, pin *wire.
 	f.recordUse(first, last+1)
 	var speculation *speculativeRead
 	if pin == nil {
+		if leased := f.findLeasedMap(first, last); leased != nil {
+			plan := planRead(leased, first, last, buffer, offset)
+			return plan.getResult(leased.state, f.readBlocks(ctx, plan))
+		}
 		speculation = f.startSpeculativeRead(ctx, first, last, buffer, offset)
 	}
 	request := &wire.LookupRequest{Ranges: []*wire.BlockRange{requested}, Pin: pin}
@@ -77,10 +81,7 @@ func (f *file) read(ctx context.Context, buffer []byte, offset int64, pin *wire.
 		speculation.discard()
 		err = f.readBlocks(ctx, plan)
 	}
-	if err != nil || len(plan.buffer) == 0 {
-		return 0, Info{}, err
-	}
-	return int(max(0, min(int64(len(plan.buffer)), current.state.Size-offset))), current.state.Info, nil
+	return plan.getResult(current.state, err)
 }
 
 // readPlan is the part of a read that lies within a file's blocks, and the versions that supply it.
@@ -90,6 +91,14 @@ type readPlan struct {
 	// buffer starts at offset in the file.
 	buffer []byte
 	offset int64
+}
+
+// getResult returns the result of a read whose plan was made for state, and has ended with err.
+func (plan readPlan) getResult(state *fileState, err error) (int, Info, error) {
+	if err != nil || len(plan.buffer) == 0 {
+		return 0, Info{}, err
+	}
+	return int(max(0, min(int64(len(plan.buffer)), state.Size-plan.offset))), state.Info, nil
 }
 
 // planRead plans a read of the blocks first to last. A read of the block before the edge also fetches the edge.

@@ -7,6 +7,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/blindfs/blindfs/internal/client/readlease"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -43,12 +44,13 @@ func NewEngine(client *session.Client) *Engine {
 type Store struct {
 	engine *Engine
 	volume *session.Volume
+	leases *readlease.Cache
 	files  *lru.Cache[format.FileID, *file]
 }
 
 // NewStore returns the Store of volume, which must belong to the client of engine.
-func NewStore(engine *Engine, volume *session.Volume) *Store {
-	return &Store{engine: engine, volume: volume, files: session.NewCache[format.FileID, *file](session.MaxCachedFiles)}
+func NewStore(engine *Engine, volume *session.Volume, leases *readlease.Cache) *Store {
+	return &Store{engine: engine, volume: volume, leases: leases, files: session.NewCache[format.FileID, *file](session.MaxCachedFiles)}
 }
 
 func (s *Store) getFile(id format.FileID) *file {

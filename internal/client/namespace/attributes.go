@@ -101,16 +101,21 @@ func (t *Tree) openInode(ctx context.Context, id format.FileID, view *wire.Inode
 
 // openContents returns what stands for the contents of an inode of any type.
 func (t *Tree) openContents(ctx context.Context, opened openedInode) (content.Info, error) {
-	inode := opened.view.Inode
 	switch {
-	case inode.Type != wire.Inode_FILE:
-		return content.Info{Size: int64(len(opened.attributes.Target)), Generation: inode.Generation, CommitTime: time.Unix(0, inode.ModifyTimeNs)}, nil
+	case opened.view.Inode.Type != wire.Inode_FILE:
+		return opened.describeAsContents(), nil
 	case opened.view.State == nil:
 		return content.Info{}, errcode.New(errcode.DataMissing, "inode %s has no contents", opened.id)
 	}
 	return t.contents.OpenState(ctx, opened.id, opened.view.State)
 }
 
+// describeAsContents is openContents for an inode that is not a regular file.
+func (o openedInode) describeAsContents() content.Info {
+	return content.Info{Size: int64(len(o.attributes.Target)), Generation: o.view.Inode.Generation, CommitTime: time.Unix(0, o.view.Inode.ModifyTimeNs)}
+}
+
+// openInfo authenticates a view that a read has returned, and asks for read leases on it.
 func (t *Tree) openInfo(ctx context.Context, id format.FileID, view *wire.InodeView) (Info, error) {
 	opened, err := t.openInode(ctx, id, view)
 	if err != nil {
@@ -120,20 +125,22 @@ func (t *Tree) openInfo(ctx context.Context, id format.FileID, view *wire.InodeV
 	if err != nil {
 		return Info{}, err
 	}
+	t.leaseInode(opened)
 	return opened.buildInfo(contents), nil
 }
 
-// openChangedInfo is openInfo for the reply to a mutation that has applied. If the reply was delayed
+// openChangedInfo authenticates the reply to a mutation that has applied. If the reply was delayed
 // until the file was reclaimed, the Info describes no contents.
 func (t *Tree) openChangedInfo(ctx context.Context, id format.FileID, view *wire.InodeView) (Info, error) {
-	if view.GetInode().GetType() != wire.Inode_FILE || view.State != nil {
-		return t.openInfo(ctx, id, view)
-	}
 	opened, err := t.openInode(ctx, id, view)
+	var contents content.Info
+	if err == nil && (view.Inode.Type != wire.Inode_FILE || view.State != nil) {
+		contents, err = t.openContents(ctx, opened)
+	}
 	if err != nil {
 		return Info{}, err
 	}
-	return opened.buildInfo(content.Info{}), nil
+	return opened.buildInfo(contents), nil
 }
 
 func (o openedInode) buildInfo(contents content.Info) Info {

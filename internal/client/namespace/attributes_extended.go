@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 
+	"github.com/blindfs/blindfs/internal/client/readlease"
 	"github.com/blindfs/blindfs/internal/client/seal"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -28,6 +29,13 @@ const (
 
 // GetExtendedAttributes returns the extended attributes of an inode by name.
 func (t *Tree) GetExtendedAttributes(ctx context.Context, id format.FileID) (map[string][]byte, error) {
+	var sealed *wire.VersionedValue
+	if t.leases.View(func(view *readlease.View) (ok bool) {
+		sealed, ok = view.Get(getLeasedObject(id), extendedFactKey{}).(*wire.VersionedValue)
+		return ok
+	}) {
+		return t.openExtendedAttributes(ctx, id, sealed)
+	}
 	attributes, _, err := t.fetchExtendedAttributes(ctx, id)
 	return attributes, err
 }
@@ -77,17 +85,24 @@ func (t *Tree) fetchExtendedAttributes(ctx context.Context, id format.FileID) (m
 	if err != nil {
 		return nil, nil, err
 	}
+	t.leases.Put(getLeasedObject(id), view.Inode.GetChangeIndex(), newExtendedFact(view.ExtendedAttributes))
+	attributes, err := t.openExtendedAttributes(ctx, id, view.ExtendedAttributes)
+	return attributes, view.ExtendedAttributes, err
+}
+
+// openExtendedAttributes authenticates sealed, which is nil if the inode has never had any.
+func (t *Tree) openExtendedAttributes(ctx context.Context, id format.FileID, sealed *wire.VersionedValue) (map[string][]byte, error) {
 	var list wire.ExtendedAttributes
-	if view.ExtendedAttributes != nil {
-		if err := t.openVersioned(ctx, id, seal.PurposeExtendedAttributes, view.ExtendedAttributes, &list); err != nil {
-			return nil, nil, err
+	if sealed != nil {
+		if err := t.openVersioned(ctx, id, seal.PurposeExtendedAttributes, sealed, &list); err != nil {
+			return nil, err
 		}
 	}
 	attributes := make(map[string][]byte, len(list.Attributes))
 	for _, attribute := range list.Attributes {
 		attributes[string(attribute.Name)] = attribute.Value
 	}
-	return attributes, view.ExtendedAttributes, nil
+	return attributes, nil
 }
 
 // UpdateExtendedAttributes atomically stores the changes that edit makes, unless it returns an error.

@@ -148,6 +148,10 @@ func (t *Tree) attemptCreation(ctx context.Context, c *creation) (Info, error) {
 		return Info{}, err
 	}
 
+	var entries []entryName
+	if c.name != nil {
+		entries = append(entries, *c.name)
+	}
 	view, err := t.changeNamespace(ctx, func(ctx context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) (err error) {
 		if request.Operation.Session != c.sessionID {
 			return errCreatorReplaced
@@ -164,17 +168,18 @@ func (t *Tree) attemptCreation(ctx context.Context, c *creation) (Info, error) {
 		}
 		request.Change = &wire.ChangeNamespaceRequest_Create_{Create: create}
 		return err
-	})
+	}, entries...)
 	if err != nil {
 		return Info{}, err
 	}
 	t.recentInodes.Add(c.id, view.Inode)
-	if !mode.IsRegular() {
-		return t.openInfo(ctx, c.id, view)
-	}
 	opened, err := t.openInode(ctx, c.id, view)
 	if err != nil {
 		return Info{}, err
 	}
+	if !mode.IsRegular() {
+		contents = opened.describeAsContents()
+	}
+	t.leaseNewInode(opened)
 	return opened.buildInfo(contents), nil
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/blindfs/blindfs/internal/client/seal"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -61,8 +60,8 @@ func (t *Tree) verifyEntry(ctx context.Context, requested entryName, view *wire.
 }
 
 // changeNamespace applies a mutation at most once. build sets the request's change, and is called
-// again if the keys turn out to be retired.
-func (t *Tree) changeNamespace(ctx context.Context, build func(context.Context, *seal.Keys, *wire.ChangeNamespaceRequest) error) (reply *wire.InodeView, err error) {
+// again if the keys turn out to be retired. entries are as in callChange.
+func (t *Tree) changeNamespace(ctx context.Context, build func(context.Context, *seal.Keys, *wire.ChangeNamespaceRequest) error, entries ...entryName) (reply *wire.InodeView, err error) {
 	if err := t.volume.CheckLive(); err != nil {
 		return nil, err
 	}
@@ -77,7 +76,7 @@ func (t *Tree) changeNamespace(ctx context.Context, build func(context.Context, 
 			if err := build(ctx, keys, request); err != nil {
 				return err
 			}
-			reply, refusal = metaclient.Call(ctx, t.volume.Client.Meta(), t.volume.Shard, wire.ChangeNamespace, request)
+			reply, refusal = t.callChange(ctx, request, entries)
 			return refusal
 		})
 		if errors.Is(refusal, errcode.StaleKeyEpoch) {

@@ -31,7 +31,7 @@ func (t *Tree) Link(ctx context.Context, id, parent format.FileID, name string, 
 		link := &wire.ChangeNamespaceRequest_Link{Key: key, Value: entry.buildValue(keys, id), Replace: replace}
 		request.Change = &wire.ChangeNamespaceRequest_Link_{Link: link}
 		return err
-	})
+	}, entry)
 	if err != nil {
 		return Info{}, err
 	}
@@ -57,7 +57,7 @@ func (t *Tree) removeEntry(ctx context.Context, entry entryName, isDirectory boo
 		remove := &wire.ChangeNamespaceRequest_Remove{Key: key, Directory: isDirectory}
 		request.Change = &wire.ChangeNamespaceRequest_Remove_{Remove: remove}
 		return err
-	})
+	}, entry)
 	return err
 }
 
@@ -97,7 +97,7 @@ func (t *Tree) Rename(ctx context.Context, oldParent format.FileID, oldName stri
 			}
 			request.Change = &wire.ChangeNamespaceRequest_Rename_{Rename: rename}
 			return err
-		})
+		}, source, destination)
 		return err
 	})
 }

@@ -83,13 +83,13 @@ func (t *Tree) getNameEpochs(ctx context.Context, key epochDirectory) ([]uint32,
 func (t *Tree) findRetiredHash(ctx context.Context, keys *seal.Keys, candidates *wire.EntryKey) ([]byte, error) {
 	for hashes := range slices.Chunk(candidates.RetiredHashes, wire.MaxRetiredHashes*wire.NameHashSize) {
 		step := &wire.EntryKey{Parent: candidates.Parent, NameHash: candidates.NameHash, RetiredHashes: hashes}
-		switch views, err := t.resolveKeys(ctx, keys, []*wire.EntryKey{step}, true); {
+		switch response, err := t.resolveKeys(ctx, keys, []*wire.EntryKey{step}, true); {
 		case errors.Is(err, errcode.NotFound):
 			return nil, nil // The directory was removed, which the caller's request reports.
 		case err != nil:
 			return nil, err
-		case len(views) > 0:
-			return views[0].RetiredHash, nil
+		case len(response.Views) > 0:
+			return response.Views[0].RetiredHash, nil
 		}
 	}
 	return nil, nil

@@ -29,6 +29,9 @@ type Entry struct {
 // Stat describes an inode. It works for an unlinked inode until that is reclaimed, and then fails
 // with FileDeleted.
 func (t *Tree) Stat(ctx context.Context, id format.FileID) (Info, error) {
+	if info, isCurrent := t.statLeased(id); isCurrent {
+		return info, nil
+	}
 	view, err := t.fetchInode(ctx, &wire.GetInodeRequest{File: id[:]})
 	if err != nil {
 		return Info{}, err
@@ -43,6 +46,9 @@ func (t *Tree) fetchInode(ctx context.Context, request *wire.GetInodeRequest) (*
 
 // Lookup describes the child of a directory entry.
 func (t *Tree) Lookup(ctx context.Context, parent format.FileID, name string) (Info, error) {
+	if info, isCurrent, err := t.lookUpLeased(entryName{parent, name}); isCurrent {
+		return info, err
+	}
 	infos, err := t.ResolveFrom(ctx, parent, []string{name})
 	if err != nil {
 		return Info{}, err
@@ -66,22 +72,25 @@ func (t *Tree) ResolveFrom(ctx context.Context, directory format.FileID, names [
 			return infos, err
 		}
 		steps := t.predictSteps(directory, names[len(infos):])
-		views, err := t.fetchEntries(ctx, steps, false)
+		response, err := t.fetchEntries(ctx, steps, false)
 		if err != nil {
 			return infos, err
 		}
+		views, directoryInode := response.Views, response.Directory
 		for i, step := range steps {
 			if step.parent != directory {
 				break // The prediction was wrong.
 			}
 			if i == len(views) {
+				t.leaseEntry(directoryInode, step, noChild)
 				return infos, newNotFoundError(step)
 			}
 			info, err := t.openStep(ctx, step, views[i])
 			if err != nil {
 				return infos, err
 			}
-			infos, directory = append(infos, info), info.ID
+			t.leaseEntry(directoryInode, step, info.ID)
+			infos, directory, directoryInode = append(infos, info), info.ID, views[i].Inode
 			if len(infos) == len(names) || info.Mode.Type() == fs.ModeSymlink {
 				return infos, nil
 			}
@@ -117,10 +126,16 @@ func (t *Tree) openStep(ctx context.Context, step entryName, view *wire.InodeVie
 		return Info{}, err
 	}
 	info, err := t.openInfo(ctx, child, view)
-	t.recordHint(step, info)
-	t.recentChildren.Add(step, child)
-	t.recentInodes.Add(child, view.Inode)
+	if err == nil {
+		t.recordLookup(step, info, view.Inode)
+	}
 	return info, err
+}
+
+func (t *Tree) recordLookup(name entryName, child Info, inode *wire.Inode) {
+	t.recordHint(name, child)
+	t.recentChildren.Add(name, child.ID)
+	t.recentInodes.Add(child.ID, inode)
 }
 
 func (t *Tree) recordHint(name entryName, child Info) {
@@ -129,7 +144,7 @@ func (t *Tree) recordHint(name entryName, child Info) {
 	}
 }
 
-func (t *Tree) fetchEntries(ctx context.Context, steps []entryName, omitState bool) (views []*wire.InodeView, err error) {
+func (t *Tree) fetchEntries(ctx context.Context, steps []entryName, omitState bool) (response *wire.ResolveNamesResponse, err error) {
 	ctx, cancel := t.volume.Client.WithTimeout(ctx)
 	defer cancel()
 	err = t.volume.Retry(ctx, func() (err error) {
@@ -139,18 +154,18 @@ func (t *Tree) fetchEntries(ctx context.Context, steps []entryName, omitState bo
 				return err
 			}
 		}
-		if views, err = t.resolveKeys(ctx, keys, entryKeys, omitState); err == nil {
-			t.recordRetiredHashes(keys, steps, views)
+		if response, err = t.resolveKeys(ctx, keys, entryKeys, omitState); err == nil {
+			t.recordRetiredHashes(keys, steps, response.Views)
 		}
 		return err
 	})
-	return views, err
+	return response, err
 }
 
-func (t *Tree) resolveKeys(ctx context.Context, keys *seal.Keys, steps []*wire.EntryKey, omitState bool) ([]*wire.InodeView, error) {
+func (t *Tree) resolveKeys(ctx context.Context, keys *seal.Keys, steps []*wire.EntryKey, omitState bool) (*wire.ResolveNamesResponse, error) {
 	request := &wire.ResolveNamesRequest{Volume: uint64(t.volume.ID), Snapshot: t.volume.SnapshotID, Steps: steps, OmitState: omitState, KeyEpoch: keys.Epoch()}
-	response, err := metaclient.Call(ctx, t.volume.Client.Meta(), t.volume.Shard, wire.ResolveNames, request)
-	return response.GetViews(), err
+	request.IncludeDirectory = t.leases.IsEnabled()
+	return metaclient.Call(ctx, t.volume.Client.Meta(), t.volume.Shard, wire.ResolveNames, request)
 }
 
 // predictChild returns the child that an entry has, or had at its last lookup. A lookup serves one call.
@@ -159,14 +174,14 @@ func (t *Tree) predictChild(ctx context.Context, name entryName) (format.FileID,
 		t.recentChildren.Remove(name)
 		return child, nil
 	}
-	views, err := t.fetchEntries(ctx, []entryName{name}, true)
+	response, err := t.fetchEntries(ctx, []entryName{name}, true)
 	if err != nil {
 		return format.FileID{}, err
 	}
-	if len(views) == 0 {
+	if len(response.Views) == 0 {
 		return format.FileID{}, newNotFoundError(name)
 	}
-	return t.verifyEntry(ctx, name, views[0])
+	return t.verifyEntry(ctx, name, response.Views[0])
 }
 
 // ReadDirectory returns a page of entries, in no meaningful order. cursor is nil for the first page
@@ -178,6 +193,9 @@ func (t *Tree) ReadDirectory(ctx context.Context, id format.FileID, cursor []byt
 }
 
 func (t *Tree) readPage(ctx context.Context, id format.FileID, cursor []byte) (entries []Entry, nameHashes [][]byte, next []byte, err error) {
+	if leased, entries := t.findLeasedPage(id, cursor); leased != nil {
+		return entries, leased.nameHashes, leased.next, nil
+	}
 	ctx, cancel := t.volume.Client.WithTimeout(ctx)
 	defer cancel()
 	request := &wire.ListDirectoryRequest{Volume: uint64(t.volume.ID), Snapshot: t.volume.SnapshotID, Directory: id[:], PageToken: cursor}
@@ -198,6 +216,7 @@ func (t *Tree) readPage(ctx context.Context, id format.FileID, cursor []byte) (e
 		entries[i], nameHashes[i] = Entry{name, info}, view.NameHash
 		t.recordHint(entryName{id, name}, info)
 	}
+	t.leasePage(ctx, id, cursor, page, entries)
 	// The copy is nil for an empty token, and does not keep the page in memory.
 	return entries, nameHashes, append([]byte(nil), page.NextPageToken...), nil
 }

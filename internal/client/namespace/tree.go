@@ -5,6 +5,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/client/readlease"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -15,6 +16,7 @@ type Tree struct {
 	volume   *session.Volume
 	contents *content.Store
 	locks    *lock.Manager
+	leases   *readlease.Cache
 
 	// directoryHints predicts the subdirectory of an entry. Every use is checked by a server.
 	directoryHints *lru.Cache[entryName, format.FileID]
@@ -28,12 +30,13 @@ type Tree struct {
 	spares        spareFiles
 }
 
-// NewTree returns the Tree of volume. contents and locks must be those of the same volume.
-func NewTree(volume *session.Volume, contents *content.Store, locks *lock.Manager) *Tree {
+// NewTree returns the Tree of volume. contents, locks and leases must be those of the same volume.
+func NewTree(volume *session.Volume, contents *content.Store, locks *lock.Manager, leases *readlease.Cache) *Tree {
 	return &Tree{
 		volume:   volume,
 		contents: contents,
 		locks:    locks,
+		leases:   leases,
 
 		directoryHints: session.NewCache[entryName, format.FileID](maxDirectoryHints),
 		recentChildren: session.NewCache[entryName, format.FileID](maxRecentHints),

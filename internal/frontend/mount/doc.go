@@ -4,8 +4,8 @@
 // # Coherence
 //
 // The kernel caches no entry, attribute or data: timeouts are zero and files are opened for direct
-// I/O. Each request is one linearizable call of package client, so all mounts agree. The exception is
-// mmap, which needs the page cache. Options.WriteBack relaxes this. A LOOKUP
+// I/O. Each request is one linearizable call of package client, which a read lease may answer, so all mounts agree.
+// The exception is mmap, which needs the page cache. Options.WriteBack relaxes this. A LOOKUP
 // may be answered from an earlier reply of the same system call: see entryCache.
 // rename_linux.go and stale_name_linux.go keep the kernel from acting on names that are outdated.
 //
@@ -40,6 +40,8 @@ type Options struct {
 	// off because a crash loses the buffered writes and other mounts do not see them. It is meant for
 	// distant clients and bulk copies (journal/mount-speed.md).
 	WriteBack bool
+	// Leases is LeasesAuto if empty.
+	Leases LeaseMode
 	// Debug logs every request, with file names and some data, to standard error.
 	Debug bool
 	// Logger receives the cause of each EIO.

@@ -32,8 +32,9 @@ func TestLookupsFromEarlierReplies(t *testing.T) {
 		// statReadCount is the number of reads of the namespace in a stat at depth 4.
 		statReadCount int
 	}{
-		"EntryCache": {[]string{"--allow-other"}, 6},
-		"WriteBack":  {[]string{"--allow-other", "--write-back"}, 6},
+		"EntryCache": {[]string{"--leases", "off", "--allow-other"}, 6},
+		"WriteBack":  {[]string{"--leases", "off", "--allow-other", "--write-back"}, 6},
+		"Leases":     {[]string{"--leases", "on", "--allow-other"}, 0},
 	} {
 		(&fixture{T: t, cluster: cluster, rootA: rootA, rootB: startMount(t, cluster, test.flags...).path}).runCase(name, func(f *fixture) {
 			checkReadCount(f, test.statReadCount)
@@ -46,15 +47,15 @@ func TestLookupsFromEarlierReplies(t *testing.T) {
 	}
 }
 
-var namespaceReadMetric = regexp.MustCompile(`(?m)^blindfs_\w+_count\{.*"(?:ResolveNames|GetInode)".*\} (\d+)$`)
+var metadataReadMetric = regexp.MustCompile(`(?m)^blindfs_\w+_count\{.*"(?:ResolveNames|GetInode|ListDirectory|Lookup)".*\} (\d+)$`)
 
-func countNamespaceReads(f *fixture) (total int) {
+func countMetadataReads(f *fixture) (total int) {
 	for _, node := range f.cluster.MetaNodes() {
 		response, err := http.Get("http://" + node.ProfileAddress + "/metrics")
 		require.NoError(f, err)
 		body, err := io.ReadAll(response.Body)
 		require.NoError(f, errors.Join(err, response.Body.Close()))
-		for _, match := range namespaceReadMetric.FindAllSubmatch(body, -1) {
+		for _, match := range metadataReadMetric.FindAllSubmatch(body, -1) {
 			count, _ := strconv.Atoi(string(match[1]))
 			total += count
 		}
@@ -67,9 +68,9 @@ func checkReadCount(f *fixture, expected int) {
 	require.NoError(f, os.MkdirAll(f.onA("count/inner"), 0o755))
 	f.writeFile(f.onA("count/inner/file"), "")
 	waitUntil(f.T, fmt.Sprintf("a stat takes %d reads", expected), func() bool {
-		before := countNamespaceReads(f)
+		before := countMetadataReads(f)
 		f.statPath(f.onB("count/inner/file"))
-		return countNamespaceReads(f)-before == expected
+		return countMetadataReads(f)-before == expected
 	})
 }
 

@@ -110,6 +110,9 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	if needsPermissionChecks(options) {
 		f.entries, _ = lru.New[entryKey, cachedEntry](maxCachedEntries)
 	}
+	if options.Leases.isEnabled(ctx, f.logger) {
+		volume.EnableReadLeases(readBootClock)
+	}
 	s := &Server{volume: f.volume, mountpoint: mountpoint, logger: f.logger, stopped: make(chan struct{})}
 	if s.prober, err = newProber(mountpoint); err != nil {
 		return nil, err

@@ -875,7 +875,8 @@ type CommitRequest struct {
 	// Blocks that are removed before the extents are applied. It excludes create and a truncation.
 	Hole *BlockRange `protobuf:"bytes,15,opt,name=hole,proto3" json:"hole,omitempty"`
 	// If not 0, the generation that must be the last one to have changed the plaintext.
-	ExpectedGeneration uint64 `protobuf:"varint,21,opt,name=expected_generation,json=expectedGeneration,proto3" json:"expected_generation,omitempty"`
+	ExpectedGeneration uint64         `protobuf:"varint,21,opt,name=expected_generation,json=expectedGeneration,proto3" json:"expected_generation,omitempty"`
+	OwnLeases          *OwnReadLeases `protobuf:"bytes,40,opt,name=own_leases,json=ownLeases,proto3" json:"own_leases,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1020,6 +1021,13 @@ func (x *CommitRequest) GetExpectedGeneration() uint64 {
 		return x.ExpectedGeneration
 	}
 	return 0
+}
+
+func (x *CommitRequest) GetOwnLeases() *OwnReadLeases {
+	if x != nil {
+		return x.OwnLeases
+	}
+	return nil
 }
 
 type EdgeChange struct {
@@ -1746,7 +1754,7 @@ var File_file_proto protoreflect.FileDescriptor
 const file_file_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"file.proto\x12\ablindfs\x1a\fcommon.proto\"\x8c\x02\n" +
+	"file.proto\x12\ablindfs\x1a\fcommon.proto\x1a\x10read_lease.proto\"\x8c\x02\n" +
 	"\tFileState\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1807,7 +1815,7 @@ const file_file_proto_rawDesc = "" +
 	"\fUnpinRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12 \n" +
-	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xe2\x04\n" +
+	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\x99\x05\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
@@ -1826,7 +1834,9 @@ const file_file_proto_rawDesc = "" +
 	"\vuse_reserve\x18\r \x01(\bR\n" +
 	"useReserve\x12'\n" +
 	"\x04hole\x18\x0f \x01(\v2\x13.blindfs.BlockRangeR\x04hole\x12/\n" +
-	"\x13expected_generation\x18\x15 \x01(\x04R\x12expectedGeneration\"\xb2\x01\n" +
+	"\x13expected_generation\x18\x15 \x01(\x04R\x12expectedGeneration\x125\n" +
+	"\n" +
+	"own_leases\x18( \x01(\v2\x16.blindfs.OwnReadLeasesR\townLeases\"\xb2\x01\n" +
 	"\n" +
 	"EdgeChange\x12*\n" +
 	"\x11expected_write_id\x18\x01 \x01(\fR\x0fexpectedWriteId\x122\n" +
@@ -1941,6 +1951,7 @@ var file_file_proto_goTypes = []any{
 	(*AwaitBatchResponse)(nil), // 21: blindfs.AwaitBatchResponse
 	(*LeaseRequest)(nil),       // 22: blindfs.LeaseRequest
 	(*OperationID)(nil),        // 23: blindfs.OperationID
+	(*OwnReadLeases)(nil),      // 24: blindfs.OwnReadLeases
 }
 var file_file_proto_depIdxs = []int32{
 	4,  // 0: blindfs.LookupRequest.ranges:type_name -> blindfs.BlockRange
@@ -1959,24 +1970,25 @@ var file_file_proto_depIdxs = []int32{
 	14, // 13: blindfs.CommitRequest.combined:type_name -> blindfs.CombinedOperation
 	0,  // 14: blindfs.CommitRequest.relay:type_name -> blindfs.RelayMode
 	4,  // 15: blindfs.CommitRequest.hole:type_name -> blindfs.BlockRange
-	23, // 16: blindfs.CombinedOperation.operation:type_name -> blindfs.OperationID
-	1,  // 17: blindfs.CommitResponse.status:type_name -> blindfs.CommitResponse.Status
-	2,  // 18: blindfs.CommitResponse.state:type_name -> blindfs.FileState
-	4,  // 19: blindfs.CommitResponse.fragmented_pages:type_name -> blindfs.BlockRange
-	19, // 20: blindfs.CommitResponse.next:type_name -> blindfs.Grant
-	17, // 21: blindfs.SubmitRequest.queued:type_name -> blindfs.QueuedOperation
-	4,  // 22: blindfs.SubmitRequest.range:type_name -> blindfs.BlockRange
-	0,  // 23: blindfs.SubmitRequest.relay:type_name -> blindfs.RelayMode
-	23, // 24: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
-	19, // 25: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
-	17, // 26: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
-	8,  // 27: blindfs.Grant.current:type_name -> blindfs.LookupResponse
-	19, // 28: blindfs.AwaitBatchResponse.next:type_name -> blindfs.Grant
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	24, // 16: blindfs.CommitRequest.own_leases:type_name -> blindfs.OwnReadLeases
+	23, // 17: blindfs.CombinedOperation.operation:type_name -> blindfs.OperationID
+	1,  // 18: blindfs.CommitResponse.status:type_name -> blindfs.CommitResponse.Status
+	2,  // 19: blindfs.CommitResponse.state:type_name -> blindfs.FileState
+	4,  // 20: blindfs.CommitResponse.fragmented_pages:type_name -> blindfs.BlockRange
+	19, // 21: blindfs.CommitResponse.next:type_name -> blindfs.Grant
+	17, // 22: blindfs.SubmitRequest.queued:type_name -> blindfs.QueuedOperation
+	4,  // 23: blindfs.SubmitRequest.range:type_name -> blindfs.BlockRange
+	0,  // 24: blindfs.SubmitRequest.relay:type_name -> blindfs.RelayMode
+	23, // 25: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
+	19, // 26: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
+	17, // 27: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
+	8,  // 28: blindfs.Grant.current:type_name -> blindfs.LookupResponse
+	19, // 29: blindfs.AwaitBatchResponse.next:type_name -> blindfs.Grant
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_file_proto_init() }
@@ -1985,6 +1997,7 @@ func file_file_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_read_lease_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -469,7 +469,9 @@ type InodeView struct {
 	// Set if the entry was found under one of EntryKey.retired_hashes.
 	RetiredHash []byte `protobuf:"bytes,6,opt,name=retired_hash,json=retiredHash,proto3" json:"retired_hash,omitempty"`
 	// Set in a listing.
-	NameHash      []byte `protobuf:"bytes,7,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
+	NameHash []byte `protobuf:"bytes,7,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
+	// Set in the reply to a change with own_leases, unless it is a duplicate: the linked inodes that it wrote.
+	ChangedInodes []*ChangedInode `protobuf:"bytes,40,rep,name=changed_inodes,json=changedInodes,proto3" json:"changed_inodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +555,66 @@ func (x *InodeView) GetNameHash() []byte {
 	return nil
 }
 
+func (x *InodeView) GetChangedInodes() []*ChangedInode {
+	if x != nil {
+		return x.ChangedInodes
+	}
+	return nil
+}
+
+// ChangedInode is an inode as a change left it.
+type ChangedInode struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Inode         *Inode                 `protobuf:"bytes,2,opt,name=inode,proto3" json:"inode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangedInode) Reset() {
+	*x = ChangedInode{}
+	mi := &file_namespace_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangedInode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangedInode) ProtoMessage() {}
+
+func (x *ChangedInode) ProtoReflect() protoreflect.Message {
+	mi := &file_namespace_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangedInode.ProtoReflect.Descriptor instead.
+func (*ChangedInode) Descriptor() ([]byte, []int) {
+	return file_namespace_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ChangedInode) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *ChangedInode) GetInode() *Inode {
+	if x != nil {
+		return x.Inode
+	}
+	return nil
+}
+
 // GetInodeRequest reads an InodeView linearizably.
 type GetInodeRequest struct {
 	state                     protoimpl.MessageState `protogen:"open.v1"`
@@ -568,7 +630,7 @@ type GetInodeRequest struct {
 
 func (x *GetInodeRequest) Reset() {
 	*x = GetInodeRequest{}
-	mi := &file_namespace_proto_msgTypes[6]
+	mi := &file_namespace_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +642,7 @@ func (x *GetInodeRequest) String() string {
 func (*GetInodeRequest) ProtoMessage() {}
 
 func (x *GetInodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[6]
+	mi := &file_namespace_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +655,7 @@ func (x *GetInodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInodeRequest.ProtoReflect.Descriptor instead.
 func (*GetInodeRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{6}
+	return file_namespace_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetInodeRequest) GetVolume() uint64 {
@@ -642,14 +704,16 @@ type ResolveNamesRequest struct {
 	// The epoch of the name hashes. If it is retired, a missing entry gives StaleKeyEpoch.
 	KeyEpoch uint32 `protobuf:"varint,4,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
 	// As in LookupRequest.
-	Snapshot      uint64 `protobuf:"varint,30,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Snapshot uint64 `protobuf:"varint,30,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// It needs feature level 1.
+	IncludeDirectory bool `protobuf:"varint,40,opt,name=include_directory,json=includeDirectory,proto3" json:"include_directory,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ResolveNamesRequest) Reset() {
 	*x = ResolveNamesRequest{}
-	mi := &file_namespace_proto_msgTypes[7]
+	mi := &file_namespace_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +725,7 @@ func (x *ResolveNamesRequest) String() string {
 func (*ResolveNamesRequest) ProtoMessage() {}
 
 func (x *ResolveNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[7]
+	mi := &file_namespace_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +738,7 @@ func (x *ResolveNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveNamesRequest.ProtoReflect.Descriptor instead.
 func (*ResolveNamesRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{7}
+	return file_namespace_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ResolveNamesRequest) GetVolume() uint64 {
@@ -712,18 +776,27 @@ func (x *ResolveNamesRequest) GetSnapshot() uint64 {
 	return 0
 }
 
+func (x *ResolveNamesRequest) GetIncludeDirectory() bool {
+	if x != nil {
+		return x.IncludeDirectory
+	}
+	return false
+}
+
 type ResolveNamesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One per step. The list ends before a missing entry, and after a child that is not a directory
 	// or is not the parent of the next step.
-	Views         []*InodeView `protobuf:"bytes,1,rep,name=views,proto3" json:"views,omitempty"`
+	Views []*InodeView `protobuf:"bytes,1,rep,name=views,proto3" json:"views,omitempty"`
+	// Set on request: the parent of the first step, read together with the views.
+	Directory     *Inode `protobuf:"bytes,40,opt,name=directory,proto3" json:"directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResolveNamesResponse) Reset() {
 	*x = ResolveNamesResponse{}
-	mi := &file_namespace_proto_msgTypes[8]
+	mi := &file_namespace_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +808,7 @@ func (x *ResolveNamesResponse) String() string {
 func (*ResolveNamesResponse) ProtoMessage() {}
 
 func (x *ResolveNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[8]
+	mi := &file_namespace_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,12 +821,19 @@ func (x *ResolveNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveNamesResponse.ProtoReflect.Descriptor instead.
 func (*ResolveNamesResponse) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{8}
+	return file_namespace_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ResolveNamesResponse) GetViews() []*InodeView {
 	if x != nil {
 		return x.Views
+	}
+	return nil
+}
+
+func (x *ResolveNamesResponse) GetDirectory() *Inode {
+	if x != nil {
+		return x.Directory
 	}
 	return nil
 }
@@ -773,7 +853,7 @@ type ListNameEpochsRequest struct {
 
 func (x *ListNameEpochsRequest) Reset() {
 	*x = ListNameEpochsRequest{}
-	mi := &file_namespace_proto_msgTypes[9]
+	mi := &file_namespace_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +865,7 @@ func (x *ListNameEpochsRequest) String() string {
 func (*ListNameEpochsRequest) ProtoMessage() {}
 
 func (x *ListNameEpochsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[9]
+	mi := &file_namespace_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +878,7 @@ func (x *ListNameEpochsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNameEpochsRequest.ProtoReflect.Descriptor instead.
 func (*ListNameEpochsRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{9}
+	return file_namespace_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListNameEpochsRequest) GetVolume() uint64 {
@@ -839,7 +919,7 @@ type ListNameEpochsResponse struct {
 
 func (x *ListNameEpochsResponse) Reset() {
 	*x = ListNameEpochsResponse{}
-	mi := &file_namespace_proto_msgTypes[10]
+	mi := &file_namespace_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +931,7 @@ func (x *ListNameEpochsResponse) String() string {
 func (*ListNameEpochsResponse) ProtoMessage() {}
 
 func (x *ListNameEpochsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[10]
+	mi := &file_namespace_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +944,7 @@ func (x *ListNameEpochsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNameEpochsResponse.ProtoReflect.Descriptor instead.
 func (*ListNameEpochsResponse) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{10}
+	return file_namespace_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListNameEpochsResponse) GetEpochs() []uint32 {
@@ -890,7 +970,7 @@ type ListDirectoryRequest struct {
 
 func (x *ListDirectoryRequest) Reset() {
 	*x = ListDirectoryRequest{}
-	mi := &file_namespace_proto_msgTypes[11]
+	mi := &file_namespace_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +982,7 @@ func (x *ListDirectoryRequest) String() string {
 func (*ListDirectoryRequest) ProtoMessage() {}
 
 func (x *ListDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[11]
+	mi := &file_namespace_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +995,7 @@ func (x *ListDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*ListDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{11}
+	return file_namespace_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListDirectoryRequest) GetVolume() uint64 {
@@ -951,13 +1031,15 @@ type ListDirectoryResponse struct {
 	Views []*InodeView           `protobuf:"bytes,1,rep,name=views,proto3" json:"views,omitempty"`
 	// Empty on the last page.
 	NextPageToken []byte `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// Read together with the entries. The first release does not set it.
+	Directory     *Inode `protobuf:"bytes,40,opt,name=directory,proto3" json:"directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDirectoryResponse) Reset() {
 	*x = ListDirectoryResponse{}
-	mi := &file_namespace_proto_msgTypes[12]
+	mi := &file_namespace_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1051,7 @@ func (x *ListDirectoryResponse) String() string {
 func (*ListDirectoryResponse) ProtoMessage() {}
 
 func (x *ListDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[12]
+	mi := &file_namespace_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1064,7 @@ func (x *ListDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*ListDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{12}
+	return file_namespace_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListDirectoryResponse) GetViews() []*InodeView {
@@ -995,6 +1077,13 @@ func (x *ListDirectoryResponse) GetViews() []*InodeView {
 func (x *ListDirectoryResponse) GetNextPageToken() []byte {
 	if x != nil {
 		return x.NextPageToken
+	}
+	return nil
+}
+
+func (x *ListDirectoryResponse) GetDirectory() *Inode {
+	if x != nil {
+		return x.Directory
 	}
 	return nil
 }
@@ -1018,13 +1107,14 @@ type ChangeNamespaceRequest struct {
 	Change isChangeNamespaceRequest_Change `protobuf_oneof:"change"`
 	// The change fails with Conflict unless all hold. At most 64. They need feature level 1.
 	Conditions    []*EntryCondition `protobuf:"bytes,10,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	OwnLeases     *OwnReadLeases    `protobuf:"bytes,40,opt,name=own_leases,json=ownLeases,proto3" json:"own_leases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeNamespaceRequest) Reset() {
 	*x = ChangeNamespaceRequest{}
-	mi := &file_namespace_proto_msgTypes[13]
+	mi := &file_namespace_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1126,7 @@ func (x *ChangeNamespaceRequest) String() string {
 func (*ChangeNamespaceRequest) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[13]
+	mi := &file_namespace_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1139,7 @@ func (x *ChangeNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{13}
+	return file_namespace_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChangeNamespaceRequest) GetVolume() uint64 {
@@ -1141,6 +1231,13 @@ func (x *ChangeNamespaceRequest) GetConditions() []*EntryCondition {
 	return nil
 }
 
+func (x *ChangeNamespaceRequest) GetOwnLeases() *OwnReadLeases {
+	if x != nil {
+		return x.OwnLeases
+	}
+	return nil
+}
+
 type isChangeNamespaceRequest_Change interface {
 	isChangeNamespaceRequest_Change()
 }
@@ -1197,7 +1294,7 @@ type ReserveInodeRequest struct {
 
 func (x *ReserveInodeRequest) Reset() {
 	*x = ReserveInodeRequest{}
-	mi := &file_namespace_proto_msgTypes[14]
+	mi := &file_namespace_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1306,7 @@ func (x *ReserveInodeRequest) String() string {
 func (*ReserveInodeRequest) ProtoMessage() {}
 
 func (x *ReserveInodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[14]
+	mi := &file_namespace_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1319,7 @@ func (x *ReserveInodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveInodeRequest.ProtoReflect.Descriptor instead.
 func (*ReserveInodeRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{14}
+	return file_namespace_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReserveInodeRequest) GetVolume() uint64 {
@@ -1266,7 +1363,7 @@ type NamespaceOutcome struct {
 
 func (x *NamespaceOutcome) Reset() {
 	*x = NamespaceOutcome{}
-	mi := &file_namespace_proto_msgTypes[15]
+	mi := &file_namespace_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1375,7 @@ func (x *NamespaceOutcome) String() string {
 func (*NamespaceOutcome) ProtoMessage() {}
 
 func (x *NamespaceOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[15]
+	mi := &file_namespace_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1388,7 @@ func (x *NamespaceOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceOutcome.ProtoReflect.Descriptor instead.
 func (*NamespaceOutcome) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{15}
+	return file_namespace_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NamespaceOutcome) GetErrorCode() uint32 {
@@ -1335,7 +1432,7 @@ type UpdateHoldsRequest struct {
 
 func (x *UpdateHoldsRequest) Reset() {
 	*x = UpdateHoldsRequest{}
-	mi := &file_namespace_proto_msgTypes[16]
+	mi := &file_namespace_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1444,7 @@ func (x *UpdateHoldsRequest) String() string {
 func (*UpdateHoldsRequest) ProtoMessage() {}
 
 func (x *UpdateHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[16]
+	mi := &file_namespace_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1457,7 @@ func (x *UpdateHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{16}
+	return file_namespace_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateHoldsRequest) GetVolume() uint64 {
@@ -1415,7 +1512,7 @@ type NamespaceCommand struct {
 
 func (x *NamespaceCommand) Reset() {
 	*x = NamespaceCommand{}
-	mi := &file_namespace_proto_msgTypes[17]
+	mi := &file_namespace_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1524,7 @@ func (x *NamespaceCommand) String() string {
 func (*NamespaceCommand) ProtoMessage() {}
 
 func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[17]
+	mi := &file_namespace_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1537,7 @@ func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{17}
+	return file_namespace_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NamespaceCommand) GetCommand() isNamespaceCommand_Command {
@@ -1547,7 +1644,7 @@ type ChangeNamespaceRequest_Create struct {
 
 func (x *ChangeNamespaceRequest_Create) Reset() {
 	*x = ChangeNamespaceRequest_Create{}
-	mi := &file_namespace_proto_msgTypes[18]
+	mi := &file_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1656,7 @@ func (x *ChangeNamespaceRequest_Create) String() string {
 func (*ChangeNamespaceRequest_Create) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Create) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[18]
+	mi := &file_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1669,7 @@ func (x *ChangeNamespaceRequest_Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNamespaceRequest_Create.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_Create) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{13, 0}
+	return file_namespace_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *ChangeNamespaceRequest_Create) GetFile() []byte {
@@ -1629,7 +1726,7 @@ type ChangeNamespaceRequest_Link struct {
 
 func (x *ChangeNamespaceRequest_Link) Reset() {
 	*x = ChangeNamespaceRequest_Link{}
-	mi := &file_namespace_proto_msgTypes[19]
+	mi := &file_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1738,7 @@ func (x *ChangeNamespaceRequest_Link) String() string {
 func (*ChangeNamespaceRequest_Link) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[19]
+	mi := &file_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1751,7 @@ func (x *ChangeNamespaceRequest_Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNamespaceRequest_Link.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_Link) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{13, 1}
+	return file_namespace_proto_rawDescGZIP(), []int{14, 1}
 }
 
 func (x *ChangeNamespaceRequest_Link) GetKey() *EntryKey {
@@ -1689,7 +1786,7 @@ type ChangeNamespaceRequest_Remove struct {
 
 func (x *ChangeNamespaceRequest_Remove) Reset() {
 	*x = ChangeNamespaceRequest_Remove{}
-	mi := &file_namespace_proto_msgTypes[20]
+	mi := &file_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1798,7 @@ func (x *ChangeNamespaceRequest_Remove) String() string {
 func (*ChangeNamespaceRequest_Remove) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[20]
+	mi := &file_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1811,7 @@ func (x *ChangeNamespaceRequest_Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNamespaceRequest_Remove.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_Remove) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{13, 2}
+	return file_namespace_proto_rawDescGZIP(), []int{14, 2}
 }
 
 func (x *ChangeNamespaceRequest_Remove) GetKey() *EntryKey {
@@ -1746,7 +1843,7 @@ type ChangeNamespaceRequest_Rename struct {
 
 func (x *ChangeNamespaceRequest_Rename) Reset() {
 	*x = ChangeNamespaceRequest_Rename{}
-	mi := &file_namespace_proto_msgTypes[21]
+	mi := &file_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1855,7 @@ func (x *ChangeNamespaceRequest_Rename) String() string {
 func (*ChangeNamespaceRequest_Rename) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[21]
+	mi := &file_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1868,7 @@ func (x *ChangeNamespaceRequest_Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNamespaceRequest_Rename.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_Rename) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{13, 3}
+	return file_namespace_proto_rawDescGZIP(), []int{14, 3}
 }
 
 func (x *ChangeNamespaceRequest_Rename) GetSource() *EntryKey {
@@ -1820,7 +1917,7 @@ type ChangeNamespaceRequest_ResealName struct {
 
 func (x *ChangeNamespaceRequest_ResealName) Reset() {
 	*x = ChangeNamespaceRequest_ResealName{}
-	mi := &file_namespace_proto_msgTypes[22]
+	mi := &file_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1929,7 @@ func (x *ChangeNamespaceRequest_ResealName) String() string {
 func (*ChangeNamespaceRequest_ResealName) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_ResealName) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[22]
+	mi := &file_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1942,7 @@ func (x *ChangeNamespaceRequest_ResealName) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use ChangeNamespaceRequest_ResealName.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_ResealName) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{13, 4}
+	return file_namespace_proto_rawDescGZIP(), []int{14, 4}
 }
 
 func (x *ChangeNamespaceRequest_ResealName) GetKey() *EntryKey {
@@ -1875,7 +1972,7 @@ type ChangeNamespaceRequest_SetAttributes struct {
 
 func (x *ChangeNamespaceRequest_SetAttributes) Reset() {
 	*x = ChangeNamespaceRequest_SetAttributes{}
-	mi := &file_namespace_proto_msgTypes[23]
+	mi := &file_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1984,7 @@ func (x *ChangeNamespaceRequest_SetAttributes) String() string {
 func (*ChangeNamespaceRequest_SetAttributes) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[23]
+	mi := &file_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1997,7 @@ func (x *ChangeNamespaceRequest_SetAttributes) ProtoReflect() protoreflect.Messa
 
 // Deprecated: Use ChangeNamespaceRequest_SetAttributes.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_SetAttributes) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{13, 5}
+	return file_namespace_proto_rawDescGZIP(), []int{14, 5}
 }
 
 func (x *ChangeNamespaceRequest_SetAttributes) GetFile() []byte {
@@ -1935,7 +2032,7 @@ type UpdateHoldsRequest_Hold struct {
 
 func (x *UpdateHoldsRequest_Hold) Reset() {
 	*x = UpdateHoldsRequest_Hold{}
-	mi := &file_namespace_proto_msgTypes[24]
+	mi := &file_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2044,7 @@ func (x *UpdateHoldsRequest_Hold) String() string {
 func (*UpdateHoldsRequest_Hold) ProtoMessage() {}
 
 func (x *UpdateHoldsRequest_Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[24]
+	mi := &file_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2057,7 @@ func (x *UpdateHoldsRequest_Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldsRequest_Hold.ProtoReflect.Descriptor instead.
 func (*UpdateHoldsRequest_Hold) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{16, 0}
+	return file_namespace_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *UpdateHoldsRequest_Hold) GetFile() []byte {
@@ -1995,7 +2092,7 @@ type NamespaceCommand_ReclaimOrphans struct {
 
 func (x *NamespaceCommand_ReclaimOrphans) Reset() {
 	*x = NamespaceCommand_ReclaimOrphans{}
-	mi := &file_namespace_proto_msgTypes[25]
+	mi := &file_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2104,7 @@ func (x *NamespaceCommand_ReclaimOrphans) String() string {
 func (*NamespaceCommand_ReclaimOrphans) ProtoMessage() {}
 
 func (x *NamespaceCommand_ReclaimOrphans) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[25]
+	mi := &file_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2117,7 @@ func (x *NamespaceCommand_ReclaimOrphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand_ReclaimOrphans.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand_ReclaimOrphans) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{17, 0}
+	return file_namespace_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *NamespaceCommand_ReclaimOrphans) GetThroughSequence() uint64 {
@@ -2048,7 +2145,7 @@ type NamespaceCommand_TrimTombstones struct {
 
 func (x *NamespaceCommand_TrimTombstones) Reset() {
 	*x = NamespaceCommand_TrimTombstones{}
-	mi := &file_namespace_proto_msgTypes[26]
+	mi := &file_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2157,7 @@ func (x *NamespaceCommand_TrimTombstones) String() string {
 func (*NamespaceCommand_TrimTombstones) ProtoMessage() {}
 
 func (x *NamespaceCommand_TrimTombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[26]
+	mi := &file_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2170,7 @@ func (x *NamespaceCommand_TrimTombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand_TrimTombstones.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand_TrimTombstones) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{17, 1}
+	return file_namespace_proto_rawDescGZIP(), []int{18, 1}
 }
 
 func (x *NamespaceCommand_TrimTombstones) GetTargetShard() uint32 {
@@ -2095,7 +2192,7 @@ var File_namespace_proto protoreflect.FileDescriptor
 const file_namespace_proto_rawDesc = "" +
 	"\n" +
 	"\x0fnamespace.proto\x12\ablindfs\x1a\fcommon.proto\x1a\n" +
-	"file.proto\"\xcd\x04\n" +
+	"file.proto\x1a\x10read_lease.proto\"\xcd\x04\n" +
 	"\x05Inode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.blindfs.Inode.TypeR\x04type\x12\x1d\n" +
 	"\n" +
@@ -2138,7 +2235,7 @@ const file_namespace_proto_rawDesc = "" +
 	"sealedName\"K\n" +
 	"\x0eEntryCondition\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12\x14\n" +
-	"\x05child\x18\x02 \x01(\fR\x05child\"\x9a\x02\n" +
+	"\x05child\x18\x02 \x01(\fR\x05child\"\xd8\x02\n" +
 	"\tInodeView\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.blindfs.InodeR\x05inode\x12\x1f\n" +
@@ -2147,23 +2244,29 @@ const file_namespace_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\v2\x12.blindfs.FileStateR\x05state\x12H\n" +
 	"\x13extended_attributes\x18\x05 \x01(\v2\x17.blindfs.VersionedValueR\x12extendedAttributes\x12!\n" +
 	"\fretired_hash\x18\x06 \x01(\fR\vretiredHash\x12\x1b\n" +
-	"\tname_hash\x18\a \x01(\fR\bnameHash\"\xb8\x01\n" +
+	"\tname_hash\x18\a \x01(\fR\bnameHash\x12<\n" +
+	"\x0echanged_inodes\x18( \x03(\v2\x15.blindfs.ChangedInodeR\rchangedInodes\"H\n" +
+	"\fChangedInode\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\x12$\n" +
+	"\x05inode\x18\x02 \x01(\v2\x0e.blindfs.InodeR\x05inode\"\xb8\x01\n" +
 	"\x0fGetInodeRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x1d\n" +
 	"\n" +
 	"omit_state\x18\x03 \x01(\bR\tomitState\x12>\n" +
 	"\x1binclude_extended_attributes\x18\x04 \x01(\bR\x19includeExtendedAttributes\x12\x1a\n" +
-	"\bsnapshot\x18\x1e \x01(\x04R\bsnapshot\"\xae\x01\n" +
+	"\bsnapshot\x18\x1e \x01(\x04R\bsnapshot\"\xdb\x01\n" +
 	"\x13ResolveNamesRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12'\n" +
 	"\x05steps\x18\x02 \x03(\v2\x11.blindfs.EntryKeyR\x05steps\x12\x1d\n" +
 	"\n" +
 	"omit_state\x18\x03 \x01(\bR\tomitState\x12\x1b\n" +
 	"\tkey_epoch\x18\x04 \x01(\rR\bkeyEpoch\x12\x1a\n" +
-	"\bsnapshot\x18\x1e \x01(\x04R\bsnapshot\"@\n" +
+	"\bsnapshot\x18\x1e \x01(\x04R\bsnapshot\x12+\n" +
+	"\x11include_directory\x18( \x01(\bR\x10includeDirectory\"n\n" +
 	"\x14ResolveNamesResponse\x12(\n" +
-	"\x05views\x18\x01 \x03(\v2\x12.blindfs.InodeViewR\x05views\"\x86\x01\n" +
+	"\x05views\x18\x01 \x03(\v2\x12.blindfs.InodeViewR\x05views\x12,\n" +
+	"\tdirectory\x18( \x01(\v2\x0e.blindfs.InodeR\tdirectory\"\x86\x01\n" +
 	"\x15ListNameEpochsRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1b\n" +
@@ -2176,10 +2279,11 @@ const file_namespace_proto_rawDesc = "" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x03 \x01(\fR\tpageToken\x12\x1a\n" +
-	"\bsnapshot\x18\x1e \x01(\x04R\bsnapshot\"i\n" +
+	"\bsnapshot\x18\x1e \x01(\x04R\bsnapshot\"\x97\x01\n" +
 	"\x15ListDirectoryResponse\x12(\n" +
 	"\x05views\x18\x01 \x03(\v2\x12.blindfs.InodeViewR\x05views\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xd8\v\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12,\n" +
+	"\tdirectory\x18( \x01(\v2\x0e.blindfs.InodeR\tdirectory\"\x8f\f\n" +
 	"\x16ChangeNamespaceRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x122\n" +
 	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12\x1b\n" +
@@ -2194,7 +2298,9 @@ const file_namespace_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\n" +
 	" \x03(\v2\x17.blindfs.EntryConditionR\n" +
-	"conditions\x1a\xd7\x01\n" +
+	"conditions\x125\n" +
+	"\n" +
+	"own_leases\x18( \x01(\v2\x16.blindfs.OwnReadLeasesR\townLeases\x1a\xd7\x01\n" +
 	"\x06Create\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12'\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x13.blindfs.Inode.TypeR\x04type\x12+\n" +
@@ -2275,7 +2381,7 @@ func file_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_namespace_proto_goTypes = []any{
 	(Inode_Type)(0),                              // 0: blindfs.Inode.Type
 	(*Inode)(nil),                                // 1: blindfs.Inode
@@ -2284,71 +2390,78 @@ var file_namespace_proto_goTypes = []any{
 	(*EntryValue)(nil),                           // 4: blindfs.EntryValue
 	(*EntryCondition)(nil),                       // 5: blindfs.EntryCondition
 	(*InodeView)(nil),                            // 6: blindfs.InodeView
-	(*GetInodeRequest)(nil),                      // 7: blindfs.GetInodeRequest
-	(*ResolveNamesRequest)(nil),                  // 8: blindfs.ResolveNamesRequest
-	(*ResolveNamesResponse)(nil),                 // 9: blindfs.ResolveNamesResponse
-	(*ListNameEpochsRequest)(nil),                // 10: blindfs.ListNameEpochsRequest
-	(*ListNameEpochsResponse)(nil),               // 11: blindfs.ListNameEpochsResponse
-	(*ListDirectoryRequest)(nil),                 // 12: blindfs.ListDirectoryRequest
-	(*ListDirectoryResponse)(nil),                // 13: blindfs.ListDirectoryResponse
-	(*ChangeNamespaceRequest)(nil),               // 14: blindfs.ChangeNamespaceRequest
-	(*ReserveInodeRequest)(nil),                  // 15: blindfs.ReserveInodeRequest
-	(*NamespaceOutcome)(nil),                     // 16: blindfs.NamespaceOutcome
-	(*UpdateHoldsRequest)(nil),                   // 17: blindfs.UpdateHoldsRequest
-	(*NamespaceCommand)(nil),                     // 18: blindfs.NamespaceCommand
-	(*ChangeNamespaceRequest_Create)(nil),        // 19: blindfs.ChangeNamespaceRequest.Create
-	(*ChangeNamespaceRequest_Link)(nil),          // 20: blindfs.ChangeNamespaceRequest.Link
-	(*ChangeNamespaceRequest_Remove)(nil),        // 21: blindfs.ChangeNamespaceRequest.Remove
-	(*ChangeNamespaceRequest_Rename)(nil),        // 22: blindfs.ChangeNamespaceRequest.Rename
-	(*ChangeNamespaceRequest_ResealName)(nil),    // 23: blindfs.ChangeNamespaceRequest.ResealName
-	(*ChangeNamespaceRequest_SetAttributes)(nil), // 24: blindfs.ChangeNamespaceRequest.SetAttributes
-	(*UpdateHoldsRequest_Hold)(nil),              // 25: blindfs.UpdateHoldsRequest.Hold
-	(*NamespaceCommand_ReclaimOrphans)(nil),      // 26: blindfs.NamespaceCommand.ReclaimOrphans
-	(*NamespaceCommand_TrimTombstones)(nil),      // 27: blindfs.NamespaceCommand.TrimTombstones
-	(*FileState)(nil),                            // 28: blindfs.FileState
-	(*OperationID)(nil),                          // 29: blindfs.OperationID
+	(*ChangedInode)(nil),                         // 7: blindfs.ChangedInode
+	(*GetInodeRequest)(nil),                      // 8: blindfs.GetInodeRequest
+	(*ResolveNamesRequest)(nil),                  // 9: blindfs.ResolveNamesRequest
+	(*ResolveNamesResponse)(nil),                 // 10: blindfs.ResolveNamesResponse
+	(*ListNameEpochsRequest)(nil),                // 11: blindfs.ListNameEpochsRequest
+	(*ListNameEpochsResponse)(nil),               // 12: blindfs.ListNameEpochsResponse
+	(*ListDirectoryRequest)(nil),                 // 13: blindfs.ListDirectoryRequest
+	(*ListDirectoryResponse)(nil),                // 14: blindfs.ListDirectoryResponse
+	(*ChangeNamespaceRequest)(nil),               // 15: blindfs.ChangeNamespaceRequest
+	(*ReserveInodeRequest)(nil),                  // 16: blindfs.ReserveInodeRequest
+	(*NamespaceOutcome)(nil),                     // 17: blindfs.NamespaceOutcome
+	(*UpdateHoldsRequest)(nil),                   // 18: blindfs.UpdateHoldsRequest
+	(*NamespaceCommand)(nil),                     // 19: blindfs.NamespaceCommand
+	(*ChangeNamespaceRequest_Create)(nil),        // 20: blindfs.ChangeNamespaceRequest.Create
+	(*ChangeNamespaceRequest_Link)(nil),          // 21: blindfs.ChangeNamespaceRequest.Link
+	(*ChangeNamespaceRequest_Remove)(nil),        // 22: blindfs.ChangeNamespaceRequest.Remove
+	(*ChangeNamespaceRequest_Rename)(nil),        // 23: blindfs.ChangeNamespaceRequest.Rename
+	(*ChangeNamespaceRequest_ResealName)(nil),    // 24: blindfs.ChangeNamespaceRequest.ResealName
+	(*ChangeNamespaceRequest_SetAttributes)(nil), // 25: blindfs.ChangeNamespaceRequest.SetAttributes
+	(*UpdateHoldsRequest_Hold)(nil),              // 26: blindfs.UpdateHoldsRequest.Hold
+	(*NamespaceCommand_ReclaimOrphans)(nil),      // 27: blindfs.NamespaceCommand.ReclaimOrphans
+	(*NamespaceCommand_TrimTombstones)(nil),      // 28: blindfs.NamespaceCommand.TrimTombstones
+	(*FileState)(nil),                            // 29: blindfs.FileState
+	(*OperationID)(nil),                          // 30: blindfs.OperationID
+	(*OwnReadLeases)(nil),                        // 31: blindfs.OwnReadLeases
 }
 var file_namespace_proto_depIdxs = []int32{
 	0,  // 0: blindfs.Inode.type:type_name -> blindfs.Inode.Type
 	2,  // 1: blindfs.Inode.attributes:type_name -> blindfs.VersionedValue
 	3,  // 2: blindfs.EntryCondition.key:type_name -> blindfs.EntryKey
 	1,  // 3: blindfs.InodeView.inode:type_name -> blindfs.Inode
-	28, // 4: blindfs.InodeView.state:type_name -> blindfs.FileState
+	29, // 4: blindfs.InodeView.state:type_name -> blindfs.FileState
 	2,  // 5: blindfs.InodeView.extended_attributes:type_name -> blindfs.VersionedValue
-	3,  // 6: blindfs.ResolveNamesRequest.steps:type_name -> blindfs.EntryKey
-	6,  // 7: blindfs.ResolveNamesResponse.views:type_name -> blindfs.InodeView
-	6,  // 8: blindfs.ListDirectoryResponse.views:type_name -> blindfs.InodeView
-	29, // 9: blindfs.ChangeNamespaceRequest.operation:type_name -> blindfs.OperationID
-	19, // 10: blindfs.ChangeNamespaceRequest.create:type_name -> blindfs.ChangeNamespaceRequest.Create
-	20, // 11: blindfs.ChangeNamespaceRequest.link:type_name -> blindfs.ChangeNamespaceRequest.Link
-	21, // 12: blindfs.ChangeNamespaceRequest.remove:type_name -> blindfs.ChangeNamespaceRequest.Remove
-	22, // 13: blindfs.ChangeNamespaceRequest.rename:type_name -> blindfs.ChangeNamespaceRequest.Rename
-	24, // 14: blindfs.ChangeNamespaceRequest.set_attributes:type_name -> blindfs.ChangeNamespaceRequest.SetAttributes
-	23, // 15: blindfs.ChangeNamespaceRequest.reseal_name:type_name -> blindfs.ChangeNamespaceRequest.ResealName
-	5,  // 16: blindfs.ChangeNamespaceRequest.conditions:type_name -> blindfs.EntryCondition
-	6,  // 17: blindfs.NamespaceOutcome.view:type_name -> blindfs.InodeView
-	25, // 18: blindfs.UpdateHoldsRequest.holds:type_name -> blindfs.UpdateHoldsRequest.Hold
-	14, // 19: blindfs.NamespaceCommand.change:type_name -> blindfs.ChangeNamespaceRequest
-	17, // 20: blindfs.NamespaceCommand.update_holds:type_name -> blindfs.UpdateHoldsRequest
-	26, // 21: blindfs.NamespaceCommand.reclaim_orphans:type_name -> blindfs.NamespaceCommand.ReclaimOrphans
-	27, // 22: blindfs.NamespaceCommand.trim_tombstones:type_name -> blindfs.NamespaceCommand.TrimTombstones
-	0,  // 23: blindfs.ChangeNamespaceRequest.Create.type:type_name -> blindfs.Inode.Type
-	3,  // 24: blindfs.ChangeNamespaceRequest.Create.key:type_name -> blindfs.EntryKey
-	3,  // 25: blindfs.ChangeNamespaceRequest.Link.key:type_name -> blindfs.EntryKey
-	4,  // 26: blindfs.ChangeNamespaceRequest.Link.value:type_name -> blindfs.EntryValue
-	3,  // 27: blindfs.ChangeNamespaceRequest.Remove.key:type_name -> blindfs.EntryKey
-	3,  // 28: blindfs.ChangeNamespaceRequest.Rename.source:type_name -> blindfs.EntryKey
-	3,  // 29: blindfs.ChangeNamespaceRequest.Rename.destination:type_name -> blindfs.EntryKey
-	4,  // 30: blindfs.ChangeNamespaceRequest.Rename.destination_value:type_name -> blindfs.EntryValue
-	4,  // 31: blindfs.ChangeNamespaceRequest.Rename.source_value:type_name -> blindfs.EntryValue
-	3,  // 32: blindfs.ChangeNamespaceRequest.ResealName.key:type_name -> blindfs.EntryKey
-	4,  // 33: blindfs.ChangeNamespaceRequest.ResealName.value:type_name -> blindfs.EntryValue
-	2,  // 34: blindfs.ChangeNamespaceRequest.SetAttributes.value:type_name -> blindfs.VersionedValue
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	7,  // 6: blindfs.InodeView.changed_inodes:type_name -> blindfs.ChangedInode
+	1,  // 7: blindfs.ChangedInode.inode:type_name -> blindfs.Inode
+	3,  // 8: blindfs.ResolveNamesRequest.steps:type_name -> blindfs.EntryKey
+	6,  // 9: blindfs.ResolveNamesResponse.views:type_name -> blindfs.InodeView
+	1,  // 10: blindfs.ResolveNamesResponse.directory:type_name -> blindfs.Inode
+	6,  // 11: blindfs.ListDirectoryResponse.views:type_name -> blindfs.InodeView
+	1,  // 12: blindfs.ListDirectoryResponse.directory:type_name -> blindfs.Inode
+	30, // 13: blindfs.ChangeNamespaceRequest.operation:type_name -> blindfs.OperationID
+	20, // 14: blindfs.ChangeNamespaceRequest.create:type_name -> blindfs.ChangeNamespaceRequest.Create
+	21, // 15: blindfs.ChangeNamespaceRequest.link:type_name -> blindfs.ChangeNamespaceRequest.Link
+	22, // 16: blindfs.ChangeNamespaceRequest.remove:type_name -> blindfs.ChangeNamespaceRequest.Remove
+	23, // 17: blindfs.ChangeNamespaceRequest.rename:type_name -> blindfs.ChangeNamespaceRequest.Rename
+	25, // 18: blindfs.ChangeNamespaceRequest.set_attributes:type_name -> blindfs.ChangeNamespaceRequest.SetAttributes
+	24, // 19: blindfs.ChangeNamespaceRequest.reseal_name:type_name -> blindfs.ChangeNamespaceRequest.ResealName
+	5,  // 20: blindfs.ChangeNamespaceRequest.conditions:type_name -> blindfs.EntryCondition
+	31, // 21: blindfs.ChangeNamespaceRequest.own_leases:type_name -> blindfs.OwnReadLeases
+	6,  // 22: blindfs.NamespaceOutcome.view:type_name -> blindfs.InodeView
+	26, // 23: blindfs.UpdateHoldsRequest.holds:type_name -> blindfs.UpdateHoldsRequest.Hold
+	15, // 24: blindfs.NamespaceCommand.change:type_name -> blindfs.ChangeNamespaceRequest
+	18, // 25: blindfs.NamespaceCommand.update_holds:type_name -> blindfs.UpdateHoldsRequest
+	27, // 26: blindfs.NamespaceCommand.reclaim_orphans:type_name -> blindfs.NamespaceCommand.ReclaimOrphans
+	28, // 27: blindfs.NamespaceCommand.trim_tombstones:type_name -> blindfs.NamespaceCommand.TrimTombstones
+	0,  // 28: blindfs.ChangeNamespaceRequest.Create.type:type_name -> blindfs.Inode.Type
+	3,  // 29: blindfs.ChangeNamespaceRequest.Create.key:type_name -> blindfs.EntryKey
+	3,  // 30: blindfs.ChangeNamespaceRequest.Link.key:type_name -> blindfs.EntryKey
+	4,  // 31: blindfs.ChangeNamespaceRequest.Link.value:type_name -> blindfs.EntryValue
+	3,  // 32: blindfs.ChangeNamespaceRequest.Remove.key:type_name -> blindfs.EntryKey
+	3,  // 33: blindfs.ChangeNamespaceRequest.Rename.source:type_name -> blindfs.EntryKey
+	3,  // 34: blindfs.ChangeNamespaceRequest.Rename.destination:type_name -> blindfs.EntryKey
+	4,  // 35: blindfs.ChangeNamespaceRequest.Rename.destination_value:type_name -> blindfs.EntryValue
+	4,  // 36: blindfs.ChangeNamespaceRequest.Rename.source_value:type_name -> blindfs.EntryValue
+	3,  // 37: blindfs.ChangeNamespaceRequest.ResealName.key:type_name -> blindfs.EntryKey
+	4,  // 38: blindfs.ChangeNamespaceRequest.ResealName.value:type_name -> blindfs.EntryValue
+	2,  // 39: blindfs.ChangeNamespaceRequest.SetAttributes.value:type_name -> blindfs.VersionedValue
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_namespace_proto_init() }
@@ -2358,7 +2471,8 @@ func file_namespace_proto_init() {
 	}
 	file_common_proto_init()
 	file_file_proto_init()
-	file_namespace_proto_msgTypes[13].OneofWrappers = []any{
+	file_read_lease_proto_init()
+	file_namespace_proto_msgTypes[14].OneofWrappers = []any{
 		(*ChangeNamespaceRequest_Create_)(nil),
 		(*ChangeNamespaceRequest_Link_)(nil),
 		(*ChangeNamespaceRequest_Remove_)(nil),
@@ -2366,7 +2480,7 @@ func file_namespace_proto_init() {
 		(*ChangeNamespaceRequest_SetAttributes_)(nil),
 		(*ChangeNamespaceRequest_ResealName_)(nil),
 	}
-	file_namespace_proto_msgTypes[17].OneofWrappers = []any{
+	file_namespace_proto_msgTypes[18].OneofWrappers = []any{
 		(*NamespaceCommand_Change)(nil),
 		(*NamespaceCommand_UpdateHolds)(nil),
 		(*NamespaceCommand_ReleaseSession)(nil),
@@ -2379,7 +2493,7 @@ func file_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespace_proto_rawDesc), len(file_namespace_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

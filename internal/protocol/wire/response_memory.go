@@ -110,3 +110,20 @@ func (r *ListNameEpochsRequest) EstimateResponseMemory() int64 {
 
 // EstimateResponseMemory implements rpc.ResponseEstimator.
 func (*ListSnapshotsRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator. A rename changes up to four inodes.
+func (r *ChangeNamespaceRequest) EstimateResponseMemory() int64 {
+	if r.OwnLeases == nil {
+		return 0
+	}
+	return 4 * viewMemory
+}
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (r *AcquireReadLeasesRequest) EstimateResponseMemory() int64 {
+	return int64(len(r.Requested)) * entryMemory
+}
+
+// EstimateResponseMemory implements rpc.ResponseEstimator. Most renewals wait, and the memory of a call covers
+// MaxRecallsPerResponse.
+func (*RenewReadLeasesRequest) EstimateResponseMemory() int64 { return 0 }

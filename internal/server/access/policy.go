@@ -139,6 +139,8 @@ func listRules() []rule {
 			return RequireRole(reader, r.Volume).WithSession(r.Pin.GetSession())
 		}),
 		newRoleRule(wire.SkipHole, reader),
+		newRule(wire.AcquireReadLeases, func(r *wire.AcquireReadLeasesRequest) Requirement { return RequireRole(reader, r.Holder.GetVolume()) }),
+		newRule(wire.RenewReadLeases, func(r *wire.RenewReadLeasesRequest) Requirement { return RequireRole(reader, r.Holder.GetVolume()) }),
 		newRoleRule(wire.GetQuota, reader),
 		newRoleRule(wire.ListSnapshots, reader),
 		newRoleRule(wire.ReadLocks, reader),

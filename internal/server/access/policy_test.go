@@ -146,6 +146,8 @@ func listProbes(volume uint64) []probe {
 		newProbe(wire.GetQuota, reader, &wire.Quota{Volume: volume}),
 		newProbe(wire.Lookup, reader, &wire.LookupRequest{Volume: volume}),
 		newProbe(wire.SkipHole, reader, &wire.SkipHoleRequest{Volume: volume}),
+		newProbe(wire.AcquireReadLeases, reader, &wire.AcquireReadLeasesRequest{Holder: &wire.LeaseHolder{Volume: volume}}),
+		newProbe(wire.RenewReadLeases, reader, &wire.RenewReadLeasesRequest{Holder: &wire.LeaseHolder{Volume: volume}}),
 		newProbe(wire.ReadLocks, reader, &wire.ReadLocksRequest{Volume: volume}),
 		newProbe(wire.GetInode, reader, &wire.GetInodeRequest{Volume: volume}),
 		newProbe(wire.ListNameEpochs, reader, &wire.ListNameEpochsRequest{Volume: volume}),

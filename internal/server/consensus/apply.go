@@ -66,7 +66,7 @@ func (g *Group) applyEntry(entry *raftpb.Entry) error {
 	controlResult := at.index
 	err := g.store.Update(at.index, at.term, func(tx kv.Writer) {
 		if len(batch.Commands) > 0 {
-			g.stateMachine.Apply(tx, Entry{Index: at.index, Time: time.Unix(0, batch.UnixNanoseconds)}, batch.Commands, results)
+			g.stateMachine.Apply(tx, Entry{Index: at.index, Term: at.term, Time: time.Unix(0, batch.UnixNanoseconds)}, batch.Commands, results)
 		}
 		switch {
 		case batch.Replacement != nil:

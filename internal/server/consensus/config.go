@@ -22,7 +22,7 @@ const (
 
 // Entry describes the Raft entry that carries a batch of commands.
 type Entry struct {
-	Index uint64
+	Index, Term uint64
 	// Time is the proposing leader's clock. It may go backwards.
 	Time time.Time
 }

@@ -39,5 +39,5 @@ func (l *shardLeader) followAccess(ctx context.Context) (bool, error) {
 	for _, change := range changes {
 		change.Principals = nil
 	}
-	return true, l.proposeStep(ctx, kindFollowAccess, &wire.FollowAccessCommand{Changes: changes})
+	return true, l.proposeFences(ctx, changes)
 }

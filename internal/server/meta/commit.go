@@ -11,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/readlease"
 	"github.com/blindfs/blindfs/internal/server/meta/relay"
 )
 
@@ -50,7 +51,7 @@ func (s *Server) admitCommit(target *shard, key content.FileKey, request *wire.C
 		return
 	}
 	if request.Relay == wire.RelayMode_RELAY_NONE {
-		target.proposeCommit(request, finish)
+		s.proposeCommit(target, request, finish)
 	} else {
 		s.commitTasks.Go(func() { s.relayCommit(target, request, finish) })
 	}
@@ -66,7 +67,7 @@ func (s *Server) relayCommit(target *shard, request *wire.CommitRequest, finish 
 		finish(nil, err)
 		return
 	}
-	target.proposeCommit(request, func(response *wire.CommitResponse, err error) {
+	s.proposeCommit(target, request, func(response *wire.CommitResponse, err error) {
 		if response != nil {
 			response.RelayDeclined = isDeclined
 		}
@@ -75,13 +76,27 @@ func (s *Server) relayCommit(target *shard, request *wire.CommitRequest, finish 
 }
 
 // proposeCommit calls finish once a quorum has logged the commit and shardMachine.Apply has checked it.
-func (s *shard) proposeCommit(request *wire.CommitRequest, finish func(*wire.CommitResponse, error)) {
-	s.encodeCommit(request, func(command []byte, err error) {
+// If the file has read leases, it recalls them and proposes the commit again.
+func (s *Server) proposeCommit(target *shard, request *wire.CommitRequest, finish func(*wire.CommitResponse, error)) {
+	target.encodeCommit(request, func(command []byte, err error) {
 		if err != nil {
 			finish(nil, err)
 			return
 		}
-		s.group.ProposeAsync(command, func(result any, err error) { finish(convertResult[wire.CommitResponse](result, err)) })
+		target.group.ProposeAsync(command, func(result any, err error) {
+			conflict, isLeased := result.(*readlease.ConflictError)
+			if !isLeased {
+				finish(convertResult[wire.CommitResponse](result, err))
+				return
+			}
+			s.commitTasks.Go(func() {
+				if err := target.leases.Recall(context.Background(), conflict); err != nil {
+					finish(nil, err)
+					return
+				}
+				s.proposeCommit(target, request, finish)
+			})
+		})
 	})
 }
 

@@ -18,6 +18,8 @@ func (s *Server) registerHandlers() {
 	wire.Unpin.Handle(s.rpcServer, s.handleUnpin)
 	wire.Abort.Handle(s.rpcServer, s.handleAbort)
 	wire.SkipHole.Handle(s.rpcServer, s.handleSkipHole)
+	wire.AcquireReadLeases.Handle(s.rpcServer, s.handleAcquireReadLeases)
+	wire.RenewReadLeases.Handle(s.rpcServer, s.handleRenewReadLeases)
 	wire.UpdateLocks.HandleInline(s.rpcServer, s.handleUpdateLocks)
 	wire.ReadLocks.Handle(s.rpcServer, s.handleReadLocks)
 	wire.ReadChanges.Handle(s.rpcServer, s.handleReadChanges)

@@ -58,6 +58,7 @@ func (s *Server) leadShard(ctx context.Context, replica *shard) {
 	startTask := func(name string, step stepFunc) {
 		tasks.Go(func() { s.runSteps(ctx, replica.Index, name, step) })
 	}
+	tasks.Go(func() { replica.leases.Lead(ctx) })
 	startTask("copy live sessions", leader.copyLiveSessions)
 	startTask("fence placement", leader.fencePlacement)
 	startTask("follow access log", leader.followAccess)

@@ -9,6 +9,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 	"github.com/blindfs/blindfs/internal/server/meta/lock"
 	"github.com/blindfs/blindfs/internal/server/meta/namespace"
+	"github.com/blindfs/blindfs/internal/server/meta/readlease"
 	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
 
@@ -32,10 +33,12 @@ const (
 	kindDropLocks                              // wire.DropLocksCommand
 	kindPurgeVolume                            // wire.PurgeVolumeCommand
 
-	kindLimitedCommit  commandKind = 0x30 // wire.LimitedCommitCommand
-	kindRestoreWindow  commandKind = 0x31 // wire.RestoreWindowRequest
-	kindRestoreEntries commandKind = 0x32 // wire.RestoreEntriesRequest
-	kindStepSnapshot   commandKind = 0x38 // wire.SnapshotStep
+	kindLimitedCommit     commandKind = 0x30 // wire.LimitedCommitCommand
+	kindRestoreWindow     commandKind = 0x31 // wire.RestoreWindowRequest
+	kindRestoreEntries    commandKind = 0x32 // wire.RestoreEntriesRequest
+	kindAcquireReadLeases commandKind = 0x34 // wire.AcquireReadLeasesRequest
+	kindRevokeReadLeases  commandKind = 0x35 // wire.RevokeReadLeasesCommand
+	kindStepSnapshot      commandKind = 0x38 // wire.SnapshotStep
 
 	// Kinds from this one on belong to package namespace.
 	firstNamespaceKind commandKind = 0x40
@@ -93,6 +96,14 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kin
 		return applyMessage(payload, func(request *wire.RestoreEntriesRequest) error { return namespace.RestoreEntries(tx, entry, request) })
 	case kindStepSnapshot:
 		return applyRequest(payload, batch.StepSnapshot)
+	case kindAcquireReadLeases:
+		return applyRequest(payload, func(request *wire.AcquireReadLeasesRequest) (*wire.AcquireReadLeasesResponse, error) {
+			return readlease.ApplyAcquisition(tx, entry, readObjectVersion, request)
+		})
+	case kindRevokeReadLeases:
+		return applyMessage(payload, func(command *wire.RevokeReadLeasesCommand) error {
+			return readlease.ApplyRevocation(tx, entry, command)
+		})
 	case kindPin:
 		return applyRequest(payload, batch.Pin)
 	case kindUnpin:

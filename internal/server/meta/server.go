@@ -31,6 +31,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/meta/namespace"
+	"github.com/blindfs/blindfs/internal/server/meta/readlease"
 	"github.com/blindfs/blindfs/internal/server/meta/relay"
 	"github.com/blindfs/blindfs/internal/server/meta/routing"
 	"github.com/blindfs/blindfs/internal/server/topology"
@@ -181,10 +182,11 @@ func (s *Server) registerServices() {
 		IsRelayDisabled:     config.DisableRelay,
 	})
 	namespace.Register(s.rpcServer, s.node, namespace.Config{
-		ShardCount:  config.ShardCount,
-		Router:      s.router,
-		Logger:      config.Logger,
-		GracePeriod: config.UnlinkGracePeriod,
+		ShardCount:     config.ShardCount,
+		Router:         s.router,
+		Logger:         config.Logger,
+		GracePeriod:    config.UnlinkGracePeriod,
+		GetLeaseKeeper: func(shard uint32) *readlease.Keeper { return s.getShard(shard).leases },
 	})
 	s.registerHandlers()
 	s.rpcServer.EnableForwarding(s.proxyPool, s.isMemberAddress)

@@ -11,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/combine"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 	"github.com/blindfs/blindfs/internal/server/meta/lock"
+	"github.com/blindfs/blindfs/internal/server/meta/readlease"
 )
 
 // shard is this server's part in a shard. If it has no replica, its group answers every request with a redirect.
@@ -19,6 +20,7 @@ type shard struct {
 	node   *consensus.Node
 	group  *consensus.Group
 	queues *combine.Coordinator
+	leases *readlease.Keeper
 
 	usage        *usageCache
 	feedCache    *content.FeedCache
@@ -38,6 +40,7 @@ func (s *Server) addShard(group *consensus.Group) {
 		Shard: layout, node: s.node, group: group, usage: s.usage, queues: combine.NewCoordinator(layout, group),
 		feedCache: layout.NewFeedCache(maxCachedChanges / int(min(s.router.GetShardCount(), typicalReplicaCount))),
 	}
+	added.leases = added.newLeaseKeeper()
 	s.shards[layout.Index] = added
 	group.RunAsLeader(func(ctx context.Context) {
 		defer added.queues.Reset()
@@ -95,7 +98,12 @@ func proposeCommand[Response any](ctx context.Context, s *shard, kind commandKin
 	if err != nil {
 		return nil, err
 	}
-	return convertResult[Response](s.group.Propose(ctx, command))
+	var response *Response
+	err = s.leases.RunChange(ctx, func() (err error) {
+		response, err = convertResult[Response](s.group.Propose(ctx, command))
+		return err
+	})
+	return response, err
 }
 
 // convertResult converts what a proposal to a shardMachine returns.

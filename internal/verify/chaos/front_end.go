@@ -38,11 +38,11 @@ func (r *runner) selectFrontEnds() []*frontEnd {
 		return frontEnds
 	}
 	return append(frontEnds,
-		&frontEnd{name: "mount-0", isMount: true, clientCount: 3},
-		&frontEnd{name: "mount-1", isMount: true, clientCount: 3},
-		&frontEnd{name: "mount-untraceable", isMount: true, isUntraceable: true, clientCount: 3},
+		&frontEnd{name: "mount-0", isMount: true, mountFlags: []string{"--leases", "on"}, clientCount: 3},
+		&frontEnd{name: "mount-1", isMount: true, mountFlags: []string{"--leases", "off"}, clientCount: 3},
+		&frontEnd{name: "mount-untraceable", isMount: true, isUntraceable: true, mountFlags: []string{"--leases", "on"}, clientCount: 3},
 		// A second client would see buffered changes before other mounts do, which the option allows.
-		&frontEnd{name: "mount-write-back", isMount: true, mountFlags: []string{"--write-back"}, clientCount: 1},
+		&frontEnd{name: "mount-write-back", isMount: true, mountFlags: []string{"--leases", "on", "--write-back"}, clientCount: 1},
 	)
 }
 

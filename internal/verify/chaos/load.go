@@ -93,6 +93,10 @@ func (w *worker) runSDKClient(ctx context.Context, config client.Config) error {
 	if w.volume, err = connection.OpenVolume(callContext, w.options.Volume); err != nil {
 		return err
 	}
+	if w.options.ProcessIndex%2 == 0 {
+		start := time.Now()
+		w.volume.EnableReadLeases(func() time.Duration { return time.Since(start) }) // This clock counts a SIGSTOP.
+	}
 	for waitForBurst(ctx) == nil && w.recorder.Err() == nil {
 		w.runBurst(callContext)
 	}

@@ -29,5 +29,6 @@
 //     server or client. The workload is too small to fill a queue.
 //   - In TestSnapshotSeeds: each snapshot fits the histories as reads during its creation, and has a prefix
 //     of one client's changes to all shards.
+//   - In TestLeaseSeeds: the same with read leases, and no read of a name, attribute or byte is older than an earlier call.
 //   - Progress: after healing, status becomes healthy and every client can write.
 package simulation

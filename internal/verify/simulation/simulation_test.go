@@ -71,6 +71,8 @@ type simulation struct {
 	snapshots *snapshotWorkload
 	// catchUp is nil in a run that does not begin with a long outage of a metadata server.
 	catchUp *catchUpObserver
+	// leases is nil in a run without read leases.
+	leases *leaseWorkload
 }
 
 func (s *simulation) run(t *testing.T) {
@@ -92,6 +94,9 @@ func (s *simulation) run(t *testing.T) {
 	s.cluster.RequireEqualReplicas(s.pool, s.syncDelay, recoveryTimeout)
 	if s.snapshots != nil {
 		s.finishSnapshots()
+	}
+	if s.leases != nil {
+		s.removeCounters()
 	}
 	s.checkNoOrphans()
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/replica"
@@ -69,6 +70,9 @@ func (s *simulation) startWorkload() {
 	}
 	// The last file is sparse, and its writes span two placement groups.
 	s.files[fileCount-1].hotOffset = (format.StripeBlocks - 2) * format.BlockSize
+	if s.leases != nil {
+		s.createCounters()
+	}
 	s.t.Cleanup(s.running.Wait)
 	for index := range 3 + s.newRandom("workers").IntN(3) {
 		s.workers = append(s.workers, s.startWorker(fmt.Sprint("client", index+1)))
@@ -103,6 +107,14 @@ func (w *worker) run(ctx context.Context, config client.Config) error {
 	defer dialed.Close()
 	if w.volume, err = dialed.OpenVolume(ctx, simcluster.VolumeName); err != nil {
 		return err
+	}
+	if w.leases != nil {
+		clienttest.EnableReadLeases(w.volume)
+		var counting sync.WaitGroup
+		defer counting.Wait()
+		counterContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		counting.Go(func() { w.useCounters(counterContext, dialed) })
 	}
 	for ctx.Err() == nil && !w.isEnding.Load() {
 		burst := getNextBurst(time.Now())

@@ -8,6 +8,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/readlease"
 	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
 
@@ -53,6 +54,9 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 		return nil, err
 	}
 
+	if err := readlease.Check(b.tx, key.Volume, request.OwnLeases, readlease.Object{File: key.File, IsContents: true}); err != nil {
+		return nil, err
+	}
 	e.preserveState(&fence)
 	e.applyCommit(request)
 	session.Record(b.tx, request.Operation, request.SealedResult)

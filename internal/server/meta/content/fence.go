@@ -49,6 +49,11 @@ func (b *Batch) FencePlacement(command *wire.FencePlacementCommand) error {
 // deletedKeyEpoch is the fence of a deleted volume.
 const deletedKeyEpoch = math.MaxUint64
 
+// IsVolumeDeleted reports whether the shard has fenced a volume as deleted.
+func IsVolumeDeleted(reader kv.Reader, volume format.VolumeID) bool {
+	return GetKeyEpochFence(reader, volume) == deletedKeyEpoch
+}
+
 // VolumeFence is what a shard checks each change of a volume against. It is one record, so that a volume
 // without snapshots spends no read on them.
 type VolumeFence struct {

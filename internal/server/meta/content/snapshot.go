@@ -3,12 +3,16 @@ package content
 // A snapshot keeps a version of a file's state, which pins that generation of its map.
 
 import (
+	"cmp"
 	"encoding/binary"
+	"maps"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/readlease"
 	"github.com/blindfs/blindfs/internal/server/meta/snapshot"
 )
 
@@ -32,7 +36,7 @@ func OpenSnapshot(live kv.Reader, volume format.VolumeID, id uint64) (kv.Reader,
 	switch {
 	case id == 0:
 		return live, nil
-	case GetKeyEpochFence(live, volume) == deletedKeyEpoch: // Its purge preserves nothing.
+	case IsVolumeDeleted(live, volume): // Its purge preserves nothing.
 		return nil, errcode.New(errcode.FileDeleted, "volume %016x was deleted", uint64(volume))
 	}
 	return snapshot.NewReader(live, uint64(volume), id)
@@ -55,10 +59,15 @@ func (e *editor) preserveState(fence *VolumeFence) {
 
 // checkDeletable refuses to delete files of a frozen volume: the shard of its tree may have been cut before
 // they lost their names.
+// It also fails while one of the files has a read lease.
 func (b *Batch) checkDeletable(keys []FileKey) error {
+	objects := map[format.VolumeID][]readlease.Object{}
 	for _, key := range keys {
-		fence := LoadVolumeFence(b.tx, key.Volume)
-		if err := fence.CheckNotFrozen(); err != nil {
+		objects[key.Volume] = append(objects[key.Volume], readlease.Object{File: key.File, IsContents: true})
+	}
+	for _, volume := range slices.Sorted(maps.Keys(objects)) {
+		fence := LoadVolumeFence(b.tx, volume)
+		if err := cmp.Or(fence.CheckNotFrozen(), readlease.Check(b.tx, volume, nil, objects[volume]...)); err != nil {
 			return err
 		}
 	}

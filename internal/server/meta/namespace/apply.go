@@ -9,6 +9,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/readlease"
 	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
 
@@ -20,6 +21,8 @@ type result struct {
 	err  error
 	view *wire.InodeView // for a change
 	more bool            // for a cleanup command: another batch remains
+	// changedInodes is wire.InodeView.ChangedInodes, which the slot table does not store.
+	changedInodes []*wire.ChangedInode
 }
 
 func encodeCommand(command *wire.NamespaceCommand) []byte {
@@ -69,8 +72,12 @@ func applyChange(tx kv.Writer, entry consensus.Entry, request *wire.ChangeNamesp
 	}
 
 	outcome := &wire.NamespaceOutcome{}
+	var changedInodes []*wire.ChangedInode
 	if !duplicate {
-		outcome.View, err = newTreeWriter(tx, format.VolumeID(request.Volume), entry).executeChange(request)
+		outcome.View, changedInodes, err = executeUnlessLeased(tx, entry, request)
+		if _, isLeased := errors.AsType[*readlease.ConflictError](err); isLeased {
+			return result{err: err} // The operation stays pending.
+		}
 		if failure, ok := errors.AsType[*errcode.Error](err); ok {
 			outcome.ErrorCode, outcome.ErrorMessage = uint32(failure.Code), failure.Message
 		}
@@ -82,7 +89,7 @@ func applyChange(tx kv.Writer, entry consensus.Entry, request *wire.ChangeNamesp
 	if outcome.ErrorCode != 0 {
 		return result{err: &errcode.Error{Code: errcode.Code(outcome.ErrorCode), Message: outcome.ErrorMessage}}
 	}
-	return result{view: outcome.View}
+	return result{view: outcome.View, changedInodes: changedInodes}
 }
 
 // executeChange executes a validated request. Every error is an *errcode.Error.

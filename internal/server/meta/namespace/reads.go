@@ -44,14 +44,18 @@ func (s *service) resolveNames(ctx context.Context, _ rpc.Peer, request *wire.Re
 	if err := cmp.Or(validateVolume(request.Volume), validateSteps(request.Steps)); err != nil {
 		return nil, err
 	}
+	var directory *wire.Inode
 	views, err := s.runQuery(ctx, treeVersion{request.Volume, request.Snapshot}, request.OmitState, func(t treeReader) ([]*wire.InodeView, error) {
+		if request.IncludeDirectory {
+			directory = t.findInode(format.FileID(request.Steps[0].Parent))
+		}
 		views, err := t.followSteps(request.Steps)
 		if err == nil && len(views) < len(request.Steps) {
 			err = t.checkKeyEpoch(request.KeyEpoch) // The entry may have the hash of a later epoch.
 		}
 		return views, err
 	})
-	return &wire.ResolveNamesResponse{Views: views}, err
+	return &wire.ResolveNamesResponse{Views: views, Directory: directory}, err
 }
 
 func (t treeReader) followSteps(steps []*wire.EntryKey) (views []*wire.InodeView, err error) {
@@ -110,7 +114,7 @@ func (t treeReader) scanEntries(directory format.FileID, pageToken []byte, keyLi
 	if err := t.checkDirectory(directory); err != nil {
 		return nil, err
 	}
-	page := &wire.ListDirectoryResponse{}
+	page := &wire.ListDirectoryResponse{Directory: t.findInode(directory)}
 	prefix := t.encodeKey(prefixEntry, directory)
 	t.reader.Scan(slices.Concat(prefix, pageToken), kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
 		if keyLimit--; keyLimit < 0 {

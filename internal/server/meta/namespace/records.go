@@ -63,6 +63,11 @@ func HasInode(r kv.Reader, volume format.VolumeID, file format.FileID) bool {
 	return treeReader{r, volume}.findInode(file) != nil
 }
 
+// FindInode returns an inode, or nil if it does not exist.
+func FindInode(r kv.Reader, volume format.VolumeID, file format.FileID) *wire.Inode {
+	return treeReader{r, volume}.findInode(file)
+}
+
 // treeReader reads the records of one volume. The IDs and keys passed to it have been validated.
 type treeReader struct {
 	reader kv.Reader

@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/server/meta/readlease"
 	"github.com/blindfs/blindfs/internal/server/meta/routing"
 	"github.com/blindfs/blindfs/internal/server/topology"
 )
@@ -26,6 +27,8 @@ type Config struct {
 	// GracePeriod is the least time for which an inode outlives its last link or hold. It must exceed
 	// the 2 s that a client takes to hold an open file. The default is 10 s.
 	GracePeriod time.Duration
+	// GetLeaseKeeper returns the keeper of a shard's read leases.
+	GetLeaseKeeper func(shard uint32) *readlease.Keeper
 }
 
 type service struct {
@@ -87,7 +90,12 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 		s.reservations.awaitRelease(ctx, address{format.VolumeID(request.Volume), format.FileID(set.File)}, request.Operation.GetSession())
 	}
 	command := &wire.NamespaceCommand{Command: &wire.NamespaceCommand_Change{Change: request}}
-	applied, err := s.proposeCommand(ctx, s.getVolumeShard(request.Volume), command)
+	shard := s.getVolumeShard(request.Volume)
+	var applied result
+	err := s.GetLeaseKeeper(shard).RunChange(ctx, func() (err error) {
+		applied, err = s.proposeCommand(ctx, shard, command)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -95,6 +103,7 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 		s.reservations.release(address{format.VolumeID(request.Volume), format.FileID(set.File)}, request.Operation.GetSession())
 	}
 	view := cmp.Or(applied.view, &wire.InodeView{})
+	view.ChangedInodes = applied.changedInodes
 	if request.GetLink() != nil || set != nil && !set.Extended {
 		if err := s.joinStates(ctx, treeVersion{volume: request.Volume}, view); err != nil {
 			// The change has applied, and any other code would tell the client that it has not.

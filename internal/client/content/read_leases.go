@@ -1,0 +1,119 @@
+package content
+
+// The facts about leased contents are the file's state, and the version of each block that a read or commit has named.
+// Only reads use them. A commit depends on the commit check alone.
+
+import (
+	"context"
+
+	"github.com/blindfs/blindfs/internal/client/readlease"
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+type (
+	// stateFactKey is the key of a *fileState.
+	stateFactKey struct{}
+	// blockFactKey is a block index, and the key of the result of blockMap.getVersion.
+	blockFactKey uint64
+)
+
+const (
+	stateFactBytes = 128
+	// maxBlockFacts is the most blocks that one read or commit adds or uses. It covers a read of maxCachedBlocks and the edge block.
+	maxBlockFacts = 2 * maxCachedBlocks
+)
+
+func getLeasedObject(id format.FileID) readlease.Object {
+	return readlease.Object{File: id, IsContents: true}
+}
+
+// GetLeasedInfo returns the state of a file's contents, if view has it.
+func GetLeasedInfo(view *readlease.View, id format.FileID) (Info, bool) {
+	if state, ok := view.Get(getLeasedObject(id), stateFactKey{}).(*fileState); ok {
+		return state.Info, true
+	}
+	return Info{}, false
+}
+
+// LeaseLastState asks for a read lease on the newest state of a file that this client has seen.
+func (s *Store) LeaseLastState(id format.FileID) {
+	if state := s.getFile(id).lastState.Load(); state != nil {
+		s.leases.Put(getLeasedObject(id), state.Generation, newStateFact(state))
+	}
+}
+
+func newStateFact(state *fileState) readlease.Fact {
+	return readlease.Fact{Key: stateFactKey{}, Value: state, Size: stateFactBytes}
+}
+
+// listFacts returns the state of m, and the versions of the first blocks in ranges, which m must cover.
+func (m *blockMap) listFacts(ranges []*wire.BlockRange) []readlease.Fact {
+	facts := []readlease.Fact{newStateFact(m.state)}
+	for _, blocks := range ranges {
+		end := min(blocks.FirstBlock+uint64(blocks.BlockCount), m.state.BlockCount)
+		for index := blocks.FirstBlock; index < end && len(facts) <= maxBlockFacts; index++ {
+			facts = append(facts, readlease.Fact{Key: blockFactKey(index), Value: m.getVersion(index), Size: int(extentBytes)})
+		}
+	}
+	return facts
+}
+
+// leaseMap asks for a read lease on the result of a lookup of ranges.
+func (f *file) leaseMap(ranges []*wire.BlockRange, current *blockMap) {
+	if f.store.leases.IsEnabled() {
+		f.store.leases.Put(getLeasedObject(f.ID), current.state.Generation, current.listFacts(ranges)...)
+	}
+}
+
+// findLeasedMap returns the current map of the blocks first to last, or nil if that needs a lookup.
+func (f *file) findLeasedMap(first, last uint64) *blockMap {
+	object, current := getLeasedObject(f.ID), blockMap{}
+	isCurrent := f.store.leases.View(func(view *readlease.View) (ok bool) {
+		current.state, ok = view.Get(object, stateFactKey{}).(*fileState)
+		for index := first; ok && index <= last && index < current.state.getEdgeIndex(); index++ {
+			var version extent
+			if version, ok = view.Get(object, blockFactKey(index)).(extent); version != (extent{}) {
+				current.extents = appendBlock(current.extents, version)
+			}
+		}
+		return ok
+	})
+	if !isCurrent {
+		return nil
+	}
+	return &current
+}
+
+// callCommit sends a commit, and keeps this client's read lease on the file if the reply shows that it has applied.
+func (f *file) callCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
+	change, object := f.store.leases.BeginChange(), getLeasedObject(f.ID)
+	if change == nil {
+		return session.Call(ctx, f.Volume.Client, f.Shard, wire.Commit, request)
+	}
+	defer change.End()
+	change.Invalidate(object, stateFactKey{})
+	if request.Hole != nil || request.Edge.GetTruncatedBlockCount() != 0 {
+		change.InvalidateAll(object)
+	}
+	var written []*wire.BlockRange
+	for _, e := range request.Extents {
+		written = append(written, &wire.BlockRange{FirstBlock: e.FirstBlock, BlockCount: e.BlockCount})
+		for offset := range uint64(e.BlockCount) {
+			change.Invalidate(object, blockFactKey(e.FirstBlock+offset))
+		}
+	}
+	request.OwnLeases = change.OwnLeases
+	reply, err := session.Call(ctx, f.Volume.Client, f.Shard, wire.Commit, request)
+	if reply.GetStatus() == wire.CommitResponse_COMMITTED {
+		if state, err := f.decodeState(ctx, reply.State); err == nil {
+			committed := blockMap{state: state}
+			for _, e := range request.Extents {
+				committed.extents = append(committed.extents, convertExtent(e))
+			}
+			change.Confirm(object, state.Generation, committed.listFacts(written)...)
+		}
+	}
+	return reply, err
+}

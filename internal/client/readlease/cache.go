@@ -1,0 +1,205 @@
+package readlease
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/retry"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+const (
+	// capacityBytes bounds a Cache. objectBytes and factBytes are its own memory per object and per fact.
+	capacityBytes = 48 << 20
+	objectBytes   = 512
+	factBytes     = 64
+	// maxRefusals bounds the objects whose last refusal is remembered.
+	maxRefusals = 4096
+)
+
+// Object is what a lease covers, as in wire.ReadLease.
+type Object struct {
+	File       format.FileID
+	IsContents bool
+}
+
+// Fact is something that holds for one version of an object.
+type Fact struct {
+	// Key is comparable. Value is not nil, and is never modified.
+	Key, Value any
+	// Size is the memory of both, in bytes.
+	Size int
+}
+
+// entry is an object with a lease, or with a request for one.
+type entry struct {
+	token, version uint64
+	isGranted      bool
+	facts          map[any]Fact
+	size           int
+	// hasOverlappingChanges is set if the last own change began during another.
+	hasOverlappingChanges bool
+}
+
+// Cache belongs to one volume. It is safe for concurrent use, and holds nothing until Enable.
+type Cache struct {
+	volume *session.Volume
+	holder *wire.LeaseHolder
+
+	mutex sync.Mutex
+	// clock is nil while the cache is disabled.
+	clock     Clock
+	isClosed  bool
+	entries   *simplelru.LRU[Object, *entry]
+	usedBytes int
+	// changeCounts has the number of own changes in progress for each object.
+	changeCounts map[Object]int
+	refusals     *simplelru.LRU[Object, refusal]
+	shards       map[uint32]*shard
+	// lastNumber is the last token or sequence number.
+	lastNumber uint64
+}
+
+// New returns the cache of volume.
+func New(volume *session.Volume) *Cache {
+	c := &Cache{
+		volume:       volume,
+		holder:       &wire.LeaseHolder{Volume: uint64(volume.ID), Id: session.NewNonce() | 1},
+		changeCounts: map[Object]int{},
+		shards:       map[uint32]*shard{},
+	}
+	// These fail only for a size below 1.
+	c.refusals, _ = simplelru.NewLRU[Object, refusal](maxRefusals, nil)
+	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ Object, removed *entry) { c.usedBytes -= removed.size })
+	return c
+}
+
+// Enable starts to use leases, once every metadata server supports them. It is called at most once, and not for a
+// snapshot. The leases are released when the client is closed.
+func (c *Cache) Enable(clock Clock) {
+	client := c.volume.Client
+	client.StartTask(func(ctx context.Context) {
+		backoff := retry.Backoff{Initial: 100 * time.Millisecond, Max: time.Minute}
+		for {
+			if isSupported, _ := client.HasMetaFeatureLevel(ctx, format.FeatureLevel1); isSupported {
+				break
+			}
+			if periodic.Sleep(ctx, backoff.NextDelay()) != nil {
+				return
+			}
+			_, _ = client.Meta().RefreshCluster(ctx) // The next attempt repeats a failed refresh.
+		}
+		c.mutex.Lock()
+		c.clock = clock
+		c.mutex.Unlock()
+		<-ctx.Done()
+		c.close(context.WithoutCancel(ctx))
+	})
+}
+
+// close tells the shards that no change needs to wait for this holder.
+func (c *Cache) close(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, session.CleanupTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	c.mutex.Lock()
+	c.isClosed = true
+	for _, s := range c.shards {
+		calls.Go(func() { s.suspend(ctx, wire.RenewReadLeasesRequest_CLOSE) })
+	}
+	c.mutex.Unlock()
+	calls.Wait()
+}
+
+// IsEnabled reports whether Put has an effect.
+func (c *Cache) IsEnabled() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.clock != nil
+}
+
+// Put records facts that hold at a version of object. That version need not be current.
+func (c *Cache) Put(object Object, version uint64, facts ...Fact) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.clock == nil || c.changeCounts[object] > 0 {
+		return
+	}
+	e, _ := c.entries.Get(object)
+	if e == nil || e.version < version {
+		c.releaseLease(object)
+		if refused, _ := c.refusals.Peek(object); time.Now().Before(refused.retryTime) {
+			return
+		}
+		e = &entry{token: c.issueNumber(), version: version, facts: map[any]Fact{}, size: objectBytes}
+		if !c.getShard(object).requestLease(object, e) {
+			return
+		}
+		c.entries.Add(object, e)
+		c.usedBytes += e.size
+	}
+	if e.version == version {
+		c.addFacts(e, facts)
+	}
+}
+
+func (c *Cache) addFacts(e *entry, facts []Fact) {
+	for _, fact := range facts {
+		c.removeFact(e, fact.Key)
+		fact.Size += factBytes
+		e.facts[fact.Key], e.size, c.usedBytes = fact, e.size+fact.Size, c.usedBytes+fact.Size
+	}
+	for c.usedBytes > capacityBytes {
+		oldest, _, _ := c.entries.GetOldest()
+		c.releaseLease(oldest)
+	}
+}
+
+// removeFact returns the value of the fact, or nil if there was none.
+func (c *Cache) removeFact(e *entry, key any) any {
+	fact := e.facts[key]
+	delete(e.facts, key)
+	e.size, c.usedBytes = e.size-fact.Size, c.usedBytes-fact.Size
+	return fact.Value
+}
+
+// releaseLease drops the entry of object, if there is one.
+func (c *Cache) releaseLease(object Object) {
+	if e, ok := c.entries.Peek(object); ok {
+		c.entries.Remove(object)
+		c.getShard(object).queueRelease(object, e)
+	}
+}
+
+// findEntry returns the entry that has the token of lease, or nil.
+func (c *Cache) findEntry(lease *wire.ReadLease) (Object, *entry) {
+	file, _ := format.ParseID[format.FileID](lease.File) // Tokens are unique, so a wrong ID matches nothing.
+	object := Object{file, lease.IsContents}
+	if e, ok := c.entries.Peek(object); ok && e.token == lease.Token {
+		return object, e
+	}
+	return object, nil
+}
+
+func (c *Cache) issueNumber() uint64 {
+	c.lastNumber++
+	return c.lastNumber
+}
+
+func (c *Cache) getShard(object Object) *shard {
+	index := c.volume.Shard
+	if object.IsContents {
+		index = format.GetFileShard(object.File, c.volume.Client.ShardCount())
+	}
+	if c.shards[index] == nil {
+		c.shards[index] = &shard{Cache: c, index: index}
+	}
+	return c.shards[index]
+}

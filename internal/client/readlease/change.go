@@ -1,0 +1,90 @@
+package readlease
+
+import "github.com/blindfs/blindfs/internal/protocol/wire"
+
+// Change is one request by which this client changes objects. The caller invalidates every fact that the request can
+// affect, sends it with OwnLeases, confirms what the reply says, and calls End. Other facts stay usable throughout.
+type Change struct {
+	cache *Cache
+	// OwnLeases has the leases of the objects that were invalidated.
+	OwnLeases *wire.OwnReadLeases
+	// results has a key for each such object, whose value is nil until Confirm.
+	results map[Object]*changeResult
+}
+
+type changeResult struct {
+	version uint64
+	facts   []Fact
+}
+
+// BeginChange returns nil if the cache is disabled.
+func (c *Cache) BeginChange() *Change {
+	if !c.IsEnabled() {
+		return nil
+	}
+	return &Change{cache: c, OwnLeases: &wire.OwnReadLeases{HolderId: c.holder.Id}, results: map[Object]*changeResult{}}
+}
+
+// Invalidate drops a fact, and returns its value or nil. The value held just before the change if the facts of
+// Confirm are accepted, so those can be derived from it.
+func (c *Change) Invalidate(object Object, key any) any {
+	c.cache.mutex.Lock()
+	defer c.cache.mutex.Unlock()
+	if e := c.addObject(object); e != nil {
+		return c.cache.removeFact(e, key)
+	}
+	return nil
+}
+
+// InvalidateAll drops every fact of object.
+func (c *Change) InvalidateAll(object Object) {
+	c.cache.mutex.Lock()
+	defer c.cache.mutex.Unlock()
+	if e := c.addObject(object); e != nil {
+		for key := range e.facts {
+			c.cache.removeFact(e, key)
+		}
+	}
+}
+
+// addObject returns the entry of object, or nil. No other entry replaces it before End.
+func (c *Change) addObject(object Object) *entry {
+	e, _ := c.cache.entries.Peek(object)
+	if _, isAdded := c.results[object]; !isAdded {
+		c.results[object] = nil
+		c.cache.changeCounts[object]++
+		if e != nil {
+			c.OwnLeases.Tokens = append(c.OwnLeases.Tokens, e.token)
+			e.hasOverlappingChanges = c.cache.changeCounts[object] > 1
+		}
+	}
+	return e
+}
+
+// Confirm records that the request has applied, and has left object at version with facts.
+func (c *Change) Confirm(object Object, version uint64, facts ...Fact) {
+	if _, isAdded := c.results[object]; isAdded {
+		c.results[object] = &changeResult{version, facts}
+	}
+}
+
+// End releases the leases of the objects that were not confirmed. A copy of the request can still apply, and would
+// not recall them.
+func (c *Change) End() {
+	cache := c.cache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	for object, result := range c.results {
+		if cache.changeCounts[object]--; cache.changeCounts[object] == 0 {
+			delete(cache.changeCounts, object)
+		}
+		if e, ok := cache.entries.Peek(object); result == nil {
+			cache.releaseLease(object)
+		} else if ok {
+			// The order of overlapping changes is unknown, because those of one Raft entry give an inode the same version.
+			if e.version = max(e.version, result.version); !e.hasOverlappingChanges {
+				cache.addFacts(e, result.facts)
+			}
+		}
+	}
+}

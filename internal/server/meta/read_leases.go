@@ -1,0 +1,88 @@
+package meta
+
+import (
+	"context"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/namespace"
+	"github.com/blindfs/blindfs/internal/server/meta/readlease"
+)
+
+func (s *shard) newLeaseKeeper() *readlease.Keeper {
+	return readlease.NewKeeper(readlease.Config{
+		Group:       s.group,
+		ReadVersion: readObjectVersion,
+		ProposeAcquisition: func(ctx context.Context, request *wire.AcquireReadLeasesRequest) (*wire.AcquireReadLeasesResponse, error) {
+			return proposeCommand[wire.AcquireReadLeasesResponse](ctx, s, kindAcquireReadLeases, request)
+		},
+		ProposeRevocation: func(ctx context.Context, command *wire.RevokeReadLeasesCommand) error {
+			_, err := proposeCommand[wire.Empty](ctx, s, kindRevokeReadLeases, command)
+			return err
+		},
+	})
+}
+
+// readObjectVersion implements readlease.VersionReader.
+func readObjectVersion(reader kv.Reader, volume format.VolumeID, object readlease.Object) (version uint64, changeTimeNs int64, isLeasable bool) {
+	if object.IsContents {
+		state := content.GetState(reader, content.FileKey{Volume: volume, File: object.File})
+		return state.GetGeneration(), state.GetCommitTimeNs(), state != nil
+	}
+	inode := namespace.FindInode(reader, volume, object.File)
+	return inode.GetChangeIndex(), inode.GetChangeTimeNs(), inode.GetLinkCount() > 0
+}
+
+// parseLeaseShard is parseShard for a request about read leases.
+func (s *Server) parseLeaseShard(ctx context.Context, index uint32) (*shard, error) {
+	if err := s.features.RequireLevel(ctx, format.FeatureLevel1); err != nil {
+		return nil, err
+	}
+	return s.parseShard(index)
+}
+
+func (s *Server) handleAcquireReadLeases(ctx context.Context, _ rpc.Peer, request *wire.AcquireReadLeasesRequest) (*wire.AcquireReadLeasesResponse, error) {
+	target, err := s.parseLeaseShard(ctx, request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	if target.group.CheckSpace() != nil {
+		request.Requested = nil
+	}
+	return target.leases.Acquire(ctx, request)
+}
+
+func (s *Server) handleRenewReadLeases(ctx context.Context, _ rpc.Peer, request *wire.RenewReadLeasesRequest) (*wire.RenewReadLeasesResponse, error) {
+	target, err := s.parseLeaseShard(ctx, request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	response, err := target.leases.Renew(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	// The purge of a deleted volume's tree checks no lease, and a cluster administrator passes every access check.
+	isDeleted, err := readLocal(target.group, func(reader kv.Reader) bool {
+		return content.IsVolumeDeleted(reader, format.VolumeID(request.Holder.Volume))
+	})
+	response.IsRefused = response.IsRefused || isDeleted
+	return response, err
+}
+
+// proposeFences proposes changes of the access log while no lease in their volumes is usable. So a revoked
+// member, or a client of a deleted volume, gets no answer from its cache once the change has returned.
+func (l *shardLeader) proposeFences(ctx context.Context, changes []*wire.AccessChange) error {
+	volumes := make([]format.VolumeID, len(changes))
+	for index, change := range changes {
+		volumes[index] = format.VolumeID(change.Volume)
+	}
+	if _, err := l.server.gate.HandleRefresh(ctx, rpc.Peer{}, nil); err != nil {
+		return err
+	}
+	return l.leases.SuspendVolumes(ctx, volumes, func() error {
+		return l.proposeStep(ctx, kindFollowAccess, &wire.FollowAccessCommand{Changes: changes})
+	})
+}

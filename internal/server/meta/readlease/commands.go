@@ -1,0 +1,157 @@
+package readlease
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// Limits within one shard. A lease beyond them is not granted.
+const (
+	maxLeasesPerObject = 1024
+	maxLeasesPerHolder = 1 << 17
+	maxLeasesPerVolume = 1 << 22
+	// A holder that misses more revocations than this gets a new incarnation, and so drops all of its leases.
+	maxMissedRevocations = 256
+)
+
+// VersionReader returns the version of an object and when that was committed, in Unix nanoseconds. isLeasable is
+// false if the object can disappear without a Check.
+type VersionReader func(kv.Reader, format.VolumeID, Object) (version uint64, changeTimeNs int64, isLeasable bool)
+
+func validateLeases(holder *wire.LeaseHolder, lists ...[]*wire.ReadLease) error {
+	if holder.GetVolume() == 0 || holder.GetId() == 0 {
+		return errcode.New(errcode.InvalidArgument, "lease holder has volume %d and ID %d, expected neither to be 0", holder.GetVolume(), holder.GetId())
+	}
+	for _, leases := range lists {
+		if len(leases) > wire.MaxReadLeasesPerRequest {
+			return errcode.New(errcode.TooLarge, "request lists %d leases, expected at most %d", len(leases), wire.MaxReadLeasesPerRequest)
+		}
+		for _, lease := range leases {
+			if _, err := format.ParseID[format.FileID](lease.GetFile()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ApplyAcquisition releases leases, and grants those whose object has the requested version.
+func ApplyAcquisition(tx kv.Writer, entry consensus.Entry, readVersion VersionReader, request *wire.AcquireReadLeasesRequest) (*wire.AcquireReadLeasesResponse, error) {
+	if err := validateLeases(request.Holder, request.Requested, request.Released); err != nil {
+		return nil, err
+	}
+	e := editHolder(tx, entry, getHolderKey(request.Holder))
+	for _, lease := range request.Released {
+		e.removeLease(lease)
+		e.record.Revoked = slices.DeleteFunc(e.record.Revoked, func(revoked *wire.ReadLease) bool { return revoked.Token == lease.Token })
+	}
+	response := &wire.AcquireReadLeasesResponse{Incarnation: e.record.Incarnation}
+	for _, lease := range request.Requested {
+		if version, _, isLeasable := readVersion(tx, e.volume, getObject(lease)); isLeasable && version == lease.Version && e.addLease(lease) {
+			response.GrantedTokens = append(response.GrantedTokens, lease.Token)
+		}
+	}
+	e.save()
+	return response, nil
+}
+
+// ApplyRevocation ends leases, and keeps them for the holder's next renewal.
+func ApplyRevocation(tx kv.Writer, entry consensus.Entry, command *wire.RevokeReadLeasesCommand) error {
+	if err := validateLeases(command.Holder, command.Leases); err != nil {
+		return err
+	}
+	if command.Term != entry.Term {
+		return errcode.New(errcode.NotLeader, "a revocation of term %d was proposed in term %d", command.Term, entry.Term)
+	}
+	e := editHolder(tx, entry, getHolderKey(command.Holder))
+	for _, lease := range command.Leases {
+		if e.removeLease(lease) {
+			e.record.Revoked = append(e.record.Revoked, lease)
+		}
+	}
+	if len(e.record.Revoked) > maxMissedRevocations {
+		e.record.Incarnation, e.record.Revoked = entry.Index, nil
+	}
+	e.save()
+	return nil
+}
+
+// holderEditor changes the leases of one holder, and keeps the counts. The caller must save it.
+type holderEditor struct {
+	holderKey
+	tx               kv.Writer
+	record           *wire.LeaseHolderRecord
+	volumeLeaseCount uint64
+}
+
+func editHolder(tx kv.Writer, entry consensus.Entry, holder holderKey) *holderEditor {
+	record := holder.loadRecord(tx)
+	if record == nil {
+		record = &wire.LeaseHolderRecord{Incarnation: entry.Index}
+	}
+	return &holderEditor{holder, tx, record, CountLeases(tx, holder.volume)}
+}
+
+// splitGrants returns the key of an object's record, the holder's token in it or 0, and the grants of the others.
+func (e *holderEditor) splitGrants(object Object) (key []byte, token uint64, otherGrants []byte) {
+	key = object.appendTo(encodeVolumeKey(prefixObject, e.volume))
+	for grant := range slices.Chunk(e.tx.Get(key), grantSize) {
+		if binary.BigEndian.Uint64(grant) == e.id {
+			token = binary.BigEndian.Uint64(grant[8:])
+		} else {
+			otherGrants = append(otherGrants, grant...)
+		}
+	}
+	return key, token, otherGrants
+}
+
+// addLease reports whether the holder has the lease afterwards. A delayed request does not replace a later
+// lease, whose recall would then name a token that the holder has dropped.
+func (e *holderEditor) addLease(lease *wire.ReadLease) bool {
+	key, token, grants := e.splitGrants(getObject(lease))
+	if lease.Token <= token {
+		return token != 0 && lease.Token == token
+	}
+	if token == 0 {
+		if len(grants) >= maxLeasesPerObject*grantSize || e.record.LeaseCount >= maxLeasesPerHolder || e.volumeLeaseCount >= maxLeasesPerVolume {
+			return false
+		}
+		e.record.LeaseCount++
+		e.volumeLeaseCount++
+	}
+	e.tx.Set(key, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(grants, e.id), lease.Token))
+	e.tx.Set(getObject(lease).appendTo(e.encode(prefixLease)), binary.BigEndian.AppendUint64(nil, lease.Token))
+	return true
+}
+
+// removeLease reports whether the holder had the lease.
+func (e *holderEditor) removeLease(lease *wire.ReadLease) bool {
+	key, token, grants := e.splitGrants(getObject(lease))
+	if token == 0 || token != lease.Token {
+		return false
+	}
+	e.record.LeaseCount--
+	e.volumeLeaseCount--
+	e.setOrDelete(key, grants, len(grants) > 0)
+	e.tx.Delete(getObject(lease).appendTo(e.encode(prefixLease)))
+	return true
+}
+
+func (e *holderEditor) save() {
+	e.setOrDelete(e.encode(prefixHolder), wire.MustMarshal(e.record), e.record.LeaseCount > 0)
+	e.setOrDelete(encodeVolumeKey(prefixVolume, e.volume), binary.BigEndian.AppendUint64(nil, e.volumeLeaseCount), e.volumeLeaseCount > 0)
+}
+
+func (e *holderEditor) setOrDelete(key, value []byte, isPresent bool) {
+	if isPresent {
+		e.tx.Set(key, value)
+	} else {
+		e.tx.Delete(key)
+	}
+}

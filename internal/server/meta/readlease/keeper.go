@@ -1,0 +1,256 @@
+package readlease
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+const (
+	// recallPollTimeout is how long a renewal waits for a recall. Two of them and two round trips must fit in
+	// the duration of a lease.
+	recallPollTimeout = 600 * time.Millisecond
+	// contentionPeriod is how long an object that was recalled must go without a recall or a change, before it
+	// is leased again. It exceeds wire.ReadLeaseDuration, so new leases cannot starve a change.
+	contentionPeriod = 3 * time.Second
+	// recallRetention is how long a recall counts. After it, an object's only remaining user gets a lease while it writes.
+	recallRetention = time.Minute
+	// holderRetention is how long the leases of a holder outlast its last request.
+	holderRetention = 10 * time.Minute
+	sweepInterval   = time.Second
+	// sweepBatchSize bounds the holders that one sweep examines, and the leases of one of its commands.
+	sweepBatchSize = 256
+)
+
+// Config connects a Keeper to its shard.
+type Config struct {
+	Group       *consensus.Group
+	ReadVersion VersionReader
+	// ProposeAcquisition and ProposeRevocation replicate a command, and return the result of its Apply function.
+	ProposeAcquisition func(context.Context, *wire.AcquireReadLeasesRequest) (*wire.AcquireReadLeasesResponse, error)
+	ProposeRevocation  func(context.Context, *wire.RevokeReadLeasesCommand) error
+}
+
+// Keeper serves the leases of one shard while this server leads it. It is safe for concurrent use.
+type Keeper struct {
+	config Config
+	// term is nil outside Lead.
+	term atomic.Pointer[termState]
+}
+
+// NewKeeper returns a Keeper. The caller runs Lead in each term of leadership.
+func NewKeeper(config Config) *Keeper { return &Keeper{config: config} }
+
+// Lead serves one term, which ends with ctx, and meanwhile revokes the leases of holders that are gone.
+func (k *Keeper) Lead(ctx context.Context) {
+	number, _ := k.config.Group.Leadership()
+	if ctx.Err() != nil {
+		return // number may be that of a later term.
+	}
+	term := newTermState(ctx, number)
+	k.term.Store(term)
+	defer k.term.Store(nil)
+	var cursor holderKey
+	for range periodic.Ticks(ctx, sweepInterval) {
+		cursor = k.sweepHolders(ctx, term, cursor)
+	}
+}
+
+func (k *Keeper) getTerm(ctx context.Context) (*termState, error) {
+	if err := k.config.Group.AwaitLeader(ctx); err != nil {
+		return nil, err
+	}
+	if term := k.term.Load(); term != nil {
+		return term, nil
+	}
+	return nil, errcode.New(errcode.Overloaded, "the leader has not applied the entries of earlier terms yet")
+}
+
+// Acquire serves wire.AcquireReadLeases. The caller has checked the feature level.
+func (k *Keeper) Acquire(ctx context.Context, request *wire.AcquireReadLeasesRequest) (*wire.AcquireReadLeasesResponse, error) {
+	if err := validateLeases(request.Holder, request.Requested, request.Released); err != nil {
+		return nil, err
+	}
+	term, err := k.getTerm(ctx)
+	if err != nil {
+		return nil, err
+	}
+	holder := getHolderKey(request.Holder)
+	request.Requested = slices.DeleteFunc(request.Requested, func(lease *wire.ReadLease) bool { return k.isContended(term, holder.volume, getObject(lease)) })
+	if len(request.Requested)+len(request.Released) == 0 {
+		return &wire.AcquireReadLeasesResponse{}, nil
+	}
+	if err := term.admitHolder(holder); err != nil {
+		return nil, err
+	}
+	response, err := k.config.ProposeAcquisition(ctx, request)
+	if err == nil {
+		term.finishRecalls(holder, request.Released)
+	}
+	return response, err
+}
+
+func (k *Keeper) isContended(term *termState, volume format.VolumeID, object Object) bool {
+	recallTime, wasRecalled := term.recallTimes.Get(volumeObject{volume, object})
+	if !wasRecalled || time.Since(recallTime) >= recallRetention {
+		return false
+	}
+	var changeTimeNs int64
+	_ = k.config.Group.ReadLocal(func(reader kv.Reader) error { // A failure stops the node.
+		_, changeTimeNs, _ = k.config.ReadVersion(reader, volume, object)
+		return nil
+	})
+	return min(time.Since(recallTime), time.Since(time.Unix(0, changeTimeNs)).Abs()) < contentionPeriod
+}
+
+// Renew serves wire.RenewReadLeases. The caller has checked the feature level.
+func (k *Keeper) Renew(ctx context.Context, request *wire.RenewReadLeasesRequest) (*wire.RenewReadLeasesResponse, error) {
+	if _, err := k.Acquire(ctx, &wire.AcquireReadLeasesRequest{Holder: request.Holder, Released: request.Released}); err != nil {
+		return nil, err
+	}
+	term, err := k.getTerm(ctx)
+	if err != nil {
+		return nil, err
+	}
+	holder := getHolderKey(request.Holder)
+	if err := term.admitHolder(holder); err != nil {
+		return nil, err
+	}
+	if isClosing := request.Action == wire.RenewReadLeasesRequest_CLOSE; isClosing || request.Action == wire.RenewReadLeasesRequest_SUSPEND {
+		term.suspendHolder(holder, request.Sequence, isClosing)
+		return &wire.RenewReadLeasesResponse{}, nil
+	}
+	// A recall leaves the memory only after it has entered the record, so reading them in this order misses none.
+	recalled, isExtended := term.extendHolder(holder, request.Sequence)
+	if !isExtended {
+		return &wire.RenewReadLeasesResponse{IsRefused: true}, nil
+	}
+	record, err := k.readRecord(ctx, term, holder)
+	if err != nil {
+		return nil, err
+	}
+	if recalled = append(recalled, record.GetRevoked()...); len(recalled) == 0 && record != nil && request.Action == wire.RenewReadLeasesRequest_RENEW_AND_WAIT {
+		recalled, isExtended = term.waitForRecalls(ctx, holder)
+	}
+	if len(recalled) > wire.MaxRecallsPerResponse {
+		recalled, isExtended = nil, false
+	}
+	return &wire.RenewReadLeasesResponse{Incarnation: record.GetIncarnation(), Recalled: recalled, IsRefused: !isExtended}, nil
+}
+
+// readRecord reads the record of a holder linearizably, and confirms that no later term had a leader before the call.
+func (k *Keeper) readRecord(ctx context.Context, term *termState, holder holderKey) (record *wire.LeaseHolderRecord, err error) {
+	err = k.config.Group.Read(ctx, func(reader kv.Reader) error {
+		record = holder.loadRecord(reader)
+		return nil
+	})
+	if number, isLeader := k.config.Group.Leadership(); err == nil && (!isLeader || number != term.number) {
+		err = term.newEndedError()
+	}
+	return record, err
+}
+
+// RunChange calls propose until that returns no *ConflictError, and recalls the leases of each one.
+func (k *Keeper) RunChange(ctx context.Context, propose func() error) error {
+	for {
+		err := propose()
+		conflict, isLeased := errors.AsType[*ConflictError](err)
+		if !isLeased {
+			return err
+		}
+		if err := k.Recall(ctx, conflict); err != nil {
+			return err
+		}
+	}
+}
+
+// Recall returns once the leases of conflict have ended. It waits for at most wire.ReadLeaseDuration.
+func (k *Keeper) Recall(ctx context.Context, conflict *ConflictError) error {
+	term, err := k.getTerm(ctx)
+	if err != nil {
+		return err
+	}
+	var recalls errgroup.Group
+	for holder, leases := range conflict.leases {
+		for _, lease := range leases {
+			if holder.id != conflict.ownHolderID {
+				term.recallTimes.Add(volumeObject{holder.volume, getObject(lease)}, time.Now())
+			}
+		}
+		recalls.Go(func() error { return k.endLeases(term, holder, leases) })
+	}
+	return recalls.Wait()
+}
+
+// endLeases waits until the holder has released leases, or revokes them once it cannot use them.
+func (k *Keeper) endLeases(term *termState, holder holderKey, leases []*wire.ReadLease) error {
+	haveEnded, err := term.recallLeases(holder, leases)
+	if haveEnded || err != nil {
+		return err
+	}
+	command := &wire.RevokeReadLeasesCommand{Holder: &wire.LeaseHolder{Volume: uint64(holder.volume), Id: holder.id}, Leases: leases, Term: term.number}
+	if err = k.config.ProposeRevocation(term.lifetime, command); err == nil {
+		term.finishRecalls(holder, leases)
+	}
+	return err
+}
+
+// SuspendVolumes calls change while no lease in volumes is usable. Afterwards each holder must renew, and so
+// pass the access check again.
+func (k *Keeper) SuspendVolumes(ctx context.Context, volumes []format.VolumeID, change func() error) error {
+	term, err := k.getTerm(ctx)
+	if err != nil {
+		return err
+	}
+	holders := term.setSuspendedVolumes(volumes)
+	defer term.setSuspendedVolumes(nil)
+	var hasLeases bool
+	err = k.config.Group.ReadLocal(func(reader kv.Reader) error {
+		hasLeases = slices.ContainsFunc(volumes, func(volume format.VolumeID) bool { return CountLeases(reader, volume) > 0 })
+		return nil
+	})
+	if err == nil && hasLeases {
+		err = term.waitForExpiry(holders)
+	}
+	if err != nil {
+		return err
+	}
+	return change()
+}
+
+// sweepHolders examines the next holders after cursor, and returns the next cursor. A failure is left to the next pass.
+func (k *Keeper) sweepHolders(ctx context.Context, term *termState, cursor holderKey) (next holderKey) {
+	var holders []holderKey
+	_ = k.config.Group.ReadLocal(func(reader kv.Reader) error {
+		holders = listHolders(reader, cursor, sweepBatchSize)
+		return nil
+	})
+	for _, holder := range holders {
+		for ctx.Err() == nil && term.isAbandoned(holder) {
+			var leases []*wire.ReadLease
+			_ = k.config.Group.ReadLocal(func(reader kv.Reader) error {
+				leases = holder.listLeases(reader, sweepBatchSize)
+				return nil
+			})
+			if len(leases) == 0 || k.endLeases(term, holder, leases) != nil {
+				break
+			}
+		}
+	}
+	if len(holders) == sweepBatchSize {
+		return holders[len(holders)-1]
+	}
+	term.forgetAbandonedHolders()
+	return holderKey{}
+}

@@ -1,0 +1,215 @@
+package readlease
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+const (
+	maxHolderCount     = 1 << 17
+	maxRecalledObjects = 1 << 16
+)
+
+type volumeObject struct {
+	volume format.VolumeID
+	Object
+}
+
+// termState is what a leader knows about holders during one term. Its deadlines count from startTime. A clock
+// that misses a pause of this server only lengthens the waits.
+type termState struct {
+	lifetime  context.Context
+	number    uint64
+	startTime time.Time
+	// recallTimes has the last recall of each object.
+	recallTimes *lru.Cache[volumeObject, time.Time]
+
+	mutex            sync.Mutex
+	holders          map[holderKey]*holderState
+	suspendedVolumes []format.VolumeID
+}
+
+type holderState struct {
+	// expiry is when the renewals of this term run out, and retentionEnd when the holder counts as abandoned.
+	expiry, retentionEnd time.Duration
+	// sequence is the highest of any renewal.
+	sequence uint64
+	// recalls has, by token, the recalled leases that are neither released nor revoked.
+	recalls map[uint64]*wire.ReadLease
+	// changed is closed and replaced after each event that a call may wait for.
+	changed chan struct{}
+}
+
+func (h *holderState) notifyWaiters() {
+	close(h.changed)
+	h.changed = make(chan struct{})
+}
+
+func newTermState(lifetime context.Context, number uint64) *termState {
+	t := &termState{lifetime: lifetime, number: number, startTime: time.Now(), holders: map[holderKey]*holderState{}}
+	t.recallTimes, _ = lru.New[volumeObject, time.Time](maxRecalledObjects) // It fails only for a size below 1.
+	return t
+}
+
+func (t *termState) getAge() time.Duration { return time.Since(t.startTime) }
+
+func (t *termState) newEndedError() error {
+	return errcode.New(errcode.NotLeader, "this server's leadership of term %d has ended", t.number)
+}
+
+// lockHolder locks t.mutex and returns the state of a holder, which it adds if necessary.
+func (t *termState) lockHolder(key holderKey) *holderState {
+	t.mutex.Lock()
+	if t.holders[key] == nil {
+		t.holders[key] = &holderState{retentionEnd: holderRetention, recalls: map[uint64]*wire.ReadLease{}, changed: make(chan struct{})}
+	}
+	return t.holders[key]
+}
+
+// admitHolder precedes each request of a holder.
+func (t *termState) admitHolder(key holderKey) error {
+	t.mutex.Lock()
+	isFull := len(t.holders) >= maxHolderCount && t.holders[key] == nil
+	t.mutex.Unlock()
+	if isFull {
+		return errcode.New(errcode.TooLarge, "the shard has %d lease holders", maxHolderCount)
+	}
+	t.lockHolder(key).retentionEnd = t.getAge() + holderRetention
+	t.mutex.Unlock()
+	return nil
+}
+
+// extendHolder records a renewal, unless the volume is suspended. The reply must deliver recalled.
+func (t *termState) extendHolder(key holderKey, sequence uint64) (recalled []*wire.ReadLease, isExtended bool) {
+	holder := t.lockHolder(key)
+	defer t.mutex.Unlock()
+	if slices.Contains(t.suspendedVolumes, key.volume) {
+		return nil, false
+	}
+	holder.expiry, holder.sequence = t.getAge()+wire.ReadLeaseDuration, max(holder.sequence, sequence)
+	return slices.Collect(maps.Values(holder.recalls)), true
+}
+
+func (t *termState) suspendHolder(key holderKey, sequence uint64, isClosing bool) {
+	holder := t.lockHolder(key)
+	defer t.mutex.Unlock()
+	if sequence > holder.sequence {
+		holder.expiry = 0
+		holder.notifyWaiters()
+	}
+	if isClosing {
+		holder.retentionEnd = 0
+	}
+}
+
+// waitForDeadline returns when ctx ends, or at the deadline that getDeadline gives for the holder's latest state.
+// getDeadline runs under t.mutex.
+func (t *termState) waitForDeadline(ctx context.Context, key holderKey, getDeadline func(*holderState) time.Duration) error {
+	for ctx.Err() == nil && t.lifetime.Err() == nil {
+		holder := t.lockHolder(key)
+		remaining, changed := getDeadline(holder)-t.getAge(), holder.changed
+		t.mutex.Unlock()
+		if remaining <= 0 {
+			return nil
+		}
+		select {
+		case <-time.After(remaining):
+		case <-changed:
+		case <-ctx.Done():
+		case <-t.lifetime.Done():
+		}
+	}
+	return t.newEndedError()
+}
+
+// waitForRecalls returns the pending recalls of a holder once there are any, or after recallPollTimeout.
+func (t *termState) waitForRecalls(ctx context.Context, key holderKey) (recalled []*wire.ReadLease, isUsable bool) {
+	timeout := t.getAge() + recallPollTimeout
+	// The renewal stands even if the term ends.
+	_ = t.waitForDeadline(ctx, key, func(holder *holderState) time.Duration {
+		recalled, isUsable = slices.Collect(maps.Values(holder.recalls)), !slices.Contains(t.suspendedVolumes, key.volume)
+		if len(recalled) > 0 || !isUsable {
+			return 0
+		}
+		return timeout
+	})
+	return recalled, isUsable
+}
+
+// recallLeases returns once leases have ended, or the holder cannot use them any more.
+func (t *termState) recallLeases(key holderKey, leases []*wire.ReadLease) (haveEnded bool, err error) {
+	holder := t.lockHolder(key)
+	for _, lease := range leases {
+		holder.recalls[lease.Token] = lease
+	}
+	holder.notifyWaiters()
+	uninformedExpiry := holder.expiry // Later renewals deliver the recall.
+	t.mutex.Unlock()
+	err = t.waitForDeadline(t.lifetime, key, func(holder *holderState) time.Duration {
+		if haveEnded = !slices.ContainsFunc(leases, func(lease *wire.ReadLease) bool { return holder.recalls[lease.Token] != nil }); haveEnded {
+			return 0
+		}
+		// An earlier leader may have renewed the holder until just before this term.
+		return max(min(uninformedExpiry, holder.expiry), wire.ReadLeaseDuration)
+	})
+	return haveEnded, err
+}
+
+// finishRecalls follows the command that has released or revoked leases.
+func (t *termState) finishRecalls(key holderKey, leases []*wire.ReadLease) {
+	holder := t.lockHolder(key)
+	defer t.mutex.Unlock()
+	for _, lease := range leases {
+		delete(holder.recalls, lease.Token)
+	}
+	holder.notifyWaiters()
+}
+
+// setSuspendedVolumes replaces the volumes in which renewals are refused, and returns their holders.
+func (t *termState) setSuspendedVolumes(volumes []format.VolumeID) (holders []holderKey) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.suspendedVolumes = volumes
+	for key, holder := range t.holders {
+		if slices.Contains(volumes, key.volume) {
+			holder.notifyWaiters()
+			holders = append(holders, key)
+		}
+	}
+	return holders
+}
+
+// waitForExpiry returns once the renewals of holders, and all renewals of earlier terms, have run out.
+func (t *termState) waitForExpiry(holders []holderKey) error {
+	for _, key := range holders {
+		if err := t.waitForDeadline(t.lifetime, key, func(holder *holderState) time.Duration { return holder.expiry }); err != nil {
+			return err
+		}
+	}
+	return periodic.Sleep(t.lifetime, wire.ReadLeaseDuration-t.getAge())
+}
+
+func (t *termState) isAbandoned(key holderKey) bool {
+	holder := t.lockHolder(key)
+	defer t.mutex.Unlock()
+	return holder.retentionEnd <= t.getAge()
+}
+
+func (t *termState) forgetAbandonedHolders() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	age := t.getAge()
+	maps.DeleteFunc(t.holders, func(_ holderKey, holder *holderState) bool {
+		return max(holder.retentionEnd, holder.expiry) <= age && len(holder.recalls) == 0
+	})
+}
