@@ -39,6 +39,7 @@ func openFuseDevice(earlier []int) (*fuseDevice, error) {
 	if len(added) != 1 {
 		return nil, fmt.Errorf("/proc/self/fd has %d new descriptors of /dev/fuse, expected 1", len(added))
 	}
+	unix.CloseOnExec(added[0]) // go-fuse omits this for root, and a child would keep the connection open.
 	duplicate, err := unix.FcntlInt(uintptr(added[0]), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("duplicate the descriptor of /dev/fuse: %w", err)

@@ -51,13 +51,21 @@ func (f *fixture) pauseNodes(nodes []devcluster.Node) (resume func()) {
 // waitUntilStopped follows a SIGSTOP, which takes effect only once some thread is scheduled to handle it.
 func (f *fixture) waitUntilStopped(processID int) {
 	waitUntil(f.T, "every thread has stopped", func() bool {
-		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", processID))
-		require.NoError(f, err)
-		return !slices.ContainsFunc(paths, func(path string) bool {
-			status, err := os.ReadFile(path)
-			return err == nil && !strings.Contains(string(status), "State:\tT")
-		})
+		return !slices.ContainsFunc(f.listThreadStates(processID), func(state byte) bool { return state != 'T' })
 	})
+}
+
+// listThreadStates returns the letter that proc(5) gives for the state of each thread of a process.
+func (f *fixture) listThreadStates(processID int) (states []byte) {
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", processID))
+	require.NoError(f, err)
+	for _, path := range paths {
+		status, _ := os.ReadFile(path) // The thread may have exited.
+		if _, state, ok := strings.Cut(string(status), "State:\t"); ok {
+			states = append(states, state[0])
+		}
+	}
+	return states
 }
 
 func testSignalsDoNotFailAWrite(f *fixture) {

@@ -69,9 +69,11 @@ func (p *prober) close() {
 	}
 }
 
-// cacheDirectory makes the kernel look up the probes' directory.
-func (p *prober) cacheDirectory() error {
-	return <-p.device.startDetached(func() error { return statCached(p.directoryPath, new(unix.Statx_t)) })
+// cacheDirectory makes the kernel look up the probes' directory. It returns the ID of the connection, which is its device number.
+func (p *prober) cacheDirectory() (connectionID uint32, err error) {
+	var stat unix.Statx_t
+	err = <-p.device.startDetached(func() error { return statCached(p.directoryPath, &stat) })
+	return stat.Dev_minor, err
 }
 
 func statCached(path string, stat *unix.Statx_t) error {

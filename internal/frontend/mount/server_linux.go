@@ -130,13 +130,19 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		defer close(s.stopped)
 		s.fuse.Serve()
 	}()
+	var connectionID uint32
 	if err = errors.Join(err, s.fuse.WaitMount()); err == nil {
-		err = s.prober.cacheDirectory()
+		connectionID, err = s.prober.cacheDirectory()
 	}
 	if err != nil {
 		defer s.prober.close()
 		return nil, errors.Join(fmt.Errorf("mount %s: %w", mountpoint, err), s.unmount())
 	}
+	go func() {
+		if err := runWatchdog(connectionID, s.stopped); err != nil {
+			s.logger.Warn("the watchdog did not start, so after SIGKILL the mount may need umount -f", "error", err)
+		}
+	}()
 	s.disableRecovery = volume.EnableSessionRecovery()
 	return s, nil
 }

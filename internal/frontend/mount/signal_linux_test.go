@@ -2,12 +2,15 @@ package mount_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestHangupCommitsBufferedWrites(t *testing.T) {
@@ -23,4 +26,32 @@ func TestHangupCommitsBufferedWrites(t *testing.T) {
 	// When a terminal closes, both the shell and the kernel send the signal.
 	waitUntil(t, "the mount has exited", func() bool { return writer.command.Process.Signal(syscall.SIGHUP) != nil })
 	require.Equal(t, contents, readFile(t, filepath.Join(observer.path, "file")))
+}
+
+// The unlock makes a thread of the mount wait in the kernel for a writeback that only the mount can finish.
+// It is not parallel: a process that another test starts would close its copy of the file, and wait for the same writeback.
+func TestKilledMountExitsDuringInvalidation(t *testing.T) {
+	f := &fixture{T: t, cluster: startCluster(t)}
+	killed := startMount(t, f.cluster)
+	defer func() {
+		_ = unix.Unmount(killed.path, unix.MNT_FORCE) // This ends the mount if the test has failed.
+		_ = exec.Command("fusermount3", "-u", "-z", killed.path).Run()
+		<-killed.exited
+		killed.exitError = nil
+	}()
+	file := f.openFile(filepath.Join(killed.path, "file"), os.O_RDWR|os.O_CREATE)
+	f.writeString(file, "contents")
+	descriptor := int(file.Fd())
+	require.NoError(t, unix.Flock(descriptor, unix.LOCK_EX))
+	f.mapShared(file, 1)[0] = 'C'
+	f.pauseNodes(f.cluster.StorageNodes())
+	unlocked := make(chan error, 1)
+	go func() { unlocked <- unix.Flock(descriptor, unix.LOCK_UN) }()
+	waitUntil(t, "the invalidation is blocked", func() bool {
+		return slices.Contains(f.listThreadStates(killed.command.Process.Pid), 'D')
+	})
+
+	require.NoError(t, killed.command.Process.Kill())
+	waitUntil(t, "the mount has exited", func() bool { return killed.command.Process.Signal(syscall.Signal(0)) != nil })
+	require.Error(t, <-unlocked)
 }
