@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// fuseDevice is the mount's connection to the kernel, for two uses that go-fuse has no method for.
+// fuseDevice is the mount's connection to the kernel, for the uses that go-fuse has no method for.
 type fuseDevice struct {
 	// file is a duplicate, because go-fuse closes its descriptor without notice.
 	file        *os.File
@@ -47,6 +47,31 @@ func openFuseDevice(earlier []int) (*fuseDevice, error) {
 	return &fuseDevice{os.NewFile(uintptr(duplicate), "/dev/fuse"), append(added, duplicate)}, nil
 }
 
+// useDescriptor repeats call after EINTR. Unlike the methods of os.File, it lets several reads or writes run at once.
+func (d *fuseDevice) useDescriptor(call func(descriptor int) (int, error)) (size int, err error) {
+	connection, err := d.file.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlErr := connection.Control(func(descriptor uintptr) {
+		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+			size, err = call(int(descriptor))
+		}
+	})
+	return size, errors.Join(controlErr, err)
+}
+
+// readRequest waits for a request. It fails with ENODEV once the connection has ended.
+func (d *fuseDevice) readRequest(buffer []byte) (size int, err error) {
+	return d.useDescriptor(func(descriptor int) (int, error) { return unix.Read(descriptor, buffer) })
+}
+
+// writeMessage sends one reply or notification.
+func (d *fuseDevice) writeMessage(parts ...[]byte) error {
+	_, err := d.useDescriptor(func(descriptor int) (int, error) { return unix.Writev(descriptor, parts) })
+	return err
+}
+
 var getUnreadableByte = sync.OnceValues(func() ([]byte, error) {
 	return unix.Mmap(-1, 0, 1, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 })
@@ -69,16 +94,10 @@ func (d *fuseDevice) raiseSize(nodeID, size uint64) error {
 	if err != nil {
 		return err
 	}
-	connection, err := d.file.SyscallConn()
-	if err != nil {
+	if err := d.writeMessage(header, data); !errors.Is(err, unix.EFAULT) {
 		return err
 	}
-	controlErr := connection.Control(func(descriptor uintptr) {
-		if _, err = unix.Writev(int(descriptor), [][]byte{header, data}); errors.Is(err, unix.EFAULT) {
-			err = nil
-		}
-	})
-	return errors.Join(controlErr, err)
+	return nil
 }
 
 // startDetached runs call, which uses the mount itself, on a thread that does not keep the connection open.

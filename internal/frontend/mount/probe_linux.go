@@ -62,12 +62,7 @@ func newProber(mountpoint string) (*prober, error) {
 	return p, nil
 }
 
-func (p *prober) close() {
-	p.parent.Close()
-	if p.device != nil {
-		p.device.file.Close()
-	}
-}
+func (p *prober) close() { p.parent.Close() }
 
 // cacheDirectory makes the kernel look up the probes' directory. It returns the ID of the connection, which is its device number.
 func (p *prober) cacheDirectory() (connectionID uint32, err error) {

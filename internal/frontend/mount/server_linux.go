@@ -118,7 +118,8 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		return nil, err
 	}
 	earlierDescriptors := listFuseDescriptors()
-	if s.fuse, err = fuse.NewServer(newSnapshotHandler(probeHandler{f}), mountpoint, buildMountOptions(options)); err != nil {
+	handler, mountOptions := newSnapshotHandler(probeHandler{f}), buildMountOptions(options)
+	if s.fuse, err = fuse.NewServer(handler, mountpoint, mountOptions); err != nil {
 		s.prober.close()
 		return nil, fmt.Errorf("mount %s (this needs /dev/fuse, and root or fusermount3): %w", mountpoint, err)
 	}
@@ -126,12 +127,9 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	s.prober.device, err = openFuseDevice(earlierDescriptors)
 	f.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	go f.activity.releaseMemoryWhenIdle(f.lifetime, volume.TrimCaches)
-	go func() {
-		defer close(s.stopped)
-		s.fuse.Serve()
-	}()
+	go s.answerRequests(handler, mountOptions)
 	var connectionID uint32
-	if err = errors.Join(err, s.fuse.WaitMount()); err == nil {
+	if err == nil {
 		connectionID, err = s.prober.cacheDirectory()
 	}
 	if err != nil {
@@ -145,6 +143,20 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	}()
 	s.disableRecovery = volume.EnableSessionRecovery()
 	return s, nil
+}
+
+// answerRequests closes s.stopped once the connection has ended.
+func (s *Server) answerRequests(handler fuse.RawFileSystem, options *fuse.MountOptions) {
+	defer close(s.stopped)
+	defer s.fuse.Serve() // Unmount waits until go-fuse's own loop has seen the end.
+	device := s.prober.device
+	if device == nil {
+		return
+	}
+	defer device.file.Close()
+	if err := newRequestLoop(device, handler, options, s.logger, s.endLifetime).run(s.fuse.KernelSettings()); err != nil {
+		s.logger.Error("reading requests failed", "error", err)
+	}
 }
 
 func checkMountpoint(mountpoint string) error {
@@ -167,16 +179,15 @@ func getRequestSize() int {
 
 func buildMountOptions(options Options) *fuse.MountOptions {
 	mountOptions := &fuse.MountOptions{
-		Name:                    "blindfs",
-		FsName:                  options.VolumeName,
-		AllowOther:              options.AllowOther,
-		Debug:                   options.Debug,
-		DirectMount:             true,
-		MaxWrite:                getRequestSize(),
-		MaxInflightRequestBytes: maxRequestMemory,
-		MaxBackground:           maxBackgroundRequests,
-		EnableLocks:             true,
-		DisableSplice:           true,
+		Name:          "blindfs",
+		FsName:        options.VolumeName,
+		AllowOther:    options.AllowOther,
+		Debug:         options.Debug,
+		DirectMount:   true,
+		MaxWrite:      getRequestSize(),
+		MaxBackground: maxBackgroundRequests,
+		EnableLocks:   true,
+		DisableSplice: true,
 		// READDIRPLUS saves no request if its attributes expire on arrival.
 		DisableReadDirPlus: true,
 		// CAP_ASYNC_DIO must stay off: it would send the parts of a large append concurrently.

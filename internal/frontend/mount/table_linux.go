@@ -75,7 +75,7 @@ type nodeTable struct {
 
 func newNodeTable(root namespace.Info, owner *Owner) *nodeTable {
 	t := &nodeTable{owner: owner, byNodeID: map[uint64]*node{}, byFileID: map[format.FileID]*node{}, dentries: map[entryKey]*dentry{}, lastNodeID: fuse.FUSE_ROOT_ID - 1}
-	t.add(root, false, new(fuse.EntryOut))
+	t.byNodeID[secondRootID] = t.add(root, false, new(fuse.EntryOut))
 	return t
 }
 
