@@ -98,10 +98,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 			if isCapped && !hasHandle {
 				return errOutdatedSize // stat must not exceed the kernel's size, which limits copies and stores.
 			}
-			if isDropped {
-				err = f.applyPermissions(ctx, n)
-			}
-			if err == nil && hasHandle {
+			if err = f.applyPermissions(ctx, n, isDropped); err == nil && hasHandle {
 				err = f.prepareSeekToEnd(ctx, n, origin, out.Size)
 			}
 			return err

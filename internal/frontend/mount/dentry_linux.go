@@ -64,6 +64,13 @@ func (t *nodeTable) deleteDentry(d *dentry) {
 	}
 }
 
+// findDentry returns nil if the kernel has no entry for key.
+func (t *nodeTable) findDentry(key entryKey) *dentry {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.dentries[key]
+}
+
 func (t *nodeTable) listDentries(n *node) []*dentry {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()

@@ -162,21 +162,6 @@ func (f *fileSystem) prepareSeekToEnd(ctx context.Context, file *node, origin re
 	return f.lowerKernelSize(ctx, file, origin.time, max(size, file.kernel.getSizeFetchedSince(origin.time)), false)
 }
 
-// applyPermissions gives the kernel the last seen mode and owner of a file, in place of a reply that it will drop.
-// Otherwise a file that keeps growing would keep its old permissions.
-func (f *fileSystem) applyPermissions(ctx context.Context, file *node) error {
-	for range maxProbeAttempts {
-		if file.kernel.hasPermissions(getPermissions(&file.lastSeen.Load().encoded)) {
-			return nil
-		}
-		f.offerAttributes(ctx, file, probeTimeout, file.kernel.recordNeutralSize)
-		if _, err := f.readKernelSize(ctx, file); err != nil {
-			return err
-		}
-	}
-	return fmt.Errorf("the kernel dropped the permissions of the file %d times", maxProbeAttempts)
-}
-
 // finishExtension precedes the reply to FALLOCATE or COPY_FILE_RANGE. end is 0 unless the file now reaches there.
 // It raises the size at once, because stat returns no larger one until the kernel has applied the reply.
 func (f *fileSystem) finishExtension(file *node, end uint64) {

@@ -124,7 +124,6 @@ func (f *fileSystem) areAttributesCurrent(entry fetchedEntry) bool {
 	if entry.err != nil || child == nil {
 		return true
 	}
-	seen, fetched := child.lastSeen.Load(), encodeAttributes(child.owner.applyTo(entry.info))
 	// The kernel uses no other stored attribute of a directory.
-	return seen.encoded.Mode == fetched.Mode && seen.encoded.Owner == fetched.Owner
+	return child.newestPermissions.Load().permissions == getPermissions(new(encodeAttributes(child.owner.applyTo(entry.info))))
 }

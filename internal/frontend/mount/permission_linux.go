@@ -25,7 +25,8 @@ const modifyDirectoryAccess = unix.W_OK | unix.X_OK
 type permissionRecord struct {
 	permissions
 	changeIndex uint64
-	hasChanged  bool
+	// changeCount counts the changes of the permissions that the mount has seen.
+	changeCount uint64
 }
 
 func (n *node) recordPermissions(reported permissions, changeIndex uint64) {
@@ -34,7 +35,13 @@ func (n *node) recordPermissions(reported permissions, changeIndex uint64) {
 		if old != nil && old.changeIndex >= changeIndex {
 			return
 		}
-		if n.newestPermissions.CompareAndSwap(old, &permissionRecord{reported, changeIndex, old != nil && (old.hasChanged || old.permissions != reported)}) {
+		next := &permissionRecord{permissions: reported, changeIndex: changeIndex}
+		if old != nil {
+			if next.changeCount = old.changeCount; old.permissions != reported {
+				next.changeCount++
+			}
+		}
+		if n.newestPermissions.CompareAndSwap(old, next) {
 			return
 		}
 	}
@@ -43,7 +50,7 @@ func (n *node) recordPermissions(reported permissions, changeIndex uint64) {
 // recheckPermission fails with EACCES if the kernel has granted required by outdated permissions.
 func (f *fileSystem) recheckPermission(n *node, caller fuse.Caller, required fs.FileMode) error {
 	newest := n.newestPermissions.Load()
-	if !newest.hasChanged || !needsPermissionChecks(f.options) {
+	if newest.changeCount == 0 || !needsPermissionChecks(f.options) {
 		return nil
 	}
 	err := checkPermission(namespace.Info{Mode: decodeMode(newest.mode), UID: newest.uid, GID: newest.gid}, caller, required)
@@ -61,7 +68,7 @@ func hasCapability(caller fuse.Caller, capability int) bool {
 // recheckAttributeChange fails if the kernel has allowed a chmod, chown or utimes by outdated permissions.
 func (f *fileSystem) recheckAttributeChange(n *node, in *fuse.SetAttrIn, change namespace.AttributeChange) error {
 	newest := n.newestPermissions.Load()
-	if !newest.hasChanged || !needsPermissionChecks(f.options) {
+	if newest.changeCount == 0 || !needsPermissionChecks(f.options) {
 		return nil
 	}
 	isOwner, isChown := in.Caller.Uid == newest.uid, change.UID != nil || change.GID != nil

@@ -7,11 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 	"unsafe"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -138,5 +140,36 @@ func TestInodeNumbersFitSignedIntegers(t *testing.T) {
 	for index := range 32 {
 		f.writeFile(f.onA(fmt.Sprint(index)), "")
 		require.Positive(t, int64(f.statPath(f.onB(fmt.Sprint(index))).Ino))
+	}
+}
+
+// The kernel drops a reply if an older one is applied first. A pause of the mount keeps such older replies pending.
+func TestAccessUsesNewMode(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("acting as other users needs root")
+	}
+	t.Parallel()
+	cluster := startCluster(t)
+	paused := startMount(t, cluster, "--allow-other")
+	root := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}
+	require.NoError(t, errors.Join(os.MkdirAll(root.onB("parent/directory"), 0o755), os.WriteFile(root.onB("file"), nil, 0o755), unix.Mkfifo(root.onB("fifo"), 0o755)))
+	for _, name := range []string{"parent/directory", "file", "fifo", "."} {
+		t.Run(name, func(t *testing.T) {
+			f := &fixture{T: t}
+			descriptor := int(f.openFile(root.onA(name), unix.O_PATH).Fd())
+			f.repeatCalls(slices.Repeat([]func() error{func() error { return unix.Fstat(descriptor, new(unix.Stat_t)) }}, 8)...)
+			for round := range 40 {
+				mode, expected := os.FileMode(0o700), error(unix.EACCES)
+				if round%2 == 1 {
+					mode, expected = 0o755, nil
+				}
+				var user errgroup.Group
+				err := errors.Join(paused.command.Process.Signal(unix.SIGSTOP), os.Chmod(root.onB(name), mode))
+				startAsUser(&user, 1001, func() error { return unix.Faccessat2(descriptor, "", unix.R_OK, unix.AT_EMPTY_PATH|unix.AT_EACCESS) })
+				time.Sleep(10 * time.Millisecond) // The kernel builds the request.
+				require.NoError(t, errors.Join(err, paused.command.Process.Signal(unix.SIGCONT)))
+				assert.ErrorIs(t, user.Wait(), expected, "mode %v in round %d", mode, round)
+			}
+		})
 	}
 }

@@ -40,6 +40,8 @@ type prober struct {
 	lookups sync.Map
 	// resettingThreads has the ID of each thread of resetKernelSize as a key.
 	resettingThreads sync.Map
+	// permissionThreads has that of each thread of startPermissionProbe, whose requests need no round trip.
+	permissionThreads sync.Map
 }
 
 // probeLookup answers the LOOKUP of a probe, and reports whether the entry exists.
@@ -119,10 +121,7 @@ func (f *fileSystem) readKernelSize(ctx context.Context, file *node) (uint64, er
 	if err := waitForProbe(ctx, f.prober.startProbe(f.newReadingLookup(ctx, file), func(path string) error { return statCached(path, &stat) })); err != nil {
 		return 0, err
 	}
-	if reported := file.lastSeen.Load().encoded; stat.Uid == overflowID || stat.Gid == overflowID {
-		stat.Uid, stat.Gid = reported.Uid, reported.Gid
-	}
-	file.kernel.recordProbe(startTime, stat.Size, permissions{uint32(stat.Mode), stat.Uid, stat.Gid})
+	file.kernel.recordProbe(startTime, stat.Size, file.decodeProbedPermissions(&stat))
 	return stat.Size, nil
 }
 
@@ -186,6 +185,9 @@ func (h probeHandler) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, n
 		}
 		return fuse.ENOENT
 	}
+	if _, isProbe := h.prober.permissionThreads.Load(header.Pid); isProbe {
+		return h.confirmDirectory(h.nodes.get(header.NodeId), name, out)
+	}
 	return h.fileSystem.Lookup(interrupt, header, name, out)
 }
 
@@ -197,10 +199,14 @@ func (h probeHandler) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out
 }
 
 func (h probeHandler) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if in.NodeId != probeDirectoryID {
+	switch _, isProbe := h.prober.permissionThreads.Load(in.Pid); {
+	case in.NodeId == probeDirectoryID:
+		out.Attr = probeDirectoryAttributes
+		out.SetTimeout(probeDirectoryTimeout)
+	case isProbe:
+		out.Attr = h.nodes.get(in.NodeId).getProbeAttributes()
+	default:
 		return h.fileSystem.GetAttr(interrupt, in, out)
 	}
-	out.Attr = probeDirectoryAttributes
-	out.SetTimeout(probeDirectoryTimeout)
 	return fuse.OK
 }

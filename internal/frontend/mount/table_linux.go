@@ -35,6 +35,9 @@ type node struct {
 	changes           changeRecord
 	kernel            kernelInode
 	newestPermissions atomic.Pointer[permissionRecord]
+	// permissionMutex guards probedChangeCount, the permissionRecord.changeCount of the last probe.
+	permissionMutex   sync.Mutex
+	probedChangeCount uint64
 	// newHandle is the last handle that was opened for writing, until the next write or close.
 	newHandle atomic.Pointer[openHandle]
 	lockUses  lockUses
@@ -129,7 +132,7 @@ func (t *nodeTable) addReference(n *node, out *fuse.EntryOut) bool {
 		return false
 	}
 	n.lookupCount++
-	out.NodeId, out.Attr = n.nodeID, n.lastSeen.Load().encoded
+	out.NodeId, out.Attr = n.nodeID, n.getProbeAttributes()
 	return true
 }
 
