@@ -203,7 +203,8 @@ func (m *Manager) Revoke(ctx context.Context, volume, memberName, device string)
 	if err := m.SetRole(ctx, volume, memberName, device, wire.Role_NONE); !hadInvitations || !errors.Is(err, errcode.NotFound) {
 		return err
 	}
-	return nil
+	// A server can show an approved device, which holds the key, as an open invitation.
+	return m.RotateKey(ctx, volume)
 }
 
 // SetRole changes the role of a member's device, or of all if device is empty, and starts a key epoch.

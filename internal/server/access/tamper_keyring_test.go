@@ -92,6 +92,22 @@ func TestRevocationFailsIfServerCommitsAnotherRecord(t *testing.T) {
 	})
 }
 
+// The server shows an approved device, which holds the key, as still waiting for its approval.
+func TestRevocationOfAnInvitationStartsAnEpoch(t *testing.T) {
+	runModified(t, func(t *testing.T, cluster *simcluster.Cluster, m *modifiedServers) {
+		ctx, administrator := t.Context(), cluster.Dial("first", nil)
+		cluster.AddMember(administrator, volumeName, "leaver", wire.Role_READER)
+		_, err := administrator.Invite(ctx, volumeName, "leaver", wire.Role_READER, time.Hour)
+		require.NoError(t, err)
+		setHook(m, func(list *wire.ListMembersResponse) {
+			list.Members = slices.DeleteFunc(list.Members, func(member *wire.Member) bool { return bytes.Contains(member.Approval, []byte("leaver")) })
+		})
+		m.stageGrants = func(*wire.StageGrantsRequest) error { return nil }
+		m.startEpoch = func(*wire.StartEpochRequest) error { return nil }
+		require.ErrorIs(t, m.dial().Revoke(ctx, volumeName, "leaver", ""), errcode.Corrupt, "the keyring has no new epoch")
+	})
+}
+
 func TestKeyringOfDeletedVolumeIsRefusedUnderReusedName(t *testing.T) {
 	for _, source := range []string{"opened both", "opened", "created", "invited"} {
 		t.Run(source, func(t *testing.T) {

@@ -88,6 +88,7 @@ func runModified(t *testing.T, test func(*testing.T, *simcluster.Cluster, *modif
 			forward(m, server, wire.GetVolume, "")
 			forward(m, server, wire.ListMembers, "")
 			forward(m, server, wire.ListInvitations, "")
+			forward(m, server, wire.CancelInvitations, "")
 			forward(m, server, wire.Lookup, "")
 			forward(m, server, wire.Pin, "")
 			forward(m, server, wire.ResolveNames, "")
