@@ -18,6 +18,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 const (
@@ -144,6 +145,53 @@ func TestRefusedCommitsDoNotRevealTheRecordSize(t *testing.T) {
 		require.GreaterOrEqual(t, maxSize-minSize+1, 64)
 		require.ErrorIs(t, err, errcode.Unavailable)
 		require.NotContains(t, string(clienttest.ReadFile(t, other, file)), "x")
+	})
+}
+
+// Each kind of refusal has its own retry loop, and none may reset the count of drafts.
+func TestNoRefusalAllowsASeventhDraft(t *testing.T) {
+	type refusal struct {
+		status wire.CommitResponse_Status
+		err    error
+	}
+	refusals := []refusal{{status: wire.CommitResponse_CONFLICT}, {status: wire.CommitResponse_REDIRECTED}, {status: wire.CommitResponse_NOT_RELAYED}}
+	for code := errcode.Internal; code <= errcode.LockLost; code++ {
+		refusals = append(refusals, refusal{err: code})
+	}
+	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+		server, other := startModifiedServer(t, cluster), cluster.OpenVolume("other")
+		var (
+			file      format.FileID
+			current   refusal
+			isDrafted map[string]bool // by base
+		)
+		server.handleSubmit = func(ctx context.Context, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
+			assert.NoError(t, other.Truncate(t.Context(), file, int64(len(isDrafted))))
+			return server.forwardSubmit(ctx, request)
+		}
+		server.handleCommit = func(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
+			if isDrafted[string(request.Edge.ExpectedWriteId)] = true; len(isDrafted) > 6 {
+				return server.forwardCommit(ctx, request)
+			}
+			_, _ = server.refuseCommit(ctx, request) // This only ends the lease.
+			return &wire.CommitResponse{Status: current.status}, current.err
+		}
+		for index, next := range refusals {
+			server.mutex.Lock()
+			file, current, isDrafted = clienttest.CreateFile(t, other, nil), next, map[string]bool{}
+			server.mutex.Unlock()
+			host := fmt.Sprint("writer", index)
+			writer := server.openVolume(t, host)
+			cluster.Net.SetHostFaults(host, simnet.Faults{MinDelay: 20 * time.Millisecond, MaxDelay: 20 * time.Millisecond})
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			_, err := writer.Append(ctx, file, []byte("record"))
+			cancel()
+			time.Sleep(time.Second) // The last request arrives.
+			server.mutex.Lock()
+			assert.Error(t, err, "%v", next)
+			assert.True(t, len(isDrafted) >= 1 && len(isDrafted) <= 6, "%d drafts for %v", len(isDrafted), next)
+			server.mutex.Unlock()
+		}
 	})
 }
 
