@@ -44,8 +44,13 @@ func SyncDirectory(path string) error {
 	if err != nil {
 		return err
 	}
-	if err = directory.Sync(); errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
-		err = nil
+	return errors.Join(SyncFile(directory), directory.Close())
+}
+
+// SyncFile is file.Sync, except that it succeeds on a file system that has no such call.
+func SyncFile(file *os.File) error {
+	if err := file.Sync(); !errors.Is(err, syscall.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
+		return err
 	}
-	return errors.Join(err, directory.Close())
+	return nil
 }

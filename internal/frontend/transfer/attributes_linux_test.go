@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/base/atomicfile"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -86,6 +87,20 @@ func TestGetKeepsFilesIfChmodIsRefused(t *testing.T) {
 		require.FileExists(t, filepath.Join(destination, "file"))
 		require.Equal(t, 1, warningCount)
 	})
+}
+
+// The null device refuses ftruncate and fsync, as some network file systems do.
+func TestDownloadNeedsNeitherTruncateNorSync(t *testing.T) {
+	file, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	writer := &sparseWriter{file: file, progress: &Progress{}}
+	for _, data := range []string{"data", "\x00"} {
+		_, err := writer.Write([]byte(data))
+		require.NoError(t, err)
+		require.NoError(t, writer.extendOverLastHole())
+	}
+	require.NoError(t, atomicfile.SyncFile(file))
 }
 
 func TestGetSyncsEveryName(t *testing.T) {

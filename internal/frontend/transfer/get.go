@@ -68,9 +68,9 @@ func (c *copier) attemptGet(ctx context.Context, file item) (err error) {
 			os.Remove(temporary.Name())
 		}
 	}()
-	size, err := c.volume.Get(ctx, file.source, &sparseWriter{file: temporary, progress: c.Progress})
-	if err == nil {
-		err = temporary.Truncate(size)
+	writer := &sparseWriter{file: temporary, progress: c.Progress}
+	if _, err = c.volume.Get(ctx, file.source, writer); err == nil {
+		err = writer.extendOverLastHole()
 	}
 	// The contents are kept even if their attributes cannot be.
 	var attributeErr error
@@ -78,7 +78,7 @@ func (c *copier) attemptGet(ctx context.Context, file item) (err error) {
 		attributeErr = errors.Join(c.copyOptionalAttributes(ctx, file, temporary.Name()),
 			c.copyTime(ctx, file, temporary.Name()), c.setMode(ctx, file, temporary.Name(), c.getFileMode(file)))
 		// Without Sync, a power loss could leave zeros that a rerun skips as finished.
-		err = temporary.Sync()
+		err = atomicfile.SyncFile(temporary)
 	}
 	if err := errors.Join(err, temporary.Close()); err != nil {
 		return err
@@ -103,6 +103,7 @@ func (c *copier) getIntoSpecialFile(ctx context.Context, file item) error {
 type sparseWriter struct {
 	file     *os.File
 	offset   int64
+	dataEnd  int64 // the size of the file, which lacks a last hole
 	progress *Progress
 }
 
@@ -120,6 +121,9 @@ func (w *sparseWriter) Write(data []byte) (int, error) {
 		if _, err := w.file.WriteAt(data[start:end], w.offset+int64(start)); err != nil {
 			return start, err
 		}
+		if end > start {
+			w.dataEnd = w.offset + int64(end)
+		}
 		start = end
 	}
 	w.offset += int64(len(data))
@@ -132,4 +136,13 @@ func (w *sparseWriter) WriteHole(size int64) error {
 	w.offset += size
 	w.progress.ByteCount.Add(size)
 	return nil
+}
+
+// extendOverLastHole sets the final size, also on a file system that cannot truncate.
+func (w *sparseWriter) extendOverLastHole() error {
+	if w.dataEnd == w.offset || w.file.Truncate(w.offset) == nil {
+		return nil
+	}
+	_, err := w.file.WriteAt([]byte{0}, w.offset-1)
+	return err
 }
