@@ -168,13 +168,15 @@ func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, 
 		}
 		return err
 	}
-	if err := f.refuseAlias(in.Pid, n); err != nil {
-		return err
-	}
 	if err := f.recheckPermission(n, in.Caller, fuse.W_OK); err != nil {
 		return err
 	}
-	return f.volume.Truncate(ctx, n.id, int64(in.Size))
+	// An alias is not refused, because refuseAlias can wait for a link that needs the caller's lock of the inode.
+	err := f.volume.Truncate(ctx, n.id, int64(in.Size))
+	if original := f.nodes.find(n.id); err == nil && n.isAlias && original != nil {
+		_, _ = f.refreshKernelSize(ctx, original, in.Pid) // Otherwise mappings see the size at the next stat.
+	}
+	return err
 }
 
 func decodeChange(in *fuse.SetAttrIn) (change namespace.AttributeChange) {

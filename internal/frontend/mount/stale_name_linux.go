@@ -26,7 +26,7 @@ func (f *fileSystem) recordRetriedLookup(threadID uint32, key entryKey, isFound 
 	return isRetry
 }
 
-// refuseAlias precedes an open or a truncate by path.
+// refuseAlias precedes an open.
 func (f *fileSystem) refuseAlias(threadID uint32, file *node) error {
 	f.refusals.Remove(threadID)
 	if !file.isAlias {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -24,6 +25,7 @@ func TestUntracedCalls(t *testing.T) {
 		"RenameRacesWithStat":          testRenameRacesWithStat,
 		"RenameWithoutReplacement":     testRenameWithoutReplacement,
 		"MovedDirectory":               testMovedDirectoryHasPath,
+		"TruncateOfMovedFile":          testTruncateOfMovedFileRacesWithLink,
 	})
 }
 
@@ -110,4 +112,23 @@ func testMovedDirectoryHasPath(f *fixture) {
 	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", directory.Fd()))
 	require.NoError(f, err)
 	require.True(f, strings.HasSuffix(path, "/new"), path)
+}
+
+// A descriptor with O_PATH can refer to an alias. link locks the directory and then the inode, which truncate holds.
+func testTruncateOfMovedFileRacesWithLink(f *fixture) {
+	for index := range 20 {
+		oldName, newName := fmt.Sprint("old", index), fmt.Sprint("new", index)
+		f.writeFile(f.onA(oldName), "contents")
+		require.NoError(f, os.Rename(f.onB(oldName), f.onB(newName)))
+		path := fmt.Sprint("/proc/self/fd/", f.openFile(f.onA(newName), unix.O_PATH).Fd())
+		var calls errgroup.Group
+		for range 4 {
+			calls.Go(func() error { return os.Truncate(path, 3) })
+		}
+		calls.Go(func() error {
+			return unix.Linkat(unix.AT_FDCWD, path, unix.AT_FDCWD, f.onA(oldName), unix.AT_SYMLINK_FOLLOW)
+		})
+		require.NoError(f, calls.Wait())
+		require.Equal(f, "con", readFile(f.T, f.onA(newName)))
+	}
 }
