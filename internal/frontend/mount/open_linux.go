@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -69,24 +70,32 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 
 // openExisting serves O_CREAT for a name that another client created after the kernel's lookup.
 //
-// The kernel checks no permission on the reply to CREATE. If the mount cannot decide that, the result is
+// The kernel checks no permission on the reply to CREATE, and accepts only a regular file. If the mount cannot decide, the result is
 // ESTALE, which makes it look the name up again. It does that only once, so this is the last resort.
 func (f *fileSystem) openExisting(ctx context.Context, parent *node, name string, in *fuse.CreateIn) (namespace.Info, error) {
 	info, err := f.volume.Lookup(ctx, parent.id, name)
 	if err != nil {
 		return info, err
 	}
-	if !info.Mode.IsRegular() || info.Mode != namespace.RemoveSetID(info.Mode) {
+	if info.Mode.IsDir() {
+		return info, errnoError(syscall.EISDIR)
+	}
+	if !info.Mode.IsRegular() {
 		return info, errnoError(syscall.ESTALE)
 	}
 	if err := checkPermission(f.options.Owner.applyTo(info), in.Caller, getOpenAccess(in.Flags)); err != nil {
 		return info, err
 	}
-	if in.Flags&syscall.O_TRUNC != 0 {
-		info.Size = 0
-		err = f.volume.Truncate(ctx, info.ID, 0)
+	if in.Flags&syscall.O_TRUNC == 0 {
+		return info, nil
 	}
-	return info, err
+	if info.Mode != namespace.RemoveSetID(info.Mode) && !hasCapability(in.Caller, unix.CAP_FSETID) {
+		if info, err = f.volume.ClearSetID(ctx, info.ID); err != nil {
+			return info, err
+		}
+	}
+	info.Size = 0
+	return info, f.volume.Truncate(ctx, info.ID, 0)
 }
 
 func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {

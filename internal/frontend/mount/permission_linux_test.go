@@ -79,6 +79,24 @@ func TestSeveralUsers(t *testing.T) {
 			require.NoError(f, users.Wait())
 		})
 	}
+	for kind, create := range map[string]func(path string) error{
+		"directory":   func(path string) error { return unix.Mkdir(path, 0o755) },
+		"setuid file": func(path string) error { return unix.Mknod(path, unix.S_IFREG|unix.S_ISUID|0o755, 0) },
+	} {
+		root.runCase("creation races with a "+kind, func(f *fixture) {
+			f.repeatCalls(func() error {
+				_, _ = create(f.onB("name")), os.Remove(f.onB("name")) // Mount A creates and removes it too.
+				return nil
+			})
+			for range 1000 {
+				descriptor, err := unix.Open(f.onA("name"), unix.O_CREAT|unix.O_WRONLY|unix.O_CLOEXEC, 0o644)
+				if !errors.Is(err, unix.EISDIR) {
+					require.NoError(f, err)
+					_, _ = unix.Close(descriptor), unix.Unlink(f.onA("name"))
+				}
+			}
+		})
+	}
 	root.runCase("owner", func(f *fixture) {
 		f.rootB = startMount(f.T, cluster, "--allow-other", "--owner", "1002:1003").path
 		require.NoError(f, os.Chown(f.onA(""), 501, 20))
