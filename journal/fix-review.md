@@ -44,3 +44,15 @@ can be traced is now exact. For the others, every sequential write may be an app
 
 Reservations of response memory are released on every path, and none is taken while another is held. Clients that share a certificate share
 its 128 MiB of reservations, which admit 32 lock acquisitions at a time on each server. The others wait. That was not measured.
+
+## Other inputs of the same kinds
+
+| Fix | Other inputs | Result |
+| --- | --- | --- |
+| [The bound on drafts](length-oracle.md) | A server that refuses each commit with one of 25 error classes or 3 statuses, on a new base each time | At most 6 drafts. |
+| One key per attempt of a revocation | A server that shows an approved device as an open invitation | **`member revoke` succeeded without a new key.** It now always starts an epoch. |
+| [Contended locks](contended-inodes.md) | 1,000 clients: disjoint exclusive locks, downgrades, partial unlocks, `TryLock`, one mutex | No error. The slowest call took 1.0 s, or 4.9 s for the mutex. |
+| Contended attributes | 1,000 clients: `Chown`; one extended attribute | No error, but medians of 0.07 s and **11.6 s**. Thomas's rule would need to know that the winner did not read the old value. |
+| Racing creations | `O_TRUNC`, `O_APPEND`, `O_EXCL`; against renames and other types | **`ESTALE`** [against other types](stale-names.md#a-creation-meets-another-type). |
+| `get` without `chmod` | Injected errors of six system calls | **A refused `ftruncate` or `fsync` deleted the download.** Both are optional now. An I/O error still fails it. |
+| Aliases | `truncate` and `link` of an alias, through an `O_PATH` descriptor | **A deadlock** in the first round. The truncate now applies, like another client's. |

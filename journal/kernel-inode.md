@@ -98,9 +98,32 @@ The minimal daemon logged the requests for each of these, at a kernel's size of 
 | `RWF_NOAPPEND` at 5, and `O_APPEND` | Equal bodies | The same. Telling them apart would cost an `EINTR` for most appends to a shared log. |
 | The rollback of an asynchronous write, and `ftruncate(5)` | Equal bodies | No limit remains. Only `ftruncate` follows a query for the size of `security.capability`, but a program's own query defeated that test and cut another mount's data. The mount now claims that the attribute exists, and takes the kernel's `REMOVEXATTR`, under the inode's lock, as the mark. The value must then give `ENODATA`: with `ENOTSUP`, `getxattr` returned the claimed size. |
 
-A mount that gets `SIGKILL` while an invalidation waits for one of its own reads never exits, since that system call keeps the connection open.
-With `sendfile` under truncates, that happened in 1 of 12 kills of the first release and 0 of 12 of this version, which has the same wait. Probes
-avoid it, because their thread closes its copy of the connection.
+## Other limits
+
+A minimal daemon that reads `/dev/fuse` directly, with lock forwarding on, logged these on Linux 7.3.
+
+| Call | Observed | Why |
+| --- | --- | --- |
+| `flock` or `fcntl` lock of a directory | No request | `fuse_dir_operations` has no lock method. |
+| `close` of a duplicate, and then the last `close`, with a `flock` | Two `FLUSH` with equal bodies. The last returned in 2 ms, while the reply to `RELEASE` was held for 1 s. | `fuse_file_release` sends that in the background. |
+| A load or store on a mapped page that is cached | No request | The processor does it alone. Only an invalidation before each other client's commit could keep it current, and a paused mount cannot send one. |
+| `fsync` of two descriptors after one refused writeback | `EIO` for both, and no `FSYNC` | The error belongs to the inode's page cache. |
+| `umount` while the root is open with `O_PATH` | `EBUSY` | So a daemon cannot keep a descriptor for probes of a detached mount. A moved one could be found again in `mountinfo`, which is not built. |
+
+## SIGKILL
+
+An invalidation waits, uninterruptibly, for a page that the mount has yet to read or write. That system call keeps the connection open, so a killed mount
+never exited. It happened in 1 of 12 random kills, and in 3 of 3 during an unlock with a dirty page and paused storage servers.
+
+| Option | Verdict |
+| --- | --- |
+| Send notifications from a thread with its own descriptors, as probes do (reasoned) | The `write` itself holds the connection. |
+| Send them through a cloned descriptor (reasoned) | The clone keeps the connection too, so a request that was not yet read waits for ever. |
+| The kernel's request timeout (reasoned) | It would also end a mount that waits for a lock or for the cluster. |
+| **A child that writes to the connection's `abort` file** | The mount exited in 5 of 5. |
+
+The child needs the parent-death signal, since the blocked thread keeps a pipe open as well. It is a shell because it needs no keys and no second
+Go runtime, and a kill by the program's name misses it.
 
 ## `sendfile` and `splice`
 

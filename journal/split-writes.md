@@ -92,3 +92,4 @@ both, and by the last row it breaks ordinary readers. Unlike an append, these ca
 
 The unit passes `systemd-analyze verify`, and its commands were run from a shell, as root. With `setpriv`, an unprivileged user could read
 `/proc/PID/syscall` of a protected process with the ambient capability, and not without. It has not run under systemd or Yama.
+With the unit's user and capability set by `setpriv`, the mount reached the cluster, and then failed because that machine's `/dev/fuse` had mode 0600.

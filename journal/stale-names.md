@@ -35,9 +35,27 @@ its entry would break `getcwd`.
 
 ## A permission check uses an old mode
 
-The kernel drops a reply with a new mode if an older reply is applied first. A probe cannot correct a directory, whose dentry it would move.
-So the mount keeps the mode and owner with the highest change index, and repeats the check once they have changed. The race is known only
-from the source: 500 rounds of `chmod` and `open` beside 32 threads that called `stat` did not show it.
+`fuse_permission` sends `GETATTR` and then checks its own inode. It drops the reply if an older one is applied first. In a minimal daemon that delayed
+its replies, `fchdir` by another user succeeded on a mode of 0700, also with an invalidation in between.
+
+The first fix only repeated the check in the mount, which helps neither `access` and `chdir` nor a wrong refusal. 500 rounds beside 32 busy threads had not
+shown the race. Pausing the mount across the `chmod` does: 40 of 160 calls of `access` were wrong.
+
+| Option | Verdict |
+| --- | --- |
+| Decide in the mount, without `default_permissions` (reasoned) | The groups of a caller in another PID namespace are invisible, and the open of a FIFO sends no request. |
+| Reply `ESTALE` (reasoned) | `fstat` and `fchdir` do not retry. |
+| Probe a directory under the unlisted name | The minimal daemon's directory moved to its second name, which would break `getcwd`. |
+| **Before the reply, probe until the kernel shows the newest mode, and reach a directory by its own path** | 0 of 480 were wrong. An applied reply makes the kernel drop all older ones. |
+
+Only an inode whose mode or owner has changed is probed. The probe's lookups are answered from the mirrored dentries, so they cost no round trip and invalidate nothing.
+The repeated check stays for a directory that the probe cannot reach. A daemon could be exact there only by failing the call, even when no older reply is pending.
+
+## A creation meets another type
+
+`fuse_create_open` accepts only a regular file in the reply to `CREATE`. If another client has just made something else under the name, `ESTALE` restarts the call,
+but only once. Against a busy `mkdir` that reached 5 of 278 callers, and 6 of 245 against `mkfifo`. A directory now gives `EISDIR`, and a setuid file is opened. A FIFO, device or
+symbolic link needs the kernel's own open, and keeps the limit. Holding that inode for the retry's lookup might remove it, and was not built.
 
 ## A write goes to a replaced file
 
@@ -69,6 +87,19 @@ ignored its error. So there are three changes:
 
 ## A reserved name
 
-go-fuse 2.12.1 answers every request for `.go-fuse-epoll-hack` in the root itself, in `protocolServer.handleRequest`, and has no option
-against that. Only a fork or a proxy on `/dev/fuse` could free the name. Neither was built: a `replace` directive breaks `go install`,
-and a proxy copies every request.
+go-fuse 2.12.1, the newest version, answers every request for `.go-fuse-epoll-hack` in node 1 itself, in `protocolServer.handleRequest`.
+
+| Option | Verdict |
+| --- | --- |
+| An option, or a wrapper of the file system | There is none, and the request never reaches a wrapper. |
+| A fork (reasoned) | A `replace` directive breaks `go install`. |
+| A proxy on `/dev/fuse` (reasoned) | It copies every request. |
+| **Read the requests, change the node ID of those with the name, and pass them to `ProtocolServer`** | No copy. go-fuse marks that type as experimental. |
+
+Medians in microseconds, of three alternating runs with `--write-back`, on 32 cores at a load average of up to 440. Only the first row is steady enough to show a cost.
+
+| Call | go-fuse's loop | The mount's |
+| --- | --- | --- |
+| `access`, which needs no round trip | 14, 15, 15 | 16, 17, 16 |
+| Buffered 4 KiB write | 47, 56, 45 | 43, 80, 72 |
+| Sequential 1 MiB read | 5,586, 5,690, 6,580 | 6,165, 5,682, 5,318 |
