@@ -227,6 +227,8 @@ func checkOwnChanges(f *fixture) {
 }
 
 func checkRevokedPermission(f *fixture) {
+	runtime.LockOSThread() // Setfsuid applies to one thread.
+	defer runtime.UnlockOSThread()
 	require.NoError(f, os.MkdirAll(f.onA("public/private/child"), 0o755))
 	for _, mode := range []uint32{0o755, 0o700, 0o755, 0o750} {
 		require.NoError(f, unix.Chmod(f.onA("public/private"), mode))
