@@ -67,12 +67,22 @@ func (s *Server) leadShard(ctx context.Context, replica *shard) {
 	startTask("sweep files", leader.sweepFiles)
 	startTask("trim feed", leader.trimFeed)
 	startTask("thaw volumes", leader.thawVolumes)
+	startTask("enable stripe records", leader.enableStripeRecords)
 	tasks.Wait()
 }
 
 func (l *shardLeader) proposeStep(ctx context.Context, kind commandKind, message rpc.Message) error {
 	_, err := proposeCommand[wire.Empty](ctx, l.shard, kind, message)
 	return err
+}
+
+// enableStripeRecords switches the shard in its log, so that all replicas change the encoding at the same entry.
+func (l *shardLeader) enableStripeRecords(ctx context.Context) (bool, error) {
+	isEnabled, err := readLocal(l.group, content.AreStripeRecordsEnabled)
+	if err != nil || isEnabled || !l.server.features.HasLevel(format.FeatureLevel1) {
+		return false, err
+	}
+	return false, l.proposeStep(ctx, kindEnableStripeRecords, &wire.Empty{})
 }
 
 // copyFromCluster proposes the message that load builds from the cluster group, if the version

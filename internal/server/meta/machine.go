@@ -40,6 +40,8 @@ const (
 	kindRevokeReadLeases  commandKind = 0x35 // wire.RevokeReadLeasesCommand
 	kindStepSnapshot      commandKind = 0x38 // wire.SnapshotStep
 
+	kindEnableStripeRecords commandKind = 0x3b // wire.Empty
+
 	// Kinds from this one on belong to package namespace.
 	firstNamespaceKind commandKind = 0x40
 )
@@ -104,6 +106,9 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kin
 		return applyMessage(payload, func(command *wire.RevokeReadLeasesCommand) error {
 			return readlease.ApplyRevocation(tx, entry, command)
 		})
+	case kindEnableStripeRecords:
+		batch.EnableStripeRecords()
+		return nil
 	case kindPin:
 		return applyRequest(payload, batch.Pin)
 	case kindUnpin:

@@ -160,6 +160,6 @@ func (e *editor) applyCommit(request *wire.CommitRequest) {
 func (s Shard) PrefetchCommit(reader kv.Reader, request *wire.CommitRequest) {
 	if key, err := ValidateCommit(request); err == nil && len(request.Extents) > 0 {
 		f := s.loadFile(reader, key)
-		reader.Get(f.makePageKey(request.Extents[0].FirstBlock))
+		f.loadPage(f.makePageKey(request.Extents[0].FirstBlock))
 	}
 }

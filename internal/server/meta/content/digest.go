@@ -94,7 +94,7 @@ func scanDigest(view ViewFunc, group uint32) (digest groupDigest, err error) {
 	var scan kv.DetachedScan
 	err = view(func(reader kv.Reader) error {
 		digest.cursor = GetFeedSequence(reader)
-		scan = kv.DetachScan(reader, prefix, kv.GetPrefixEnd(prefix))
+		scan = detachPageScan(reader, prefix, kv.GetPrefixEnd(prefix))
 		return nil
 	})
 	if err != nil {

@@ -7,7 +7,8 @@
 // A file's map is split into pages of pageBlocks blocks. A page is an ascending array of extents,
 // each with the generation that wrote it. A large truncation leaves the pages alone: it is a range tombstone in the
 // file's record, which Sweep later applies in bounded steps. An extent that is overwritten or truncated
-// while a pin covers it moves to a retained record, until no pin covers it.
+// while a pin covers it moves to a retained record, until no pin covers it. The pages that large extents
+// fill share one record for each stripe, and a page gets its own when it is changed.
 //
 // # Invariants
 //
@@ -23,6 +24,7 @@
 // that ListGroup is one scan and needs no index.
 //
 //	0x10 file                          wire.FileRecord
+//	0x11 group file block/256          the record of the stripe that starts at block (7 bytes)
 //	0x11 group file block              the page that starts at block
 //	0x11 group file block died offset  a retained extent of that page, removed by generation died
 //	0x12 file died block               the same extent and its wire.Change_Kind, in release order; one more byte if 0x3d counts it
@@ -36,6 +38,7 @@
 //	0x1a volume                        VolumeFence
 //	0x1b shard                         the last tombstone applied from that shard's namespace
 //	0x1c cursor                        a position in the access log
+//	0x1d                               present once commits write stripe records
 //	0x30 volume                        the sum of the files' block counts
 //	0x3d volume                        the number of blocks that are retained for snapshots
 package content

@@ -68,15 +68,38 @@ func (e *editor) insertExtent(committed *wire.Extent, generation uint64, kind wi
 	for first, count := range format.SplitRange(whole.first, whole.end-whole.first, format.FragmentBlocks) {
 		e.addChange(wire.Change_ADDED, whole.clip(first, first+count))
 	}
+	if whole.end-whole.first < minStripeRecordPages*pageBlocks || !AreStripeRecordsEnabled(e.reader) {
+		e.insertInPages(whole, kind)
+		return
+	}
+	for first, count := range format.SplitRange(whole.first, whole.end-whole.first, format.StripeBlocks) {
+		inserted := whole.clip(first, first+count)
+		aligned := inserted.clip(getPageStart(first+pageBlocks-1), getPageStart(inserted.end))
+		if aligned.end < aligned.first+minStripeRecordPages*pageBlocks {
+			e.insertInPages(inserted, kind)
+			continue
+		}
+		e.insertInPages(inserted.clip(first, aligned.first), kind)
+		e.fillPages(aligned, kind)
+		e.insertInPages(inserted.clip(aligned.end, inserted.end), kind)
+	}
+}
+
+// insertInPages maps an extent in a record for each of its pages.
+func (e *editor) insertInPages(whole extent, kind wire.Change_Kind) {
 	for first, count := range format.SplitRange(whole.first, whole.end-whole.first, pageBlocks) {
 		inserted := whole.clip(first, first+count)
-		if first%pageBlocks == 0 && first >= e.record.State.BlockCount && len(e.record.RangeTombstones) == 0 {
-			// The page cannot exist, so a large append reads nothing.
+		if first%pageBlocks == 0 && e.isPastMap(first) {
 			e.batch.tx.Set(e.makePageKey(first), inserted.appendTo(make([]byte, 0, encodedExtentSize)))
 			continue
 		}
-		e.replaceBlocks(first, first+count, inserted, generation, kind)
+		e.replaceBlocks(first, first+count, inserted, whole.born, kind)
 	}
+}
+
+// isPastMap reports whether the map had nothing at or past block before the commit. It lets a large append read nothing.
+func (e *editor) isPastMap(block uint64) bool {
+	return block >= e.record.State.BlockCount && len(e.record.RangeTombstones) == 0
 }
 
 // removeBlocks unmaps the blocks [first, end) at a generation.
@@ -90,14 +113,19 @@ func (e *editor) removeBlocks(first, end, generation uint64) {
 // which can be empty, instead.
 func (e *editor) replaceBlocks(first, end uint64, inserted extent, generation uint64, kind wire.Change_Kind) {
 	key := e.makePageKey(first)
-	stored := page{getPageStart(first), e.reader.Get(key)}
-	remaining := e.applyRangeTombstones(stored)
-	remaining.visitOverlap(first, end, func(removed extent) { e.retireExtent(removed, generation, kind) })
-	updated := remaining.replace(first, end, inserted)
-	e.storePage(key, stored, updated)
+	stored, isInStripeRecord := e.loadPage(key)
+	updated := e.retireBlocks(stored, first, end, generation, kind).replace(first, end, inserted)
+	e.storePage(key, stored, updated, isInStripeRecord)
 	if updated.getCount() > maxPageExtents {
 		e.reportFragmented(updated.firstBlock)
 	}
+}
+
+// retireBlocks is applyRangeTombstones, and also retires the blocks [first, end), which the caller must replace.
+func (e *editor) retireBlocks(stored page, first, end, generation uint64, kind wire.Change_Kind) page {
+	remaining := e.applyRangeTombstones(stored)
+	remaining.visitOverlap(first, end, func(removed extent) { e.retireExtent(removed, generation, kind) })
+	return remaining
 }
 
 // reportFragmented adds the page at firstBlock to the commit's response, unless it was just added.
@@ -126,13 +154,22 @@ func (e *editor) applyRangeTombstones(stored page) page {
 	return remaining
 }
 
-func (e *editor) storePage(key []byte, stored, updated page) {
-	switch {
-	case bytes.Equal(stored.data, updated.data):
-	case len(updated.data) == 0:
+// storePage replaces a page. If it has changed, it leaves the stripe record that held it.
+func (e *editor) storePage(key []byte, stored, updated page, isInStripeRecord bool) {
+	if bytes.Equal(stored.data, updated.data) {
+		return
+	}
+	if first := stored.firstBlock; isInStripeRecord {
+		e.replaceInStripeRecord(e.loadStripeRecord(first), first, first+pageBlocks, extent{})
+	}
+	e.storeExtents(key, updated)
+}
+
+func (e *editor) storeExtents(key []byte, extents page) {
+	if len(extents.data) == 0 {
 		e.batch.tx.Delete(key)
-	default:
-		e.batch.tx.Set(key, updated.data)
+	} else {
+		e.batch.tx.Set(key, extents.data)
 	}
 }
 

@@ -44,6 +44,8 @@ type file struct {
 	groupCount uint32
 	// record.State is nil if no record is stored.
 	record *wire.FileRecord
+	// lastStripe is the stripe record that was last read or written. It spares its other pages two reads each.
+	lastStripe stripeRecord
 }
 
 func loadRecord(reader kv.Reader, key FileKey) *wire.FileRecord {
@@ -87,9 +89,10 @@ func (f *file) visitStored(first, end uint64, withRetained bool, visit func(e ex
 	withRetained = withRetained && f.record.RetainedCount > 0
 	for start, count := range format.SplitRange(first, end-first, format.StripeBlocks) {
 		// A scan would step over the retained extents, which lie between the pages.
-		if !withRetained && (count < minScanBlocks || f.record.RetainedCount > 0) {
+		if !withRetained && (count < minScanBlocks || f.record.RetainedCount > 0 || f.loadStripeRecord(start).hasBlocks(start, start+count)) {
 			for block := getPageStart(start); block < start+count; block += pageBlocks {
-				page{block, f.reader.Get(f.makePageKey(block))}.visitOverlap(first, end, func(e extent) { visit(e, 0) })
+				stored, _ := f.loadPage(f.makePageKey(block))
+				stored.visitOverlap(first, end, func(e extent) { visit(e, 0) })
 			}
 			continue
 		}
@@ -99,7 +102,7 @@ func (f *file) visitStored(first, end uint64, withRetained bool, visit func(e ex
 
 // scanStripe is visitStored for blocks of one stripe.
 func (f *file) scanStripe(first, end uint64, withRetained bool, visit func(e extent, died uint64)) {
-	f.reader.Scan(f.makePageKey(first), kv.GetPrefixEnd(f.makePageKey(end-1)), func(key, value []byte) bool {
+	scanPages(f.reader, f.makePageKey(first), kv.GetPrefixEnd(f.makePageKey(end-1)), func(key, value []byte) bool {
 		if _, block, died := decodePageKey(key); died == 0 || withRetained {
 			page{block, value}.visitOverlap(first, end, func(e extent) { visit(e, died) })
 		}
@@ -120,7 +123,8 @@ func (f *file) clipTruncated(e extent, generation uint64) extent {
 // getWriteID returns the current write ID of a block, which is zero for a hole.
 func (f *file) getWriteID(block uint64) (writeID format.WriteID) {
 	if state := f.record.State; block < state.BlockCount {
-		page{getPageStart(block), f.reader.Get(f.makePageKey(block))}.visitOverlap(block, block+1, func(e extent) {
+		stored, _ := f.loadPage(f.makePageKey(block))
+		stored.visitOverlap(block, block+1, func(e extent) {
 			if !f.clipTruncated(e, state.Generation).isEmpty() {
 				writeID = e.writeID
 			}

@@ -23,6 +23,7 @@ const (
 	prefixVolumeFence
 	prefixTombstoneCursor
 	prefixAccessCursor
+	prefixStripeRecordsEnabled
 )
 
 const (
@@ -34,6 +35,7 @@ const (
 	fileKeySize     = 8 + format.IDSize
 	groupPrefixSize = 1 + 4
 	pageKeySize     = groupPrefixSize + fileKeySize + 8
+	stripeKeySize   = pageKeySize - 1
 )
 
 // FileKey identifies the contents of a file.
@@ -96,6 +98,21 @@ func decodePageKey(key []byte) (file FileKey, firstBlock, died uint64) {
 		died = binary.BigEndian.Uint64(key[pageKeySize:])
 	}
 	return decodeFileKey(key[groupPrefixSize:]), binary.BigEndian.Uint64(key[pageKeySize-8:]), died
+}
+
+// makeStripeKey returns the key of the record of a page's stripe: that of the stripe's first page without
+// the last byte, which is 0. So it sorts directly before the stripe's pages.
+func makeStripeKey(pageKey []byte) []byte {
+	key := slices.Clone(pageKey[:stripeKeySize])
+	key[stripeKeySize-1] &^= (format.StripeBlocks - 1) >> 8
+	return key
+}
+
+func isStripeKey(key []byte) bool { return len(key) == stripeKeySize && key[0] == prefixPage }
+
+func decodeStripeKey(key []byte) (group uint32, file FileKey, firstBlock uint64) {
+	file, firstBlock, _ = decodePageKey(getSuccessor(key))
+	return binary.BigEndian.Uint32(key[1:]), file, firstBlock
 }
 
 func makeReleaseKey(key FileKey, died, firstBlock uint64) []byte {

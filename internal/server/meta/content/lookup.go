@@ -84,7 +84,7 @@ func mergeExtents(extents []extent) (merged []*wire.Extent) {
 // stores in the placement group of block first, or end if there are none.
 func (s Shard) FindStoredBlock(reader kv.Reader, key FileKey, first, end uint64) uint64 {
 	group := format.GetPlacementGroup(key.File, first, s.PlacementGroupCount)
-	reader.Scan(makePageKey(group, key, getPageStart(first)), makePageKey(group, key, end), func(pageKey, _ []byte) bool {
+	scanPages(reader, makePageKey(group, key, getPageStart(first)), makePageKey(group, key, end), func(pageKey, _ []byte) bool {
 		_, pageStart, _ := decodePageKey(pageKey)
 		end = max(first, pageStart)
 		return false

@@ -48,11 +48,14 @@ type model struct {
 }
 
 func TestModel(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range uint64(48) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			m := &model{fixture: newFixture(t), random: rand.New(rand.NewPCG(seed, 0)), stored: map[blockVersion]bool{}}
 			for step := range 300 {
+				if step == []int{0, 0, 100, -1}[seed%4] {
+					m.update((*Batch).EnableStripeRecords)
+				}
 				m.runStep()
 				if step%25 == 0 {
 					m.checkAgainstModel()
@@ -86,7 +89,7 @@ func (m *model) drawBlock(limit uint64) uint64 {
 
 // drawStart returns the first block of a short or long extent that ends at end.
 func (m *model) drawStart(end uint64) uint64 {
-	return end - 1 - m.random.Uint64N(min(end, []uint64{3, 100, 700}[m.random.IntN(3)]))
+	return end - 1 - m.random.Uint64N(min(end, []uint64{3, 100, 700, 2500}[m.random.IntN(4)]))
 }
 
 func (m *model) runStep() {
@@ -101,7 +104,12 @@ func (m *model) runStep() {
 	switch choice := m.random.IntN(100); {
 	case choice < 30:
 		end := 1 + m.drawBlock(file.blockCount)
-		m.commitToModel(file, m.newWrite(file.key, m.drawStart(end), end))
+		request := m.newWrite(file.key, m.drawStart(end), end)
+		if holeEnd := m.drawBlock(file.blockCount); choice < 5 && holeEnd > 0 {
+			first := m.drawStart(holeEnd)
+			request.Hole = &wire.BlockRange{FirstBlock: first, BlockCount: uint32(holeEnd - first)}
+		}
+		m.commitToModel(file, request)
 	case choice < 45:
 		end := file.blockCount + m.drawBlock(modelBlocks-file.blockCount+1)
 		m.commitToModel(file, m.newEdgeWrite(file.key, m.drawStart(end), end))
@@ -159,6 +167,9 @@ func (m *model) commitToModel(file *modelFile, request *wire.CommitRequest) {
 		if edge.TruncatedBlockCount > 0 {
 			clear(file.blocks[edge.TruncatedBlockCount:])
 		}
+	}
+	if hole := request.Hole; hole != nil {
+		clear(file.blocks[hole.FirstBlock:][:hole.BlockCount])
 	}
 	for block := written.FirstBlock; block < end; block++ {
 		file.blocks[block] = format.WriteID(written.WriteId)
@@ -254,10 +265,14 @@ func (m *model) followFeed() {
 func (m *model) listGroups() map[blockVersion]bool {
 	listed := map[blockVersion]bool{}
 	for group := range m.PlacementGroupCount {
+		var previousWindow []byte
 		for request := (&wire.ListGroupRequest{Group: group}); request != nil; {
 			response := m.listGroup(request)
 			for _, blocks := range response.Ranges {
 				require.Equal(m, group, format.GetPlacementGroup(format.FileID(blocks.File), blocks.FirstBlock, m.PlacementGroupCount))
+				window := makePageKey(group, FileKey{File: format.FileID(blocks.File)}, blocks.FirstBlock/format.FragmentBlocks)
+				require.LessOrEqual(m, previousWindow, window, "the listing is not ordered by window")
+				previousWindow = window
 				for _, version := range m.expandRange(blocks) {
 					listed[version] = true
 				}

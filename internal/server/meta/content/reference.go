@@ -36,7 +36,7 @@ func (s Shard) ListGroup(view ViewFunc, request *wire.ListGroupRequest) (*wire.L
 	var scan kv.DetachedScan
 	err := view(func(reader kv.Reader) error {
 		response.GroupEpoch = min(response.GroupEpoch, loadPlacementFence(reader).getGroupEpoch(request.Group))
-		scan = kv.DetachScan(reader, lower, upper)
+		scan = detachPageScan(reader, lower, upper)
 		return nil
 	})
 	if err != nil {

@@ -27,6 +27,9 @@ func scanBudgeted(reader kv.Reader, lower, upper []byte, budget *int) (records [
 			return false
 		}
 		*budget -= recordCost + len(value)/encodedExtentSize
+		if isStripeKey(key) {
+			*budget -= (stripePages - 1) * recordCost
+		}
 		records = append(records, keyValue{key, value})
 		return true
 	})
@@ -99,14 +102,14 @@ func (e *editor) sweepOldestTombstone(progress *wire.SweepRecord, budget *int) {
 	lower := progress.TombstoneCursor
 	if len(lower) == 0 {
 		lower = makePageKey(group, e.key, getPageStart(tombstone.FirstBlock))
+		if key := makeStripeKey(lower); progress.SweptGroups == 0 { // The record of the first stripe precedes lower.
+			e.sweepRecord(keyValue{key, e.reader.Get(key)}, false)
+		}
 	}
 	var records []keyValue
 	records, progress.TombstoneCursor = scanBudgeted(e.reader, lower, makePageKey(group, e.key, tombstone.EndBlock), budget)
 	for _, record := range records {
-		if _, firstBlock, died := decodePageKey(record.key); died == 0 {
-			stored := page{firstBlock, record.value}
-			e.storePage(record.key, stored, e.applyRangeTombstones(stored))
-		}
+		e.sweepRecord(record, false)
 	}
 	if progress.TombstoneCursor != nil {
 		return
@@ -116,6 +119,18 @@ func (e *editor) sweepOldestTombstone(progress *wire.SweepRecord, budget *int) {
 	if uint64(progress.SweptGroups) >= min(stripeCount, uint64(e.groupCount)) {
 		progress.SweptGroups = 0
 		e.record.RangeTombstones = e.record.RangeTombstones[1:]
+	}
+}
+
+// sweepRecord applies the range tombstones to a page or a stripe record, and skips a retained extent.
+func (e *editor) sweepRecord(record keyValue, isInStripeRecord bool) {
+	if isStripeKey(record.key) {
+		for _, expanded := range expandStripeRecord(record.key, record.value) {
+			e.sweepRecord(expanded, true)
+		}
+	} else if _, firstBlock, died := decodePageKey(record.key); died == 0 {
+		stored := page{firstBlock, record.value}
+		e.storePage(record.key, stored, e.applyRangeTombstones(stored), isInStripeRecord)
 	}
 }
 
