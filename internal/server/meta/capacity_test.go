@@ -72,10 +72,14 @@ func generateBytes(size int) []byte {
 	return data
 }
 
-// getFileID returns a pseudorandom ID that belongs to this shard.
 func (s *capacityShard) getFileID(kind string, index uint64) format.FileID {
-	hash := sha256.Sum256(fmt.Append(nil, kind, s.Index, index))
-	binary.BigEndian.PutUint64(hash[:], binary.BigEndian.Uint64(hash[:])>>4*capacityShardCount+uint64(s.Index-1))
+	return makeCapacityFileID(s.Index, kind, index)
+}
+
+// makeCapacityFileID returns a pseudorandom ID that belongs to a shard.
+func makeCapacityFileID(shardIndex uint32, kind string, index uint64) format.FileID {
+	hash := sha256.Sum256(fmt.Append(nil, kind, shardIndex, index))
+	binary.BigEndian.PutUint64(hash[:], binary.BigEndian.Uint64(hash[:])>>4*capacityShardCount+uint64(shardIndex-1))
 	return format.FileID(hash[:])
 }
 

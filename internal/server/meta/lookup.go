@@ -17,20 +17,25 @@ func (s *Server) handleLookup(ctx context.Context, _ rpc.Peer, request *wire.Loo
 	if err != nil {
 		return nil, err
 	}
-	var current *wire.LookupResponse
+	current, err := target.serveLookup(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return s.addBlocks(ctx, request, current, !request.AllowStale && endsBeforeEdge(request.Ranges, current.State)), nil
+}
+
+func (s *shard) serveLookup(ctx context.Context, request *wire.LookupRequest) (response *wire.LookupResponse, err error) {
 	if request.AllowStale {
-		err = target.group.ReadLocal(func(reader kv.Reader) (err error) {
-			current, err = target.Lookup(reader, request)
+		err = s.group.ReadLocal(func(reader kv.Reader) (err error) {
+			response, err = s.Lookup(reader, request)
 			return err
 		})
 	}
 	// An error is final only if the state is current: a stale one can predate the file.
 	if !request.AllowStale || err != nil {
-		if current, err = serveRead(ctx, target, request, target.Lookup); err != nil {
-			return nil, err
-		}
+		return serveRead(ctx, s, request, s.Lookup)
 	}
-	return s.addBlocks(ctx, request, current, !request.AllowStale && endsBeforeEdge(request.Ranges, current.State)), nil
+	return response, nil
 }
 
 func endsBeforeEdge(ranges []*wire.BlockRange, state *wire.FileState) bool {
