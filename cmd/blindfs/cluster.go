@@ -16,6 +16,7 @@ import (
 func newClusterCommand(app *application) *cobra.Command {
 	return newParentCommand("cluster", "Set up a cluster on several machines, and change its servers",
 		newClusterInitCommand(), newIssueCommand(), newClusterJoinCommand(), newAddStorageCommand(), newRemoveStorageCommand(app), newAddOperatorCommand(),
+		newAddMetaCommand(app), newRemoveMetaCommand(app), newMoveShardCommand(app),
 		newReplaceMetaCommand(app), newForceRejoinCommand(app), newRenewCommand(app), newRevokeServerCommand(app), newRevokeAdministratorCommand(app))
 }
 
@@ -111,11 +112,13 @@ func newRemoveStorageCommand(app *application) *cobra.Command {
 still holds data. If the server starts again, it reappears as drained.`,
 		Example: "  blindfs cluster remove-storage storage-4",
 		Args:    cobra.ExactArgs(1),
-		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
-			_, err := callCluster(command.Context(), c, wire.RemoveServer, &wire.RemoveServerRequest{Name: arguments[0]})
-			return err
-		}),
+		RunE:    app.withConnection(removeServer),
 	}
+}
+
+func removeServer(command *cobra.Command, c *connection, arguments []string) error {
+	_, err := callCluster(command.Context(), c, wire.RemoveServer, &wire.RemoveServerRequest{Name: arguments[0]})
+	return err
 }
 
 func newReplaceMetaCommand(app *application) *cobra.Command {

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
+	"github.com/blindfs/blindfs/internal/server/process"
 )
 
 func newDevCommand() *cobra.Command {
@@ -54,19 +56,23 @@ func newDevCommand() *cobra.Command {
 			return cluster.Restart(command.Context(), arguments[0])
 		}),
 	}
-	add := &cobra.Command{
-		Use:     "add-storage --dir D",
-		Short:   "Start an additional storage server and print its ID",
-		Example: "  blindfs dev add-storage --dir cluster",
-		Args:    cobra.NoArgs,
-		RunE: withCluster(func(command *cobra.Command, cluster *devcluster.Cluster, _ []string) error {
-			node, err := cluster.AddStorage(command.Context())
-			if err == nil {
-				_, err = fmt.Fprintln(command.OutOrStdout(), node.ID)
-			}
-			return err
-		}),
+	newAddCommand := func(role, description string, add func(*devcluster.Cluster, context.Context) (devcluster.Node, error)) *cobra.Command {
+		return &cobra.Command{
+			Use:     "add-" + role + " --dir D",
+			Short:   "Start an additional " + description + " and print its ID",
+			Example: "  blindfs dev add-" + role + " --dir cluster",
+			Args:    cobra.NoArgs,
+			RunE: withCluster(func(command *cobra.Command, cluster *devcluster.Cluster, _ []string) error {
+				node, err := add(cluster, command.Context())
+				if err == nil {
+					_, err = fmt.Fprintln(command.OutOrStdout(), node.ID)
+				}
+				return err
+			}),
+		}
 	}
+	addStorage := newAddCommand(process.RoleStorage, "storage server", (*devcluster.Cluster).AddStorage)
+	addMeta := newAddCommand(process.RoleMeta, "metadata server", (*devcluster.Cluster).AddMeta)
 	down := &cobra.Command{
 		Use:     "down --dir D",
 		Short:   "Stop the cluster and keep its data",
@@ -76,7 +82,7 @@ func newDevCommand() *cobra.Command {
 			return cluster.Down()
 		}),
 	}
-	for _, command := range []*cobra.Command{up, start, add, down} {
+	for _, command := range []*cobra.Command{up, start, addStorage, addMeta, down} {
 		command.Flags().StringVar(&options.Directory, "dir", "", "the cluster's `directory`")
 		command.PreRunE = func(*cobra.Command, []string) (err error) {
 			options.Executable, err = os.Executable()
@@ -84,5 +90,5 @@ func newDevCommand() *cobra.Command {
 		}
 		requireFlags(command, "dir")
 	}
-	return newParentCommand("dev", "Run a cluster of processes on this machine", up, start, add, down)
+	return newParentCommand("dev", "Run a cluster of processes on this machine", up, start, addStorage, addMeta, down)
 }

@@ -17,8 +17,8 @@ func newDrainCommand(app *application) *cobra.Command {
 	var returnsAtOnce bool
 	command := &cobra.Command{
 		Use:   "drain NODE_ID",
-		Short: "Move all data off a storage server",
-		Long: `Drain moves all data off a storage server while the cluster serves clients, and waits until the
+		Short: "Move all data off a storage or metadata server",
+		Long: `Drain moves all data off a storage or metadata server while the cluster serves clients, and waits until the
 server can be switched off. Interrupting the command does not stop the move.`,
 		Example: "  blindfs drain storage-4\n  blindfs drain --cancel storage-4",
 		Args:    cobra.ExactArgs(1),
@@ -33,7 +33,7 @@ server can be switched off. Interrupting the command does not stop the move.`,
 			if err := c.waitUntilDrained(command.Context(), request.Name); err != nil {
 				return err
 			}
-			_, err := fmt.Fprintf(command.OutOrStdout(), "%s holds no placement group and can be switched off.\n", escapeText(request.Name))
+			_, err := fmt.Fprintf(command.OutOrStdout(), "%s holds no group and can be switched off.\n", escapeText(request.Name))
 			return err
 		}),
 	}
@@ -48,7 +48,7 @@ func (c *connection) waitUntilDrained(ctx context.Context, name string) error {
 		if err != nil {
 			return err
 		}
-		index := slices.IndexFunc(report.Nodes, func(node nodeReport) bool { return node.ID == name && node.storageReport != nil })
+		index := slices.IndexFunc(report.Nodes, func(node nodeReport) bool { return node.ID == name })
 		if index < 0 || report.Nodes[index].GroupCount == 0 {
 			return nil
 		}

@@ -37,13 +37,16 @@ type statusReport struct {
 }
 
 type nodeReport struct {
-	ID        string   `json:"id"`
-	Role      string   `json:"role"`
-	Address   string   `json:"address"`
-	Up        bool     `json:"up"`
-	CaughtUp  bool     `json:"caught_up"`
-	Problem   string   `json:"problem,omitempty"`
-	LedGroups []uint32 `json:"led_groups,omitempty"`
+	ID         string   `json:"id"`
+	Role       string   `json:"role"`
+	Address    string   `json:"address"`
+	Up         bool     `json:"up"`
+	CaughtUp   bool     `json:"caught_up"`
+	Problem    string   `json:"problem,omitempty"`
+	LedGroups  []uint32 `json:"led_groups,omitempty"`
+	HeldGroups []uint32 `json:"held_groups,omitempty"`
+	Draining   bool     `json:"draining"`
+	GroupCount uint32   `json:"group_count"`
 	// CertificateExpiry is absent if the node is down.
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
 	*storageReport
@@ -51,8 +54,6 @@ type nodeReport struct {
 
 type storageReport struct {
 	FailureDomain string `json:"failure_domain"`
-	Draining      bool   `json:"draining"`
-	GroupCount    uint32 `json:"group_count"`
 	StoredBytes   uint64 `json:"stored_bytes"`
 	GarbageBytes  uint64 `json:"garbage_bytes"`
 	DiskBytes     uint64 `json:"disk_bytes"`
@@ -148,15 +149,15 @@ func (c *connection) getStatus(ctx context.Context) (*statusReport, error) {
 	for _, node := range status.Nodes {
 		entry := nodeReport{
 			ID: node.Name, Role: node.Role, Address: node.Address, Up: node.Up, CaughtUp: node.CaughtUp,
-			Problem: node.Problem, LedGroups: node.LedGroups,
+			Problem: node.Problem, LedGroups: node.LedGroups, HeldGroups: node.HeldGroups, Draining: node.Draining, GroupCount: node.GroupCount,
 		}
 		if node.CertificateExpiryUnixSeconds != 0 {
 			entry.CertificateExpiry = time.Unix(node.CertificateExpiryUnixSeconds, 0).UTC()
 		}
 		if usage := node.Usage; node.Role == "storage" {
 			entry.storageReport = &storageReport{
-				FailureDomain: node.FailureDomain, Draining: node.Draining, GroupCount: node.GroupCount,
-				StoredBytes: usage.GetStoredBytes(), GarbageBytes: usage.GetGarbageBytes(),
+				FailureDomain: node.FailureDomain,
+				StoredBytes:   usage.GetStoredBytes(), GarbageBytes: usage.GetGarbageBytes(),
 				DiskBytes: usage.GetDiskBytes(), CapacityBytes: usage.GetCapacityBytes(),
 			}
 		}
@@ -185,7 +186,7 @@ func printStatus(output io.Writer, report *statusReport) error {
 		formatBytes(report.StoredBytes), formatBytes(report.GarbageBytes), report.UnderReplicatedFragments, report.Volumes, report.Sessions)
 	fmt.Fprintln(table, "NODE\tADDRESS\tSTATE\tDETAILS")
 	for _, node := range report.Nodes {
-		state, details := "up", "leads no Raft group"
+		state, details := "up", fmt.Sprintf("holds %s; leads %s", formatRaftGroups(node.HeldGroups), formatRaftGroups(node.LedGroups))
 		if !node.Up {
 			state = "down"
 		} else if !node.CaughtUp {
@@ -193,13 +194,18 @@ func printStatus(output io.Writer, report *statusReport) error {
 		}
 		if node.storageReport != nil {
 			details = fmt.Sprintf("%d placement groups, %s stored, %s on disk", node.GroupCount, formatBytes(node.StoredBytes), formatBytes(node.DiskBytes))
-			if node.Draining {
-				state += ", draining"
-			}
-		} else if len(node.LedGroups) > 0 {
-			details = "leads Raft groups " + strings.Trim(fmt.Sprint(node.LedGroups), "[]")
+		}
+		if node.Draining {
+			state += ", draining"
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", escapeText(node.ID), escapeText(node.Address), state, details)
 	}
 	return table.Flush()
+}
+
+func formatRaftGroups(groups []uint32) string {
+	if len(groups) == 0 {
+		return "no Raft group"
+	}
+	return "Raft groups " + strings.Trim(fmt.Sprint(groups), "[]")
 }

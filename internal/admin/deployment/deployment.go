@@ -10,6 +10,7 @@ package deployment
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,8 +24,10 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/configfile"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/server/process"
 	"github.com/blindfs/blindfs/internal/server/topology"
@@ -182,6 +185,53 @@ func Create(directory string, plan Plan) (servers []*process.Config, err error) 
 
 // AddStorage writes the directory of another storage server, modelled on the last one.
 func AddStorage(directory string, node NodePlan) (*process.Config, error) {
+	last, count, err := loadLastNode(directory, process.RoleStorage)
+	if err != nil {
+		return nil, err
+	}
+	lastMeta, _, err := loadLastNode(directory, process.RoleMeta)
+	if err != nil {
+		return nil, err
+	}
+	if host, _, _ := net.SplitHostPort(node.Address); last.FailureDomain != "" {
+		node.FailureDomain = cmp.Or(node.FailureDomain, host)
+	}
+	template := process.Config{Role: process.RoleStorage, MetaServers: lastMeta.MetaServers, CapacityBytes: last.CapacityBytes, CacheBytes: last.CacheBytes}
+	return addNode(directory, template, count, node)
+}
+
+// AddMeta admits another metadata server to the running cluster, and writes its directory, modelled on the last one.
+// It can be repeated after a failure.
+func AddMeta(ctx context.Context, cluster *metaclient.Client, directory string, node NodePlan) (*process.Config, error) {
+	last, count, err := loadLastNode(directory, process.RoleMeta)
+	if err != nil {
+		return nil, err
+	}
+	if err := process.ValidateAddress(node.Address); err != nil {
+		return nil, err
+	}
+	name := formatName(process.RoleMeta, count)
+	if _, err := metaclient.Call(ctx, cluster, format.ClusterGroup, wire.AddMetaServer, &wire.MetaMember{Name: name, Address: node.Address}); err != nil {
+		return nil, err
+	}
+	members := append(last.MetaServers, process.Member{Name: name, Address: node.Address, IsAdded: true})
+	return addNode(directory, process.Config{Role: process.RoleMeta, MetaServers: members, CacheBytes: last.CacheBytes, Cluster: last.Cluster}, count, node)
+}
+
+// loadLastNode also returns the number of servers with the role.
+func loadLastNode(directory, role string) (last *process.Config, count int, err error) {
+	for ; ; count++ {
+		next, err := process.LoadConfig(filepath.Join(GetNodeDirectory(directory, formatName(role, count)), ServerConfigName))
+		if errors.Is(err, fs.ErrNotExist) && count > 0 {
+			return last, count, nil
+		} else if err != nil {
+			return nil, 0, err
+		}
+		last = next
+	}
+}
+
+func addNode(directory string, template process.Config, index int, node NodePlan) (*process.Config, error) {
 	if err := process.ValidateAddress(node.Address); err != nil {
 		return nil, err
 	}
@@ -189,19 +239,7 @@ func AddStorage(directory string, node NodePlan) (*process.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	var template process.Config
-	for index := 0; ; index++ {
-		existing, err := process.LoadConfig(filepath.Join(GetNodeDirectory(directory, formatName(process.RoleStorage, index)), ServerConfigName))
-		if errors.Is(err, fs.ErrNotExist) && index > 0 {
-			return createNode(directory, authority, template, index, node)
-		} else if err != nil {
-			return nil, err
-		}
-		template = process.Config{Role: process.RoleStorage, MetaServers: existing.MetaServers, CapacityBytes: existing.CapacityBytes, CacheBytes: existing.CacheBytes}
-		if host, _, _ := net.SplitHostPort(node.Address); existing.FailureDomain != "" {
-			node.FailureDomain = cmp.Or(node.FailureDomain, host)
-		}
-	}
+	return createNode(directory, authority, template, index, node)
 }
 
 func formatName(role string, index int) string { return fmt.Sprintf("%s-%d", role, index+1) }

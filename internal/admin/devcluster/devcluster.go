@@ -156,13 +156,31 @@ func describeServer(server *process.Config) Node {
 }
 
 // AddStorage starts another storage node, and returns once the placement map lists it.
-func (c *Cluster) AddStorage(ctx context.Context) (node Node, err error) {
+func (c *Cluster) AddStorage(ctx context.Context) (Node, error) {
+	return c.addNode(ctx, deployment.AddStorage)
+}
+
+// AddMeta adds another metadata node to the running cluster, and starts it.
+func (c *Cluster) AddMeta(ctx context.Context) (Node, error) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	connection, err := c.dial(ctx)
+	if err != nil {
+		return Node{}, err
+	}
+	defer connection.Close()
+	return c.addNode(ctx, func(directory string, plan deployment.NodePlan) (*process.Config, error) {
+		return deployment.AddMeta(ctx, connection.Meta(), directory, plan)
+	})
+}
+
+func (c *Cluster) addNode(ctx context.Context, create func(string, deployment.NodePlan) (*process.Config, error)) (node Node, err error) {
 	err = c.update(func() error {
 		addresses, err := findFreeAddresses(c.chooseHost(), 2, c.nodes)
 		if err != nil {
 			return err
 		}
-		server, err := deployment.AddStorage(c.options.Directory, deployment.NodePlan{Address: addresses[0], ProfileAddress: addresses[1]})
+		server, err := create(c.options.Directory, deployment.NodePlan{Address: addresses[0], ProfileAddress: addresses[1]})
 		if err != nil {
 			return err
 		}
@@ -195,7 +213,7 @@ func (c *Cluster) getNodePath(id, name string) string {
 	return filepath.Join(deployment.GetNodeDirectory(c.options.Directory, id), name)
 }
 
-// Nodes returns all nodes, the metadata servers first.
+// Nodes returns all nodes, in the order of their creation.
 func (c *Cluster) Nodes() []Node {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

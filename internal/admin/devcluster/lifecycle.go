@@ -168,7 +168,8 @@ func (c *Cluster) waitUntilRegistered(ctx context.Context, id string) error {
 	defer connection.Close()
 	for ; ; time.Sleep(pollInterval) {
 		cluster, err := connection.Meta().RefreshCluster(ctx)
-		if err != nil || slices.ContainsFunc(cluster.Placement.GetServers(), func(server *wire.StorageServer) bool { return server.Name == id }) {
+		if err != nil || slices.Contains(cluster.MetaNames, id) ||
+			slices.ContainsFunc(cluster.Placement.GetServers(), func(server *wire.StorageServer) bool { return server.Name == id }) {
 			return err
 		}
 	}

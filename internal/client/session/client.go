@@ -97,7 +97,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	}
 	c.shardCount, c.hasRelay = cluster.ShardCount, !cluster.IsRelayDisabled
 	if config.Credentials != nil {
-		c.maintainCredentials(ctx, cluster.MetaAddresses)
+		c.maintainCredentials(ctx)
 	}
 	return c, nil
 }

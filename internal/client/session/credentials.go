@@ -14,9 +14,9 @@ const credentialsInterval = time.Minute
 
 // maintainCredentials updates the credentials once before it returns, so that short commands do so too,
 // and then in the background. A failure leaves the client usable, and the next period retries.
-func (c *Client) maintainCredentials(ctx context.Context, metaAddresses []string) {
+func (c *Client) maintainCredentials(ctx context.Context) {
 	update := func(ctx context.Context) {
-		c.fetchRevocations(ctx, metaAddresses)
+		c.fetchRevocations(ctx, c.meta.GetAddresses())
 		c.renewCertificateIfDue(ctx)
 	}
 	update(ctx)

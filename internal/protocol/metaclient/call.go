@@ -142,7 +142,7 @@ func (r *router) isFinal(address string, err error) bool {
 	if !slices.Contains(r.refusers, address) {
 		r.refusers = append(r.refusers, address)
 	}
-	return len(r.refusers) > len(r.client.getAddresses())/2
+	return len(r.refusers) > len(r.client.GetAddresses())/2
 }
 
 // recordFailure returns the delay before the next selectServer.
@@ -229,13 +229,13 @@ func (r *router) canSend(address string) bool { return r.findAttempt(address) < 
 // The group may have left all the servers that the client knows of, so after a round of those any server has a turn.
 func (r *router) rotate() string {
 	addresses := r.client.getGroupAddresses(r.group)
-	isSubset := len(addresses) < len(r.client.getAddresses())
+	isSubset := len(addresses) < len(r.client.GetAddresses())
 	if r.rotationCount++; isSubset && len(r.refusers) == 0 && r.rotationCount%(len(addresses)+1) != 0 {
 		if selected := r.rotateAmong(addresses); selected != "" {
 			return selected
 		}
 	}
-	return r.rotateAmong(r.client.getAddresses())
+	return r.rotateAmong(r.client.GetAddresses())
 }
 
 func (r *router) rotateAmong(addresses []string) string {

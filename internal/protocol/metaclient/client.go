@@ -131,7 +131,7 @@ func (c *Client) fetchCluster(ctx context.Context) (*wire.ClusterInfo, error) {
 
 // selectReplica returns a random server that is connected and responsive, or else the cluster group's leader.
 func (c *Client) selectReplica() string {
-	addresses := c.getAddresses()
+	addresses := c.GetAddresses()
 	for _, index := range rand.Perm(len(addresses)) {
 		if status := c.getStatus(addresses[index]); !status.Unresponsive && status.RoundTrip > 0 {
 			return addresses[index]
@@ -168,7 +168,7 @@ func (c *Client) IsOnWAN() bool { return c.GetShortestRoundTrip() >= MinWANRound
 
 func (c *Client) findShortest(getDuration func(rpc.ServerStatus) time.Duration) time.Duration {
 	var shortest time.Duration
-	for _, address := range c.getAddresses() {
+	for _, address := range c.GetAddresses() {
 		status := c.getStatus(address)
 		if duration := getDuration(status); !status.Unresponsive && duration > 0 && (shortest == 0 || duration < shortest) {
 			shortest = duration
@@ -194,7 +194,8 @@ func (c *Client) getLatency(methodName string) *retry.LatencyPeak {
 	return latency.(*retry.LatencyPeak)
 }
 
-func (c *Client) getAddresses() []string {
+// GetAddresses returns the known metadata servers. The caller must not modify the result.
+func (c *Client) GetAddresses() []string {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	return c.addresses

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -22,7 +23,9 @@ const diagnosisTimeout = time.Second
 func DiagnoseOutage(ctx context.Context, pool *rpc.Pool, seedAddresses []string) error {
 	var members []*wire.MetaMember
 	for _, report := range queryServers(ctx, pool, seedAddresses) {
-		members = report.Members
+		members = slices.DeleteFunc(report.Members, func(member *wire.MetaMember) bool {
+			return len(report.ClusterGroupHolders) > 0 && !slices.Contains(report.ClusterGroupHolders, member.Name)
+		})
 	}
 	var addresses []string
 	for _, member := range members {

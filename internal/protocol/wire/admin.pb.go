@@ -651,13 +651,15 @@ type NodeStatus struct {
 	Problem string `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
 	// Metadata servers only: the Raft groups that the server leads.
 	LedGroups []uint32 `protobuf:"varint,7,rep,packed,name=led_groups,json=ledGroups,proto3" json:"led_groups,omitempty"`
+	// Metadata servers only: the Raft groups that the server holds. Every server also follows group 0.
+	HeldGroups []uint32 `protobuf:"varint,50,rep,packed,name=held_groups,json=heldGroups,proto3" json:"held_groups,omitempty"`
 	// 0 if unknown.
 	CertificateExpiryUnixSeconds int64 `protobuf:"varint,12,opt,name=certificate_expiry_unix_seconds,json=certificateExpiryUnixSeconds,proto3" json:"certificate_expiry_unix_seconds,omitempty"`
+	Draining                     bool  `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The placement groups or Raft groups that the server holds. A draining server can be removed once this is 0.
+	GroupCount uint32 `protobuf:"varint,10,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
 	// The remaining fields are for storage servers only.
 	FailureDomain string `protobuf:"bytes,8,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
-	Draining      bool   `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
-	// The placement groups that the server holds. A draining server can be removed once this is 0.
-	GroupCount uint32 `protobuf:"varint,10,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
 	// Absent if unknown.
 	Usage         *StorageUsage `protobuf:"bytes,11,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -743,18 +745,18 @@ func (x *NodeStatus) GetLedGroups() []uint32 {
 	return nil
 }
 
+func (x *NodeStatus) GetHeldGroups() []uint32 {
+	if x != nil {
+		return x.HeldGroups
+	}
+	return nil
+}
+
 func (x *NodeStatus) GetCertificateExpiryUnixSeconds() int64 {
 	if x != nil {
 		return x.CertificateExpiryUnixSeconds
 	}
 	return 0
-}
-
-func (x *NodeStatus) GetFailureDomain() string {
-	if x != nil {
-		return x.FailureDomain
-	}
-	return ""
 }
 
 func (x *NodeStatus) GetDraining() bool {
@@ -771,6 +773,13 @@ func (x *NodeStatus) GetGroupCount() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetFailureDomain() string {
+	if x != nil {
+		return x.FailureDomain
+	}
+	return ""
+}
+
 func (x *NodeStatus) GetUsage() *StorageUsage {
 	if x != nil {
 		return x.Usage
@@ -778,7 +787,7 @@ func (x *NodeStatus) GetUsage() *StorageUsage {
 	return nil
 }
 
-// DrainServerRequest moves all groups off a storage server. It returns before they have moved.
+// DrainServerRequest moves all groups off a server. It returns before they have moved.
 type DrainServerRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -832,7 +841,7 @@ func (x *DrainServerRequest) GetCancel() bool {
 	return false
 }
 
-// RemoveServerRequest names a storage server that is drained and down.
+// RemoveServerRequest names a server that is drained and down.
 type RemoveServerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -877,6 +886,67 @@ func (x *RemoveServerRequest) GetName() string {
 	return ""
 }
 
+// MoveShardRequest moves one replica of a Raft group between metadata servers. It returns before it has moved.
+type MoveShardRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Source        string                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	Target        string                 `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveShardRequest) Reset() {
+	*x = MoveShardRequest{}
+	mi := &file_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveShardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveShardRequest) ProtoMessage() {}
+
+func (x *MoveShardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveShardRequest.ProtoReflect.Descriptor instead.
+func (*MoveShardRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *MoveShardRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *MoveShardRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *MoveShardRequest) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
 // ListVolumesRequest reads one page of the caller's volumes, in order of name.
 type ListVolumesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -890,7 +960,7 @@ type ListVolumesRequest struct {
 
 func (x *ListVolumesRequest) Reset() {
 	*x = ListVolumesRequest{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +972,7 @@ func (x *ListVolumesRequest) String() string {
 func (*ListVolumesRequest) ProtoMessage() {}
 
 func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +985,7 @@ func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesRequest.ProtoReflect.Descriptor instead.
 func (*ListVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListVolumesRequest) GetAfter() string {
@@ -942,7 +1012,7 @@ type ListVolumesResponse struct {
 
 func (x *ListVolumesResponse) Reset() {
 	*x = ListVolumesResponse{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1024,7 @@ func (x *ListVolumesResponse) String() string {
 func (*ListVolumesResponse) ProtoMessage() {}
 
 func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1037,7 @@ func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesResponse.ProtoReflect.Descriptor instead.
 func (*ListVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListVolumesResponse) GetVolumes() []*Volume {
@@ -1040,7 +1110,7 @@ const file_admin_proto_rawDesc = "" +
 	" \x01(\x04R\vvolumeCount\x12\x1a\n" +
 	"\bwarnings\x18\v \x03(\tR\bwarnings\x12%\n" +
 	"\x0esnapshot_count\x18\x1e \x01(\x04R\rsnapshotCount\x12'\n" +
-	"\x0fsnapshot_blocks\x18\x1f \x01(\x04R\x0esnapshotBlocks\"\x8c\x03\n" +
+	"\x0fsnapshot_blocks\x18\x1f \x01(\x04R\x0esnapshotBlocks\"\xad\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1050,19 +1120,25 @@ const file_admin_proto_rawDesc = "" +
 	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12\x18\n" +
 	"\aproblem\x18\x06 \x01(\tR\aproblem\x12\x1d\n" +
 	"\n" +
-	"led_groups\x18\a \x03(\rR\tledGroups\x12E\n" +
-	"\x1fcertificate_expiry_unix_seconds\x18\f \x01(\x03R\x1ccertificateExpiryUnixSeconds\x12%\n" +
-	"\x0efailure_domain\x18\b \x01(\tR\rfailureDomain\x12\x1a\n" +
+	"led_groups\x18\a \x03(\rR\tledGroups\x12\x1f\n" +
+	"\vheld_groups\x182 \x03(\rR\n" +
+	"heldGroups\x12E\n" +
+	"\x1fcertificate_expiry_unix_seconds\x18\f \x01(\x03R\x1ccertificateExpiryUnixSeconds\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x1f\n" +
 	"\vgroup_count\x18\n" +
 	" \x01(\rR\n" +
-	"groupCount\x12+\n" +
+	"groupCount\x12%\n" +
+	"\x0efailure_domain\x18\b \x01(\tR\rfailureDomain\x12+\n" +
 	"\x05usage\x18\v \x01(\v2\x15.blindfs.StorageUsageR\x05usage\"@\n" +
 	"\x12DrainServerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\")\n" +
 	"\x13RemoveServerRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"D\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"X\n" +
+	"\x10MoveShardRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\x12\x16\n" +
+	"\x06target\x18\x03 \x01(\tR\x06target\"D\n" +
 	"\x12ListVolumesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x18\n" +
 	"\adeleted\x18\x1e \x01(\bR\adeleted\"@\n" +
@@ -1081,7 +1157,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_admin_proto_goTypes = []any{
 	(*HeartbeatRequest)(nil),    // 0: blindfs.HeartbeatRequest
 	(*MoveReport)(nil),          // 1: blindfs.MoveReport
@@ -1093,20 +1169,21 @@ var file_admin_proto_goTypes = []any{
 	(*NodeStatus)(nil),          // 7: blindfs.NodeStatus
 	(*DrainServerRequest)(nil),  // 8: blindfs.DrainServerRequest
 	(*RemoveServerRequest)(nil), // 9: blindfs.RemoveServerRequest
-	(*ListVolumesRequest)(nil),  // 10: blindfs.ListVolumesRequest
-	(*ListVolumesResponse)(nil), // 11: blindfs.ListVolumesResponse
-	(*PlacementMap)(nil),        // 12: blindfs.PlacementMap
-	(*Volume)(nil),              // 13: blindfs.Volume
+	(*MoveShardRequest)(nil),    // 10: blindfs.MoveShardRequest
+	(*ListVolumesRequest)(nil),  // 11: blindfs.ListVolumesRequest
+	(*ListVolumesResponse)(nil), // 12: blindfs.ListVolumesResponse
+	(*PlacementMap)(nil),        // 13: blindfs.PlacementMap
+	(*Volume)(nil),              // 14: blindfs.Volume
 }
 var file_admin_proto_depIdxs = []int32{
 	1,  // 0: blindfs.HeartbeatRequest.moves:type_name -> blindfs.MoveReport
 	3,  // 1: blindfs.HeartbeatRequest.usage:type_name -> blindfs.StorageUsage
-	12, // 2: blindfs.HeartbeatResponse.placement:type_name -> blindfs.PlacementMap
+	13, // 2: blindfs.HeartbeatResponse.placement:type_name -> blindfs.PlacementMap
 	3,  // 3: blindfs.StorageStatus.usage:type_name -> blindfs.StorageUsage
 	5,  // 4: blindfs.StorageStatus.groups:type_name -> blindfs.GroupStatus
 	7,  // 5: blindfs.ClusterStatus.nodes:type_name -> blindfs.NodeStatus
 	3,  // 6: blindfs.NodeStatus.usage:type_name -> blindfs.StorageUsage
-	13, // 7: blindfs.ListVolumesResponse.volumes:type_name -> blindfs.Volume
+	14, // 7: blindfs.ListVolumesResponse.volumes:type_name -> blindfs.Volume
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -1127,7 +1204,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

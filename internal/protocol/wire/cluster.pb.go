@@ -214,8 +214,10 @@ type PlacementMap struct {
 	// The feature level that every metadata server supports, and the one that every server supports. Neither decreases.
 	MetaFeatureLevel uint32 `protobuf:"varint,5,opt,name=meta_feature_level,json=metaFeatureLevel,proto3" json:"meta_feature_level,omitempty"`
 	FeatureLevel     uint32 `protobuf:"varint,6,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The number of metadata servers that have ever been added. A node that sees it change fetches their addresses.
+	AddedMetaCount uint32 `protobuf:"varint,50,opt,name=added_meta_count,json=addedMetaCount,proto3" json:"added_meta_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PlacementMap) Reset() {
@@ -286,6 +288,13 @@ func (x *PlacementMap) GetMetaFeatureLevel() uint32 {
 func (x *PlacementMap) GetFeatureLevel() uint32 {
 	if x != nil {
 		return x.FeatureLevel
+	}
+	return 0
+}
+
+func (x *PlacementMap) GetAddedMetaCount() uint32 {
+	if x != nil {
+		return x.AddedMetaCount
 	}
 	return 0
 }
@@ -1001,7 +1010,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aservers\x18\x01 \x03(\rR\aservers\"4\n" +
 	"\x11GetClusterRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
-	"knownEpoch\"\xf9\x01\n" +
+	"knownEpoch\"\xa3\x02\n" +
 	"\fPlacementMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\aservers\x18\x02 \x03(\v2\x16.blindfs.StorageServerR\aservers\x12/\n" +
@@ -1009,7 +1018,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12,\n" +
 	"\x12meta_feature_level\x18\x05 \x01(\rR\x10metaFeatureLevel\x12#\n" +
-	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\"\xed\x01\n" +
+	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\x12(\n" +
+	"\x10added_meta_count\x182 \x01(\rR\x0eaddedMetaCount\"\xed\x01\n" +
 	"\rStorageServer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +

@@ -233,6 +233,13 @@ func (m *PlacementMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AddedMetaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddedMetaCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.FeatureLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureLevel))
 		i--
@@ -1064,6 +1071,9 @@ func (m *PlacementMap) SizeVT() (n int) {
 	}
 	if m.FeatureLevel != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureLevel))
+	}
+	if m.AddedMetaCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AddedMetaCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1919,6 +1929,25 @@ func (m *PlacementMap) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FeatureLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedMetaCount", wireType)
+			}
+			m.AddedMetaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AddedMetaCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1393,9 +1393,11 @@ type ConsensusStatus struct {
 	// The highest that the server supports.
 	FeatureLevel uint32 `protobuf:"varint,7,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// The server started on an empty disk, and has not yet recorded that it has caught up.
-	Empty         bool `protobuf:"varint,20,opt,name=empty,proto3" json:"empty,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Empty bool `protobuf:"varint,20,opt,name=empty,proto3" json:"empty,omitempty"`
+	// The holders of group 0.
+	ClusterGroupHolders []string `protobuf:"bytes,21,rep,name=cluster_group_holders,json=clusterGroupHolders,proto3" json:"cluster_group_holders,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ConsensusStatus) Reset() {
@@ -1482,6 +1484,13 @@ func (x *ConsensusStatus) GetEmpty() bool {
 		return x.Empty
 	}
 	return false
+}
+
+func (x *ConsensusStatus) GetClusterGroupHolders() []string {
+	if x != nil {
+		return x.ClusterGroupHolders
+	}
+	return nil
 }
 
 type RaftGroupStatus struct {
@@ -1709,7 +1718,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x12AddLearnerResponse\x12#\n" +
 	"\rbarrier_index\x18\x01 \x01(\x04R\fbarrierIndex\"7\n" +
 	"\x12ForceRejoinRequest\x12!\n" +
-	"\flost_members\x18\x01 \x03(\tR\vlostMembers\"\xa7\x02\n" +
+	"\flost_members\x18\x01 \x03(\tR\vlostMembers\"\xdb\x02\n" +
 	"\x0fConsensusStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.blindfs.MetaMemberR\amembers\x120\n" +
@@ -1719,7 +1728,8 @@ const file_consensus_proto_rawDesc = "" +
 	"\flow_on_space\x18\x06 \x01(\bR\n" +
 	"lowOnSpace\x12#\n" +
 	"\rfeature_level\x18\a \x01(\rR\ffeatureLevel\x12\x14\n" +
-	"\x05empty\x18\x14 \x01(\bR\x05empty\"\x9e\x02\n" +
+	"\x05empty\x18\x14 \x01(\bR\x05empty\x122\n" +
+	"\x15cluster_group_holders\x18\x15 \x03(\tR\x13clusterGroupHolders\"\x9e\x02\n" +
 	"\x0fRaftGroupStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +

@@ -16,3 +16,9 @@ var (
 	ReplaceMember      = rpc.NewMethod[MetaMember, Empty](101, "ReplaceMember", rpc.RoleMeta, rpc.RoleClient)
 	ForceRejoin        = rpc.NewMethod[ForceRejoinRequest, Empty](102, "ForceRejoin", rpc.RoleMeta, rpc.RoleClient)
 )
+
+// Methods that change the topology. The leader of group 0 serves them, from feature level 1 on.
+var (
+	AddMetaServer = rpc.NewMethod[MetaMember, Empty](103, "AddMetaServer", rpc.RoleMeta, rpc.RoleClient)
+	MoveShard     = rpc.NewMethod[MoveShardRequest, Empty](104, "MoveShard", rpc.RoleMeta, rpc.RoleClient)
+)

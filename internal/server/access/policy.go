@@ -103,6 +103,8 @@ func listRules() []rule {
 
 		newScopeRule(wire.ReplaceMember, ScopeCluster),
 		newScopeRule(wire.GetStatus, ScopeCluster),
+		newScopeRule(wire.AddMetaServer, ScopeCluster),
+		newScopeRule(wire.MoveShard, ScopeCluster),
 		newScopeRule(wire.DrainServer, ScopeCluster),
 		newScopeRule(wire.RemoveServer, ScopeCluster),
 		newScopeRule(wire.SetQuota, ScopeCluster),

@@ -102,6 +102,8 @@ func listProbes(volume uint64) []probe {
 		newProbe(wire.SyncStorageCredentials, clusterAdministrator, &wire.ServerCredentials{}),
 		newProbe(wire.SyncMetaCredentials, clusterAdministrator, &wire.ServerCredentials{Certificate: []byte{0}}),
 		newProbe(wire.RemoveServer, clusterAdministrator, &wire.RemoveServerRequest{}),
+		newProbe(wire.AddMetaServer, clusterAdministrator, &wire.MetaMember{}),
+		newProbe(wire.MoveShard, clusterAdministrator, &wire.MoveShardRequest{}),
 		newProbe(wire.DrainServer, clusterAdministrator, &wire.DrainServerRequest{}),
 		newProbe(wire.CreateVolume, clusterAdministrator, &wire.Volume{}),
 		newProbe(wire.SetQuota, clusterAdministrator, &wire.Quota{Volume: volume}),

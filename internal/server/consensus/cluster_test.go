@@ -114,11 +114,11 @@ func (s *testServer) injectDiskFault(operation errorfs.Op) error {
 
 // testCluster runs servers on a simulated network and crashable disks, in a synctest bubble.
 type testCluster struct {
-	t          *testing.T
-	network    *simnet.Net
-	random     *rand.Rand
-	groupCount int
-	servers    []*testServer
+	t                        *testing.T
+	network                  *simnet.Net
+	random                   *rand.Rand
+	groupCount, replicaCount int
+	servers                  []*testServer
 	// segmentBytes, retentionBytes and archiveBytes apply to servers that start later.
 	segmentBytes, retentionBytes int
 	archiveBytes                 int64
@@ -128,8 +128,8 @@ type testCluster struct {
 }
 
 type clusterOptions struct {
-	serverCount, groupCount      int
-	segmentBytes, retentionBytes int
+	serverCount, groupCount, replicaCount int
+	segmentBytes, retentionBytes          int
 	// archiveBytes is Config.LogArchiveBytes, except that 0 disables the archive.
 	archiveBytes int64
 	seed         uint64
@@ -141,7 +141,7 @@ func runCluster(t *testing.T, options clusterOptions, test func(*testing.T, *tes
 		c := &testCluster{
 			t: t, network: simnet.New(options.seed), random: rand.New(rand.NewPCG(options.seed, 0)),
 			groupCount: max(options.groupCount, 1), segmentBytes: max(options.segmentBytes, 16<<10), retentionBytes: options.retentionBytes,
-			archiveBytes: cmp.Or(options.archiveBytes, -1),
+			archiveBytes: cmp.Or(options.archiveBytes, -1), replicaCount: options.replicaCount,
 		}
 		c.network.SetFaults(defaultFaults)
 		var members []Member
@@ -153,7 +153,7 @@ func runCluster(t *testing.T, options clusterOptions, test func(*testing.T, *tes
 		for _, member := range members {
 			s := &testServer{name: member.Name, members: members, disk: vfs.NewCrashableMem()}
 			s.syncDelay.Store(int64(200 * time.Microsecond))
-			require.NoError(t, Initialize(s.disk, testDirectory, members, 0))
+			require.NoError(t, Initialize(s.disk, testDirectory, members, c.replicaCount))
 			c.servers = append(c.servers, s)
 			c.start(s)
 		}
@@ -179,7 +179,7 @@ func (c *testCluster) start(servers ...*testServer) {
 			Name: s.name, Members: s.members, Layout: s.layout, Directory: testDirectory, Pool: s.pool, Server: s.rpcServer,
 			FS:         sizedFS{errorfs.Wrap(s.disk, errorfs.InjectorFunc(s.injectDiskFault)), s},
 			Logger:     slog.New(slog.NewTextHandler(testLog{c.t}, nil)).With("server", s.name),
-			GroupCount: c.groupCount, NewStateMachine: func(uint32) StateMachine { return listMachine{s} },
+			GroupCount: c.groupCount, ReplicaCount: c.replicaCount, NewStateMachine: func(uint32) StateMachine { return listMachine{s} },
 			Database:        kv.Options{MemoryBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)},
 			LogSegmentBytes: c.segmentBytes, LogRetentionBytes: c.retentionBytes, LogArchiveBytes: c.archiveBytes,
 		})

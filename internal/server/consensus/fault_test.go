@@ -1,9 +1,11 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -13,7 +15,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/topology"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
@@ -85,7 +90,7 @@ func (f *faultInjector) startStoppedServers() {
 }
 
 func (f *faultInjector) loseData(s *testServer) {
-	if !f.stale[s] && len(f.stale) >= len(f.servers)/2 {
+	if !f.stale[s] && len(f.stale) >= cmp.Or(f.replicaCount, len(f.servers))/2 {
 		return
 	}
 	f.stale[s] = true
@@ -161,6 +166,29 @@ func runFaultSeeds(t *testing.T, options clusterOptions) {
 	}
 }
 
+// Both groups move all the time, and change between 3 and 5 servers. Some moves are redirected before they end.
+func TestRandomFaultsDuringMoves(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			options := clusterOptions{seed: seed, serverCount: 5, replicaCount: 3, groupCount: 2, retentionBytes: 64 << 10, archiveBytes: int64(seed%2) << 20}
+			runCluster(t, options, runRandomFaults)
+		})
+	}
+}
+
+func (c *testCluster) moveGroupsAtRandom(ctx context.Context, random *rand.Rand) {
+	for range periodic.Ticks(ctx, 50*time.Millisecond) {
+		c.updateTopology(func(next *wire.Topology) {
+			if assignment := next.Groups[random.IntN(len(next.Groups))]; !assignment.Moving || random.IntN(30) == 0 {
+				names := listServerNames(c.servers)
+				random.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
+				topology.StartMove(next, assignment, names[:3+random.IntN(5)/4*2])
+			}
+		})
+	}
+}
+
 func runRandomFaults(t *testing.T, c *testCluster) {
 	ctx, stopClients := context.WithCancel(t.Context())
 	var clients sync.WaitGroup
@@ -173,6 +201,12 @@ func runRandomFaults(t *testing.T, c *testCluster) {
 			clients.Go(func() { c.runClient(ctx, fmt.Sprint(client), group, histories[group]) })
 		}
 	}
+	moveContext, stopMoves := context.WithCancel(ctx)
+	defer stopMoves()
+	if c.replicaCount != 0 {
+		random := rand.New(rand.NewPCG(c.random.Uint64(), 0))
+		clients.Go(func() { c.moveGroupsAtRandom(moveContext, random) })
+	}
 	injector := faultInjector{testCluster: c, backups: map[*testServer]*vfs.MemFS{}, stale: map[*testServer]bool{}}
 	for range 40 {
 		// From a fault within a round trip of the last one to a fault after an election.
@@ -180,6 +214,8 @@ func runRandomFaults(t *testing.T, c *testCluster) {
 		injector.injectFault()
 	}
 	injector.heal()
+	stopMoves()
+	c.finishMoves()
 	c.waitUntilCaughtUp(c.servers...)
 	for _, h := range histories {
 		length := h.getMaxLength()
@@ -190,14 +226,15 @@ func runRandomFaults(t *testing.T, c *testCluster) {
 	time.Sleep(time.Second)
 
 	for group, h := range histories {
-		expected, err := readList(c.servers[0].getGroup(group))
+		holders := c.listHolders(group)
+		expected, err := readList(holders[0].getGroup(group))
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, len(expected), h.maxLength)
 		for length, command := range h.commands {
 			require.Equal(t, command, expected[length-1], "an acknowledged command was lost")
 		}
 		require.Len(t, slices.Compact(slices.Sorted(slices.Values(expected))), len(expected), "a command applied twice")
-		for _, s := range c.servers[1:] {
+		for _, s := range holders[1:] {
 			actual, err := readList(s.getGroup(group))
 			require.NoError(t, err)
 			require.True(t, slices.Equal(expected, actual), "%s has a different list", s.name)

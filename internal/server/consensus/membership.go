@@ -168,6 +168,11 @@ func newUnknownMemberError(name string) error {
 // GetMembers returns the members with their current addresses. The caller must not modify the result.
 func (n *Node) GetMembers() []Member { return n.getView().members }
 
+// CountAddedMembers returns the number of servers that have ever been added to the cluster.
+func (n *Node) CountAddedMembers() int {
+	return len(n.GetTopology().Members) - len(n.membership.founders)
+}
+
 // GetTopology returns the newest topology that this server knows. It includes every change that a read of group 0
 // has seen. The caller must not modify it.
 func (n *Node) GetTopology() *wire.Topology { return n.getView().Topology }
@@ -185,18 +190,25 @@ func (n *Node) UpdateTopology(ctx context.Context, modify func(*wire.Topology) e
 		if err := modify(next); err != nil || proto.Equal(next, previous) {
 			return err
 		}
-		namesByID := map[uint64]string{}
-		for _, member := range next.Members {
-			id := n.getMemberID(member.Name)
-			if other, isTaken := namesByID[id]; isTaken {
-				return errcode.New(errcode.Exists, "metadata servers %s and %s would have the same Raft ID; choose another name", other, member.Name)
-			}
-			namesByID[id] = member.Name
+		if err := cmp.Or(topology.Validate(next), n.checkMemberIDs(next)); err != nil {
+			return err
 		}
 		if index, err := g.commitControlEntry(ctx, &wire.CommandBatch{Topology: next}); index != 0 || err != nil {
 			return err
 		}
 	}
+}
+
+func (n *Node) checkMemberIDs(next *wire.Topology) error {
+	namesByID := map[uint64]string{}
+	for _, member := range next.Members {
+		id := n.getMemberID(member.Name)
+		if other, isTaken := namesByID[id]; isTaken {
+			return errcode.New(errcode.Exists, "metadata servers %s and %s would have the same Raft ID; choose another name", other, member.Name)
+		}
+		namesByID[id] = member.Name
+	}
+	return nil
 }
 
 // ReplaceMember moves a member to a new address, where a server with the same name then starts,
@@ -271,11 +283,11 @@ func storeReplacement(tx kv.Writer, index uint64, replacement *wire.MetaMember) 
 	storeTopology(tx, index, next)
 }
 
-// adoptTopology may be called with a group locked.
+// adoptTopology ignores a topology that is old or malformed. It may be called with a group locked.
 func (n *Node) adoptTopology(stored *wire.Topology) {
 	n.membership.mutex.Lock()
 	defer n.membership.mutex.Unlock()
-	if view := n.getView(); stored.GetVersion() > view.Version {
+	if view := n.getView(); stored.GetVersion() > view.Version && topology.Validate(stored) == nil {
 		n.membership.view.Store(n.newView(stored, view.peers))
 		n.membership.changed.notify()
 	}

@@ -152,7 +152,7 @@ func (g *Group) requestBarrier(ctx context.Context, leader *peer) {
 }
 
 func (n *Node) handleSurvey(_ context.Context, caller rpc.Peer, request *wire.SurveyRequest) (*wire.SurveyResponse, error) {
-	if n.findMember(caller.Name) != nil || topology.FindMember(request.Topology, caller.Name) != nil {
+	if n.findMember(caller.Name) != nil {
 		n.adoptTopology(request.Topology)
 	}
 	from, err := n.identifySender(caller, request.Sender)

@@ -12,7 +12,10 @@ import (
 )
 
 // handleDeliverTombstones deletes files that a namespace has unlinked, except those of an earlier delivery.
-func (s *Server) handleDeliverTombstones(ctx context.Context, _ rpc.Peer, command *wire.DeleteFilesCommand) (*wire.Empty, error) {
+func (s *Server) handleDeliverTombstones(ctx context.Context, caller rpc.Peer, command *wire.DeleteFilesCommand) (*wire.Empty, error) {
+	if err := s.router.CheckCaller(caller); err != nil {
+		return nil, err
+	}
 	keys, err := content.ParseFileKeys(command.FileKeys)
 	if err != nil || len(keys) == 0 {
 		return &wire.Empty{}, err

@@ -21,7 +21,10 @@ import (
 const queryTimeout = time.Second
 
 // handleQueryShard reads linearizably, so that a replica that is partitioned from its group does not keep answering.
-func (s *Server) handleQueryShard(ctx context.Context, _ rpc.Peer, query *wire.ShardQuery) (*wire.ShardFacts, error) {
+func (s *Server) handleQueryShard(ctx context.Context, caller rpc.Peer, query *wire.ShardQuery) (*wire.ShardFacts, error) {
+	if err := s.router.CheckCaller(caller); err != nil {
+		return nil, err
+	}
 	target, err := s.parseShard(query.Shard)
 	if err != nil {
 		return nil, err
@@ -65,8 +68,8 @@ func (s *Server) queryShard(ctx context.Context, query *wire.ShardQuery) (facts 
 }
 
 func (s *Server) queryShardLinearizably(ctx context.Context, query *wire.ShardQuery) (*wire.ShardFacts, error) {
-	if s.node.Group(query.Shard).HasReplica() {
-		return s.handleQueryShard(ctx, rpc.Peer{}, query)
+	if target := s.getShard(query.Shard); target.group.HasReplica() {
+		return serveRead(ctx, target, query, readFacts)
 	}
 	return routing.Call(ctx, s.router, query.Shard, wire.QueryShard, query)
 }

@@ -246,6 +246,9 @@ func (s *Server) reportFailure(err error) {
 	}
 }
 
+// GetMetaAddresses returns the addresses of the metadata servers.
+func (s *Server) GetMetaAddresses() []string { return s.router.DescribeServers().MetaAddresses }
+
 // Address returns the address that the server listens on.
 func (s *Server) Address() string { return s.address }
 

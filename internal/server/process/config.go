@@ -52,6 +52,8 @@ type Config struct {
 type Member struct {
 	Name    string `toml:"name"`
 	Address string `toml:"address"`
+	// IsAdded marks a server that the cluster was not created with.
+	IsAdded bool `toml:"added,omitempty"`
 }
 
 // Cluster holds the settings that only metadata servers have.
@@ -193,7 +195,11 @@ func (c *Config) getMetaConfig(network rpc.Network, logger *slog.Logger) meta.Co
 		if member.Name == c.Name {
 			member.Address = c.Address // It differs on a replacement.
 		}
-		metaConfig.Members = append(metaConfig.Members, consensus.Member(member))
+		list := &metaConfig.Members
+		if member.IsAdded {
+			list = &metaConfig.AddedMembers
+		}
+		*list = append(*list, consensus.Member{Name: member.Name, Address: member.Address})
 	}
 	return metaConfig
 }

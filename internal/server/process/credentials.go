@@ -46,15 +46,11 @@ func reloadCredentials(ctx context.Context, store *pki.Store, logger *slog.Logge
 }
 
 // spreadRevocations brings a revocation to the servers that its command did not reach. It needs no quorum.
-func (c *Config) spreadRevocations(ctx context.Context, store *pki.Store, logger *slog.Logger) {
+func spreadRevocations(ctx context.Context, getMetaAddresses func() []string, store *pki.Store, logger *slog.Logger) {
 	pool := rpc.NewPool(store.GetNetwork())
 	defer pool.Close()
-	var addresses []string
-	for _, member := range c.MetaServers {
-		addresses = append(addresses, member.Address)
-	}
 	exchange := func() {
-		if err := store.SyncWithMetaServers(ctx, pool, addresses); err != nil {
+		if err := store.SyncWithMetaServers(ctx, pool, getMetaAddresses()); err != nil {
 			logger.Debug("revocations were not exchanged with every server", "error", err)
 		}
 	}

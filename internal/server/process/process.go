@@ -25,6 +25,7 @@ import (
 type Process struct {
 	node interface {
 		Failed() <-chan error
+		GetMetaAddresses() []string
 		Close() error
 	}
 	cancel context.CancelFunc
@@ -59,7 +60,7 @@ func (c *Config) Start(logger *slog.Logger, version string) (*Process, error) {
 	var ctx context.Context
 	ctx, process.cancel = context.WithCancel(context.Background())
 	process.tasks.Go(func() { reloadCredentials(ctx, credentials, logger) })
-	process.tasks.Go(func() { c.spreadRevocations(ctx, credentials, logger) })
+	process.tasks.Go(func() { spreadRevocations(ctx, process.node.GetMetaAddresses, credentials, logger) })
 
 	getExpiry := func() time.Time { return credentials.GetCredentials().GetExpiry() }
 	metricsMux := http.NewServeMux()

@@ -169,6 +169,7 @@ func (s *Server) startConvergence() {
 	for range reconcileWorkerCount {
 		s.startTask("reconcile groups", s.config.PollInterval, s.reconcileDueGroups)
 	}
+	s.startTask("follow metadata servers", s.config.PollInterval, s.newMetaServerFollower())
 	s.startTask("save feed cursors", cursorSaveInterval, s.newCursorSaver())
 	s.startTask("apply deletions", s.config.PollInterval, s.applyDueDeletions)
 	s.startTask("fetch missing blocks", s.config.PollInterval, s.repairMissing)
@@ -191,6 +192,9 @@ func (s *Server) startTask(name string, interval time.Duration, task func(contex
 		}
 	})
 }
+
+// GetMetaAddresses returns the addresses of the known metadata servers.
+func (s *Server) GetMetaAddresses() []string { return s.meta.GetAddresses() }
 
 // Address returns the address that the server advertises.
 func (s *Server) Address() string {

@@ -31,6 +31,18 @@ func CheckReplicaCount(replicaCount uint32, serverCount int) error {
 	return nil
 }
 
+// CheckGrowth fails if a cluster that has had memberCount servers cannot take another.
+func CheckGrowth(memberCount int) error {
+	switch {
+	case memberCount == 1:
+		// On an old disk, the first server would take itself for the whole cluster.
+		return errcode.New(errcode.InvalidArgument, "a cluster of one metadata server cannot grow; restore a backup into one of 3 or more")
+	case memberCount >= MaxMemberCount:
+		return errcode.New(errcode.TooLarge, "the limit of %d metadata servers is reached", MaxMemberCount)
+	}
+	return nil
+}
+
 // GetReplicaCount returns the largest odd number that exceeds neither limit nor serverCount.
 func GetReplicaCount(limit, serverCount int) int { return (min(limit, serverCount) - 1) | 1 }
 
@@ -58,6 +70,26 @@ func New(founders []string, groupCount, replicaCount int) *wire.Topology {
 	return topology
 }
 
+// Validate checks what the other functions assume of a topology, unless it has no groups.
+func Validate(topology *wire.Topology) error {
+	if len(topology.GetGroups()) == 0 {
+		return nil
+	}
+	if len(topology.Groups) > MaxGroupCount || len(topology.Members) > MaxMemberCount || GetGroupSize(topology) < 1 {
+		return errcode.New(errcode.InvalidArgument, "the topology has %d groups, %d members and replica count %d", len(topology.Groups), len(topology.Members), topology.ReplicaCount)
+	}
+	isMember := map[string]bool{}
+	for _, member := range topology.Members {
+		isMember[member.Name] = !member.Removed
+	}
+	for group, assignment := range topology.Groups {
+		if len(assignment.Servers) == 0 || len(assignment.Founders) == 0 || slices.ContainsFunc(ListHolders(assignment), func(name string) bool { return !isMember[name] }) {
+			return errcode.New(errcode.InvalidArgument, "group %d lacks servers or founders, or has a holder that is not a member", group)
+		}
+	}
+	return nil
+}
+
 // ListHolders returns the servers that have a replica of a group: its servers, then its previous ones.
 func ListHolders(assignment *wire.Assignment) []string {
 	return slices.Concat(assignment.GetServers(), assignment.GetPreviousServers())
@@ -66,6 +98,16 @@ func ListHolders(assignment *wire.Assignment) []string {
 // IsHolder reports whether the named server is among ListHolders.
 func IsHolder(assignment *wire.Assignment, name string) bool {
 	return slices.Contains(assignment.GetServers(), name) || slices.Contains(assignment.GetPreviousServers(), name)
+}
+
+// ListHeldGroups returns the groups of which the named server is a holder.
+func ListHeldGroups(topology *wire.Topology, name string) (groups []uint32) {
+	for group, assignment := range topology.Groups {
+		if IsHolder(assignment, name) {
+			groups = append(groups, uint32(group))
+		}
+	}
+	return groups
 }
 
 // FindMember returns the named member, which may be removed, or nil.
@@ -78,11 +120,10 @@ func FindMember(topology *wire.Topology, name string) *wire.MetaMember {
 	return nil
 }
 
-// StartMove gives a group other servers. The group may be moving already.
-func StartMove(assignment *wire.Assignment, servers []string) {
+// StartMove gives a group other servers. The group may be moving already. Later moves get higher versions.
+func StartMove(topology *wire.Topology, assignment *wire.Assignment, servers []string) {
 	assignment.Servers, assignment.PreviousServers = servers, Exclude(ListHolders(assignment), servers...)
-	assignment.Moving = true
-	assignment.Version++
+	assignment.Moving, assignment.Version = true, max(assignment.Version, topology.Version)+1
 }
 
 // FinishMove releases the previous servers of a group, provided that settledVersion is the assignment's: the
@@ -97,4 +138,11 @@ func FinishMove(assignment *wire.Assignment, settledVersion uint64) {
 // Exclude returns a copy of names without the excluded ones.
 func Exclude(names []string, excluded ...string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(excluded, name) })
+}
+
+// Replace returns a copy of names, which contains previous, with next in its stead.
+func Replace(names []string, previous, next string) []string {
+	replaced := slices.Clone(names)
+	replaced[slices.Index(names, previous)] = next
+	return replaced
 }

@@ -78,7 +78,13 @@ func (r *runner) injectFaults(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	servers, serverContext := errgroup.WithContext(groupContext)
 	servers.Go(func() error {
-		return meta.repeatFaults(serverContext, isOver, kindKill, kindPause, kindOldDisk, kindEmptyDisk)
+		// Shards can move only if there are more servers than replicas.
+		for count := 0; count == 0 || len(r.cluster.MetaNodes()) == r.getReplicaCount(); count++ {
+			if err := meta.injectFault(serverContext, kindAdd); err != nil {
+				return err
+			}
+		}
+		return meta.repeatFaults(serverContext, isOver, kindKill, kindPause, kindOldDisk, kindEmptyDisk, kindDrain)
 	})
 	servers.Go(func() error {
 		return storage.repeatFaults(serverContext, isOver, kindKill, kindPause, kindOldDisk, kindEmptyDisk, kindAdd, kindDrain)
@@ -175,18 +181,23 @@ func (i *injector) injectClientFault(ctx context.Context, kind string) (targets 
 	return targets, err
 }
 
-// injectServerFault affects one storage server or a minority of the metadata servers, and waits until
-// all servers of the role have caught up.
+// injectServerFault affects one storage server or as many metadata servers as are a minority of a shard's, and
+// waits until all servers of the role have caught up.
 func (i *injector) injectServerFault(ctx context.Context, kind string) (targets []string, err error) {
-	nodes, count := i.cluster.StorageNodes(), 1
+	nodes, addServer, count := i.cluster.StorageNodes(), i.cluster.AddStorage, 1
 	if i.role == process.RoleMeta {
-		nodes, count = i.cluster.MetaNodes(), 1+i.random.IntN(i.MetaCount/2)
+		nodes, addServer, count = i.cluster.MetaNodes(), i.cluster.AddMeta, 1+i.random.IntN(i.getReplicaCount()/2)
 	}
 	i.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 	if kind == kindAdd {
-		if nodes[0], err = i.cluster.AddStorage(ctx); err != nil {
-			return nil, err
-		}
+		nodes[0], err = addServer(ctx)
+	} else if kind == kindDrain {
+		count = 1
+	} else if i.role == process.RoleMeta {
+		err = i.startShardMove(ctx)
+	}
+	if err != nil {
+		return nil, err
 	}
 	// Some downtimes exceed the eviction delay, so that the server returns to find its groups moved.
 	downtime := time.Duration(i.random.Int64N(int64(2 * evictionDelay)))

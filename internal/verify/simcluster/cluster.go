@@ -54,12 +54,12 @@ type Cluster struct {
 	// Meta holds the servers meta1, meta2 and so on, and Storage holds storage1, storage2 and so on.
 	Meta, Storage []*Node
 
-	t        testing.TB
-	options  Options
-	random   *rand.Rand
-	members  []consensus.Member
-	identity *keyring.Identity
-	trust    keyring.Trust
+	t                     testing.TB
+	options               Options
+	random                *rand.Rand
+	members, addedMembers []consensus.Member
+	identity              *keyring.Identity
+	trust                 keyring.Trust
 
 	mutex   sync.Mutex
 	clients []*client.Client
@@ -99,6 +99,16 @@ func Start(t testing.TB, options Options) *Cluster {
 func (c *Cluster) AddStorage() *Node {
 	node := c.newNode(fmt.Sprint("storage", len(c.Storage)+1), rpc.RoleStorage)
 	c.Storage = append(c.Storage, node)
+	node.Start()
+	return node
+}
+
+// AddMeta starts one more metadata server, which waits until wire.AddMetaServer admits it.
+func (c *Cluster) AddMeta() *Node {
+	node := c.newNode(fmt.Sprint("meta", len(c.Meta)+1), rpc.RoleMeta)
+	c.mutex.Lock()
+	c.Meta, c.addedMembers = append(c.Meta, node), append(c.addedMembers, consensus.Member{Name: node.Name, Address: node.GetAddress()})
+	c.mutex.Unlock()
 	node.Start()
 	return node
 }
@@ -149,7 +159,9 @@ func (c *Cluster) OpenVolume(host string) *client.Volume {
 
 // GetMetaAddresses returns the addresses of the metadata servers.
 func (c *Cluster) GetMetaAddresses() (addresses []string) {
-	for _, member := range c.members {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, member := range slices.Concat(c.members, c.addedMembers) {
 		addresses = append(addresses, member.Address)
 	}
 	return addresses

@@ -108,6 +108,7 @@ func (n *Node) newMetaConfig() meta.Config {
 	config := meta.Config{
 		Name:                n.Name,
 		Members:             n.cluster.members,
+		AddedMembers:        n.cluster.addedMembers,
 		ShardCount:          2,
 		PlacementGroupCount: 8,
 		FS:                  faultyFS{n.Disk, &n.faults},

@@ -30,5 +30,7 @@
 //   - In TestSnapshotSeeds: each snapshot fits the histories as reads during its creation, and has a prefix
 //     of one client's changes to all shards.
 //   - In TestLeaseSeeds: the same with read leases, and no read of a name, attribute or byte is older than an earlier call.
+//   - In TestSeedsWithShardMoves: all of these while metadata servers are added and drained and shards move and are
+//     added. No server keeps data of a shard that has left it.
 //   - Progress: after healing, status becomes healthy and every client can write.
 package simulation

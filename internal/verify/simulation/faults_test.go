@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -57,6 +58,9 @@ func (s *simulation) injectFaults() {
 		i.waitForBurst(drawDuration(i.random, maxGap))
 		if node := choose(i.random, append(slices.Clone(s.cluster.Meta), i.staleStorage)); i.oldDisks[node] == nil {
 			i.oldDisks[node] = node.CopyDisk()
+		}
+		if s.replicaCount != 0 {
+			i.addMeta()
 		}
 		if end := choose(i.random, faults)(i); end != nil {
 			duration := drawDuration(i.random, choose(i.random, []time.Duration{50 * time.Millisecond, time.Second, 3 * time.Second, 8 * time.Second}))
@@ -254,7 +258,7 @@ func (i *injector) replaceMetaDisk() func() {
 			delete(i.staleMeta, stale)
 		}
 	}
-	if !i.staleMeta[node] && len(i.staleMeta) == len(i.cluster.Meta)/2 {
+	if !i.staleMeta[node] && len(i.staleMeta) == cmp.Or(i.replicaCount, len(i.cluster.Meta))/2 {
 		return nil
 	}
 	i.staleMeta[node] = true

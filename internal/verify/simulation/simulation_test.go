@@ -73,6 +73,8 @@ type simulation struct {
 	catchUp *catchUpObserver
 	// leases is nil in a run without read leases.
 	leases *leaseWorkload
+	// replicaCount is 0 in a run without shard moves, and otherwise the fewest replicas that a shard ever has.
+	replicaCount int
 }
 
 func (s *simulation) run(t *testing.T) {
@@ -85,6 +87,9 @@ func (s *simulation) run(t *testing.T) {
 	}
 	if s.catchUp != nil {
 		s.injectMetaOutage()
+	}
+	if s.replicaCount != 0 {
+		s.background.Go(s.requestMoves)
 	}
 	s.injectFaults()
 	s.logEvent("heal")
@@ -116,7 +121,7 @@ func (s *simulation) startCluster() {
 		Seed: s.seed, MetaCount: choose(random, []int{3, 3, 5}), StorageCount: choose(random, []int{3, 4, 4}),
 		Observe: newObserver(s.t).observeRequest, AreClientsDistant: relayUsers == "all clients",
 		ConfigureMeta: func(config *meta.Config) {
-			config.ShardCount, config.PlacementGroupCount = shardCount, 4
+			config.ShardCount, config.ReplicaCount, config.PlacementGroupCount = shardCount, uint32(s.replicaCount), 4
 			config.MemoryBytes, config.LogSegmentBytes, config.LogRetentionBytes = 1<<20, 32<<10, logRetentionBytes
 			config.LogArchiveBytes, config.DisableRelay = logArchiveBytes, relayUsers == "nobody"
 			config.FeedRetention, config.UnlinkGracePeriod = feedRetention, time.Second
@@ -132,6 +137,9 @@ func (s *simulation) startCluster() {
 	}
 	if s.catchUp != nil {
 		logRetentionBytes, logArchiveBytes, options.Observe = 4<<10, 1<<30, s.catchUp.wrapObserver(options.Observe)
+	}
+	if s.replicaCount != 0 {
+		options.MetaCount = s.replicaCount + s.newRandom("servers").IntN(3)
 	}
 	if *serverLogs {
 		options.Logger = slog.New(slog.NewTextHandler(s.t.Output(), nil))

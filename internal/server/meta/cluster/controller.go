@@ -216,6 +216,11 @@ func (s *service) handleDrainServer(ctx context.Context, _ rpc.Peer, request *wi
 	if err := validateName("server name", request.Name); err != nil {
 		return nil, err
 	}
+	if isMeta, err := s.isMetaServer(ctx, request.Name); err != nil {
+		return nil, err
+	} else if isMeta {
+		return &wire.Empty{}, s.drainMetaServer(ctx, request)
+	}
 	return &wire.Empty{}, s.updatePlacement(ctx, func(next *wire.PlacementMap) (bool, error) {
 		index, found := placement.FindServer(next, request.Name)
 		if !found {

@@ -61,6 +61,11 @@ func (s *service) handleRemoveServer(ctx context.Context, _ rpc.Peer, request *w
 	if err := NewFeatureGate(s.node).RequireLevel(ctx, format.FeatureLevel1); err != nil {
 		return nil, err
 	}
+	if isMeta, err := s.isMetaServer(ctx, request.Name); err != nil {
+		return nil, err
+	} else if isMeta {
+		return &wire.Empty{}, s.removeMetaServer(ctx, request.Name)
+	}
 	return &wire.Empty{}, s.updatePlacement(ctx, func(next *wire.PlacementMap) (bool, error) {
 		index, found := placement.FindServer(next, request.Name)
 		if !found {

@@ -129,6 +129,8 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.RestoreVolume.Handle(server, s.handleRestoreVolume)
 	wire.ReadAudit.Handle(server, s.handleReadAudit)
 	wire.SetQuota.Handle(server, s.handleSetQuota)
+	wire.AddMetaServer.Handle(server, s.handleAddMetaServer)
+	wire.MoveShard.Handle(server, s.handleMoveShard)
 	wire.DrainServer.Handle(server, s.handleDrainServer)
 	wire.RemoveServer.Handle(server, s.handleRemoveServer)
 	wire.GetCapacity.Handle(server, s.handleGetCapacity)
@@ -144,6 +146,7 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	s.group.RunAsLeader(func(ctx context.Context) { s.runSnapshotJobs(ctx, s.listDuePurges) })
 	s.group.RunAsLeader(func(ctx context.Context) { s.runSnapshotJobs(ctx, (&scheduler{service: s}).listJobs) })
 	s.group.RunAsLeader(func(ctx context.Context) { s.runSnapshotJobs(ctx, s.listDueDrops) })
+	s.group.RunAsLeader(s.maintainTopology)
 	s.group.RunAsLeader(s.raiseMetaFeatureLevel)
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
 // handleGetStatus asks every node instead of trusting heartbeats, so that a server that was killed or
@@ -66,6 +67,7 @@ func (s *service) handleGetStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty
 		status.Problems = append(status.Problems, fmt.Sprintf("%d of %d storage servers have registered", len(placementMap.Servers), s.config.StorageServerCount))
 	}
 	summarizeGroups(status, placementMap, storageNodes, reports)
+	summarizeTopology(status, s.node.GetTopology())
 	status.Nodes = metaNodes
 	for index, server := range placementMap.Servers {
 		if !isRemoved(server) {
@@ -106,6 +108,9 @@ func isFull(usage *wire.StorageUsage) bool {
 
 func (s *service) queryMetaServer(ctx context.Context, member consensus.Member) *wire.NodeStatus {
 	node := &wire.NodeStatus{Name: member.Name, Role: "meta", Address: member.Address}
+	current := s.node.GetTopology()
+	node.HeldGroups, node.Draining = topology.ListHeldGroups(current, member.Name), topology.FindMember(current, member.Name).Draining
+	node.GroupCount = uint32(len(node.HeldGroups))
 	report, err := wire.GetConsensusStatus.Call(ctx, s.config.Pool, member.Address, &wire.Empty{})
 	if err != nil {
 		node.Problem = err.Error()
@@ -216,6 +221,20 @@ func summarizeGroups(status *wire.ClusterStatus, placementMap *wire.PlacementMap
 	}
 }
 
+func summarizeTopology(status *wire.ClusterStatus, current *wire.Topology) {
+	var movingGroups []int
+	for group, assignment := range current.Groups {
+		if assignment.Moving {
+			movingGroups = append(movingGroups, group)
+		}
+	}
+	if len(movingGroups) > 0 {
+		status.Problems = append(status.Problems, fmt.Sprintf("Raft groups %v are moving", movingGroups))
+	} else if !topology.IsBalanced(current) {
+		status.Problems = append(status.Problems, "Raft groups are waiting to move")
+	}
+}
+
 func summarizeNodes(status *wire.ClusterStatus) {
 	for _, node := range status.Nodes {
 		node.CaughtUp = node.Problem == ""
@@ -235,7 +254,7 @@ func summarizeNodes(status *wire.ClusterStatus) {
 		case !node.CaughtUp:
 			status.Problems = append(status.Problems, fmt.Sprintf("%s server %s is not caught up: %s", node.Role, node.Name, node.Problem))
 		case node.Draining && node.GroupCount > 0:
-			status.Problems = append(status.Problems, fmt.Sprintf("storage server %s is draining: %d groups remain", node.Name, node.GroupCount))
+			status.Problems = append(status.Problems, fmt.Sprintf("%s server %s is draining: %d groups remain", node.Role, node.Name, node.GroupCount))
 		}
 	}
 }

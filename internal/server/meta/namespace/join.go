@@ -120,7 +120,10 @@ func (s *service) getFileGroup(view *wire.InodeView) *consensus.Group {
 	return s.node.Group(format.GetFileShard(format.FileID(view.File), s.ShardCount))
 }
 
-func (s *service) readFileStates(ctx context.Context, _ rpc.Peer, request *wire.FileStates) (*wire.FileStates, error) {
+func (s *service) readFileStates(ctx context.Context, caller rpc.Peer, request *wire.FileStates) (*wire.FileStates, error) {
+	if err := s.Router.CheckCaller(caller); err != nil {
+		return nil, err
+	}
 	for _, view := range request.Views {
 		if err := validateID(view.File); err != nil {
 			return nil, err

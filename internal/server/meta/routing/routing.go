@@ -5,10 +5,12 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
 // Router is safe for concurrent use.
@@ -28,6 +30,14 @@ func New(node *consensus.Node, pool *rpc.Pool) *Router {
 
 // GetShardCount returns the number of shards in the newest known topology.
 func (r *Router) GetShardCount() uint32 { return uint32(len(r.node.GetTopology().Groups) - 1) }
+
+// CheckCaller refuses a server that was removed. The error is transient, because the caller may just have been added.
+func (r *Router) CheckCaller(caller rpc.Peer) error {
+	if member := topology.FindMember(r.node.GetTopology(), caller.Name); member == nil || member.Removed {
+		return errcode.New(errcode.Unavailable, "%q is not known as a metadata server", caller.Name)
+	}
+	return nil
+}
 
 // DescribeServers returns the part of a ClusterInfo that says where the groups are.
 func (r *Router) DescribeServers() *wire.ClusterInfo {

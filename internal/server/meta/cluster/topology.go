@@ -1,0 +1,155 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/topology"
+)
+
+// The leader of the cluster group keeps the topology: it admits, drains and removes metadata servers, and plans
+// where the Raft groups go. The groups then move by themselves; see package consensus.
+
+const (
+	// planningInterval is the period at which the metadata servers are polled, and the time that each has to answer.
+	planningInterval = time.Second
+	// leaderBalanceInterval is the period over which load is measured.
+	leaderBalanceInterval = 30 * time.Second
+)
+
+func (s *service) updateTopology(ctx context.Context, modify func(*wire.Topology) error) error {
+	if err := s.features.RequireLevel(ctx, format.FeatureLevel1); err != nil {
+		return err
+	}
+	return s.node.UpdateTopology(ctx, modify)
+}
+
+func (s *service) queryMetaServers(ctx context.Context) topology.Reports {
+	ctx, cancel := context.WithTimeout(ctx, planningInterval)
+	defer cancel()
+	return s.node.QueryMembers(ctx, func(string) bool { return true })
+}
+
+// maintainTopology ends and starts moves, and spreads the leaders, until the term ends.
+func (s *service) maintainTopology(ctx context.Context) {
+	var loadReports topology.Reports
+	var loadTime time.Time
+	for range periodic.Ticks(ctx, planningInterval) {
+		if !s.features.HasLevel(format.FeatureLevel1) {
+			continue
+		}
+		reports := s.queryMetaServers(ctx)
+		var requestRates map[int]float64
+		if elapsed := time.Since(loadTime); elapsed >= leaderBalanceInterval {
+			if loadReports != nil {
+				requestRates = topology.MeasureRequestRates(loadReports, reports, elapsed)
+			}
+			loadReports, loadTime = reports, time.Now()
+		}
+		err := s.updateTopology(ctx, func(next *wire.Topology) error {
+			if topology.Advance(next, reports); requestRates != nil {
+				topology.BalanceLeaders(next, reports, requestRates)
+			}
+			return nil
+		})
+		if err = errors.Join(err, s.announceMetaServers(ctx)); err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("planning the topology failed", "error", err)
+		}
+	}
+}
+
+// announceMetaServers changes the placement map after a server was added. Clients and storage servers then fetch the
+// cluster's description again, and so know the new server before the old ones can be removed.
+func (s *service) announceMetaServers(ctx context.Context) error {
+	count := uint32(s.node.CountAddedMembers())
+	if current, err := s.readPlacement(ctx); err != nil || current.AddedMetaCount >= count {
+		return err
+	}
+	return s.updatePlacement(ctx, func(next *wire.PlacementMap) (bool, error) {
+		next.AddedMetaCount = max(next.AddedMetaCount, count)
+		return true, nil
+	})
+}
+
+func (s *service) handleAddMetaServer(ctx context.Context, _ rpc.Peer, request *wire.MetaMember) (*wire.Empty, error) {
+	if err := validateName("server name", request.Name); err != nil {
+		return nil, err
+	}
+	return &wire.Empty{}, s.updateTopology(ctx, func(next *wire.Topology) error {
+		added := &wire.MetaMember{Name: request.Name, Address: request.Address}
+		if existing := topology.FindMember(next, added.Name); proto.Equal(existing, added) {
+			return nil
+		} else if existing != nil {
+			return errcode.New(errcode.Exists, "the cluster has or had a metadata server %q", added.Name)
+		}
+		err := cmp.Or(topology.CheckGrowth(len(next.Members)), s.node.CheckAddress(consensus.Member{Name: added.Name, Address: added.Address}))
+		next.Members = append(next.Members, added)
+		return err
+	})
+}
+
+// isMetaServer tells the two kinds of server apart in a request that names either.
+func (s *service) isMetaServer(ctx context.Context, name string) (isMeta bool, err error) {
+	err = s.group.Read(ctx, func(kv.Reader) error { return nil })
+	return topology.FindMember(s.node.GetTopology(), name) != nil, err
+}
+
+func (s *service) drainMetaServer(ctx context.Context, request *wire.DrainServerRequest) error {
+	return s.updateTopology(ctx, func(next *wire.Topology) error {
+		member, size := topology.FindMember(next, request.Name), topology.GetGroupSize(next)
+		if member.Removed {
+			return errcode.New(errcode.NotFound, "metadata server %q was removed", request.Name)
+		}
+		member.Draining = !request.Cancel
+		if count := len(topology.ListActiveServers(next)); count < size {
+			return errcode.New(errcode.InvalidArgument, "drain %q: %d metadata servers would remain, expected at least the %d replicas of a shard", request.Name, count, size)
+		}
+		return nil
+	})
+}
+
+func (s *service) removeMetaServer(ctx context.Context, name string) error {
+	if s.queryMetaServers(ctx)[name] != nil {
+		return errcode.New(errcode.Conflict, "metadata server %q is running; drain it and stop it first", name)
+	}
+	return s.updateTopology(ctx, func(next *wire.Topology) error {
+		member := topology.FindMember(next, name)
+		if count := len(topology.ListHeldGroups(next, name)); count > 0 || !member.Draining {
+			return errcode.New(errcode.Conflict, "metadata server %q holds %d Raft groups and is not drained; drain it first", name, count)
+		}
+		member.Removed = true
+		return nil
+	})
+}
+
+func (s *service) handleMoveShard(ctx context.Context, _ rpc.Peer, request *wire.MoveShardRequest) (*wire.Empty, error) {
+	return &wire.Empty{}, s.updateTopology(ctx, func(next *wire.Topology) error {
+		if uint64(request.Shard) >= uint64(len(next.Groups)) {
+			return errcode.New(errcode.NotFound, "shard is %d, expected at most %d", request.Shard, len(next.Groups)-1)
+		}
+		assignment := next.Groups[request.Shard]
+		switch hasSource, hasTarget := slices.Contains(assignment.Servers, request.Source), slices.Contains(assignment.Servers, request.Target); {
+		case topology.FindMember(next, request.Source) == nil:
+			return errcode.New(errcode.NotFound, "metadata server %q", request.Source)
+		case !slices.Contains(topology.ListActiveServers(next), request.Target):
+			return errcode.New(errcode.NotFound, "metadata server %q does not exist or is drained", request.Target)
+		case hasSource == hasTarget:
+			return errcode.New(errcode.InvalidArgument, "shard %d is on %v, expected it on %q and not on %q", request.Shard, assignment.Servers, request.Source, request.Target)
+		case hasSource: // Otherwise the request was sent twice.
+			topology.StartMove(next, assignment, topology.Replace(assignment.Servers, request.Source, request.Target))
+		}
+		return nil
+	})
+}
