@@ -103,3 +103,4 @@ Medians in microseconds, of three alternating runs with `--write-back`, on 32 co
 | `access`, which needs no round trip | 14, 15, 15 | 16, 17, 16 |
 | Buffered 4 KiB write | 47, 56, 45 | 43, 80, 72 |
 | Sequential 1 MiB read | 5,586, 5,690, 6,580 | 6,165, 5,682, 5,318 |
+| Buffered 4 KiB write, with both mounts taking turns every 50 calls | 70, 69, 95 | 71, 64, 69 |
