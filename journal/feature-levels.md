@@ -16,3 +16,11 @@ heartbeat is an invalid argument, a metadata server refuses a layout marker that
 
 I upgraded a cluster of six processes from the released binary, one at a time, with a released client writing after each step. The level rose after the third
 metadata server. The released storage and metadata servers then both refused to start on it.
+
+## New fields through an old leader
+
+Several commands embed the client's request, and protobuf keeps unknown fields. So I suspected that a modified client could pass a level-1 field through an old leader, and only new replicas would obey it.
+
+It cannot. The first release refuses any unknown field in a client's request, at any depth, to bound its memory. I sent nine requests to the released binary, alone and beside two upgraded servers:
+the eight new fields of `UpdateLocks`, `UpdateHolds`, `ChangeNamespace` and `RestoreVolume`, and one nested field. Each got "has no field". By reading, no state machine decodes
+a client's opaque bytes as protobuf, and a new follower cannot forward to an old leader, which lacks the method.

@@ -89,3 +89,32 @@ The client gave up on it after 200 ms, but counted its request as in flight, and
 
 The client now sends a late forwarder a direct put. `TestForwarderWithOneHungPeerDelaysPutBriefly` took 5 s on the virtual clock, and now at most 250 ms.
 The run on 80 servers was not repeated.
+
+## A fixed wait for the forwarder
+
+A client waited for a forwarder that answered pings for three times its recent peak latency, so that congestion would not double the puts. But then one slow call
+disarmed the timeout. `TestHungStorageServerDelaysWritesBriefly` runs nine faults after a fast write, one of 140 ms and one of 2 s. These are the longest writes of 100 KiB, in ms on the virtual clock:
+
+| One server | Before | After |
+| --- | --- | --- |
+| Crashed, or its disk hangs | 8 / 8 / 8 | at most 8 |
+| Paused, or cut off from the client in either direction | 206 / 206 / 206 | at most 206 |
+| Cut off from its peers in either direction | 206 / 456 / 2,456 | at most 206 |
+| Its disk hangs and one peer is unreachable | 206 / 456 / 2,356 | at most 206 |
+| Its link carries 160 KiB/s | 806 / 1,006 / 1,204 | at most 206 |
+
+I had expected the hung disk to be the problem. Alone it is none, because the two peers make the quorum. The throttled link was a surprise: its server reported progress, like that of a slow client.
+
+A client cannot tell a congested forwarder from a hung one, so it no longer tries. It waits 200 ms, and **stops forwarding small puts while its peak latency exceeds 150 ms**. Three direct puts
+cost the storage servers no more writes, and need no timeout. With servers that take 400 ms, 1 of 20 puts is doubled. The price is that a saturated cluster loses the gain of forwarding, which was 10%
+above. I did not measure that again.
+
+A client on a WAN differs, because its latency may be its own link's. It waits while the upload advances and then as long again, since a second upload would cost that much. It stops forwarding only
+if a forwarder was also late in the last 10 s.
+
+## Keys of a restarted server
+
+A peer refuses a key of its previous process. The put still reached its quorum, and the third copy was left to repair, once per client. With many clients that write rarely, `status` stayed unhealthy for a minute.
+
+The client now sends that copy itself. That alone passed `TestWritesAfterStorageRestartNeedNoRepair` only for a peer as near as the others: a farther one's refusal arrives after the
+forwarder has answered. So a client also drops a key that is older than its connection to the server. Both remain, because a power loss resets no connection.
