@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -36,6 +37,7 @@ type fileDescription struct {
 	path     string
 	flag     int
 	isClosed atomic.Bool
+	endReads content.EndReads
 
 	// positionLock guards offset and cursor. It is held across requests, so waiting honors the context.
 	positionLock *semaphore.Weighted
@@ -160,6 +162,9 @@ func (f *File) Read(buffer []byte) (_ int, err error) {
 	}
 	defer f.unlockPosition()
 	byteCount, err := f.readAt(buffer, f.offset)
+	if err == nil {
+		f.endReads.RecordRead(f.offset, len(buffer), byteCount)
+	}
 	f.offset += int64(byteCount)
 	if err == nil && byteCount == 0 && len(buffer) > 0 {
 		err = io.EOF
@@ -325,6 +330,9 @@ func (f *File) Close() (err error) {
 		return errcode.Closed
 	}
 	defer f.handle.Close()
+	f.tree.PadEndReads(&f.endReads, func(ctx context.Context, buffer []byte, offset int64) {
+		_, _ = f.tree.ReadAt(ctx, f.id, buffer, offset)
+	})
 	return f.releaseLocks()
 }
 

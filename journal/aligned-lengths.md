@@ -23,9 +23,24 @@ Only the last was built.
 A read that reaches the edge asks for a fixed number of blocks, which the shard clips. With its true range, a read of 1,000 bytes at the
 end of the file would show whether the edge block has more than 3,096.
 
+## Counting reads
+
+A program that reads 4,096 bytes at a time until it gets none makes two reads in the edge block, a short one and an empty one. With an aligned length it
+makes one. `TestMountRequestsHideLengthWithinEdgeBlock` showed that through a mount, also with buffers of 1 MiB, and found no other difference in its 11 kinds of call.
+
+| Option | Verdict |
+| --- | --- |
+| Answer the empty read from the short one | Reasoned: it would miss an append between the two. |
+| Repeat an empty read at once, unless a short one preceded it | Reasoned: a program that stops at the first short read would then make more reads if the length is aligned. So would a large read that the kernel splits. |
+| **When a file is closed after exactly one short or empty read, make another** | Built. Only then is it known that the program makes none. |
+
+The extra read runs in the background. Programs that read until they get nothing pay for it only at aligned lengths, and those that read exactly the length never.
+
 ## What remains
 
 - A client that takes a write for interior, while another client has cut the file below it, reveals whether that write ends on a block
-  boundary, which is then the length. Only the first option hides that.
-- Servers count calls. A program that reads 4,096 bytes at a time until it gets none makes one call fewer if the length is aligned. A dummy
-  read cannot fix that: it would be one too many for a program that reads exactly the length and then checks for the end.
+  boundary, which is then the length. No later step can hide it: the first attempt names a last block, and the final block count exceeds that index by 2 if the
+  end is aligned, and by 1 otherwise. So the first attempt must change, before anything shows the race. Either every aligned write includes its end block, which doubles
+  the bytes of a page write, or every interior write first asks for the length, which adds a round trip and only narrows the race. Neither was built.
+- The time of the extra read shows, if a program keeps the file open. A buffer below 4,096 bytes reveals the length to within its size, because each read is a request.
+- The mount's test maps no file.

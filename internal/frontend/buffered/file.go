@@ -14,6 +14,7 @@ type File struct {
 	// buffer is nil if changes are written through.
 	buffer    *writeBuffer
 	readAhead readAhead
+	endReads  content.EndReads
 }
 
 // OpenFile sends no request. The caller closes the File.
@@ -27,13 +28,20 @@ func (v *Volume) OpenFile(id format.FileID, isWritable bool) *File {
 
 // ReadAt is client.Volume.ReadAt, with the buffered changes applied.
 func (f *File) ReadAt(ctx context.Context, destination []byte, offset int64) (int, error) {
-	byteCount, _, err := f.ReadWithGeneration(ctx, destination, offset)
+	byteCount, _, err := f.readWithChanges(ctx, destination, offset)
 	return byteCount, err
 }
 
 // ReadWithGeneration is like ReadAt, and also returns the plaintext generation of the data,
-// or 0 if that is unknown or buffered changes apply.
+// or 0 if that is unknown or buffered changes apply. It is for a program's own reads, whose number Close pads.
 func (f *File) ReadWithGeneration(ctx context.Context, destination []byte, offset int64) (byteCount int, plaintextGeneration uint64, err error) {
+	if byteCount, plaintextGeneration, err = f.readWithChanges(ctx, destination, offset); err == nil {
+		f.endReads.RecordRead(offset, len(destination), byteCount)
+	}
+	return byteCount, plaintextGeneration, err
+}
+
+func (f *File) readWithChanges(ctx context.Context, destination []byte, offset int64) (byteCount int, plaintextGeneration uint64, err error) {
 	pending, release, err := f.volume.holdPending(ctx, f.id)
 	if err != nil {
 		return 0, 0, err
@@ -107,7 +115,13 @@ func (f *File) Flush(ctx context.Context) error {
 
 // Close is Flush, and releases the File.
 func (f *File) Close() error {
-	f.readAhead.expire()
+	isPadding := f.volume.PadEndReads(&f.endReads, func(ctx context.Context, destination []byte, offset int64) {
+		_, _, _ = f.readAhead.readAt(ctx, destination, offset)
+		f.readAhead.expire()
+	})
+	if !isPadding {
+		f.readAhead.expire()
+	}
 	if f.buffer == nil {
 		return nil
 	}

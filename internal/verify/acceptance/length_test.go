@@ -57,6 +57,14 @@ func traceLength(t *testing.T, length int64) map[string]string {
 		recordCall("punch")(nil, file.PunchHole(0, length))
 		recordCall("WriteFile")(nil, volume.WriteFile(ctx, "/file", data, 0o600))
 		recordCall("WriteTo")(file.WriteTo(io.Discard))
+		reader, err := volume.OpenFile(ctx, "/file", os.O_RDONLY, 0)
+		require.NoError(t, err)
+		_, err = reader.Seek((length/format.BlockSize-1)*format.BlockSize, io.SeekStart)
+		for buffer := make([]byte, format.BlockSize); err == nil; {
+			_, err = reader.Read(buffer)
+		}
+		require.ErrorIs(t, err, io.EOF)
+		recordCall("read blocks until none")(nil, reader.Close())
 		recordCall("Get")(volume.Get(ctx, "/file", io.Discard))
 
 		request, response := httptest.NewRequestWithContext(ctx, http.MethodGet, "/file", nil), httptest.NewRecorder()
