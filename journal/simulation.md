@@ -35,12 +35,12 @@ With the three fixes, seeds 1 to 10,000 all passed in one run: 16 minutes in 11 
 third fix and the simulation of b50bd31. They made 1,531,965 successful file calls, 68,457 failed ones, 79,705 with an unknown outcome, and 280,009 directory calls.
 Seeds 10,001 to 10,400 passed on the later commit af921c3.
 
-## Open: a timeout behind a stalled combiner
+## A timeout behind a stalled combiner
 
-Seeds 302638 and 304057 sometimes fail with "no progress after healing": a `Submit` times out. I suspected a lost wakeup in the file's queue. Goroutine dumps of nine failures showed a delay instead:
+Seeds 302638 and 304057 sometimes failed with "no progress after healing": a `Submit` times out. I suspected a lost wakeup in the file's queue. Goroutine dumps of nine failures showed a delay instead:
 
 1. A fault delays half of one client's frames by up to 3 s. Its repair affects only later frames, so delayed ones are still in transit when the final check starts, 27 to 51 ms after healing.
-2. The combiner waits for such a frame: in a session renewal (5 dumps), in `AwaitBatch` (2) or in `Commit` (2). Its lease renewals overtake that frame, so it keeps the lease, as it may for 5 s without progress.
+2. The combiner waits for such a frame: in a session renewal (5 dumps), in `AwaitBatch` (2) or in `Commit` (2). Its lease renewals overtake that frame, so it keeps the lease, as it then could for 5 s without progress.
 3. A client with a timeout of 2 s waits behind it, and fails 2.1 to 2.5 s after healing. No client with a timeout of 30 s failed.
 
 In the two request traces that I read, commits resumed by themselves 2.1 and 2.6 s after healing.
@@ -53,14 +53,35 @@ In the two request traces that I read, commits resumed by themselves 2.1 and 2.6
 
 Seed 302638 passed 160 replays in each variant, so the table says nothing about it. It failed with request tracing, and gave three of the nine dumps.
 
-So the check starts before the fault has ended, and the resends hid only some of the failures. Neither the system nor the test was changed. These alternatives were only reasoned about:
+The first verdict was that the test is wrong, because its check starts before the fault has ended. A second reading disagreed. The client that timed out had no fault, and
+waited over 2 s for one that had. Only the simulated network lets frames overtake each other, but a one-way partition or unreachable storage has the same effect. So the system was changed, and the check was not.
 
-- **A `leaseProgressTimeout` below 1 s** would end the leases of combiners on slow links, whose batches are sized to take 2 s.
-- **Reporting every renewed lease as progress** would let clients wait past their timeout behind combiners that reach no storage server.
-- **Suspending lease renewals during a session renewal** would cover only 5 of the 9 dumps.
+| Option | Verdict |
+|-|-|
+| A `leaseProgressTimeout` below 1 s | It starves slow clients: `TestSlowUploadKeepsItsLease` and `TestSlowDownloadKeepsItsLease` each fail without their exception below. |
+| Report every renewed lease as progress | Reasoned: clients would wait past their timeout behind combiners that reach no storage server. |
+| Suspend lease renewals during a session renewal | Reasoned: it covers only 5 of the 9 dumps. |
+| **Renew for 600 ms and four round trips, and longer only while a grant arrives or storage servers answer** | Built. |
 
-Two limits of the system remain. A combiner that stalls but still reaches the shard's leader delays the file's other writers by about 6 s (`TestCombinerWithoutStorageGivesUpItsLease` requires less than 7 s).
-And, from reading the code, a waiting `Submit` reports progress only after 8 s, so a client with a shorter timeout can time out in a queue that advances.
+| `TestStalledCombinerDelaysOthersBriefly`: the wait of writers 30 ms away | Renewals for 5 s | Now, longest of 12 runs |
+|-|-|-|
+| One of the combiner's frames is delayed | 5.8 s | 1.60 s |
+| The leader's replies are blocked | 4.0 s | 1.60 s |
+| Storage is unreachable, and the combiner has two mutations of its own | 11.8 s | 1.69 s |
+
+Seed 304057 failed 13 of 180 replays before the change, and none of 180 after it. Seed 302638 passed 60.
+
+Three drafts were wrong:
+
+- **The round trip came from pings.** That estimate rises slowly, so a sudden overload ended leases (`TestSlowCombinersKeepTheirLeases`). The lease now times its own newest renewal.
+- **Each mutation of a client without storage cost a lease**, 3.5 s for two. Its mutations of that file now wait until the stalled attempt ends.
+- **Its lease was left to expire.** Noticing silent storage takes about 1 s, so the others waited 2.19 s. It now releases the lease, if the leader answers.
+
+Three limits remain, all from reading the code:
+
+- Storage servers that answer pings count as working. A combiner whose puts alone are delayed keeps its lease for 5 s, so the simulated network could still fail the check that way.
+- So does a stalled combiner whose client receives 16 KiB/s from the leader for other calls.
+- A waiting `Submit` reports progress only after 8 s, so a client with a shorter timeout can time out in a queue that advances.
 
 ## Planted bugs
 
