@@ -118,3 +118,4 @@ A peer refuses a key of its previous process. The put still reached its quorum, 
 
 The client now sends that copy itself. That alone passed `TestWritesAfterStorageRestartNeedNoRepair` only for a peer as near as the others: a farther one's refusal arrives after the
 forwarder has answered. So a client also drops a key that is older than its connection to the server. Both remain, because a power loss resets no connection.
+With real processes, 8 storage servers and 300 clients that made 100 writes/s in all, `status` was healthy 1 s after a restart, and in the ten polls that followed (one run).

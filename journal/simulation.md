@@ -69,7 +69,7 @@ waited over 2 s for one that had. Only the simulated network lets frames overtak
 | The leader's replies are blocked | 4.0 s | 1.60 s |
 | Storage is unreachable, and the combiner has two mutations of its own | 11.8 s | 1.69 s |
 
-Seed 304057 failed 13 of 180 replays before the change, and none of 180 after it. Seed 302638 passed 60.
+Seed 304057 failed 13 of 180 replays before the change, and none of 180 after it. Seed 302638 passed 60, and seeds 500,001 to 500,600 passed.
 
 Three drafts were wrong:
 
