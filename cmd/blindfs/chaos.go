@@ -27,7 +27,8 @@ func newChaosCommand(app *application) *cobra.Command {
 		Short: "Check the promises on a temporary cluster while its processes fail",
 		Long: `Chaos starts a cluster and clients on this machine, each as its own process. The clients use the SDK,
 WebDAV servers and, if FUSE is available, mounts. While they record their calls, it kills and pauses
-clients, front ends and servers, restarts servers on old and empty disks, and adds and drains servers.
+clients, front ends and servers, restarts servers on old and empty disks, swaps drives,
+and adds and drains servers.
 It then checks the records as 'chaos check' does. After a failure it keeps the cluster's directory,
 with all logs and histories.`,
 		Example: "  blindfs chaos\n  blindfs chaos --seed 7 --meta 3 --storage 4 --clients 16 --duration 20s",

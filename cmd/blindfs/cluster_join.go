@@ -55,6 +55,14 @@ which a running server starts to use within 5 s.`,
 					return err
 				}
 			}
+			for index, path := range overrides.ExtraDrives {
+				if path == "" {
+					return errcode.New(errcode.InvalidArgument, "--extra-drive is empty, expected a directory")
+				}
+				if overrides.ExtraDrives[index], err = filepath.Abs(path); err != nil {
+					return err
+				}
+			}
 			server, err := deployment.Join(directory, command.InOrStdin(), overrides)
 			if err == nil {
 				_, err = fmt.Fprintf(command.OutOrStdout(), "%s has a new certificate in %s\n", escapeText(server.Name), directory)
@@ -65,6 +73,7 @@ which a running server starts to use within 5 s.`,
 	flags := command.Flags()
 	flags.StringVar(&directory, "dir", "", "the server's `directory`")
 	flags.StringVar(&overrides.DataDirectory, "data-dir", "", "data `directory` (default: D/data)")
+	flags.StringArrayVar(&overrides.ExtraDrives, "extra-drive", nil, "data `directory` on a further drive of a storage server; repeat it for each")
 	flags.StringVar(&overrides.Address, "address", "", "`host:port` that other nodes dial (default: as issued)")
 	flags.StringVar(&overrides.ListenAddress, "listen", "", "`host:port` to listen on (default: the address)")
 	flags.StringVar(&overrides.MetricsAddress, "metrics", "", "serve /metrics to Prometheus on this `host:port`")

@@ -53,9 +53,18 @@ type nodeReport struct {
 }
 
 type storageReport struct {
-	FailureDomain string `json:"failure_domain"`
-	StoredBytes   uint64 `json:"stored_bytes"`
-	GarbageBytes  uint64 `json:"garbage_bytes"`
+	FailureDomain string        `json:"failure_domain"`
+	StoredBytes   uint64        `json:"stored_bytes"`
+	GarbageBytes  uint64        `json:"garbage_bytes"`
+	DiskBytes     uint64        `json:"disk_bytes"`
+	CapacityBytes uint64        `json:"capacity_bytes"`
+	Drives        []driveReport `json:"drives,omitempty"`
+}
+
+type driveReport struct {
+	Directory     string `json:"directory"`
+	Problem       string `json:"problem,omitempty"`
+	GroupCount    uint32 `json:"group_count"`
 	DiskBytes     uint64 `json:"disk_bytes"`
 	CapacityBytes uint64 `json:"capacity_bytes"`
 }
@@ -159,6 +168,9 @@ func (c *connection) getStatus(ctx context.Context) (*statusReport, error) {
 				FailureDomain: node.FailureDomain,
 				StoredBytes:   usage.GetStoredBytes(), GarbageBytes: usage.GetGarbageBytes(),
 				DiskBytes: usage.GetDiskBytes(), CapacityBytes: usage.GetCapacityBytes(),
+			}
+			for _, drive := range node.Drives {
+				entry.Drives = append(entry.Drives, driveReport{drive.Directory, drive.Problem, drive.GroupCount, drive.DiskBytes, drive.CapacityBytes})
 			}
 		}
 		report.Nodes = append(report.Nodes, entry)

@@ -19,5 +19,6 @@ func newStorageCommand(app *application) *cobra.Command {
 	flags.addTo(command)
 	command.Flags().StringVar(&flags.overrides.FailureDomain, "failure-domain", "", "`name` of the rack or machine (default: as configured)")
 	command.Flags().Var((*sizeFlag)(&flags.overrides.CapacityBytes), "capacity", "limit of the disk use (default: as configured, else the disk)")
+	command.Flags().StringArrayVar(&flags.overrides.ExtraDrives, "extra-drive", nil, "data `directory` on a further drive; repeat it for each (default: as configured)")
 	return command
 }

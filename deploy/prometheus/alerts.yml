@@ -46,6 +46,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} damaged fragments that it has not repaired."
+      - alert: BlindfsDriveFailed
+        expr: blindfs_storage_drive_up == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its drive {{ $labels.directory }}."
       - alert: BlindfsDiskAlmostFull
         expr: blindfs_storage_disk_bytes / (blindfs_storage_capacity_bytes > 0) > 0.85
         for: 10m

@@ -26,6 +26,7 @@ tests:
       - {series: 'blindfs_raft_caught_up{instance="a", group="1"}', values: 0x200}
       - {series: 'blindfs_raft_term{instance="a", group="1"}', values: 1+1x200}
       - {series: 'blindfs_storage_damaged_fragments{instance="s"}', values: 1x200}
+      - {series: 'blindfs_storage_drive_up{instance="s", directory="/a"}', values: 0x200}
       - {series: 'blindfs_storage_disk_bytes{instance="s"}', values: 90x200}
       - {series: 'blindfs_storage_garbage_bytes{instance="s"}', values: 40x200}
       - {series: 'blindfs_storage_capacity_bytes{instance="s"}', values: 100x200}
@@ -36,4 +37,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 3h
-        exp_samples: [{labels: "{}", value: 12}]
+        exp_samples: [{labels: "{}", value: 13}]

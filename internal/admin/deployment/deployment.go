@@ -62,6 +62,8 @@ type Layout struct {
 	ReplicaCount uint32
 	// CapacityBytes limits the disk use of each storage server.
 	CapacityBytes int64
+	// DriveCount is the number of drives of each storage server. Subdirectories of the first stand for the others.
+	DriveCount uint8
 	// CacheBytes is the cache memory of each server.
 	CacheBytes                    int64
 	SessionTimeout, EvictionDelay time.Duration
@@ -169,6 +171,9 @@ func Create(directory string, plan Plan) (servers []*process.Config, err error) 
 		EvictionDelay:       configfile.Duration{Duration: layout.EvictionDelay},
 	}}
 	storageTemplate := process.Config{Role: process.RoleStorage, MetaServers: members, CapacityBytes: layout.CapacityBytes, CacheBytes: layout.CacheBytes}
+	for number := 2; number <= int(layout.DriveCount); number++ {
+		storageTemplate.ExtraDrives = append(storageTemplate.ExtraDrives, fmt.Sprintf("%s/drive-%d", DataDirectoryName, number))
+	}
 	for index, node := range slices.Concat(plan.Meta, plan.Storage) {
 		template := metaTemplate
 		if index >= len(plan.Meta) {
@@ -197,6 +202,12 @@ func AddStorage(directory string, node NodePlan) (*process.Config, error) {
 		node.FailureDomain = cmp.Or(node.FailureDomain, host)
 	}
 	template := process.Config{Role: process.RoleStorage, MetaServers: lastMeta.MetaServers, CapacityBytes: last.CapacityBytes, CacheBytes: last.CacheBytes}
+	for _, path := range last.ExtraDrives {
+		if relativePath, err := filepath.Rel(last.DataDirectory, path); err == nil && filepath.IsLocal(relativePath) {
+			path = filepath.Join(DataDirectoryName, relativePath)
+		}
+		template.ExtraDrives = append(template.ExtraDrives, path)
+	}
 	return addNode(directory, template, count, node)
 }
 

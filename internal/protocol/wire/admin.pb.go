@@ -349,7 +349,8 @@ type StorageStatus struct {
 	// The groups that the server serves.
 	Groups []*GroupStatus `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Why the server cannot tell what it is missing; empty if it can.
-	Problem       string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	Problem       string         `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	Drives        []*DriveStatus `protobuf:"bytes,20,rep,name=drives,proto3" json:"drives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +420,91 @@ func (x *StorageStatus) GetProblem() string {
 	return ""
 }
 
+func (x *StorageStatus) GetDrives() []*DriveStatus {
+	if x != nil {
+		return x.Drives
+	}
+	return nil
+}
+
+type DriveStatus struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory string                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	// Why the drive is not in use; empty if it is.
+	Problem string `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The placement groups whose puts go to this drive.
+	GroupCount    uint32 `protobuf:"varint,3,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	CapacityBytes uint64 `protobuf:"varint,4,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	DiskBytes     uint64 `protobuf:"varint,5,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DriveStatus) Reset() {
+	*x = DriveStatus{}
+	mi := &file_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DriveStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DriveStatus) ProtoMessage() {}
+
+func (x *DriveStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DriveStatus.ProtoReflect.Descriptor instead.
+func (*DriveStatus) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DriveStatus) GetDirectory() string {
+	if x != nil {
+		return x.Directory
+	}
+	return ""
+}
+
+func (x *DriveStatus) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *DriveStatus) GetGroupCount() uint32 {
+	if x != nil {
+		return x.GroupCount
+	}
+	return 0
+}
+
+func (x *DriveStatus) GetCapacityBytes() uint64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
+}
+
+func (x *DriveStatus) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
 type GroupStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -433,7 +519,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +531,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +544,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -520,7 +606,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +618,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +631,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClusterStatus) GetHealthy() bool {
@@ -661,14 +747,16 @@ type NodeStatus struct {
 	// The remaining fields are for storage servers only.
 	FailureDomain string `protobuf:"bytes,8,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	// Absent if unknown.
-	Usage         *StorageUsage `protobuf:"bytes,11,opt,name=usage,proto3" json:"usage,omitempty"`
+	Usage *StorageUsage `protobuf:"bytes,11,opt,name=usage,proto3" json:"usage,omitempty"`
+	// Empty if unknown.
+	Drives        []*DriveStatus `protobuf:"bytes,60,rep,name=drives,proto3" json:"drives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +768,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +781,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -787,6 +875,13 @@ func (x *NodeStatus) GetUsage() *StorageUsage {
 	return nil
 }
 
+func (x *NodeStatus) GetDrives() []*DriveStatus {
+	if x != nil {
+		return x.Drives
+	}
+	return nil
+}
+
 // DrainServerRequest moves all groups off a server. It returns before they have moved.
 type DrainServerRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -799,7 +894,7 @@ type DrainServerRequest struct {
 
 func (x *DrainServerRequest) Reset() {
 	*x = DrainServerRequest{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +906,7 @@ func (x *DrainServerRequest) String() string {
 func (*DrainServerRequest) ProtoMessage() {}
 
 func (x *DrainServerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +919,7 @@ func (x *DrainServerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainServerRequest.ProtoReflect.Descriptor instead.
 func (*DrainServerRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DrainServerRequest) GetName() string {
@@ -851,7 +946,7 @@ type RemoveServerRequest struct {
 
 func (x *RemoveServerRequest) Reset() {
 	*x = RemoveServerRequest{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +958,7 @@ func (x *RemoveServerRequest) String() string {
 func (*RemoveServerRequest) ProtoMessage() {}
 
 func (x *RemoveServerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +971,7 @@ func (x *RemoveServerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveServerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveServerRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RemoveServerRequest) GetName() string {
@@ -898,7 +993,7 @@ type MoveShardRequest struct {
 
 func (x *MoveShardRequest) Reset() {
 	*x = MoveShardRequest{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1005,7 @@ func (x *MoveShardRequest) String() string {
 func (*MoveShardRequest) ProtoMessage() {}
 
 func (x *MoveShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1018,7 @@ func (x *MoveShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveShardRequest.ProtoReflect.Descriptor instead.
 func (*MoveShardRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MoveShardRequest) GetShard() uint32 {
@@ -960,7 +1055,7 @@ type ListVolumesRequest struct {
 
 func (x *ListVolumesRequest) Reset() {
 	*x = ListVolumesRequest{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1067,7 @@ func (x *ListVolumesRequest) String() string {
 func (*ListVolumesRequest) ProtoMessage() {}
 
 func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1080,7 @@ func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesRequest.ProtoReflect.Descriptor instead.
 func (*ListVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListVolumesRequest) GetAfter() string {
@@ -1012,7 +1107,7 @@ type ListVolumesResponse struct {
 
 func (x *ListVolumesResponse) Reset() {
 	*x = ListVolumesResponse{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1119,7 @@ func (x *ListVolumesResponse) String() string {
 func (*ListVolumesResponse) ProtoMessage() {}
 
 func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1132,7 @@ func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesResponse.ProtoReflect.Descriptor instead.
 func (*ListVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListVolumesResponse) GetVolumes() []*Volume {
@@ -1082,13 +1177,22 @@ const file_admin_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x03 \x01(\x04R\vstoredBytes\x12#\n" +
 	"\rgarbage_bytes\x18\x04 \x01(\x04R\fgarbageBytes\x12,\n" +
 	"\x0favailable_bytes\x18\x05 \x01(\x04H\x00R\x0eavailableBytes\x88\x01\x01B\x12\n" +
-	"\x10_available_bytes\"\xc1\x01\n" +
+	"\x10_available_bytes\"\xef\x01\n" +
 	"\rStorageStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fplacement_epoch\x18\x02 \x01(\x04R\x0eplacementEpoch\x12+\n" +
 	"\x05usage\x18\x03 \x01(\v2\x15.blindfs.StorageUsageR\x05usage\x12,\n" +
 	"\x06groups\x18\x04 \x03(\v2\x14.blindfs.GroupStatusR\x06groups\x12\x18\n" +
-	"\aproblem\x18\x05 \x01(\tR\aproblem\"\x8f\x01\n" +
+	"\aproblem\x18\x05 \x01(\tR\aproblem\x12,\n" +
+	"\x06drives\x18\x14 \x03(\v2\x14.blindfs.DriveStatusR\x06drives\"\xac\x01\n" +
+	"\vDriveStatus\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x18\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x1f\n" +
+	"\vgroup_count\x18\x03 \x01(\rR\n" +
+	"groupCount\x12%\n" +
+	"\x0ecapacity_bytes\x18\x04 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\x05 \x01(\x04R\tdiskBytes\"\x8f\x01\n" +
 	"\vGroupStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
 	"\x0efragment_count\x18\x02 \x01(\x04R\rfragmentCount\x12#\n" +
@@ -1110,7 +1214,7 @@ const file_admin_proto_rawDesc = "" +
 	" \x01(\x04R\vvolumeCount\x12\x1a\n" +
 	"\bwarnings\x18\v \x03(\tR\bwarnings\x12%\n" +
 	"\x0esnapshot_count\x18\x1e \x01(\x04R\rsnapshotCount\x12'\n" +
-	"\x0fsnapshot_blocks\x18\x1f \x01(\x04R\x0esnapshotBlocks\"\xad\x03\n" +
+	"\x0fsnapshot_blocks\x18\x1f \x01(\x04R\x0esnapshotBlocks\"\xdb\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1129,7 +1233,8 @@ const file_admin_proto_rawDesc = "" +
 	" \x01(\rR\n" +
 	"groupCount\x12%\n" +
 	"\x0efailure_domain\x18\b \x01(\tR\rfailureDomain\x12+\n" +
-	"\x05usage\x18\v \x01(\v2\x15.blindfs.StorageUsageR\x05usage\"@\n" +
+	"\x05usage\x18\v \x01(\v2\x15.blindfs.StorageUsageR\x05usage\x12,\n" +
+	"\x06drives\x18< \x03(\v2\x14.blindfs.DriveStatusR\x06drives\"@\n" +
 	"\x12DrainServerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\")\n" +
@@ -1157,38 +1262,41 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_admin_proto_goTypes = []any{
 	(*HeartbeatRequest)(nil),    // 0: blindfs.HeartbeatRequest
 	(*MoveReport)(nil),          // 1: blindfs.MoveReport
 	(*HeartbeatResponse)(nil),   // 2: blindfs.HeartbeatResponse
 	(*StorageUsage)(nil),        // 3: blindfs.StorageUsage
 	(*StorageStatus)(nil),       // 4: blindfs.StorageStatus
-	(*GroupStatus)(nil),         // 5: blindfs.GroupStatus
-	(*ClusterStatus)(nil),       // 6: blindfs.ClusterStatus
-	(*NodeStatus)(nil),          // 7: blindfs.NodeStatus
-	(*DrainServerRequest)(nil),  // 8: blindfs.DrainServerRequest
-	(*RemoveServerRequest)(nil), // 9: blindfs.RemoveServerRequest
-	(*MoveShardRequest)(nil),    // 10: blindfs.MoveShardRequest
-	(*ListVolumesRequest)(nil),  // 11: blindfs.ListVolumesRequest
-	(*ListVolumesResponse)(nil), // 12: blindfs.ListVolumesResponse
-	(*PlacementMap)(nil),        // 13: blindfs.PlacementMap
-	(*Volume)(nil),              // 14: blindfs.Volume
+	(*DriveStatus)(nil),         // 5: blindfs.DriveStatus
+	(*GroupStatus)(nil),         // 6: blindfs.GroupStatus
+	(*ClusterStatus)(nil),       // 7: blindfs.ClusterStatus
+	(*NodeStatus)(nil),          // 8: blindfs.NodeStatus
+	(*DrainServerRequest)(nil),  // 9: blindfs.DrainServerRequest
+	(*RemoveServerRequest)(nil), // 10: blindfs.RemoveServerRequest
+	(*MoveShardRequest)(nil),    // 11: blindfs.MoveShardRequest
+	(*ListVolumesRequest)(nil),  // 12: blindfs.ListVolumesRequest
+	(*ListVolumesResponse)(nil), // 13: blindfs.ListVolumesResponse
+	(*PlacementMap)(nil),        // 14: blindfs.PlacementMap
+	(*Volume)(nil),              // 15: blindfs.Volume
 }
 var file_admin_proto_depIdxs = []int32{
 	1,  // 0: blindfs.HeartbeatRequest.moves:type_name -> blindfs.MoveReport
 	3,  // 1: blindfs.HeartbeatRequest.usage:type_name -> blindfs.StorageUsage
-	13, // 2: blindfs.HeartbeatResponse.placement:type_name -> blindfs.PlacementMap
+	14, // 2: blindfs.HeartbeatResponse.placement:type_name -> blindfs.PlacementMap
 	3,  // 3: blindfs.StorageStatus.usage:type_name -> blindfs.StorageUsage
-	5,  // 4: blindfs.StorageStatus.groups:type_name -> blindfs.GroupStatus
-	7,  // 5: blindfs.ClusterStatus.nodes:type_name -> blindfs.NodeStatus
-	3,  // 6: blindfs.NodeStatus.usage:type_name -> blindfs.StorageUsage
-	14, // 7: blindfs.ListVolumesResponse.volumes:type_name -> blindfs.Volume
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	6,  // 4: blindfs.StorageStatus.groups:type_name -> blindfs.GroupStatus
+	5,  // 5: blindfs.StorageStatus.drives:type_name -> blindfs.DriveStatus
+	8,  // 6: blindfs.ClusterStatus.nodes:type_name -> blindfs.NodeStatus
+	3,  // 7: blindfs.NodeStatus.usage:type_name -> blindfs.StorageUsage
+	5,  // 8: blindfs.NodeStatus.drives:type_name -> blindfs.DriveStatus
+	15, // 9: blindfs.ListVolumesResponse.volumes:type_name -> blindfs.Volume
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1204,7 +1312,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -411,7 +411,7 @@ type RenewReadLeasesResponse struct {
 	Incarnation uint64 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The holder drops these before it relies on the renewal.
 	Recalled []*ReadLease `protobuf:"bytes,2,rep,name=recalled,proto3" json:"recalled,omitempty"`
-	// Nothing was renewed, because the access to the volume is changing.
+	// Nothing was renewed, because the access to the volume is changing or the recalls do not fit. The holder suspends.
 	IsRefused     bool `protobuf:"varint,3,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

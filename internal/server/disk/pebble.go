@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// manifestName is part of the names of a manifest and of the marker that selects it.
+	manifestName          = "MANIFEST"
 	manifestRetryInterval = 100 * time.Millisecond
 	// maxCloseRetries is the number of failed writes to the manifest that RunClose waits for.
 	maxCloseRetries = 10
@@ -47,7 +49,7 @@ func NewManifestGuard() ManifestGuard { return ManifestGuard{blocked: make(chan 
 // WrapFS is NewSpaceRetryingFS for only the manifest and the marker that names it. It repeats a write that
 // lacked space, after a delay, if shouldRetry returns true.
 func (g ManifestGuard) WrapFS(fs vfs.FS, shouldRetry func() bool) vfs.FS {
-	return &spaceRetryingFS{FS: fs, nameSubstring: "MANIFEST", retrier: func() bool {
+	return &spaceRetryingFS{FS: fs, nameSubstring: manifestName, retrier: func() bool {
 		if !shouldRetry() {
 			return false
 		}

@@ -99,6 +99,13 @@ func NewStorageCollector(server *storage.Server) prometheus.Collector {
 		w.writeGauge("storage_fragments", float64(stats.FragmentCount), "Stored fragments.")
 		w.writeGauge("storage_unconfirmed_fragments", float64(stats.UnconfirmedCount), "Fragments whose commit the server has not seen yet.")
 		w.writeGauge("storage_damaged_fragments", float64(stats.DamagedCount), "Fragments that failed a checksum or authentication and await repair.")
+		for _, drive := range server.ListDrives() {
+			w := w.withLabels(prometheus.Labels{"directory": drive.Directory})
+			w.writeFlag("storage_drive_up", drive.Problem == "", "Whether the drive is in use.")
+			w.writeGauge("storage_drive_groups", float64(drive.GroupCount), "Placement groups whose puts go to the drive.")
+			w.writeGauge("storage_drive_capacity_bytes", float64(drive.CapacityBytes), "The space that the server may use on the drive.")
+			w.writeGauge("storage_drive_disk_bytes", float64(drive.DiskBytes), "The size of the server's files on the drive.")
+		}
 		w.writeCounter("storage_listed_groups_total", server.GetListedGroupCount(), "Comparisons of a placement group with the maps that digests did not settle.")
 	})
 }

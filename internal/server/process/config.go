@@ -39,6 +39,7 @@ type Config struct {
 	ProfileAddress string              `toml:"pprof_address,omitempty" comment:"Serves Go profiles, on loopback only."`
 	MetricsAddress string              `toml:"metrics_address,omitempty" comment:"Serves /metrics to Prometheus, without authentication."`
 	DataDirectory  string              `toml:"data_directory" comment:"Paths are relative to this file."`
+	ExtraDrives    []string            `toml:"extra_drives,omitempty" comment:"A data directory on each further drive of a storage server."`
 	FailureDomain  string              `toml:"failure_domain,omitempty" comment:"The copies of a block go to different failure domains."`
 	CapacityBytes  int64               `toml:"capacity_bytes,omitempty"`
 	MaxGarbageAge  configfile.Duration `toml:"max_garbage_age,omitempty"`
@@ -80,7 +81,11 @@ func LoadConfig(path string) (*Config, error) {
 	if err := config.Validate(); err != nil {
 		return nil, errcode.New(errcode.InvalidArgument, "configuration %s: %v", path, err)
 	}
-	for _, field := range []*string{&config.DataDirectory, &config.TLS.Authority, &config.TLS.Certificate, &config.TLS.Key} {
+	paths := []*string{&config.DataDirectory, &config.TLS.Authority, &config.TLS.Certificate, &config.TLS.Key}
+	for index := range config.ExtraDrives {
+		paths = append(paths, &config.ExtraDrives[index])
+	}
+	for _, field := range paths {
 		if !filepath.IsAbs(*field) {
 			*field = filepath.Join(directory, *field)
 		}
@@ -131,7 +136,26 @@ func (c *Config) Validate() error {
 			return err
 		}
 	}
-	return errors.Join(ValidateAddress(c.Address), ValidateProfileAddress(c.ProfileAddress))
+	return errors.Join(ValidateAddress(c.Address), ValidateProfileAddress(c.ProfileAddress), c.validateDrives())
+}
+
+// ListDataDirectories returns the data directory on each drive.
+func (c *Config) ListDataDirectories() []string {
+	return append([]string{c.DataDirectory}, c.ExtraDrives...)
+}
+
+func (c *Config) validateDrives() error {
+	if c.Role != RoleStorage && len(c.ExtraDrives) > 0 {
+		return errcode.New(errcode.InvalidArgument, "role is %q, but only a storage server can have extra_drives", c.Role)
+	}
+	isUsed := map[string]bool{}
+	for _, directory := range c.ListDataDirectories() {
+		if directory == "" || isUsed[filepath.Clean(directory)] {
+			return errcode.New(errcode.InvalidArgument, "data directory %q is empty or listed twice", directory)
+		}
+		isUsed[filepath.Clean(directory)] = true
+	}
+	return nil
 }
 
 // ValidateAddress accepts host:port.
@@ -154,7 +178,7 @@ func ValidateProfileAddress(address string) error {
 func (c *Config) getStorageConfig(network rpc.Network, logger *slog.Logger) storage.Config {
 	storageConfig := storage.Config{
 		Name: c.Name, FailureDomain: c.FailureDomain, ListenAddress: cmp.Or(c.ListenAddress, c.Address), AdvertiseAddress: c.Address,
-		Directory: c.DataDirectory, Network: network, Logger: logger, CapacityBytes: c.CapacityBytes, CacheBytes: c.CacheBytes,
+		Directories: c.ListDataDirectories(), Network: network, Logger: logger, CapacityBytes: c.CapacityBytes, CacheBytes: c.CacheBytes,
 		MaxGarbageAge: c.MaxGarbageAge.Duration,
 	}
 	for _, member := range c.MetaServers {
@@ -207,6 +231,9 @@ func (c *Config) getMetaConfig(network rpc.Network, logger *slog.Logger) meta.Co
 // Override replaces the settings that can differ between machines by those of overrides that are set.
 func (c *Config) Override(overrides Config) error {
 	c.DataDirectory = cmp.Or(overrides.DataDirectory, c.DataDirectory)
+	if len(overrides.ExtraDrives) > 0 {
+		c.ExtraDrives = overrides.ExtraDrives
+	}
 	c.Address = cmp.Or(overrides.Address, c.Address)
 	c.ListenAddress = cmp.Or(overrides.ListenAddress, c.ListenAddress)
 	c.ProfileAddress = cmp.Or(overrides.ProfileAddress, c.ProfileAddress)
@@ -214,5 +241,5 @@ func (c *Config) Override(overrides Config) error {
 	c.FailureDomain = cmp.Or(overrides.FailureDomain, c.FailureDomain)
 	c.CacheBytes = cmp.Or(overrides.CacheBytes, c.CacheBytes)
 	c.CapacityBytes = cmp.Or(overrides.CapacityBytes, c.CapacityBytes)
-	return errors.Join(ValidateAddress(c.Address), ValidateProfileAddress(c.ProfileAddress))
+	return errors.Join(ValidateAddress(c.Address), ValidateProfileAddress(c.ProfileAddress), c.validateDrives())
 }

@@ -84,12 +84,13 @@ func (s *Server) installAssignment(ctx context.Context, next *assignment) error 
 	defer s.assignmentLock.Release(1)
 	isFirst := s.assignment.Load() == nil
 	if isFirst {
-		saved := loadCursors(&s.config)
+		saved := s.loadCursors()
 		for shard := range next.shardCount {
 			s.followers = append(s.followers, newFollower(shard+1, saved))
 		}
 	}
 	metaclient.ExpectStorageNames(s.pool, next.PlacementMap)
+	s.store.SetGroups(next.heldGroups)
 	// The followers must see a new group before its reconciliation can start.
 	s.assignment.Store(next)
 	s.groups.applyAssignment(next)
@@ -113,12 +114,8 @@ func (s *Server) getAssignment(ctx context.Context) (*assignment, error) {
 
 // dropGroups erases the groups that have moved away. It holds assignmentLock for each page, so a
 // group that moves back loses nothing that this server acknowledges or reconciles under the new map.
-func (s *Server) dropGroups(ctx context.Context) error {
-	groups, err := s.store.ListGroups()
-	if err != nil {
-		return err
-	}
-	for _, group := range groups {
+func (s *Server) dropGroups(ctx context.Context) (err error) {
+	for _, group := range s.store.ListGroups() {
 		for after, more := (*fragment.Key)(nil), true; more; more = after != nil {
 			if after, err = s.dropPage(ctx, group, after); err != nil {
 				return err

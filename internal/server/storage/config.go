@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -10,9 +11,11 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/server/storage/drive"
+	"github.com/blindfs/blindfs/internal/server/storage/fragment"
 )
 
-// Config configures a storage server. Name, ListenAddress, MetaAddresses, Directory and Network are
+// Config configures a storage server. Name, ListenAddress, MetaAddresses, Directories and Network are
 // required. For every other field the zero value selects the default.
 type Config struct {
 	// Name is the server's permanent identity, and the name in its certificate.
@@ -24,8 +27,9 @@ type Config struct {
 	AdvertiseAddress string
 	MetaAddresses    []string
 	FS               vfs.FS
-	Directory        string
-	Network          rpc.Network
+	// Directories has one data directory on each drive.
+	Directories []string
+	Network     rpc.Network
 	// Credentials is the source of Network. It is nil on a network without certificates.
 	Credentials *pki.Store
 	Logger      *slog.Logger
@@ -33,7 +37,7 @@ type Config struct {
 	WallClock func() time.Time
 
 	// CapacityBytes, CacheBytes, SegmentSize, MaxGarbageAge and ScrubInterval are passed to the
-	// fragment store; see fragment.Options.
+	// fragment stores; see fragment.Options. The drives share the first two equally.
 	CapacityBytes int64
 	CacheBytes    int64
 	SegmentSize   int
@@ -77,8 +81,8 @@ func (config *Config) validate() error {
 	switch {
 	case config.Name == "":
 		return errcode.New(errcode.InvalidArgument, "storage configuration has no Name")
-	case config.Directory == "":
-		return errcode.New(errcode.InvalidArgument, "storage server %q has no Directory", config.Name)
+	case len(config.Directories) == 0 || slices.Contains(config.Directories, ""):
+		return errcode.New(errcode.InvalidArgument, "storage server %q has Directories %q, expected at least one and no empty path", config.Name, config.Directories)
 	case len(config.MetaAddresses) == 0:
 		return errcode.New(errcode.InvalidArgument, "storage server %q has no MetaAddresses", config.Name)
 	case config.Network == nil:
@@ -95,6 +99,7 @@ func (config *Config) setDefaults() {
 		config.WallClock = time.Now
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.CacheBytes = cmp.Or(config.CacheBytes, fragment.DefaultCacheBytes)
 	config.HeartbeatInterval = cmp.Or(config.HeartbeatInterval, 500*time.Millisecond)
 	config.PollInterval = cmp.Or(config.PollInterval, 500*time.Millisecond)
 	config.CallTimeout = cmp.Or(config.CallTimeout, 5*time.Second)
@@ -107,4 +112,17 @@ func (config *Config) setDefaults() {
 	config.RepairBytesPerSecond = cmp.Or(config.RepairBytesPerSecond, 256<<20)
 	config.MaxMissingRanges = cmp.Or(config.MaxMissingRanges, 1<<17)
 	config.MaxDelayedDeletions = cmp.Or(config.MaxDelayedDeletions, 1<<19)
+}
+
+func (config *Config) getDriveOptions(onChange func(groups ...uint32)) drive.Options {
+	return drive.Options{ServerName: config.Name, Directories: config.Directories, OnChange: onChange, Store: fragment.Options{
+		FS:            config.FS,
+		Logger:        config.Logger,
+		CapacityBytes: config.CapacityBytes,
+		SegmentSize:   config.SegmentSize,
+		WallClock:     config.WallClock,
+		CacheBytes:    config.CacheBytes,
+		MaxGarbageAge: config.MaxGarbageAge,
+		ScrubInterval: config.ScrubInterval,
+	}}
 }

@@ -26,8 +26,8 @@ const (
 type feedCursors map[uint32]uint64
 
 // loadCursors returns nil if the file cannot be read.
-func loadCursors(config *Config) (cursors feedCursors) {
-	file, err := config.FS.Open(config.FS.PathJoin(config.Directory, cursorFileName))
+func (s *Server) loadCursors() (cursors feedCursors) {
+	file, err := s.config.FS.Open(s.config.FS.PathJoin(s.store.ListDirectories()[0], cursorFileName))
 	if err != nil {
 		return nil
 	}
@@ -45,7 +45,7 @@ func (s *Server) newCursorSaver() func(context.Context) error {
 		if !maps.Equal(saved, sampled) {
 			content, err := json.Marshal(sampled)
 			if err == nil {
-				err = disk.WriteFile(s.config.FS, s.config.Directory, cursorFileName, content)
+				err = disk.WriteFile(s.config.FS, s.store.ListDirectories()[0], cursorFileName, content)
 			}
 			if err != nil {
 				return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"io/fs"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -14,6 +15,10 @@ import (
 	"github.com/blindfs/blindfs/internal/server/disk"
 	"github.com/blindfs/blindfs/internal/server/storage/fragment"
 )
+
+// quarantineDirectoryName is the directory of displaced blocks on a drive. The name of each file is its
+// wire.FragmentRange in hexadecimal.
+const quarantineDirectoryName = "quarantine"
 
 // maxQuarantinedBlocks bounds the quarantine directory. While it is full, reports replace nothing.
 const maxQuarantinedBlocks = pageSize
@@ -76,6 +81,9 @@ func (s *Server) replaceBlock(ctx context.Context, block fragment.Range, local, 
 		return err
 	}
 	directory := s.getQuarantineDirectory()
+	if err := disk.CreateDirectory(s.config.FS, directory); err != nil {
+		return err
+	}
 	names, err := s.config.FS.List(directory)
 	if err != nil {
 		return err
@@ -100,17 +108,24 @@ func (s *Server) replaceBlock(ctx context.Context, block fragment.Range, local, 
 	return s.storeCopy(block, majority)
 }
 
-// getQuarantineDirectory returns the directory of displaced blocks. The name of each file is its
-// wire.FragmentRange in hexadecimal.
+// getQuarantineDirectory returns the directory for newly displaced blocks.
 func (s *Server) getQuarantineDirectory() string {
-	return s.config.FS.PathJoin(s.config.Directory, quarantineDirectoryName)
+	return s.config.FS.PathJoin(s.store.ListDirectories()[0], quarantineDirectoryName)
 }
 
 // cleanQuarantine removes the quarantined blocks that are no longer referenced.
-func (s *Server) cleanQuarantine(ctx context.Context) error {
-	directory := s.getQuarantineDirectory()
+func (s *Server) cleanQuarantine(ctx context.Context) (err error) {
+	for _, directory := range s.store.ListDirectories() {
+		err = errors.Join(err, s.cleanQuarantineDirectory(ctx, s.config.FS.PathJoin(directory, quarantineDirectoryName)))
+	}
+	return err
+}
+
+func (s *Server) cleanQuarantineDirectory(ctx context.Context, directory string) error {
 	names, err := s.config.FS.List(directory)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	var paths []string

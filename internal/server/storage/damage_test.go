@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"context"
+	"io/fs"
 	"sync"
 	"testing"
 	"time"
@@ -40,7 +41,9 @@ func (c *testCluster) writeWithBadCopies(file format.FileID, goodServers, badSer
 
 func (c *testCluster) listQuarantine(name string) []string {
 	names, err := c.disks[name].List(c.servers[name].getQuarantineDirectory())
-	require.NoError(c, err)
+	if err != nil {
+		require.ErrorIs(c, err, fs.ErrNotExist)
+	}
 	return names
 }
 

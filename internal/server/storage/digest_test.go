@@ -44,7 +44,7 @@ func TestWrongCursorsCostOnlyListingsOfDifferingGroups(t *testing.T) {
 				require.Len(c, c.servers["s0"].store.GetGroupStats(), testGroupCount)
 				oldDisk := c.crashServer("s0")
 				c.writeBlocks(format.FileID{0: 1}, 1, 1)
-				require.NoError(c, disk.WriteFile(oldDisk, c.storageConfig.Directory, cursorFileName, []byte(content)))
+				require.NoError(c, disk.WriteFile(oldDisk, c.storageConfig.Directories[0], cursorFileName, []byte(content)))
 				c.startServer("s0", oldDisk)
 				c.requireBlockCount(3 * testGroupCount)
 				require.EqualValues(c, 1, c.servers["s0"].GetListedGroupCount())
@@ -77,7 +77,7 @@ func TestListingFindsDifferencesOnEveryPage(t *testing.T) {
 				c.writeBlocks(file, index, 1)
 			}
 		}
-		require.NoError(c, oldDisk.Remove(oldDisk.PathJoin(c.storageConfig.Directory, cursorFileName)))
+		require.NoError(c, oldDisk.Remove(oldDisk.PathJoin(c.storageConfig.Directories[0], cursorFileName)))
 		c.startServer("s0", oldDisk)
 		c.requireBlockCount(len(files) * (blocksPerFile + 1))
 	})

@@ -100,7 +100,7 @@ func TestDirectoryOfAnotherServerIsRefused(t *testing.T) {
 		_, err := Start(c.getServerConfig("s9", disk))
 		require.ErrorContains(c, err, `belongs to server "s0"`)
 
-		require.NoError(c, disk.Remove("/storage/"+identityFileName))
+		require.NoError(c, disk.Remove("/storage/identity.json"))
 		_, err = Start(c.getServerConfig("s9", disk))
 		require.ErrorContains(c, err, "no cluster ID")
 	})

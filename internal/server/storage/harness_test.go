@@ -69,7 +69,7 @@ func runCluster(t *testing.T, serverCount int, configure func(*testCluster), tes
 			ShardCount: testShardCount, PlacementGroupCount: testGroupCount, MemoryBytes: 1 << 20, LogSegmentBytes: 64 << 10,
 			Cluster: cluster.Options{StorageServerCount: serverCount, EvictionDelay: evictionDelay},
 		}
-		c.storageConfig = Config{MetaAddresses: []string{"meta:1"}, Directory: "/storage", Logger: logger,
+		c.storageConfig = Config{MetaAddresses: []string{"meta:1"}, Directories: []string{"/storage"}, Logger: logger,
 			CapacityBytes: 1 << 30, CacheBytes: 1 << 20, SegmentSize: 64 << 10}
 		if configure != nil {
 			configure(c)

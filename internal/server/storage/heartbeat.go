@@ -12,16 +12,14 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/server/disk"
 )
 
 // heartbeatState lets one heartbeat run at a time, so maps are installed in order.
 type heartbeatState struct {
 	lock       *semaphore.Weighted
 	startCount atomic.Uint64
-	// The remaining fields are guarded by lock.
-	lastSuccess uint64 // the startCount of the last heartbeat that was answered
-	clusterID   uint64
+	// lastSuccess is the startCount of the last heartbeat that was answered. It is guarded by lock.
+	lastSuccess uint64
 }
 
 // refreshAssignment returns once a heartbeat that began after the call has installed the current
@@ -51,7 +49,7 @@ func (s *Server) sendHeartbeat(ctx context.Context) error {
 		Name:          s.config.Name,
 		Address:       s.address,
 		FailureDomain: s.config.FailureDomain,
-		ClusterId:     s.heartbeats.clusterID,
+		ClusterId:     s.store.GetClusterID(),
 		Moves:         s.groups.listMoveReports(),
 		Usage:         s.getUsage(0),
 		DiskStalled:   s.stalls.isStalled.Load(),
@@ -70,8 +68,8 @@ func (s *Server) sendHeartbeat(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.joinCluster(response.ClusterId); disk.LacksDescriptors(err) {
-		return errcode.New(errcode.Unavailable, "storage server %q: %v", s.config.Name, err)
+	if err := s.store.JoinCluster(response.ClusterId); errors.Is(err, errcode.Unavailable) {
+		return fmt.Errorf("storage server %q: %w", s.config.Name, err)
 	} else if err != nil {
 		s.fail(err)
 		return errcode.New(errcode.Unavailable, "storage server %q has stopped: %v", s.config.Name, err)
@@ -91,18 +89,4 @@ func (s *Server) newMetaServerFollower() func(context.Context) error {
 		}
 		return err
 	}
-}
-
-// joinCluster binds a new directory to clusterID, and refuses a directory that is bound to another.
-func (s *Server) joinCluster(clusterID uint64) error {
-	if s.heartbeats.clusterID == 0 {
-		if err := writeIdentity(&s.config, clusterID); err != nil {
-			return fmt.Errorf("write %s: %w", identityFileName, err)
-		}
-		s.heartbeats.clusterID = clusterID
-	}
-	if s.heartbeats.clusterID != clusterID {
-		return errcode.New(errcode.InvalidArgument, "directory %s belongs to cluster %d, but the metadata servers are cluster %d", s.config.Directory, s.heartbeats.clusterID, clusterID)
-	}
-	return nil
 }

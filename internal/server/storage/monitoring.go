@@ -20,6 +20,18 @@ func (s *Server) GetStoreStats() fragment.Stats { return s.store.GetStats() }
 // GetListedGroupCount returns the number of times that a group was compared with the maps entry by entry.
 func (s *Server) GetListedGroupCount() uint64 { return s.listedGroupCount.Load() }
 
+// ListDrives returns the state of each of Config.Directories.
+func (s *Server) ListDrives() (drives []*wire.DriveStatus) {
+	for _, d := range s.store.ListDrives() {
+		status := &wire.DriveStatus{Directory: d.Directory, GroupCount: uint32(d.GroupCount), CapacityBytes: uint64(d.CapacityBytes), DiskBytes: uint64(d.DiskBytes)}
+		if d.Err != nil {
+			status.Problem = d.Err.Error()
+		}
+		drives = append(drives, status)
+	}
+	return drives
+}
+
 func (s *Server) handleGetStats(context.Context, rpc.Peer, *wire.Empty) (*wire.RequestStats, error) {
 	return wire.NewRequestStats(s.rpcServer), nil
 }

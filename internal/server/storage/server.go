@@ -7,8 +7,8 @@
 //     was superseded or truncated (feed.go, repair.go, deletion.go).
 //   - It asks about fragments that no commit has confirmed (resolve.go).
 //   - It compares a whole group with the maps whenever the feed may not tell everything: after every
-//     start, since an old disk cannot be recognized, after a trimmed cursor, when the group moves, and
-//     periodically. It compares digests first (digest.go), and lists the group only if they differ
+//     start, since an old disk cannot be recognized, after a trimmed cursor, when the group moves, when one of its
+//     drives fails or returns, and periodically. It compares digests first (digest.go), and lists the group only if they differ
 //     (reconcile.go).
 //
 // Invariants:
@@ -41,13 +41,13 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/access"
-	"github.com/blindfs/blindfs/internal/server/storage/fragment"
+	"github.com/blindfs/blindfs/internal/server/storage/drive"
 )
 
 // Server is a running storage server.
 type Server struct {
 	config    Config
-	store     *fragment.Store
+	store     *drive.Set
 	rpcServer *rpc.Server
 	pool      *rpc.Pool
 	meta      *metaclient.Client
@@ -74,7 +74,7 @@ type Server struct {
 	assignmentLock *semaphore.Weighted
 	heartbeats     heartbeatState
 
-	groups    groupTable
+	groups    *groupTable
 	missing   missingQueue
 	deletions deletionQueue
 	peers     peerHistory
@@ -97,9 +97,10 @@ func Start(config Config) (*Server, error) {
 		return nil, err
 	}
 	config.setDefaults()
-	store, clusterID, err := openDirectory(&config)
+	groups := &groupTable{reconcileInterval: config.ReconcileInterval, retryInterval: config.PollInterval}
+	store, err := drive.Open(config.getDriveOptions(groups.markUnreconciled))
 	if err != nil {
-		return nil, fmt.Errorf("open storage directory %s: %w", config.Directory, err)
+		return nil, err
 	}
 	listener, err := config.Network.Listen(config.ListenAddress)
 	if err != nil {
@@ -117,8 +118,8 @@ func Start(config Config) (*Server, error) {
 		failed:         make(chan error, 1),
 		feedLock:       semaphore.NewWeighted(exclusiveWeight),
 		assignmentLock: semaphore.NewWeighted(1),
-		heartbeats:     heartbeatState{lock: semaphore.NewWeighted(1), clusterID: clusterID},
-		groups:         groupTable{reconcileInterval: config.ReconcileInterval, retryInterval: config.PollInterval},
+		heartbeats:     heartbeatState{lock: semaphore.NewWeighted(1)},
+		groups:         groups,
 		deletions:      deletionQueue{applyLock: semaphore.NewWeighted(1)},
 		deferredBytes:  semaphore.NewWeighted(maxDeferredBytes),
 		readBytes:      semaphore.NewWeighted(maxReadBytes),
@@ -177,6 +178,22 @@ func (s *Server) startConvergence() {
 	s.startTask("resolve orphans", s.config.MaintenanceInterval, s.resolveOrphans)
 	s.startTask("drop groups", s.config.MaintenanceInterval, s.dropGroups)
 	s.startTask("clean quarantine", s.config.MaintenanceInterval, s.cleanQuarantine)
+	s.startTask("balance drives", s.config.MaintenanceInterval, s.balanceDrives)
+	for index, directory := range s.config.Directories {
+		s.startTask("check "+directory, s.config.MaintenanceInterval, func(context.Context) error {
+			s.store.CheckDrive(index)
+			return nil
+		})
+	}
+}
+
+// balanceDrives shares the rate limit of repair. It waits for reconciliation, which is more urgent and removes
+// what need not move.
+func (s *Server) balanceDrives(ctx context.Context) error {
+	if !s.groups.isReconciled() {
+		return nil
+	}
+	return s.store.Balance(ctx, func(byteCount int) error { return s.fetchRate.WaitN(ctx, byteCount) })
 }
 
 // startTask runs task now and then at every interval. It logs the first of consecutive failures.

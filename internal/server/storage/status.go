@@ -39,7 +39,7 @@ func (s *Server) handleGetStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty)
 		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)*3/4)
 		defer cancel()
 	}
-	status := &wire.StorageStatus{Name: s.config.Name}
+	status := &wire.StorageStatus{Name: s.config.Name, Drives: s.ListDrives()}
 	missingCounts, garbageBytes, err := s.measureBacklog(ctx)
 	if err != nil {
 		status.Problem = err.Error()

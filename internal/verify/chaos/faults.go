@@ -33,6 +33,8 @@ const (
 	kindLongPause = "pause past the session timeout"
 	kindOldDisk   = "restart on an old disk"
 	kindEmptyDisk = "restart on an empty disk"
+	kindNewDrive  = "replace a drive"
+	kindOldDrive  = "remove and reinsert a drive"
 	kindAdd       = "add"
 	kindDrain     = "drain"
 )
@@ -87,7 +89,7 @@ func (r *runner) injectFaults(ctx context.Context) error {
 		return meta.repeatFaults(serverContext, isOver, kindKill, kindPause, kindOldDisk, kindEmptyDisk, kindDrain)
 	})
 	servers.Go(func() error {
-		return storage.repeatFaults(serverContext, isOver, kindKill, kindPause, kindOldDisk, kindEmptyDisk, kindAdd, kindDrain)
+		return storage.repeatFaults(serverContext, isOver, kindKill, kindPause, kindOldDisk, kindEmptyDisk, kindNewDrive, kindOldDrive, kindAdd, kindDrain)
 	})
 	group.Go(servers.Wait)
 	for _, i := range []*injector{clients, newInjector(roleFrontEnd, 5)} {
@@ -231,11 +233,48 @@ func (i *injector) disturbServer(ctx context.Context, node devcluster.Node, kind
 			return err
 		}
 		return i.restartServer(ctx, node, func() error { return errors.Join(erase(), os.Rename(backup, node.DataDirectory)) })
+	case kindNewDrive, kindOldDrive:
+		return i.swapDrive(ctx, node, kind, downtime)
 	case kindDrain:
 		return i.drainServer(ctx, node)
 	default: // A server that was just added is killed while groups move to it.
 		return i.restartServer(ctx, node, func() error { return nil })
 	}
+}
+
+// swapDrive removes the second drive of a running server, and later returns it or an empty one.
+func (i *injector) swapDrive(ctx context.Context, node devcluster.Node, kind string, downtime time.Duration) error {
+	var directory string
+	waitForDrive := func(isWorking bool) error {
+		return waitForStatus(ctx, i.connection, func(status *wire.ClusterStatus) bool {
+			for _, reported := range status.Nodes {
+				if reported.Name == node.ID && len(reported.Drives) > 1 {
+					directory = reported.Drives[1].Directory
+					return (reported.Drives[1].Problem == "") == isWorking
+				}
+			}
+			return false
+		})
+	}
+	if err := waitForDrive(true); err != nil {
+		return err
+	}
+	removedPath := directory + ".removed"
+	if err := os.Rename(directory, removedPath); err != nil {
+		return err
+	}
+	if err := errors.Join(waitForDrive(false), sleep(ctx, downtime)); err != nil {
+		return err
+	}
+	if kind == kindNewDrive {
+		if err := errors.Join(os.RemoveAll(removedPath), os.Mkdir(removedPath, 0o700)); err != nil {
+			return err
+		}
+	}
+	if err := os.Rename(removedPath, directory); err != nil {
+		return err
+	}
+	return waitForDrive(true)
 }
 
 // restartServer kills a server, calls whileDown and starts the server again.

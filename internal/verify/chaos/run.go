@@ -95,7 +95,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 func (r *runner) getClusterOptions(metaCount, storageCount int) devcluster.Options {
 	return devcluster.Options{
 		Directory: r.Directory, Executable: r.Executable, MetaCount: metaCount, StorageCount: storageCount, Attached: true, Environment: getEnvironment(),
-		Layout: deployment.Layout{CacheBytes: serverCacheBytes, SessionTimeout: sessionTimeout, EvictionDelay: evictionDelay},
+		Layout: deployment.Layout{DriveCount: 2, CacheBytes: serverCacheBytes, SessionTimeout: sessionTimeout, EvictionDelay: evictionDelay},
 	}
 }
 

@@ -37,6 +37,8 @@ const DataDirectory = "/data"
 type Options struct {
 	Seed                    uint64
 	MetaCount, StorageCount int
+	// DriveCount is the number of drives of each storage server. The default is 1.
+	DriveCount int
 	// ConfigureMeta and ConfigureStorage can adjust a server's configuration at each start.
 	ConfigureMeta    func(*meta.Config)
 	ConfigureStorage func(*storage.Config)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -25,6 +26,7 @@ type Node struct {
 	role        rpc.Role
 	server      server
 	faults      diskFaults
+	driveFault  atomic.Pointer[driveFault]
 	clockOffset atomic.Int64
 }
 
@@ -132,13 +134,15 @@ func (n *Node) newStorageConfig() storage.Config {
 		Name:          n.Name,
 		ListenAddress: n.GetAddress(),
 		MetaAddresses: n.cluster.GetMetaAddresses(),
-		FS:            faultyFS{n.Disk, &n.faults},
+		FS:            errorfs.Wrap(faultyFS{n.Disk, &n.faults}, errorfs.InjectorFunc(n.injectDriveError)),
 		WallClock:     n.readWallClock,
-		Directory:     DataDirectory,
 		Network:       n.newNetwork(),
 		Logger:        options.Logger.With("host", n.Name),
 		CacheBytes:    4 << 20,
 		SegmentSize:   2 << 20,
+	}
+	for index := range max(options.DriveCount, 1) {
+		config.Directories = append(config.Directories, GetDriveDirectory(index))
 	}
 	if options.ConfigureStorage != nil {
 		options.ConfigureStorage(&config)

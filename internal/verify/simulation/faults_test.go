@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,7 +41,7 @@ var allFaults = []fault{
 	(*injector).degradeNetwork, (*injector).degradeHost, (*injector).partitionHosts, (*injector).partitionOneWay,
 	(*injector).pauseHost, (*injector).pauseClient, (*injector).resetConnections, (*injector).shiftClock,
 	(*injector).crashServer, (*injector).crashAllServers, (*injector).replaceMetaDisk, (*injector).replaceStorageDisk,
-	(*injector).slowDisk, (*injector).failSyncs, (*injector).addStorage, (*injector).drainStorage, (*injector).crashClient,
+	(*injector).slowDisk, (*injector).failSyncs, (*injector).failDrive, (*injector).addStorage, (*injector).drainStorage, (*injector).crashClient,
 	(*injector).crashAllWithFaultyDisks, (*injector).replaceMetaDiskBesideLaggingServers, (*injector).moveGroupsDuringSlowWrite,
 }
 
@@ -295,6 +296,26 @@ func (i *injector) failSyncs() func() {
 	return func() {
 		node.Crash()
 		i.restartServer(node)
+	}
+}
+
+// failDrive affects the same drive throughout a run, so that the server keeps one that works.
+func (i *injector) failDrive() func() {
+	if i.driveCount == 1 {
+		return nil
+	}
+	node, index := i.staleStorage, i.newRandom("failed drive").IntN(i.driveCount)
+	if i.random.IntN(2) == 0 {
+		i.logEvent("remove drive %d of %s, then insert it again", index, node.Name)
+		node.SetDriveError(index, syscall.ENOENT)
+		return func() { node.SetDriveError(index, nil) }
+	}
+	i.logEvent("fail drive %d of %s, then replace it", index, node.Name)
+	node.SetDriveError(index, syscall.EIO)
+	return func() {
+		node.SetDriveError(index, syscall.EIO) // An overlapping fault may have ended.
+		node.EmptyDrive(index)
+		node.SetDriveError(index, nil)
 	}
 }
 

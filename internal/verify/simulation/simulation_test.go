@@ -56,12 +56,13 @@ func runSeeds(t *testing.T, configure func(*simulation)) {
 
 // simulation is the run of one seed.
 type simulation struct {
-	seed      uint64
-	t         *testing.T
-	startTime time.Time
-	events    strings.Builder
-	cluster   *simcluster.Cluster
-	syncDelay time.Duration
+	seed       uint64
+	t          *testing.T
+	startTime  time.Time
+	events     strings.Builder
+	cluster    *simcluster.Cluster
+	syncDelay  time.Duration
+	driveCount int
 	// pool and meta belong to a host that no partition affects.
 	pool       *rpc.Pool
 	meta       *metaclient.Client
@@ -147,6 +148,9 @@ func (s *simulation) startCluster() {
 	s.syncDelay = choose(random, []time.Duration{time.Millisecond, 10 * time.Millisecond})
 	s.logEvent("%d metadata and %d storage servers, log retention %d bytes, log archive %d bytes, feed retention %v, eviction delay %v, deletion delay %v, sync delay %v, relay for %s",
 		options.MetaCount, options.StorageCount, logRetentionBytes, logArchiveBytes, feedRetention, evictionDelay, deletionDelay, s.syncDelay, relayUsers)
+	s.driveCount = 1 + s.newRandom("drives").IntN(3)
+	options.DriveCount = s.driveCount
+	s.logEvent("%d drives per storage server", s.driveCount)
 	s.cluster = simcluster.Start(s.t, options)
 	s.cluster.Net.SetFaults(baseNetwork)
 	for _, node := range s.cluster.GetNodes() {

@@ -153,7 +153,7 @@ func (s *service) queryStorageServer(ctx context.Context, server *wire.StorageSe
 		node.Problem = err.Error()
 		return node, nil
 	}
-	node.Up, node.Usage, node.Problem = true, report.Usage, report.Problem
+	node.Up, node.Usage, node.Problem, node.Drives = true, report.Usage, report.Problem, report.Drives
 	if server.Down && node.Problem == "" {
 		node.Problem = "it is marked down because it missed heartbeats"
 	}
@@ -243,6 +243,11 @@ func summarizeNodes(status *wire.ClusterStatus) {
 		}
 		if expiry := node.CertificateExpiryUnixSeconds; expiry != 0 && time.Until(time.Unix(expiry, 0)) < pki.RenewalPeriod {
 			status.Warnings = append(status.Warnings, fmt.Sprintf("the certificate of %s expires at %s; run 'blindfs cluster renew'", node.Name, formatTime(expiry)))
+		}
+		for _, drive := range node.Drives {
+			if drive.Problem != "" {
+				status.Warnings = append(status.Warnings, fmt.Sprintf("drive %s of %s has failed: %s", drive.Directory, node.Name, drive.Problem))
+			}
 		}
 		status.StoredBytes += node.Usage.GetStoredBytes()
 		status.GarbageBytes += node.Usage.GetGarbageBytes()

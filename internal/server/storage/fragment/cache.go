@@ -84,7 +84,7 @@ func (s *Store) loadEntry(key Key) (entry, error) {
 			return err
 		})
 		if err != nil {
-			s.fail(err)
+			s.Fail(err)
 		}
 		s.mutex.Lock()
 		// Without a rotation, any change to the entry during the read is in g.

@@ -49,7 +49,9 @@ func (s *Store) waitForFlush() error {
 	select {
 	case <-s.pendingFlush:
 		s.pendingFlush = nil
-		return nil
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.err // See disk.NewFailStopFS.
 	case <-s.indexBlocked:
 		return fmt.Errorf("write a checkpoint of the fragment index: %w", syscall.ENOSPC)
 	case <-s.stopped:
@@ -134,7 +136,7 @@ func (s *Store) commitGeneration(isNeeded func(*generation) bool) error {
 		err = batch.Commit(pebble.NoSync)
 	}
 	if err = errors.Join(err, batch.Close()); err != nil {
-		s.fail(err)
+		s.Fail(err)
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package fragment
 
 import (
-	"encoding/binary"
 	"sync"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -63,7 +62,7 @@ func (s *Store) scanDigest(group uint32) error {
 	digest := s.counters.getGroupDigest(group)
 	initial := -digest.publishedDelta
 	s.mutex.Unlock()
-	err := s.scanEntries(binary.BigEndian.AppendUint32([]byte{fragmentTable}, group), nil, func(key Key, e *entry) bool {
+	err := s.scanEntries(encodeGroupPrefix(group), nil, func(key Key, e *entry) bool {
 		releaseLock()
 		initial += e.getDigest(key)
 		return true

@@ -25,7 +25,7 @@ func isExcluded(s *Store, key Key) bool {
 // The counters are those of a server with 26 TB in 150 million fragments. One group's filter is then filled.
 func TestFiltersOfLargeServerAreAccurateAndBounded(t *testing.T) {
 	const groupCount, fragmentsPerGroup, probeCount = 75, 2_000_000, 100_000
-	s := &Store{options: Options{CacheBytes: defaultCacheBytes}, counters: newCounters()}
+	s := &Store{options: Options{CacheBytes: DefaultCacheBytes}, counters: newCounters()}
 	setFragmentCount := func(count int64) {
 		for group := range uint32(groupCount) {
 			s.counters.groups[group] = GroupStats{LiveBytes: int64(26e12) / groupCount, FragmentCount: count}

@@ -54,6 +54,11 @@ func (k Key) CompareWindow(other Key) int {
 	return cmp.Or(cmp.Compare(k.Volume, other.Volume), bytes.Compare(k.File[:], other.File[:]), cmp.Compare(k.Window, other.Window))
 }
 
+// Compare orders keys as listings do.
+func (k Key) Compare(other Key) int {
+	return bytes.Compare(appendKey(make([]byte, 0, keySize), k), appendKey(make([]byte, 0, keySize), other))
+}
+
 // Ranges yields the runs of blocks.
 func (k Key) Ranges(blocks Bitmap) iter.Seq[Range] {
 	return func(yield func(Range) bool) {

@@ -2,8 +2,6 @@ package fragment
 
 import (
 	"encoding/binary"
-	"maps"
-	"slices"
 	"time"
 )
 
@@ -11,13 +9,6 @@ import (
 func (s *Store) GetInfo(key Key) (Info, error) {
 	e, err := s.getEntry(key)
 	return e.getInfo(key), err
-}
-
-// ListGroups returns the groups that have fragments, in ascending order.
-func (s *Store) ListGroups() ([]uint32, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Sorted(maps.Keys(s.counters.groups)), s.err
 }
 
 // ListGroup returns the fragments of group in key order, starting after the key after unless it is

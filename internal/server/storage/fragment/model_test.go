@@ -92,8 +92,7 @@ func (m model) verify(t *testing.T, s *Store) {
 	require.Equal(t, unconfirmed, listAll(t, func(after *Key, limit int) ([]Info, error) {
 		return s.ListUnconfirmed(after, time.Now().Add(time.Second), limit)
 	}))
-	groups, err := s.ListGroups()
-	require.NoError(t, err)
+	groups := slices.Sorted(maps.Keys(s.GetGroupStats()))
 	var listed []Key
 	for _, group := range groups {
 		listed = append(listed, listAll(t, func(after *Key, limit int) ([]Info, error) { return s.ListGroup(group, after, limit) })...)

@@ -134,7 +134,7 @@ func (s *Store) handleLogError(err error) error {
 	case errors.Is(err, errcode.Closed):
 		return err
 	}
-	s.fail(err)
+	s.Fail(err)
 	return s.err
 }
 

@@ -38,7 +38,8 @@ import (
 )
 
 const (
-	defaultCacheBytes    = 512 << 20
+	// DefaultCacheBytes is the default of Options.CacheBytes.
+	DefaultCacheBytes    = 512 << 20
 	defaultMaxGarbageAge = 7 * 24 * time.Hour
 	defaultScrubInterval = 14 * 24 * time.Hour
 	maxSpareBytes        = 1 << 30
@@ -116,7 +117,7 @@ func Open(options Options) (*Store, error) {
 		options.WallClock = time.Now
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
+	options.CacheBytes = cmp.Or(options.CacheBytes, DefaultCacheBytes)
 	options.MaxGarbageAge = cmp.Or(options.MaxGarbageAge, defaultMaxGarbageAge)
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, defaultScrubInterval)
 	s := &Store{
@@ -169,7 +170,7 @@ func (s *Store) getPath(name string) string {
 func (s *Store) startTask(run func(context.Context) error) {
 	s.tasks.Go(func() {
 		if err := run(s.ctx); s.ctx.Err() == nil {
-			s.fail(err)
+			s.Fail(err)
 		}
 	})
 }
@@ -178,7 +179,8 @@ func (s *Store) startTask(run func(context.Context) error) {
 // be closed.
 func (s *Store) Failed() <-chan error { return s.failure }
 
-func (s *Store) fail(err error) {
+// Fail stops the store, unless it has stopped, and passes err to Failed.
+func (s *Store) Fail(err error) {
 	if s.stop(errcode.New(errcode.Unavailable, "fragment store %s has failed: %v", s.options.Directory, err)) {
 		s.options.Logger.Error("fragment store failed", "error", err)
 		s.failure <- err

@@ -1,4 +1,4 @@
-package storage
+package drive
 
 import (
 	"testing"
@@ -11,8 +11,9 @@ import (
 )
 
 func TestNewerDirectoryIsRefused(t *testing.T) {
-	config := &Config{FS: vfs.NewMem(), Directory: "/"}
-	require.NoError(t, disk.WriteFile(config.FS, config.Directory, identityFileName, []byte(`{"version": 2}`)))
-	_, _, err := openDirectory(config)
+	options := Options{Directories: []string{"/"}}
+	options.Store.FS = vfs.NewMem()
+	require.NoError(t, disk.WriteFile(options.Store.FS, "/", identityFileName, []byte(`{"version": 2}`)))
+	_, err := Open(options)
 	require.ErrorIs(t, err, errcode.UnsupportedVersion)
 }

@@ -1,8 +1,9 @@
-package storage
+package drive
 
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 
@@ -14,9 +15,8 @@ import (
 
 // The entries of a storage directory.
 const (
-	identityFileName        = "identity.json"
-	fragmentDirectoryName   = "fragments"
-	quarantineDirectoryName = "quarantine"
+	identityFileName      = "identity.json"
+	fragmentDirectoryName = "fragments"
 )
 
 const maxIdentitySize = 4096
@@ -30,8 +30,13 @@ type identity struct {
 }
 
 // openDirectory opens the fragment store. clusterID is 0 for a new directory.
-func openDirectory(config *Config) (store *fragment.Store, clusterID uint64, err error) {
-	owner, err := readIdentity(config)
+func (o *Options) openDirectory(directory string) (store *fragment.Store, clusterID uint64, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("open storage directory %s: %w", directory, err)
+		}
+	}()
+	owner, err := o.readIdentity(directory)
 	isNew := errors.Is(err, fs.ErrNotExist)
 	switch {
 	case isNew:
@@ -39,23 +44,12 @@ func openDirectory(config *Config) (store *fragment.Store, clusterID uint64, err
 		return nil, 0, err
 	case owner.Version != format.Version:
 		return nil, 0, errcode.New(errcode.UnsupportedVersion, "%s has version %d, expected %d", identityFileName, owner.Version, format.Version)
-	case owner.Name != config.Name:
-		return nil, 0, errcode.New(errcode.InvalidArgument, "the directory belongs to server %q, not to %q", owner.Name, config.Name)
+	case owner.Name != o.ServerName:
+		return nil, 0, errcode.New(errcode.InvalidArgument, "the directory belongs to server %q, not to %q", owner.Name, o.ServerName)
 	}
-	if err := disk.CreateDirectory(config.FS, config.FS.PathJoin(config.Directory, quarantineDirectoryName)); err != nil {
-		return nil, 0, err
-	}
-	store, err = fragment.Open(fragment.Options{
-		FS:            config.FS,
-		Directory:     config.FS.PathJoin(config.Directory, fragmentDirectoryName),
-		Logger:        config.Logger,
-		CapacityBytes: config.CapacityBytes,
-		SegmentSize:   config.SegmentSize,
-		WallClock:     config.WallClock,
-		CacheBytes:    config.CacheBytes,
-		MaxGarbageAge: config.MaxGarbageAge,
-		ScrubInterval: config.ScrubInterval,
-	})
+	options := o.Store
+	options.Directory = options.FS.PathJoin(directory, fragmentDirectoryName)
+	store, err = fragment.Open(options)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -66,8 +60,8 @@ func openDirectory(config *Config) (store *fragment.Store, clusterID uint64, err
 	return store, owner.ClusterID, nil
 }
 
-func readIdentity(config *Config) (owner identity, err error) {
-	file, err := config.FS.Open(config.FS.PathJoin(config.Directory, identityFileName))
+func (o *Options) readIdentity(directory string) (owner identity, err error) {
+	file, err := o.Store.FS.Open(o.Store.FS.PathJoin(directory, identityFileName))
 	if err != nil {
 		return owner, err
 	}
@@ -78,10 +72,10 @@ func readIdentity(config *Config) (owner identity, err error) {
 	return owner, nil
 }
 
-func writeIdentity(config *Config, clusterID uint64) error {
-	content, err := json.Marshal(identity{Version: format.Version, Name: config.Name, ClusterID: clusterID})
+func (o *Options) writeIdentity(directory string, clusterID uint64) error {
+	content, err := json.Marshal(identity{Version: format.Version, Name: o.ServerName, ClusterID: clusterID})
 	if err != nil {
 		return err
 	}
-	return disk.WriteFile(config.FS, config.Directory, identityFileName, append(content, '\n'))
+	return disk.WriteFile(o.Store.FS, directory, identityFileName, append(content, '\n'))
 }

@@ -1,0 +1,144 @@
+package drive
+
+// The methods in this file and in list.go act like those of fragment.Store, on all holders of a group.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/server/storage/fragment"
+)
+
+// Put stores blocks on the primary drive of their group.
+func (s *Set) Put(r fragment.Range, operation fragment.Operation, sealedBlocks []byte, useReserve bool, done func(error)) {
+	primary := s.getHolders(r.Group).getPrimary()
+	if primary == nil {
+		done(errcode.New(errcode.StalePlacement, "server %q does not hold group %d", s.options.ServerName, r.Group))
+		return
+	}
+	primary.Put(r, operation, sealedBlocks, useReserve, func(err error) {
+		// A former primary that looked empty is no longer searched.
+		if err == nil && s.getHolders(r.Group).getPrimary() != primary {
+			err = errcode.New(errcode.Unavailable, "group %d moved to another drive during the put", r.Group)
+		}
+		done(err)
+	})
+}
+
+// TryRead is like Read, but returns false instead of waiting for a disk or failing.
+func (s *Set) TryRead(r fragment.Range, destination []byte) bool {
+	return slices.ContainsFunc(s.getHolders(r.Group), func(store *fragment.Store) bool { return store.TryRead(r, destination) })
+}
+
+// Read fills destination with the sealed blocks of r.
+func (s *Set) Read(r fragment.Range, destination []byte) error {
+	return s.searchHolders(r.Group, func(stores holders) error { return stores.readRange(r, destination) })
+}
+
+// searchHolders repeats search if the holders have changed meanwhile, since fragments may have moved past it.
+func (s *Set) searchHolders(group uint32, search func(holders) error) error {
+	for {
+		stores := s.getHolders(group)
+		if err := search(stores); slices.Equal(stores, s.getHolders(group)) {
+			return err
+		}
+	}
+}
+
+func (h holders) readRange(r fragment.Range, destination []byte) (failure error) {
+	if len(h) == 0 {
+		return errcode.New(errcode.DataMissing, "no drive holds group %d", r.Group)
+	}
+	for _, store := range h {
+		err := store.Read(r, destination)
+		if err == nil {
+			return nil
+		}
+		if failure == nil || errors.Is(failure, errcode.DataMissing) {
+			failure = err
+		}
+	}
+	if len(h) == 1 || r.BlockCount == 1 || errors.Is(failure, errcode.InvalidArgument) {
+		return failure
+	}
+	// Each holder may have a part of the range.
+	r.BlockCount = 1
+	for block := range slices.Chunk(destination, format.SealedBlockSize) {
+		if err := h.readRange(r, block); err != nil {
+			return err
+		}
+		r.FirstBlock++
+	}
+	return nil
+}
+
+// GetInfo returns the state of a fragment. A block is live or unconfirmed if it is on any drive.
+func (s *Set) GetInfo(key fragment.Key) (merged fragment.Info, err error) {
+	err = s.searchHolders(key.Group, func(stores holders) error {
+		merged = fragment.Info{Key: key}
+		for _, store := range stores {
+			info, err := store.GetInfo(key)
+			if err != nil {
+				return err
+			}
+			merged.Live, merged.Unconfirmed = merged.Live.Or(info.Live), merged.Unconfirmed.Or(info.Unconfirmed)
+			merged.Damaged = merged.Damaged.Or(info.Damaged).AndNot(merged.Live)
+			// Without its operation, a fragment that can still commit would be taken for garbage.
+			merged.Operation, merged.PutTime = cmp.Or(info.Operation, merged.Operation), cmp.Or(info.PutTime, merged.PutTime)
+		}
+		return nil
+	})
+	return merged, err
+}
+
+// MarkDamaged discards every copy of the blocks of r.
+func (s *Set) MarkDamaged(r fragment.Range) error {
+	return s.excludeMoves(func() (err error) {
+		for _, store := range s.getHolders(r.Group) {
+			err = cmp.Or(err, store.MarkDamaged(r))
+		}
+		return err
+	})
+}
+
+// Scrub verifies every live block now, at full speed.
+func (s *Set) Scrub(ctx context.Context) (err error) {
+	for _, store := range listStores(s.copyDrives()) {
+		err = errors.Join(err, store.Scrub(ctx))
+	}
+	return err
+}
+
+// Apply applies changes to every copy, and returns the blocks of Confirm changes that no drive has. The
+// failure of one drive does not keep the changes from the others.
+func (s *Set) Apply(changes []fragment.Change) (missing []fragment.Change, err error) {
+	err = s.excludeMoves(func() (failure error) {
+		for index, change := range changes {
+			for _, store := range s.getHolders(change.Key.Group) {
+				absent, err := store.Apply(changes[index : index+1])
+				if failure = cmp.Or(failure, err); len(absent) == 0 {
+					change.Blocks = fragment.Bitmap{}
+				} else {
+					change.Blocks = change.Blocks.And(absent[0].Blocks)
+				}
+			}
+			if change.Kind == fragment.Confirm && !change.Blocks.IsEmpty() {
+				missing = append(missing, change)
+			}
+		}
+		return failure
+	})
+	return missing, err
+}
+
+func (s *Set) excludeMoves(run func() error) error {
+	if err := s.moveLock.Acquire(context.Background(), 1); err != nil {
+		return err
+	}
+	defer s.moveLock.Release(1)
+	return run()
+}

@@ -1,0 +1,42 @@
+# Several drives per storage server
+
+## Problem
+
+A server had one data directory. With 44 TB that means RAID, which duplicates the cluster's replication, or a stripe in which one failed drive
+loses 26 TB. Refilling that takes 28 hours.
+
+## Options
+
+Only the last was built.
+
+| Option | Assessment |
+| --- | --- |
+| One server process per drive | Possible before. With 12 drives, 80 servers become 960, each with a certificate, heartbeats, feeds and a connection from every client. |
+| One index, with segments on all drives | The drive of the index would still lose the server. |
+| A store per drive, with each fragment on any drive | Balances perfectly. But each lookup asks every store, and a failure makes every group differ from the maps, so all are listed. |
+| **A store per drive, with each group on one** | A put and a get touch one store. A failure lists only that drive's groups. With 77 groups on 12 drives, the fullest drive has 9% more than the mean. |
+
+A fixed function from group to drive fails when a drive returns: its groups have been refilled elsewhere, and either side can hold the only copy of a
+block. So a group has a primary drive and any number of other holders, and a background task moves fragments to the primary. That one mechanism also fills
+a new drive, spreads a directory of the first release, and continues after a crash. No layout is stored: at a start, the drive with most of a group's data is its primary.
+
+## Races that shaped the code
+
+These were found by reasoning.
+
+- A fragment can move between two lookups. Readers search the primary last, and again if the holders have changed.
+- A put can finish on a former primary that was found empty. It fails, and the client repeats it.
+- A deletion can fall between the read and the write of a copy, which would bring the block back. Changes wait for the batch, which is about 4 MiB.
+- A copy keeps its operation. Otherwise a put that can still commit would be taken for garbage.
+- The source is erased and not just deleted, since a later truncate would not find it. That writes the moved bytes twice.
+
+## A failed drive must not end the process
+
+Pebble panics when it cannot write its manifest or sync its directory, and its source says that it cannot unwind such a failure. Blocking that
+goroutine would keep the directory locked against the replacement. So a file system wrapper reports the error to the store, lets Pebble see success, and
+from then on writes no manifest and removes no file.
+
+## Not done
+
+A drive that hangs still marks the whole server as down, because a put that waits for it blocks its connection's reader. Moves balance the number of
+groups and not their bytes, so they suit only clusters whose groups have many stripes.
