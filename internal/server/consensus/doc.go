@@ -17,6 +17,9 @@
 // committed entry may be applied before it is durable locally. The log on disk is truncated only
 // after the database has persisted the removed entries. An I/O error stops the node.
 //
+// Catch-up. A peer that lacks entries gets them from memory, else from the archive on disk (retention.go),
+// else in a snapshot (catch_up.go).
+//
 // Rejoin. A server cannot tell a current disk from an old one, so after every start it neither votes
 // nor acknowledges until it has learned from its peers what it may have forgotten. rejoin.go states
 // the rule, and model/rejoin.pml checks it.

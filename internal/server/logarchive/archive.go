@@ -223,6 +223,7 @@ func (a *Archive) Trim(limits Limits) (byteCount int64, err error) {
 				break
 			}
 			firstKept, byteCount = segment.Number+1, byteCount-segment.Size
+			delete(a.creationTimes, segment.Number)
 		}
 		for group, runs := range a.runs {
 			if removedCount := sort.Search(len(runs), func(i int) bool { return runs[i].position.Segment >= firstKept }); removedCount > 0 {
