@@ -16,6 +16,8 @@ heartbeats, in which Raft caps the commit index at what the follower has. So it 
 | Add the commit index to heartbeats | Reasoned: it needs a new field, and so does not work beside servers of the first release. |
 | **Count read indices as announcements, and request them before a takeover** | `TestServerAwaitingSnapshotDoesNotTakeOver` passes, and so did 1,002 runs of seed 54. A server that is not about to take over sends nothing more. |
 
-## What is left
+## A server that already leads
 
-A server that already leads a shard, or wins its election, keeps it while its replica of the cluster group waits for a snapshot.
+At first, a server that already led a shard, or won its election, kept it while its replica of the cluster group waited for a snapshot. Now each follower of
+the cluster group requests a read index every second. Once it has lagged for a second, it transfers its shards to random up-to-date followers: a fixed choice could
+alternate between two stale servers. `TestServerAwaitingSnapshotHandsOverLeadership` fails without that.
