@@ -62,7 +62,7 @@ func (g *Group) applyEntry(entry *raftpb.Entry) error {
 		return errcode.New(errcode.Corrupt, "decode the command batch: %v", err)
 	}
 	results := make([]any, len(batch.Commands))
-	g.prefetchWindow.commandCount += len(batch.Commands)
+	g.prefetch.commandCount += len(batch.Commands)
 	controlResult := at.index
 	err := g.store.Update(at.index, at.term, func(tx kv.Writer) {
 		if len(batch.Commands) > 0 {

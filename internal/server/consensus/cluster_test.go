@@ -43,7 +43,7 @@ func (m listMachine) Apply(tx kv.Writer, _ Entry, commands [][]byte, results []a
 	count := getCount(tx)
 	for index, command := range commands {
 		key := binary.BigEndian.AppendUint64([]byte{2}, uint64(count))
-		tx.Get(key) // The cache miss makes every test exercise prefetching.
+		m.readAbsentKey(tx, key)
 		tx.Set(key, slices.Clone(command))
 		count++
 		results[index] = count
@@ -53,7 +53,14 @@ func (m listMachine) Apply(tx kv.Writer, _ Entry, commands [][]byte, results []a
 
 func (m listMachine) Prefetch(reader kv.Reader, command []byte) {
 	m.server.prefetchCount.Add(1)
-	reader.Get(append([]byte{3}, command...))
+	m.readAbsentKey(reader, append([]byte{3}, command...))
+}
+
+// readAbsentKey causes a cache miss, which makes every test exercise prefetching.
+func (m listMachine) readAbsentKey(reader kv.Reader, key []byte) {
+	if !m.server.skipsReads.Load() {
+		reader.Get(key)
+	}
 }
 
 func getCount(reader kv.Reader) int {
@@ -70,6 +77,7 @@ func getList(reader kv.Reader) (list []string) {
 }
 
 type testServer struct {
+	skipsReads    atomic.Bool
 	prefetchCount atomic.Int64
 
 	name      string

@@ -57,8 +57,8 @@ type Group struct {
 	lagState
 	deferralState
 
-	// prefetchWindow belongs to runApply.
-	prefetchWindow prefetchWindow
+	// prefetch belongs to runApply.
+	prefetch prefetchState
 }
 
 func newGroup(n *Node, index uint32) *Group {

@@ -8,60 +8,82 @@ import (
 )
 
 const (
-	// maxPrefetchEntries and maxPrefetchCommands bound a window, whose first entry waits for all its reads.
-	maxPrefetchEntries  = 32
-	maxPrefetchCommands = 64
-	// minPrefetchCommands is the size from which a window outweighs the cost of its goroutines.
-	minPrefetchCommands = 8
+	// prefetchDistance is the number of commands by which reads run ahead of Apply.
+	prefetchDistance = 256
+	// Prefetching is on while the last sample of prefetchSampleCommands commands had a cache miss for
+	// every maxCommandsPerMiss. It would only add CPU time to cached commands (journal/cold-maps.md).
+	prefetchSampleCommands = 64
+	maxCommandsPerMiss     = 8
 )
 
 // Prefetcher is an optional interface of a StateMachine.
 type Prefetcher interface {
-	// Prefetch reads the keys that command will probably read. It is called concurrently, with any bytes.
+	// Prefetch reads the keys that command will probably read, as kv.Store.Prefetch describes. It is called
+	// concurrently, with any bytes.
 	Prefetch(reader kv.Reader, command []byte)
 }
 
-// prefetchWindow is a run of committed entries. Apply reads its cache misses one at a time, so while they
-// affect most commands, the keys of a window are read in parallel first (journal/scale.md).
-type prefetchWindow struct {
-	lastIndex uint64
-	// missCount is the store's count at the start of the window.
-	missCount uint64
-	// commandCount is the number of commands that have been applied since.
+// prefetchState keeps Apply, which reads one key at a time and excludes all reads, from waiting for the disk.
+type prefetchState struct {
+	isEnabled bool
+	// missCount is the store's count at the start of the sample, and commandCount the commands applied since.
+	missCount    uint64
 	commandCount int
+
+	// startedEntries are not yet applied, and have startedCommandCount commands.
+	startedEntries      []prefetchedEntry
+	startedCommandCount int
+	lastIndex           uint64
 }
 
-// prefetchFrom starts a window at index, which is about to be applied, unless the current one covers it.
+type prefetchedEntry struct {
+	index        uint64
+	commandCount int
+	wait         func()
+}
+
+// Prefetch is kv.Store.Prefetch. Before a Read or ReadLocal of keys that may not be cached, it keeps commands
+// from waiting for the disk.
+func (g *Group) Prefetch(read func(kv.Reader)) { g.store.Prefetch(read) }
+
+// prefetchFrom starts the reads of the committed entries from index on, and waits for those of index.
 func (g *Group) prefetchFrom(index uint64) {
-	window := &g.prefetchWindow
-	prefetcher, ok := g.stateMachine.(Prefetcher)
-	if !ok || index <= window.lastIndex {
-		return
+	state := &g.prefetch
+	if state.commandCount >= prefetchSampleCommands {
+		missCount := g.store.GetMissCount()
+		state.isEnabled = int(missCount-state.missCount)*maxCommandsPerMiss >= state.commandCount
+		state.missCount, state.commandCount = missCount, 0
 	}
-	previous := *window
-	*window = prefetchWindow{lastIndex: index, missCount: g.store.GetMissCount()}
-	if int(window.missCount-previous.missCount) <= previous.commandCount/2 {
-		return
+	if prefetcher, ok := g.stateMachine.(Prefetcher); ok && state.isEnabled {
+		g.startPrefetches(prefetcher, max(index, state.lastIndex+1))
 	}
-	var commands [][]byte
-	for _, entry := range g.listCommittedEntries(maxPrefetchEntries) {
-		var batch wire.CommandBatch
-		if len(commands) >= maxPrefetchCommands || batch.UnmarshalVTUnsafe(entry.Data) != nil {
-			break
-		}
-		commands, window.lastIndex = append(commands, batch.Commands...), entry.GetIndex()
-	}
-	if len(commands) >= minPrefetchCommands {
-		g.store.Prefetch(len(commands), func(reader kv.Reader, i int) { prefetcher.Prefetch(reader, commands[i]) })
+	for len(state.startedEntries) > 0 && state.startedEntries[0].index <= index {
+		state.startedEntries[0].wait()
+		state.startedCommandCount -= state.startedEntries[0].commandCount
+		state.startedEntries = state.startedEntries[1:]
 	}
 }
 
-// listCommittedEntries returns the first committed entries that are not yet applied.
-func (g *Group) listCommittedEntries(maxCount uint64) (entries []*raftpb.Entry) {
+func (g *Group) startPrefetches(prefetcher Prefetcher, index uint64) {
+	for state := &g.prefetch; state.startedCommandCount <= prefetchDistance; index++ {
+		var batch wire.CommandBatch
+		entry := g.getCommittedEntry(index)
+		if entry == nil || batch.UnmarshalVTUnsafe(entry.Data) != nil || len(batch.Commands) == 0 {
+			return
+		}
+		wait := g.store.StartPrefetch(len(batch.Commands), func(reader kv.Reader, i int) { prefetcher.Prefetch(reader, batch.Commands[i]) })
+		state.startedEntries = append(state.startedEntries, prefetchedEntry{index, len(batch.Commands), wait})
+		state.startedCommandCount += len(batch.Commands)
+		state.lastIndex = index
+	}
+}
+
+// getCommittedEntry returns the entry at index, which is not yet applied, or nil unless it is committed.
+func (g *Group) getCommittedEntry(index uint64) *raftpb.Entry {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for index := g.appliedIndex + 1; !g.isStopped && index <= min(g.commitIndex, g.appliedIndex+maxCount); index++ {
-		entries = append(entries, g.log.getSlot(index).entry)
+	if g.isStopped || index > g.commitIndex {
+		return nil
 	}
-	return entries
+	return g.log.getSlot(index).entry
 }

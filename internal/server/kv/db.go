@@ -14,7 +14,8 @@
 // it truncates the Raft log.
 //
 // Concurrency. An Update excludes the Views of its Store. Write-backs run beside both, and take the
-// Store's lock only to exchange two pointers.
+// Store's lock only to exchange two pointers. A View or Update holds the lock while it reads the disk, so
+// callers Prefetch the keys that may not be cached.
 //
 // Errors. The first I/O error fails the whole DB: nothing more is written, and every later call
 // returns that error.
@@ -58,6 +59,7 @@ type DB struct {
 	pebble        *pebble.DB
 	pebbleOptions *pebble.Options
 	cache         *cache
+	prefetchQueue chan func()
 
 	// alive is canceled, with the cause, by the first I/O error or by Close.
 	alive context.Context
@@ -87,6 +89,7 @@ func Open(fs vfs.FS, directory string, options Options) (*DB, error) {
 		fs:                 fs,
 		directory:          directory,
 		cache:              newCache(int(memoryBytes / 8 * 3)),
+		prefetchQueue:      make(chan func(), maxQueuedPrefetches),
 		maxDirtyBytes:      memoryBytes / 8,
 		writeLock:          make(chan struct{}, 1),
 		writeBackRequested: make(chan struct{}, 1),
@@ -106,6 +109,9 @@ func Open(fs vfs.FS, directory string, options Options) (*DB, error) {
 	}
 	db.isOpen.Store(true)
 	db.background.Go(func() { db.runWriteBacks(cmp.Or(options.WriteBackInterval, 2*time.Second)) })
+	for range prefetchWorkerCount {
+		db.background.Go(db.runPrefetchWorker)
+	}
 	return db, nil
 }
 
@@ -160,6 +166,8 @@ func (db *DB) Close() (err error) {
 		// Calls that passed their check of Err finish before Pebble closes.
 		db.writeLock <- struct{}{}
 		for _, store := range db.listStores() {
+			store.closeMutex.Lock()
+			defer store.closeMutex.Unlock()
 			store.mutex.Lock()
 			defer store.mutex.Unlock()
 		}

@@ -44,8 +44,12 @@ type Store struct {
 	frozen     *buffer // empty unless a write-back is running
 	applied    position
 	cacheOwner uint64 // replaced by a restore, which invalidates the cached values
+	// writeBackCount is the number of write-backs that have finished.
+	writeBackCount uint64
 
-	missCount atomic.Uint64
+	// closeMutex keeps Pebble open for a Prefetch. It is taken before mutex.
+	closeMutex sync.RWMutex
+	missCount  atomic.Uint64
 
 	written position // the applied position in Pebble; guarded by DB.writeLock
 }
@@ -138,37 +142,52 @@ func (s *Store) readPebble(section byte, key []byte) ([]byte, error) {
 	return append([]byte{}, value...), nil
 }
 
-type reader struct{ store *Store }
+// getFromMemory requires mutex.
+func (s *Store) getFromMemory(key []byte) (value []byte, ok bool) {
+	if value, ok = s.active.get(key); ok {
+		return value, true
+	}
+	if value, ok = s.frozen.get(key); ok {
+		return value, true
+	}
+	return s.db.cache.get(s.cacheOwner, key)
+}
 
-func (r reader) Get(key []byte) []byte {
-	s := r.store
-	if value, ok := s.active.get(key); ok {
-		return value
-	}
-	if value, ok := s.frozen.get(key); ok {
-		return value
-	}
-	if value, ok := s.db.cache.get(s.cacheOwner, key); ok {
-		return value
-	}
-	s.missCount.Add(1)
-	// The key is in neither buffer and the lock is held, so no write-back can race with this fill.
+func (s *Store) getFromPebble(key []byte) []byte {
 	value, err := s.readPebble(sectionData, key)
 	if err != nil {
 		panic(readFailure{err})
 	}
-	s.db.cache.put(s.cacheOwner, key, value)
 	return value
 }
 
-func (r reader) Scan(lower, upper []byte, visit func(key, value []byte) bool) {
-	if upper != nil && bytes.Compare(lower, upper) >= 0 {
-		return
+type reader struct{ store *Store }
+
+func (r reader) Get(key []byte) []byte {
+	s := r.store
+	value, isInMemory := s.getFromMemory(key)
+	if !isInMemory {
+		s.missCount.Add(1)
+		// The key is in neither buffer and the lock is held, so no write-back can race with this fill.
+		value = s.getFromPebble(key)
+		s.db.cache.put(s.cacheOwner, key, value)
 	}
-	s, iterator := r.store, r.newIterator(lower, upper)
+	return value
+}
+
+func isEmptyRange(lower, upper []byte) bool { return upper != nil && bytes.Compare(lower, upper) >= 0 }
+
+func (r reader) Scan(lower, upper []byte, visit func(key, value []byte) bool) {
+	if s := r.store; !isEmptyRange(lower, upper) {
+		r.scanPebble(lower, upper, visit, s.active.newCursor(lower, upper), s.frozen.newCursor(lower, upper))
+	}
+}
+
+// scanPebble scans the records of Pebble, shadowed by those of buffers.
+func (r reader) scanPebble(lower, upper []byte, visit func(key, value []byte) bool, buffers ...cursor) {
+	iterator := r.newIterator(lower, upper)
 	defer iterator.Close()
-	err := mergeCursors(visit, s.active.newCursor(lower, upper), s.frozen.newCursor(lower, upper), newPebbleCursor(iterator))
-	if err != nil {
+	if err := mergeCursors(visit, append(buffers, newPebbleCursor(iterator))...); err != nil {
 		panic(readFailure{err})
 	}
 }
@@ -176,7 +195,7 @@ func (r reader) Scan(lower, upper []byte, visit func(key, value []byte) bool) {
 // DetachScan prepares a Scan that can run after the View that supplied view has ended, and so delays no
 // Update. The scan reads the state of that View.
 func DetachScan(view Reader, lower, upper []byte) DetachedScan {
-	if upper != nil && bytes.Compare(lower, upper) >= 0 {
+	if isEmptyRange(lower, upper) {
 		return func(func(key, value []byte) bool) error { return nil }
 	}
 	r := view.(reader)

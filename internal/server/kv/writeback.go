@@ -102,6 +102,7 @@ func (s *Store) writeBack() error {
 	empty := newBuffer(len(frozen.records))
 	s.mutex.Lock()
 	s.frozen = empty
+	s.writeBackCount++
 	s.mutex.Unlock()
 	s.db.dirtyBytes.Add(-frozen.size)
 	return nil

@@ -218,17 +218,5 @@ func BenchmarkCapacity(b *testing.B) {
 			return mustEncodeCommand(s, kindCommit, newCommit(chooseLargeFile(s), s.newOperation(), mathrand.Uint64N(largeFileExtents-1), 1))
 		}
 		measureLatency(b, "large file commit"+suffix, shards, 10_000, func(s *capacityShard) { s.applyEntry([][]byte{newOverwrite(s)}) })
-		for _, isPrefetched := range []bool{false, true, false, true, false, true} {
-			measureLatency(b, fmt.Sprintf("entry of 32 commits, prefetch %t%s", isPrefetched, suffix), shards[:1], 200, func(s *capacityShard) {
-				commands := make([][]byte, 32)
-				for i := range commands {
-					commands[i] = newOverwrite(s)
-				}
-				if isPrefetched {
-					s.store.Prefetch(len(commands), func(reader kv.Reader, i int) { s.Prefetch(reader, commands[i]) })
-				}
-				s.applyEntry(commands)
-			})
-		}
 	}
 }

@@ -25,6 +25,7 @@ func (s *Server) handleLookup(ctx context.Context, _ rpc.Peer, request *wire.Loo
 }
 
 func (s *shard) serveLookup(ctx context.Context, request *wire.LookupRequest) (response *wire.LookupResponse, err error) {
+	s.group.Prefetch(func(reader kv.Reader) { s.PrefetchLookup(reader, request) })
 	if request.AllowStale {
 		err = s.group.ReadLocal(func(reader kv.Reader) (err error) {
 			response, err = s.Lookup(reader, request)

@@ -104,7 +104,7 @@ func FuzzApply(f *testing.F) {
 			for index, commands := range [][][]byte{before, {first, second}, {second}, after} {
 				entry := consensus.Entry{Index: uint64(index + 1), Time: time.Unix(1, 0)}
 				if replica == 1 {
-					store.Prefetch(len(commands), func(reader kv.Reader, i int) { testMachine.Prefetch(reader, commands[i]) })
+					store.StartPrefetch(len(commands), func(reader kv.Reader, i int) { testMachine.Prefetch(reader, commands[i]) })()
 				}
 				require.NoError(t, store.Update(entry.Index, 1, func(tx kv.Writer) {
 					testMachine.Apply(tx, entry, commands, make([]any, len(commands)))
@@ -195,7 +195,7 @@ func TestPrefetchedCommitReadsNothingFromPebble(t *testing.T) {
 	applyCommit(store, newCreation(format.FileID{2}, &wire.OperationID{Session: 1, Sequence: 2}, 1))
 	request := newCommit(file, &wire.OperationID{Session: 1, Sequence: 3}, 500, 1)
 	command, missCount := mustEncodeCommand(t, kindCommit, request), store.GetMissCount()
-	store.Prefetch(1, func(reader kv.Reader, _ int) { testMachine.Prefetch(reader, command) })
+	store.StartPrefetch(1, func(reader kv.Reader, _ int) { testMachine.Prefetch(reader, command) })()
 	require.Equal(t, missCount+2, store.GetMissCount())
 	applyCommit(store, request)
 	require.Equal(t, missCount+2, store.GetMissCount())

@@ -7,7 +7,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/readlease"
 	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
@@ -154,12 +153,4 @@ func (e *editor) applyCommit(request *wire.CommitRequest) {
 		e.batch.tx.Set(makeCreationKey(e.record.Creator, e.key), []byte{})
 	}
 	e.save()
-}
-
-// PrefetchCommit reads the record of a commit's file and the page of its first block.
-func (s Shard) PrefetchCommit(reader kv.Reader, request *wire.CommitRequest) {
-	if key, err := ValidateCommit(request); err == nil && len(request.Extents) > 0 {
-		f := s.loadFile(reader, key)
-		f.loadPage(f.makePageKey(request.Extents[0].FirstBlock))
-	}
 }

@@ -1,0 +1,73 @@
+package kv
+
+import (
+	"encoding/binary"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+// openUncachedStore returns a Store in which uncachedKey is only on disk. The next read of an sstable calls beforeRead.
+func openUncachedStore(t *testing.T, beforeRead func(*Store) error) (store *Store) {
+	disk := vfs.NewMem()
+	db := openTestDB(t, disk, smallOptions)
+	require.NoError(t, writeRecords(db.Store(1), 1, 100))
+	require.NoError(t, db.Close())
+
+	var isArmed atomic.Bool
+	store = openTestDB(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") && isArmed.Swap(false) {
+			return beforeRead(store)
+		}
+		return nil
+	})), Options{MemoryBytes: 16 << 20}).Store(1)
+	synctest.Wait() // Pebble reads the statistics of its tables.
+	isArmed.Store(true)
+	return store
+}
+
+var uncachedKey = encodeInteger(99)
+
+func readUncachedKey(r Reader) { r.Get(uncachedKey) }
+
+func requireUncachedKeyIndex(t *testing.T, store *Store, expected uint64) {
+	require.NoError(t, store.View(func(r Reader) error {
+		require.Equal(t, expected, binary.BigEndian.Uint64(r.Get(uncachedKey)))
+		return nil
+	}))
+}
+
+func TestPrefetchFillsCache(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := openUncachedStore(t, func(*Store) error { return nil })
+		store.StartPrefetch(1, func(r Reader, _ int) { readUncachedKey(r) })()
+		require.EqualValues(t, 1, store.GetMissCount())
+		requireUncachedKeyIndex(t, store, 1)
+		require.EqualValues(t, 1, store.GetMissCount())
+	})
+}
+
+func TestPrefetchNeitherDelaysNorHidesConcurrentUpdate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := openUncachedStore(t, func(store *Store) error {
+			require.NoError(t, writeRecords(store, 2, 100))
+			return store.db.runExclusively(store.writeBack)
+		})
+		store.Prefetch(readUncachedKey)
+		requireUncachedKeyIndex(t, store, 2)
+	})
+}
+
+func TestPrefetchErrorFailsDatabase(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := openUncachedStore(t, func(*Store) error { return syscall.EIO })
+		store.StartPrefetch(2*maxQueuedPrefetches, func(r Reader, _ int) { readUncachedKey(r) })()
+		require.ErrorIs(t, writeRecords(store, 2, 1), syscall.EIO)
+	})
+}
