@@ -33,8 +33,8 @@ const (
 type Client struct {
 	pool *rpc.Pool
 	meta *metaclient.Client
-	// readCount and forwardCount spread reads and forwarded puts over equally ranked replicas.
-	readCount, forwardCount atomic.Uint32
+	// rotation spreads reads and forwarded puts over equally ranked replicas.
+	rotation atomic.Uint32
 	// latency covers the puts that reached a quorum and the successful gets.
 	latency retry.LatencyPeak
 	// lateForwarderTime is when a forwarded put last missed its quorum, or nil.

@@ -75,9 +75,10 @@ func (p *quorumPut) putThroughReplica(ctx context.Context) bool {
 }
 
 // selectForwarder divides the servers that have keys. forwarderIndex is -1 if none of them is healthy.
+// A put that follows the read of its base prefers the same server, and so carries the TCP acknowledgement of that read.
 func (p *quorumPut) selectForwarder(keys groupKeys) (forwarderIndex int, peerIndices []int) {
 	forwarderIndex = -1
-	rotation := int(p.client.forwardCount.Add(1) % replicaCount)
+	rotation := int((p.client.rotation.Add(1) - 1) % replicaCount)
 	for offset := range replicaCount {
 		switch index := (rotation + offset) % replicaCount; {
 		case keys[index] == nil:

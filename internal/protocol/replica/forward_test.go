@@ -35,31 +35,43 @@ func TestForwardingRequiresFeatureLevel(t *testing.T) {
 		require.Equal(t, []int{0, 0, 0, 0, 0}, c.getCounts(countForwards))
 		c.raiseFeatureLevel(t)
 		require.NoError(t, c.putFragment(t))
-		require.Equal(t, []int{0, 0, 1, 0, 0}, c.getCounts(countForwards))
+		require.Equal(t, []int{0, 1, 0, 0, 0}, c.getCounts(countForwards))
+	})
+}
+
+func TestPutGoesToTheServerThatSuppliedItsBase(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.raiseFeatureLevel(t)
+		for range 3 {
+			require.NoError(t, c.getBlocks(t, 0))
+			require.NoError(t, c.putFragment(t))
+			require.Equal(t, c.getCounts(func(s *fakeStorage) int { return s.getCount }), c.getCounts(countForwards))
+		}
+		require.Equal(t, []int{1, 1, 1, 0, 0}, c.getCounts(countForwards))
 	})
 }
 
 func TestOnlyValidReceiptsCountTowardQuorum(t *testing.T) {
-	// The forwarder is s2, and its first peer is s0.
+	// The forwarder is s1, and its first peer is s2.
 	for name, test := range map[string]struct {
 		computeReceipt func(authenticator []byte) []byte
 		expected       error
 	}{
-		"valid":             {receipt.Key("s0").ComputeReceipt, nil},
+		"valid":             {receipt.Key("s2").ComputeReceipt, nil},
 		"empty":             {func([]byte) []byte { return nil }, errcode.NoSpace},
 		"the authenticator": {func(authenticator []byte) []byte { return authenticator }, errcode.NoSpace},
-		"forwarder's key":   {receipt.Key("s2").ComputeReceipt, errcode.NoSpace},
-		"another put":       {func([]byte) []byte { return receipt.Key("s0").ComputeReceipt(make([]byte, 32)) }, errcode.NoSpace},
+		"forwarder's key":   {receipt.Key("s1").ComputeReceipt, errcode.NoSpace},
+		"another put":       {func([]byte) []byte { return receipt.Key("s2").ComputeReceipt(make([]byte, 32)) }, errcode.NoSpace},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 				c.raiseFeatureLevel(t)
 				c.withLock(func() {
-					c.servers[0].putErr, c.servers[1].putErr = errcode.NoSpace, errcode.NoSpace
-					c.servers[2].computeReceipt = test.computeReceipt
+					c.servers[0].putErr, c.servers[2].putErr = errcode.NoSpace, errcode.NoSpace
+					c.servers[1].computeReceipt = test.computeReceipt
 				})
 				require.ErrorIs(t, c.putFragment(t), test.expected)
-				require.Equal(t, []int{0, 0, 1, 0, 0}, c.getCounts(countForwards))
+				require.Equal(t, []int{0, 1, 0, 0, 0}, c.getCounts(countForwards))
 			})
 		})
 	}
@@ -69,11 +81,11 @@ func TestFailedPeerGetsDirectPutDespiteQuorum(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 		c.raiseFeatureLevel(t)
 		c.withLock(func() {
-			c.servers[2].computeReceipt, c.servers[2].hasSecondPeerFailed = receipt.Key("s0").ComputeReceipt, true
+			c.servers[1].computeReceipt, c.servers[1].hasSecondPeerFailed = receipt.Key("s2").ComputeReceipt, true
 		})
 		_, err := c.putBlock(t, 1)
 		require.NoError(t, err)
-		require.Equal(t, []int{1, 2, 1, 0, 0}, c.getCounts(countFragments))
+		require.Equal(t, []int{2, 1, 1, 0, 0}, c.getCounts(countFragments))
 	})
 }
 

@@ -36,7 +36,7 @@ func (c *Client) Get(ctx context.Context, request *wire.GetRequest, verify func(
 	if err != nil {
 		return err
 	}
-	r := reader{client: c, location: locateRange(cluster, request.Ranges[0]), rotation: c.readCount.Add(1), restartDelay: retryDelay}
+	r := reader{client: c, location: locateRange(cluster, request.Ranges[0]), rotation: c.rotation.Add(1), restartDelay: retryDelay}
 	backoff := newBackoff()
 	for {
 		cause := r.read(ctx, request, verify)

@@ -28,9 +28,18 @@ type rawTransfer struct {
 func (t *transferState) initialize() {
 	t.receive = rawTransfer{number: unix.SYS_RECVFROM, attempt: t.receive.call}
 	t.send = rawTransfer{number: unix.SYS_SENDTO, flags: unix.MSG_NOSIGNAL, attempt: func(descriptor uintptr) bool {
+		delayAcknowledgements(descriptor)
 		t.send.call(descriptor)
 		return true
 	}}
+}
+
+// delayAcknowledgements lets the TCP acknowledgement of the peer's next frame travel with a frame that follows
+// within about 40 ms. Linux leaves that mode whenever a connection idles, and then spends a packet on each
+// acknowledgement (journal/packets.md). A failure costs only that packet.
+func delayAcknowledgements(descriptor uintptr) {
+	var isQuick int32
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0) //nolint:gosec // isQuick outlives the call.
 }
 
 // call reports whether the socket was ready.

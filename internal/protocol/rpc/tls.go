@@ -86,8 +86,9 @@ func (n *TLSNetwork) RecheckConnections() {
 // nothing to send, and cannot ping yet (journal/hung-handshakes.md).
 var handshakeKeepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: int(clientHandshakeTimeout / time.Second)}
 
-// idleKeepAlive frees the connection of a vanished peer after 30 s. Servers and idle clients send no pings.
-var idleKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: 5 * time.Second, Count: 3}
+// idleKeepAlive frees the connection of a vanished peer after 135 s. Servers and idle clients send no pings.
+// Most of a client's connections are idle, so frequent probes would be much of its traffic.
+var idleKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Minute, Interval: 5 * time.Second, Count: 3}
 
 // Dial implements Network.
 func (n *TLSNetwork) Dial(ctx context.Context, address string) (Conn, error) {
