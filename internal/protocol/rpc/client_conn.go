@@ -35,6 +35,8 @@ type pendingCall struct {
 	// complete is nil for a one-way request.
 	complete  func(error)
 	startTick int
+	// expectedTicks delays the pings that the call causes.
+	expectedTicks int
 	// step is the pool's Traffic.StepCount once the call is answered, at least.
 	step int64
 	// deadline is zero if there is none, or if the caller enforces it.
@@ -196,7 +198,7 @@ func (c *clientConn) addCall(call pendingCall) (callID uint64, callCount int, er
 		return oneWayCallID, 0, nil
 	}
 	c.lastCallID++
-	call.startTick = c.tickCount
+	call.startTick, call.expectedTicks = c.tickCount, c.lastSlowCall.getExpectedTicks(call.method)
 	c.calls[c.lastCallID] = call
 	return c.lastCallID, len(c.calls), nil
 }
@@ -251,6 +253,7 @@ func (c *clientConn) readResponse(reader *frameReader, h header) error {
 	if !ok {
 		return nil // The call has timed out or was canceled.
 	}
+	c.recordAnswer(call)
 	c.pool.traffic.recordResponse(h.payloadSize, call.step)
 	var callErr error
 	if h.kind == kindError {

@@ -19,6 +19,11 @@ const (
 	congestionFactor   = 16
 	maxCongestionTicks = 30
 	maxBackoffTicks    = 8
+	// A call's first ping also waits for as long as the last call of its method took, up to maxExpectedTicks.
+	// The pings of a file's queued writers would otherwise keep their queue slow (journal/packets.md).
+	maxExpectedTicks = 10
+	// slowCallLifetime is how long after its end a slow call has that effect.
+	slowCallLifetime = 2 * time.Second
 	// unresponsiveTicks is the silence after which callers are advised to prefer other servers, provided
 	// that a ping has been unanswered for pongTicks.
 	unresponsiveTicks = 6
@@ -61,6 +66,22 @@ type liveness struct {
 	lastPingTick  int
 	// unansweredPingTick is when the first ping since the last received byte was sent, or 0.
 	unansweredPingTick int
+	lastSlowCall       slowCall
+}
+
+// slowCall is an answered call that took at least pingTicks.
+type slowCall struct {
+	method    *descriptor
+	tickCount int
+	endTime   time.Time
+}
+
+// getExpectedTicks returns how long a new call of method may take before its pings are timed.
+func (s slowCall) getExpectedTicks(method *descriptor) int {
+	if method != s.method || time.Since(s.endTime) > slowCallLifetime {
+		return 0
+	}
+	return min(s.tickCount, maxExpectedTicks)
 }
 
 func (l *liveness) getStatus() ServerStatus {
@@ -118,8 +139,8 @@ func (c *clientConn) runTick() {
 	if isPongLate && silentTicks >= unresponsiveTicks+roundTripTicks+congestionTicks {
 		c.unresponsive.Store(true)
 	}
-	expired, oldestCallTicks := c.takeExpiredCallsLocked()
-	needsPing := c.schedulePingLocked(pingTicks+congestionTicks, oldestCallTicks)
+	expired := c.takeExpiredCallsLocked()
+	needsPing := c.schedulePingLocked(pingTicks + congestionTicks)
 	c.tickScheduled = false
 	if len(c.calls) > 0 || silentTicks > 0 {
 		c.scheduleTickLocked()
@@ -139,13 +160,13 @@ func (c *clientConn) runTick() {
 }
 
 // schedulePingLocked reports whether a ping is due, and if so records it as sent.
-func (c *clientConn) schedulePingLocked(interval, oldestCallTicks int) bool {
+func (c *clientConn) schedulePingLocked(interval int) bool {
 	backoffTicks := max(c.lastPingTick-c.lastCallTick, 0) / 2
 	if c.unansweredPingTick != 0 {
 		backoffTicks = max(backoffTicks, c.lastPingTick-c.unansweredPingTick)
 	}
 	sincePing := c.tickCount - c.lastPingTick
-	isWaiting := max(c.silentTicks, oldestCallTicks) > interval
+	isWaiting := c.getOverdueTicksLocked() > interval
 	if sincePing < roundTripSampleTicks && (!isWaiting || sincePing < interval+min(backoffTicks, maxBackoffTicks)) {
 		return false
 	}
@@ -163,17 +184,37 @@ func isPeerKernelAlive(conn Conn, silentTicks, congestionTicks int) bool {
 	return ok && silentTicks < acknowledgedFailureTicks && tcp.isAcknowledging(pingWindow)
 }
 
-// takeExpiredCallsLocked also returns the age of the oldest call.
-func (c *clientConn) takeExpiredCallsLocked() (expired []pendingCall, oldestCallTicks int) {
+// getOverdueTicksLocked returns how much longer than expected a call has taken, or the server has been silent.
+func (c *clientConn) getOverdueTicksLocked() (overdueTicks int) {
+	if len(c.calls) == 0 {
+		return c.silentTicks
+	}
+	for _, call := range c.calls {
+		overdueTicks = max(overdueTicks, max(c.silentTicks, c.tickCount-call.startTick)-call.expectedTicks)
+	}
+	return overdueTicks
+}
+
+// recordAnswer notes how long an answered call took.
+func (c *clientConn) recordAnswer(call pendingCall) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if tickCount := c.tickCount - call.startTick; tickCount >= pingTicks {
+		c.lastSlowCall = slowCall{call.method, tickCount, time.Now()}
+	} else if call.method == c.lastSlowCall.method {
+		c.lastSlowCall = slowCall{}
+	}
+}
+
+func (c *clientConn) takeExpiredCallsLocked() (expired []pendingCall) {
 	now := time.Now()
 	for callID, call := range c.calls {
-		oldestCallTicks = max(oldestCallTicks, c.tickCount-call.startTick)
 		if !call.deadline.IsZero() && !now.Before(call.deadline) {
 			expired = append(expired, call)
 			delete(c.calls, callID)
 		}
 	}
-	return expired, oldestCallTicks
+	return expired
 }
 
 // getTimestamp returns the age of the connection in nanoseconds, plus 1 so that it is never 0.

@@ -281,6 +281,27 @@ func TestWaitingCallSlowsPingsUntilTheNextCall(t *testing.T) {
 	})
 }
 
+func TestUsuallySlowCallsSendNoPings(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		testMethod.Handle(f.server, func(context.Context, rpc.Peer, *message) (*message, error) {
+			time.Sleep(950 * time.Millisecond)
+			return nil, nil
+		})
+		require.NoError(t, f.call(t.Context(), testMethod, 1))
+		lastPingTime := f.getStatus().AcknowledgedTime
+		for range 3 {
+			require.NoError(t, f.call(t.Context(), echoMethod, 1))
+			require.NoError(t, f.call(t.Context(), testMethod, 1))
+		}
+		require.Equal(t, lastPingTime, f.getStatus().AcknowledgedTime)
+
+		f.net.Pause("server")
+		f.start(testMethod, 1, 0)
+		time.Sleep(1750 * time.Millisecond)
+		require.True(t, f.getStatus().Unresponsive)
+	})
+}
+
 func TestStatusRequestsRedialLessOftenThanCalls(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		network := &dialCounter{Network: f.net.NewHost("client", clientPeer)}
