@@ -18,6 +18,8 @@ const (
 	// regionBytes is the memory of a region without extents, its LRU entry included.
 	regionBytes = 256
 	extentBytes = int64(unsafe.Sizeof(extent{}))
+	// minMapCacheBytes holds one region with an extent per block. A smaller cache would load and evict it in a loop.
+	minMapCacheBytes = regionBytes + 2*regionBlocks*extentBytes
 	// requiredConfirmations is the number of consecutive lookups that must agree with a region after a
 	// misprediction. A conflict costs about as much as that many lookups.
 	requiredConfirmations = 4

@@ -36,7 +36,7 @@ func NewEngine(client *session.Client) *Engine {
 		defragmentDelay:  cmp.Or(config.DefragmentDelay, defaultDefragmentDelay),
 		distantRoundTrip: cmp.Or(config.DistantRoundTrip, defaultDistantRoundTrip),
 		blocks:           newBlockCache(cacheBytes),
-		maps:             newMapCache(cacheBytes / 4),
+		maps:             newMapCache(max(cacheBytes/4, minMapCacheBytes)),
 	}
 }
 
