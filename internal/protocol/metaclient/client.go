@@ -155,23 +155,10 @@ func validatePlacement(placement *wire.PlacementMap) error {
 // GetRoundTrip returns the smoothed round-trip time to the nearest responsive metadata server, or 0 if
 // none has been contacted. It is measured with pings, so slow calls do not affect it.
 func (c *Client) GetRoundTrip() time.Duration {
-	return c.findShortest(func(status rpc.ServerStatus) time.Duration { return status.RoundTrip })
-}
-
-// GetShortestRoundTrip is like GetRoundTrip, but takes the lowest sample, which overload does not raise.
-func (c *Client) GetShortestRoundTrip() time.Duration {
-	return c.findShortest(func(status rpc.ServerStatus) time.Duration { return status.ShortestRoundTrip })
-}
-
-// IsOnWAN reports whether the servers are beyond the local network.
-func (c *Client) IsOnWAN() bool { return c.GetShortestRoundTrip() >= MinWANRoundTrip }
-
-func (c *Client) findShortest(getDuration func(rpc.ServerStatus) time.Duration) time.Duration {
 	var shortest time.Duration
 	for _, address := range c.GetAddresses() {
-		status := c.getStatus(address)
-		if duration := getDuration(status); !status.Unresponsive && duration > 0 && (shortest == 0 || duration < shortest) {
-			shortest = duration
+		if status := c.getStatus(address); !status.Unresponsive && status.RoundTrip > 0 && (shortest == 0 || status.RoundTrip < shortest) {
+			shortest = status.RoundTrip
 		}
 	}
 	return shortest
@@ -181,6 +168,12 @@ func (c *Client) findShortest(getDuration func(rpc.ServerStatus) time.Duration) 
 func (c *Client) GetLeaderStatus(group uint32) rpc.ServerStatus {
 	return c.getStatus(c.getLeader(group))
 }
+
+// GetShortestRoundTrip returns the distance to the cluster, which overload hardly raises.
+func (c *Client) GetShortestRoundTrip() time.Duration { return c.pool.GetShortestRoundTrip() }
+
+// IsOnWAN reports whether the servers are beyond the local network.
+func (c *Client) IsOnWAN() bool { return c.GetShortestRoundTrip() >= MinWANRoundTrip }
 
 func (c *Client) getStatus(address string) rpc.ServerStatus {
 	return c.pool.GetServerStatus(address, rpc.RoleMeta)

@@ -35,6 +35,8 @@ type pendingCall struct {
 	// complete is nil for a one-way request.
 	complete  func(error)
 	startTick int
+	// timestamp is the result of getTimestamp at the start.
+	timestamp uint64
 	// expectedTicks delays the pings that the call causes.
 	expectedTicks int
 	// step is the pool's Traffic.StepCount once the call is answered, at least.
@@ -199,6 +201,7 @@ func (c *clientConn) addCall(call pendingCall) (callID uint64, callCount int, er
 	}
 	c.lastCallID++
 	call.startTick, call.expectedTicks = c.tickCount, c.lastSlowCall.getExpectedTicks(call.method)
+	call.timestamp = c.getTimestamp()
 	c.calls[c.lastCallID] = call
 	return c.lastCallID, len(c.calls), nil
 }

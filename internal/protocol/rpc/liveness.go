@@ -86,12 +86,11 @@ func (s slowCall) getExpectedTicks(method *descriptor) int {
 
 func (l *liveness) getStatus() ServerStatus {
 	return ServerStatus{
-		Unresponsive:      l.unresponsive.Load(),
-		ShortestRoundTrip: time.Duration(l.shortestRoundTrip.Load()),
-		RoundTrip:         time.Duration(l.roundTrip.Load()),
-		AcknowledgedTime:  l.startTime.Add(time.Duration(l.acknowledgedAge.Load())),
-		ReceivedBytes:     l.receivedBytes.Load(),
-		DialTime:          l.startTime,
+		Unresponsive:     l.unresponsive.Load(),
+		RoundTrip:        time.Duration(l.roundTrip.Load()),
+		AcknowledgedTime: l.startTime.Add(time.Duration(l.acknowledgedAge.Load())),
+		ReceivedBytes:    l.receivedBytes.Load(),
+		DialTime:         l.startTime,
 	}
 }
 
@@ -197,6 +196,7 @@ func (c *clientConn) getOverdueTicksLocked() (overdueTicks int) {
 
 // recordAnswer notes how long an answered call took.
 func (c *clientConn) recordAnswer(call pendingCall) {
+	c.recordDistance(int64(c.getTimestamp() - call.timestamp))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if tickCount := c.tickCount - call.startTick; tickCount >= pingTicks {
@@ -242,11 +242,22 @@ func (c *clientConn) recordPong(timestamp uint64) {
 	}
 	c.acknowledgedAge.Store(max(c.acknowledgedAge.Load(), int64(timestamp)))
 	sample := int64(now - timestamp)
-	if shortest := c.shortestRoundTrip.Load(); shortest == 0 || sample < shortest {
-		c.shortestRoundTrip.Store(max(sample, 1))
-	}
+	c.recordDistance(sample)
 	if estimate := c.roundTrip.Load(); estimate != 0 {
 		sample = min(sample, (3*estimate+min(sample, 2*estimate+int64(time.Millisecond)))/4)
 	}
 	c.roundTrip.Store(min(sample, int64(dialTimeout)))
+}
+
+// recordDistance takes the nanoseconds that a ping or call took. Calls count because they are far more frequent,
+// so one of them soon meets empty queues even during an overload.
+func (c *clientConn) recordDistance(sample int64) {
+	shortest := c.shortestRoundTrip.Load()
+	if shortest == 0 || sample < shortest {
+		shortest = max(sample, 1)
+		c.shortestRoundTrip.Store(shortest)
+	}
+	if nearest := c.pool.nearest.Load(); nearest == nil || nearest.unresponsive.Load() || shortest < nearest.shortestRoundTrip.Load() {
+		c.pool.nearest.Store(c)
+	}
 }

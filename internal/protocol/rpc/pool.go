@@ -21,6 +21,8 @@ type Pool struct {
 	queuedBytes atomic.Int64
 	traffic     trafficCounters
 	isBatching  [RoleClient + 1]atomic.Bool
+	// nearest is the connection with the shortest round trip.
+	nearest atomic.Pointer[clientConn]
 
 	mutex sync.RWMutex
 	// conns is nil after Close.
@@ -63,8 +65,6 @@ type ServerStatus struct {
 	Unresponsive bool
 	// RoundTrip is the smoothed round-trip time of pings, or 0 before the first.
 	RoundTrip time.Duration
-	// ShortestRoundTrip is the lowest of the connection. It reflects distance, and hardly load.
-	ShortestRoundTrip time.Duration
 	// AcknowledgedTime is when the last answered ping was sent. If a call that was started earlier is
 	// still in flight, its request and response are not waiting behind other traffic: the server has
 	// held it for at least the difference.
@@ -82,6 +82,15 @@ func (p *Pool) GetServerStatus(address string, role Role) ServerStatus {
 		return conn.getStatus()
 	}
 	return ServerStatus{}
+}
+
+// GetShortestRoundTrip returns the time of the fastest ping or call to the nearest responsive server, or 0 before
+// the first. It reflects distance, and hardly load.
+func (p *Pool) GetShortestRoundTrip() time.Duration {
+	if nearest := p.nearest.Load(); nearest != nil {
+		return time.Duration(nearest.shortestRoundTrip.Load())
+	}
+	return 0
 }
 
 // ProbeServer pings a connected server, for a caller that must notice silence sooner than Unresponsive
