@@ -21,12 +21,12 @@ func (e *Engine) getRelayMode() wire.RelayMode {
 	return wire.RelayMode_RELAY_BLOCKS
 }
 
-// shouldRelay reports whether a commit carries its blocks to the leader. A batch does at any
-// distance, because its clients would otherwise wait while the combiner connects to storage servers.
+// shouldRelay reports whether a commit carries its blocks to the leader. A nearby combiner's batch does
+// while its own transfers are slow, because other clients wait for it.
 func (t *transaction) shouldRelay(request *wire.CommitRequest, blockCount int) bool {
 	engine := t.file.engine
 	return engine.client.HasRelay() && blockCount > 0 && blockCount <= format.MaxRelayBlocks && !t.hasRelayFailed &&
-		(len(request.Combined) > 0 || engine.getRelayMode() != wire.RelayMode_RELAY_NONE)
+		(engine.getRelayMode() != wire.RelayMode_RELAY_NONE || len(request.Combined) > 0 && engine.client.Storage().IsCongested())
 }
 
 // requestBlocks asks for the blocks of a lookup's ranges to come with its reply, unless they are cached.

@@ -48,9 +48,7 @@ func requireDirectCommits(t *testing.T, initialDelay time.Duration) {
 	require.Greater(t, directCount.Load(), int64(200))
 }
 
-// Otherwise every client of a shared log, as its combiner, would connect to every storage server while
-// the others wait.
-func TestBatchesOfNearbyClientsAreRelayed(t *testing.T) {
+func TestBatchesOfNearbyClientsAreNotRelayed(t *testing.T) {
 	var relayedCount, directCount atomic.Int64
 	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) {
 		config.Network = rpc.ObserveRequests(config.Network, func(_ rpc.Peer, _ string, request rpc.Message) {
@@ -77,6 +75,6 @@ func TestBatchesOfNearbyClientsAreRelayed(t *testing.T) {
 		}
 		require.NoError(t, writers.Wait())
 	})
-	require.Positive(t, relayedCount.Load())
-	require.Zero(t, directCount.Load())
+	require.Zero(t, relayedCount.Load())
+	require.Positive(t, directCount.Load())
 }

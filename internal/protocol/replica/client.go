@@ -61,6 +61,9 @@ func (c *Client) getStatus(address string) rpc.ServerStatus {
 // GetSlowThreshold returns the age from which a call is slower than the servers' congestion explains.
 func (c *Client) GetSlowThreshold() time.Duration { return c.latency.GetSlowThreshold() }
 
+// IsCongested reports whether a recent put or get was slow.
+func (c *Client) IsCongested() bool { return c.latency.GetPeak() > maxForwardingLatency }
+
 // IsCutOff reports whether too few of a range's servers are responsive for a put.
 func (c *Client) IsCutOff(ctx context.Context, blocks *wire.FragmentRange) bool {
 	cluster, _ := c.meta.GetCluster(ctx) // Without a map, there is no server to count.

@@ -42,7 +42,7 @@ func (c *Client) shouldForward(cluster *wire.ClusterInfo, blockCount uint32) boo
 		return c.meta.IsOnWAN()
 	}
 	// The latency of a client on a WAN may be that of its own link, unless a forwarder has held a put.
-	return c.latency.GetPeak() <= maxForwardingLatency || c.meta.IsOnWAN() && !c.wasForwarderLate()
+	return !c.IsCongested() || c.meta.IsOnWAN() && !c.wasForwarderLate()
 }
 
 func (c *Client) wasForwarderLate() bool {

@@ -3,7 +3,7 @@
 //
 // A distant client saves a round trip on each read and each commit, and uploads a block once instead
 // of three times. The metadata servers are few, so nearby clients use the relay only for the batches of
-// a contended file.
+// a contended file, and only while their own transfers are slow.
 //
 // The relay is optional. Whatever it fails to do in time, the client does by itself. It holds no
 // key, and the client authenticates every block.
