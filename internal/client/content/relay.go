@@ -8,9 +8,8 @@ import (
 )
 
 // defaultDistantRoundTrip is the round-trip time from which a saved round trip outweighs the relay's load.
-// It is above the queueing delay of a saturated local network, where a new client may never see a short
-// round trip (journal/scale.md).
-const defaultDistantRoundTrip = 20 * time.Millisecond
+// It is above the shortest round trip that a client sees on a saturated local network (journal/packets.md).
+const defaultDistantRoundTrip = 10 * time.Millisecond
 
 // getRelayMode asks for the relay if the client is distant. It goes by the shortest round trip, because overload
 // lengthens the others.

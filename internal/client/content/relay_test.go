@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/client/clienttest"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
@@ -20,10 +21,11 @@ import (
 // Overload lengthens round trips. If clients then counted as distant, the relay would add to it.
 func TestSlowRepliesDoNotMakeAClientDistant(t *testing.T) {
 	t.Run("connected before the overload", func(t *testing.T) { requireDirectCommits(t, 0) })
-	t.Run("connected during the overload", func(t *testing.T) { requireDirectCommits(t, 7*time.Millisecond) })
+	t.Run("connected during the overload", func(t *testing.T) { requireDirectCommits(t, 15*time.Millisecond) })
 }
 
-// requireDirectCommits checks a client whose one-way delay is initialDelay when it connects, and then 100 ms.
+// requireDirectCommits checks a client whose one-way delay is initialDelay when it connects, then 4 ms for
+// one call, and then 100 ms.
 func requireDirectCommits(t *testing.T, initialDelay time.Duration) {
 	var distantCount, directCount atomic.Int64
 	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) {
@@ -38,6 +40,9 @@ func requireDirectCommits(t *testing.T, initialDelay time.Duration) {
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		cluster.Net.SetHostFaults("nearby", simnet.Faults{MinDelay: initialDelay, MaxDelay: initialDelay})
 		volume := cluster.OpenVolume("nearby")
+		cluster.Net.SetHostFaults("nearby", simnet.Faults{MinDelay: 4 * time.Millisecond, MaxDelay: 4 * time.Millisecond})
+		_, _, err := volume.ReadDirectory(t.Context(), format.RootID, nil)
+		require.NoError(t, err)
 		file := clienttest.CreateFile(t, volume, nil)
 		cluster.Net.SetHostFaults("nearby", simnet.Faults{MinDelay: 100 * time.Millisecond, MaxDelay: 100 * time.Millisecond})
 		for range 300 {

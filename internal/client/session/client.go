@@ -43,7 +43,7 @@ type Config struct {
 	// extents. Zero selects 1 minute, and a negative value disables background defragmentation.
 	DefragmentDelay time.Duration
 	// DistantRoundTrip is the round-trip time from which small transfers go through the metadata servers.
-	// Zero selects 20 ms.
+	// Zero selects 10 ms.
 	DistantRoundTrip time.Duration
 	Logger           *slog.Logger
 	// WallClock reveals that the machine was suspended. The default is time.Now.
