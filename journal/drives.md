@@ -22,10 +22,9 @@ a new drive, spreads a directory of the first release, and continues after a cra
 
 ## Races that shaped the code
 
-These were found by reasoning.
-
 - A fragment can move between two lookups. Readers search the primary last, and again if the holders have changed.
-- A put can finish on a former primary that was found empty. It fails, and the client repeats it.
+- A put can finish on a former primary that was found empty. I first failed such a put. The model test then found deleted blocks that
+  came back, because the deletion had missed that drive. The drive now becomes a holder again before the put is acknowledged.
 - A deletion can fall between the read and the write of a copy, which would bring the block back. Changes wait for the batch, which is about 4 MiB.
 - A copy keeps its operation. Otherwise a put that can still commit would be taken for garbage.
 - The source is erased and not just deleted, since a later truncate would not find it. That writes the moved bytes twice.
@@ -35,6 +34,20 @@ These were found by reasoning.
 Pebble panics when it cannot write its manifest or sync its directory, and its source says that it cannot unwind such a failure. Blocking that
 goroutine would keep the directory locked against the replacement. So a file system wrapper reports the error to the store, lets Pebble see success, and
 from then on writes no manifest and removes no file.
+
+The first trial on real file systems found that a failed drive could not always be unmounted. Pebble never closes its unused write-ahead log, and after
+errors it also leaves manifests and tables open; they were closed only when Go's garbage collector finalized them. The store now closes them.
+
+## On real processes
+
+A directory that the first release had written got two more drives, which were ext4 on loop devices, under `mixed` at 300 mutations/s with 160 MiB of files.
+One run:
+
+| Step | Result |
+| --- | --- |
+| The second file system is shut down, and returns `EIO` | `status` warned and was healthy again within 2 s. That drive held 85 of 256 groups. |
+| It is unmounted, and a new one is mounted | It had its 85 groups again within 11 s. |
+| The whole run | No error or wrong answer, no restart, and the slowest call took 75 ms. `fsck` found three good copies of every block. |
 
 ## Not done
 

@@ -101,9 +101,12 @@ func TestAddedDrivesAreFilledWithoutPeers(t *testing.T) {
 		c.crashServer("s1")
 		c.crashServer("s2")
 		c.storageConfig.Directories = []string{"/storage", "/b", "/c", "/d"}
+		c.storageConfig.RepairBytesPerSecond = 16 << 10
 		for range 4 {
 			c.startServer("s0", c.crashServer("s0"))
-			time.Sleep(3 * time.Second)
+			// Without the limiter's burst, the next crash interrupts the moves.
+			require.True(c, c.servers["s0"].fetchRate.AllowN(time.Now(), maxFragmentSize))
+			time.Sleep(5 * time.Second)
 		}
 		c.waitForGroupCounts(2, 2, 2, 2)
 		c.startServer("s1", nil)

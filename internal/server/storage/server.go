@@ -190,10 +190,13 @@ func (s *Server) startConvergence() {
 // balanceDrives shares the rate limit of repair. It waits for reconciliation, which is more urgent and removes
 // what need not move.
 func (s *Server) balanceDrives(ctx context.Context) error {
-	if !s.groups.isReconciled() {
-		return nil
+	throttle := func(byteCount int) error { return s.fetchRate.WaitN(ctx, byteCount) }
+	for ctx.Err() == nil && s.groups.isReconciled() {
+		if isReassigned, err := s.store.Balance(ctx, throttle); !isReassigned || err != nil {
+			return err
+		}
 	}
-	return s.store.Balance(ctx, func(byteCount int) error { return s.fetchRate.WaitN(ctx, byteCount) })
+	return nil
 }
 
 // startTask runs task now and then at every interval. It logs the first of consecutive failures.

@@ -21,9 +21,8 @@ func (s *Set) Put(r fragment.Range, operation fragment.Operation, sealedBlocks [
 		return
 	}
 	primary.Put(r, operation, sealedBlocks, useReserve, func(err error) {
-		// A former primary that looked empty is no longer searched.
-		if err == nil && s.getHolders(r.Group).getPrimary() != primary {
-			err = errcode.New(errcode.Unavailable, "group %d moved to another drive during the put", r.Group)
+		if err == nil && s.getHolders(r.Group).getPrimary() != primary && !s.retainHolder(primary) {
+			err = errcode.New(errcode.Unavailable, "the drive of group %d failed during the put", r.Group)
 		}
 		done(err)
 	})

@@ -52,6 +52,15 @@ func (s *Set) SetGroups(groups []uint32) {
 	s.updateLayout(nil)
 }
 
+// retainHolder must follow a write to a former primary, which may have looked empty and left the layout meanwhile.
+// It returns false if store has failed.
+func (s *Set) retainHolder(store *fragment.Store) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.updateLayout(nil)
+	return slices.Contains(listStores(s.drives), store)
+}
+
 // updateLayout derives the layout from the stores' contents. A group keeps its primary store unless primaries
 // names another. A group that has none, or nil in primaries, gets the store with most of its data, or else the
 // least loaded one. The caller holds the mutex.

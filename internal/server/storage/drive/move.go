@@ -20,34 +20,36 @@ const (
 	moveBatchBytes = 4 << 20
 )
 
-// Balance moves fragments to their groups' primary drives, and groups to the drives that have too few. It calls
-// throttle with the size of each fragment before it moves that, and stops if throttle fails. Calls must not overlap.
-func (s *Set) Balance(ctx context.Context, throttle func(byteCount int) error) (err error) {
-	for group, stores := range s.planMoves() {
+// Balance moves fragments to their groups' primary drives, or else one group to a drive that has too few. It reports
+// whether it reassigned a group. It calls throttle with the size of each fragment first, and
+// stops if that fails. Calls must not overlap.
+func (s *Set) Balance(ctx context.Context, throttle func(byteCount int) error) (isReassigned bool, err error) {
+	isReassigned = s.reassignGroup()
+	for group, stores := range *s.layout.Load() {
 		for _, source := range stores[:len(stores)-1] {
 			err = errors.Join(err, s.moveGroup(ctx, group, source, throttle))
 		}
 	}
-	return err
+	return isReassigned, err
 }
 
-// planMoves returns the current layout. If no group has several holders, it first reassigns one if that lowers
-// the highest load.
-func (s *Set) planMoves() layout {
+// reassignGroup gives one group another primary, if that lowers the highest load and no group has several holders.
+func (s *Set) reassignGroup() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.updateLayout(nil)
 	current := *s.layout.Load()
 	for _, stores := range current {
 		if len(stores) > 1 {
-			return current
+			return false
 		}
 	}
 	load := measureLoad(listStores(s.drives), current)
 	if source, target := load.findMostLoaded(), load.findLeastLoaded(); load.getLoad(target, 1) < load.getLoad(source, 0) {
 		s.updateLayout(map[uint32]*fragment.Store{slices.Min(current.listGroups(source)): target})
+		return true
 	}
-	return *s.layout.Load()
+	return false
 }
 
 func (s *Set) moveGroup(ctx context.Context, group uint32, source *fragment.Store, throttle func(int) error) error {
@@ -94,6 +96,7 @@ func (s *Set) moveBatch(ctx context.Context, keys []fragment.Key, source, target
 	}
 	copies.Wait()
 	if s.getHolders(keys[0].Group).getPrimary() != target {
+		s.retainHolder(target)
 		return nil
 	}
 	_, err := source.Apply(erasures)

@@ -2,7 +2,6 @@ package drive
 
 import (
 	"bytes"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -51,15 +50,10 @@ func generateBlocks(r fragment.Range) (sealedBlocks []byte) {
 	return sealedBlocks
 }
 
-// mustPut retries like a client.
 func mustPut(t *testing.T, s *Set, r fragment.Range) {
-	for result := make(chan error, 1); ; {
-		s.Put(r, testOperation, generateBlocks(r), false, func(err error) { result <- err })
-		if err := <-result; !errors.Is(err, errcode.Unavailable) {
-			require.NoError(t, err)
-			return
-		}
-	}
+	result := make(chan error, 1)
+	s.Put(r, testOperation, generateBlocks(r), false, func(err error) { result <- err })
+	require.NoError(t, <-result)
 }
 
 func requireReadable(t *testing.T, s *Set, r fragment.Range) {
@@ -80,7 +74,10 @@ func TestSetMatchesModelWhileGroupsMove(t *testing.T) {
 	done := make(chan struct{})
 	stopMoves := sync.OnceFunc(func() { close(done); mover.Wait() })
 	defer func() { stopMoves(); require.NoError(t, s.Close()) }()
-	balance := func() error { return s.Balance(t.Context(), func(int) error { return nil }) }
+	balance := func() error {
+		_, err := s.Balance(t.Context(), func(int) error { return nil })
+		return err
+	}
 	mover.Go(func() {
 		for random := rand.New(rand.NewPCG(1, 0)); ; {
 			select {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/cockroachdb/pebble/v2/vfs/vfstest"
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -35,5 +36,33 @@ func TestFailedManifestWriteStopsOnlyStoreAndLosesNothing(t *testing.T) {
 		_, err := Open(s.options)
 		require.ErrorContains(t, err, syscall.EIO.Error())
 		requireReadable(t, openStore(t, disk), newRange(1, 0, 1))
+	}
+}
+
+// An open file would keep the drive from being unmounted.
+func TestStoreOnFailedDriveClosesEveryFile(t *testing.T) {
+	for workingCount := int64(0); workingCount < 1500; workingCount += 1 + workingCount/100 {
+		var operationCount atomic.Int64
+		disk, writeOpenFiles := vfstest.WithOpenFileTracking(vfs.NewMem())
+		s, err := Open(Options{Directory: testDirectory, SegmentSize: 64 << 10, CacheBytes: 32 << 10, FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind != errorfs.OpFileClose && operationCount.Add(1) > workingCount {
+				return syscall.EIO
+			}
+			return nil
+		}))})
+		for id := 0; err == nil; id++ {
+			r := newRange(id, 0, 4)
+			err = putBlocks(s, r, false)
+			_, _ = s.Apply([]Change{{Kind: Erase, Key: r.Key(), Blocks: NewBitmap(0, 1)}})
+			if id%4 == 0 {
+				_ = s.Compact(t.Context())
+			}
+		}
+		if s != nil {
+			require.Error(t, s.Close())
+		}
+		var openFiles strings.Builder
+		writeOpenFiles(&openFiles)
+		require.Empty(t, openFiles.String(), "the drive failed after %d operations", workingCount)
 	}
 }

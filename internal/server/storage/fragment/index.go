@@ -27,7 +27,7 @@ func encodeIndexKey(table byte, key Key) []byte {
 }
 
 func (s *Store) openIndex() (*pebble.DB, error) {
-	fs := s.manifestGuard.WrapFS(disk.NewSpaceRetryingFS(s.options.FS, s.waitForSpace), func() bool { return true })
+	fs := s.manifestGuard.WrapFS(disk.NewSpaceRetryingFS(s.indexFS, s.waitForSpace), func() bool { return true })
 	options := disk.NewPebbleOptions(disk.NewFailStopFS(fs, s.Fail), s.options.Logger, "fragment index", s.Fail)
 	options.CacheSize = s.options.CacheBytes / 4
 	options.MemTableSize = uint64(min(max(s.options.CacheBytes/256, 256<<10), 64<<20))

@@ -17,7 +17,7 @@ const maxReserveAttempts = 4
 // backpressure. useReserve lets it succeed when other puts fail with errcode.NoSpace.
 //
 // done is called once, when every block of r is durable or the put has failed. It can run before Put
-// returns or on the log's goroutine, so it must not block or call the store.
+// returns or on the log's goroutine, so it must not block, or call the store except for its statistics.
 func (s *Store) Put(r Range, operation Operation, sealedBlocks []byte, useReserve bool, done func(error)) {
 	if err := r.validateBuffer(sealedBlocks); err != nil {
 		done(err)

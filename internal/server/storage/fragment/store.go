@@ -71,6 +71,7 @@ type Store struct {
 	options Options
 	log     *segmentlog.Log
 	index   *pebble.DB
+	indexFS *disk.TrackingFS
 
 	ctx       context.Context // of the background tasks
 	cancel    context.CancelFunc
@@ -142,6 +143,7 @@ func Open(options Options) (*Store, error) {
 	s.cache.initialize(&s.mutex, options.CacheBytes/4*3)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.options.FS = disk.NewDescriptorRetryingFS(s.ctx, options.FS)
+	s.indexFS = &disk.TrackingFS{FS: s.options.FS}
 	if err := s.recoverState(); err != nil {
 		s.cancel()
 		if s.log != nil {
@@ -150,6 +152,7 @@ func Open(options Options) (*Store, error) {
 		if s.index != nil {
 			err = errors.Join(err, s.index.Close())
 		}
+		s.indexFS.CloseFiles()
 		return nil, fmt.Errorf("open fragment store %s: %w", options.Directory, err)
 	}
 	s.closeOnce = sync.OnceValue(s.close)
@@ -225,5 +228,6 @@ func (s *Store) shutDown() error {
 	err := errors.Join(s.log.Close(), s.Checkpoint())
 	s.markClosed()
 	s.indexUses.Wait()
+	defer s.indexFS.CloseFiles()
 	return errors.Join(err, s.index.Close())
 }
