@@ -27,7 +27,9 @@ func runUpdate(t *testing.T, test func(kv.Writer)) {
 	require.NoError(t, database.Store(1).Update(testEntry.Index, testEntry.Term, test))
 }
 
-func readTestVersion(kv.Reader, format.VolumeID, Object) (uint64, int64, bool) { return currentVersion, 0, true }
+func readTestVersion(kv.Reader, format.VolumeID, Object) (uint64, int64, bool) {
+	return currentVersion, 0, true
+}
 
 func newTestLeases(token, version uint64) []*wire.ReadLease {
 	return []*wire.ReadLease{{File: testObject.File[:], Token: token, Version: version}}
