@@ -68,7 +68,7 @@ func startMountWithWrapper(t *testing.T, cluster *devcluster.Cluster, cloneFlags
 	require.NoError(t, err)
 	m := &mountProcess{path: path, exited: make(chan struct{})}
 	var output bytes.Buffer
-	arguments := slices.Concat(wrapper, []string{devclustertest.GetExecutable(t), "mount", "--config", cluster.ConfigPath(), path}, flags)
+	arguments := slices.Concat(wrapper, []string{devclustertest.GetExecutable(t), "mount", "--config", cluster.ConfigPath(), "--leases", "on", path}, flags)
 	m.command = exec.Command(arguments[0], arguments[1:]...)
 	m.command.Stderr = &output
 	m.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM, Cloneflags: cloneFlags}
