@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
@@ -28,6 +29,8 @@ import (
 )
 
 const roundTrip = 30 * time.Millisecond
+
+var metaHosts = []string{"meta1", "meta2", "meta3"}
 
 // fixture has a distant holder and a nearby writer without leases. The clock is virtual and only the holder's link has a
 // delay, so elapsed time counts round trips.
@@ -250,6 +253,31 @@ func TestOwnChangesKeepLeases(t *testing.T) {
 	})
 }
 
+// Other clients see a change before its reply has reached the holder.
+func TestOwnChangeInProgressHidesWhatItAffects(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		id, ctx := f.createLeasedFile(), f.Context()
+		f.acquireLeases(func() { describeTree(f.T, f.holder, format.RootID) })
+		require.NoError(f, f.holder.WriteAt(ctx, id, []byte("old"), 0)) // It opens the session.
+		var changes errgroup.Group
+		changes.Go(func() error {
+			_, err := f.holder.Create(ctx, format.RootID, "a", namespace.NewInode{Mode: fs.ModeDir})
+			return err
+		})
+		time.Sleep(roundTrip * 2 / 3)
+		for _, volume := range []*client.Volume{f.writer, f.holder} {
+			_, err := volume.Lookup(ctx, format.RootID, "a")
+			require.NoError(f, err)
+		}
+
+		changes.Go(func() error { return f.holder.WriteAt(ctx, id, []byte("own"), 0) })
+		time.Sleep(roundTrip * 2 / 3)
+		require.Equal(f, "own", string(clienttest.ReadFile(f.T, f.writer, id)))
+		f.requireContents(id, "own")
+		require.NoError(f, changes.Wait())
+	})
+}
+
 func TestLateCopyOfOwnCommitIsRecalled(t *testing.T) {
 	runFixture(t, 1, func(f *fixture) {
 		id := f.createLeasedFile()
@@ -257,18 +285,25 @@ func TestLateCopyOfOwnCommitIsRecalled(t *testing.T) {
 		var lateCopy wire.CommitRequest
 		require.NoError(f, lateCopy.UnmarshalVTUnsafe(*f.lastCommit.Load()))
 		require.NotEmpty(f, lateCopy.OwnLeases.Tokens)
-		f.overwriteFile(id)
-		time.Sleep(4 * time.Second)
-		f.acquireLeases(func() { f.requireContents(id, "new") })
+		// The next commit names the same lease, and its outcome stays unknown.
+		f.cluster.Net.Isolate("holder")
+		ctx, cancel := context.WithTimeout(f.Context(), roundTrip)
+		defer cancel()
+		require.ErrorIs(f, f.holder.Truncate(ctx, id, 1), errcode.OutcomeUnknown)
+		time.Sleep(5 * time.Second) // The connection ends.
+		f.cluster.Net.Heal()
+		time.Sleep(3 * time.Second)
+		f.acquireLeases(func() { f.requireContents(id, "o") })
 
-		lateCopy.Operation.Sequence += 1000 // As if the first copy had not applied.
+		lateCopy.Operation.Sequence += 1000 // It stands for that commit.
 		lateCopy.ReadSet = nil
 		reply, err := metaclient.Call(f.Context(), f.holderClient.Meta(), 1, wire.Commit, &lateCopy)
 		require.NoError(f, err)
 		require.Equal(f, wire.CommitResponse_COMMITTED, reply.Status)
 		info, err := f.holder.StatContent(f.Context(), id)
 		require.NoError(f, err)
-		require.EqualValues(f, 1, info.Size)
+		require.EqualValues(f, 3, reply.State.Generation)
+		require.EqualValues(f, 3, info.Generation)
 	})
 }
 
@@ -287,8 +322,12 @@ func TestRecallCostsOneRoundTripOnce(t *testing.T) {
 
 func TestDeadHolderDelaysOneChange(t *testing.T) {
 	for name, injectFault := range map[string]func(*simnet.Net){
-		"paused":       func(net *simnet.Net) { net.Pause("holder") },
-		"lost recalls": func(net *simnet.Net) { net.PartitionOneWay([]string{"meta1", "meta2", "meta3"}, []string{"holder"}) },
+		"paused": func(net *simnet.Net) { net.Pause("holder") },
+		"lost renewals": func(net *simnet.Net) {
+			net.PartitionOneWay([]string{"holder"}, metaHosts)
+			time.Sleep(700 * time.Millisecond) // The last renewal returns without a recall.
+		},
+		"lost recalls": func(net *simnet.Net) { net.PartitionOneWay(metaHosts, []string{"holder"}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, 1, func(f *fixture) {
@@ -366,11 +405,23 @@ func TestNewLeaderWaitsOnlyForLeasedFiles(t *testing.T) {
 		leased, unleased := f.createLeasedFile(), clienttest.CreateFile(f.T, f.writer, nil)
 		// The deposed leader can still answer the holder.
 		leader := f.findShardLeader().Name
-		others := slices.DeleteFunc([]string{"meta1", "meta2", "meta3", "writer"}, func(host string) bool { return host == leader })
+		others := slices.DeleteFunc(append([]string{"writer"}, metaHosts...), func(host string) bool { return host == leader })
 		f.cluster.Net.Partition([]string{leader, "holder"}, others)
 		require.Less(f, f.overwriteFile(unleased), wire.ReadLeaseDuration)
 		require.InDelta(f, wire.ReadLeaseDuration, f.overwriteFile(leased), float64(time.Second/2))
 		f.requireNoCachedAnswer(leased)
+	})
+}
+
+func TestLeaderWithoutQuorumRenewsNothing(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		leader := f.findShardLeader()
+		request := &wire.RenewReadLeasesRequest{Shard: 1, Holder: &wire.LeaseHolder{Volume: 1, Id: 1}}
+		_, err := wire.RenewReadLeases.Call(f.Context(), f.administrator.Pool(), leader.GetAddress(), request)
+		require.NoError(f, err)
+		f.cluster.Net.Partition([]string{leader.Name}, metaHosts)
+		_, err = wire.RenewReadLeases.Call(f.Context(), f.administrator.Pool(), leader.GetAddress(), request)
+		require.Error(f, err)
 	})
 }
 
