@@ -2,7 +2,8 @@
 # Usage: deploy/check_upgrade.sh OLD_BINARY NEW_BINARY [NODE_ID...]
 #
 # Fills a local cluster with OLD_BINARY and upgrades one server at a time, while clients of both versions
-# share files. Then it checks their histories, reads everything back and snapshots the old data.
+# share files. Then it checks their histories, reads everything back and snapshots the old data. Last, it adds
+# metadata servers and shards under load.
 # NODE_ID... is the order of all seven servers; the default is storage first. A failure keeps the directory.
 set -euo pipefail
 if (($# != 2 && $# != 9)); then
@@ -42,18 +43,25 @@ check_tree() {
   rm -r copy
 }
 
-# start_load BINARY PROCESS_INDEX
+# start_load BINARY PROCESS_INDEX NAME
 start_load() {
-  "$1" chaos load --name upgrade --history "$2.jsonl" --process-index "$2" --process-count 2 --clients 4 --duration 0 &
+  "$1" chaos load --name "$3" --history "$2.jsonl" --process-index "$2" --process-count 2 --clients 4 --duration 0 &
   load_pids+=($!)
+}
+
+check_histories() {
+  kill -TERM "${load_pids[@]}"
+  for pid in "${load_pids[@]}"; do wait "$pid"; done
+  load_pids=()
+  "$new" chaos check 0.jsonl 1.jsonl
 }
 
 log_step "fill a cluster with $("$old" --version)"
 "$old" dev up --dir cluster --meta 3 --storage 4 --shards 2 --placement-groups 32 >/dev/null
 generate_tree
 "$old" put -r tree /old
-start_load "$old" 0
-start_load "$new" 1
+start_load "$old" 0 upgrade
+start_load "$new" 1 upgrade
 
 for node in "$@"; do
   log_step "upgrade $node"
@@ -75,10 +83,7 @@ done
 sleep 3
 
 log_step "check the histories"
-kill -TERM "${load_pids[@]}"
-for pid in "${load_pids[@]}"; do wait "$pid"; done
-load_pids=()
-"$new" chaos check 0.jsonl 1.jsonl
+check_histories
 
 log_step "read everything back with both versions"
 for binary in "$old" "$new"; do
@@ -94,4 +99,18 @@ echo overwritten | "$old" write --offset 4000 /old/sizes/1048577
 "$old" rm -r /old/many
 check_tree "$new" default:@upgraded/old
 "$new" fsck
+
+log_step "grow the cluster under load"
+rm 0.jsonl 1.jsonl
+start_load "$new" 0 growth
+start_load "$new" 1 growth
+for _ in 4 5 6; do "$new" dev add-meta --dir cluster; done
+"$new" drain meta-1
+"$new" cluster resize --shards 9
+"$new" status --wait --timeout 2m
+check_histories
+"$new" put -r tree /grown
+for path in /grown /new default:@upgraded/old; do check_tree "$new" "$path"; done
+"$new" fsck
+{ "$old" ls / 2>&1 || true; } | grep "upgrade this client"
 log_step passed

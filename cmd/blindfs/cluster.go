@@ -16,13 +16,13 @@ import (
 func newClusterCommand(app *application) *cobra.Command {
 	return newParentCommand("cluster", "Set up a cluster on several machines, and change its servers",
 		newClusterInitCommand(), newIssueCommand(), newClusterJoinCommand(), newAddStorageCommand(), newRemoveStorageCommand(app), newAddOperatorCommand(),
-		newAddMetaCommand(app), newRemoveMetaCommand(app), newMoveShardCommand(app),
+		newAddMetaCommand(app), newRemoveMetaCommand(app), newMoveShardCommand(app), newResizeCommand(app),
 		newReplaceMetaCommand(app), newForceRejoinCommand(app), newRenewCommand(app), newRevokeServerCommand(app), newRevokeAdministratorCommand(app))
 }
 
 func addLayoutFlags(command *cobra.Command, layout *deployment.Layout) {
 	flags := command.Flags()
-	flags.Uint32Var(&layout.ShardCount, "shards", 0, "number of metadata shards; never changes (default 4, or about 2 per metadata server)")
+	flags.Uint32Var(&layout.ShardCount, "shards", 0, "number of metadata shards; 'cluster resize' adds more (default 4, or about 2 per metadata server)")
 	flags.Uint32Var(&layout.ReplicaCount, "replicas", 0, "number of metadata servers that hold each shard: 3 or 5 (default 5, if there are as many)")
 	flags.Uint32Var(&layout.PlacementGroupCount, "placement-groups", 0, "number of placement groups; never changes (default: 25 to 50 per storage server, and at least 256)")
 	flags.Var((*sizeFlag)(&layout.CapacityBytes), "capacity", "limit of each storage server's disk use (default: the disk)")

@@ -66,3 +66,24 @@ another shard the other way.`,
 		}),
 	}
 }
+
+func newResizeCommand(app *application) *cobra.Command {
+	var request wire.ResizeMetadataRequest
+	command := &cobra.Command{
+		Use:   "resize [--shards N] [--replicas 3|5]",
+		Short: "Add metadata shards, or change their number of replicas",
+		Long: `Resize starts the change while the cluster serves clients; 'status --wait' waits for the end. Added shards
+take their share of new files, and existing files stay in theirs. Shards cannot be removed, and clients
+of the first release cannot use a cluster with added shards.`,
+		Example: "  blindfs cluster resize --shards 29",
+		Args:    cobra.NoArgs,
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {
+			_, err := callCluster(command.Context(), c, wire.ResizeMetadata, &request)
+			return err
+		}),
+	}
+	command.Flags().Uint32Var(&request.ShardCount, "shards", 0, "new total number of shards, at most 256")
+	command.Flags().Uint32Var(&request.ReplicaCount, "replicas", 0, "number of metadata servers that hold each shard: 3 or 5")
+	command.MarkFlagsOneRequired("shards", "replicas")
+	return command
+}

@@ -45,7 +45,7 @@ func Restore(ctx context.Context, c *client.Client, input io.Reader) (Summary, e
 	if base := stream.header.Base; base != nil {
 		return Summary{}, errcode.New(errcode.InvalidArgument, "the backup is incremental; merge it with a full backup of snapshot %q first", base.Name)
 	}
-	cluster, err := call(ctx, c, format.ClusterGroup, wire.GetCluster, &wire.GetClusterRequest{})
+	cluster, err := refreshCluster(ctx, c)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -75,6 +75,12 @@ func Restore(ctx context.Context, c *client.Client, input io.Reader) (Summary, e
 	return summary, err
 }
 
+func refreshCluster(ctx context.Context, c *client.Client) (*wire.ClusterInfo, error) {
+	ctx, cancel := c.WithTimeout(ctx)
+	defer cancel()
+	return c.Meta().RefreshCluster(ctx)
+}
+
 // Abandon deletes what an unfinished restore of a backup has stored. It reads only the header.
 func Abandon(ctx context.Context, c *client.Client, input io.Reader) error {
 	stream, err := newStreamReader(input)
@@ -87,6 +93,9 @@ func Abandon(ctx context.Context, c *client.Client, input io.Reader) error {
 func (r *importer) restoreRecord(ctx context.Context, tasks *errgroup.Group, record *wire.BackupRecord) (err error) {
 	switch content := record.Content.(type) {
 	case *wire.BackupRecord_Window:
+		if shard, count := r.getShard(content.Window), r.client.Meta().GetCachedCluster().CountShards(); shard > count {
+			return errcode.New(errcode.InvalidArgument, "the backup has a file of shard %d, but the cluster has %d shards; run 'blindfs cluster resize --shards N' with the source cluster's count, and restore again", shard, count)
+		}
 		if r.uncertainCount > 0 {
 			if isMapped, err := r.settleWindow(ctx, content.Window); err != nil || isMapped {
 				return err

@@ -40,7 +40,7 @@ func (c *Checkpoint) GetCompletedPercent() int {
 
 // bindCluster initializes a zero checkpoint for cluster, and rejects one that belongs to another cluster.
 func (c *Checkpoint) bindCluster(cluster *wire.ClusterInfo) error {
-	clusterID, listingCount := cluster.Placement.GetClusterId(), int(cluster.ShardCount)*len(cluster.Placement.GetGroups())
+	clusterID, listingCount := cluster.Placement.GetClusterId(), int(cluster.CountShards())*len(cluster.Placement.GetGroups())
 	if c.ListingCount == 0 {
 		*c = Checkpoint{ClusterID: clusterID, ListingCount: listingCount, PageTokens: map[int][]byte{}}
 	}

@@ -116,7 +116,7 @@ func (t *Tree) createInode(ctx context.Context, c *creation) (Info, error) {
 
 // prepareContents sets the file ID of an attempt. For a regular file, it has committed contents.
 func (t *Tree) prepareContents(ctx context.Context, c *creation) (content.Info, error) {
-	c.id = format.NewFileID()
+	c.id = t.volume.Client.NewFileID()
 	if !c.inode.Mode.IsRegular() {
 		return content.Info{}, nil
 	}

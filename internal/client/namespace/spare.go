@@ -57,7 +57,7 @@ func (t *Tree) takeSpareFile(sessionID uint64) (spare spareFile, ok bool) {
 // addSpareFile commits a spare file and labels it with sessionID. If the session is replaced meanwhile, the label
 // is that of an expired session, so takeSpareFile discards the file.
 func (t *Tree) addSpareFile(ctx context.Context, sessionID uint64) {
-	id := format.NewFileID()
+	id := t.volume.Client.NewFileID()
 	contents, err := t.contents.CreateContent(ctx, id, nil)
 	s := &t.spares
 	s.mutex.Lock()

@@ -96,6 +96,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		return nil, fmt.Errorf("connect to %v: %w", config.MetaAddresses, err)
 	}
 	c.shardCount, c.hasRelay = cluster.ShardCount, !cluster.IsRelayDisabled
+	c.StartTask(c.meta.FollowCluster)
 	if config.Credentials != nil {
 		c.maintainCredentials(ctx)
 	}
@@ -114,7 +115,12 @@ func (c *Client) Storage() *replica.Client { return c.storage }
 // Pool returns the connections to all servers.
 func (c *Client) Pool() *rpc.Pool { return c.pool }
 
-// ShardCount returns the number of the cluster's shards.
+// NewFileID returns a random ID in any of the known shards.
+func (c *Client) NewFileID() format.FileID {
+	return format.NewFileIDAmong(c.shardCount, c.meta.GetCachedCluster().CountShards())
+}
+
+// ShardCount returns the number of the cluster's initial shards.
 func (c *Client) ShardCount() uint32 { return c.shardCount }
 
 // HasRelay reports whether the metadata servers transfer blocks for clients.

@@ -105,16 +105,6 @@ func SplitRange(firstBlock, blockCount, alignment uint64) iter.Seq2[uint64, uint
 	}
 }
 
-// GetFileShard returns the shard that holds the contents of file.
-func GetFileShard(file FileID, shardCount uint32) uint32 {
-	return 1 + uint32(binary.BigEndian.Uint64(file[:8])%uint64(shardCount))
-}
-
-// GetVolumeShard returns the shard that holds the directory tree of volume.
-func GetVolumeShard(volume VolumeID, shardCount uint32) uint32 {
-	return 1 + uint32(uint64(volume)%uint64(shardCount))
-}
-
 // GetPlacementGroup returns the placement group that stores a block. Consecutive stripes map to
 // consecutive groups, from a starting point that the random file ID selects.
 func GetPlacementGroup(file FileID, blockIndex uint64, groupCount uint32) uint32 {

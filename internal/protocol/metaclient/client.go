@@ -7,12 +7,14 @@ package metaclient
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/retry"
@@ -22,6 +24,11 @@ import (
 
 // MinWANRoundTrip is above the round-trip time of a data center, and below that of a home or office link.
 const MinWANRoundTrip = 5 * time.Millisecond
+
+const (
+	followInterval = time.Minute
+	followTimeout  = 5 * time.Second
+)
 
 // Client is safe for concurrent use. It has no goroutines, so it needs no Close.
 type Client struct {
@@ -64,11 +71,32 @@ func (c *Client) GetCluster(ctx context.Context) (*wire.ClusterInfo, error) {
 	})
 }
 
+// GetCachedCluster returns the last layout that was fetched, however stale, or nil.
+func (c *Client) GetCachedCluster() *wire.ClusterInfo {
+	if cache := c.cluster.Load(); cache != nil {
+		return cache.info
+	}
+	return nil
+}
+
 // RefreshCluster returns the result of a linearizable read that begins after the call. Concurrent
 // callers share reads.
 func (c *Client) RefreshCluster(ctx context.Context) (*wire.ClusterInfo, error) {
 	begunCount := c.refreshCount.Load()
 	return c.loadCluster(ctx, func(cache *clusterCache) bool { return cache.refreshNumber > begunCount })
+}
+
+// FollowCluster refreshes the cache until ctx ends, so that even an idle node learns of new metadata servers
+// before the ones that it knows are removed.
+func (c *Client) FollowCluster(ctx context.Context) {
+	load := c.GetCluster
+	for range periodic.ImmediateTicks(ctx, followInterval) {
+		// Other refreshes wait for this one, so it must not outlast an outage.
+		loadContext, cancel := context.WithTimeout(ctx, followTimeout)
+		_, _ = load(loadContext)
+		cancel()
+		load = c.RefreshCluster
+	}
 }
 
 // HasFeatureLevel reports whether every server, storage servers included, supports level. It uses the
@@ -113,12 +141,13 @@ func (c *Client) loadCluster(ctx context.Context, isFresh func(*clusterCache) bo
 // fetchCluster asks any server, because after a change all clients need the placement map at once. The
 // map is sent only if it differs from the cached one.
 func (c *Client) fetchCluster(ctx context.Context) (*wire.ClusterInfo, error) {
-	var known *wire.PlacementMap
-	if cache := c.cluster.Load(); cache != nil {
-		known = cache.info.Placement
-	}
-	request := &wire.GetClusterRequest{KnownEpoch: known.GetEpoch()}
+	known := c.GetCachedCluster().GetPlacement()
+	request := &wire.GetClusterRequest{KnownEpoch: known.GetEpoch(), SupportsAddedShards: known.GetMetaFeatureLevel() >= format.FeatureLevel1}
 	info, _, err := route(ctx, c, format.ClusterGroup, c.selectReplica(), wire.GetCluster, request)
+	if errors.Is(err, errcode.UnsupportedVersion) && !request.SupportsAddedShards {
+		request.SupportsAddedShards = true
+		info, _, err = route(ctx, c, format.ClusterGroup, c.selectReplica(), wire.GetCluster, request)
+	}
 	if err != nil {
 		return nil, err
 	}

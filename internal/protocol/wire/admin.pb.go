@@ -1042,6 +1042,60 @@ func (x *MoveShardRequest) GetTarget() string {
 	return ""
 }
 
+// ResizeMetadataRequest returns before the change is complete. A field that is 0 changes nothing.
+type ResizeMetadataRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The total number of shards, which cannot decrease.
+	ShardCount    uint32 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	ReplicaCount  uint32 `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResizeMetadataRequest) Reset() {
+	*x = ResizeMetadataRequest{}
+	mi := &file_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResizeMetadataRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResizeMetadataRequest) ProtoMessage() {}
+
+func (x *ResizeMetadataRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResizeMetadataRequest.ProtoReflect.Descriptor instead.
+func (*ResizeMetadataRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ResizeMetadataRequest) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *ResizeMetadataRequest) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
 // ListVolumesRequest reads one page of the caller's volumes, in order of name.
 type ListVolumesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1055,7 +1109,7 @@ type ListVolumesRequest struct {
 
 func (x *ListVolumesRequest) Reset() {
 	*x = ListVolumesRequest{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1121,7 @@ func (x *ListVolumesRequest) String() string {
 func (*ListVolumesRequest) ProtoMessage() {}
 
 func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1134,7 @@ func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesRequest.ProtoReflect.Descriptor instead.
 func (*ListVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListVolumesRequest) GetAfter() string {
@@ -1107,7 +1161,7 @@ type ListVolumesResponse struct {
 
 func (x *ListVolumesResponse) Reset() {
 	*x = ListVolumesResponse{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1173,7 @@ func (x *ListVolumesResponse) String() string {
 func (*ListVolumesResponse) ProtoMessage() {}
 
 func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1186,7 @@ func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesResponse.ProtoReflect.Descriptor instead.
 func (*ListVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListVolumesResponse) GetVolumes() []*Volume {
@@ -1243,7 +1297,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x10MoveShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x16\n" +
-	"\x06target\x18\x03 \x01(\tR\x06target\"D\n" +
+	"\x06target\x18\x03 \x01(\tR\x06target\"]\n" +
+	"\x15ResizeMetadataRequest\x12\x1f\n" +
+	"\vshard_count\x18\x01 \x01(\rR\n" +
+	"shardCount\x12#\n" +
+	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\"D\n" +
 	"\x12ListVolumesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x18\n" +
 	"\adeleted\x18\x1e \x01(\bR\adeleted\"@\n" +
@@ -1262,36 +1320,37 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_admin_proto_goTypes = []any{
-	(*HeartbeatRequest)(nil),    // 0: blindfs.HeartbeatRequest
-	(*MoveReport)(nil),          // 1: blindfs.MoveReport
-	(*HeartbeatResponse)(nil),   // 2: blindfs.HeartbeatResponse
-	(*StorageUsage)(nil),        // 3: blindfs.StorageUsage
-	(*StorageStatus)(nil),       // 4: blindfs.StorageStatus
-	(*DriveStatus)(nil),         // 5: blindfs.DriveStatus
-	(*GroupStatus)(nil),         // 6: blindfs.GroupStatus
-	(*ClusterStatus)(nil),       // 7: blindfs.ClusterStatus
-	(*NodeStatus)(nil),          // 8: blindfs.NodeStatus
-	(*DrainServerRequest)(nil),  // 9: blindfs.DrainServerRequest
-	(*RemoveServerRequest)(nil), // 10: blindfs.RemoveServerRequest
-	(*MoveShardRequest)(nil),    // 11: blindfs.MoveShardRequest
-	(*ListVolumesRequest)(nil),  // 12: blindfs.ListVolumesRequest
-	(*ListVolumesResponse)(nil), // 13: blindfs.ListVolumesResponse
-	(*PlacementMap)(nil),        // 14: blindfs.PlacementMap
-	(*Volume)(nil),              // 15: blindfs.Volume
+	(*HeartbeatRequest)(nil),      // 0: blindfs.HeartbeatRequest
+	(*MoveReport)(nil),            // 1: blindfs.MoveReport
+	(*HeartbeatResponse)(nil),     // 2: blindfs.HeartbeatResponse
+	(*StorageUsage)(nil),          // 3: blindfs.StorageUsage
+	(*StorageStatus)(nil),         // 4: blindfs.StorageStatus
+	(*DriveStatus)(nil),           // 5: blindfs.DriveStatus
+	(*GroupStatus)(nil),           // 6: blindfs.GroupStatus
+	(*ClusterStatus)(nil),         // 7: blindfs.ClusterStatus
+	(*NodeStatus)(nil),            // 8: blindfs.NodeStatus
+	(*DrainServerRequest)(nil),    // 9: blindfs.DrainServerRequest
+	(*RemoveServerRequest)(nil),   // 10: blindfs.RemoveServerRequest
+	(*MoveShardRequest)(nil),      // 11: blindfs.MoveShardRequest
+	(*ResizeMetadataRequest)(nil), // 12: blindfs.ResizeMetadataRequest
+	(*ListVolumesRequest)(nil),    // 13: blindfs.ListVolumesRequest
+	(*ListVolumesResponse)(nil),   // 14: blindfs.ListVolumesResponse
+	(*PlacementMap)(nil),          // 15: blindfs.PlacementMap
+	(*Volume)(nil),                // 16: blindfs.Volume
 }
 var file_admin_proto_depIdxs = []int32{
 	1,  // 0: blindfs.HeartbeatRequest.moves:type_name -> blindfs.MoveReport
 	3,  // 1: blindfs.HeartbeatRequest.usage:type_name -> blindfs.StorageUsage
-	14, // 2: blindfs.HeartbeatResponse.placement:type_name -> blindfs.PlacementMap
+	15, // 2: blindfs.HeartbeatResponse.placement:type_name -> blindfs.PlacementMap
 	3,  // 3: blindfs.StorageStatus.usage:type_name -> blindfs.StorageUsage
 	6,  // 4: blindfs.StorageStatus.groups:type_name -> blindfs.GroupStatus
 	5,  // 5: blindfs.StorageStatus.drives:type_name -> blindfs.DriveStatus
 	8,  // 6: blindfs.ClusterStatus.nodes:type_name -> blindfs.NodeStatus
 	3,  // 7: blindfs.NodeStatus.usage:type_name -> blindfs.StorageUsage
 	5,  // 8: blindfs.NodeStatus.drives:type_name -> blindfs.DriveStatus
-	15, // 9: blindfs.ListVolumesResponse.volumes:type_name -> blindfs.Volume
+	16, // 9: blindfs.ListVolumesResponse.volumes:type_name -> blindfs.Volume
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -1312,7 +1371,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

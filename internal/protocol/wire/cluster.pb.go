@@ -23,9 +23,10 @@ const (
 
 // ClusterInfo is what a node needs to route requests. It is read linearizably.
 type ClusterInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardCount    uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	MetaAddresses []string               `protobuf:"bytes,2,rep,name=meta_addresses,json=metaAddresses,proto3" json:"meta_addresses,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of initial shards. PlacementMap.added_shard_count more follow them.
+	ShardCount    uint32   `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	MetaAddresses []string `protobuf:"bytes,2,rep,name=meta_addresses,json=metaAddresses,proto3" json:"meta_addresses,omitempty"`
 	// Absent if its epoch is the request's known_epoch.
 	Placement *PlacementMap `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
 	// The certificate names of the servers at meta_addresses.
@@ -158,9 +159,11 @@ func (x *GroupServers) GetServers() []uint32 {
 type GetClusterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The epoch of the placement map that the caller has, or 0.
-	KnownEpoch    uint64 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KnownEpoch uint64 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	// Required once shards were added, and unknown below feature level 1.
+	SupportsAddedShards bool `protobuf:"varint,50,opt,name=supports_added_shards,json=supportsAddedShards,proto3" json:"supports_added_shards,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetClusterRequest) Reset() {
@@ -200,6 +203,13 @@ func (x *GetClusterRequest) GetKnownEpoch() uint64 {
 	return 0
 }
 
+func (x *GetClusterRequest) GetSupportsAddedShards() bool {
+	if x != nil {
+		return x.SupportsAddedShards
+	}
+	return false
+}
+
 // PlacementMap assigns each placement group to storage servers.
 type PlacementMap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -214,10 +224,10 @@ type PlacementMap struct {
 	// The feature level that every metadata server supports, and the one that every server supports. Neither decreases.
 	MetaFeatureLevel uint32 `protobuf:"varint,5,opt,name=meta_feature_level,json=metaFeatureLevel,proto3" json:"meta_feature_level,omitempty"`
 	FeatureLevel     uint32 `protobuf:"varint,6,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
-	// The number of metadata servers that have ever been added. A node that sees it change fetches their addresses.
-	AddedMetaCount uint32 `protobuf:"varint,50,opt,name=added_meta_count,json=addedMetaCount,proto3" json:"added_meta_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of shards that take files beside the initial ones. It never decreases.
+	AddedShardCount uint32 `protobuf:"varint,51,opt,name=added_shard_count,json=addedShardCount,proto3" json:"added_shard_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PlacementMap) Reset() {
@@ -292,9 +302,9 @@ func (x *PlacementMap) GetFeatureLevel() uint32 {
 	return 0
 }
 
-func (x *PlacementMap) GetAddedMetaCount() uint32 {
+func (x *PlacementMap) GetAddedShardCount() uint32 {
 	if x != nil {
-		return x.AddedMetaCount
+		return x.AddedShardCount
 	}
 	return 0
 }
@@ -1007,10 +1017,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\x11is_relay_disabled\x18( \x01(\bR\x0fisRelayDisabled\x12-\n" +
 	"\x06groups\x182 \x03(\v2\x15.blindfs.GroupServersR\x06groups\"(\n" +
 	"\fGroupServers\x12\x18\n" +
-	"\aservers\x18\x01 \x03(\rR\aservers\"4\n" +
+	"\aservers\x18\x01 \x03(\rR\aservers\"h\n" +
 	"\x11GetClusterRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
-	"knownEpoch\"\xa3\x02\n" +
+	"knownEpoch\x122\n" +
+	"\x15supports_added_shards\x182 \x01(\bR\x13supportsAddedShards\"\xa5\x02\n" +
 	"\fPlacementMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\aservers\x18\x02 \x03(\v2\x16.blindfs.StorageServerR\aservers\x12/\n" +
@@ -1018,8 +1029,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12,\n" +
 	"\x12meta_feature_level\x18\x05 \x01(\rR\x10metaFeatureLevel\x12#\n" +
-	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\x12(\n" +
-	"\x10added_meta_count\x182 \x01(\rR\x0eaddedMetaCount\"\xed\x01\n" +
+	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\x12*\n" +
+	"\x11added_shard_count\x183 \x01(\rR\x0faddedShardCount\"\xed\x01\n" +
 	"\rStorageServer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +

@@ -195,6 +195,18 @@ func (m *GetClusterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SupportsAddedShards {
+		i--
+		if m.SupportsAddedShards {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.KnownEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownEpoch))
 		i--
@@ -233,12 +245,12 @@ func (m *PlacementMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AddedMetaCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddedMetaCount))
+	if m.AddedShardCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddedShardCount))
 		i--
 		dAtA[i] = 0x3
 		i--
-		dAtA[i] = 0x90
+		dAtA[i] = 0x98
 	}
 	if m.FeatureLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureLevel))
@@ -1038,6 +1050,9 @@ func (m *GetClusterRequest) SizeVT() (n int) {
 	if m.KnownEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownEpoch))
 	}
+	if m.SupportsAddedShards {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1072,8 +1087,8 @@ func (m *PlacementMap) SizeVT() (n int) {
 	if m.FeatureLevel != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureLevel))
 	}
-	if m.AddedMetaCount != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.AddedMetaCount))
+	if m.AddedShardCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AddedShardCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1747,6 +1762,26 @@ func (m *GetClusterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportsAddedShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SupportsAddedShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1933,11 +1968,11 @@ func (m *PlacementMap) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 50:
+		case 51:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AddedMetaCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedShardCount", wireType)
 			}
-			m.AddedMetaCount = 0
+			m.AddedShardCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1947,7 +1982,7 @@ func (m *PlacementMap) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.AddedMetaCount |= uint32(b&0x7F) << shift
+				m.AddedShardCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -131,11 +131,13 @@ func (x *OperationID) GetNonce() uint64 {
 
 // AbortRequest finishes an operation unless it has applied already.
 type AbortRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Operation     *OperationID           `protobuf:"bytes,2,opt,name=operation,proto3" json:"operation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Operation *OperationID           `protobuf:"bytes,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	// As in GetClusterRequest.
+	SupportsAddedShards bool `protobuf:"varint,50,opt,name=supports_added_shards,json=supportsAddedShards,proto3" json:"supports_added_shards,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *AbortRequest) Reset() {
@@ -180,6 +182,13 @@ func (x *AbortRequest) GetOperation() *OperationID {
 		return x.Operation
 	}
 	return nil
+}
+
+func (x *AbortRequest) GetSupportsAddedShards() bool {
+	if x != nil {
+		return x.SupportsAddedShards
+	}
+	return false
 }
 
 type AbortResponse struct {
@@ -245,10 +254,11 @@ const file_common_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x06R\bsequence\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"X\n" +
+	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"\x8c\x01\n" +
 	"\fAbortRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x122\n" +
-	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\"N\n" +
+	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\x122\n" +
+	"\x15supports_added_shards\x182 \x01(\bR\x13supportsAddedShards\"N\n" +
 	"\rAbortResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12#\n" +
 	"\rsealed_result\x18\x02 \x01(\fR\fsealedResultB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"

@@ -2086,8 +2086,10 @@ type NamespaceCommand_ReclaimOrphans struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ThroughSequence uint64                 `protobuf:"varint,1,opt,name=through_sequence,json=throughSequence,proto3" json:"through_sequence,omitempty"`
 	ShardCount      uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set only from feature level 1 on.
+	HasAddedShards bool `protobuf:"varint,50,opt,name=has_added_shards,json=hasAddedShards,proto3" json:"has_added_shards,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NamespaceCommand_ReclaimOrphans) Reset() {
@@ -2132,6 +2134,13 @@ func (x *NamespaceCommand_ReclaimOrphans) GetShardCount() uint32 {
 		return x.ShardCount
 	}
 	return 0
+}
+
+func (x *NamespaceCommand_ReclaimOrphans) GetHasAddedShards() bool {
+	if x != nil {
+		return x.HasAddedShards
+	}
+	return false
 }
 
 // TrimTombstones removes a batch of the tombstones that the target shard has applied.
@@ -2352,17 +2361,18 @@ const file_namespace_proto_rawDesc = "" +
 	"\x04Hold\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
-	"\arelease\x18\x03 \x01(\bR\arelease\"\xad\x04\n" +
+	"\arelease\x18\x03 \x01(\bR\arelease\"\xd8\x04\n" +
 	"\x10NamespaceCommand\x129\n" +
 	"\x06change\x18\x01 \x01(\v2\x1f.blindfs.ChangeNamespaceRequestH\x00R\x06change\x12@\n" +
 	"\fupdate_holds\x18\x02 \x01(\v2\x1b.blindfs.UpdateHoldsRequestH\x00R\vupdateHolds\x12)\n" +
 	"\x0frelease_session\x18\x03 \x01(\x04H\x00R\x0ereleaseSession\x12S\n" +
 	"\x0freclaim_orphans\x18\x04 \x01(\v2(.blindfs.NamespaceCommand.ReclaimOrphansH\x00R\x0ereclaimOrphans\x12S\n" +
-	"\x0ftrim_tombstones\x18\x05 \x01(\v2(.blindfs.NamespaceCommand.TrimTombstonesH\x00R\x0etrimTombstones\x1a\\\n" +
+	"\x0ftrim_tombstones\x18\x05 \x01(\v2(.blindfs.NamespaceCommand.TrimTombstonesH\x00R\x0etrimTombstones\x1a\x86\x01\n" +
 	"\x0eReclaimOrphans\x12)\n" +
 	"\x10through_sequence\x18\x01 \x01(\x04R\x0fthroughSequence\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
-	"shardCount\x1a^\n" +
+	"shardCount\x12(\n" +
+	"\x10has_added_shards\x182 \x01(\bR\x0ehasAddedShards\x1a^\n" +
 	"\x0eTrimTombstones\x12!\n" +
 	"\ftarget_shard\x18\x01 \x01(\rR\vtargetShard\x12)\n" +
 	"\x10through_sequence\x18\x02 \x01(\x04R\x0fthroughSequenceB\t\n" +

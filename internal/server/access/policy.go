@@ -104,6 +104,7 @@ func listRules() []rule {
 		newScopeRule(wire.ReplaceMember, ScopeCluster),
 		newScopeRule(wire.GetStatus, ScopeCluster),
 		newScopeRule(wire.AddMetaServer, ScopeCluster),
+		newScopeRule(wire.ResizeMetadata, ScopeCluster),
 		newScopeRule(wire.MoveShard, ScopeCluster),
 		newScopeRule(wire.DrainServer, ScopeCluster),
 		newScopeRule(wire.RemoveServer, ScopeCluster),

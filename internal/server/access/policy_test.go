@@ -103,6 +103,7 @@ func listProbes(volume uint64) []probe {
 		newProbe(wire.SyncMetaCredentials, clusterAdministrator, &wire.ServerCredentials{Certificate: []byte{0}}),
 		newProbe(wire.RemoveServer, clusterAdministrator, &wire.RemoveServerRequest{}),
 		newProbe(wire.AddMetaServer, clusterAdministrator, &wire.MetaMember{}),
+		newProbe(wire.ResizeMetadata, clusterAdministrator, &wire.ResizeMetadataRequest{}),
 		newProbe(wire.MoveShard, clusterAdministrator, &wire.MoveShardRequest{}),
 		newProbe(wire.DrainServer, clusterAdministrator, &wire.DrainServerRequest{}),
 		newProbe(wire.CreateVolume, clusterAdministrator, &wire.Volume{}),

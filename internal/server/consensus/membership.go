@@ -168,11 +168,6 @@ func newUnknownMemberError(name string) error {
 // GetMembers returns the members with their current addresses. The caller must not modify the result.
 func (n *Node) GetMembers() []Member { return n.getView().members }
 
-// CountAddedMembers returns the number of servers that have ever been added to the cluster.
-func (n *Node) CountAddedMembers() int {
-	return len(n.GetTopology().Members) - len(n.membership.founders)
-}
-
 // GetTopology returns the newest topology that this server knows. It includes every change that a read of group 0
 // has seen. The caller must not modify it.
 func (n *Node) GetTopology() *wire.Topology { return n.getView().Topology }

@@ -34,7 +34,7 @@ func (s *Server) handleReadChanges(ctx context.Context, _ rpc.Peer, request *wir
 
 // getCurrentShard returns a shard after waitForCommits.
 func (s *Server) getCurrentShard(ctx context.Context, index uint32) (*shard, error) {
-	target, err := s.parseShard(index)
+	target, err := s.parseShard(ctx, index)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +63,7 @@ func (s *Server) handleGetGroupDigest(ctx context.Context, _ rpc.Peer, request *
 }
 
 func (s *Server) handleResolveFragments(ctx context.Context, _ rpc.Peer, request *wire.ResolveFragmentsRequest) (*wire.ResolveFragmentsResponse, error) {
-	target, err := s.parseShard(request.Shard)
+	target, err := s.parseShard(ctx, request.Shard)
 	if err != nil {
 		return nil, err
 	}

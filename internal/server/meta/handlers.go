@@ -5,6 +5,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
 
@@ -58,12 +59,17 @@ func (s *Server) handleUnpin(ctx context.Context, _ rpc.Peer, request *wire.Unpi
 }
 
 func (s *Server) handleAbort(ctx context.Context, _ rpc.Peer, request *wire.AbortRequest) (*wire.AbortResponse, error) {
-	target, err := s.parseShard(request.Shard)
+	target, err := s.parseShard(ctx, request.Shard)
 	if err != nil {
 		return nil, err
 	}
 	if err := session.Validate(request.Operation); err != nil {
 		return nil, err
 	}
-	return proposeCommand[wire.AbortResponse](ctx, target, kindAbort, request)
+	response, err := proposeCommand[wire.AbortResponse](ctx, target, kindAbort, request)
+	// The log has the topology before any added shard opens, so this check must follow the command.
+	if err == nil && !response.Applied && !request.SupportsAddedShards && s.router.GetShardCount() > s.config.ShardCount {
+		return nil, cluster.NewOutdatedClientError()
+	}
+	return response, err
 }

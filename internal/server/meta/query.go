@@ -25,7 +25,7 @@ func (s *Server) handleQueryShard(ctx context.Context, caller rpc.Peer, query *w
 	if err := s.router.CheckCaller(caller); err != nil {
 		return nil, err
 	}
-	target, err := s.parseShard(query.Shard)
+	target, err := s.parseShard(ctx, query.Shard)
 	if err != nil {
 		return nil, err
 	}

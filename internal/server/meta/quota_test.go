@@ -58,36 +58,38 @@ func (f *quotaFixture) createFiles(count int) (files []format.FileID) {
 }
 
 func TestQuotaRefusesOnlyGrowth(t *testing.T) {
-	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
-		ctx, f := t.Context(), newQuotaFixture(t, cluster, 20)
-		files := f.createFiles(10)
-		time.Sleep(time.Second)
-		require.ErrorIs(t, f.Truncate(ctx, files[0], 11*format.BlockSize), errcode.NoSpace)
-		require.NoError(t, f.Truncate(ctx, files[0], 10*format.BlockSize))
-		require.EqualValues(t, 20, f.getUsedBlocks())
-		time.Sleep(time.Second)
-		for _, file := range files {
-			_, err := f.Append(ctx, file, make([]byte, format.BlockSize))
-			require.ErrorIs(t, err, errcode.NoSpace)
-		}
-		_, err := f.Create(ctx, format.RootID, "new", namespace.NewInode{})
+	simcluster.Run(t, simcluster.Options{}, checkQuotaRefusesOnlyGrowth)
+}
+
+func checkQuotaRefusesOnlyGrowth(t *testing.T, cluster *simcluster.Cluster) {
+	ctx, f := t.Context(), newQuotaFixture(t, cluster, 20)
+	files := f.createFiles(10)
+	time.Sleep(time.Second)
+	require.ErrorIs(t, f.Truncate(ctx, files[0], 11*format.BlockSize), errcode.NoSpace)
+	require.NoError(t, f.Truncate(ctx, files[0], 10*format.BlockSize))
+	require.EqualValues(t, 20, f.getUsedBlocks())
+	time.Sleep(time.Second)
+	for _, file := range files {
+		_, err := f.Append(ctx, file, make([]byte, format.BlockSize))
 		require.ErrorIs(t, err, errcode.NoSpace)
+	}
+	_, err := f.Create(ctx, format.RootID, "new", namespace.NewInode{})
+	require.ErrorIs(t, err, errcode.NoSpace)
 
-		f.setLimit(1)
-		require.NoError(t, f.WriteAt(ctx, files[0], make([]byte, 5000), 100))
-		_, err = f.Append(ctx, files[1], []byte("within the edge block"))
-		require.NoError(t, err)
-		require.NoError(t, f.Truncate(ctx, files[0], 4*format.BlockSize))
-		require.EqualValues(t, 14, f.getUsedBlocks())
-		for index := range files {
-			require.NoError(t, f.Unlink(ctx, format.RootID, fmt.Sprint(index)))
-		}
-		time.Sleep(20 * time.Second)
-		require.Zero(t, f.getUsedBlocks())
+	f.setLimit(1)
+	require.NoError(t, f.WriteAt(ctx, files[0], make([]byte, 5000), 100))
+	_, err = f.Append(ctx, files[1], []byte("within the edge block"))
+	require.NoError(t, err)
+	require.NoError(t, f.Truncate(ctx, files[0], 4*format.BlockSize))
+	require.EqualValues(t, 14, f.getUsedBlocks())
+	for index := range files {
+		require.NoError(t, f.Unlink(ctx, format.RootID, fmt.Sprint(index)))
+	}
+	time.Sleep(20 * time.Second)
+	require.Zero(t, f.getUsedBlocks())
 
-		f.setLimit(0)
-		require.NoError(t, f.Truncate(ctx, f.createFiles(1)[0], 1<<40))
-	})
+	f.setLimit(0)
+	require.NoError(t, f.Truncate(ctx, f.createFiles(1)[0], 1<<40))
 }
 
 func TestQuotaOvershootIsBoundedByCommitsInFlight(t *testing.T) {

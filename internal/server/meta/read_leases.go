@@ -41,7 +41,7 @@ func (s *Server) parseLeaseShard(ctx context.Context, index uint32) (*shard, err
 	if err := s.features.RequireLevel(ctx, format.FeatureLevel1); err != nil {
 		return nil, err
 	}
-	return s.parseShard(index)
+	return s.parseShard(ctx, index)
 }
 
 func (s *Server) handleAcquireReadLeases(ctx context.Context, _ rpc.Peer, request *wire.AcquireReadLeasesRequest) (*wire.AcquireReadLeasesResponse, error) {

@@ -64,7 +64,12 @@ func (s *Server) parseFileShard(volume uint64, file []byte) (*shard, error) {
 }
 
 // parseShard validates the shard field of a request.
-func (s *Server) parseShard(index uint32) (*shard, error) {
+func (s *Server) parseShard(ctx context.Context, index uint32) (*shard, error) {
+	if index > s.router.GetShardCount() { // It may just have been added.
+		if err := s.node.Group(format.ClusterGroup).Read(ctx, func(kv.Reader) error { return nil }); err != nil {
+			return nil, err
+		}
+	}
 	if count := s.router.GetShardCount(); index < 1 || index > count {
 		return nil, errcode.New(errcode.InvalidArgument, "shard is %d, expected 1 to %d", index, count)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 func (s *Server) handleStepSnapshot(ctx context.Context, _ rpc.Peer, step *wire.SnapshotStep) (*wire.SnapshotStepResponse, error) {
-	target, err := s.parseShard(step.Shard)
+	target, err := s.parseShard(ctx, step.Shard)
 	if err != nil {
 		return nil, err
 	}

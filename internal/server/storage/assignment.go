@@ -26,7 +26,9 @@ const (
 // assignment is a placement map seen from this server. It is immutable.
 type assignment struct {
 	*wire.PlacementMap
+	// shardCount is the number of initial shards, and followers has one element for each shard.
 	shardCount uint32
+	followers  []*follower
 	self       uint32 // the index in Servers; out of range until the server is registered
 	roles      []role // by group
 	heldGroups []uint32
@@ -73,6 +75,15 @@ func (a *assignment) parseRange(encoded *wire.FragmentRange) (fragment.Range, er
 	return parsed, parsed.Validate()
 }
 
+// findShard fails for a file ID that names a shard which is not open.
+func (a *assignment) findShard(file format.FileID) (uint32, error) {
+	shard := format.GetFileShard(file, a.shardCount)
+	if int(shard) > len(a.followers) {
+		return 0, errcode.New(errcode.Unavailable, "file %s belongs to shard %d, but placement map %d has %d shards", file, shard, a.Epoch, len(a.followers))
+	}
+	return shard, nil
+}
+
 func encodeRange(r fragment.Range) *wire.FragmentRange {
 	return &wire.FragmentRange{Volume: uint64(r.Volume), File: r.File[:], WriteId: r.WriteID[:], FirstBlock: r.FirstBlock, BlockCount: r.BlockCount}
 }
@@ -82,19 +93,30 @@ func (s *Server) installAssignment(ctx context.Context, next *assignment) error 
 		return errcode.New(errcode.Unavailable, "install the placement map: %v", err)
 	}
 	defer s.assignmentLock.Release(1)
-	isFirst := s.assignment.Load() == nil
-	if isFirst {
-		saved := s.loadCursors()
-		for shard := range next.shardCount {
-			s.followers = append(s.followers, newFollower(shard+1, saved))
+	previous := s.assignment.Load()
+	var saved feedCursors
+	if previous == nil {
+		saved = s.loadCursors()
+	} else {
+		next.followers = slices.Clone(previous.followers)
+	}
+	runningCount := len(next.followers)
+	for shard := uint32(runningCount) + 1; shard <= next.shardCount+next.AddedShardCount; shard++ {
+		added := newFollower(shard, saved)
+		if previous != nil {
+			// No reconciliation is due, so the feed of a new shard is read from its beginning.
+			added.cursor = 0
+			added.markStarted()
 		}
+		next.followers = append(next.followers, added)
 	}
 	metaclient.ExpectStorageNames(s.pool, next.PlacementMap)
 	s.store.SetGroups(next.heldGroups)
 	// The followers must see a new group before its reconciliation can start.
 	s.assignment.Store(next)
 	s.groups.applyAssignment(next)
-	if isFirst {
+	s.startFollowers(next.followers[runningCount:])
+	if previous == nil {
 		s.startConvergence()
 	}
 	return nil

@@ -233,7 +233,7 @@ func TestStaleResolutionDoesNotConfirmLateCopy(t *testing.T) {
 		late, aborted := c.newPut(file, 0, 1), c.newPut(file, 1, 1)
 		c.putOn(late, "s1", "s2")
 		require.NoError(c, c.commitPut(late))
-		require.NoError(c, server.followFeed(c.newContext(), server.followers[getShard(late.Range)-1]))
+		require.NoError(c, server.followFeed(c.newContext(), server.assignment.Load().followers[getShard(late.Range)-1]))
 		c.putOn(late, "s0")
 		c.putOn(aborted, "s0")
 		mustCall(c, getShard(aborted.Range), wire.Abort, &wire.AbortRequest{Shard: getShard(aborted.Range), Operation: aborted.Operation})
@@ -294,7 +294,7 @@ func TestBlockSupersededBeforeFeedStartsIsDeleted(t *testing.T) {
 		// may add a block that s0 lacks: the feed is read up to here, and each later put waits for s0.
 		c.waitUntilHealthy()
 		put := c.newPut(file, 0, 1)
-		follower := server.followers[getShard(put.Range)-1]
+		follower := server.assignment.Load().followers[getShard(put.Range)-1]
 		require.NoError(c, follower.lock.Acquire(c.newContext(), 1))
 		c.putOn(put, "s0", "s1", "s2")
 		require.NoError(c, c.commitPut(put))

@@ -41,9 +41,16 @@ func newFollower(shard uint32, saved feedCursors) *follower {
 	return &follower{shard: shard, started: make(chan struct{}), lock: semaphore.NewWeighted(1), cursor: cursor}
 }
 
+func (f *follower) markStarted() {
+	if !f.isStarted {
+		f.isStarted = true
+		close(f.started)
+	}
+}
+
 // waitForFeeds returns once every follower has started.
 func (s *Server) waitForFeeds(ctx context.Context) error {
-	for _, follower := range s.followers {
+	for _, follower := range s.assignment.Load().followers {
 		select {
 		case <-follower.started:
 		case <-ctx.Done():
@@ -60,7 +67,7 @@ func (s *Server) pauseFeeds(ctx context.Context, inspect func() error) (feedCurs
 	}
 	defer s.feedLock.Release(exclusiveWeight)
 	cursors := feedCursors{}
-	for _, follower := range s.followers {
+	for _, follower := range s.assignment.Load().followers {
 		cursors[follower.shard] = follower.cursor
 	}
 	return cursors, inspect()
@@ -69,7 +76,7 @@ func (s *Server) pauseFeeds(ctx context.Context, inspect func() error) (feedCurs
 // followFeeds is followFeed for all shards at once.
 func (s *Server) followFeeds(ctx context.Context) error {
 	var feeds errgroup.Group
-	for _, follower := range s.followers {
+	for _, follower := range s.assignment.Load().followers {
 		feeds.Go(func() error {
 			if err := s.followFeed(ctx, follower); err != nil {
 				return fmt.Errorf("behind on the change feed of shard %d: %w", follower.shard, err)
@@ -111,10 +118,7 @@ func (s *Server) followFeed(ctx context.Context, f *follower) error {
 			break
 		}
 	}
-	if !f.isStarted {
-		f.isStarted = true
-		close(f.started)
-	}
+	f.markStarted()
 	return nil
 }
 

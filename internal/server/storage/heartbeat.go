@@ -79,14 +79,3 @@ func (s *Server) sendHeartbeat(ctx context.Context) error {
 	}
 	return s.installAssignment(ctx, newAssignment(response.Placement, response.ShardCount, s.config.Name))
 }
-
-// newMetaServerFollower returns a task that fetches the addresses of the metadata servers, at first and after one is added.
-func (s *Server) newMetaServerFollower() func(context.Context) error {
-	var known *wire.ClusterInfo
-	return func(ctx context.Context) (err error) {
-		if known == nil || known.Placement.AddedMetaCount < s.assignment.Load().AddedMetaCount {
-			known, err = s.meta.RefreshCluster(ctx)
-		}
-		return err
-	}
-}

@@ -94,6 +94,9 @@ func validatePut(request *wire.PutRequest) error {
 // storePut replies once the blocks are durable, if this server serves their group.
 func (s *Server) storePut(current *assignment, request *wire.PutRequest, reply func(*wire.PutResponse, error)) {
 	r, err := current.parseRange(request.Range)
+	if err == nil {
+		_, err = current.findShard(r.File) // No shard would ever release the blocks.
+	}
 	if err == nil && current.roles[r.Group] != roleServing {
 		err = errcode.New(errcode.StalePlacement, "server %q does not serve group %d at placement epoch %d", s.config.Name, r.Group, current.Epoch)
 	}

@@ -38,7 +38,7 @@ func (s *Server) reconcileGroup(ctx context.Context, current pass) (passOutcome,
 	}
 	s.listedGroupCount.Add(1)
 	c := comparison{server: s, outcome: passOutcome{fenceEpoch: current.fenceEpoch}}
-	for _, follower := range s.followers {
+	for _, follower := range s.assignment.Load().followers {
 		c.listings = append(c.listings, &listing{request: &wire.ListGroupRequest{Shard: follower.shard, Group: current.group}, fenceEpoch: current.fenceEpoch})
 	}
 	listPage := func(after *fragment.Key) ([]fragment.Info, error) {

@@ -39,11 +39,12 @@ type resolution struct {
 
 // resolveBlocks asks the shards which blocks of at most pageSize sets are referenced.
 func (s *Server) resolveBlocks(ctx context.Context, sets []blockSet) ([]resolution, error) {
-	shardCount := s.assignment.Load().shardCount
-	indicesByShard := make([][]int, shardCount+1)
+	current := s.assignment.Load()
+	indicesByShard := make([][]int, len(current.followers)+1)
 	for index, set := range sets {
-		shard := format.GetFileShard(set.key.File, shardCount)
-		indicesByShard[shard] = append(indicesByShard[shard], index)
+		if shard, err := current.findShard(set.key.File); err == nil { // Otherwise the set stays pending.
+			indicesByShard[shard] = append(indicesByShard[shard], index)
+		}
 	}
 	resolutions := make([]resolution, len(sets))
 	for shard, indices := range indicesByShard {

@@ -65,9 +65,8 @@ type Server struct {
 	failed    chan error
 	closeOnce func() error
 
-	// assignment is nil until the first heartbeat has been answered. followers is set before it.
+	// assignment is nil until the first heartbeat has been answered.
 	assignment atomic.Pointer[assignment]
-	followers  []*follower
 	// feedLock is shared by the followers while they apply changes and advance their cursors.
 	feedLock *semaphore.Weighted
 	// assignmentLock is held to change the assignment, and to delete blocks on its authority.
@@ -162,15 +161,10 @@ func Start(config Config) (*Server, error) {
 
 // startConvergence starts the background work, once there is an assignment.
 func (s *Server) startConvergence() {
-	for _, follower := range s.followers {
-		s.startTask(fmt.Sprintf("follow shard %d", follower.shard), s.config.PollInterval, func(ctx context.Context) error {
-			return s.followFeed(ctx, follower)
-		})
-	}
 	for range reconcileWorkerCount {
 		s.startTask("reconcile groups", s.config.PollInterval, s.reconcileDueGroups)
 	}
-	s.startTask("follow metadata servers", s.config.PollInterval, s.newMetaServerFollower())
+	s.tasks.Go(func() { s.meta.FollowCluster(s.ctx) })
 	s.startTask("save feed cursors", cursorSaveInterval, s.newCursorSaver())
 	s.startTask("apply deletions", s.config.PollInterval, s.applyDueDeletions)
 	s.startTask("fetch missing blocks", s.config.PollInterval, s.repairMissing)
@@ -197,6 +191,14 @@ func (s *Server) balanceDrives(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (s *Server) startFollowers(followers []*follower) {
+	for _, follower := range followers {
+		s.startTask(fmt.Sprintf("follow shard %d", follower.shard), s.config.PollInterval, func(ctx context.Context) error {
+			return s.followFeed(ctx, follower)
+		})
+	}
 }
 
 // startTask runs task now and then at every interval. It logs the first of consecutive failures.

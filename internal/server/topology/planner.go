@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -88,6 +89,41 @@ func IsBalanced(topology *wire.Topology) bool {
 	}
 	Advance(next, reports)
 	return proto.Equal(next, topology)
+}
+
+// AddShards raises the number of shards to shardCount. It also starts a move of each existing group to its own servers,
+// whose end proves that every future leader of the group knows of the new shards.
+func AddShards(topology *wire.Topology, reports Reports, shardCount uint32) error {
+	p, size, currentCount := newPlanner(topology, reports), GetGroupSize(topology), uint32(len(topology.Groups)-1)
+	switch {
+	case shardCount == currentCount:
+		return nil
+	case shardCount < currentCount || shardCount >= MaxGroupCount:
+		return errcode.New(errcode.InvalidArgument, "shard count is %d, expected %d to %d", shardCount, currentCount, MaxGroupCount-1)
+	case len(p.ready) < size:
+		return errcode.New(errcode.Conflict, "a new shard needs %d metadata servers, but only %d are ready", size, len(p.ready))
+	}
+	for _, assignment := range topology.Groups {
+		StartMove(topology, assignment, assignment.Servers)
+	}
+	for range shardCount - currentCount {
+		servers := p.sortByGroupCount(p.ready)[:size]
+		for _, name := range servers {
+			p.groupCounts[name]++
+		}
+		leader := slices.MinFunc(servers, func(a, b string) int { return countLedGroups(topology, a) - countLedGroups(topology, b) })
+		topology.Groups = append(topology.Groups, &wire.Assignment{Servers: append([]string{leader}, Exclude(servers, leader)...), Founders: servers})
+	}
+	return nil
+}
+
+func countLedGroups(topology *wire.Topology, name string) (count int) {
+	for _, assignment := range topology.Groups {
+		if assignment.Servers[0] == name {
+			count++
+		}
+	}
+	return count
 }
 
 // sortByGroupCount puts the servers with the fewest groups first.

@@ -15,14 +15,19 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-const maxMetaCount = 7
+const (
+	maxMetaCount  = 7
+	maxShardCount = 5
+)
 
-// TestSeedsWithShardMoves adds and drains metadata servers, and moves shards, during the faults.
+// TestSeedsWithShardMoves adds and drains metadata servers, and moves and adds shards, during the faults.
 func TestSeedsWithShardMoves(t *testing.T) {
 	runSeeds(t, func(s *simulation) {
 		s.replicaCount = choose(s.newRandom("replicas"), []int{3, 3, 5})
 		if s.seed%2 == 0 {
 			s.snapshots = &snapshotWorkload{}
+		} else if s.seed%4 == 1 {
+			s.leases = &leaseWorkload{}
 		}
 	})
 }
@@ -56,8 +61,11 @@ func (s *simulation) requestMove(ctx context.Context, random *rand.Rand) (*wire.
 	switch random.IntN(8) {
 	case 0, 1:
 		return metaclient.Call(ctx, s.meta, format.ClusterGroup, wire.DrainServer, &wire.DrainServerRequest{Name: chooseName(), Cancel: random.IntN(3) > 0})
+	case 2:
+		request := &wire.ResizeMetadataRequest{ShardCount: random.Uint32N(maxShardCount + 1), ReplicaCount: choose(random, []uint32{0, 0, uint32(s.replicaCount), 5})}
+		return metaclient.Call(ctx, s.meta, format.ClusterGroup, wire.ResizeMetadata, request)
 	default:
-		request := &wire.MoveShardRequest{Shard: random.Uint32N(shardCount + 1), Source: chooseName(), Target: chooseName()}
+		request := &wire.MoveShardRequest{Shard: random.Uint32N(maxShardCount), Source: chooseName(), Target: chooseName()}
 		return metaclient.Call(ctx, s.meta, format.ClusterGroup, wire.MoveShard, request)
 	}
 }

@@ -51,6 +51,7 @@ type Options struct {
 
 // Config describes the cluster to its metadata servers.
 type Config struct {
+	// ShardCount is the number of initial shards.
 	ShardCount uint32
 	// PlacementGroupCount takes effect when the cluster is created.
 	PlacementGroupCount uint32
@@ -130,6 +131,7 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.ReadAudit.Handle(server, s.handleReadAudit)
 	wire.SetQuota.Handle(server, s.handleSetQuota)
 	wire.AddMetaServer.Handle(server, s.handleAddMetaServer)
+	wire.ResizeMetadata.Handle(server, s.handleResizeMetadata)
 	wire.MoveShard.Handle(server, s.handleMoveShard)
 	wire.DrainServer.Handle(server, s.handleDrainServer)
 	wire.RemoveServer.Handle(server, s.handleRemoveServer)
@@ -154,6 +156,9 @@ func (s *service) handleGetCluster(ctx context.Context, _ rpc.Peer, request *wir
 	placementMap, err := s.readPlacement(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if placementMap.AddedShardCount > 0 && !request.SupportsAddedShards {
+		return nil, NewOutdatedClientError()
 	}
 	info := s.config.Router.DescribeServers()
 	info.IsRelayDisabled, info.ShardCount = s.config.IsRelayDisabled, s.config.ShardCount

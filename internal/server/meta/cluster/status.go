@@ -68,6 +68,9 @@ func (s *service) handleGetStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty
 	}
 	summarizeGroups(status, placementMap, storageNodes, reports)
 	summarizeTopology(status, s.node.GetTopology())
+	if openCount, count := s.countOpenShards(placementMap), s.config.Router.GetShardCount(); openCount < count {
+		status.Problems = append(status.Problems, fmt.Sprintf("%d added shards do not take files yet", count-openCount))
+	}
 	status.Nodes = metaNodes
 	for index, server := range placementMap.Servers {
 		if !isRemoved(server) {

@@ -64,23 +64,10 @@ func (s *service) maintainTopology(ctx context.Context) {
 			}
 			return nil
 		})
-		if err = errors.Join(err, s.announceMetaServers(ctx)); err != nil && ctx.Err() == nil {
+		if err = errors.Join(err, s.openAddedShards(ctx)); err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("planning the topology failed", "error", err)
 		}
 	}
-}
-
-// announceMetaServers changes the placement map after a server was added. Clients and storage servers then fetch the
-// cluster's description again, and so know the new server before the old ones can be removed.
-func (s *service) announceMetaServers(ctx context.Context) error {
-	count := uint32(s.node.CountAddedMembers())
-	if current, err := s.readPlacement(ctx); err != nil || current.AddedMetaCount >= count {
-		return err
-	}
-	return s.updatePlacement(ctx, func(next *wire.PlacementMap) (bool, error) {
-		next.AddedMetaCount = max(next.AddedMetaCount, count)
-		return true, nil
-	})
 }
 
 func (s *service) handleAddMetaServer(ctx context.Context, _ rpc.Peer, request *wire.MetaMember) (*wire.Empty, error) {

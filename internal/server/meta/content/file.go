@@ -15,8 +15,9 @@ const minScanBlocks = 4 * pageBlocks
 
 // Shard is a shard's position in the cluster. It is the same on every replica and never changes.
 type Shard struct {
-	// Index is the shard's Raft group, from 1 to ShardCount.
-	Index               uint32
+	// Index is the shard's Raft group, from 1 on.
+	Index uint32
+	// ShardCount is the number of initial shards.
 	ShardCount          uint32
 	PlacementGroupCount uint32
 }
@@ -30,8 +31,9 @@ func (s Shard) parseFileKey(volume uint64, file []byte) (FileKey, error) {
 	return key, s.checkOwner(key)
 }
 
+// checkOwner also accepts what a replica of feature level 0 does, with which it may share the log.
 func (s Shard) checkOwner(key FileKey) error {
-	if index := format.GetFileShard(key.File, s.ShardCount); index != s.Index {
+	if index := format.GetFileShard(key.File, s.ShardCount); index != s.Index && format.GetInitialFileShard(key.File, s.ShardCount) != s.Index {
 		return newInvalidError("file %s belongs to shard %d, not %d", key.File, index, s.Index)
 	}
 	return nil

@@ -88,7 +88,9 @@ func (c *cleaner) reclaimOrphans(ctx context.Context) error {
 	if c.orphanSequences = append(c.orphanSequences, added); len(c.orphanSequences) <= passesPerGracePeriod {
 		return nil
 	}
-	reclaim := &wire.NamespaceCommand_ReclaimOrphans{ThroughSequence: c.orphanSequences[0], ShardCount: c.ShardCount}
+	reclaim := &wire.NamespaceCommand_ReclaimOrphans{
+		ThroughSequence: c.orphanSequences[0], ShardCount: c.ShardCount, HasAddedShards: c.Router.GetShardCount() > c.ShardCount,
+	}
 	c.orphanSequences = c.orphanSequences[1:]
 	if reclaim.ThroughSequence <= removed {
 		return nil

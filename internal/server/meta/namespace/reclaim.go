@@ -15,6 +15,10 @@ func reclaimOrphans(tx kv.Writer, command *wire.NamespaceCommand_ReclaimOrphans)
 	if command.GetShardCount() == 0 {
 		return result{err: errcode.New(errcode.InvalidArgument, "shard count is 0")}
 	}
+	getShard := format.GetInitialFileShard
+	if command.HasAddedShards {
+		getShard = format.GetFileShard
+	}
 	return result{more: getOrphanQueue().removeItems(tx, command.ThroughSequence, func(sequence uint64, orphan address) {
 		// An item without an inode stands for the contents of a failed creation.
 		inode := treeReader{tx, orphan.volume}.findInode(orphan.file)
@@ -28,7 +32,7 @@ func reclaimOrphans(tx kv.Writer, command *wire.NamespaceCommand_ReclaimOrphans)
 			}
 		}
 		if inode == nil || inode.Type == wire.Inode_FILE {
-			getTombstoneQueue(format.GetFileShard(orphan.file, command.ShardCount)).addItem(tx, orphan)
+			getTombstoneQueue(getShard(orphan.file, command.ShardCount)).addItem(tx, orphan)
 		}
 	})}
 }
