@@ -44,6 +44,12 @@ func getMaxConnCount(descriptorLimit uint64) int64 {
 	return int64(min(descriptorLimit-min(reservedDescriptors, descriptorLimit/2), maxServerConns))
 }
 
+// GetReservedDescriptorCount returns how many descriptors a Server's connections leave to the rest of the process.
+func GetReservedDescriptorCount() uint64 {
+	limit := GetDescriptorLimit()
+	return limit - uint64(getMaxConnCount(limit))
+}
+
 // usage counts the requests in flight on a connection.
 type usage struct {
 	calls, bytes atomic.Int64

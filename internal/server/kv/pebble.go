@@ -12,6 +12,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/server/disk"
 )
 
@@ -96,13 +97,15 @@ func (db *DB) failOnFullManifest() (shouldRetry bool) {
 }
 
 func newPebbleOptions(fs vfs.FS, memoryBytes int64, logger *slog.Logger, fail func(error)) *pebble.Options {
-	const memTableCount = 4
+	const memTableCount, maxOpenTables = 4, 1 << 16
 	options := disk.NewPebbleOptions(fs, logger, "pebble", fail)
 	options.CacheSize = 2 * memoryBytes // Pebble charges its memtables to the cache.
 	options.MemTableSize = uint64(min(max(memoryBytes/memTableCount, 64<<10), 1<<30))
 	options.MemTableStopWritesThreshold = memTableCount
 	options.L0StopWritesThreshold = 36
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, 3 }
+	// A read of a table that is not open costs three times as much. The default of 1,000 is too few for large maps.
+	options.MaxOpenFiles = int(min(rpc.GetReservedDescriptorCount()/2, maxOpenTables))
 	// A flushable ingestion is durable only through the write-ahead log.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.EnsureDefaults()

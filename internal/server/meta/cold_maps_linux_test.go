@@ -185,7 +185,7 @@ func BenchmarkColdMaps(b *testing.B) {
 	if isNew {
 		runColdSessions(b, shards, func(s *coldSession) { s.createFiles(fileCount) })
 	}
-	measure := func(name string, calls ...func(*coldSession, format.FileID, uint64)) {
+	measure := func(name string, shards []*shard, calls ...func(*coldSession, format.FileID, uint64)) {
 		b.Run(name, func(b *testing.B) {
 			var startedCount atomic.Int64
 			durations, before := make([]time.Duration, b.N), fs.getTotals(b)
@@ -207,7 +207,8 @@ func BenchmarkColdMaps(b *testing.B) {
 			b.ReportMetric(getDirectorySize(b, filepath.Join(directory, "state"))/float64(*coldMemoryBytes), "disk/memory")
 		})
 	}
-	measure("lookup", (*coldSession).lookUpBlock)
-	measure("commit", (*coldSession).overwriteBlock) // as a follower applies it
-	measure("both", (*coldSession).lookUpBlock, (*coldSession).overwriteBlock)
+	measure("lookup", shards, (*coldSession).lookUpBlock)
+	measure("commit", shards, (*coldSession).overwriteBlock) // as a follower applies it
+	measure("both", shards, (*coldSession).lookUpBlock, (*coldSession).overwriteBlock)
+	measure("one-shard", shards[:1], (*coldSession).overwriteBlock)
 }

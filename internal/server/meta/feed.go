@@ -75,6 +75,11 @@ func (s *Server) handleResolveFragments(ctx context.Context, _ rpc.Peer, request
 	}
 	response := new(wire.ResolveFragmentsResponse)
 	for fragments := range slices.Chunk(request.Fragments, resolveChunkSize) {
+		target.group.Prefetch(func(reader kv.Reader) {
+			for _, fragment := range fragments {
+				_, _ = target.ResolveFragment(reader, fragment)
+			}
+		})
 		err := target.group.ReadLocal(func(reader kv.Reader) error {
 			for _, fragment := range fragments {
 				resolution, err := target.ResolveFragment(reader, fragment)

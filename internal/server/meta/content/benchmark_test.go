@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -104,6 +105,34 @@ func BenchmarkLargestCommit(b *testing.B) {
 		}
 		b.StartTimer()
 		f.commit(request)
+	}
+}
+
+// BenchmarkLargeFiles writes 512 GiB in the largest extents, and then overwrites uniformly chosen blocks, nearly
+// all of which are the first in their page. Run it with -benchtime=50000x.
+func BenchmarkLargeFiles(b *testing.B) {
+	const fileCount, fileGiB = 256, format.MaxWriteSize >> 30
+	for _, hasStripeRecords := range []bool{false, true} {
+		b.Run(fmt.Sprint("stripe-records=", hasStripeRecords), func(b *testing.B) {
+			f := newDiskFixture(b)
+			if hasStripeRecords {
+				f.update((*Batch).EnableStripeRecords)
+			}
+			keys, start := make([]FileKey, fileCount), time.Now()
+			for i := range keys {
+				keys[i] = f.createFile(MaxCommitBlocks)
+			}
+			require.NoError(b, f.db.Persist())
+			loadDuration := time.Since(start)
+			diskBytes, err := f.store.EstimateDiskUsage()
+			require.NoError(b, err)
+			for b.Loop() {
+				block := rand.Uint64N(MaxCommitBlocks - 1)
+				f.commit(f.newWrite(keys[rand.N(fileCount)], block, block+1))
+			}
+			b.ReportMetric(float64(diskBytes)/fileCount/fileGiB, "disk-B/GiB")
+			b.ReportMetric(float64(loadDuration.Microseconds())/fileCount/fileGiB, "load-µs/GiB")
+		})
 	}
 }
 
