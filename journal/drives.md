@@ -29,6 +29,12 @@ a new drive, spreads a directory of the first release, and continues after a cra
 - A copy keeps its operation. Otherwise a put that can still commit would be taken for garbage.
 - The source is erased and not just deleted, since a later truncate would not find it. That writes the moved bytes twice.
 
+## Missing is not unavailable
+
+A server first answered `DataMissing` for the blocks of its failed drive. In one of 200 simulation seeds with extra drive faults, syncs failed on all three
+servers, and a reader was told that intact data was missing. The same answer lets a move finish without the block, and the returning drive's only copy is then
+erased (`TestMoveWaitsForOnlyCopyOnRemovedDrive`). The answer is now `Unavailable`, until the group is repaired or the drive is replaced.
+
 ## A failed drive must not end the process
 
 Pebble panics when it cannot write its manifest or sync its directory, and its source says that it cannot unwind such a failure. Blocking that

@@ -100,3 +100,6 @@ have fragmented. With the counters of 150 million fragments and one group's filt
 
 One filter of that size would exist twice during a rebuild, and serve nothing after a restart until the whole index had been read. So each
 placement group has its own. A limit remains, because 26 TB of one-block fragments would need 14 GB.
+
+`BenchmarkLargeIndex` with 10 million entries in 128 groups, one run at a load average above 100: a new key took 0.7 µs with the filters and 40 µs
+without, and rebuilding all of them took 21 s.

@@ -52,7 +52,7 @@ func (s *Server) handleGet(_ rpc.Peer, request *wire.GetRequest, reply func(*wir
 		defer s.readBytes.Release(int64(size))
 		response := getResponseBuffer(size)
 		defer responseBuffers.Put(response)
-		reply(response, readRanges(current, request.Ranges, response.SealedBlocks, s.store.Read))
+		reply(response, readRanges(current, request.Ranges, response.SealedBlocks, s.readStored))
 	})
 }
 
@@ -72,6 +72,26 @@ func (s *Server) readCached(r fragment.Range, destination []byte) error {
 		return errNotCached
 	}
 	return nil
+}
+
+// readStored does not call a block missing while it may be on a failed drive. A peer would take it for lost and
+// finish moving its group, which would then be erased if that drive returned with the only copy.
+func (s *Server) readStored(r fragment.Range, destination []byte) error {
+	// Sampled before and after, since the drive can fail or return during the read.
+	wasIncomplete := s.mayBeOnFailedDrive(r.Group)
+	err := s.store.Read(r, destination)
+	if errors.Is(err, errcode.DataMissing) && (wasIncomplete || s.mayBeOnFailedDrive(r.Group)) {
+		return errcode.New(errcode.Unavailable, "a drive of server %q has failed, and group %d is not repaired", s.config.Name, r.Group)
+	}
+	return err
+}
+
+func (s *Server) mayBeOnFailedDrive(group uint32) bool {
+	if !s.store.HasFailedDrive() {
+		return false
+	}
+	status := s.groups.getStatus(group)
+	return !status.Reconciled || status.MissingCount > 0
 }
 
 // readRanges fills destination with the concatenation of ranges.

@@ -201,6 +201,13 @@ func (s *Set) ListDirectories() (directories []string) {
 	return directories
 }
 
+// HasFailedDrive reports whether some drive is not in use.
+func (s *Set) HasFailedDrive() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.drives, func(d drive) bool { return d.store == nil })
+}
+
 // Failed delivers the error of the last working drive. The set must then be closed.
 func (s *Set) Failed() <-chan error { return s.failure }
 
