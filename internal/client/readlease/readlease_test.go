@@ -287,10 +287,11 @@ func TestLateCopyOfOwnCommitIsRecalled(t *testing.T) {
 		require.NotEmpty(f, lateCopy.OwnLeases.Tokens)
 		// The next commit names the same lease, and its outcome stays unknown.
 		f.cluster.Net.Isolate("holder")
+		f.cluster.Net.ResetConnections("holder")
 		ctx, cancel := context.WithTimeout(f.Context(), roundTrip)
 		defer cancel()
 		require.ErrorIs(f, f.holder.Truncate(ctx, id, 1), errcode.OutcomeUnknown)
-		time.Sleep(5 * time.Second) // The connection ends.
+		time.Sleep(5 * time.Second) // The attempt to connect fails.
 		f.cluster.Net.Heal()
 		time.Sleep(3 * time.Second)
 		f.acquireLeases(func() { f.requireContents(id, "o") })
