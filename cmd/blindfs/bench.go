@@ -84,6 +84,7 @@ cache, and one operation in flight. The exit code is 7 if any answer was wrong.`
 	flags.Var(&dataSize, "data-size", "total size of the large files")
 	flags.BoolVar(&options.UniformOffsets, "uniform-offsets", false, "choose large files and their blocks uniformly (default: by a Zipf distribution)")
 	flags.Float64Var(&options.SharedFraction, "shared-fraction", bench.DefaultSharedFraction, "fraction of the large files that have four writers")
+	flags.BoolVar(&options.KeepFiles, "keep-files", false, "do not delete the files, so that fsck can check them")
 	flags.BoolVar(&options.Timeline, "timeline", false, "also report each second")
 	flags.StringVar(&profilePath, "cpu-profile", "", "write a CPU profile of the measurement to this `file`")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")

@@ -89,6 +89,8 @@ type Config struct {
 	DescriptorLimit uint64
 	// Timeline adds the figures of each second to the result.
 	Timeline bool
+	// KeepFiles leaves the files of a completed run in the volume.
+	KeepFiles bool
 	// Log receives a line for each phase, and the first errors and wrong answers. It may be nil.
 	Log io.Writer
 	// OnMeasure, if not nil, is called before the measured phase; its result is called after it.
@@ -169,6 +171,9 @@ func Run(ctx context.Context, config Config) (result *Result, err error) {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 			defer cancel()
+		} else if r.KeepFiles {
+			r.recorder.logf("the files are in /%s", name)
+			return
 		}
 		if removeErr := removeTree(ctx, control, format.RootID, name, r.directory); removeErr != nil {
 			err = errors.Join(err, fmt.Errorf("delete directory /%s: %w", name, removeErr))

@@ -55,6 +55,15 @@ func TestWorkloadsAcceptCorrectVolume(t *testing.T) {
 	}
 }
 
+func TestKeepFilesLeavesTheDirectory(t *testing.T) {
+	volume := newMemoryVolume(1)
+	config := newTestConfig("shared-log", volume)
+	config.KeepFiles = true
+	_, log := runInBubble(t, config)
+	require.Len(t, volume.files, 1)
+	require.Contains(t, log, "the files are in /bench-")
+}
+
 func TestMixedProportionsAndRate(t *testing.T) {
 	config := newTestConfig("mixed", newMemoryVolume(1))
 	config.ClientCount, config.Rate, config.Warmup, config.Timeline = 50, 5000, 100*time.Millisecond, true
