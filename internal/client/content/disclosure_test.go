@@ -286,3 +286,20 @@ func TestReplayedOperationIsDraftedAtMostSixTimes(t *testing.T) {
 		require.Equal(t, 4, combinedCount, "the last two drafts are the writer's own")
 	})
 }
+
+func TestRepeatedUploadsEndAtTheTimeout(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+		server, file := startModifiedServer(t, cluster), clienttest.CreateFile(t, cluster.OpenVolume("other"), nil)
+		server.clientTimeout = 2 * time.Second
+		server.handleCommit = func(context.Context, *wire.CommitRequest) (*wire.CommitResponse, error) {
+			return &wire.CommitResponse{Status: wire.CommitResponse_NOT_RELAYED}, nil
+		}
+		writer := server.openVolume(t, "writer")
+		cluster.Net.SetHostFaults("writer", simnet.Faults{MinDelay: 20 * time.Millisecond, MaxDelay: 20 * time.Millisecond})
+		ctx, cancel := context.WithTimeout(t.Context(), 3*server.clientTimeout)
+		defer cancel()
+		_, err := writer.Append(ctx, file, []byte("record"))
+		require.NoError(t, ctx.Err())
+		require.ErrorIs(t, err, errcode.Unavailable)
+	})
+}

@@ -3,6 +3,8 @@ package content
 import (
 	"context"
 	"errors"
+	"fmt"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -13,6 +15,9 @@ import (
 // maxOptimisticAppendSize is the size from which an append is not tried without the lease. Every block
 // of an append depends on its offset, so a conflict wastes the whole upload.
 const maxOptimisticAppendSize = 4 << 20
+
+// minUploadCount is the number of uploads that a draft gets even if each outlasts the client's timeout.
+const minUploadCount = 8
 
 // transaction applies mutations to one file, in order and as one operation, in as many attempts as that
 // takes.
@@ -164,7 +169,8 @@ func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []m
 	if err := t.recordDraft(start); err != nil {
 		return outcome{}, err
 	}
-	for {
+	startTime := time.Now()
+	for uploadCount := 1; ; uploadCount++ {
 		keys := t.file.GetKeys()
 		d, request, err := t.buildDraft(keys, start, queued)
 		if err != nil {
@@ -177,6 +183,9 @@ func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []m
 		reply, err := t.commitDraft(ctx, keys, d, request)
 		if !errors.Is(err, errUploadObsolete) {
 			return outcome{isApplied: isApplied(reply), sealedResult: reply.GetSealedResult(), next: reply.GetNext()}, err
+		}
+		if uploadCount >= minUploadCount && time.Since(startTime) > t.file.Volume.Client.Config().Timeout {
+			return outcome{}, fmt.Errorf("%w: %w: shard %d has refused %d uploads for file %v", errcode.Unavailable, session.ErrAttemptLimit, t.file.Shard, uploadCount, t.file.ID)
 		}
 		t.interior, t.hasRelayFailed = nil, true
 		t.lease.beginTransfer(start.indices)
