@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/storage/fragment"
@@ -64,12 +66,26 @@ func (s *Server) getDigestDifference(ctx context.Context, group uint32) (differe
 	if err != nil {
 		return 0, false, err
 	}
+	var calls errgroup.Group
+	digests := make(chan *uint64, len(cursors))
 	for shard, cursor := range cursors {
-		response, err := callMeta(ctx, s, shard, wire.GetGroupDigest, &wire.GetGroupDigestRequest{Shard: shard, Group: group, Cursor: cursor})
-		if err != nil || response.Digest == nil {
-			return 0, false, err
+		calls.Go(func() error {
+			response, err := callMeta(ctx, s, shard, wire.GetGroupDigest, &wire.GetGroupDigestRequest{Shard: shard, Group: group, Cursor: cursor})
+			if err == nil {
+				digests <- response.Digest
+			}
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return 0, false, err
+	}
+	for range cursors {
+		digest := <-digests
+		if digest == nil {
+			return 0, false, nil
 		}
-		difference -= format.Digest(*response.Digest)
+		difference -= format.Digest(*digest)
 	}
 	return difference, true, nil
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/storage/fragment"
 )
@@ -38,8 +40,15 @@ func (s *Server) reconcileGroup(ctx context.Context, current pass) (passOutcome,
 	}
 	s.listedGroupCount.Add(1)
 	c := comparison{server: s, outcome: passOutcome{fenceEpoch: current.fenceEpoch}}
+	// Most listings have one page, and each request waits for a Raft round.
+	var firstPages errgroup.Group
 	for _, follower := range s.assignment.Load().followers {
-		c.listings = append(c.listings, &listing{request: &wire.ListGroupRequest{Shard: follower.shard, Group: current.group}, fenceEpoch: current.fenceEpoch})
+		added := &listing{request: &wire.ListGroupRequest{Shard: follower.shard, Group: current.group}, fenceEpoch: current.fenceEpoch}
+		c.listings = append(c.listings, added)
+		firstPages.Go(func() error { return s.loadPage(ctx, added) })
+	}
+	if err := firstPages.Wait(); err != nil {
+		return c.outcome, err
 	}
 	listPage := func(after *fragment.Key) ([]fragment.Info, error) {
 		return s.store.ListGroup(current.group, after, pageSize)
