@@ -302,6 +302,17 @@ func TestUsuallySlowCallsSendNoPings(t *testing.T) {
 	})
 }
 
+func TestOneFastCallLowersTheShortestRoundTrip(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		f.pool = newPool(t, f.net.NewHost("client", clientPeer))
+		for _, delay := range []time.Duration{15 * time.Millisecond, 2 * time.Millisecond, 20 * time.Millisecond} {
+			f.net.SetFaults(simnet.Faults{MinDelay: delay})
+			require.NoError(t, f.call(t.Context(), echoMethod, 1))
+		}
+		require.Equal(t, 4*time.Millisecond, f.pool.GetShortestRoundTrip())
+	})
+}
+
 func TestStatusRequestsRedialLessOftenThanCalls(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		network := &dialCounter{Network: f.net.NewHost("client", clientPeer)}

@@ -40,7 +40,7 @@ func NewConnector(config client.Config, volumeName string) func(context.Context,
 			connection.Close()
 			return nil, nil, err
 		}
-		return clusterVolume{volume, connection}, func() { println("SHORTEST", connection.Pool().GetShortestRoundTrip().Microseconds()); connection.Close() }, nil
+		return clusterVolume{volume, connection}, func() { connection.Close() }, nil
 	}
 }
 

@@ -198,7 +198,6 @@ func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest, re
 
 func (c *Coordinator) finishLease(key content.FileKey, held *lease, response *wire.CommitResponse, err error, reply CommitReply) {
 	c.updateQueue(key, false, func(q *queue) {
-if len(held.batch)>25 {println("BATCH",time.Now().UnixMilli()%1000000,held.combinerID%1000,len(held.batch),"transfer",held.duration.Milliseconds(),"commit",(time.Since(held.grantedAt)-held.duration).Milliseconds())}
 		switch status := response.GetStatus(); {
 		case status == wire.CommitResponse_NOT_RELAYED || errors.Is(err, errcode.StalePlacement) || retry.IsTransient(err):
 			// The holder repeats the commit. A successor would meet the same refusal, and each change of the holder
