@@ -169,7 +169,7 @@ func (g *Group) scheduleEarlyCampaign() {
 
 func (g *Group) tickElection() {
 	// Once an election is under way, only Raft's randomized timeouts ensure that it ends.
-	if g.vote != raft.None || g.softState.Lead != raft.None {
+	if g.vote != raft.None || g.softState.Lead != raft.None || !g.raftMembers[g.getRaftID()] {
 		g.earlyCampaignTick = 0
 	}
 	if g.earlyCampaignTick != 0 && g.tickCount >= g.earlyCampaignTick {

@@ -160,6 +160,32 @@ func TestPowerLossAtEachStepOfMove(t *testing.T) {
 	}
 }
 
+// A leader sends entries before it has synced them, so after a power loss a learner can have the longest log.
+func TestLongestLogOnLearnerDoesNotBlockElection(t *testing.T) {
+	runCluster(t, sevenServers, func(_ *testing.T, c *testCluster) {
+		voters := c.servers[1:4]
+		c.commit("a")
+		c.startMove(0, voters)
+		time.Sleep(5 * time.Second) // Server 0 is now a holder without a vote.
+		for _, s := range voters {
+			s.syncDelay.Store(int64(500 * time.Millisecond))
+		}
+		c.waitForLeader(voters, 0).getGroup(0).ProposeAsync([]byte("uncommitted"), func(any, error) {})
+		time.Sleep(100 * time.Millisecond)
+		var syncedDisks []*vfs.MemFS
+		for _, s := range voters {
+			syncedDisks = append(syncedDisks, s.disk.CrashClone(vfs.CrashCloneCfg{}))
+			s.syncDelay.Store(0)
+		}
+		c.crash(c.servers...)
+		for index, s := range voters {
+			s.disk = syncedDisks[index]
+		}
+		c.start(c.servers...)
+		c.requireList(c.servers, "a")
+	})
+}
+
 func TestEmptyDisksOfMovedGroupNeedOperator(t *testing.T) {
 	runCluster(t, sevenServers, func(t *testing.T, c *testCluster) {
 		holders := c.servers[4:]

@@ -11,7 +11,7 @@ package consensus
 // Survey, while the group has none. Every other holder reports its term and log position, twice in a
 // row, from the same incarnations and without revealing a newer assignment.
 // The replica moves above the highest term, which voids its old
-// votes and acknowledgements, and takes the highest position as its vote floor: it votes only for a
+// votes and acknowledgements, and takes the voters' highest position as its vote floor: it votes only for a
 // candidate whose log reaches the floor, whether or not its own log does.
 //
 // No acknowledged command is lost if, at every moment, fewer than half of a group's present or former voters
@@ -378,7 +378,8 @@ func (g *Group) finishSurvey(s survey) error {
 			// A new term would depose it. If it has no quorum, it steps down within an election timeout.
 			return fmt.Errorf("group %d is catching up from metadata server %s", g.index, name)
 		}
-		if getLastPosition(report).reaches(floor) {
+		// A holder that is no voter cannot campaign, so nobody might reach its position.
+		if slices.Contains(g.resolveVoters(report.Voters), name) && getLastPosition(report).reaches(floor) {
 			floor = getLastPosition(report)
 		}
 		if getLastPosition(report).reaches(getLastPosition(best)) {
