@@ -29,14 +29,19 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 )
 
-var coldMemoryBytes = flag.Int64("cold-memory", 128<<20, "BenchmarkColdMaps: the memory budget of the database")
+var (
+	coldMemoryBytes = flag.Int64("cold-memory", 128<<20, "BenchmarkColdMaps: the memory budget of the database")
+	coldReadDelay   = flag.Duration("cold-read-delay", 0, "BenchmarkColdMaps: the latency that is added to each disk read")
+)
 
 const (
 	// A file has four pages of eight extents.
 	coldFileBlocks, coldExtentBlocks = 256, 8
 	// coldSessionCount is the number of concurrent callers of each shard.
 	coldSessionCount = 100
-	sectorSize       = 4096
+	// coldReaderCount is the number of lookups that run beside the commits to a cached file.
+	coldReaderCount = 8
+	sectorSize      = 4096
 )
 
 // directFS keeps the page cache from answering any read of an sstable.
@@ -72,6 +77,7 @@ func (f directFile) ReadAt(data []byte, offset int64) (copiedBytes int, err erro
 	buffer := alignedBuffers.Get().(*[128 << 10]byte)
 	defer alignedBuffers.Put(buffer)
 	f.fs.readCount.Add(1)
+	time.Sleep(*coldReadDelay)
 	for copiedBytes < len(data) {
 		skippedBytes := (int(offset) + copiedBytes) % sectorSize
 		size := min(len(buffer), (skippedBytes+len(data)-copiedBytes+sectorSize-1)/sectorSize*sectorSize)
@@ -210,5 +216,20 @@ func BenchmarkColdMaps(b *testing.B) {
 	measure("lookup", shards, (*coldSession).lookUpBlock)
 	measure("commit", shards, (*coldSession).overwriteBlock) // as a follower applies it
 	measure("both", shards, (*coldSession).lookUpBlock, (*coldSession).overwriteBlock)
-	measure("one-shard", shards[:1], (*coldSession).overwriteBlock)
+
+	cachedFile := makeCapacityFileID(1, "cold", 0)
+	overwriteCachedFile := func(s *coldSession, _ format.FileID, block uint64) { s.overwriteBlock(cachedFile, block) }
+	measure("cached", shards[:1], overwriteCachedFile)
+	var readers sync.WaitGroup
+	var isDone atomic.Bool
+	for range coldReaderCount {
+		readers.Go(func() {
+			for reader := (coldSession{B: b, shard: shards[0]}); !isDone.Load(); {
+				reader.lookUpBlock(makeCapacityFileID(1, "cold", rand.N(fileCount)), rand.Uint64N(coldFileBlocks))
+			}
+		})
+	}
+	measure("cached-beside-readers", shards[:1], overwriteCachedFile)
+	isDone.Store(true)
+	readers.Wait()
 }
