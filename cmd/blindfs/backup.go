@@ -2,18 +2,15 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/blindfs/blindfs/internal/admin/backup"
-	"github.com/blindfs/blindfs/internal/base/atomicfile"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -26,25 +23,24 @@ func newBackupCommand(app *application) *cobra.Command {
 
 func newBackupCreateCommand(app *application) *cobra.Command {
 	var replaces bool
-	var snapshotName, baseName string
+	var source backup.Source
 	command := &cobra.Command{
 		Use:   "create [--snapshot NAME [--since NAME]] [--replace] VOLUME FILE",
 		Short: "Write a backup of a volume that can be in use",
 		Long: `Create writes a volume's ciphertext, directory tree, keyring, members and quota to FILE, or to standard
-output for -. The tree comes from one instant, and each file from one generation. With --snapshot, all
-comes from one instant. FILE appears only once the backup is complete.`,
+output for -. All comes from one instant. FILE appears only once the backup is complete. If the backup of
+a named snapshot to a file is interrupted, the same command resumes.`,
 		Example: "  blindfs backup create legal legal.backup\n  blindfs backup create --snapshot tuesday --since monday legal tuesday.increment",
 		Args:    cobra.ExactArgs(2),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
+			source.VolumeName = arguments[0]
 			var summary backup.Summary
-			err := writeOutput(command, arguments[1], replaces, func(output io.Writer) (err error) {
-				switch {
-				case snapshotName != "":
-					summary, err = backup.WriteSnapshot(command.Context(), c.Client, arguments[0], snapshotName, baseName, output)
-				case baseName != "":
-					err = errcode.New(errcode.InvalidArgument, "--since needs --snapshot")
-				default:
-					summary, err = backup.Write(command.Context(), c.Client, arguments[0], output)
+			target := backupOutput{path: arguments[1], replaces: replaces, isResumable: source.SnapshotName != ""}
+			err := target.writeWith(command, func(output io.Writer) (err error) {
+				if file, isFile := output.(*os.File); isFile && target.path != "-" {
+					summary, err = backup.WriteFile(command.Context(), c.Client, source, file)
+				} else {
+					summary, err = backup.Write(command.Context(), c.Client, source, output)
 				}
 				return err
 			})
@@ -55,8 +51,8 @@ comes from one instant. FILE appears only once the backup is complete.`,
 		}),
 	}
 	command.Flags().BoolVar(&replaces, "replace", false, "replace FILE if it exists")
-	command.Flags().StringVar(&snapshotName, "snapshot", "", "copy the snapshot of this `name`, in bounded memory")
-	command.Flags().StringVar(&baseName, "since", "", "leave out the data that the snapshot of this `name` has too; see 'backup merge'")
+	command.Flags().StringVar(&source.SnapshotName, "snapshot", "", "copy the snapshot of this `name` (default: the current state)")
+	command.Flags().StringVar(&source.BaseName, "since", "", "copy only the changes since the snapshot of this `name`; see 'backup merge'")
 	return command
 }
 
@@ -79,7 +75,7 @@ func newBackupMergeCommand() *cobra.Command {
 			}
 			defer increment.Close()
 			var summary backup.Summary
-			err = writeOutput(command, arguments[2], replaces, func(output io.Writer) (err error) {
+			err = backupOutput{path: arguments[2], replaces: replaces}.writeWith(command, func(output io.Writer) (err error) {
 				summary, err = backup.Merge(full, increment, output)
 				return err
 			})
@@ -93,40 +89,6 @@ func newBackupMergeCommand() *cobra.Command {
 	return command
 }
 
-// writeOutput passes write the standard output for "-", and otherwise a file that becomes path once it is durable.
-func writeOutput(command *cobra.Command, path string, replaces bool, write func(io.Writer) error) error {
-	if path == "-" && isTerminal(command.OutOrStdout()) {
-		return errcode.New(errcode.InvalidArgument, "standard output is a terminal; name a file or pipe it")
-	} else if path == "-" {
-		return write(command.OutOrStdout())
-	}
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		return errcode.New(errcode.InvalidArgument, "%s is not a regular file; use - and redirect the output", path)
-	} else if err == nil && !replaces {
-		return errcode.New(errcode.Exists, "%s; pass --replace to replace it", path)
-	}
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".partial-")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if !replaces {
-		// Another backup can have taken the name meanwhile. Unlike a hard link, O_EXCL works on every file system.
-		placeholder, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-		if err != nil {
-			return err
-		}
-		placeholder.Close()
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	return atomicfile.SyncDirectory(filepath.Dir(path))
-}
-
 func openBackup(command *cobra.Command, path string) (io.ReadCloser, error) {
 	if path == "-" {
 		return io.NopCloser(command.InOrStdin()), nil
@@ -135,6 +97,9 @@ func openBackup(command *cobra.Command, path string) (io.ReadCloser, error) {
 }
 
 func printSummary(output io.Writer, verb string, summary backup.Summary) error {
+	if summary.ResumedBytes > 0 {
+		verb = fmt.Sprintf("resumed after %s and %s", formatBytes(summary.ResumedBytes), verb)
+	}
 	if summary.BaseName != "" {
 		verb += fmt.Sprintf(" the changes since snapshot %q to", summary.BaseName)
 	}

@@ -2,233 +2,130 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
-	"sync"
-	"time"
-
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-const (
-	// concurrency bounds the directories, the files and the windows that are in flight.
-	concurrency = 32
-	// lookupBlocks is the part of a file's map that one lookup reads.
-	lookupBlocks = 64 * format.FragmentBlocks
-	// entryRecordBytes is the size at which a record of entries ends.
-	entryRecordBytes = 1 << 20
-)
+// concurrency bounds the windows that are in flight.
+const concurrency = 32
+
+// Source names what a backup copies.
+type Source struct {
+	VolumeName string
+	// SnapshotName is empty for the current state. The backup then takes a temporary snapshot, which lasts until the
+	// client's session ends.
+	SnapshotName string
+	// BaseName, unless it is empty, makes the backup an increment since the snapshot of that name.
+	BaseName string
+}
 
 type exporter struct {
 	client      *client.Client
 	name        string
 	volume      uint64
 	volumeShard uint32
-	stream      *streamWriter
-	windowSlots *semaphore.Weighted
-
-	mutex   sync.Mutex
-	summary Summary
-	// files holds the inodes of the tree and their replacements, each of which one task copies.
-	files   map[format.FileID]*exportedFile
-	renames []rename
+	header      *wire.BackupHeader
+	// sessionID is 0 unless the snapshot is temporary.
+	sessionID uint64
+	stream    *streamWriter
+	// lastWindow is the record after which an interrupted backup continues, or nil.
+	lastWindow *wire.BackupWindow
 }
 
-// call makes one metadata call under the client's timeout.
-func call[Request, Response any](ctx context.Context, c *client.Client, group uint32, method *rpc.Method[Request, Response], request *Request) (response *Response, err error) {
-	err = c.RunWithTimeout(ctx, func(ctx context.Context) (err error) {
-		response, err = metaclient.Call(ctx, c.Meta(), group, method, request)
+func call[Request, Response any](ctx context.Context, c *client.Client, group uint32, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
+	return session.Call(ctx, c.Client, group, method, request)
+}
+
+// Write copies a volume, as it is at one instant, to output.
+func Write(ctx context.Context, c *client.Client, source Source, output io.Writer) (Summary, error) {
+	b, err := newExporter(ctx, c, source)
+	if err != nil {
+		return Summary{}, err
+	}
+	if b.stream, err = newStreamWriter(output, b.header); err != nil {
+		return Summary{}, err
+	}
+	return b.copySnapshot(ctx)
+}
+
+func newExporter(ctx context.Context, c *client.Client, source Source) (*exporter, error) {
+	if source.BaseName != "" && source.SnapshotName == "" {
+		return nil, errcode.New(errcode.InvalidArgument, "an increment since snapshot %q needs the name of a later snapshot", source.BaseName)
+	}
+	volume, err := call(ctx, c, format.ClusterGroup, wire.GetVolume, &wire.GetVolumeRequest{Name: source.VolumeName})
+	if err != nil {
+		return nil, err
+	}
+	header := &wire.BackupHeader{Id: &wire.RestoreID{Volume: volume.Id, Backup: rand.Uint64() | 1}, VolumeName: source.VolumeName}
+	b := &exporter{client: c, name: source.VolumeName, volume: volume.Id, volumeShard: format.GetVolumeShard(format.VolumeID(volume.Id), c.ShardCount()), header: header}
+	if source.SnapshotName == "" {
+		header.Snapshot, err = b.createTemporarySnapshot(ctx)
+	} else if header.Snapshot, err = b.getSnapshot(ctx, source.SnapshotName); err == nil && source.BaseName != "" {
+		header.Base, err = b.getSnapshot(ctx, source.BaseName)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if header.Base.GetId() >= header.Snapshot.Id {
+		return nil, errcode.New(errcode.InvalidArgument, "snapshot %q is not older than snapshot %q", source.BaseName, source.SnapshotName)
+	}
+	header.Version, header.StartTimeNs = getVersion(header), header.Snapshot.TimeNs
+	return b, nil
+}
+
+func (b *exporter) createTemporarySnapshot(ctx context.Context) (_ *wire.SnapshotInfo, err error) {
+	if b.sessionID, err = b.client.GetSessionID(ctx); err != nil {
+		return nil, err
+	}
+	return client.CallSnapshotMethod(ctx, b.client, wire.CreateSnapshot, &wire.CreateSnapshotRequest{Volume: b.volume, Token: rand.Uint64(), Session: b.sessionID})
+}
+
+// getSnapshot returns the fields that identify a snapshot.
+func (b *exporter) getSnapshot(ctx context.Context, name string) (*wire.SnapshotInfo, error) {
+	info, err := b.client.GetSnapshot(ctx, b.volume, name)
+	return &wire.SnapshotInfo{Id: info.GetId(), Name: name, TimeNs: info.GetTimeNs(), Token: info.GetToken()}, err
+}
+
+func (b *exporter) copySnapshot(ctx context.Context) (Summary, error) {
+	err := b.copyFiles(ctx)
+	if err == nil && b.header.Base == nil {
+		err = b.stream.writeTree(format.RootID[:], func(directory, token []byte) (*wire.ExportDirectoryResponse, error) {
+			request := &wire.ExportDirectoryRequest{Volume: b.volume, Directory: directory, PageToken: token, VolumeSnapshot: b.header.Snapshot.Id}
+			return call(ctx, b.client, b.volumeShard, wire.ExportDirectory, request)
+		})
+	}
+	if err == nil {
+		err = b.checkSnapshotsExist(ctx)
+	}
+	if err == nil {
+		err = b.copyKeyring(ctx)
+	}
+	return b.stream.summary, err
+}
+
+// checkSnapshotsExist proves that nothing was taken for absent or unchanged because a shard had dropped a snapshot.
+func (b *exporter) checkSnapshotsExist(ctx context.Context) error {
+	if b.sessionID != 0 {
+		_, err := call(ctx, b.client, format.ClusterGroup, wire.RenewSession, &wire.SessionRequest{Id: b.sessionID})
 		return err
-	})
-	return response, err
-}
-
-// newExporter also returns the header, which the caller writes.
-func newExporter(ctx context.Context, c *client.Client, name string, output io.Writer) (*exporter, *wire.BackupHeader, error) {
-	volume, err := call(ctx, c, format.ClusterGroup, wire.GetVolume, &wire.GetVolumeRequest{Name: name})
-	if err != nil {
-		return nil, nil, err
 	}
-	b := &exporter{
-		client: c, name: name, volume: volume.Id, volumeShard: format.GetVolumeShard(format.VolumeID(volume.Id), c.ShardCount()),
-		stream: newStreamWriter(output), windowSlots: semaphore.NewWeighted(concurrency),
-		files: map[format.FileID]*exportedFile{},
-	}
-	header := &wire.BackupHeader{Version: format.Version, Id: &wire.RestoreID{Volume: volume.Id, Backup: rand.Uint64() | 1}, VolumeName: name, StartTimeNs: time.Now().UnixNano()}
-	return b, header, nil
-}
-
-// Write copies a volume, which can be in use, to output. Each file comes from one generation. The
-// directory tree is held in memory.
-func Write(ctx context.Context, c *client.Client, name string, output io.Writer) (Summary, error) {
-	b, header, err := newExporter(ctx, c, name, output)
-	if err != nil {
-		return Summary{}, err
-	}
-	if err := b.writeRecord(&wire.BackupRecord{Content: &wire.BackupRecord_Header{Header: header}}); err != nil {
-		return Summary{}, err
-	}
-	entries, err := b.readTree(ctx)
-	if err != nil {
-		return Summary{}, err
-	}
-	if err := b.copyFiles(ctx, entries); err != nil {
-		return Summary{}, err
-	}
-	if entries, err = b.applyChanges(entries); err != nil {
-		return Summary{}, err
-	}
-	if err := b.writeEntries(entries); err != nil {
-		return Summary{}, err
-	}
-	err = b.copyKeyring(ctx)
-	return b.summary, err
-}
-
-func (b *exporter) writeRecord(record *wire.BackupRecord) error {
-	b.mutex.Lock()
-	b.summary.addRecord(record)
-	b.mutex.Unlock()
-	return b.stream.writeRecord(record)
-}
-
-func (b *exporter) writeEntries(entries []*wire.ExportedEntry) error {
-	for len(entries) > 0 {
-		batch := &wire.ExportedEntries{}
-		for size := 0; len(entries) > 0 && len(batch.Entries) < wire.MaxExportedEntries && size < entryRecordBytes; entries = entries[1:] {
-			batch.Entries, size = append(batch.Entries, entries[0]), size+entries[0].SizeVT()
+	for _, expected := range []*wire.SnapshotInfo{b.header.Snapshot, b.header.Base} {
+		if expected == nil {
+			continue
 		}
-		if err := b.writeRecord(&wire.BackupRecord{Content: &wire.BackupRecord_Entries{Entries: batch}}); err != nil {
+		if info, err := b.getSnapshot(ctx, expected.Name); err != nil && !errors.Is(err, errcode.NotFound) {
 			return err
+		} else if info.Id != expected.Id {
+			return errcode.New(errcode.FileDeleted, "snapshot %q was deleted during the backup", expected.Name)
 		}
 	}
 	return nil
-}
-
-func (b *exporter) copyFiles(ctx context.Context, entries []*wire.ExportedEntry) error {
-	var firstLinks []*wire.ExportedEntry
-	for _, entry := range entries {
-		if b.claimFile(entry.View.File, entry) && entry.View.Inode.Type == wire.Inode_FILE {
-			firstLinks = append(firstLinks, entry)
-		}
-	}
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.SetLimit(concurrency)
-	for _, entry := range firstLinks {
-		tasks.Go(func() error { return b.copyEntry(ctx, entry) })
-	}
-	return tasks.Wait()
-}
-
-// copyFile writes the windows of a pinned generation, and returns that generation.
-func (b *exporter) copyFile(ctx context.Context, file format.FileID) (uint64, error) {
-	shard := format.GetFileShard(file, b.client.ShardCount())
-	var pin *wire.PinID
-	var state *wire.FileState
-	err := b.client.RunOperation(ctx, shard, func(ctx context.Context, operation *wire.OperationID) (err error) {
-		pin = &wire.PinID{Session: operation.Session, Sequence: operation.Sequence}
-		state, err = metaclient.Call(ctx, b.client.Meta(), shard, wire.Pin, &wire.PinRequest{Volume: b.volume, File: file[:], Operation: operation})
-		return err
-	})
-	if err != nil {
-		return 0, err
-	}
-	// After a failure, the end of the session releases the pin.
-	tasks, taskContext := errgroup.WithContext(ctx)
-	tasks.Go(func() error {
-		return b.visitWindows(taskContext, fileVersion{file: file, pin: pin}, state.BlockCount, func(windows [][]*wire.Extent) error {
-			for _, extents := range windows {
-				if err := b.windowSlots.Acquire(taskContext, 1); err != nil {
-					return err
-				}
-				tasks.Go(func() error {
-					defer b.windowSlots.Release(1)
-					record, err := b.fetchWindow(taskContext, &wire.BackupWindow{File: file[:], State: state, Extents: extents})
-					if err != nil {
-						return err
-					}
-					return b.writeRecord(record)
-				})
-			}
-			return nil
-		})
-	})
-	if err := tasks.Wait(); err != nil {
-		return 0, err
-	}
-	_, err = call(ctx, b.client, shard, wire.Unpin, &wire.UnpinRequest{Volume: b.volume, File: file[:], Pin: pin})
-	return state.Generation, err
-}
-
-// fileVersion selects a generation by a pin or by a snapshot.
-type fileVersion struct {
-	file       format.FileID
-	pin        *wire.PinID
-	snapshotID uint64
-}
-
-func (b *exporter) listWindows(ctx context.Context, version fileVersion, blocks *wire.BlockRange) ([][]*wire.Extent, error) {
-	request := &wire.LookupRequest{Volume: b.volume, File: version.file[:], Pin: version.pin, Snapshot: version.snapshotID, Ranges: []*wire.BlockRange{blocks}}
-	reply, err := call(ctx, b.client, format.GetFileShard(version.file, b.client.ShardCount()), wire.Lookup, request)
-	return splitIntoWindows(reply.GetExtents()), err
-}
-
-// visitWindows calls visit with the mapped windows of ascending ranges. It skips large holes.
-func (b *exporter) visitWindows(ctx context.Context, version fileVersion, blockCount uint64, visit func([][]*wire.Extent) error) error {
-	for first := uint64(0); first < blockCount; {
-		blocks := &wire.BlockRange{FirstBlock: first, BlockCount: uint32(min(lookupBlocks-first%lookupBlocks, blockCount-first))}
-		windows, err := b.listWindows(ctx, version, blocks)
-		if err == nil {
-			err = visit(windows)
-		}
-		if err != nil {
-			return err
-		}
-		if first += uint64(blocks.BlockCount); len(windows) == 0 {
-			request := &wire.SkipHoleRequest{Volume: b.volume, File: version.file[:], FirstBlock: first}
-			hole, err := call(ctx, b.client, format.GetFileShard(version.file, b.client.ShardCount()), wire.SkipHole, request)
-			if err != nil {
-				return err
-			}
-			// The edge block is always looked up, which fails if the generation was lost and its map removed.
-			first = max(first, min(hole.NextBlock, blockCount-1))
-		}
-	}
-	return nil
-}
-
-func splitIntoWindows(extents []*wire.Extent) (windows [][]*wire.Extent) {
-	lastWindow := ^uint64(0)
-	for _, whole := range extents {
-		for first, count := range format.SplitRange(whole.FirstBlock, uint64(whole.BlockCount), format.FragmentBlocks) {
-			if window := first / format.FragmentBlocks; window != lastWindow {
-				windows, lastWindow = append(windows, nil), window
-			}
-			last := &windows[len(windows)-1]
-			*last = append(*last, &wire.Extent{FirstBlock: first, BlockCount: uint32(count), WriteId: whole.WriteId, KeyEpoch: whole.KeyEpoch})
-		}
-	}
-	return windows
-}
-
-func (b *exporter) fetchWindow(ctx context.Context, window *wire.BackupWindow) (*wire.BackupRecord, error) {
-	request := &wire.GetRequest{}
-	for _, extent := range window.Extents {
-		request.Ranges = append(request.Ranges, newFragmentRange(b.volume, window.File, extent))
-	}
-	err := b.client.RunWithTimeout(ctx, func(ctx context.Context) error {
-		// Without keys, the storage server's checksum is the only check.
-		return b.client.Storage().Get(ctx, request, func(sealedBlocks []byte) error {
-			window.SealedBlocks = sealedBlocks
-			return nil
-		})
-	})
-	return &wire.BackupRecord{Content: &wire.BackupRecord_Window{Window: window}}, err
 }

@@ -84,12 +84,7 @@ func (f *fixture) create(parent format.FileID, name string, inode namespace.NewI
 	return info.ID
 }
 
-func (f *fixture) writeBackup() []byte {
-	var output bytes.Buffer
-	_, err := backup.Write(f.ctx, dialWithoutKeys(f.source, "backup"), volumeName, &output)
-	require.NoError(f.t, err)
-	return output.Bytes()
-}
+func (f *fixture) writeBackup() []byte { return f.writeSnapshot("", "") }
 
 // openRestored opens the volume in the target cluster with the keys of the source's member.
 func (f *fixture) openRestored() (*client.Volume, error) {
@@ -130,11 +125,13 @@ func (f *fixture) readTree(volume *client.Volume) map[string]node {
 			require.NoError(f.t, err)
 		}
 		if nodes[path] = n; info.Mode.IsDir() {
-			entries, next, err := volume.ReadDirectory(f.ctx, id, nil)
-			require.NoError(f.t, err)
-			require.Nil(f.t, next)
-			for _, entry := range entries {
-				visit(path+"/"+entry.Name, entry.Info.ID)
+			for cursor, more := []byte(nil), true; more; more = cursor != nil {
+				var entries []namespace.Entry
+				entries, cursor, err = volume.ReadDirectory(f.ctx, id, cursor)
+				require.NoError(f.t, err)
+				for _, entry := range entries {
+					visit(path+"/"+entry.Name, entry.Info.ID)
+				}
 			}
 		}
 	}
@@ -236,7 +233,7 @@ func TestBackupOfVolumeInUse(t *testing.T) {
 			}
 		}))
 		writers.Go(func() {
-			// The file moves from a directory that the first walk has yet to list to one that it has listed.
+			// The file moves from a directory that the backup has yet to list to one that it has listed.
 			<-isRootListed
 			assert.NoError(t, f.Rename(f.ctx, directories[9], "moving", format.RootID, "moving", 0))
 		})
@@ -254,31 +251,6 @@ func TestBackupOfVolumeInUse(t *testing.T) {
 		require.LessOrEqual(t, ends[0]-ends[1], byte(1))
 		require.NoError(t, restored.Unlink(f.ctx, format.RootID, "rewritten"))
 		require.Len(t, f.readTree(restored), 12)
-	})
-}
-
-func TestBackupFollowsReplacedFiles(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		f.create(format.RootID, "deleted", namespace.NewInode{})
-		f.create(format.RootID, "replaced", namespace.NewInode{Data: []byte("old")})
-		// Once the backup has read the tree, its link becomes so slow that the old files are gone before its pins arrive.
-		var once sync.Once
-		f.observer.Store(new(func(request rpc.Message) {
-			if _, ok := request.(*wire.ExportDirectoryRequest); ok {
-				once.Do(func() {
-					f.source.Net.SetHostFaults("backup", simnet.Faults{MinDelay: 300 * time.Millisecond, MaxDelay: 300 * time.Millisecond})
-					go func() {
-						time.Sleep(time.Millisecond)
-						f.create(format.RootID, "new", namespace.NewInode{Data: []byte("new")})
-						assert.NoError(t, f.Rename(f.ctx, format.RootID, "new", format.RootID, "replaced", 0))
-						assert.NoError(t, f.Unlink(f.ctx, format.RootID, "deleted"))
-					}()
-				})
-			}
-		}))
-		nodes := f.readTree(f.restore(f.writeBackup()))
-		require.Len(t, nodes, 2)
-		require.Equal(t, "new", string(nodes["/replaced"].data))
 	})
 }
 
@@ -314,14 +286,14 @@ func TestRestoreResumes(t *testing.T) {
 		restored := f.restore(stream)
 		time.Sleep(time.Minute)
 		f.requireEqualTrees(restored)
-		status := f.getTargetStatus()
+		status := f.getStatus(f.target)
 		require.True(t, status.Healthy, status.Problems)
 		require.EqualValues(t, 3*40*format.GetBlockCount(100_000)*format.SealedBlockSize, status.StoredBytes)
 	})
 }
 
-func (f *fixture) getTargetStatus() *wire.ClusterStatus {
-	status, err := metaclient.Call(f.ctx, dialWithoutKeys(f.target, "status").Meta(), format.ClusterGroup, wire.GetStatus, &wire.Empty{})
+func (f *fixture) getStatus(cluster *simcluster.Cluster) *wire.ClusterStatus {
+	status, err := metaclient.Call(f.ctx, dialWithoutKeys(cluster, "status").Meta(), format.ClusterGroup, wire.GetStatus, &wire.Empty{})
 	require.NoError(f.t, err)
 	return status
 }
@@ -340,12 +312,12 @@ func TestAbandonFreesTheSpace(t *testing.T) {
 		require.ErrorIs(t, backup.Abandon(f.ctx, dialWithoutKeys(f.source, "operator"), bytes.NewReader(stream)), errcode.Conflict)
 		_, err := backup.Restore(f.ctx, operator, bytes.NewReader(stream[:len(stream)-1]))
 		require.ErrorContains(t, err, "incomplete")
-		require.NotZero(t, f.getTargetStatus().StoredBytes)
+		require.NotZero(t, f.getStatus(f.target).StoredBytes)
 
 		require.NoError(t, backup.Abandon(f.ctx, operator, bytes.NewReader(stream)))
 		require.NoError(t, operator.Close())
 		time.Sleep(time.Minute)
-		require.Zero(t, f.getTargetStatus().StoredBytes)
+		require.Zero(t, f.getStatus(f.target).StoredBytes)
 		_, err = backup.Restore(f.ctx, dialWithoutKeys(f.target, "again"), bytes.NewReader(stream))
 		require.ErrorContains(t, err, "was deleted")
 	})

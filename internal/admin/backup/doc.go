@@ -8,6 +8,9 @@
 //     Storage servers rely on a write ID never being referenced again once it was given up.
 //   - A volume becomes visible only when all of it is restored, because a missing window would read as zeros.
 //
+// Every backup reads a snapshot, so it needs no memory of what it has copied. Its windows are in the order
+// of file ID and block, which lets it resume, and lets Merge join two backups in one pass.
+//
 // # Stream
 //
 // The stream is the text "blindfs backup\n" and a sequence of wire.BackupRecord, the last of which is

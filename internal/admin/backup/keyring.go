@@ -23,7 +23,7 @@ func (b *exporter) copyKeyring(ctx context.Context) error {
 		return err
 	}
 	for _, page := range pages {
-		if err := b.writeRecord(&wire.BackupRecord{Content: &wire.BackupRecord_Keyring{Keyring: page}}); err != nil {
+		if err := b.stream.writeRecord(&wire.BackupRecord{Content: &wire.BackupRecord_Keyring{Keyring: page}}); err != nil {
 			return err
 		}
 	}
@@ -31,7 +31,7 @@ func (b *exporter) copyKeyring(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return b.writeRecord(&wire.BackupRecord{Content: &wire.BackupRecord_Trailer{Trailer: &wire.BackupTrailer{Volume: volume, LimitBlocks: quota.LimitBlocks}}})
+	return b.stream.writeRecord(&wire.BackupRecord{Content: &wire.BackupRecord_Trailer{Trailer: &wire.BackupTrailer{Volume: volume, LimitBlocks: quota.LimitBlocks}}})
 }
 
 // readKeyring fails with Conflict if the key epoch or the administrators change meanwhile.

@@ -45,7 +45,7 @@ func Restore(ctx context.Context, c *client.Client, input io.Reader) (Summary, e
 	if base := stream.header.Base; base != nil {
 		return Summary{}, errcode.New(errcode.InvalidArgument, "the backup is incremental; merge it with a full backup of snapshot %q first", base.Name)
 	}
-	cluster, err := refreshCluster(ctx, c)
+	cluster, err := c.RefreshCluster(ctx)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -73,12 +73,6 @@ func Restore(ctx context.Context, c *client.Client, input io.Reader) (Summary, e
 	}
 	_, err = call(ctx, c, format.ClusterGroup, wire.RestoreVolume, &wire.RestoreRequest{Id: r.id, Publish: trailer})
 	return summary, err
-}
-
-func refreshCluster(ctx context.Context, c *client.Client) (*wire.ClusterInfo, error) {
-	ctx, cancel := c.WithTimeout(ctx)
-	defer cancel()
-	return c.Meta().RefreshCluster(ctx)
 }
 
 // Abandon deletes what an unfinished restore of a backup has stored. It reads only the header.

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -19,6 +19,7 @@ const (
 	// incrementalVersion keeps a release that knows only full backups from beginning a restore.
 	incrementalVersion = 1<<16 | format.Version
 	maxRecordSize      = 6 << 20
+	bufferSize         = 256 << 10
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -30,17 +31,22 @@ func getVersion(header *wire.BackupHeader) uint32 {
 	return format.Version
 }
 
-// streamWriter is safe for concurrent use.
 type streamWriter struct {
-	mutex    sync.Mutex
-	output   *bufio.Writer
-	checksum uint32
+	output *bufio.Writer
+	streamPosition
 }
 
-func newStreamWriter(output io.Writer) *streamWriter {
-	w := &streamWriter{output: bufio.NewWriterSize(output, 256<<10)}
+// streamPosition is the state of a stream after some of its records.
+type streamPosition struct {
+	checksum uint32
+	summary  Summary
+}
+
+// newStreamWriter writes through the header.
+func newStreamWriter(output io.Writer, header *wire.BackupHeader) (*streamWriter, error) {
+	w := &streamWriter{output: bufio.NewWriterSize(output, bufferSize)}
 	_, _ = w.output.WriteString(magic) // It fits the buffer.
-	return w
+	return w, w.writeRecord(&wire.BackupRecord{Content: &wire.BackupRecord_Header{Header: header}})
 }
 
 func (w *streamWriter) writeRecord(record *wire.BackupRecord) error {
@@ -52,8 +58,7 @@ func (w *streamWriter) writeRecord(record *wire.BackupRecord) error {
 	if _, err := record.MarshalToSizedBufferVT(frame[4:]); err != nil {
 		return err
 	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	w.summary.addRecord(record)
 	w.checksum = crc32.Update(w.checksum, checksumTable, frame)
 	if _, err := w.output.Write(binary.BigEndian.AppendUint32(frame, w.checksum)); err != nil || record.GetTrailer() == nil {
 		return err
@@ -62,15 +67,15 @@ func (w *streamWriter) writeRecord(record *wire.BackupRecord) error {
 }
 
 type streamReader struct {
-	header   *wire.BackupHeader
-	input    *bufio.Reader
-	offset   int64
-	checksum uint32
+	header *wire.BackupHeader
+	input  *bufio.Reader
+	offset int64
+	streamPosition
 }
 
 // newStreamReader reads through the header.
 func newStreamReader(input io.Reader) (*streamReader, error) {
-	r := &streamReader{input: bufio.NewReaderSize(input, 256<<10)}
+	r := &streamReader{input: bufio.NewReaderSize(input, bufferSize)}
 	start, err := r.readBytes(len(magic))
 	if errors.Is(err, errcode.Corrupt) || err == nil && string(start) != magic {
 		return nil, errcode.New(errcode.InvalidArgument, "the input is not a blindfs backup")
@@ -118,20 +123,36 @@ func (r *streamReader) readRecord() (*wire.BackupRecord, error) {
 	if r.checksum != binary.BigEndian.Uint32(body[size:]) || record.UnmarshalVTUnsafe(body[:size]) != nil || record.Content == nil {
 		return nil, errcode.New(errcode.Corrupt, "the record at byte %d of the backup is damaged", start)
 	}
-	if window := record.GetWindow(); window != nil {
-		if len(window.File) != format.IDSize || len(window.Extents) == 0 || uint64(len(window.SealedBlocks)) != countBlocks(window)*format.SealedBlockSize {
-			return nil, errcode.New(errcode.Corrupt, "the window at byte %d of the backup is malformed", start)
-		}
+	if !isWellFormed(record, r.header.GetBase() != nil) {
+		return nil, errcode.New(errcode.Corrupt, "the record at byte %d of the backup is malformed", start)
 	}
-	if record.GetUnchanged() != nil && r.header.GetBase() == nil {
-		return nil, errcode.New(errcode.Corrupt, "the record at byte %d of the full backup refers to another backup", start)
-	}
+	r.summary.addRecord(record)
 	if record.GetTrailer() != nil {
 		if _, err := r.input.Peek(1); err == nil {
 			return nil, errcode.New(errcode.Corrupt, "the backup continues at byte %d, after its trailer", r.offset)
 		}
 	}
 	return record, nil
+}
+
+func isWellFormed(record *wire.BackupRecord, isIncrement bool) bool {
+	isID := func(id []byte) bool { return len(id) == format.IDSize }
+	switch content := record.Content.(type) {
+	case *wire.BackupRecord_Window:
+		window := content.Window
+		return isID(window.File) && window.State != nil && len(window.Extents) > 0 && uint64(len(window.SealedBlocks)) == countBlocks(window)*format.SealedBlockSize
+	case *wire.BackupRecord_Entries:
+		return !isIncrement && !slices.ContainsFunc(content.Entries.Entries, func(entry *wire.ExportedEntry) bool {
+			return !isID(entry.View.GetFile()) || entry.Key != nil && !isID(entry.Key.Parent)
+		})
+	case *wire.BackupRecord_Unchanged:
+		return isIncrement
+	case *wire.BackupRecord_ChangedInode:
+		return isIncrement && isID(content.ChangedInode.File)
+	case *wire.BackupRecord_ChangedEntry:
+		return isIncrement && isID(content.ChangedEntry.File)
+	}
+	return true
 }
 
 // Summary describes a backup.
@@ -142,6 +163,8 @@ type Summary struct {
 	SealedBytes uint64    `json:"sealed_bytes"`
 	// BaseName is the snapshot that an incremental backup depends on.
 	BaseName string `json:"base,omitempty"`
+	// ResumedBytes is the part of the output that an interrupted call had written.
+	ResumedBytes uint64 `json:"resumed_bytes,omitempty"`
 }
 
 func (s *Summary) addRecord(record *wire.BackupRecord) {
@@ -153,17 +176,16 @@ func (s *Summary) addRecord(record *wire.BackupRecord) {
 }
 
 // visitRecords calls visit for each record after the header, through the trailer.
-func (r *streamReader) visitRecords(visit func(*wire.BackupRecord) error) (summary Summary, err error) {
-	record := &wire.BackupRecord{Content: &wire.BackupRecord_Header{Header: r.header}}
-	for summary.addRecord(record); record.GetTrailer() == nil; summary.addRecord(record) {
-		if record, err = r.readRecord(); err != nil {
-			return summary, err
+func (r *streamReader) visitRecords(visit func(*wire.BackupRecord) error) (Summary, error) {
+	for {
+		record, err := r.readRecord()
+		if err == nil {
+			err = visit(record)
 		}
-		if err := visit(record); err != nil {
-			return summary, err
+		if err != nil || record.GetTrailer() != nil {
+			return r.summary, err
 		}
 	}
-	return summary, nil
 }
 
 // Verify reads a backup to its end and checks its checksums. Only a member can authenticate the contents.

@@ -13,11 +13,11 @@ import (
 )
 
 func newStream(t testing.TB) []byte {
-	window := &wire.BackupWindow{File: make([]byte, format.IDSize), Extents: []*wire.Extent{{BlockCount: 1}}, SealedBlocks: make([]byte, format.SealedBlockSize)}
+	window := &wire.BackupWindow{File: make([]byte, format.IDSize), State: &wire.FileState{}, Extents: []*wire.Extent{{BlockCount: 1}}, SealedBlocks: make([]byte, format.SealedBlockSize)}
 	var output bytes.Buffer
-	writer := newStreamWriter(&output)
+	writer, err := newStreamWriter(&output, &wire.BackupHeader{Version: format.Version, Id: &wire.RestoreID{Volume: 1, Backup: 1}})
+	require.NoError(t, err)
 	for _, record := range []*wire.BackupRecord{
-		{Content: &wire.BackupRecord_Header{Header: &wire.BackupHeader{Version: format.Version, Id: &wire.RestoreID{Volume: 1, Backup: 1}}}},
 		{Content: &wire.BackupRecord_Window{Window: window}},
 		{Content: &wire.BackupRecord_Trailer{Trailer: &wire.BackupTrailer{}}},
 	} {

@@ -2,7 +2,6 @@ package backup_test
 
 import (
 	"fmt"
-	"io"
 	"io/fs"
 	"sync"
 	"sync/atomic"
@@ -12,10 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/admin/backup"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
@@ -45,25 +42,6 @@ func TestBackupKeepsDirectoryThatKeepsMoving(t *testing.T) {
 	})
 }
 
-// Other backups evict the snapshot between two listings, while a file moves into the listed directory.
-func TestBackupRestartsAfterLosingItsSnapshot(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		parent := f.create(format.RootID, "parent", namespace.NewInode{Mode: fs.ModeDir})
-		f.create(parent, "file", namespace.NewInode{})
-		volume := getVolumeID(t, f.member)
-		f.delayBackup(300 * time.Millisecond)
-		runAfterRequest[*wire.ExportDirectoryRequest](f, func() {
-			assert.NoError(t, f.Rename(f.ctx, parent, "file", format.RootID, "file", 0))
-			for id := range uint64(20) {
-				request := &wire.ExportDirectoryRequest{Volume: volume, Directory: format.RootID[:], SnapshotId: id + 1}
-				_, err := metaclient.Call(f.ctx, f.member.Meta(), format.GetVolumeShard(format.VolumeID(volume), f.member.ShardCount()), wire.ExportDirectory, request)
-				assert.NoError(t, err)
-			}
-		})
-		require.Contains(t, f.readTree(f.restore(f.writeBackup())), "/file")
-	})
-}
-
 // runAfterRequest calls action once, shortly after the source has received a Request.
 func runAfterRequest[Request rpc.Message](f *fixture, action func()) {
 	var once sync.Once
@@ -83,7 +61,7 @@ func TestBackupKeepsFilesThatAreReplacedDuringTheCopy(t *testing.T) {
 			f.create(format.RootID, fmt.Sprint(index, ".tmp"), namespace.NewInode{Data: []byte("new")})
 		}
 		f.delayBackup(300 * time.Millisecond)
-		runAfterRequest[*wire.PinRequest](f, func() {
+		runAfterRequest[*wire.ListInodesRequest](f, func() {
 			for index := range documentCount {
 				assert.NoError(t, f.Rename(f.ctx, format.RootID, fmt.Sprint(index, ".tmp"), format.RootID, fmt.Sprint(index), 0))
 			}
@@ -91,28 +69,10 @@ func TestBackupKeepsFilesThatAreReplacedDuringTheCopy(t *testing.T) {
 		nodes := f.readTree(f.restore(f.writeBackup()))
 		for index := range documentCount {
 			document := nodes[fmt.Sprint("/", index)]
-			require.Contains(t, []string{"old", "new"}, string(document.data))
+			require.Equal(t, "old", string(document.data))
+			require.Equal(t, "new", string(nodes[fmt.Sprint("/", index, ".tmp")].data))
 			require.EqualValues(t, 1, document.LinkCount)
 		}
-	})
-}
-
-func TestBackupFailsIfItCopiedAReplacementHalfWritten(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		var temporaryFiles []format.FileID
-		for index := range 50 {
-			f.create(format.RootID, fmt.Sprint(index), namespace.NewInode{Data: []byte("old")})
-			temporaryFiles = append(temporaryFiles, f.create(format.RootID, fmt.Sprint(index, ".tmp"), namespace.NewInode{}))
-		}
-		f.delayBackup(300 * time.Millisecond)
-		runAfterRequest[*wire.PinRequest](f, func() {
-			for index, file := range temporaryFiles {
-				assert.NoError(t, f.WriteAt(f.ctx, file, []byte("new"), 0))
-				assert.NoError(t, f.Rename(f.ctx, format.RootID, fmt.Sprint(index, ".tmp"), format.RootID, fmt.Sprint(index), 0))
-			}
-		})
-		_, err := backup.Write(f.ctx, dialWithoutKeys(f.source, "backup"), volumeName, io.Discard)
-		require.ErrorContains(t, err, "repeat the backup")
 	})
 }
 

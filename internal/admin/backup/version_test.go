@@ -14,9 +14,9 @@ import (
 func TestNewerBackupIsRefused(t *testing.T) {
 	var stream bytes.Buffer
 	header := &wire.BackupHeader{Version: format.Version + 1, Id: &wire.RestoreID{Volume: 1, Backup: 1}}
-	writer := newStreamWriter(&stream)
-	require.NoError(t, writer.writeRecord(&wire.BackupRecord{Content: &wire.BackupRecord_Header{Header: header}}))
+	writer, err := newStreamWriter(&stream, header)
+	require.NoError(t, err)
 	require.NoError(t, writer.writeRecord(&wire.BackupRecord{Content: &wire.BackupRecord_Trailer{Trailer: &wire.BackupTrailer{}}}))
-	_, err := Verify(&stream)
+	_, err = Verify(&stream)
 	require.ErrorIs(t, err, errcode.UnsupportedVersion)
 }

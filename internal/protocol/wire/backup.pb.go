@@ -21,7 +21,9 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// BackupRecord is one record of a backup. They come in the order of these fields.
+// BackupRecord is one record of a backup. A full backup has a header, windows, entries, keyring pages and a trailer.
+// An increment has no entries. Its changes are in the order of ListChangedKeys, and a changed inode is followed
+// by all of its windows, changed or not.
 type BackupRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Content:
@@ -29,6 +31,8 @@ type BackupRecord struct {
 	//	*BackupRecord_Header
 	//	*BackupRecord_Window
 	//	*BackupRecord_Unchanged
+	//	*BackupRecord_ChangedInode
+	//	*BackupRecord_ChangedEntry
 	//	*BackupRecord_Entries
 	//	*BackupRecord_Keyring
 	//	*BackupRecord_Trailer
@@ -101,6 +105,24 @@ func (x *BackupRecord) GetUnchanged() *UnchangedWindows {
 	return nil
 }
 
+func (x *BackupRecord) GetChangedInode() *InodeView {
+	if x != nil {
+		if x, ok := x.Content.(*BackupRecord_ChangedInode); ok {
+			return x.ChangedInode
+		}
+	}
+	return nil
+}
+
+func (x *BackupRecord) GetChangedEntry() *ChangedKey {
+	if x != nil {
+		if x, ok := x.Content.(*BackupRecord_ChangedEntry); ok {
+			return x.ChangedEntry
+		}
+	}
+	return nil
+}
+
 func (x *BackupRecord) GetEntries() *ExportedEntries {
 	if x != nil {
 		if x, ok := x.Content.(*BackupRecord_Entries); ok {
@@ -141,8 +163,17 @@ type BackupRecord_Window struct {
 }
 
 type BackupRecord_Unchanged struct {
-	// Only in an incremental backup, among the windows.
+	// The next three are only in an increment.
 	Unchanged *UnchangedWindows `protobuf:"bytes,6,opt,name=unchanged,proto3,oneof"`
+}
+
+type BackupRecord_ChangedInode struct {
+	// It has only the file ID if the inode is gone or has no name.
+	ChangedInode *InodeView `protobuf:"bytes,7,opt,name=changed_inode,json=changedInode,proto3,oneof"`
+}
+
+type BackupRecord_ChangedEntry struct {
+	ChangedEntry *ChangedKey `protobuf:"bytes,8,opt,name=changed_entry,json=changedEntry,proto3,oneof"`
 }
 
 type BackupRecord_Entries struct {
@@ -164,6 +195,10 @@ func (*BackupRecord_Window) isBackupRecord_Content() {}
 
 func (*BackupRecord_Unchanged) isBackupRecord_Content() {}
 
+func (*BackupRecord_ChangedInode) isBackupRecord_Content() {}
+
+func (*BackupRecord_ChangedEntry) isBackupRecord_Content() {}
+
 func (*BackupRecord_Entries) isBackupRecord_Content() {}
 
 func (*BackupRecord_Keyring) isBackupRecord_Content() {}
@@ -176,9 +211,9 @@ type BackupHeader struct {
 	Id          *RestoreID             `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	VolumeName  string                 `protobuf:"bytes,3,opt,name=volume_name,json=volumeName,proto3" json:"volume_name,omitempty"`
 	StartTimeNs int64                  `protobuf:"varint,4,opt,name=start_time_ns,json=startTimeNs,proto3" json:"start_time_ns,omitempty"`
-	// Set for the backup of a snapshot, whose windows are in the order of file ID and block.
+	// If it is set, the windows are in the order of file ID and block. The first release does not set it.
 	Snapshot *SnapshotInfo `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// Set for an incremental backup: the snapshot whose backup has the unchanged windows.
+	// Set for an incremental backup: the snapshot whose backup has all that is unchanged.
 	Base          *SnapshotInfo `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -554,10 +589,7 @@ type ExportDirectoryRequest struct {
 	Directory []byte                 `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
 	// The name hash at which the page starts.
 	PageToken []byte `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	// Random. Requests with one ID read one snapshot, which the leader takes at the first of them. With
-	// 0, the request reads the current state, linearizably.
-	SnapshotId uint64 `protobuf:"fixed64,5,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
-	// As LookupRequest.snapshot. It excludes snapshot_id.
+	// As LookupRequest.snapshot.
 	VolumeSnapshot uint64 `protobuf:"varint,30,opt,name=volume_snapshot,json=volumeSnapshot,proto3" json:"volume_snapshot,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -614,13 +646,6 @@ func (x *ExportDirectoryRequest) GetPageToken() []byte {
 	return nil
 }
 
-func (x *ExportDirectoryRequest) GetSnapshotId() uint64 {
-	if x != nil {
-		return x.SnapshotId
-	}
-	return 0
-}
-
 func (x *ExportDirectoryRequest) GetVolumeSnapshot() uint64 {
 	if x != nil {
 		return x.VolumeSnapshot
@@ -634,8 +659,6 @@ type ExportDirectoryResponse struct {
 	Entries   []*ExportedEntry       `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Empty on the last page.
 	NextPageToken []byte `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// The log index of the snapshot. It differs from that of an earlier reply if the snapshot was lost.
-	SnapshotIndex *uint64 `protobuf:"varint,4,opt,name=snapshot_index,json=snapshotIndex,proto3,oneof" json:"snapshot_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -689,13 +712,6 @@ func (x *ExportDirectoryResponse) GetNextPageToken() []byte {
 		return x.NextPageToken
 	}
 	return nil
-}
-
-func (x *ExportDirectoryResponse) GetSnapshotIndex() uint64 {
-	if x != nil && x.SnapshotIndex != nil {
-		return *x.SnapshotIndex
-	}
-	return 0
 }
 
 // RestoreID names the restore of one backup. Its requests fail with Conflict unless a RestoreRequest has
@@ -1082,11 +1098,13 @@ var File_backup_proto protoreflect.FileDescriptor
 const file_backup_proto_rawDesc = "" +
 	"\n" +
 	"\fbackup.proto\x12\ablindfs\x1a\rcluster.proto\x1a\fcommon.proto\x1a\n" +
-	"file.proto\x1a\x0fnamespace.proto\x1a\x0esnapshot.proto\"\xd2\x02\n" +
+	"file.proto\x1a\x0fnamespace.proto\x1a\x0esnapshot.proto\"\xc9\x03\n" +
 	"\fBackupRecord\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x15.blindfs.BackupHeaderH\x00R\x06header\x12/\n" +
 	"\x06window\x18\x02 \x01(\v2\x15.blindfs.BackupWindowH\x00R\x06window\x129\n" +
-	"\tunchanged\x18\x06 \x01(\v2\x19.blindfs.UnchangedWindowsH\x00R\tunchanged\x124\n" +
+	"\tunchanged\x18\x06 \x01(\v2\x19.blindfs.UnchangedWindowsH\x00R\tunchanged\x129\n" +
+	"\rchanged_inode\x18\a \x01(\v2\x12.blindfs.InodeViewH\x00R\fchangedInode\x12:\n" +
+	"\rchanged_entry\x18\b \x01(\v2\x13.blindfs.ChangedKeyH\x00R\fchangedEntry\x124\n" +
 	"\aentries\x18\x03 \x01(\v2\x18.blindfs.ExportedEntriesH\x00R\aentries\x120\n" +
 	"\akeyring\x18\x04 \x01(\v2\x14.blindfs.KeyringPageH\x00R\akeyring\x122\n" +
 	"\atrailer\x18\x05 \x01(\v2\x16.blindfs.BackupTrailerH\x00R\atrailerB\t\n" +
@@ -1117,21 +1135,17 @@ const file_backup_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12&\n" +
 	"\x04view\x18\x02 \x01(\v2\x12.blindfs.InodeViewR\x04view\"C\n" +
 	"\x0fExportedEntries\x120\n" +
-	"\aentries\x18\x01 \x03(\v2\x16.blindfs.ExportedEntryR\aentries\"\xbd\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x16.blindfs.ExportedEntryR\aentries\"\x9c\x01\n" +
 	"\x16ExportDirectoryRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\fR\tpageToken\x12\x1f\n" +
-	"\vsnapshot_id\x18\x05 \x01(\x06R\n" +
-	"snapshotId\x12'\n" +
-	"\x0fvolume_snapshot\x18\x1e \x01(\x04R\x0evolumeSnapshotJ\x04\b\x04\x10\x05\"\xe4\x01\n" +
+	"page_token\x18\x03 \x01(\fR\tpageToken\x12'\n" +
+	"\x0fvolume_snapshot\x18\x1e \x01(\x04R\x0evolumeSnapshotJ\x04\b\x04\x10\x05\"\xa5\x01\n" +
 	"\x17ExportDirectoryResponse\x120\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x12.blindfs.InodeViewR\tdirectory\x120\n" +
 	"\aentries\x18\x02 \x03(\v2\x16.blindfs.ExportedEntryR\aentries\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\fR\rnextPageToken\x12*\n" +
-	"\x0esnapshot_index\x18\x04 \x01(\x04H\x00R\rsnapshotIndex\x88\x01\x01B\x11\n" +
-	"\x0f_snapshot_index\";\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\fR\rnextPageToken\";\n" +
 	"\tRestoreID\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x06R\x06backup\"+\n" +
@@ -1187,47 +1201,50 @@ var file_backup_proto_goTypes = []any{
 	(*RestoreEntriesRequest)(nil),   // 12: blindfs.RestoreEntriesRequest
 	(*KeyringPage)(nil),             // 13: blindfs.KeyringPage
 	(*RestoreRequest)(nil),          // 14: blindfs.RestoreRequest
-	(*SnapshotInfo)(nil),            // 15: blindfs.SnapshotInfo
-	(*FileState)(nil),               // 16: blindfs.FileState
-	(*Extent)(nil),                  // 17: blindfs.Extent
-	(*Volume)(nil),                  // 18: blindfs.Volume
-	(*EntryKey)(nil),                // 19: blindfs.EntryKey
-	(*InodeView)(nil),               // 20: blindfs.InodeView
-	(*OperationID)(nil),             // 21: blindfs.OperationID
+	(*InodeView)(nil),               // 15: blindfs.InodeView
+	(*ChangedKey)(nil),              // 16: blindfs.ChangedKey
+	(*SnapshotInfo)(nil),            // 17: blindfs.SnapshotInfo
+	(*FileState)(nil),               // 18: blindfs.FileState
+	(*Extent)(nil),                  // 19: blindfs.Extent
+	(*Volume)(nil),                  // 20: blindfs.Volume
+	(*EntryKey)(nil),                // 21: blindfs.EntryKey
+	(*OperationID)(nil),             // 22: blindfs.OperationID
 }
 var file_backup_proto_depIdxs = []int32{
 	1,  // 0: blindfs.BackupRecord.header:type_name -> blindfs.BackupHeader
 	2,  // 1: blindfs.BackupRecord.window:type_name -> blindfs.BackupWindow
 	3,  // 2: blindfs.BackupRecord.unchanged:type_name -> blindfs.UnchangedWindows
-	6,  // 3: blindfs.BackupRecord.entries:type_name -> blindfs.ExportedEntries
-	13, // 4: blindfs.BackupRecord.keyring:type_name -> blindfs.KeyringPage
-	4,  // 5: blindfs.BackupRecord.trailer:type_name -> blindfs.BackupTrailer
-	9,  // 6: blindfs.BackupHeader.id:type_name -> blindfs.RestoreID
-	15, // 7: blindfs.BackupHeader.snapshot:type_name -> blindfs.SnapshotInfo
-	15, // 8: blindfs.BackupHeader.base:type_name -> blindfs.SnapshotInfo
-	16, // 9: blindfs.BackupWindow.state:type_name -> blindfs.FileState
-	17, // 10: blindfs.BackupWindow.extents:type_name -> blindfs.Extent
-	16, // 11: blindfs.UnchangedWindows.state:type_name -> blindfs.FileState
-	18, // 12: blindfs.BackupTrailer.volume:type_name -> blindfs.Volume
-	19, // 13: blindfs.ExportedEntry.key:type_name -> blindfs.EntryKey
-	20, // 14: blindfs.ExportedEntry.view:type_name -> blindfs.InodeView
-	5,  // 15: blindfs.ExportedEntries.entries:type_name -> blindfs.ExportedEntry
-	20, // 16: blindfs.ExportDirectoryResponse.directory:type_name -> blindfs.InodeView
-	5,  // 17: blindfs.ExportDirectoryResponse.entries:type_name -> blindfs.ExportedEntry
-	9,  // 18: blindfs.RestoreWindowRequest.id:type_name -> blindfs.RestoreID
-	21, // 19: blindfs.RestoreWindowRequest.operation:type_name -> blindfs.OperationID
-	2,  // 20: blindfs.RestoreWindowRequest.window:type_name -> blindfs.BackupWindow
-	9,  // 21: blindfs.RestoreEntriesRequest.id:type_name -> blindfs.RestoreID
-	5,  // 22: blindfs.RestoreEntriesRequest.entries:type_name -> blindfs.ExportedEntry
-	18, // 23: blindfs.KeyringPage.volume:type_name -> blindfs.Volume
-	9,  // 24: blindfs.RestoreRequest.id:type_name -> blindfs.RestoreID
-	13, // 25: blindfs.RestoreRequest.stage:type_name -> blindfs.KeyringPage
-	4,  // 26: blindfs.RestoreRequest.publish:type_name -> blindfs.BackupTrailer
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	15, // 3: blindfs.BackupRecord.changed_inode:type_name -> blindfs.InodeView
+	16, // 4: blindfs.BackupRecord.changed_entry:type_name -> blindfs.ChangedKey
+	6,  // 5: blindfs.BackupRecord.entries:type_name -> blindfs.ExportedEntries
+	13, // 6: blindfs.BackupRecord.keyring:type_name -> blindfs.KeyringPage
+	4,  // 7: blindfs.BackupRecord.trailer:type_name -> blindfs.BackupTrailer
+	9,  // 8: blindfs.BackupHeader.id:type_name -> blindfs.RestoreID
+	17, // 9: blindfs.BackupHeader.snapshot:type_name -> blindfs.SnapshotInfo
+	17, // 10: blindfs.BackupHeader.base:type_name -> blindfs.SnapshotInfo
+	18, // 11: blindfs.BackupWindow.state:type_name -> blindfs.FileState
+	19, // 12: blindfs.BackupWindow.extents:type_name -> blindfs.Extent
+	18, // 13: blindfs.UnchangedWindows.state:type_name -> blindfs.FileState
+	20, // 14: blindfs.BackupTrailer.volume:type_name -> blindfs.Volume
+	21, // 15: blindfs.ExportedEntry.key:type_name -> blindfs.EntryKey
+	15, // 16: blindfs.ExportedEntry.view:type_name -> blindfs.InodeView
+	5,  // 17: blindfs.ExportedEntries.entries:type_name -> blindfs.ExportedEntry
+	15, // 18: blindfs.ExportDirectoryResponse.directory:type_name -> blindfs.InodeView
+	5,  // 19: blindfs.ExportDirectoryResponse.entries:type_name -> blindfs.ExportedEntry
+	9,  // 20: blindfs.RestoreWindowRequest.id:type_name -> blindfs.RestoreID
+	22, // 21: blindfs.RestoreWindowRequest.operation:type_name -> blindfs.OperationID
+	2,  // 22: blindfs.RestoreWindowRequest.window:type_name -> blindfs.BackupWindow
+	9,  // 23: blindfs.RestoreEntriesRequest.id:type_name -> blindfs.RestoreID
+	5,  // 24: blindfs.RestoreEntriesRequest.entries:type_name -> blindfs.ExportedEntry
+	20, // 25: blindfs.KeyringPage.volume:type_name -> blindfs.Volume
+	9,  // 26: blindfs.RestoreRequest.id:type_name -> blindfs.RestoreID
+	13, // 27: blindfs.RestoreRequest.stage:type_name -> blindfs.KeyringPage
+	4,  // 28: blindfs.RestoreRequest.publish:type_name -> blindfs.BackupTrailer
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -1244,11 +1261,12 @@ func file_backup_proto_init() {
 		(*BackupRecord_Header)(nil),
 		(*BackupRecord_Window)(nil),
 		(*BackupRecord_Unchanged)(nil),
+		(*BackupRecord_ChangedInode)(nil),
+		(*BackupRecord_ChangedEntry)(nil),
 		(*BackupRecord_Entries)(nil),
 		(*BackupRecord_Keyring)(nil),
 		(*BackupRecord_Trailer)(nil),
 	}
-	file_backup_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

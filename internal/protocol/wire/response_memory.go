@@ -127,3 +127,6 @@ func (r *AcquireReadLeasesRequest) EstimateResponseMemory() int64 {
 // EstimateResponseMemory implements rpc.ResponseEstimator. Most renewals wait, and the memory of a call covers
 // MaxRecallsPerResponse.
 func (*RenewReadLeasesRequest) EstimateResponseMemory() int64 { return 0 }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*ListChangedKeysRequest) EstimateResponseMemory() int64 { return pageMemory }

@@ -77,7 +77,7 @@ func (x SnapshotStep_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotStep_Action.Descriptor instead.
 func (SnapshotStep_Action) EnumDescriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{12, 0}
+	return file_snapshot_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // SnapshotInfo describes a snapshot: the state of a volume in all shards at one instant.
@@ -325,7 +325,9 @@ type CreateSnapshotRequest struct {
 	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Random. If the name exists with this token, the request is a duplicate and succeeds.
-	Token         uint64 `protobuf:"fixed64,3,opt,name=token,proto3" json:"token,omitempty"`
+	Token uint64 `protobuf:"fixed64,3,opt,name=token,proto3" json:"token,omitempty"`
+	// If set, the snapshot is temporary: it has no name, is never published, and is dropped when this session ends.
+	Session       uint64 `protobuf:"varint,4,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +379,13 @@ func (x *CreateSnapshotRequest) GetName() string {
 func (x *CreateSnapshotRequest) GetToken() uint64 {
 	if x != nil {
 		return x.Token
+	}
+	return 0
+}
+
+func (x *CreateSnapshotRequest) GetSession() uint64 {
+	if x != nil {
+		return x.Session
 	}
 	return 0
 }
@@ -671,6 +680,193 @@ func (x *ListSnapshotsResponse) GetRetainedBlocks() uint64 {
 	return 0
 }
 
+// ListChangedKeysRequest asks one shard what has changed in a volume after a snapshot. A listed key can have got its
+// old value back. The call fails with FileDeleted if the shard lacks one of the snapshots.
+type ListChangedKeysRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Shard        uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Volume       uint64                 `protobuf:"fixed64,2,opt,name=volume,proto3" json:"volume,omitempty"`
+	BaseSnapshot uint64                 `protobuf:"varint,3,opt,name=base_snapshot,json=baseSnapshot,proto3" json:"base_snapshot,omitempty"`
+	// A later snapshot, or 0 for the live volume.
+	Snapshot uint64 `protobuf:"varint,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The file ID and name hash after which the page starts.
+	After         []byte `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListChangedKeysRequest) Reset() {
+	*x = ListChangedKeysRequest{}
+	mi := &file_snapshot_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListChangedKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListChangedKeysRequest) ProtoMessage() {}
+
+func (x *ListChangedKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_snapshot_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListChangedKeysRequest.ProtoReflect.Descriptor instead.
+func (*ListChangedKeysRequest) Descriptor() ([]byte, []int) {
+	return file_snapshot_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListChangedKeysRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ListChangedKeysRequest) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *ListChangedKeysRequest) GetBaseSnapshot() uint64 {
+	if x != nil {
+		return x.BaseSnapshot
+	}
+	return 0
+}
+
+func (x *ListChangedKeysRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *ListChangedKeysRequest) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+type ListChangedKeysResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of file ID and name hash. Empty after the last page.
+	Keys          []*ChangedKey `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListChangedKeysResponse) Reset() {
+	*x = ListChangedKeysResponse{}
+	mi := &file_snapshot_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListChangedKeysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListChangedKeysResponse) ProtoMessage() {}
+
+func (x *ListChangedKeysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_snapshot_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListChangedKeysResponse.ProtoReflect.Descriptor instead.
+func (*ListChangedKeysResponse) Descriptor() ([]byte, []int) {
+	return file_snapshot_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListChangedKeysResponse) GetKeys() []*ChangedKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// ChangedKey names an inode with its extended attributes and contents or, with a name hash, an entry of a directory.
+type ChangedKey struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	File     []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	NameHash []byte                 `protobuf:"bytes,2,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
+	// The entry's later value, unless it was removed.
+	Entry         *EntryValue `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangedKey) Reset() {
+	*x = ChangedKey{}
+	mi := &file_snapshot_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangedKey) ProtoMessage() {}
+
+func (x *ChangedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_snapshot_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangedKey.ProtoReflect.Descriptor instead.
+func (*ChangedKey) Descriptor() ([]byte, []int) {
+	return file_snapshot_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ChangedKey) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *ChangedKey) GetNameHash() []byte {
+	if x != nil {
+		return x.NameHash
+	}
+	return nil
+}
+
+func (x *ChangedKey) GetEntry() *EntryValue {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
 // EndDeletionRequest undeletes or purges a volume that had snapshots when it was deleted.
 type EndDeletionRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -684,7 +880,7 @@ type EndDeletionRequest struct {
 
 func (x *EndDeletionRequest) Reset() {
 	*x = EndDeletionRequest{}
-	mi := &file_snapshot_proto_msgTypes[9]
+	mi := &file_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +892,7 @@ func (x *EndDeletionRequest) String() string {
 func (*EndDeletionRequest) ProtoMessage() {}
 
 func (x *EndDeletionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[9]
+	mi := &file_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +905,7 @@ func (x *EndDeletionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndDeletionRequest.ProtoReflect.Descriptor instead.
 func (*EndDeletionRequest) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EndDeletionRequest) GetVolume() uint64 {
@@ -739,14 +935,16 @@ type PendingSnapshot struct {
 	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	Info   *SnapshotInfo          `protobuf:"bytes,2,opt,name=info,proto3" json:"info,omitempty"`
 	// It will never be published, and the shards must drop it.
-	Discarded     bool `protobuf:"varint,3,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	Discarded bool `protobuf:"varint,3,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	// That of the CreateSnapshotRequest.
+	Session       uint64 `protobuf:"varint,4,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PendingSnapshot) Reset() {
 	*x = PendingSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[10]
+	mi := &file_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +956,7 @@ func (x *PendingSnapshot) String() string {
 func (*PendingSnapshot) ProtoMessage() {}
 
 func (x *PendingSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[10]
+	mi := &file_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +969,7 @@ func (x *PendingSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSnapshot.ProtoReflect.Descriptor instead.
 func (*PendingSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PendingSnapshot) GetVolume() uint64 {
@@ -795,6 +993,13 @@ func (x *PendingSnapshot) GetDiscarded() bool {
 	return false
 }
 
+func (x *PendingSnapshot) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
 // SnapshotCommand is a command of the cluster group.
 type SnapshotCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -816,7 +1021,7 @@ type SnapshotCommand struct {
 
 func (x *SnapshotCommand) Reset() {
 	*x = SnapshotCommand{}
-	mi := &file_snapshot_proto_msgTypes[11]
+	mi := &file_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +1033,7 @@ func (x *SnapshotCommand) String() string {
 func (*SnapshotCommand) ProtoMessage() {}
 
 func (x *SnapshotCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[11]
+	mi := &file_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +1046,7 @@ func (x *SnapshotCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotCommand.ProtoReflect.Descriptor instead.
 func (*SnapshotCommand) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotCommand) GetCommand() isSnapshotCommand_Command {
@@ -1006,7 +1211,7 @@ type SnapshotStep struct {
 
 func (x *SnapshotStep) Reset() {
 	*x = SnapshotStep{}
-	mi := &file_snapshot_proto_msgTypes[12]
+	mi := &file_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1223,7 @@ func (x *SnapshotStep) String() string {
 func (*SnapshotStep) ProtoMessage() {}
 
 func (x *SnapshotStep) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[12]
+	mi := &file_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1236,7 @@ func (x *SnapshotStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStep.ProtoReflect.Descriptor instead.
 func (*SnapshotStep) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotStep) GetShard() uint32 {
@@ -1072,7 +1277,7 @@ type SnapshotStepResponse struct {
 
 func (x *SnapshotStepResponse) Reset() {
 	*x = SnapshotStepResponse{}
-	mi := &file_snapshot_proto_msgTypes[13]
+	mi := &file_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1289,7 @@ func (x *SnapshotStepResponse) String() string {
 func (*SnapshotStepResponse) ProtoMessage() {}
 
 func (x *SnapshotStepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[13]
+	mi := &file_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1302,7 @@ func (x *SnapshotStepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStepResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotStepResponse) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotStepResponse) GetMore() bool {
@@ -1111,7 +1316,7 @@ var File_snapshot_proto protoreflect.FileDescriptor
 
 const file_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x0esnapshot.proto\x12\ablindfs\"\xb4\x01\n" +
+	"\x0esnapshot.proto\x12\ablindfs\x1a\x0fnamespace.proto\"\xb4\x01\n" +
 	"\fSnapshotInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -1130,11 +1335,12 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x10interval_seconds\x18\x02 \x01(\rR\x0fintervalSeconds\x12\x1d\n" +
 	"\n" +
 	"keep_count\x18\x03 \x01(\rR\tkeepCount\x12\x19\n" +
-	"\bdue_time\x18\x04 \x01(\x03R\adueTime\"Y\n" +
+	"\bdue_time\x18\x04 \x01(\x03R\adueTime\"s\n" +
 	"\x15CreateSnapshotRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x06R\x05token\"O\n" +
+	"\x05token\x18\x03 \x01(\x06R\x05token\x12\x18\n" +
+	"\asession\x18\x04 \x01(\x04R\asession\"O\n" +
 	"\x11SnapshotReference\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x0e\n" +
@@ -1152,16 +1358,30 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x15ListSnapshotsResponse\x123\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x15.blindfs.SnapshotInfoR\tsnapshots\x127\n" +
 	"\tschedules\x18\x02 \x03(\v2\x19.blindfs.SnapshotScheduleR\tschedules\x12'\n" +
-	"\x0fretained_blocks\x18\x03 \x01(\x04R\x0eretainedBlocks\"a\n" +
+	"\x0fretained_blocks\x18\x03 \x01(\x04R\x0eretainedBlocks\"\x9d\x01\n" +
+	"\x16ListChangedKeysRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06volume\x18\x02 \x01(\x06R\x06volume\x12#\n" +
+	"\rbase_snapshot\x18\x03 \x01(\x04R\fbaseSnapshot\x12\x1a\n" +
+	"\bsnapshot\x18\x04 \x01(\x04R\bsnapshot\x12\x14\n" +
+	"\x05after\x18\x05 \x01(\fR\x05after\"B\n" +
+	"\x17ListChangedKeysResponse\x12'\n" +
+	"\x04keys\x18\x01 \x03(\v2\x13.blindfs.ChangedKeyR\x04keys\"h\n" +
+	"\n" +
+	"ChangedKey\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\x12\x1b\n" +
+	"\tname_hash\x18\x02 \x01(\fR\bnameHash\x12)\n" +
+	"\x05entry\x18\x03 \x01(\v2\x13.blindfs.EntryValueR\x05entry\"a\n" +
 	"\x12EndDeletionRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1d\n" +
 	"\n" +
 	"purge_time\x18\x02 \x01(\x03R\tpurgeTime\x12\x14\n" +
-	"\x05purge\x18\x03 \x01(\bR\x05purge\"r\n" +
+	"\x05purge\x18\x03 \x01(\bR\x05purge\"\x8c\x01\n" +
 	"\x0fPendingSnapshot\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12)\n" +
 	"\x04info\x18\x02 \x01(\v2\x15.blindfs.SnapshotInfoR\x04info\x12\x1c\n" +
-	"\tdiscarded\x18\x03 \x01(\bR\tdiscarded\"\xd6\x03\n" +
+	"\tdiscarded\x18\x03 \x01(\bR\tdiscarded\x12\x18\n" +
+	"\asession\x18\x04 \x01(\x04R\asession\"\xd6\x03\n" +
 	"\x0fSnapshotCommand\x120\n" +
 	"\x05begin\x18\x01 \x01(\v2\x18.blindfs.PendingSnapshotH\x00R\x05begin\x12\x1a\n" +
 	"\apublish\x18\x02 \x01(\x04H\x00R\apublish\x12\x1a\n" +
@@ -1202,23 +1422,27 @@ func file_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_snapshot_proto_goTypes = []any{
-	(SnapshotStep_Action)(0),      // 0: blindfs.SnapshotStep.Action
-	(*SnapshotInfo)(nil),          // 1: blindfs.SnapshotInfo
-	(*LegalHold)(nil),             // 2: blindfs.LegalHold
-	(*SnapshotSchedule)(nil),      // 3: blindfs.SnapshotSchedule
-	(*CreateSnapshotRequest)(nil), // 4: blindfs.CreateSnapshotRequest
-	(*SnapshotReference)(nil),     // 5: blindfs.SnapshotReference
-	(*PlaceHoldRequest)(nil),      // 6: blindfs.PlaceHoldRequest
-	(*ReleaseHoldRequest)(nil),    // 7: blindfs.ReleaseHoldRequest
-	(*ListSnapshotsRequest)(nil),  // 8: blindfs.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil), // 9: blindfs.ListSnapshotsResponse
-	(*EndDeletionRequest)(nil),    // 10: blindfs.EndDeletionRequest
-	(*PendingSnapshot)(nil),       // 11: blindfs.PendingSnapshot
-	(*SnapshotCommand)(nil),       // 12: blindfs.SnapshotCommand
-	(*SnapshotStep)(nil),          // 13: blindfs.SnapshotStep
-	(*SnapshotStepResponse)(nil),  // 14: blindfs.SnapshotStepResponse
+	(SnapshotStep_Action)(0),        // 0: blindfs.SnapshotStep.Action
+	(*SnapshotInfo)(nil),            // 1: blindfs.SnapshotInfo
+	(*LegalHold)(nil),               // 2: blindfs.LegalHold
+	(*SnapshotSchedule)(nil),        // 3: blindfs.SnapshotSchedule
+	(*CreateSnapshotRequest)(nil),   // 4: blindfs.CreateSnapshotRequest
+	(*SnapshotReference)(nil),       // 5: blindfs.SnapshotReference
+	(*PlaceHoldRequest)(nil),        // 6: blindfs.PlaceHoldRequest
+	(*ReleaseHoldRequest)(nil),      // 7: blindfs.ReleaseHoldRequest
+	(*ListSnapshotsRequest)(nil),    // 8: blindfs.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),   // 9: blindfs.ListSnapshotsResponse
+	(*ListChangedKeysRequest)(nil),  // 10: blindfs.ListChangedKeysRequest
+	(*ListChangedKeysResponse)(nil), // 11: blindfs.ListChangedKeysResponse
+	(*ChangedKey)(nil),              // 12: blindfs.ChangedKey
+	(*EndDeletionRequest)(nil),      // 13: blindfs.EndDeletionRequest
+	(*PendingSnapshot)(nil),         // 14: blindfs.PendingSnapshot
+	(*SnapshotCommand)(nil),         // 15: blindfs.SnapshotCommand
+	(*SnapshotStep)(nil),            // 16: blindfs.SnapshotStep
+	(*SnapshotStepResponse)(nil),    // 17: blindfs.SnapshotStepResponse
+	(*EntryValue)(nil),              // 18: blindfs.EntryValue
 }
 var file_snapshot_proto_depIdxs = []int32{
 	2,  // 0: blindfs.SnapshotInfo.hold:type_name -> blindfs.LegalHold
@@ -1226,19 +1450,21 @@ var file_snapshot_proto_depIdxs = []int32{
 	5,  // 2: blindfs.ReleaseHoldRequest.snapshot:type_name -> blindfs.SnapshotReference
 	1,  // 3: blindfs.ListSnapshotsResponse.snapshots:type_name -> blindfs.SnapshotInfo
 	3,  // 4: blindfs.ListSnapshotsResponse.schedules:type_name -> blindfs.SnapshotSchedule
-	1,  // 5: blindfs.PendingSnapshot.info:type_name -> blindfs.SnapshotInfo
-	11, // 6: blindfs.SnapshotCommand.begin:type_name -> blindfs.PendingSnapshot
-	5,  // 7: blindfs.SnapshotCommand.delete:type_name -> blindfs.SnapshotReference
-	6,  // 8: blindfs.SnapshotCommand.place_hold:type_name -> blindfs.PlaceHoldRequest
-	7,  // 9: blindfs.SnapshotCommand.release_hold:type_name -> blindfs.ReleaseHoldRequest
-	3,  // 10: blindfs.SnapshotCommand.set_schedule:type_name -> blindfs.SnapshotSchedule
-	10, // 11: blindfs.SnapshotCommand.end_deletion:type_name -> blindfs.EndDeletionRequest
-	0,  // 12: blindfs.SnapshotStep.action:type_name -> blindfs.SnapshotStep.Action
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 5: blindfs.ListChangedKeysResponse.keys:type_name -> blindfs.ChangedKey
+	18, // 6: blindfs.ChangedKey.entry:type_name -> blindfs.EntryValue
+	1,  // 7: blindfs.PendingSnapshot.info:type_name -> blindfs.SnapshotInfo
+	14, // 8: blindfs.SnapshotCommand.begin:type_name -> blindfs.PendingSnapshot
+	5,  // 9: blindfs.SnapshotCommand.delete:type_name -> blindfs.SnapshotReference
+	6,  // 10: blindfs.SnapshotCommand.place_hold:type_name -> blindfs.PlaceHoldRequest
+	7,  // 11: blindfs.SnapshotCommand.release_hold:type_name -> blindfs.ReleaseHoldRequest
+	3,  // 12: blindfs.SnapshotCommand.set_schedule:type_name -> blindfs.SnapshotSchedule
+	13, // 13: blindfs.SnapshotCommand.end_deletion:type_name -> blindfs.EndDeletionRequest
+	0,  // 14: blindfs.SnapshotStep.action:type_name -> blindfs.SnapshotStep.Action
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }
@@ -1246,7 +1472,8 @@ func file_snapshot_proto_init() {
 	if File_snapshot_proto != nil {
 		return
 	}
-	file_snapshot_proto_msgTypes[11].OneofWrappers = []any{
+	file_namespace_proto_init()
+	file_snapshot_proto_msgTypes[14].OneofWrappers = []any{
 		(*SnapshotCommand_Begin)(nil),
 		(*SnapshotCommand_Publish)(nil),
 		(*SnapshotCommand_Discard)(nil),
@@ -1263,7 +1490,7 @@ func file_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_snapshot_proto_rawDesc), len(file_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -9,7 +10,7 @@ import (
 // UndeletePeriod is the time from the deletion of a volume with snapshots to its purge.
 const UndeletePeriod = 7 * 24 * time.Hour
 
-// Methods on the snapshots of a volume. The cluster group serves all but StepSnapshot.
+// Methods on the snapshots of a volume. The cluster group serves all but StepSnapshot and ListChangedKeys.
 var (
 	CreateSnapshot      = rpc.NewMethod[CreateSnapshotRequest, SnapshotInfo](210, "CreateSnapshot", rpc.RoleMeta, rpc.RoleClient)
 	ListSnapshots       = rpc.NewMethod[ListSnapshotsRequest, ListSnapshotsResponse](211, "ListSnapshots", rpc.RoleMeta, rpc.RoleClient)
@@ -19,4 +20,8 @@ var (
 	SetSnapshotSchedule = rpc.NewMethod[SnapshotSchedule, Empty](215, "SetSnapshotSchedule", rpc.RoleMeta, rpc.RoleClient)
 	StepSnapshot        = rpc.NewMethod[SnapshotStep, SnapshotStepResponse](216, "StepSnapshot", rpc.RoleMeta, rpc.RoleMeta)
 	EndDeletion         = rpc.NewMethod[EndDeletionRequest, Empty](217, "EndDeletion", rpc.RoleMeta, rpc.RoleClient)
+	ListChangedKeys     = rpc.NewMethod[ListChangedKeysRequest, ListChangedKeysResponse](218, "ListChangedKeys", rpc.RoleMeta, rpc.RoleClient)
 )
+
+// Encode returns the bytes by which keys are ordered.
+func (k *ChangedKey) Encode() []byte { return slices.Concat(k.GetFile(), k.GetNameHash()) }

@@ -174,10 +174,10 @@ func runWorkload(t *testing.T, cluster *simcluster.Cluster) {
 	require.NoError(t, err)
 	createFile(t, exported, "file", newRandomBytes(2*format.BlockSize))
 	var stream bytes.Buffer
-	mustSucceed(backup.Write(ctx, exporter, "restored", &stream))
+	mustSucceed(backup.Write(ctx, exporter, backup.Source{VolumeName: "restored"}, &stream))
 	_, err = backup.Restore(ctx, administrator, bytes.NewReader(stream.Bytes()[:stream.Len()-64]))
 	require.Error(t, err)
-	mustSucceed(backup.Write(ctx, administrator, "scratch", &stream))
+	mustSucceed(backup.Write(ctx, administrator, backup.Source{VolumeName: "scratch"}, &stream))
 }
 
 // mutator derives requests from recorded ones.

@@ -146,6 +146,7 @@ func listRules() []rule {
 		newRule(wire.RenewReadLeases, func(r *wire.RenewReadLeasesRequest) Requirement { return RequireRole(reader, r.Holder.GetVolume()) }),
 		newRoleRule(wire.GetQuota, reader),
 		newRoleRule(wire.ListSnapshots, reader),
+		newRoleRule(wire.ListChangedKeys, reader),
 		newRoleRule(wire.ReadLocks, reader),
 		newRule(wire.UpdateLocks, func(r *wire.UpdateLocksRequest) Requirement {
 			role := reader
@@ -194,7 +195,12 @@ func listRules() []rule {
 		newRoleRule(wire.ListMembers, admin),
 		newRoleRule(wire.StageGrants, admin),
 		newRoleRule(wire.StartEpoch, admin),
-		newRoleRule(wire.CreateSnapshot, admin),
+		newRule(wire.CreateSnapshot, func(r *wire.CreateSnapshotRequest) Requirement {
+			if r.Session != 0 {
+				return Requirement{Scope: ScopeCluster}.WithSession(r.Session)
+			}
+			return RequireRole(admin, r.Volume)
+		}),
 		newRoleRule(wire.DeleteSnapshot, admin),
 		newRoleRule(wire.SetSnapshotSchedule, admin),
 		newRule(wire.PlaceHold, func(r *wire.PlaceHoldRequest) Requirement { return RequireRole(admin, r.Snapshot.GetVolume()) }),

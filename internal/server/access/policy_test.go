@@ -145,6 +145,7 @@ func listProbes(volume uint64) []probe {
 		}),
 
 		newProbe(wire.GetVolume, reader, &wire.GetVolumeRequest{Name: volumeName}),
+		newProbe(wire.ListChangedKeys, reader, &wire.ListChangedKeysRequest{Volume: volume}),
 		newProbe(wire.ListSnapshots, reader, &wire.ListSnapshotsRequest{Volume: volume}),
 		newProbe(wire.GetQuota, reader, &wire.Quota{Volume: volume}),
 		newProbe(wire.Lookup, reader, &wire.LookupRequest{Volume: volume}),

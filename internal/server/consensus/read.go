@@ -97,20 +97,6 @@ func (g *Group) ReadLocal(read func(kv.Reader) error) error {
 	return err
 }
 
-// NewSnapshot is like Read, but returns a state that does not delay commands. The caller closes it
-// before the node stops.
-func (g *Group) NewSnapshot(ctx context.Context) (*kv.Snapshot, error) {
-	if err := g.Read(ctx, func(kv.Reader) error { return nil }); err != nil {
-		return nil, err
-	}
-	snapshot, err := g.store.NewSnapshot()
-	if err == nil && g.checkLocked(func() bool { return snapshot.Index < g.deletedIndex }) {
-		snapshot.Close()
-		return nil, g.newNotLeaderError()
-	}
-	return snapshot, err
-}
-
 // requestReadIndex asks the leader for a read index, if a batch needs one, and reports whether it did.
 func (g *Group) requestReadIndex() bool {
 	if g.nextBatch == nil && g.requestedBatch == nil || g.softState.Lead == raft.None {

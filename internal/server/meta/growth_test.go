@@ -149,7 +149,7 @@ func TestRestoreNeedsTheAddedShards(t *testing.T) {
 		require.NoError(t, err)
 		createNumberedFiles(t, volume, 40, 2)
 		var stream bytes.Buffer
-		_, err = backup.Write(t.Context(), source.Client, "matter", &stream)
+		_, err = backup.Write(t.Context(), source.Client, backup.Source{VolumeName: "matter"}, &stream)
 		require.NoError(t, err)
 		_, err = backup.Restore(t.Context(), target.Client, bytes.NewReader(stream.Bytes()))
 		require.ErrorContains(t, err, "cluster resize --shards")

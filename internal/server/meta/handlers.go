@@ -29,6 +29,7 @@ func (s *Server) registerHandlers() {
 	wire.ResolveFragments.Handle(s.rpcServer, s.handleResolveFragments)
 	wire.RestoreWindow.Handle(s.rpcServer, s.handleRestoreWindow)
 	wire.RestoreEntries.Handle(s.rpcServer, s.handleRestoreEntries)
+	wire.ListChangedKeys.Handle(s.rpcServer, s.handleListChangedKeys)
 	wire.StepSnapshot.Handle(s.rpcServer, s.handleStepSnapshot)
 	wire.QueryShard.Handle(s.rpcServer, s.handleQueryShard)
 	wire.DeliverTombstones.Handle(s.rpcServer, s.handleDeliverTombstones)

@@ -9,6 +9,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/server/meta/namespace"
 	"github.com/blindfs/blindfs/internal/server/meta/snapshot"
 )
 
@@ -21,6 +22,14 @@ func (s *Server) handleStepSnapshot(ctx context.Context, _ rpc.Peer, step *wire.
 		return &wire.SnapshotStepResponse{}, target.group.AwaitLeader(ctx)
 	}
 	return proposeCommand[wire.SnapshotStepResponse](ctx, target, kindStepSnapshot, step)
+}
+
+func (s *Server) handleListChangedKeys(ctx context.Context, _ rpc.Peer, request *wire.ListChangedKeysRequest) (*wire.ListChangedKeysResponse, error) {
+	target, err := s.parseShard(ctx, request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	return serveRead(ctx, target, request, namespace.ListChangedKeys)
 }
 
 // thawVolumes ends the freezes whose coordinator has failed or is slow. Their snapshots are never published.

@@ -1,7 +1,8 @@
 package cluster
 
 // The catalog of snapshots. A snapshot is pending while the shards cut it, then published under its name, and
-// pending again, as discarded, until every shard has dropped it.
+// pending again, as discarded, until every shard has dropped it. A temporary snapshot stays pending, so nobody can
+// list or hold it, and it does not delay the deletion of its volume.
 
 import (
 	"cmp"
@@ -17,6 +18,9 @@ import (
 
 // MaxSnapshots is the number of snapshots that a volume can have.
 const MaxSnapshots = 1024
+
+// maxTemporarySnapshots bounds the backups without a named snapshot that run at once in a cluster.
+const maxTemporarySnapshots = 256
 
 func encodeSnapshotKey(volume uint64, name string) []byte {
 	return append(encodeIDKey(prefixSnapshot, volume), name...)
@@ -53,6 +57,16 @@ func listSnapshots(reader kv.Reader, volume uint64) (infos []*wire.SnapshotInfo)
 
 func findPendingSnapshot(reader kv.Reader, id uint64) *wire.PendingSnapshot {
 	return wire.DecodeStored[wire.PendingSnapshot](reader.Get(encodeIDKey(prefixPendingSnapshot, id)))
+}
+
+func listTemporarySnapshots(reader kv.Reader) (temporary []*wire.PendingSnapshot) {
+	scanPrefix(reader, []byte{prefixPendingSnapshot}, nil, func(_, value []byte) bool {
+		if pending := wire.DecodeStored[wire.PendingSnapshot](value); pending.Session != 0 {
+			temporary = append(temporary, pending)
+		}
+		return true
+	})
+	return temporary
 }
 
 func discardSnapshot(tx kv.Writer, volume uint64, info *wire.SnapshotInfo) {
@@ -103,8 +117,12 @@ func applyBeginSnapshot(tx *auditWriter, pending *wire.PendingSnapshot) (*wire.S
 		return nil, err // The schedules of a deleted volume must not become due.
 	}
 	postponeSchedule(tx, pending.Volume, info.IntervalSeconds)
-	if _, err := checkPublishable(tx, pending); err != nil {
-		return nil, err
+	if pending.Session == 0 {
+		if _, err := checkPublishable(tx, pending); err != nil {
+			return nil, err
+		}
+	} else if len(listTemporarySnapshots(tx)) >= maxTemporarySnapshots {
+		return nil, errcode.New(errcode.TooLarge, "the cluster has %d temporary snapshots, which is the limit; wait for a backup to end", maxTemporarySnapshots)
 	}
 	info.Id, info.TimeNs = snapshotSequence.add(tx, 1), tx.time.UnixNano()
 	tx.Set(encodeIDKey(prefixPendingSnapshot, info.Id), wire.MustMarshal(pending))
@@ -166,6 +184,11 @@ func applyDeleteSnapshot(tx *auditWriter, reference *wire.SnapshotReference) err
 func deleteAllSnapshots(tx kv.Writer, volume uint64) {
 	for _, info := range listSnapshots(tx, volume) {
 		unpublishSnapshot(tx, volume, info)
+	}
+	for _, pending := range listTemporarySnapshots(tx) {
+		if pending.Volume == volume {
+			discardSnapshot(tx, volume, pending.Info)
+		}
 	}
 	for _, schedule := range listSchedules(tx, volume) {
 		deleteSchedule(tx, schedule)

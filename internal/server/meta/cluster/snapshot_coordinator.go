@@ -31,17 +31,21 @@ const (
 )
 
 func (s *service) handleCreateSnapshot(ctx context.Context, peer rpc.Peer, request *wire.CreateSnapshotRequest) (*wire.SnapshotInfo, error) {
+	if request.Session != 0 {
+		return s.createSnapshot(ctx, peer.Name, &wire.PendingSnapshot{Volume: request.Volume, Info: &wire.SnapshotInfo{Token: request.Token}, Session: request.Session})
+	}
 	if err := validateName("snapshot name", request.Name); err != nil {
 		return nil, err
 	}
 	if strings.ContainsAny(request.Name, ":/") || request.Name[0] == '.' {
 		return nil, errcode.New(errcode.InvalidArgument, "snapshot name %q contains ':' or '/', or starts with '.'", request.Name)
 	}
-	return s.createSnapshot(ctx, peer.Name, request.Volume, &wire.SnapshotInfo{Name: request.Name, Token: request.Token})
+	return s.createSnapshot(ctx, peer.Name, &wire.PendingSnapshot{Volume: request.Volume, Info: &wire.SnapshotInfo{Name: request.Name, Token: request.Token}})
 }
 
 // createSnapshot makes one attempt. If that fails with a transient error, the caller makes the next.
-func (s *service) createSnapshot(ctx context.Context, caller string, volume uint64, info *wire.SnapshotInfo) (*wire.SnapshotInfo, error) {
+func (s *service) createSnapshot(ctx context.Context, caller string, pending *wire.PendingSnapshot) (*wire.SnapshotInfo, error) {
+	volume := pending.Volume
 	ctx, cancel := context.WithTimeout(ctx, creationTimeout)
 	defer cancel()
 	// A later freeze of the same volume would end this one.
@@ -51,9 +55,12 @@ func (s *service) createSnapshot(ctx context.Context, caller string, volume uint
 	case <-ctx.Done():
 		return nil, errcode.New(errcode.Overloaded, "other snapshots are being created")
 	}
-	info, err := s.proposeSnapshotCommand(ctx, caller, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Begin{Begin: &wire.PendingSnapshot{Volume: volume, Info: info}}})
+	info, err := s.proposeSnapshotCommand(ctx, caller, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Begin{Begin: pending}})
 	if err == nil {
-		info, err = s.cutSnapshot(ctx, caller, volume, info.Id)
+		err = s.cutSnapshot(ctx, volume, info.Id)
+	}
+	if err == nil && pending.Session == 0 {
+		info, err = s.proposeSnapshotCommand(ctx, caller, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Publish{Publish: info.Id}})
 	}
 	if err != nil && ctx.Err() != nil {
 		return nil, errcode.New(errcode.Unavailable, "create a snapshot of volume %016x: %v", volume, err)
@@ -61,7 +68,7 @@ func (s *service) createSnapshot(ctx context.Context, caller string, volume uint
 	return info, err
 }
 
-func (s *service) cutSnapshot(ctx context.Context, caller string, volume, id uint64) (*wire.SnapshotInfo, error) {
+func (s *service) cutSnapshot(ctx context.Context, volume, id uint64) error {
 	// The probe keeps a shard without a leader from freezing the others.
 	for _, action := range []wire.SnapshotStep_Action{wire.SnapshotStep_PROBE, wire.SnapshotStep_FREEZE, wire.SnapshotStep_CUT} {
 		if _, err := s.stepShards(ctx, volume, id, action); err != nil {
@@ -69,10 +76,10 @@ func (s *service) cutSnapshot(ctx context.Context, caller string, volume, id uin
 			if errors.Is(err, errcode.Conflict) {
 				err = errcode.New(errcode.Unavailable, "the shards did not cut snapshot %d within %v", id, FreezeTimeout)
 			}
-			return nil, err
+			return err
 		}
 	}
-	return s.proposeSnapshotCommand(ctx, caller, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Publish{Publish: id}})
+	return nil
 }
 
 func (s *service) proposeDiscard(ctx context.Context, id uint64) error {
@@ -123,17 +130,25 @@ func (s *service) runSnapshotJobs(ctx context.Context, list func(kv.Reader) []sn
 	}
 }
 
-// listDueDrops returns a job for each of the oldest snapshots that are discarded, or whose creation has timed out.
+// listDueDrops returns a job for each of the oldest snapshots that are discarded or have expired.
 func (s *service) listDueDrops(reader kv.Reader) (jobs []snapshotJob) {
 	scanPrefix(reader, []byte{prefixPendingSnapshot}, nil, func(_, value []byte) bool {
 		if pending := wire.DecodeStored[wire.PendingSnapshot](value); pending.Discarded {
 			jobs = append(jobs, func(ctx context.Context) error { return s.dropBatch(ctx, pending) })
-		} else if s.config.WallClock().Sub(time.Unix(0, pending.Info.TimeNs)).Abs() > creationTimeout {
+		} else if s.hasExpired(reader, pending) {
 			jobs = append(jobs, func(ctx context.Context) error { return s.proposeDiscard(ctx, pending.Info.Id) })
 		}
 		return len(jobs) < maxSnapshotJobs
 	})
 	return jobs
+}
+
+// hasExpired reports whether the session of a temporary snapshot has ended, or the creation of another has timed out.
+func (s *service) hasExpired(reader kv.Reader, pending *wire.PendingSnapshot) bool {
+	if pending.Session != 0 {
+		return reader.Get(encodeIDKey(prefixSession, pending.Session)) == nil
+	}
+	return s.config.WallClock().Sub(time.Unix(0, pending.Info.TimeNs)).Abs() > creationTimeout
 }
 
 func (s *service) dropBatch(ctx context.Context, pending *wire.PendingSnapshot) error {

@@ -158,7 +158,7 @@ func (s *service) newCreationJob(schedule *wire.SnapshotSchedule, now time.Time)
 	interval := strings.Replace(strings.TrimSuffix((time.Duration(schedule.IntervalSeconds)*time.Second).String(), "0s"), "h0m", "h", 1)
 	info := &wire.SnapshotInfo{Name: now.UTC().Format("2006-01-02T150405Z-") + interval, Token: rand.Uint64(), IntervalSeconds: schedule.IntervalSeconds}
 	return func(ctx context.Context) error {
-		_, err := s.createSnapshot(ctx, "", schedule.Volume, info)
+		_, err := s.createSnapshot(ctx, "", &wire.PendingSnapshot{Volume: schedule.Volume, Info: info})
 		return err
 	}
 }

@@ -42,6 +42,11 @@ func OpenSnapshot(live kv.Reader, volume format.VolumeID, id uint64) (kv.Reader,
 	return snapshot.NewReader(live, uint64(volume), id)
 }
 
+// MakeStatePrefix returns what precedes the file ID in the keys that preserveState versions.
+func MakeStatePrefix(volume format.VolumeID) []byte {
+	return makeIntegerKey(prefixFile, uint64(volume))
+}
+
 // preserveState must precede every new generation of a file.
 func (e *editor) preserveState(fence *VolumeFence) {
 	if !fence.HasSnapshots() {

@@ -25,21 +25,11 @@ func (s *service) exportDirectory(ctx context.Context, _ rpc.Peer, request *wire
 	if err := cmp.Or(validateVolume(request.Volume), validateID(request.Directory), validateSize("page token", request.PageToken, 0, wire.NameHashSize)); err != nil {
 		return nil, err
 	}
-	group := s.node.Group(s.getVolumeShard(request.Volume))
-	readPage := treeVersion{request.Volume, request.VolumeSnapshot}.bindReader(func(t treeReader) (err error) {
+	err = s.node.Group(s.getVolumeShard(request.Volume)).Read(ctx, treeVersion{request.Volume, request.VolumeSnapshot}.bindReader(func(t treeReader) (err error) {
 		page, err = t.exportPage(request)
 		return err
-	})
-	if request.SnapshotId == 0 {
-		err = group.Read(ctx, readPage)
-		return page, err
-	}
-	index, err := s.snapshots[group.Index()].readSnapshot(ctx, request.SnapshotId, readPage)
-	if err != nil {
-		return nil, err
-	}
-	page.SnapshotIndex = &index
-	return page, nil
+	}))
+	return page, err
 }
 
 func (t treeReader) exportInode(file []byte) *wire.InodeView {

@@ -6,8 +6,6 @@ import (
 	"log/slog"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -16,7 +14,6 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/meta/readlease"
 	"github.com/blindfs/blindfs/internal/server/meta/routing"
-	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
 // Config configures the namespace service of a metadata server.
@@ -33,9 +30,8 @@ type Config struct {
 
 type service struct {
 	Config
-	node      *consensus.Node
-	snapshots [topology.MaxGroupCount]*exportSnapshots // by shard
-	features  *cluster.FeatureGate
+	node     *consensus.Node
+	features *cluster.FeatureGate
 
 	reservations reservationTable
 }
@@ -58,8 +54,6 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	node.ForEachGroup(func(group *consensus.Group) {
 		if shard := group.Index(); shard != format.ClusterGroup {
 			group.RunAsLeader(func(ctx context.Context) { s.runCleaner(ctx, shard) })
-			s.snapshots[shard] = &exportSnapshots{group: group, lock: semaphore.NewWeighted(1)}
-			group.RunAsLeader(s.snapshots[shard].run)
 		}
 	})
 }

@@ -1,7 +1,11 @@
 package namespace
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 )
@@ -18,6 +22,30 @@ func (v treeVersion) bindReader(read func(treeReader) error) func(kv.Reader) err
 		}
 		return read(treeReader{reader, format.VolumeID(v.volume)})
 	}
+}
+
+// ListChangedKeys answers a wire.ListChangedKeysRequest.
+func ListChangedKeys(live kv.Reader, request *wire.ListChangedKeysRequest) (*wire.ListChangedKeysResponse, error) {
+	if err := cmp.Or(validateVolume(request.Volume), validateSize("after", request.After, 0, format.IDSize+wire.NameHashSize)); err != nil {
+		return nil, err
+	}
+	entryPrefix, response := encodeVolumePrefix(prefixEntry, request.Volume), &wire.ListChangedKeysResponse{}
+	prefixes := [][]byte{
+		encodeVolumePrefix(prefixInode, request.Volume), entryPrefix, encodeVolumePrefix(prefixExtendedAttributes, request.Volume),
+		content.MakeStatePrefix(format.VolumeID(request.Volume)),
+	}
+	return response, treeVersion{request.Volume, request.Snapshot}.bindReader(func(t treeReader) error {
+		fence := content.LoadVolumeFence(live, t.volume)
+		suffixes, err := fence.ListChanges(live, request, prefixes, snapshotPageSize)
+		for _, suffix := range suffixes {
+			key := &wire.ChangedKey{File: suffix[:format.IDSize], NameHash: suffix[format.IDSize:]}
+			if len(key.NameHash) > 0 {
+				key.Entry = wire.DecodeStored[wire.EntryValue](t.reader.Get(slices.Concat(entryPrefix, suffix)))
+			}
+			response.Keys = append(response.Keys, key)
+		}
+		return err
+	})(live)
 }
 
 // preservingWriter keeps the inodes, entries and extended attributes that snapshots have. It serves one command.

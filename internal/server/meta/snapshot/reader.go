@@ -19,10 +19,14 @@ type reader struct {
 // that only other snapshots or the live volume have, so that the caller can bound its time.
 func NewReader(live kv.Reader, volume, id uint64) (kv.Reader, error) {
 	if !slices.Contains(loadIDs(live, volume), id) {
-		// NotFound would tell a client that the snapshot lacks a name.
-		return nil, errcode.New(errcode.FileDeleted, "snapshot %d of volume %016x does not exist", id, volume)
+		return nil, newMissingError(volume, id)
 	}
 	return reader{live, id}, nil
+}
+
+// newMissingError avoids NotFound, which would tell a client that the snapshot lacks a name.
+func newMissingError(volume, id uint64) error {
+	return errcode.New(errcode.FileDeleted, "snapshot %d of volume %016x does not exist", id, volume)
 }
 
 // Get implements kv.Reader.

@@ -80,6 +80,26 @@ func (s *testShard) requireSnapshot(t *testing.T, id uint64, expected map[string
 	})
 }
 
+// requireChanges allows an unchanged key only if it was added and removed, since no value is written twice.
+func (s *testShard) requireChanges(t *testing.T, baseID, laterID uint64, base, later map[string]string) {
+	actual := maps.Clone(base)
+	for request := (&wire.ListChangedKeysRequest{Volume: testVolume, BaseSnapshot: baseID, Snapshot: laterID}); ; {
+		page, err := s.ListChanges(s, request, [][]byte{[]byte("k")}, 7)
+		require.NoError(t, err)
+		if len(page) == 0 {
+			break
+		}
+		for _, suffix := range page {
+			require.Greater(t, string(suffix), string(request.After))
+			key := "k" + string(suffix)
+			require.True(t, base[key] != later[key] || base[key] == "", "%s is unchanged", key)
+			actual[key], request.After = later[key], suffix
+		}
+	}
+	maps.DeleteFunc(actual, func(_, value string) bool { return value == "" })
+	require.Equal(t, later, actual, "from snapshot %d to %d", baseID, laterID)
+}
+
 // Drops take several steps, between which keys change and other snapshots are cut and dropped.
 func TestSnapshotsEqualCopies(t *testing.T) {
 	const keyCount = 2 * dropBatchSize
@@ -116,6 +136,12 @@ func TestSnapshotsEqualCopies(t *testing.T) {
 		}
 		for id, expected := range copies {
 			s.requireSnapshot(t, id, expected)
+			s.requireChanges(t, id, 0, expected, live)
+			for laterID, later := range copies {
+				if laterID > id {
+					s.requireChanges(t, id, laterID, expected, later)
+				}
+			}
 		}
 	}
 	for _, id := range slices.AppendSeq(dropping, maps.Keys(copies)) {

@@ -1,0 +1,70 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// VisitChangedKeys sends query to every shard, and calls visit once for each key, in order. It holds one page per shard.
+//
+// It skips a shard that lacks a snapshot, unless that has the tree: a shard that was added later has only new files,
+// whose inodes are listed. So the caller must check afterwards that neither snapshot was deleted.
+func (c *Client) VisitChangedKeys(ctx context.Context, query *wire.ListChangedKeysRequest, visit func(*wire.ChangedKey) error) error {
+	cluster, err := c.RefreshCluster(ctx)
+	if err != nil {
+		return err
+	}
+	pages := make([][]*wire.ChangedKey, cluster.CountShards())
+	for index := range pages {
+		if pages[index], err = c.listChangedKeys(ctx, query, uint32(index+1), query.After); err != nil {
+			return err
+		}
+	}
+	for {
+		var next *wire.ChangedKey
+		for _, page := range pages {
+			if len(page) > 0 && (next == nil || bytes.Compare(page[0].Encode(), next.Encode()) < 0) {
+				next = page[0]
+			}
+		}
+		if next == nil {
+			return nil
+		}
+		if len(next.File) != format.IDSize {
+			return errcode.New(errcode.Corrupt, "changed key has a file ID of %d bytes, expected %d", len(next.File), format.IDSize)
+		}
+		err, after := visit(next), next.Encode()
+		for index, page := range pages {
+			if err == nil && len(page) > 0 && bytes.Equal(page[0].Encode(), after) {
+				if pages[index] = page[1:]; len(page) == 1 {
+					pages[index], err = c.listChangedKeys(ctx, query, uint32(index+1), after)
+				}
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) listChangedKeys(ctx context.Context, query *wire.ListChangedKeysRequest, shard uint32, after []byte) ([]*wire.ChangedKey, error) {
+	request := &wire.ListChangedKeysRequest{Shard: shard, Volume: query.Volume, BaseSnapshot: query.BaseSnapshot, Snapshot: query.Snapshot, After: after}
+	page, err := session.Call(ctx, c.Client, shard, wire.ListChangedKeys, request)
+	if errors.Is(err, errcode.FileDeleted) && shard != format.GetVolumeShard(format.VolumeID(query.Volume), c.ShardCount()) {
+		return nil, nil
+	}
+	return page.GetKeys(), err
+}
+
+// RefreshCluster fetches the current description of the cluster, under the client's timeout.
+func (c *Client) RefreshCluster(ctx context.Context) (*wire.ClusterInfo, error) {
+	ctx, cancel := c.WithTimeout(ctx)
+	defer cancel()
+	return c.Meta().RefreshCluster(ctx)
+}
