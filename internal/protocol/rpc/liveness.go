@@ -196,7 +196,9 @@ func (c *clientConn) getOverdueTicksLocked() (overdueTicks int) {
 
 // recordAnswer notes how long an answered call took.
 func (c *clientConn) recordAnswer(call pendingCall) {
-	c.recordDistance(int64(c.getTimestamp() - call.timestamp))
+	duration := max(int64(c.getTimestamp()-call.timestamp), 1)
+	c.recordDistance(duration)
+	c.roundTrip.Store(min(c.roundTrip.Load(), duration)) // The last ping may have met a queue that is long gone.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if tickCount := c.tickCount - call.startTick; tickCount >= pingTicks {

@@ -63,7 +63,7 @@ type ServerStatus struct {
 	// Unresponsive is set if the server has left a ping unanswered, or if the last connection failed
 	// and no new one has been established.
 	Unresponsive bool
-	// RoundTrip is the smoothed round-trip time of pings, or 0 before the first.
+	// RoundTrip is the smoothed round-trip time of pings, or 0 before the first. A faster call lowers it.
 	RoundTrip time.Duration
 	// AcknowledgedTime is when the last answered ping was sent. If a call that was started earlier is
 	// still in flight, its request and response are not waiting behind other traffic: the server has

@@ -313,6 +313,20 @@ func TestOneFastCallLowersTheShortestRoundTrip(t *testing.T) {
 	})
 }
 
+func TestPastCongestionDoesNotDelayDetection(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		f.pool = newPool(t, f.net.NewHost("client", clientPeer))
+		for _, delay := range []time.Duration{40 * time.Millisecond, time.Millisecond} {
+			f.net.SetFaults(simnet.Faults{MinDelay: delay})
+			require.NoError(t, f.call(t.Context(), echoMethod, 1))
+		}
+		f.net.Pause("server")
+		f.start(echoMethod, 1, 0)
+		time.Sleep(750 * time.Millisecond)
+		require.True(t, f.getStatus().Unresponsive)
+	})
+}
+
 func TestStatusRequestsRedialLessOftenThanCalls(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		network := &dialCounter{Network: f.net.NewHost("client", clientPeer)}
