@@ -77,7 +77,7 @@ which a running server starts to use within 5 s.`,
 	flags.StringVar(&overrides.Address, "address", "", "`host:port` that other nodes dial (default: as issued)")
 	flags.StringVar(&overrides.ListenAddress, "listen", "", "`host:port` to listen on (default: the address)")
 	flags.StringVar(&overrides.MetricsAddress, "metrics", "", "serve /metrics to Prometheus on this `host:port`")
-	flags.StringVar(&overrides.FailureDomain, "failure-domain", "", "`name` of a storage server's rack (default: as issued)")
+	flags.StringVar(&overrides.FailureDomain, "failure-domain", "", "`name` of the server's rack (default: as issued)")
 	flags.Var((*sizeFlag)(&overrides.CacheBytes), "cache", "memory for caches")
 	requireFlags(command, "dir")
 	return command

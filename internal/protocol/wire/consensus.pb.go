@@ -560,7 +560,9 @@ type MetaMember struct {
 	// An operator asked for the server to be emptied.
 	Draining bool `protobuf:"varint,20,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The entry stays, so that the server cannot join again.
-	Removed       bool `protobuf:"varint,21,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed bool `protobuf:"varint,21,opt,name=removed,proto3" json:"removed,omitempty"`
+	// As the server last reported it. If it is empty, the server shares its failure domain with no other.
+	FailureDomain string `protobuf:"bytes,22,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +623,13 @@ func (x *MetaMember) GetRemoved() bool {
 		return x.Removed
 	}
 	return false
+}
+
+func (x *MetaMember) GetFailureDomain() string {
+	if x != nil {
+		return x.FailureDomain
+	}
+	return ""
 }
 
 // Topology says which metadata servers exist, and which of them hold each Raft group. Until its first change other
@@ -1396,6 +1405,7 @@ type ConsensusStatus struct {
 	Empty bool `protobuf:"varint,20,opt,name=empty,proto3" json:"empty,omitempty"`
 	// The holders of group 0.
 	ClusterGroupHolders []string `protobuf:"bytes,21,rep,name=cluster_group_holders,json=clusterGroupHolders,proto3" json:"cluster_group_holders,omitempty"`
+	FailureDomain       string   `protobuf:"bytes,22,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1491,6 +1501,13 @@ func (x *ConsensusStatus) GetClusterGroupHolders() []string {
 		return x.ClusterGroupHolders
 	}
 	return nil
+}
+
+func (x *ConsensusStatus) GetFailureDomain() string {
+	if x != nil {
+		return x.FailureDomain
+	}
+	return ""
 }
 
 type RaftGroupStatus struct {
@@ -1653,13 +1670,14 @@ const file_consensus_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x03 \x01(\x04R\x04vote\x12(\n" +
 	"\x05entry\x18\x04 \x01(\v2\x12.blindfs.RaftEntryR\x05entry\x12#\n" +
-	"\rprevious_term\x18\x05 \x01(\x04R\fpreviousTerm\"p\n" +
+	"\rprevious_term\x18\x05 \x01(\x04R\fpreviousTerm\"\x97\x01\n" +
 	"\n" +
 	"MetaMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bdraining\x18\x14 \x01(\bR\bdraining\x12\x18\n" +
-	"\aremoved\x18\x15 \x01(\bR\aremoved\"\xa5\x01\n" +
+	"\aremoved\x18\x15 \x01(\bR\aremoved\x12%\n" +
+	"\x0efailure_domain\x18\x16 \x01(\tR\rfailureDomain\"\xa5\x01\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.blindfs.MetaMemberR\amembers\x12+\n" +
@@ -1718,7 +1736,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x12AddLearnerResponse\x12#\n" +
 	"\rbarrier_index\x18\x01 \x01(\x04R\fbarrierIndex\"7\n" +
 	"\x12ForceRejoinRequest\x12!\n" +
-	"\flost_members\x18\x01 \x03(\tR\vlostMembers\"\xdb\x02\n" +
+	"\flost_members\x18\x01 \x03(\tR\vlostMembers\"\x82\x03\n" +
 	"\x0fConsensusStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.blindfs.MetaMemberR\amembers\x120\n" +
@@ -1729,7 +1747,8 @@ const file_consensus_proto_rawDesc = "" +
 	"lowOnSpace\x12#\n" +
 	"\rfeature_level\x18\a \x01(\rR\ffeatureLevel\x12\x14\n" +
 	"\x05empty\x18\x14 \x01(\bR\x05empty\x122\n" +
-	"\x15cluster_group_holders\x18\x15 \x03(\tR\x13clusterGroupHolders\"\x9e\x02\n" +
+	"\x15cluster_group_holders\x18\x15 \x03(\tR\x13clusterGroupHolders\x12%\n" +
+	"\x0efailure_domain\x18\x16 \x01(\tR\rfailureDomain\"\x9e\x02\n" +
 	"\x0fRaftGroupStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +

@@ -52,6 +52,8 @@ type Config struct {
 	AddedMembers []Member
 	// GroupCount and ReplicaCount are the arguments of topology.New, and never change.
 	GroupCount, ReplicaCount int
+	// FailureDomain is reported in the status.
+	FailureDomain string
 
 	FS        vfs.FS
 	Directory string

@@ -33,6 +33,8 @@ type Config struct {
 	Members, AddedMembers []consensus.Member
 	// ListenAddress defaults to this server's address among them.
 	ListenAddress string
+	// FailureDomain is the rack or machine. A shard's replicas go to different ones. The default is one per server.
+	FailureDomain string
 	// These counts are those that the cluster was created with. They are the same on every member, and never change.
 	// A ReplicaCount of 0 puts each shard on all of Members.
 	ShardCount, ReplicaCount uint32

@@ -131,6 +131,7 @@ func (s *Server) startNode() (err error) {
 		Name:              config.Name,
 		Members:           config.Members,
 		AddedMembers:      config.AddedMembers,
+		FailureDomain:     config.FailureDomain,
 		GroupCount:        int(config.ShardCount) + 1,
 		ReplicaCount:      int(config.ReplicaCount),
 		FS:                config.FS,

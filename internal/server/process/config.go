@@ -40,7 +40,7 @@ type Config struct {
 	MetricsAddress string              `toml:"metrics_address,omitempty" comment:"Serves /metrics to Prometheus, without authentication."`
 	DataDirectory  string              `toml:"data_directory" comment:"Paths are relative to this file."`
 	ExtraDrives    []string            `toml:"extra_drives,omitempty" comment:"A data directory on each further drive of a storage server."`
-	FailureDomain  string              `toml:"failure_domain,omitempty" comment:"The copies of a block go to different failure domains."`
+	FailureDomain  string              `toml:"failure_domain,omitempty" comment:"The copies of a block or shard go to different failure domains."`
 	CapacityBytes  int64               `toml:"capacity_bytes,omitempty"`
 	MaxGarbageAge  configfile.Duration `toml:"max_garbage_age,omitempty"`
 	CacheBytes     int64               `toml:"cache_bytes,omitempty"`
@@ -208,7 +208,7 @@ func (c *Config) getMetaConfig(network rpc.Network, logger *slog.Logger) meta.Co
 	metaConfig := meta.Config{
 		Name: c.Name, ListenAddress: cmp.Or(c.ListenAddress, c.Address), Directory: c.DataDirectory, Network: network, Logger: logger,
 		ShardCount: c.Cluster.ShardCount, PlacementGroupCount: c.Cluster.PlacementGroupCount, MemoryBytes: c.CacheBytes, DisableRelay: c.Cluster.RelayRate < 0,
-		ReplicaCount: c.Cluster.ReplicaCount,
+		ReplicaCount: c.Cluster.ReplicaCount, FailureDomain: c.FailureDomain,
 		Cluster: cluster.Options{
 			StorageServerCount: c.Cluster.StorageServerCount,
 			SessionTimeout:     c.Cluster.SessionTimeout.Duration,

@@ -1,9 +1,8 @@
 package topology
 
 import (
+	"cmp"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -44,10 +43,15 @@ type planner struct {
 	active, ready []string
 	// groupCounts counts the groups that a server has or will have, and incomingCounts those that it is copying.
 	groupCounts, incomingCounts map[string]int
+	failureDomains              map[string]string
 }
 
 func newPlanner(topology *wire.Topology, reports Reports) *planner {
 	p := &planner{Topology: topology, active: ListActiveServers(topology), groupCounts: map[string]int{}, incomingCounts: map[string]int{}}
+	p.failureDomains = map[string]string{}
+	for _, member := range topology.Members {
+		p.failureDomains[member.Name] = cmp.Or(member.FailureDomain, member.Name)
+	}
 	for _, name := range p.active {
 		if reports.getGroup(name, format.ClusterGroup).GetCaughtUp() && !reports[name].Empty && !reports[name].LowOnSpace {
 			p.ready = append(p.ready, name)
@@ -65,8 +69,13 @@ func newPlanner(topology *wire.Topology, reports Reports) *planner {
 }
 
 // Advance ends the moves that are complete, and starts those that empty draining servers, give each group
-// its size, and even out the number of groups per server, in this order.
+// its size, spread it over failure domains, and even out the number of groups per server, in this order.
 func Advance(topology *wire.Topology, reports Reports) {
+	for _, member := range topology.Members {
+		if report := reports[member.Name]; report != nil {
+			member.FailureDomain = report.FailureDomain
+		}
+	}
 	for group, assignment := range topology.Groups {
 		for _, name := range assignment.Servers {
 			FinishMove(assignment, reports.getGroup(name, group).GetSettledVersion())
@@ -74,21 +83,22 @@ func Advance(topology *wire.Topology, reports Reports) {
 	}
 	p, size := newPlanner(topology, reports), GetGroupSize(topology)
 	for _, assignment := range topology.Groups {
-		p.resizeGroup(assignment, size)
+		if !p.hasSize(assignment, size) {
+			p.resizeGroup(assignment, size)
+		}
 	}
-	for p.moveSurplusGroup() {
+	for next := p.findBestMove(); next.assignment != nil; next = p.findBestMove() {
+		p.startMove(next.assignment, Replace(next.assignment.Servers, next.source, next.target))
 	}
 }
 
 // IsBalanced reports whether Advance would start no move, even if every server were ready. It modifies nothing.
 func IsBalanced(topology *wire.Topology) bool {
-	next, reports := proto.CloneOf(topology), Reports{}
-	ready := &wire.ConsensusStatus{Groups: slices.Repeat([]*wire.RaftGroupStatus{{CaughtUp: true}}, len(topology.Groups))}
-	for _, member := range topology.Members {
-		reports[member.Name] = ready
-	}
-	Advance(next, reports)
-	return proto.Equal(next, topology)
+	p, size := newPlanner(topology, nil), GetGroupSize(topology)
+	p.ready, p.incomingCounts = p.active, nil
+	return p.findBestMove().assignment == nil && !slices.ContainsFunc(topology.Groups, func(assignment *wire.Assignment) bool {
+		return !p.hasSize(assignment, size)
+	})
 }
 
 // AddShards raises the number of shards to shardCount. It also starts a move of each existing group to its own servers,
@@ -107,7 +117,7 @@ func AddShards(topology *wire.Topology, reports Reports, shardCount uint32) erro
 		StartMove(topology, assignment, assignment.Servers)
 	}
 	for range shardCount - currentCount {
-		servers := p.sortByGroupCount(p.ready)[:size]
+		servers := p.selectServers(nil, p.ready, size)
 		for _, name := range servers {
 			p.groupCounts[name]++
 		}
@@ -126,16 +136,30 @@ func countLedGroups(topology *wire.Topology, name string) (count int) {
 	return count
 }
 
-// sortByGroupCount puts the servers with the fewest groups first.
-func (p *planner) sortByGroupCount(names []string) []string {
-	return slices.SortedStableFunc(slices.Values(names), func(a, b string) int { return p.groupCounts[a] - p.groupCounts[b] })
+// countSameDomain returns the number of servers that are in the failure domain of the named one.
+func (p *planner) countSameDomain(servers []string, name string) (count int) {
+	for _, other := range servers {
+		if p.failureDomains[other] == p.failureDomains[name] {
+			count++
+		}
+	}
+	return count
 }
 
-// listTargets returns the servers that can start to copy a group, the best first.
+// selectServers appends candidates to servers until they are size. It prefers unused failure domains, then few groups.
+func (p *planner) selectServers(servers, candidates []string, size int) []string {
+	for len(servers) < size && len(candidates) > 0 {
+		best := slices.MinFunc(candidates, func(a, b string) int {
+			return cmp.Or(p.countSameDomain(servers, a)-p.countSameDomain(servers, b), p.groupCounts[a]-p.groupCounts[b])
+		})
+		servers, candidates = append(servers, best), Exclude(candidates, best)
+	}
+	return servers
+}
+
+// listTargets returns the servers that can start to copy a group.
 func (p *planner) listTargets(assignment *wire.Assignment) []string {
-	return p.sortByGroupCount(slices.DeleteFunc(Exclude(p.ready, assignment.Servers...), func(name string) bool {
-		return p.incomingCounts[name] >= maxIncomingGroups
-	}))
+	return slices.DeleteFunc(Exclude(p.ready, assignment.Servers...), func(name string) bool { return p.incomingCounts[name] >= maxIncomingGroups })
 }
 
 func (p *planner) startMove(assignment *wire.Assignment, servers []string) {
@@ -149,39 +173,55 @@ func (p *planner) startMove(assignment *wire.Assignment, servers []string) {
 	StartMove(p.Topology, assignment, servers)
 }
 
+// hasSize reports whether a group has size servers, which are all active.
+func (p *planner) hasSize(assignment *wire.Assignment, size int) bool {
+	return len(assignment.Servers) == size && len(Exclude(assignment.Servers, p.active...)) == 0
+}
+
 // resizeGroup gives a group size active servers, unless too few can copy it now.
 func (p *planner) resizeGroup(assignment *wire.Assignment, size int) {
 	kept := Exclude(assignment.Servers, Exclude(assignment.Servers, p.active...)...)
-	if len(kept) == size && len(assignment.Servers) == size {
-		return
-	}
 	if len(kept) > size {
 		unready := Exclude(kept, p.ready...)
-		kept = Exclude(kept, append(p.sortByGroupCount(Exclude(kept, unready...)), unready...)[size:]...)
+		kept = p.selectServers(p.selectServers(nil, Exclude(kept, unready...), size), unready, size)
 	}
-	if servers := append(kept, p.listTargets(assignment)...); len(servers) >= size {
-		p.startMove(assignment, servers[:size])
+	if servers := p.selectServers(kept, p.listTargets(assignment), size); len(servers) == size {
+		p.startMove(assignment, servers)
 	}
 }
 
-// moveSurplusGroup starts the move of a healthy shard that evens out the group counts most, and reports whether there
-// was one. Among equals it takes the shard that moved least recently, and so does not undo an operator's move.
-func (p *planner) moveSurplusGroup() bool {
-	var best *wire.Assignment
-	var bestSource, bestTarget string
-	bestGap := 2
-	for _, assignment := range p.Groups[format.ClusterGroup+1:] {
-		targets := p.listTargets(assignment)
-		if assignment.Moving || len(targets) == 0 || len(Exclude(assignment.Servers, p.ready...)) > 0 {
+// move replaces one server of a group.
+type move struct {
+	assignment     *wire.Assignment
+	source, target string
+	// domainGain is how many fewer servers of the group share the target's failure domain than the source's.
+	domainGain int
+	// countGain is positive if the move evens out the numbers of groups.
+	countGain int
+}
+
+func compareGains(a, b move) int { return cmp.Or(a.domainGain-b.domainGain, a.countGain-b.countGain) }
+
+// findBestMove returns the move of a healthy group with the highest gain, or the zero move. Among equals it takes
+// the group that moved least recently, and so does not undo an operator's move.
+func (p *planner) findBestMove() (best move) {
+	for group, assignment := range p.Groups {
+		if assignment.Moving || len(Exclude(assignment.Servers, p.ready...)) > 0 {
 			continue
 		}
-		source := p.sortByGroupCount(assignment.Servers)[len(assignment.Servers)-1]
-		if gap := p.groupCounts[source] - p.groupCounts[targets[0]]; gap > bestGap || gap == bestGap && (best == nil || assignment.Version < best.Version) {
-			best, bestSource, bestTarget, bestGap = assignment, source, targets[0], gap
+		targets := p.listTargets(assignment)
+		for _, source := range assignment.Servers {
+			others := Exclude(assignment.Servers, source)
+			for _, target := range targets {
+				next := move{assignment: assignment, source: source, target: target, domainGain: p.countSameDomain(others, source) - p.countSameDomain(others, target)}
+				if group != format.ClusterGroup { // Every server applies that group anyway.
+					next.countGain = p.groupCounts[source] - p.groupCounts[target] - 1
+				}
+				if order := compareGains(next, best); order > 0 || order == 0 && assignment.Version < best.assignment.GetVersion() {
+					best = next
+				}
+			}
 		}
 	}
-	if best != nil {
-		p.startMove(best, Replace(best.Servers, bestSource, bestTarget))
-	}
-	return best != nil
+	return best
 }

@@ -25,7 +25,7 @@ func newReports(topology *wire.Topology, downNames ...string) Reports {
 	reports := Reports{}
 	for _, member := range topology.Members {
 		if !slices.Contains(downNames, member.Name) {
-			reports[member.Name] = &wire.ConsensusStatus{CaughtUp: true}
+			reports[member.Name] = &wire.ConsensusStatus{CaughtUp: true, FailureDomain: member.FailureDomain}
 			for _, assignment := range topology.Groups {
 				reports[member.Name].Groups = append(reports[member.Name].Groups, &wire.RaftGroupStatus{CaughtUp: true, SettledVersion: assignment.Version})
 			}
@@ -113,6 +113,22 @@ func TestRandomChangesConverge(t *testing.T) {
 			finishMoves(t, topology, downNames...)
 			requireEvenCounts(t, topology)
 		}
+	}
+}
+
+func TestGroupsSpreadOverFailureDomains(t *testing.T) {
+	topology := New(newNames(15), 30, 5)
+	for index, member := range topology.Members {
+		member.FailureDomain = fmt.Sprint("rack-", index/3)
+	}
+	finishMoves(t, topology)
+	requireEvenCounts(t, topology)
+	for _, assignment := range topology.Groups {
+		isUsed := map[string]bool{}
+		for _, name := range assignment.Servers {
+			isUsed[FindMember(topology, name).FailureDomain] = true
+		}
+		require.Len(t, isUsed, 5)
 	}
 }
 

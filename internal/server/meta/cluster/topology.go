@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -76,7 +74,7 @@ func (s *service) handleAddMetaServer(ctx context.Context, _ rpc.Peer, request *
 	}
 	return &wire.Empty{}, s.updateTopology(ctx, func(next *wire.Topology) error {
 		added := &wire.MetaMember{Name: request.Name, Address: request.Address}
-		if existing := topology.FindMember(next, added.Name); proto.Equal(existing, added) {
+		if existing := topology.FindMember(next, added.Name); existing != nil && !existing.Draining && existing.Address == added.Address && added.Address != "" {
 			return nil
 		} else if existing != nil {
 			return errcode.New(errcode.Exists, "the cluster has or had a metadata server %q", added.Name)
