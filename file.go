@@ -231,7 +231,7 @@ func (f *File) WriteString(text string) (int, error) { return f.Write([]byte(tex
 // ReadFrom implements [io.ReaderFrom]. Each read of up to 4 MiB becomes one Write, where [io.Copy]
 // would make a round trip per 32 KiB.
 func (f *File) ReadFrom(reader io.Reader) (int64, error) {
-	return io.CopyBuffer(struct{ io.Writer }{f}, struct{ io.Reader }{reader}, make([]byte, chunkSize))
+	return io.CopyBuffer(struct{ io.Writer }{f}, struct{ io.Reader }{reader}, make([]byte, content.ChunkSize))
 }
 
 // Sync does nothing on an open file, because every write is durable when it returns.

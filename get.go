@@ -13,13 +13,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-// Get and Put keep up to transferConcurrency chunks in flight. A chunk is a stripe, so that
-// consecutive chunks go to different servers.
-const (
-	chunkSize           = format.StripeBlocks * format.BlockSize
-	transferConcurrency = 8
-)
-
 // HoleWriter is a destination that can skip the holes of a sparse file, which are then not read.
 type HoleWriter interface {
 	io.Writer
@@ -48,7 +41,7 @@ func (v *Volume) Get(ctx context.Context, path string, writer io.Writer) (_ int6
 	defer handle.Close()
 
 	// One read that reaches the end of the file needs no pin.
-	if paddedSize := getPaddedSize(source.Size); paddedSize <= chunkSize {
+	if paddedSize := content.GetPaddedSize(source.Size); paddedSize <= content.ChunkSize {
 		buffer := make([]byte, paddedSize)
 		byteCount, err := v.tree.ReadAt(ctx, source.ID, buffer, 0)
 		if err != nil {
@@ -60,12 +53,6 @@ func (v *Volume) Get(ctx context.Context, path string, writer io.Writer) (_ int6
 		}
 	}
 	return pinAndCopy(ctx, v.tree, source.ID, writer, 0)
-}
-
-// getPaddedSize returns the end of the edge block. Transfers run to that offset, because stopping at
-// size would show servers whether the edge block is empty.
-func getPaddedSize(size int64) int64 {
-	return int64(format.GetBlockCount(size)) * format.BlockSize
 }
 
 // pinAndCopy copies the current generation of a file from offset on. A suspended process loses its
@@ -117,7 +104,7 @@ func copyRange(ctx context.Context, snapshot *content.Pin, writer io.Writer, off
 	if offset < 0 || length < 0 {
 		return 0, errcode.New(errcode.InvalidArgument, "offset %d or length %d is negative", offset, length)
 	}
-	end := offset + min(length, getPaddedSize(snapshot.Info().Size)-offset)
+	end := offset + min(length, content.GetPaddedSize(snapshot.Info().Size)-offset)
 
 	holeWriter, skipsHoles := writer.(HoleWriter)
 	skipsHoles = skipsHoles && snapshot.Info().StoredBlockCount < snapshot.Info().BlockCount
@@ -129,15 +116,15 @@ func copyRange(ctx context.Context, snapshot *content.Pin, writer io.Writer, off
 	var queue []*chunkRead
 	var spare []byte
 	for offset < end || len(queue) > 0 {
-		if offset < end && len(queue) < transferConcurrency {
+		if offset < end && len(queue) < content.TransferConcurrency {
 			var holeSize int64
 			if skipsHoles {
-				if holeSize, err = measureHole(ctx, snapshot, offset, end); err != nil {
+				if holeSize, err = content.MeasureHole(ctx, snapshot, offset, end); err != nil {
 					return writtenBytes, readError{err}
 				}
 				offset += holeSize
 			}
-			start, size := offset, min(end-offset, chunkSize-offset%chunkSize)
+			start, size := offset, min(end-offset, content.ChunkSize-offset%content.ChunkSize)
 			if int64(cap(spare)) < size {
 				spare = make([]byte, size)
 			}
@@ -170,13 +157,4 @@ func copyRange(ctx context.Context, snapshot *content.Pin, writer io.Writer, off
 		queue, spare = queue[1:], read.data
 	}
 	return writtenBytes, nil
-}
-
-// measureHole returns the size of the hole at offset, up to end. The edge block never counts.
-func measureHole(ctx context.Context, snapshot *content.Pin, offset, end int64) (int64, error) {
-	next, err := snapshot.Seek(ctx, offset, content.SeekData)
-	if errors.Is(err, errcode.NotFound) {
-		next, err = max(offset, getPaddedSize(snapshot.Info().Size)-format.BlockSize), nil
-	}
-	return min(next, end) - offset, err
 }

@@ -20,7 +20,7 @@ import (
 
 // extensionSize is how far Put extends a file beyond the data that it has read. It counts toward the
 // volume's quota until Put ends.
-const extensionSize = transferConcurrency * chunkSize
+const extensionSize = content.TransferConcurrency * content.ChunkSize
 
 // PutOptions sets attributes of the file that Put creates.
 type PutOptions struct {
@@ -99,7 +99,7 @@ func buildReplacement(data []byte) (content.Batch, error) {
 	if size >= MaxWriteSize {
 		return nil, errcode.New(errcode.TooLarge, "data has %d bytes, expected fewer than %d; use Put", size, int64(MaxWriteSize))
 	}
-	batch, edgeOffset, edgeBlock := content.Batch{content.NewTruncate(0)}, getPaddedSize(size)-format.BlockSize, make([]byte, format.BlockSize)
+	batch, edgeOffset, edgeBlock := content.Batch{content.NewTruncate(0)}, content.GetPaddedSize(size)-format.BlockSize, make([]byte, format.BlockSize)
 	if edgeOffset > 0 {
 		batch = append(batch, content.NewWrite(data[:edgeOffset], 0))
 	}
@@ -138,7 +138,7 @@ func (v *Volume) put(ctx context.Context, target location, reader io.Reader, opt
 		inode.Mode = options.Mode & permissionBits
 	}
 
-	source := sparse.NewReader(reader, chunkSize)
+	source := sparse.NewReader(reader, content.ChunkSize)
 	first, err := source.ReadChunk(nil)
 	if err != nil {
 		return 0, err
@@ -196,14 +196,14 @@ func downgradeUnknownOutcome(err error) error {
 // file longer than the data, so that chunks are interior writes, which commute.
 func (v *Volume) upload(ctx context.Context, id format.FileID, source *sparse.Reader, chunk sparse.Chunk) (size int64, err error) {
 	writers, writersContext := errgroup.WithContext(ctx)
-	writers.SetLimit(transferConcurrency)
-	buffers := make(chan []byte, transferConcurrency+1)
+	writers.SetLimit(content.TransferConcurrency)
+	buffers := make(chan []byte, content.TransferConcurrency+1)
 	var extendedSize int64
 	for err == nil && writersContext.Err() == nil {
 		offset, data := chunk.Offset, chunk.Data
 		size = offset + int64(len(data))
 		if chunk.IsLast {
-			data = append(data, make([]byte, getPaddedSize(size)-size)...)
+			data = append(data, make([]byte, content.GetPaddedSize(size)-size)...)
 		}
 		if end := offset + int64(len(data)); end > extendedSize {
 			if extendedSize, err = v.extendPast(writersContext, id, end); err != nil {
@@ -221,7 +221,7 @@ func (v *Volume) upload(ctx context.Context, id format.FileID, source *sparse.Re
 		select {
 		case buffer = <-buffers:
 		default:
-			buffer = make([]byte, chunkSize+bytes.MinRead)
+			buffer = make([]byte, content.ChunkSize+bytes.MinRead)
 		}
 		chunk, err = source.ReadChunk(buffer)
 	}

@@ -17,8 +17,9 @@ import (
 )
 
 func newBackupCommand(app *application) *cobra.Command {
-	return newParentCommand("backup", "Copy a volume's ciphertext out of a cluster and into another, without its keys",
-		newBackupCreateCommand(app), newBackupMergeCommand(), newBackupVerifyCommand(), newBackupRestoreCommand(app), newBackupConfirmCommand(app))
+	return newParentCommand("backup", "Copy a volume's ciphertext without its keys, and restore the volume or some of its files",
+		newBackupCreateCommand(app), newBackupMergeCommand(), newBackupVerifyCommand(), newBackupRestoreCommand(app), newBackupConfirmCommand(app),
+		newBackupExtractCommand(app))
 }
 
 func newBackupCreateCommand(app *application) *cobra.Command {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/readlease"
@@ -27,6 +28,11 @@ func (c *Client) OpenVolume(ctx context.Context, name string) (*Volume, error) {
 		return nil, err
 	}
 	return c.newVolume(opened), nil
+}
+
+// NewVolumeFromKeyring returns a volume with the keys of opened, which can decrypt a backup even if the cluster lacks it.
+func (c *Client) NewVolumeFromKeyring(name string, opened *keyring.Keyring) *Volume {
+	return c.newVolume(c.Client.NewVolumeFromKeyring(name, opened))
 }
 
 func (c *Client) newVolume(opened *session.Volume) *Volume {

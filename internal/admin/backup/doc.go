@@ -1,5 +1,5 @@
-// Package backup copies a volume's ciphertext to a stream, and from there into another cluster. It
-// uses no key, and the stream reveals what the servers see and nothing more.
+// Package backup copies a volume's ciphertext to a stream, and from there into another cluster. That
+// needs no key, and the stream reveals what the servers see and nothing more. An [Archive] decrypts one for a member.
 //
 // Seals bind the IDs of the volume, the file and the write, and explicit times bind generations, so a
 // restore keeps all of them. Two rules follow:

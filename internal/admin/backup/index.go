@@ -20,6 +20,8 @@ const (
 	prefixInode  = 'i' // file -> wire.InodeView
 	prefixEntry  = 'e' // parent, name hash -> wire.EntryValue
 	prefixChange = 'c' // offset in the increment -> wire.BackupRecord
+	prefixState  = 's' // file -> wire.FileState
+	prefixExtent = 'x' // file, last block, offset of the sealed blocks in the backup -> wire.Extent
 )
 
 // A page of a directory ends at pageSize entries or after pageBytes.

@@ -38,12 +38,9 @@ type importer struct {
 // Restore creates the volume of a backup, which admits no member until ConfirmMembers. After a failure,
 // a call with the same backup resumes.
 func Restore(ctx context.Context, c *client.Client, input io.Reader) (Summary, error) {
-	stream, err := newStreamReader(input)
+	stream, err := newFullStreamReader(input)
 	if err != nil {
 		return Summary{}, err
-	}
-	if base := stream.header.Base; base != nil {
-		return Summary{}, errcode.New(errcode.InvalidArgument, "the backup is incremental; merge it with a full backup of snapshot %q first", base.Name)
 	}
 	cluster, err := c.RefreshCluster(ctx)
 	if err != nil {

@@ -19,6 +19,7 @@ const (
 	// incrementalVersion keeps a release that knows only full backups from beginning a restore.
 	incrementalVersion = 1<<16 | format.Version
 	maxRecordSize      = 6 << 20
+	checksumSize       = 4
 	bufferSize         = 256 << 10
 )
 
@@ -95,6 +96,18 @@ func newStreamReader(input io.Reader) (*streamReader, error) {
 	return r, nil
 }
 
+// newFullStreamReader refuses an increment.
+func newFullStreamReader(input io.Reader) (*streamReader, error) {
+	stream, err := newStreamReader(input)
+	if err != nil {
+		return nil, err
+	}
+	if base := stream.header.Base; base != nil {
+		return nil, errcode.New(errcode.InvalidArgument, "the backup is incremental; merge it with a full backup of snapshot %q first", base.Name)
+	}
+	return stream, nil
+}
+
 func (r *streamReader) readBytes(size int) ([]byte, error) {
 	buffer := make([]byte, size)
 	count, err := io.ReadFull(r.input, buffer)
@@ -114,7 +127,7 @@ func (r *streamReader) readRecord() (*wire.BackupRecord, error) {
 	if size > maxRecordSize {
 		return nil, errcode.New(errcode.Corrupt, "the record at byte %d of the backup has %d bytes, limit %d", start, size, maxRecordSize)
 	}
-	body, err := r.readBytes(int(size) + 4)
+	body, err := r.readBytes(int(size) + checksumSize)
 	if err != nil {
 		return nil, err
 	}
@@ -140,7 +153,10 @@ func isWellFormed(record *wire.BackupRecord, isIncrement bool) bool {
 	switch content := record.Content.(type) {
 	case *wire.BackupRecord_Window:
 		window := content.Window
-		return isID(window.File) && window.State != nil && len(window.Extents) > 0 && uint64(len(window.SealedBlocks)) == countBlocks(window)*format.SealedBlockSize
+		return isID(window.File) && window.State != nil && len(window.Extents) > 0 && uint64(len(window.SealedBlocks)) == countBlocks(window)*format.SealedBlockSize &&
+			!slices.ContainsFunc(window.Extents, func(extent *wire.Extent) bool {
+				return extent.BlockCount == 0 || extent.FirstBlock >= format.MaxBlockCount
+			})
 	case *wire.BackupRecord_Entries:
 		return !isIncrement && !slices.ContainsFunc(content.Entries.Entries, func(entry *wire.ExportedEntry) bool {
 			return !isID(entry.View.GetFile()) || entry.Key != nil && !isID(entry.Key.Parent)

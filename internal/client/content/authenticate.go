@@ -12,6 +12,12 @@ import (
 // AuthenticateBlocks fails with Corrupt unless a read would accept sealedBlocks for a range from
 // wire.ListGroup. Any other error means that the range's keys could not be loaded.
 func (s *Store) AuthenticateBlocks(ctx context.Context, blocks *wire.FragmentRange, sealedBlocks []byte) error {
+	plaintext := newPlaintext()
+	return s.OpenBlocks(ctx, blocks, sealedBlocks, func(uint64) []byte { return plaintext })
+}
+
+// OpenBlocks is like AuthenticateBlocks, and decrypts each block into getDestination(index).
+func (s *Store) OpenBlocks(ctx context.Context, blocks *wire.FragmentRange, sealedBlocks []byte, getDestination func(index uint64) []byte) error {
 	id, fileErr := format.ParseID[format.FileID](blocks.File)
 	writeID, writeErr := format.ParseID[format.WriteID](blocks.WriteId)
 	if err := errors.Join(fileErr, writeErr); err != nil {
@@ -21,6 +27,5 @@ func (s *Store) AuthenticateBlocks(ctx context.Context, blocks *wire.FragmentRan
 		return err
 	}
 	listed := extent{writeID: writeID, keyEpoch: blocks.KeyEpoch}.getPiece(blocks.FirstBlock, uint64(blocks.BlockCount))
-	plaintext := newPlaintext()
-	return s.getFile(id).openBlocks([]extent{listed}, sealedBlocks, func(uint64) []byte { return plaintext })
+	return s.getFile(id).openBlocks([]extent{listed}, sealedBlocks, getDestination)
 }

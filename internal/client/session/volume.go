@@ -6,6 +6,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/client/seal"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -34,9 +35,14 @@ func (c *Client) OpenVolume(ctx context.Context, name string) (*Volume, error) {
 	if err != nil {
 		return nil, err
 	}
+	return c.NewVolumeFromKeyring(name, opened), nil
+}
+
+// NewVolumeFromKeyring returns a volume with the keys of opened. It sends no request.
+func (c *Client) NewVolumeFromKeyring(name string, opened *keyring.Keyring) *Volume {
 	v := c.newVolume(name, format.VolumeID(opened.VolumeID()), opened.Keys())
 	v.isReadOnly.Store(opened.IsReadOnly())
-	return v, nil
+	return v
 }
 
 func (c *Client) newVolume(name string, id format.VolumeID, keys *seal.Keys) *Volume {

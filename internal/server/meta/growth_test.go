@@ -141,15 +141,24 @@ func TestAddedShardsAreCheckedRepairedAndCollected(t *testing.T) {
 func TestRestoreNeedsTheAddedShards(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		source, target := newOperator(t, cluster), newOperator(t, simcluster.Start(t, simcluster.Options{}))
-		source.addShards(6)
 		require.NoError(t, source.CreateVolume(t.Context(), "matter"))
 		volume, err := source.OpenVolume(t.Context(), "matter")
 		require.NoError(t, err)
+		writeBackup := func(name, baseName string) *bytes.Buffer {
+			_, err := volume.CreateSnapshot(t.Context(), name)
+			require.NoError(t, err)
+			var output bytes.Buffer
+			_, err = backup.Write(t.Context(), source.Client, backup.Source{VolumeName: "matter", SnapshotName: name, BaseName: baseName}, &output)
+			require.NoError(t, err)
+			return &output
+		}
+		full := writeBackup("before", "") // The added shards lack this snapshot.
+		source.addShards(6)
 		_, err = source.Meta().RefreshCluster(t.Context())
 		require.NoError(t, err)
 		createNumberedFiles(t, volume, 40, 2)
 		var stream bytes.Buffer
-		_, err = backup.Write(t.Context(), source.Client, backup.Source{VolumeName: "matter"}, &stream)
+		_, err = backup.Merge(full, writeBackup("after", "before"), &stream)
 		require.NoError(t, err)
 		_, err = backup.Restore(t.Context(), target.Client, bytes.NewReader(stream.Bytes()))
 		require.ErrorContains(t, err, "cluster resize --shards")

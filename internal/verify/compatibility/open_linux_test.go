@@ -96,6 +96,23 @@ func TestBackupRestores(t *testing.T) {
 	})
 }
 
+func TestBackupExtracts(t *testing.T) {
+	cluster := startCluster(t, extractArchive(t, format1Archive))
+	cluster.run(administrator, "", "volume", "create", "copy")
+	cluster.run(administrator, "", "backup", "extract", backupName, "/", "copy:/", "--yes")
+	connected, err := blindfs.Connect(t.Context(), filepath.Join(cluster.Directory(), "client.toml"))
+	require.NoError(t, err)
+	defer connected.Close()
+	extracted, err := connected.Volume(t.Context(), "copy")
+	require.NoError(t, err)
+	cluster.withVolume(reader, func(volume *blindfs.Volume) {
+		require.NoError(t, volume.Diff(t.Context(), extracted, "/", func(difference blindfs.Difference) error {
+			t.Errorf("%s differs", difference.Path)
+			return nil
+		}))
+	})
+}
+
 func checkRestore(t *testing.T, cluster testCluster, backupPath string) {
 	cluster.run(administrator, "", "backup", "restore", backupPath)
 	cluster.run(administrator, "", "backup", "confirm", volumeName, "--yes")

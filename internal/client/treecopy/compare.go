@@ -1,0 +1,64 @@
+package treecopy
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// HasEqualContents does not compare the entries of directories. It reads two files with equal block counts even if
+// their sizes differ, because servers would otherwise see whether the sizes are equal.
+func HasEqualContents(ctx context.Context, first, second *Node) (bool, error) {
+	switch {
+	case first == nil || second == nil || first.Mode.Type() != second.Mode.Type() || content.GetPaddedSize(first.Size) != content.GetPaddedSize(second.Size):
+		return false, nil
+	case !first.Mode.IsRegular():
+		return first.Target == second.Target && first.Device == second.Device, nil
+	case first.sharesHistory(second.ID) && first.PlaintextGeneration == second.PlaintextGeneration:
+		return true, nil
+	}
+	var pins [2]content.Version
+	for index, side := range []*Node{first, second} {
+		pin, err := side.tree.OpenVersion(ctx, side.ID)
+		if err != nil {
+			return false, err
+		}
+		defer pin.Close()
+		pins[index] = pin
+	}
+	return hasEqualBytes(ctx, pins)
+}
+
+// hasEqualBytes starts with the edge block, where a different size looks to servers like different contents.
+func hasEqualBytes(ctx context.Context, pins [2]content.Version) (bool, error) {
+	end := content.GetPaddedSize(pins[0].Info().Size)
+	buffers := [2][]byte{make([]byte, min(end, content.ChunkSize)), make([]byte, min(end, content.ChunkSize))}
+	edgeOffset := end - format.BlockSize
+	isEqual, err := hasEqualChunk(ctx, pins, buffers, edgeOffset)
+	for offset := int64(0); offset < edgeOffset && isEqual; offset += content.ChunkSize {
+		commonHoleSize := end - offset
+		for _, pin := range pins {
+			holeSize, err := content.MeasureHole(ctx, pin, offset, end)
+			if err != nil {
+				return false, err
+			}
+			commonHoleSize = min(commonHoleSize, holeSize)
+		}
+		offset += commonHoleSize
+		isEqual, err = hasEqualChunk(ctx, pins, buffers, offset)
+	}
+	return isEqual, err
+}
+
+func hasEqualChunk(ctx context.Context, pins [2]content.Version, buffers [2][]byte, offset int64) (bool, error) {
+	for index, pin := range pins {
+		byteCount, err := pin.ReadAt(ctx, buffers[index], offset)
+		if err != nil {
+			return false, err
+		}
+		buffers[index] = buffers[index][:byteCount]
+	}
+	return bytes.Equal(buffers[0], buffers[1]), nil
+}
