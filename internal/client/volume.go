@@ -62,3 +62,9 @@ func (v *Volume) EnableSessionRecovery() (disable func()) {
 // linearizable as long as clock counts every pause of this process. It is for long-lived clients, because another
 // client's change of what this one has read then waits for a recall (journal/read-leases.md).
 func (v *Volume) EnableReadLeases(clock readlease.Clock) { v.leases.Enable(clock) }
+
+// TrimCaches frees all but the most used blocks, files and leases, for a client that has become idle.
+func (v *Volume) TrimCaches() {
+	v.Store.TrimCaches()
+	v.leases.Trim()
+}

@@ -16,10 +16,12 @@ import (
 )
 
 const (
-	// capacityBytes bounds a Cache. objectBytes and factBytes are its own memory per object and per fact.
-	capacityBytes = 48 << 20
-	objectBytes   = 512
-	factBytes     = 64
+	// capacityBytes bounds a Cache, and idleCapacityBytes is what Trim keeps. A file takes about 2 KiB.
+	capacityBytes     = 48 << 20
+	idleCapacityBytes = 12 << 20
+	// objectBytes and factBytes are the cache's own memory per object and per fact.
+	objectBytes = 512
+	factBytes   = 64
 	// maxRefusals bounds the objects whose last refusal is remembered.
 	maxRefusals = 4096
 )
@@ -156,7 +158,18 @@ func (c *Cache) addFacts(e *entry, facts []Fact) {
 		fact.Size += factBytes
 		e.facts[fact.Key], e.size, c.usedBytes = fact, e.size+fact.Size, c.usedBytes+fact.Size
 	}
-	for c.usedBytes > capacityBytes {
+	c.evictEntries(capacityBytes)
+}
+
+// Trim releases all but the most recently used leases, for a client that has become idle.
+func (c *Cache) Trim() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.evictEntries(idleCapacityBytes)
+}
+
+func (c *Cache) evictEntries(keptBytes int) {
+	for c.usedBytes > keptBytes {
 		oldest, _, _ := c.entries.GetOldest()
 		c.releaseLease(oldest)
 	}

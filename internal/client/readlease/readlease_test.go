@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -388,6 +389,24 @@ func TestIdleHolderDelaysNoChange(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTrimReleasesTheLeastRecentlyUsedLeases(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		oldest := f.createLeasedFile()
+		for index := range 100 { // Each is padded to 128 KiB.
+			id := clienttest.CreateInode(f.T, f.writer, format.RootID, strconv.Itoa(index), namespace.NewInode{Mode: fs.ModeDir}).ID
+			require.NoError(f, f.writer.SetExtendedAttribute(f.Context(), id, "user.large", make([]byte, 64<<10), 0))
+			_, err := f.holder.GetExtendedAttributes(f.Context(), id)
+			require.NoError(f, err)
+		}
+		newest := f.createLeasedFile()
+		f.holder.TrimCaches()
+		time.Sleep(roundTrip)
+		require.Zero(f, f.overwriteFile(oldest))
+		require.Equal(f, roundTrip, f.overwriteFile(newest))
+		f.requireContents(oldest, "new")
+	})
 }
 
 func TestClosedHolderDelaysNoChange(t *testing.T) {

@@ -20,8 +20,9 @@ const (
 	acquisitionInterval = 5 * time.Millisecond
 	// refusalDelay is how long an object is not requested after two refusals within that time.
 	refusalDelay = time.Second
-	// maxQueueLength bounds the unsent requests and releases of a shard. A release that does not fit is left to a recall.
-	maxQueueLength = 16 * wire.MaxReadLeasesPerRequest
+	// maxQueueLength bounds the unsent requests and releases of a shard. It exceeds the objects of a full Cache.
+	// A release that does not fit is left to a recall.
+	maxQueueLength = 128 * wire.MaxReadLeasesPerRequest
 )
 
 type refusal struct{ time, retryTime time.Time }
