@@ -139,11 +139,12 @@ func (s *Store) StatContent(ctx context.Context, id format.FileID) (Info, error)
 	return current.state.Info, nil
 }
 
-// OpenState authenticates the state of a file that came with a reply about its inode.
+// OpenState authenticates the state of a file that came with a reply about its inode, and asks for a read lease on it.
 func (s *Store) OpenState(ctx context.Context, id format.FileID, sealed *wire.FileState) (Info, error) {
 	state, err := s.getFile(id).openState(ctx, sealed)
 	if err != nil {
 		return Info{}, err
 	}
+	s.leases.Put(getLeasedObject(id), state.Generation, newStateFact(state))
 	return state.Info, nil
 }

@@ -1,7 +1,8 @@
 package content
 
 // The facts about leased contents are the file's state, and the version of each block that a read or commit has named.
-// Only reads use them. A commit depends on the commit check alone.
+// Only reads use them. A commit depends on the commit check alone. Every such state comes from a reply:
+// file.lastState is only a prediction.
 
 import (
 	"context"
@@ -35,13 +36,6 @@ func GetLeasedInfo(view *readlease.View, id format.FileID) (Info, bool) {
 		return state.Info, true
 	}
 	return Info{}, false
-}
-
-// LeaseLastState asks for a read lease on the newest state of a file that this client has seen.
-func (s *Store) LeaseLastState(id format.FileID) {
-	if state := s.getFile(id).lastState.Load(); state != nil {
-		s.leases.Put(getLeasedObject(id), state.Generation, newStateFact(state))
-	}
 }
 
 func newStateFact(state *fileState) readlease.Fact {
@@ -92,12 +86,18 @@ func (f *file) callCommit(ctx context.Context, request *wire.CommitRequest) (*wi
 	if change == nil {
 		return session.Call(ctx, f.Volume.Client, f.Shard, wire.Commit, request)
 	}
-	defer change.End()
+	var committed *blockMap
+	var written []*wire.BlockRange
+	defer func() {
+		change.End()
+		if request.Create && committed != nil {
+			f.leaseMap(written, committed)
+		}
+	}()
 	change.Invalidate(object, stateFactKey{})
 	if request.Hole != nil || request.Edge.GetTruncatedBlockCount() != 0 {
 		change.InvalidateAll(object)
 	}
-	var written []*wire.BlockRange
 	for _, e := range request.Extents {
 		written = append(written, &wire.BlockRange{FirstBlock: e.FirstBlock, BlockCount: e.BlockCount})
 		for offset := range uint64(e.BlockCount) {
@@ -108,7 +108,7 @@ func (f *file) callCommit(ctx context.Context, request *wire.CommitRequest) (*wi
 	reply, err := session.Call(ctx, f.Volume.Client, f.Shard, wire.Commit, request)
 	if reply.GetStatus() == wire.CommitResponse_COMMITTED {
 		if state, err := f.decodeState(ctx, reply.State); err == nil {
-			committed := blockMap{state: state}
+			committed = &blockMap{state: state}
 			for _, e := range request.Extents {
 				committed.extents = append(committed.extents, convertExtent(e))
 			}

@@ -65,16 +65,11 @@ func (o openedInode) newFact() readlease.Fact {
 	return readlease.Fact{Key: inodeFactKey{}, Value: o, Size: inodeFactBytes + o.view.SizeVT() + o.attributes.SizeVT()}
 }
 
-// leaseInode asks for read leases on an inode that a read has returned, and on its contents. The reply to a change does not
+// leaseInode asks for a read lease on an inode that a read has returned. The reply to a change does not
 // qualify, because a later command of the same Raft entry can change the inode again, and gives it the same index.
 func (t *Tree) leaseInode(opened openedInode, facts ...readlease.Fact) {
-	inode := opened.view.Inode
-	if !t.leases.IsEnabled() || inode.LinkCount == 0 {
-		return
-	}
-	t.leases.Put(getLeasedObject(opened.id), inode.ChangeIndex, append(facts, opened.newFact())...)
-	if inode.Type == wire.Inode_FILE {
-		t.contents.LeaseLastState(opened.id)
+	if inode := opened.view.Inode; t.leases.IsEnabled() && inode.LinkCount > 0 {
+		t.leases.Put(getLeasedObject(opened.id), inode.ChangeIndex, append(facts, opened.newFact())...)
 	}
 }
 

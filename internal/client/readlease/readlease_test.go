@@ -279,6 +279,20 @@ func TestOwnChangeInProgressHidesWhatItAffects(t *testing.T) {
 	})
 }
 
+// The state that a writer predicts from its draft lacks the key epoch of the edge block, and can have an old length.
+func TestNewFileIsLeasedWithTheShardsState(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		id := clienttest.CreateInode(f.T, f.holder, format.RootID, "a", namespace.NewInode{Data: []byte("own")}).ID
+		const evictingSize = 2 << 20
+		other, buffer := clienttest.CreateFile(f.T, f.writer, clienttest.NewRandomBytes(1, evictingSize)), make([]byte, 64<<10)
+		for offset := 0; offset < evictingSize; offset += len(buffer) {
+			_, err := f.holder.ReadAt(f.Context(), other, buffer, int64(offset))
+			require.NoError(f, err)
+		}
+		f.requireContents(id, "own")
+	})
+}
+
 func TestLateCopyOfOwnCommitIsRecalled(t *testing.T) {
 	runFixture(t, 1, func(f *fixture) {
 		id := f.createLeasedFile()

@@ -45,7 +45,7 @@ func runSeeds(t *testing.T, configure func(*simulation)) {
 			configure(s)
 			defer func() {
 				if t.Failed() {
-					t.Logf("faults:\n%sreplay: go test ./internal/verify/simulation -run Seeds -first-seed %d -seeds 1 -count 20 -failfast -server-logs", s.events.String(), seed)
+					t.Logf("faults:\n%sreplay: go test ./internal/verify/simulation -run %s -first-seed %d -seeds 1 -count 20 -failfast -server-logs", s.events.String(), t.Name(), seed)
 				}
 			}()
 			synctest.Test(t, s.run)
