@@ -188,6 +188,9 @@ func (s *Summary) addRecord(record *wire.BackupRecord) {
 		s.VolumeName, s.StartTime, s.BaseName = header.VolumeName, time.Unix(0, header.StartTimeNs), header.Base.GetName()
 	}
 	s.EntryCount += uint64(len(record.GetEntries().GetEntries()))
+	if record.GetChangedEntry() != nil {
+		s.EntryCount++
+	}
 	s.SealedBytes += uint64(len(record.GetWindow().GetSealedBlocks()))
 }
 
