@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/treecopy"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
@@ -20,7 +22,8 @@ type Difference struct {
 
 // Diff calls visit for each path at or below root whose type, contents, mode or owner differs between v, usually
 // a snapshot, and later. It follows no symbolic link below root, and sorts the names of each directory in memory.
-// It reads a file only if that was rewritten and has kept its number of blocks.
+// It reads a file only if that was rewritten and has kept its number of blocks. Between a snapshot and a later
+// state of its volume, it skips unchanged directories once it has found every file that was modified in place.
 func (v *Volume) Diff(ctx context.Context, later *Volume, root string, visit func(Difference) error) (err error) {
 	defer wrapPathError(ctx, "diff", root, &err)
 	var sides [2]*treecopy.Node
@@ -31,7 +34,11 @@ func (v *Volume) Diff(ctx context.Context, later *Volume, root string, visit fun
 			return err
 		}
 	}
-	return diffTrees(ctx, root, sides[0], sides[1], visit)
+	filter, err := newChangeFilter(ctx, [2]*client.Volume{v.tree, later.tree})
+	if err != nil {
+		return err
+	}
+	return diffTrees(ctx, filter, root, sides[0], sides[1], visit)
 }
 
 func (v *Volume) newNode(existing location) *treecopy.Node {
@@ -45,12 +52,16 @@ func describeNode(path string, n *treecopy.Node) fs.FileInfo {
 	return newFileInfo(path, n.Info)
 }
 
-func diffTrees(ctx context.Context, path string, before, after *treecopy.Node, visit func(Difference) error) error {
+func hasEqualPermissions(a, b namespace.Info) bool {
+	return a.Mode == b.Mode && a.UID == b.UID && a.GID == b.GID
+}
+
+func diffTrees(ctx context.Context, filter *changeFilter, path string, before, after *treecopy.Node, visit func(Difference) error) error {
 	isEqual, err := treecopy.HasEqualContents(ctx, before, after)
-	if err == nil && (!isEqual || before.Mode != after.Mode || before.UID != after.UID || before.GID != after.GID) {
+	if err == nil && (!isEqual || !hasEqualPermissions(before.Info, after.Info)) {
 		err = visit(Difference{path, describeNode(path, before), describeNode(path, after)})
 	}
-	if err != nil {
+	if err != nil || !filter.visitPath(before, after) {
 		return err
 	}
 	children := map[string][2]*treecopy.Node{}
@@ -66,7 +77,7 @@ func diffTrees(ctx context.Context, path string, before, after *treecopy.Node, v
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(children)) {
-		if err := diffTrees(ctx, treecopy.JoinName(path, name), children[name][0], children[name][1], visit); err != nil {
+		if err := diffTrees(ctx, filter, treecopy.JoinName(path, name), children[name][0], children[name][1], visit); err != nil {
 			return err
 		}
 	}

@@ -83,6 +83,36 @@ func TestRestoreUndoesRemoval(t *testing.T) {
 	require.ErrorIs(t, volume.Restore(ctx, snapshot, "/a/b", "/a/new"), fs.ErrExist)
 }
 
+// From a later snapshot to an earlier one, Diff skips no directory.
+func TestDiffSkipsNoChange(t *testing.T) {
+	t.Parallel()
+	ctx, volume := createVolume(t)
+	for _, directory := range []string{"/a/x/y", "/b/x/y", "/c/x/y"} {
+		require.NoError(t, volume.MkdirAll(ctx, directory, 0o755))
+		require.NoError(t, volume.WriteFile(ctx, directory+"/file", []byte(directory), 0o600))
+	}
+	snapshots := []*blindfs.Volume{createSnapshot(t, volume, "start")}
+	for index, change := range []func() error{
+		func() error { return volume.Link(ctx, "/a/x/y/file", "/c/x/y/link") },
+		func() error { return volume.Truncate(ctx, "/a/x/y/file", 1) },
+		func() error { return volume.Chmod(ctx, "/b/x/y/file", 0o644) },
+		func() error { return volume.Chmod(ctx, "/b/x/y", 0o700) },
+		func() error { return volume.Rename(ctx, "/b/x/y/file", "/c/x/y/file") },
+		func() error { return volume.Rename(ctx, "/a/x", "/b/x/y/moved") },
+		func() error { return volume.RemoveAll(ctx, "/b/x/y/moved/y") },
+	} {
+		require.NoError(t, change())
+		later := createSnapshot(t, volume, fmt.Sprint(index))
+		for _, earlier := range snapshots {
+			expected := listDifferences(t, later, earlier)
+			require.NotEmpty(t, expected)
+			require.Equal(t, expected, listDifferences(t, earlier, later), "change %d", index)
+			require.Equal(t, expected, listDifferences(t, earlier, volume), "change %d", index)
+		}
+		snapshots = append(snapshots, later)
+	}
+}
+
 func TestSnapshotListsItsOwnEntries(t *testing.T) {
 	t.Parallel()
 	ctx, volume := createVolume(t)

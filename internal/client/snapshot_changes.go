@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -60,6 +61,43 @@ func (c *Client) listChangedKeys(ctx context.Context, query *wire.ListChangedKey
 		return nil, nil
 	}
 	return page.GetKeys(), err
+}
+
+var errTooManyChanges = errors.New("too many inodes have changed")
+
+// ListChangedInodes returns the inodes whose attributes, contents or entries can differ between the snapshot v and
+// later. isKnown is false if there are more than limit, or later is not a later state of the same volume. The list is
+// complete if CheckSnapshotExists succeeds afterwards for both.
+func (v *Volume) ListChangedInodes(ctx context.Context, later *Volume, limit int) (ids []format.FileID, isKnown bool, err error) {
+	query := &wire.ListChangedKeysRequest{Volume: uint64(v.opened.ID), BaseSnapshot: v.GetSnapshotID(), Snapshot: later.GetSnapshotID()}
+	if v.client != later.client || v.opened.ID != later.opened.ID || query.BaseSnapshot == 0 || query.Snapshot != 0 && query.Snapshot < query.BaseSnapshot {
+		return nil, false, nil
+	}
+	err = v.client.VisitChangedKeys(ctx, query, func(key *wire.ChangedKey) error {
+		if id := format.FileID(key.File); len(ids) == 0 || ids[len(ids)-1] != id {
+			ids = append(ids, id)
+		}
+		if len(ids) > limit {
+			return errTooManyChanges
+		}
+		return nil
+	})
+	if errors.Is(err, errTooManyChanges) {
+		return nil, false, nil
+	}
+	return ids, true, err
+}
+
+// CheckSnapshotExists fails with FileDeleted if v is a snapshot that was deleted.
+func (v *Volume) CheckSnapshotExists(ctx context.Context) error {
+	if v.GetSnapshotID() == 0 {
+		return nil
+	}
+	snapshots, err := v.ListSnapshots(ctx)
+	if err == nil && !slices.ContainsFunc(snapshots, func(info *wire.SnapshotInfo) bool { return info.Id == v.GetSnapshotID() }) {
+		err = errcode.New(errcode.FileDeleted, "snapshot %d was deleted", v.GetSnapshotID())
+	}
+	return err
 }
 
 // RefreshCluster fetches the current description of the cluster, under the client's timeout.
