@@ -129,10 +129,10 @@ func (g *Group) resolveVoters(voters []string) []string {
 	return g.node.membership.founders // Raft needs a voter, even for a group that does not exist yet.
 }
 
-// computeRaftMembers sets raftMembers. The other servers of the group, and in group 0 all others, are learners.
+// computeRaftMembers sets raftMembers. The other holders, and in group 0 all others, are learners.
 func (g *Group) computeRaftMembers() {
 	g.raftView, g.raftMembers = g.node.getView(), map[uint64]bool{}
-	voters, learners := g.resolveVoters(g.lastConfiguration.voters), getAssignment(g.raftView.Topology, g.index).GetServers()
+	voters, learners := g.resolveVoters(g.lastConfiguration.voters), topology.ListHolders(getAssignment(g.raftView.Topology, g.index))
 	if g.index == 0 {
 		learners = listNames(g.raftView.members)
 	}

@@ -105,6 +105,18 @@ func TestGroupMovesAwayAndBack(t *testing.T) {
 	})
 }
 
+// Clients keep calling a server until it redirects them, so it must not hold their requests.
+func TestRemovedVoterAnswersUntilMoveEnds(t *testing.T) {
+	runCluster(t, sevenServers, func(t *testing.T, c *testCluster) {
+		c.startMove(1, c.servers[2:5])
+		time.Sleep(time.Second)
+		c.commitToShard("a")
+		list, err := readList(c.servers[1].getGroup(1))
+		require.NoError(t, err)
+		require.Equal(t, []string{"a"}, list)
+	})
+}
+
 func TestOldDisksDoNotResurrectMovedGroup(t *testing.T) {
 	runCluster(t, sevenServers, func(t *testing.T, c *testCluster) {
 		former, current := c.servers[1:4], c.servers[4:]
