@@ -32,8 +32,10 @@ type ShardQuery struct {
 	// Each is a volume ID followed by a file ID.
 	InodeKeys          [][]byte `protobuf:"bytes,5,rep,name=inode_keys,json=inodeKeys,proto3" json:"inode_keys,omitempty"`
 	ListClonedSessions bool     `protobuf:"varint,6,opt,name=list_cloned_sessions,json=listClonedSessions,proto3" json:"list_cloned_sessions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Any replica may answer, even without a quorum.
+	AllowStale    bool `protobuf:"varint,7,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardQuery) Reset() {
@@ -104,6 +106,13 @@ func (x *ShardQuery) GetInodeKeys() [][]byte {
 func (x *ShardQuery) GetListClonedSessions() bool {
 	if x != nil {
 		return x.ListClonedSessions
+	}
+	return false
+}
+
+func (x *ShardQuery) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
 	}
 	return false
 }
@@ -212,6 +221,59 @@ func (x *ShardFacts) GetSessionsVersion() uint64 {
 	return 0
 }
 
+// TombstoneDelivery has the next items of a namespace's queue of tombstones for one shard.
+type TombstoneDelivery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Command       *DeleteFilesCommand    `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TombstoneDelivery) Reset() {
+	*x = TombstoneDelivery{}
+	mi := &file_cross_shard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TombstoneDelivery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TombstoneDelivery) ProtoMessage() {}
+
+func (x *TombstoneDelivery) ProtoReflect() protoreflect.Message {
+	mi := &file_cross_shard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TombstoneDelivery.ProtoReflect.Descriptor instead.
+func (*TombstoneDelivery) Descriptor() ([]byte, []int) {
+	return file_cross_shard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TombstoneDelivery) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *TombstoneDelivery) GetCommand() *DeleteFilesCommand {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
 // FileStates names files of one shard. In a response, each view has its state, unless the file has none.
 type FileStates struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -224,7 +286,7 @@ type FileStates struct {
 
 func (x *FileStates) Reset() {
 	*x = FileStates{}
-	mi := &file_cross_shard_proto_msgTypes[2]
+	mi := &file_cross_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +298,7 @@ func (x *FileStates) String() string {
 func (*FileStates) ProtoMessage() {}
 
 func (x *FileStates) ProtoReflect() protoreflect.Message {
-	mi := &file_cross_shard_proto_msgTypes[2]
+	mi := &file_cross_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +311,7 @@ func (x *FileStates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileStates.ProtoReflect.Descriptor instead.
 func (*FileStates) Descriptor() ([]byte, []int) {
-	return file_cross_shard_proto_rawDescGZIP(), []int{2}
+	return file_cross_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FileStates) GetVolume() uint64 {
@@ -277,7 +339,7 @@ var File_cross_shard_proto protoreflect.FileDescriptor
 
 const file_cross_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x11cross_shard.proto\x12\ablindfs\x1a\x0fnamespace.proto\"\xf4\x01\n" +
+	"\x11cross_shard.proto\x12\ablindfs\x1a\x0fnamespace.proto\x1a\vshard.proto\"\x95\x02\n" +
 	"\n" +
 	"ShardQuery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
@@ -286,7 +348,9 @@ const file_cross_shard_proto_rawDesc = "" +
 	"\asession\x18\x04 \x01(\x04R\asession\x12\x1d\n" +
 	"\n" +
 	"inode_keys\x18\x05 \x03(\fR\tinodeKeys\x120\n" +
-	"\x14list_cloned_sessions\x18\x06 \x01(\bR\x12listClonedSessionsB\x12\n" +
+	"\x14list_cloned_sessions\x18\x06 \x01(\bR\x12listClonedSessions\x12\x1f\n" +
+	"\vallow_stale\x18\a \x01(\bR\n" +
+	"allowStaleB\x12\n" +
 	"\x10_snapshot_volume\"\xc0\x02\n" +
 	"\n" +
 	"ShardFacts\x12\x1f\n" +
@@ -298,7 +362,10 @@ const file_cross_shard_proto_rawDesc = "" +
 	"\x0fcloned_sessions\x18\x05 \x03(\x04R\x0eclonedSessions\x12%\n" +
 	"\x0eaccess_version\x18\x06 \x01(\x04R\raccessVersion\x12'\n" +
 	"\x0fplacement_epoch\x18\a \x01(\x04R\x0eplacementEpoch\x12)\n" +
-	"\x10sessions_version\x18\b \x01(\x04R\x0fsessionsVersion\"j\n" +
+	"\x10sessions_version\x18\b \x01(\x04R\x0fsessionsVersion\"`\n" +
+	"\x11TombstoneDelivery\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x125\n" +
+	"\acommand\x18\x02 \x01(\v2\x1b.blindfs.DeleteFilesCommandR\acommand\"j\n" +
 	"\n" +
 	"FileStates\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1a\n" +
@@ -317,20 +384,23 @@ func file_cross_shard_proto_rawDescGZIP() []byte {
 	return file_cross_shard_proto_rawDescData
 }
 
-var file_cross_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_cross_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_cross_shard_proto_goTypes = []any{
-	(*ShardQuery)(nil), // 0: blindfs.ShardQuery
-	(*ShardFacts)(nil), // 1: blindfs.ShardFacts
-	(*FileStates)(nil), // 2: blindfs.FileStates
-	(*InodeView)(nil),  // 3: blindfs.InodeView
+	(*ShardQuery)(nil),         // 0: blindfs.ShardQuery
+	(*ShardFacts)(nil),         // 1: blindfs.ShardFacts
+	(*TombstoneDelivery)(nil),  // 2: blindfs.TombstoneDelivery
+	(*FileStates)(nil),         // 3: blindfs.FileStates
+	(*DeleteFilesCommand)(nil), // 4: blindfs.DeleteFilesCommand
+	(*InodeView)(nil),          // 5: blindfs.InodeView
 }
 var file_cross_shard_proto_depIdxs = []int32{
-	3, // 0: blindfs.FileStates.views:type_name -> blindfs.InodeView
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 0: blindfs.TombstoneDelivery.command:type_name -> blindfs.DeleteFilesCommand
+	5, // 1: blindfs.FileStates.views:type_name -> blindfs.InodeView
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_cross_shard_proto_init() }
@@ -339,6 +409,7 @@ func file_cross_shard_proto_init() {
 		return
 	}
 	file_namespace_proto_init()
+	file_shard_proto_init()
 	file_cross_shard_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -346,7 +417,7 @@ func file_cross_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cross_shard_proto_rawDesc), len(file_cross_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,5 +6,5 @@ import "github.com/blindfs/blindfs/internal/protocol/rpc"
 var (
 	QueryShard        = rpc.NewMethod[ShardQuery, ShardFacts](94, "QueryShard", rpc.RoleMeta, rpc.RoleMeta)
 	ReadFileStates    = rpc.NewMethod[FileStates, FileStates](95, "ReadFileStates", rpc.RoleMeta, rpc.RoleMeta)
-	DeliverTombstones = rpc.NewMethod[DeleteFilesCommand, Empty](96, "DeliverTombstones", rpc.RoleMeta, rpc.RoleMeta)
+	DeliverTombstones = rpc.NewMethod[TombstoneDelivery, Empty](96, "DeliverTombstones", rpc.RoleMeta, rpc.RoleMeta)
 )

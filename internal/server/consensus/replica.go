@@ -6,6 +6,7 @@ package consensus
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 )
 
@@ -33,6 +34,12 @@ func newLearnerID() uint64 { return rand.Uint64()>>2 | minLearnerID }
 
 // HasReplica reports whether this server can answer reads of the group.
 func (g *Group) HasReplica() bool { return g.isReadable.Load() }
+
+// HasPermanentReplica is HasReplica, except while the group moves away from this server. The leader may already have
+// stopped sending entries to such a replica, and it stays for as long as the move takes.
+func (g *Group) HasPermanentReplica() bool {
+	return g.HasReplica() && slices.Contains(getAssignment(g.node.GetTopology(), g.index).GetServers(), g.node.self.name)
+}
 
 // isAssigned reports whether the newest known topology gives this server a replica.
 func (g *Group) isAssigned() bool { return g.node.getView().isAssigned(g.index) }

@@ -131,7 +131,7 @@ func (s *shard) encodeLimitedCommit(request *wire.CommitRequest, limit uint64, d
 			if other == s.group {
 				continue
 			}
-			if other.HasReplica() {
+			if other.HasPermanentReplica() {
 				if current, err := readLocal(other, readUsage); err == nil {
 					used = current
 				}

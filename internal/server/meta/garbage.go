@@ -12,15 +12,19 @@ import (
 )
 
 // handleDeliverTombstones deletes files that a namespace has unlinked, except those of an earlier delivery.
-func (s *Server) handleDeliverTombstones(ctx context.Context, caller rpc.Peer, command *wire.DeleteFilesCommand) (*wire.Empty, error) {
+func (s *Server) handleDeliverTombstones(ctx context.Context, caller rpc.Peer, delivery *wire.TombstoneDelivery) (*wire.Empty, error) {
 	if err := s.router.CheckCaller(caller); err != nil {
 		return nil, err
 	}
-	keys, err := content.ParseFileKeys(command.FileKeys)
+	command := delivery.Command
+	keys, err := content.ParseFileKeys(command.GetFileKeys())
 	if err != nil || len(keys) == 0 {
 		return &wire.Empty{}, err
 	}
-	target := s.getFileShard(keys[0].File)
+	target, err := s.parseShard(ctx, delivery.Shard)
+	if err != nil {
+		return nil, err
+	}
 	if err := target.group.AwaitLeader(ctx); err != nil {
 		return nil, err
 	}

@@ -17,10 +17,9 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
 
-// queryTimeout bounds how long a shard without a quorum delays the background work of the others.
+// queryTimeout bounds each attempt of queryShard, and so how long a shard without a quorum delays the work of the others.
 const queryTimeout = time.Second
 
-// handleQueryShard reads linearizably, so that a replica that is partitioned from its group does not keep answering.
 func (s *Server) handleQueryShard(ctx context.Context, caller rpc.Peer, query *wire.ShardQuery) (*wire.ShardFacts, error) {
 	if err := s.router.CheckCaller(caller); err != nil {
 		return nil, err
@@ -29,7 +28,18 @@ func (s *Server) handleQueryShard(ctx context.Context, caller rpc.Peer, query *w
 	if err != nil {
 		return nil, err
 	}
+	if query.AllowStale {
+		return target.readLocalFacts(query)
+	}
 	return serveRead(ctx, target, query, readFacts)
+}
+
+func (s *shard) readLocalFacts(query *wire.ShardQuery) (facts *wire.ShardFacts, err error) {
+	err = s.group.ReadLocal(func(reader kv.Reader) (err error) {
+		facts, err = readFacts(reader, query)
+		return err
+	})
+	return facts, err
 }
 
 func readFacts(reader kv.Reader, query *wire.ShardQuery) (*wire.ShardFacts, error) {
@@ -53,22 +63,26 @@ func readFacts(reader kv.Reader, query *wire.ShardQuery) (*wire.ShardFacts, erro
 	return facts, err
 }
 
-// queryShard reads this server's replica if it has one. That can lag, so the caller may act only on facts that stay true.
+// queryShard reads this server's replica if it has one. Any replica can lag, so the caller may act only on facts that stay true.
 func (s *Server) queryShard(ctx context.Context, query *wire.ShardQuery) (facts *wire.ShardFacts, err error) {
-	if group := s.node.Group(query.Shard); group.HasReplica() {
-		err = group.ReadLocal(func(reader kv.Reader) (err error) {
-			facts, err = readFacts(reader, query)
-			return err
-		})
-		return facts, err
+	if target := s.getShard(query.Shard); target.group.HasPermanentReplica() {
+		return target.readLocalFacts(query)
 	}
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	return s.queryShardLinearizably(ctx, query)
+	// A linearizable read comes first, so that a replica that is partitioned from its group does not keep answering.
+	for _, allowStale := range []bool{false, true} {
+		request := proto.CloneOf(query)
+		request.AllowStale = allowStale
+		callContext, cancel := context.WithTimeout(ctx, queryTimeout)
+		facts, err = routing.Call(callContext, s.router, query.Shard, wire.QueryShard, request)
+		if cancel(); err == nil {
+			break
+		}
+	}
+	return facts, err
 }
 
 func (s *Server) queryShardLinearizably(ctx context.Context, query *wire.ShardQuery) (*wire.ShardFacts, error) {
-	if target := s.getShard(query.Shard); target.group.HasReplica() {
+	if target := s.getShard(query.Shard); target.group.HasPermanentReplica() {
 		return serveRead(ctx, target, query, readFacts)
 	}
 	return routing.Call(ctx, s.router, query.Shard, wire.QueryShard, query)

@@ -141,6 +141,21 @@ func (c *testCluster) waitForReferencedBlocks(expected uint64) {
 	})
 }
 
+func (c *testCluster) newInodeCreation(sessionID uint64, file format.FileID, entry *wire.EntryKey) *wire.ChangeNamespaceRequest {
+	create := &wire.ChangeNamespaceRequest_Create{File: file[:], Type: wire.Inode_FILE, SealedAttributes: []byte{1}, Key: entry, SealedName: []byte{1}}
+	return &wire.ChangeNamespaceRequest{Volume: testVolume, Operation: c.newOperation(sessionID), Change: &wire.ChangeNamespaceRequest_Create_{Create: create}}
+}
+
+// proposeOnLeader bypasses the checks of the request handlers.
+func (c *testCluster) proposeOnLeader(shard uint32, kind commandKind, command rpc.Message) {
+	c.waitUntil("a leader has applied the command", func() bool {
+		return slices.ContainsFunc(c.servers, func(server *Server) bool {
+			_, err := proposeCommand[wire.Empty](c.Context(), server.getShard(shard), kind, command)
+			return err == nil
+		})
+	})
+}
+
 func TestCommitsSurviveRestarts(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		id, file := c.openSession(), newFileID()
@@ -181,10 +196,7 @@ func TestEndOfSessionAndUnlinkFreeContents(t *testing.T) {
 		id, linked := c.openSession(), newFileID()
 		entry := &wire.EntryKey{Parent: format.RootID[:], NameHash: make([]byte, 32)}
 		c.commit(newCreation(linked, c.newOperation(id), 3000))
-		mustCall(c, volumeShard, wire.ChangeNamespace, &wire.ChangeNamespaceRequest{
-			Volume: testVolume, Operation: c.newOperation(id),
-			Change: &wire.ChangeNamespaceRequest_Create_{Create: &wire.ChangeNamespaceRequest_Create{File: linked[:], Type: wire.Inode_FILE, SealedAttributes: []byte{1}, Key: entry, SealedName: []byte{1}}},
-		})
+		mustCall(c, volumeShard, wire.ChangeNamespace, c.newInodeCreation(id, linked, entry))
 		// More unlinked files and pins than one step cleans.
 		const unlinkedCount = maxStepFiles + 5
 		var pin *wire.PinID
@@ -223,15 +235,44 @@ func TestCreationSurvivesWhileLinkCanApply(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		id, file := c.openSession(), newFileID()
 		c.commit(newCreation(file, c.newOperation(id), 1))
-		c.waitUntil("the file's shard has ended the session", func() bool {
-			return slices.ContainsFunc(c.servers, func(server *Server) bool {
-				_, err := proposeCommand[wire.Empty](c.Context(), server.getShard(contentShard), kindSetLiveSessions, &wire.LiveSessions{Version: 100, HighestId: id})
-				return err == nil
-			})
-		})
+		c.proposeOnLeader(contentShard, kindSetLiveSessions, &wire.LiveSessions{Version: 100, HighestId: id})
 		time.Sleep(5 * time.Second)
 		require.False(c, c.isDeleted(file))
 		mustCall(c, format.ClusterGroup, wire.CloseSession, &wire.SessionRequest{Id: id})
+		c.waitUntil("the file is deleted", func() bool { return c.isDeleted(file) })
+	})
+}
+
+// newFileIDOfAbsentShard returns an ID that names an added shard, and that feature level 0 maps to contentShard.
+func newFileIDOfAbsentShard() format.FileID {
+	for {
+		file := format.NewFileIDAmong(testShardCount, MaxShardCount)
+		if format.GetFileShard(file, testShardCount) > testShardCount && format.GetInitialFileShard(file, testShardCount) == contentShard {
+			return file
+		}
+	}
+}
+
+// No listing of its directory could read the state of such a file.
+func TestInodeOfAbsentShardIsRefused(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		entry := &wire.EntryKey{Parent: format.RootID[:], NameHash: make([]byte, 32)}
+		_, err := call(c, volumeShard, wire.ChangeNamespace, c.newInodeCreation(c.openSession(), newFileIDOfAbsentShard(), entry))
+		require.ErrorIs(c, err, errcode.InvalidArgument)
+	})
+}
+
+// A leader of feature level 0 accepts such an inode. All volumes of a shard share its tombstone queues.
+func TestTombstoneOfAbsentShardDelaysNoOther(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		id, entry := c.openSession(), &wire.EntryKey{Parent: format.RootID[:], NameHash: make([]byte, 32)}
+		file := newFileID()
+		c.commit(newCreation(file, c.newOperation(id), 1))
+		// The first takes the name, so the others get tombstones.
+		for _, created := range []format.FileID{newFileID(), newFileIDOfAbsentShard(), file} {
+			change := &wire.NamespaceCommand_Change{Change: c.newInodeCreation(id, created, entry)}
+			c.proposeOnLeader(volumeShard, firstNamespaceKind, &wire.NamespaceCommand{Command: change})
+		}
 		c.waitUntil("the file is deleted", func() bool { return c.isDeleted(file) })
 	})
 }

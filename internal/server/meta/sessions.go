@@ -50,10 +50,11 @@ func (l *shardLeader) cleanSession(ctx context.Context, id uint64) error {
 		if err != nil {
 			return err
 		}
-		for _, creationCursor = range creations {
-			if err := l.settleCreation(ctx, command, creationCursor); err != nil {
-				return err
-			}
+		if err := l.settleCreations(ctx, command, creations); err != nil {
+			return err
+		}
+		if len(creations) > 0 {
+			creationCursor = creations[len(creations)-1]
 		}
 		isDecided := len(command.Linked)+len(command.Unlinked) == len(creations)
 		command.Last = isDecided && len(creations) < maxStepFiles && len(command.Pins) < maxStepFiles
@@ -66,19 +67,26 @@ func (l *shardLeader) cleanSession(ctx context.Context, id uint64) error {
 	}
 }
 
-// settleCreation adds a file to the linked or unlinked files of command, if that is decided. Both
+// settleCreations adds each file to the linked or unlinked files of command, if that is decided. Both
 // findings stay true: a tombstone follows every inode, and no expired session can create one.
-func (l *shardLeader) settleCreation(ctx context.Context, command *wire.CleanSessionCommand, key content.FileKey) error {
-	facts, err := l.server.queryShard(ctx, &wire.ShardQuery{
-		Shard: format.GetVolumeShard(key.Volume, l.ShardCount), Session: command.Session, InodeKeys: [][]byte{key.Encode()},
-	})
-	if err != nil {
-		return err
+func (l *shardLeader) settleCreations(ctx context.Context, command *wire.CleanSessionCommand, files []content.FileKey) error {
+	keysByShard := map[uint32][][]byte{}
+	for _, file := range files {
+		shard := format.GetVolumeShard(file.Volume, l.ShardCount)
+		keysByShard[shard] = append(keysByShard[shard], file.Encode())
 	}
-	if facts.HasInode[0] {
-		command.Linked = append(command.Linked, key.Encode())
-	} else if facts.SessionExpired {
-		command.Unlinked = append(command.Unlinked, key.Encode())
+	for shard, keys := range keysByShard {
+		facts, err := l.server.queryShard(ctx, &wire.ShardQuery{Shard: shard, Session: command.Session, InodeKeys: keys})
+		if err != nil {
+			return err
+		}
+		for index, key := range keys {
+			if facts.HasInode[index] {
+				command.Linked = append(command.Linked, key)
+			} else if facts.SessionExpired {
+				command.Unlinked = append(command.Unlinked, key)
+			}
+		}
 	}
 	return nil
 }

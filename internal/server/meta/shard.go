@@ -3,7 +3,6 @@ package meta
 import (
 	"context"
 
-	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/server/consensus"
@@ -65,13 +64,8 @@ func (s *Server) parseFileShard(volume uint64, file []byte) (*shard, error) {
 
 // parseShard validates the shard field of a request.
 func (s *Server) parseShard(ctx context.Context, index uint32) (*shard, error) {
-	if index > s.router.GetShardCount() { // It may just have been added.
-		if err := s.node.Group(format.ClusterGroup).Read(ctx, func(kv.Reader) error { return nil }); err != nil {
-			return nil, err
-		}
-	}
-	if count := s.router.GetShardCount(); index < 1 || index > count {
-		return nil, errcode.New(errcode.InvalidArgument, "shard is %d, expected 1 to %d", index, count)
+	if err := s.router.CheckShard(ctx, index); err != nil {
+		return nil, err
 	}
 	return s.getShard(index), nil
 }

@@ -129,7 +129,7 @@ func (c *cleaner) deliverTombstones(ctx context.Context, target uint32, sequence
 			return sequence, err
 		}
 		callContext, cancel := context.WithTimeout(ctx, deliveryTimeout)
-		_, err = routing.Call(callContext, c.Router, target, wire.DeliverTombstones, command)
+		_, err = routing.Call(callContext, c.Router, target, wire.DeliverTombstones, &wire.TombstoneDelivery{Shard: target, Command: command})
 		cancel()
 		if err != nil {
 			return sequence, err

@@ -96,7 +96,7 @@ func (s *service) joinStates(ctx context.Context, version treeVersion, views ...
 // readStates linearizably reads the states of files, which are all in one shard.
 func (s *service) readStates(ctx context.Context, version treeVersion, files []*wire.InodeView) error {
 	group := s.getFileGroup(files[0])
-	if group.HasReplica() {
+	if group.HasPermanentReplica() {
 		// A redirect would send the client to the servers of the wrong shard.
 		if err := readLocalStates(ctx, group, version, files); !errors.Is(err, errcode.NotLeader) {
 			return err

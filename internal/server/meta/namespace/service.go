@@ -3,6 +3,7 @@ package namespace
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -77,6 +78,11 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 	if len(request.Conditions) > 0 {
 		if err := s.features.RequireLevel(ctx, format.FeatureLevel1); err != nil {
 			return nil, err
+		}
+	}
+	if create := request.GetCreate(); create != nil {
+		if err := s.Router.CheckShard(ctx, format.GetFileShard(format.FileID(create.File), s.ShardCount)); err != nil {
+			return nil, fmt.Errorf("create inode %x: %w", create.File, err)
 		}
 	}
 	set := request.GetSetAttributes()

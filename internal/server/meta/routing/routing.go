@@ -6,10 +6,12 @@ import (
 	"sync/atomic"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
@@ -30,6 +32,19 @@ func New(node *consensus.Node, pool *rpc.Pool) *Router {
 
 // GetShardCount returns the number of shards in the newest known topology.
 func (r *Router) GetShardCount() uint32 { return uint32(len(r.node.GetTopology().Groups) - 1) }
+
+// CheckShard fails with InvalidArgument if the cluster has no shard with the given index.
+func (r *Router) CheckShard(ctx context.Context, index uint32) error {
+	if index > r.GetShardCount() { // It may just have been added.
+		if err := r.node.Group(format.ClusterGroup).Read(ctx, func(kv.Reader) error { return nil }); err != nil {
+			return err
+		}
+	}
+	if count := r.GetShardCount(); index < 1 || index > count {
+		return errcode.New(errcode.InvalidArgument, "shard is %d, expected 1 to %d", index, count)
+	}
+	return nil
+}
 
 // CheckCaller refuses a server that was removed. The error is transient, because the caller may just have been added.
 func (r *Router) CheckCaller(caller rpc.Peer) error {
