@@ -42,7 +42,8 @@ by the block's offset gave 4.5 (4.4-4.6), within the noise, and was removed (de5
 
 A page that is not cached costs about six times as much, under the shard's lock. That is the limit to
 watch: about 20,000 cold commits per second and shard on the loaded machine. Reading the page before
-the entry applies would move that cost off the serial path, and is not built.
+the entry applies would move that cost off the serial path, and is not built. [Cold maps](cold-maps.md) has
+what followed, and one record for the pages of a large extent.
 
 ### No index for ListGroup
 
