@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -102,8 +103,8 @@ func (b *exporter) copySnapshot(ctx context.Context) (Summary, error) {
 			return call(ctx, b.client, b.volumeShard, wire.ExportDirectory, request)
 		})
 	}
-	if err == nil {
-		err = b.checkSnapshotsExist(ctx)
+	if err == nil || errors.Is(err, errcode.FileDeleted) || errors.Is(err, errcode.DataMissing) {
+		err = cmp.Or(b.checkSnapshotsExist(ctx), err)
 	}
 	if err == nil {
 		err = b.copyKeyring(ctx)
@@ -115,6 +116,9 @@ func (b *exporter) copySnapshot(ctx context.Context) (Summary, error) {
 func (b *exporter) checkSnapshotsExist(ctx context.Context) error {
 	if b.sessionID != 0 {
 		_, err := call(ctx, b.client, format.ClusterGroup, wire.RenewSession, &wire.SessionRequest{Id: b.sessionID})
+		if errors.Is(err, errcode.SessionExpired) {
+			return errcode.New(errcode.SessionExpired, "the temporary snapshot was dropped while this client was paused or disconnected; the backup of a named snapshot can resume")
+		}
 		return err
 	}
 	for _, expected := range []*wire.SnapshotInfo{b.header.Snapshot, b.header.Base} {

@@ -136,7 +136,8 @@ func (x *index) readPage(directory, token []byte) (page *wire.ExportDirectoryRes
 		if format.FileID(view.File) == format.RootID || view.Inode.Type == wire.Inode_DIRECTORY && !bytes.Equal(view.Inode.Parent, directory) {
 			return false, errcode.New(errcode.Corrupt, "directory %x of the backup is not the parent of its subdirectory %x", directory, view.File)
 		}
-		view.SealedName, size = entry.SealedName, size+view.SizeVT()
+		view.SealedName = entry.SealedName
+		size += view.SizeVT() + len(nameHash)
 		page.Entries = append(page.Entries, &wire.ExportedEntry{Key: &wire.EntryKey{Parent: directory, NameHash: nameHash}, View: view})
 		return true, nil
 	})

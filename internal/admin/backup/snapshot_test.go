@@ -18,6 +18,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -188,6 +189,22 @@ func TestTemporarySnapshotEndsWithItsSession(t *testing.T) {
 		f.source.Net.Crash("backup")
 		time.Sleep(2 * time.Minute)
 		require.Zero(t, f.getStatus(f.source).StoredBytes)
+	})
+}
+
+func TestBackupFailsIfItsSessionEnds(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.create(format.RootID, "file", namespace.NewInode{Data: f.newData(100)})
+		operator := dialWithoutKeys(f.source, "backup")
+		sessionID, err := operator.GetSessionID(f.ctx)
+		require.NoError(t, err)
+		f.delayBackup(300 * time.Millisecond)
+		runAfterRequest[*wire.ListInodesRequest](f, func() {
+			_, err := metaclient.Call(f.ctx, operator.Meta(), format.ClusterGroup, wire.CloseSession, &wire.SessionRequest{Id: sessionID})
+			assert.NoError(t, err)
+		})
+		_, err = backup.Write(f.ctx, operator, backup.Source{VolumeName: volumeName}, io.Discard)
+		require.ErrorIs(t, err, errcode.SessionExpired)
 	})
 }
 

@@ -42,7 +42,6 @@ func (t treeReader) exportPage(request *wire.ExportDirectoryRequest) (*wire.Expo
 		return nil, err
 	}
 	page := &wire.ExportDirectoryResponse{Directory: t.exportInode(request.Directory)}
-	// A snapshot has one iterator, so the scan ends before the inodes are read.
 	prefix, size := t.encodeKey(prefixEntry, directory), 0
 	var nameHashes, values [][]byte
 	t.reader.Scan(slices.Concat(prefix, request.PageToken), kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
