@@ -11,7 +11,7 @@ import (
 // predictMap returns the cached map of ascending ranges, or nil. It loads the missing regions in the background.
 func (f *file) predictMap(ranges ...*wire.BlockRange) *blockMap {
 	state := f.lastState.Load()
-	if state == nil || format.FusedShardCount > 0 { // A fused shard returns the map and the blocks in one reply.
+	if state == nil {
 		return nil
 	}
 	predicted := &blockMap{state: state}

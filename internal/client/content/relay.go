@@ -14,7 +14,7 @@ const defaultDistantRoundTrip = 10 * time.Millisecond
 // getRelayMode asks for the relay if the client is distant. It goes by the shortest round trip, because overload
 // lengthens the others.
 func (e *Engine) getRelayMode() wire.RelayMode {
-	if !e.client.HasRelay() || format.FusedShardCount == 0 && e.client.Meta().GetShortestRoundTrip() < e.distantRoundTrip {
+	if !e.client.HasRelay() || e.client.Meta().GetShortestRoundTrip() < e.distantRoundTrip {
 		return wire.RelayMode_RELAY_NONE
 	}
 	return wire.RelayMode_RELAY_BLOCKS

@@ -109,9 +109,5 @@ func SplitRange(firstBlock, blockCount, alignment uint64) iter.Seq2[uint64, uint
 // consecutive groups, from a starting point that the random file ID selects.
 func GetPlacementGroup(file FileID, blockIndex uint64, groupCount uint32) uint32 {
 	start := binary.BigEndian.Uint64(file[8:]) % uint64(groupCount)
-	if shardCount := FusedShardCount; shardCount > 0 {
-		rank := uint32((start + blockIndex/StripeBlocks) % uint64(groupCount/shardCount))
-		return rank*shardCount + GetFileShard(file, shardCount) - 1
-	}
 	return uint32((start + blockIndex/StripeBlocks) % uint64(groupCount))
 }

@@ -52,11 +52,6 @@ func (s *Server) admitCommit(target *shard, key content.FileKey, request *wire.C
 	}
 	if request.Relay == wire.RelayMode_RELAY_NONE {
 		s.proposeCommit(target, request, finish)
-	} else if local := s.config.LocalStore; local != nil {
-		for _, extent := range request.Extents {
-			extent.PlacementEpoch = local.GetPlacementEpoch()
-		}
-		s.proposeCommit(target, request, finish)
 	} else {
 		s.commitTasks.Go(func() { s.relayCommit(target, request, finish) })
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
-	"github.com/blindfs/blindfs/internal/server/meta/relay"
 	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
@@ -68,8 +67,6 @@ type Config struct {
 	// DisableRelay keeps clients' blocks off this server, which costs distant clients up to three more round trips
 	// per call. Set it for metadata servers with little bandwidth (journal/relay.md).
 	DisableRelay bool
-	// LocalStore, if set, receives the blocks that Raft entries carry. See format.FusedShardCount.
-	LocalStore relay.LocalStore
 	// Credentials is the source of Network. It is nil on a network without certificates.
 	Credentials *pki.Store
 

@@ -106,7 +106,6 @@ func Start(config Config) (*Server, error) {
 		addresses = append(addresses, member.Address)
 	}
 	s.relay = relay.New(s.pool, addresses, config.DisableRelay)
-	s.relay.SetLocalStore(config.LocalStore)
 	s.registerServices()
 
 	var ctx context.Context
@@ -161,9 +160,6 @@ func (s *Server) startNode() (err error) {
 func (s *Server) newStateMachine(group uint32) consensus.StateMachine {
 	if group == format.ClusterGroup {
 		return cluster.StateMachine{}
-	}
-	if s.config.LocalStore != nil {
-		return fusedMachine{shardMachine{s.getShardLayout(group)}, s.config.LocalStore}
 	}
 	return shardMachine{s.getShardLayout(group)}
 }

@@ -31,8 +31,6 @@ const (
 
 // Config is the content of server.toml. A zero value selects the default of an optional key.
 type Config struct {
-	localStore localStore
-
 	Version        int                 `toml:"version"`
 	Role           string              `toml:"role"`
 	Name           string              `toml:"name" comment:"The name in the server's certificate."`

@@ -42,7 +42,7 @@ func (c *Config) Start(logger *slog.Logger, version string) (*Process, error) {
 	var collector prometheus.Collector
 	if c.Role == RoleMeta {
 		metaConfig := c.getMetaConfig(credentials.GetNetwork(), logger)
-		metaConfig.Credentials, metaConfig.LocalStore = credentials, c.localStore
+		metaConfig.Credentials = credentials
 		server, err := meta.Start(metaConfig)
 		if err != nil {
 			return nil, err

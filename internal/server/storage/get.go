@@ -68,7 +68,7 @@ func getResponseBuffer(size int) *wire.GetResponse {
 var errNotCached = errors.New("range is not in memory")
 
 func (s *Server) readCached(r fragment.Range, destination []byte) error {
-	if !s.localPuts.readPending(r, destination) && !s.store.TryRead(r, destination) {
+	if !s.store.TryRead(r, destination) {
 		return errNotCached
 	}
 	return nil
@@ -77,9 +77,6 @@ func (s *Server) readCached(r fragment.Range, destination []byte) error {
 // readStored does not call a block missing while it may be on a failed drive. A peer would take it for lost and
 // finish moving its group, which would then be erased if that drive returned with the only copy.
 func (s *Server) readStored(r fragment.Range, destination []byte) error {
-	if s.localPuts.readPending(r, destination) {
-		return nil
-	}
 	// Sampled before and after, since the drive can fail or return during the read.
 	wasIncomplete := s.mayBeOnFailedDrive(r.Group)
 	err := s.store.Read(r, destination)

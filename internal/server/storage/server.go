@@ -77,7 +77,6 @@ type Server struct {
 	missing   missingQueue
 	deletions deletionQueue
 	peers     peerHistory
-	localPuts localPutBuffer
 	// listedGroupCount counts the reconciliations that digests did not settle.
 	listedGroupCount atomic.Uint64
 
@@ -155,9 +154,6 @@ func Start(config Config) (*Server, error) {
 		case <-s.ctx.Done():
 		}
 	})
-	if format.FusedShardCount > 0 {
-		s.startTask("flush local puts", localFlushInterval, s.flushLocalPuts)
-	}
 	s.startTask("heartbeat", config.HeartbeatInterval, s.refreshAssignment)
 	s.startTask("check the disk", config.HeartbeatInterval, s.checkDiskStall)
 	return s, nil

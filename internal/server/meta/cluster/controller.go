@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -128,13 +127,6 @@ func (s *service) maintainPlacement(ctx context.Context, current *leader) error 
 		changed = registerServers(next, heartbeats) || changed
 		changed = current.detectFailures(next, heartbeats, serviceTime, s.config.Options) || changed
 		changed = raiseFeatureLevel(next, heartbeats) || changed
-		if format.FusedShardCount > 0 {
-			if placement.IsAssigned(next) || len(next.Servers) < s.config.StorageServerCount {
-				return changed, nil
-			}
-			assignFusedGroups(next)
-			return true, nil
-		}
 		if !placement.IsAssigned(next) {
 			return (len(next.Servers) >= s.config.StorageServerCount && placement.Assign(next)) || changed, nil
 		}

@@ -52,7 +52,6 @@ type Relay struct {
 	meta       *metaclient.Client
 	storage    *replica.Client
 	isDisabled bool
-	local      LocalStore
 	edges      *lru.Cache[blockKey, []byte]
 	// hasFailed is set if the last transfer failed.
 	hasFailed atomic.Bool
@@ -90,9 +89,6 @@ func (r *Relay) Fetch(ctx context.Context, volume uint64, file []byte, current *
 		blocks = append(blocks, block)
 		if index == current.State.BlockCount-1 {
 			block.Data, _ = r.edges.Get(blockKey{volume, format.FileID(file), format.WriteID(writeID), index})
-		}
-		if block.Data == nil && r.local != nil {
-			block.Data = r.local.ReadLocal(&wire.FragmentRange{Volume: volume, File: file, WriteId: writeID, FirstBlock: index, BlockCount: 1})
 		}
 		if block.Data == nil {
 			missingBlocks = append(missingBlocks, block)
