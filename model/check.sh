@@ -38,7 +38,7 @@ done
 model=$model_directory/read_lease.pml
 check_model none
 for safeguard in VERSION_CHECK TOKEN_ORDER OWN_TOKEN TERM_CHECK TERM_WAIT READ_INDEX LEADER_CHECK PENDING_RECALLS \
-  MISSED_RECALLS SEQUENCE SEND_TIME PAUSE_COUNTING; do
+  MISSED_RECALLS SEQUENCE RESUMPTION SEND_TIME PAUSE_COUNTING; do
   check_model cache_is_current "WITHOUT_$safeguard"
 done
 

@@ -28,7 +28,8 @@
 #define COUNT_DOWN(timer) timer = (timer > 0 -> timer - 1 : 0)
 
 /* Replicated state. A set of tokens is a bit mask. */
-byte version, lease_token, revoked_tokens;
+byte version, lease_token, revoked_tokens, recorded_sequence;
+bool is_suspended;
 /* The memory of the leader. A timer has the ticks until its deadline. */
 byte term = 1, term_timer, holder_timer, recall_timer, recalled_token, highest_sequence;
 bool is_term_committed = true;
@@ -98,6 +99,8 @@ end:
 #else
   :: d_step { revocation_token && (revocation_term == term || !is_term_committed) -> apply_revocation() }
 #endif
+  :: d_step { suspension_sequence > recorded_sequence -> recorded_sequence = suspension_sequence; is_suspended = true }
+  :: d_step { is_suspended && lease_token -> revoked_tokens = revoked_tokens | BIT(lease_token); lease_token = 0 }
   :: is_term_committed = true
   :: d_step {
       term < MAX_TERM -> term++; is_term_committed = false;
@@ -125,6 +128,12 @@ end:
       is_renewal_sent && !is_renewal_answered && is_term_committed ->
 #endif
       holder_timer = DURATION; highest_sequence = sequence; is_renewal_answered = true;
+#ifdef WITHOUT_RESUMPTION
+      recorded_sequence = (is_suspended -> sequence : recorded_sequence);
+#else
+      recorded_sequence = (suspension_sequence && recorded_sequence <= suspension_sequence -> sequence : recorded_sequence);
+#endif
+      is_suspended = false;
 #ifndef WITHOUT_PENDING_RECALLS
       reply_tokens = BIT(recalled_token);
 #endif

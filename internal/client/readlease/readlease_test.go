@@ -447,6 +447,21 @@ func TestNewLeaderWaitsOnlyForLeasedFiles(t *testing.T) {
 	})
 }
 
+func TestNewLeaderWaitsForNoSuspendedHolder(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		changed, unchanged := f.createLeasedFile(), f.createLeasedFile()
+		time.Sleep(10 * time.Second)
+		f.findShardLeader().Crash()
+		require.Less(f, f.overwriteFile(changed), wire.ReadLeaseDuration)
+		f.requireContents(unchanged, "old")
+		time.Sleep(time.Second)
+		f.acquireLeases(func() { f.requireContents(unchanged, "old") })
+		f.requireContents(changed, "new")
+		f.overwriteFile(unchanged) // The holder has resumed, so this must recall.
+		f.requireContents(unchanged, "new")
+	})
+}
+
 func TestLeaderWithoutQuorumRenewsNothing(t *testing.T) {
 	runFixture(t, 1, func(f *fixture) {
 		leader := f.findShardLeader()

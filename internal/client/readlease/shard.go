@@ -36,6 +36,8 @@ type shard struct {
 	// renewalTime is when the last successful renewal was sent, or nil if the leases are not usable.
 	renewalTime *instant
 	lastUseTime time.Time
+	// suspensionSequence is as in wire.RenewReadLeasesRequest.
+	suspensionSequence uint64
 	// requested and released wait for the next acquisition, and recalled for the next renewal.
 	requested, released, recalled []*wire.ReadLease
 	isAcquiring, isRenewing       bool
@@ -201,12 +203,16 @@ func (s *shard) suspend(ctx context.Context, action wire.RenewReadLeasesRequest_
 	s.mutex.Lock()
 	s.renewalTime = nil
 	request := s.newRenewal(action)
+	s.suspensionSequence = request.Sequence
 	s.mutex.Unlock()
 	_, _ = s.sendRenewal(ctx, request)
 }
 
 func (s *shard) newRenewal(action wire.RenewReadLeasesRequest_Action) *wire.RenewReadLeasesRequest {
-	return &wire.RenewReadLeasesRequest{Shard: s.index, Holder: s.holder, Action: action, Sequence: s.issueNumber(), Released: takeBatch(&s.recalled)}
+	return &wire.RenewReadLeasesRequest{
+		Shard: s.index, Holder: s.holder, Action: action, Released: takeBatch(&s.recalled),
+		Sequence: s.issueNumber(), SuspensionSequence: s.suspensionSequence,
+	}
 }
 
 // sendRenewal gives up once a reply could renew nothing.

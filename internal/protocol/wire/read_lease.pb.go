@@ -209,8 +209,11 @@ type AcquireReadLeasesRequest struct {
 	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Holder *LeaseHolder           `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	// Each list has at most 1,024 leases.
-	Requested     []*ReadLease `protobuf:"bytes,3,rep,name=requested,proto3" json:"requested,omitempty"`
-	Released      []*ReadLease `protobuf:"bytes,4,rep,name=released,proto3" json:"released,omitempty"`
+	Requested []*ReadLease `protobuf:"bytes,3,rep,name=requested,proto3" json:"requested,omitempty"`
+	Released  []*ReadLease `protobuf:"bytes,4,rep,name=released,proto3" json:"released,omitempty"`
+	// The leader sets these for a RenewReadLeasesRequest. They replace those of a LeaseHolderRecord with a lower sequence.
+	Sequence      uint64 `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	IsSuspended   bool   `protobuf:"varint,11,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +274,20 @@ func (x *AcquireReadLeasesRequest) GetReleased() []*ReadLease {
 		return x.Released
 	}
 	return nil
+}
+
+func (x *AcquireReadLeasesRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *AcquireReadLeasesRequest) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
 }
 
 type AcquireReadLeasesResponse struct {
@@ -335,9 +352,11 @@ type RenewReadLeasesRequest struct {
 	// Increases with each request, so that a delayed SUSPEND cannot end a later renewal.
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// At most 1,024. Releasing a lease acknowledges its recall.
-	Released      []*ReadLease `protobuf:"bytes,5,rep,name=released,proto3" json:"released,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Released []*ReadLease `protobuf:"bytes,5,rep,name=released,proto3" json:"released,omitempty"`
+	// The sequence of the holder's last SUSPEND, or 0. A renewal succeeds only once the record has a higher one.
+	SuspensionSequence uint64 `protobuf:"varint,6,opt,name=suspension_sequence,json=suspensionSequence,proto3" json:"suspension_sequence,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RenewReadLeasesRequest) Reset() {
@@ -403,6 +422,13 @@ func (x *RenewReadLeasesRequest) GetReleased() []*ReadLease {
 		return x.Released
 	}
 	return nil
+}
+
+func (x *RenewReadLeasesRequest) GetSuspensionSequence() uint64 {
+	if x != nil {
+		return x.SuspensionSequence
+	}
+	return 0
 }
 
 type RenewReadLeasesResponse struct {
@@ -529,6 +555,7 @@ type RevokeReadLeasesCommand struct {
 	Holder *LeaseHolder           `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	Leases []*ReadLease           `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
 	// The term whose leader has waited for the holder. The command is void in an entry of another term.
+	// If it is 0, nobody has waited, and the command is void unless the holder's record is suspended.
 	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -592,7 +619,10 @@ type LeaseHolderRecord struct {
 	Incarnation uint64 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	LeaseCount  uint32 `protobuf:"varint,2,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"`
 	// The revoked leases that the holder has not released.
-	Revoked       []*ReadLease `protobuf:"bytes,3,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked []*ReadLease `protobuf:"bytes,3,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// The last request that suspended or resumed the leases. A new leader need not wait for a suspended holder.
+	Sequence      uint64 `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	IsSuspended   bool   `protobuf:"varint,11,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +678,20 @@ func (x *LeaseHolderRecord) GetRevoked() []*ReadLease {
 	return nil
 }
 
+func (x *LeaseHolderRecord) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *LeaseHolderRecord) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
+}
+
 var File_read_lease_proto protoreflect.FileDescriptor
 
 const file_read_lease_proto_rawDesc = "" +
@@ -661,21 +705,25 @@ const file_read_lease_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\"5\n" +
 	"\vLeaseHolder\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\"\xc0\x01\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"\xff\x01\n" +
 	"\x18AcquireReadLeasesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
 	"\x06holder\x18\x02 \x01(\v2\x14.blindfs.LeaseHolderR\x06holder\x120\n" +
 	"\trequested\x18\x03 \x03(\v2\x12.blindfs.ReadLeaseR\trequested\x12.\n" +
-	"\breleased\x18\x04 \x03(\v2\x12.blindfs.ReadLeaseR\breleased\"d\n" +
+	"\breleased\x18\x04 \x03(\v2\x12.blindfs.ReadLeaseR\breleased\x12\x1a\n" +
+	"\bsequence\x18\n" +
+	" \x01(\x04R\bsequence\x12!\n" +
+	"\fis_suspended\x18\v \x01(\bR\visSuspended\"d\n" +
 	"\x19AcquireReadLeasesResponse\x12%\n" +
 	"\x0egranted_tokens\x18\x01 \x03(\x04R\rgrantedTokens\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xa9\x02\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xda\x02\n" +
 	"\x16RenewReadLeasesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
 	"\x06holder\x18\x02 \x01(\v2\x14.blindfs.LeaseHolderR\x06holder\x12>\n" +
 	"\x06action\x18\x03 \x01(\x0e2&.blindfs.RenewReadLeasesRequest.ActionR\x06action\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12.\n" +
-	"\breleased\x18\x05 \x03(\v2\x12.blindfs.ReadLeaseR\breleased\"?\n" +
+	"\breleased\x18\x05 \x03(\v2\x12.blindfs.ReadLeaseR\breleased\x12/\n" +
+	"\x13suspension_sequence\x18\x06 \x01(\x04R\x12suspensionSequence\"?\n" +
 	"\x06Action\x12\t\n" +
 	"\x05RENEW\x10\x00\x12\x12\n" +
 	"\x0eRENEW_AND_WAIT\x10\x01\x12\v\n" +
@@ -692,12 +740,15 @@ const file_read_lease_proto_rawDesc = "" +
 	"\x17RevokeReadLeasesCommand\x12,\n" +
 	"\x06holder\x18\x01 \x01(\v2\x14.blindfs.LeaseHolderR\x06holder\x12*\n" +
 	"\x06leases\x18\x02 \x03(\v2\x12.blindfs.ReadLeaseR\x06leases\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x84\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xc3\x01\n" +
 	"\x11LeaseHolderRecord\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vlease_count\x18\x02 \x01(\rR\n" +
 	"leaseCount\x12,\n" +
-	"\arevoked\x18\x03 \x03(\v2\x12.blindfs.ReadLeaseR\arevokedB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\arevoked\x18\x03 \x03(\v2\x12.blindfs.ReadLeaseR\arevoked\x12\x1a\n" +
+	"\bsequence\x18\n" +
+	" \x01(\x04R\bsequence\x12!\n" +
+	"\fis_suspended\x18\v \x01(\bR\visSuspendedB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_read_lease_proto_rawDescOnce sync.Once

@@ -47,6 +47,9 @@ func ApplyAcquisition(tx kv.Writer, entry consensus.Entry, readVersion VersionRe
 		return nil, err
 	}
 	e := editHolder(tx, entry, getHolderKey(request.Holder))
+	if request.Sequence > e.record.Sequence {
+		e.record.Sequence, e.record.IsSuspended = request.Sequence, request.IsSuspended
+	}
 	for _, lease := range request.Released {
 		e.removeLease(lease)
 		e.record.Revoked = slices.DeleteFunc(e.record.Revoked, func(revoked *wire.ReadLease) bool { return revoked.Token == lease.Token })
@@ -66,10 +69,13 @@ func ApplyRevocation(tx kv.Writer, entry consensus.Entry, command *wire.RevokeRe
 	if err := validateLeases(command.Holder, command.Leases); err != nil {
 		return err
 	}
-	if command.Term != entry.Term {
+	if command.Term != 0 && command.Term != entry.Term {
 		return errcode.New(errcode.NotLeader, "a revocation of term %d was proposed in term %d", command.Term, entry.Term)
 	}
 	e := editHolder(tx, entry, getHolderKey(command.Holder))
+	if command.Term == 0 && !e.record.IsSuspended {
+		return errcode.New(errcode.Conflict, "the lease holder is not suspended")
+	}
 	for _, lease := range command.Leases {
 		if e.removeLease(lease) {
 			e.record.Revoked = append(e.record.Revoked, lease)

@@ -54,6 +54,7 @@ func TestDelayedRequestsKeepTheLatestLease(t *testing.T) {
 		}
 		require.NoError(t, revokeLease(1, testEntry.Term))
 		require.ErrorIs(t, revokeLease(2, testEntry.Term-2), errcode.NotLeader)
+		require.ErrorIs(t, revokeLease(2, 0), errcode.Conflict)
 		for _, own := range []*wire.OwnReadLeases{nil, {HolderId: 1, Tokens: []uint64{1}}, {HolderId: 2, Tokens: []uint64{2}}} {
 			require.ErrorAs(t, Check(tx, testVolume, own, testObject), new(*ConflictError))
 		}

@@ -9,6 +9,6 @@
 // Invariants:
 //   - A lease ends only by its holder's release, or by a revocation.
 //   - A leader revokes a lease only after every renewal that did not deliver the recall has run out, those of
-//     earlier terms included.
+//     earlier terms included, or while the holder's record is suspended.
 //   - Every later renewal delivers the recall, from the leader's memory or the holder's record, or has a new incarnation.
 package readlease

@@ -128,8 +128,9 @@ func (k *Keeper) Renew(ctx context.Context, request *wire.RenewReadLeasesRequest
 		return nil, err
 	}
 	if isClosing := request.Action == wire.RenewReadLeasesRequest_CLOSE; isClosing || request.Action == wire.RenewReadLeasesRequest_SUSPEND {
+		err := k.proposeSuspension(ctx, request, true)
 		term.suspendHolder(holder, request.Sequence, isClosing)
-		return &wire.RenewReadLeasesResponse{}, nil
+		return &wire.RenewReadLeasesResponse{}, err
 	}
 	// A recall leaves the memory only after it has entered the record, so reading them in this order misses none.
 	recalled, isExtended := term.extendHolder(holder, request.Sequence)
@@ -137,6 +138,11 @@ func (k *Keeper) Renew(ctx context.Context, request *wire.RenewReadLeasesRequest
 		return &wire.RenewReadLeasesResponse{IsRefused: true}, nil
 	}
 	record, err := k.readRecord(ctx, term, holder)
+	for err == nil && record != nil && request.SuspensionSequence != 0 && record.Sequence <= request.SuspensionSequence {
+		if err = k.proposeSuspension(ctx, request, false); err == nil {
+			record, err = k.readRecord(ctx, term, holder)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -147,6 +153,15 @@ func (k *Keeper) Renew(ctx context.Context, request *wire.RenewReadLeasesRequest
 		recalled, isExtended = nil, false
 	}
 	return &wire.RenewReadLeasesResponse{Incarnation: record.GetIncarnation(), Recalled: recalled, IsRefused: !isExtended}, nil
+}
+
+// proposeSuspension records whether the holder is suspended as of request.
+func (k *Keeper) proposeSuspension(ctx context.Context, request *wire.RenewReadLeasesRequest, isSuspended bool) error {
+	if request.Sequence <= request.SuspensionSequence {
+		return errcode.New(errcode.InvalidArgument, "sequence is %d, expected more than suspension_sequence %d", request.Sequence, request.SuspensionSequence)
+	}
+	_, err := k.config.ProposeAcquisition(ctx, &wire.AcquireReadLeasesRequest{Holder: request.Holder, Sequence: request.Sequence, IsSuspended: isSuspended})
+	return err
 }
 
 // readRecord reads the record of a holder linearizably, and confirms that no later term had a leader before the call.
@@ -175,7 +190,7 @@ func (k *Keeper) RunChange(ctx context.Context, propose func() error) error {
 	}
 }
 
-// Recall returns once the leases of conflict have ended. It waits for at most wire.ReadLeaseDuration.
+// Recall returns once the command of conflict is worth proposing again. It waits for at most wire.ReadLeaseDuration.
 func (k *Keeper) Recall(ctx context.Context, conflict *ConflictError) error {
 	term, err := k.getTerm(ctx)
 	if err != nil {
@@ -193,17 +208,31 @@ func (k *Keeper) Recall(ctx context.Context, conflict *ConflictError) error {
 	return recalls.Wait()
 }
 
-// endLeases waits until the holder has released leases, or revokes them once it cannot use them.
+// endLeases waits until the holder has released leases, or revokes them once it cannot use them. It can also return
+// when the holder suspends, so the caller must look again.
 func (k *Keeper) endLeases(term *termState, holder holderKey, leases []*wire.ReadLease) error {
-	haveEnded, err := term.recallLeases(holder, leases)
-	if haveEnded || err != nil {
+	revokeLeases := func(termNumber uint64) error {
+		command := &wire.RevokeReadLeasesCommand{Holder: &wire.LeaseHolder{Volume: uint64(holder.volume), Id: holder.id}, Leases: leases, Term: termNumber}
+		err := k.config.ProposeRevocation(term.lifetime, command)
+		if err == nil {
+			term.finishRecalls(holder, leases)
+		}
 		return err
 	}
-	command := &wire.RevokeReadLeasesCommand{Holder: &wire.LeaseHolder{Volume: uint64(holder.volume), Id: holder.id}, Leases: leases, Term: term.number}
-	if err = k.config.ProposeRevocation(term.lifetime, command); err == nil {
-		term.finishRecalls(holder, leases)
+	var isSuspended bool
+	_ = k.config.Group.ReadLocal(func(reader kv.Reader) error { // A failure stops the node.
+		isSuspended = holder.loadRecord(reader).GetIsSuspended()
+		return nil
+	})
+	if isSuspended {
+		if err := revokeLeases(0); !errors.Is(err, errcode.Conflict) {
+			return err
+		}
 	}
-	return err
+	if hasExpired, err := term.recallLeases(holder, leases); !hasExpired || err != nil {
+		return err
+	}
+	return revokeLeases(term.number)
 }
 
 // SuspendVolumes calls change while no lease in volumes is usable. Afterwards each holder must renew, and so

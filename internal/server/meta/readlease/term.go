@@ -43,7 +43,8 @@ type holderState struct {
 	// expiry is when the renewals of this term run out, and retentionEnd when the holder counts as abandoned.
 	expiry, retentionEnd time.Duration
 	// sequence is the highest of any renewal.
-	sequence uint64
+	sequence        uint64
+	suspensionCount int
 	// recalls has, by token, the recalled leases that are neither released nor revoked.
 	recalls map[uint64]*wire.ReadLease
 	// changed is closed and replaced after each event that a call may wait for.
@@ -105,6 +106,7 @@ func (t *termState) suspendHolder(key holderKey, sequence uint64, isClosing bool
 	defer t.mutex.Unlock()
 	if sequence > holder.sequence {
 		holder.expiry = 0
+		holder.suspensionCount++
 		holder.notifyWaiters()
 	}
 	if isClosing {
@@ -146,23 +148,28 @@ func (t *termState) waitForRecalls(ctx context.Context, key holderKey) (recalled
 	return recalled, isUsable
 }
 
-// recallLeases returns once leases have ended, or the holder cannot use them any more.
-func (t *termState) recallLeases(key holderKey, leases []*wire.ReadLease) (haveEnded bool, err error) {
+// recallLeases returns once leases have ended, the holder has suspended them, or they have expired.
+func (t *termState) recallLeases(key holderKey, leases []*wire.ReadLease) (hasExpired bool, err error) {
 	holder := t.lockHolder(key)
 	for _, lease := range leases {
 		holder.recalls[lease.Token] = lease
 	}
 	holder.notifyWaiters()
 	uninformedExpiry := holder.expiry // Later renewals deliver the recall.
+	suspensionCount := holder.suspensionCount
 	t.mutex.Unlock()
 	err = t.waitForDeadline(t.lifetime, key, func(holder *holderState) time.Duration {
-		if haveEnded = !slices.ContainsFunc(leases, func(lease *wire.ReadLease) bool { return holder.recalls[lease.Token] != nil }); haveEnded {
+		isPending := slices.ContainsFunc(leases, func(lease *wire.ReadLease) bool { return holder.recalls[lease.Token] != nil })
+		hasSuspended := holder.suspensionCount != suspensionCount
+		// Early in a term, a suspension may be older than a renewal by another leader. Only the record can tell.
+		hasExpired = isPending && (!hasSuspended || t.getAge() >= wire.ReadLeaseDuration)
+		if !isPending || hasSuspended {
 			return 0
 		}
 		// An earlier leader may have renewed the holder until just before this term.
-		return max(min(uninformedExpiry, holder.expiry), wire.ReadLeaseDuration)
+		return max(uninformedExpiry, wire.ReadLeaseDuration)
 	})
-	return haveEnded, err
+	return hasExpired, err
 }
 
 // finishRecalls follows the command that has released or revoked leases.
