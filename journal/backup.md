@@ -39,7 +39,7 @@ replaced files, were caught at once.
 | Option | Assessment |
 | --- | --- |
 | Walk while copying, like tar | Reasoned only. A directory that moves from the unvisited part to the visited part drops out with all below it, and the window for that is the whole backup. |
-| A snapshot of the shard's database | Built second, and kept. I had rejected it as state on one server that must outlive many requests. |
+| A snapshot of the shard's database | Built second, and later [replaced by a temporary snapshot](incremental-backups.md), with the pins and the handling of replaced files. I had rejected it as state on one server that must outlive many requests. |
 | Walk the metadata first, until a walk sees no changed directory generation | Released in 7213ce6, and wrong. Two agreeing walks prove one instant, but a tree that never rests got the last of 8 walks, a warning and exit code 0. |
 | Fail if no two walks agree | Reasoned only. Correct, but one busy directory would prevent every backup. |
 

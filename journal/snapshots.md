@@ -77,4 +77,4 @@ Windows in the order of file ID let two backups merge in one pass, so restoring 
 | Increment with 100 new files | | 20 s, 45 MB; 34 MB of output |
 
 So an increment saves data but little time for small files: it still asks for each inode twice, and writes the whole tree. The shards' index
-of versions lists exactly the changed keys. Using it needs a merge of directory trees, which is not built.
+of versions lists exactly the changed keys. [Increments now use it](incremental-backups.md).

@@ -17,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/client/member"
 	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // Config configures a Client.
@@ -37,4 +38,11 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	return &Client{Client: connected, Manager: member.NewManager(connected), engine: content.NewEngine(connected), locks: lock.NewTable(connected)}, nil
+}
+
+// RefreshCluster fetches the current description of the cluster, under the client's timeout.
+func (c *Client) RefreshCluster(ctx context.Context) (*wire.ClusterInfo, error) {
+	ctx, cancel := c.WithTimeout(ctx)
+	defer cancel()
+	return c.Meta().RefreshCluster(ctx)
 }

@@ -99,10 +99,3 @@ func (v *Volume) CheckSnapshotExists(ctx context.Context) error {
 	}
 	return err
 }
-
-// RefreshCluster fetches the current description of the cluster, under the client's timeout.
-func (c *Client) RefreshCluster(ctx context.Context) (*wire.ClusterInfo, error) {
-	ctx, cancel := c.WithTimeout(ctx)
-	defer cancel()
-	return c.Meta().RefreshCluster(ctx)
-}
