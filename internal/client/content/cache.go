@@ -80,7 +80,7 @@ func (f *file) cacheCommit(d *draft, extents []*wire.Extent, committed *wire.Fil
 	state := *d.base.state
 	if d.hasEdge {
 		state.Size, state.BlockCount = d.length, format.GetBlockCount(d.length)
-		state.edgeWriteID = getLastWriteID(extents)
+		state.edgeWriteID, state.edgeKeyEpoch = getLastWriteID(extents), extents[len(extents)-1].KeyEpoch
 	}
 	state.Generation, state.CommitTime = committed.GetGeneration(), time.Unix(0, committed.GetCommitTimeNs())
 	state.StoredBlockCount, state.ResealCount = committed.GetStoredBlockCount(), 0

@@ -73,3 +73,23 @@ func TestStaleMapsChangeNoResult(t *testing.T) {
 		})
 	}
 }
+
+// The read is too large for the block cache, so it fetches the edge block by the state that the last commit predicted.
+func TestReadOfOwnEdgeBlockFetchesItOnce(t *testing.T) {
+	var getCount atomic.Int64
+	options := simcluster.Options{Observe: func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		if _, isGet := request.(*wire.GetRequest); isGet {
+			getCount.Add(1)
+		}
+	}}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		volume, model := cluster.OpenVolume("creator"), clienttest.NewRandomBytes(1, 100*format.BlockSize+7)
+		file, buffer := clienttest.CreateFile(t, volume, model), make([]byte, len(model))
+		require.NoError(t, volume.WriteAt(t.Context(), file, model[100*format.BlockSize:], 100*format.BlockSize))
+		time.Sleep(time.Second) // The third copy arrives.
+		_, err := volume.ReadAt(t.Context(), file, buffer, 0)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(model, buffer))
+		require.EqualValues(t, 1, getCount.Load())
+	})
+}
