@@ -1,22 +1,25 @@
 package blindfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"io/fs"
+	"os"
 	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-// removalConcurrency is the number of unlinks that RemoveAll keeps in flight.
-const removalConcurrency = 32
+// removalConcurrency is the number of files and directories that RemoveAll works on at once.
+const removalConcurrency = 128
 
 // Mkdir creates a directory.
 func (v *Volume) Mkdir(ctx context.Context, path string, permissions fs.FileMode) (err error) {
@@ -30,25 +33,37 @@ func (v *Volume) Mkdir(ctx context.Context, path string, permissions fs.FileMode
 }
 
 // MkdirAll creates a directory and its missing ancestors. It succeeds if the directory exists.
-func (v *Volume) MkdirAll(ctx context.Context, path string, permissions fs.FileMode) error {
-	if trimmed := strings.TrimRight(path, "/"); trimmed != "" {
-		path = trimmed
-	}
-	err := v.Mkdir(ctx, path, permissions)
-	if parentEnd := strings.LastIndexByte(path, '/'); errors.Is(err, fs.ErrNotExist) && parentEnd > 0 {
-		if err := v.MkdirAll(ctx, path[:parentEnd], permissions); err != nil {
-			return err
-		}
-		err = v.Mkdir(ctx, path, permissions)
-	}
-	if !errors.Is(err, fs.ErrExist) {
+func (v *Volume) MkdirAll(ctx context.Context, path string, permissions fs.FileMode) (err error) {
+	defer wrapPathError(ctx, "mkdir", path, &err)
+	switch target, err := v.resolveOrCreate(ctx, path, followSymlink, new(newInode(fs.ModeDir, permissions))); {
+	case err != nil:
 		return err
+	case !target.exists:
+		return errcode.NotFound
+	case !target.info.Mode.IsDir():
+		return errcode.NotDirectory
 	}
-	info, err := v.stat(ctx, "mkdir", path, followSymlink)
-	if err == nil && !info.IsDir() {
-		return &fs.PathError{Op: "mkdir", Path: path, Err: ErrNotDirectory}
+	return nil
+}
+
+// createDirectories creates each of names in the previous one, and returns an Info per name. It stops after a name
+// that another client has created first.
+func (v *Volume) createDirectories(ctx context.Context, parent namespace.Info, names []string, inode namespace.NewInode) (infos []namespace.Info, err error) {
+	for isTaken := false; !isTaken && len(infos) < len(names); {
+		name := names[len(infos)]
+		child, err := v.create(ctx, location{parent: parent.ID, parentInfo: parent, name: name}, inode)
+		if errors.Is(err, errcode.Exists) {
+			if child, err = v.tree.Lookup(ctx, parent.ID, name); errors.Is(err, errcode.NotFound) {
+				continue
+			}
+			isTaken = true
+		}
+		if err != nil {
+			return infos, err
+		}
+		infos, parent = append(infos, child), child
 	}
-	return err
+	return infos, nil
 }
 
 // ReadDir returns the entries of a directory, sorted by name. Their Info method makes no request.
@@ -59,7 +74,24 @@ func (v *Volume) ReadDir(ctx context.Context, path string) ([]fs.DirEntry, error
 		return nil, err
 	}
 	defer directory.Close()
-	entries, err := directory.ReadDir(-1)
+	return directory.readSortedEntries()
+}
+
+// ReadDirByInfo is like ReadDir, for a directory that Stat or a listing of this volume has described. It resolves no
+// path, so a walk of a tree takes one round trip per directory, and it finds a directory that has been moved since.
+// One that has been removed gives [fs.ErrNotExist], and later [ErrFileDeleted].
+func (v *Volume) ReadDirByInfo(ctx context.Context, directory fs.FileInfo) ([]fs.DirEntry, error) {
+	known, ok := directory.(*fileInfo)
+	if !ok {
+		return nil, errcode.New(errcode.InvalidArgument, "directory has type %T, expected a result of this package", directory)
+	}
+	opened := v.openInode(ctx, known.info, known.Name(), os.O_RDONLY)
+	defer opened.Close()
+	return opened.readSortedEntries()
+}
+
+func (f *File) readSortedEntries() ([]fs.DirEntry, error) {
+	entries, err := f.ReadDir(-1)
 	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
 	return entries, err
 }
@@ -142,10 +174,10 @@ func (v *Volume) RemoveAllIfSame(ctx context.Context, path string, expected fs.F
 	if known, isKnown := expected.(*fileInfo); expected != nil && (!isKnown || known.info.ID != target.info.ID) {
 		return errcode.New(errcode.Conflict, "%q was replaced", path)
 	}
-	return v.removeTree(ctx, target.parent, namespace.Entry{Name: target.name, Info: target.info})
+	return v.removeTree(ctx, semaphore.NewWeighted(removalConcurrency), target.parent, namespace.Entry{Name: target.name, Info: target.info})
 }
 
-func (v *Volume) removeTree(ctx context.Context, parent format.FileID, root namespace.Entry) error {
+func (v *Volume) removeTree(ctx context.Context, slots *semaphore.Weighted, parent format.FileID, root namespace.Entry) error {
 	if !root.Info.Mode.IsDir() {
 		return ignoreMissing(v.tree.Unlink(ctx, parent, root.Name))
 	}
@@ -154,7 +186,7 @@ func (v *Volume) removeTree(ctx context.Context, parent format.FileID, root name
 		if err != nil {
 			return ignoreMissing(err)
 		}
-		if err := v.removeEntries(ctx, root.Info.ID, page); err != nil {
+		if err := v.removeEntries(ctx, slots, root.Info.ID, page); err != nil {
 			return err
 		}
 		if cursor = next; cursor == nil {
@@ -163,22 +195,25 @@ func (v *Volume) removeTree(ctx context.Context, parent format.FileID, root name
 	}
 }
 
-// removeEntries removes files in parallel and then directories one by one, which bounds concurrency.
-func (v *Volume) removeEntries(ctx context.Context, parent format.FileID, entries []namespace.Entry) error {
-	var unlinks errgroup.Group
-	unlinks.SetLimit(removalConcurrency)
+// removeEntries starts a goroutine for each entry that gets one of slots, and removes the others itself. Waiting for a
+// slot could deadlock, because the ancestors hold theirs.
+func (v *Volume) removeEntries(ctx context.Context, slots *semaphore.Weighted, parent format.FileID, entries []namespace.Entry) (err error) {
+	// A failure stops the loop but not the removals in progress, whose outcomes would be unknown.
+	removals, untilFailure := errgroup.WithContext(context.Background())
 	for _, entry := range entries {
-		if !entry.Info.Mode.IsDir() {
-			unlinks.Go(func() error { return v.removeTree(ctx, parent, entry) })
+		if slots.TryAcquire(1) {
+			removals.Go(func() error {
+				defer slots.Release(1)
+				return v.removeTree(ctx, slots, parent, entry)
+			})
+		} else {
+			err = v.removeTree(ctx, slots, parent, entry)
+		}
+		if err != nil || untilFailure.Err() != nil {
+			break
 		}
 	}
-	err := unlinks.Wait()
-	for _, entry := range entries {
-		if err == nil && entry.Info.Mode.IsDir() {
-			err = v.removeTree(ctx, parent, entry)
-		}
-	}
-	return err
+	return cmp.Or(removals.Wait(), err)
 }
 
 func ignoreMissing(err error) error {

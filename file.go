@@ -82,6 +82,10 @@ func (v *Volume) OpenFile(ctx context.Context, path string, flag int, permission
 			return nil, err
 		}
 	}
+	return v.openInode(ctx, info, path, flag), nil
+}
+
+func (v *Volume) openInode(ctx context.Context, info namespace.Info, path string, flag int) *File {
 	return &File{ctx: ctx, fileDescription: &fileDescription{
 		tree:         v.tree,
 		handle:       v.tree.Open(info.ID),
@@ -90,7 +94,7 @@ func (v *Volume) OpenFile(ctx context.Context, path string, flag int, permission
 		path:         path,
 		flag:         flag,
 		positionLock: semaphore.NewWeighted(1),
-	}}, nil
+	}}
 }
 
 func (v *Volume) findOrCreate(ctx context.Context, path string, flag int, permissions fs.FileMode) (info namespace.Info, isCreated bool, err error) {

@@ -74,6 +74,12 @@ func (v *Volume) resolveID(ctx context.Context, path string) (format.FileID, err
 
 // resolve walks path as POSIX does: ".." leaves the directory that a symbolic link led to.
 func (v *Volume) resolve(ctx context.Context, path string, policy symlinkPolicy) (location, error) {
+	return v.resolveOrCreate(ctx, path, policy, nil)
+}
+
+// resolveOrCreate is resolve, and creates each missing name of path as newDirectory unless that is nil. Like mkdir -p,
+// it creates no name of a symbolic link's target.
+func (v *Volume) resolveOrCreate(ctx context.Context, path string, policy symlinkPolicy, newDirectory *namespace.NewInode) (location, error) {
 	if err := ctx.Err(); err != nil {
 		return location{}, err
 	}
@@ -83,7 +89,9 @@ func (v *Volume) resolve(ctx context.Context, path string, policy symlinkPolicy)
 	target := location{requiresDirectory: strings.HasSuffix(path, "/")}
 	// stack holds the root, whose attributes are not loaded, and the entries walked from there.
 	stack := []namespace.Info{{ID: format.RootID, Mode: fs.ModeDir}}
-	for names, symlinkCount := splitPath(path), 0; len(names) > 0; {
+	names := splitPath(path)
+	// Only the last pathNameCount of names can be from path itself.
+	for pathNameCount, symlinkCount := len(names), 0; len(names) > 0; {
 		directory := stack[len(stack)-1]
 		if !directory.Mode.IsDir() {
 			return location{}, errcode.NotDirectory
@@ -101,6 +109,14 @@ func (v *Volume) resolve(ctx context.Context, path string, policy symlinkPolicy)
 			batch = names[:index]
 		}
 		infos, err := v.tree.ResolveFrom(ctx, directory.ID, batch)
+		if errors.Is(err, errcode.NotFound) && newDirectory != nil && len(names)-len(infos) <= pathNameCount {
+			if len(infos) > 0 {
+				directory = infos[len(infos)-1]
+			}
+			var created []namespace.Info
+			created, err = v.createDirectories(ctx, directory, batch[len(infos):], *newDirectory)
+			infos = append(infos, created...)
+		}
 		target.resolvedNames = append(target.resolvedNames[:len(stack)-1], batch...)
 		stack, names = append(stack, infos...), names[len(infos):]
 		last := stack[len(stack)-1]
@@ -124,6 +140,7 @@ func (v *Volume) resolve(ctx context.Context, path string, policy symlinkPolicy)
 			if strings.HasPrefix(last.Target, "/") {
 				stack = stack[:1]
 			}
+			pathNameCount = min(pathNameCount, len(names))
 			names, target.name = append(splitPath(last.Target), names...), ""
 		}
 	}

@@ -9,8 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
@@ -38,8 +36,7 @@ func traceTransfer(t *testing.T, size int) []string {
 	}
 	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.Network = rpc.ObserveRequests(config.Network, observe) }}
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
-		volume, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), simcluster.VolumeName)).Volume(t.Context(), "")
-		require.NoError(t, err)
+		volume := openSimulatedVolume(t, cluster, "client")
 		data := generateData(size)
 		for range 2 { // The second call overwrites the file.
 			require.NoError(t, volume.WriteFile(t.Context(), "/file", []byte(data), 0o644))

@@ -1,17 +1,11 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"strconv"
 
 	"github.com/spf13/cobra"
-
-	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/frontend/transfer"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // usageReport is the total of the regular files at or below a path.
@@ -21,14 +15,6 @@ type usageReport struct {
 	Size           uint64 `json:"size"`
 	AllocatedBytes uint64 `json:"allocated_bytes"`
 	FileCount      uint64 `json:"file_count"`
-}
-
-// usageCounter measures one argument of du.
-type usageCounter struct {
-	volume       *blindfs.Volume
-	countedLinks map[format.FileID]bool
-	// reportSubdirectory receives each directory below the argument, after its own subdirectories.
-	reportSubdirectory func(usageReport)
 }
 
 func newDuCommand(app *application) *cobra.Command {
@@ -58,15 +44,11 @@ space counts one copy of each 4 KiB block, without holes. Hard links count once 
 				}
 			}
 			err := app.withLocations(func(command *cobra.Command, target location) error {
-				counter := usageCounter{volume: target.volume, countedLinks: map[format.FileID]bool{}, reportSubdirectory: printReport}
+				reportSubdirectory := printReport
 				if isSummary {
-					counter.reportSubdirectory = func(usageReport) {}
+					reportSubdirectory = func(usageReport) {}
 				}
-				info, err := target.volume.Lstat(command.Context(), target.path)
-				if err != nil {
-					return err
-				}
-				total, err := counter.measureTree(command.Context(), target.path, info)
+				total, err := measureUsage(command.Context(), target.volume, target.path, reportSubdirectory)
 				if err == nil {
 					printReport(total)
 				}
@@ -82,40 +64,4 @@ space counts one copy of each 4 KiB block, without holes. Hard links count once 
 	command.Flags().BoolVarP(&asBytes, "bytes", "b", false, "print exact numbers of bytes")
 	command.Flags().BoolVar(&asJSON, "json", false, "print one JSON array")
 	return command
-}
-
-func (c *usageCounter) measureTree(ctx context.Context, root string, info fs.FileInfo) (usageReport, error) {
-	total := usageReport{Path: root, RawPath: getRawName(root)}
-	if attributes := info.Sys().(*blindfs.Attributes); info.Mode().IsRegular() && !c.countedLinks[attributes.ID] {
-		if attributes.LinkCount > 1 {
-			c.countedLinks[attributes.ID] = true
-		}
-		total.Size, total.AllocatedBytes, total.FileCount = uint64(info.Size()), attributes.StoredBlockCount*format.BlockSize, 1
-	}
-	if !info.IsDir() {
-		return total, nil
-	}
-	entries, err := c.volume.ReadDir(ctx, root)
-	if err != nil {
-		return total, err
-	}
-	for _, entry := range entries {
-		info, err := entry.Info()
-		if err != nil {
-			return total, err
-		}
-		child, err := c.measureTree(ctx, transfer.JoinPath(root, entry.Name()), info)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue // The directory was removed after the listing.
-		} else if err != nil {
-			return total, err
-		}
-		if entry.IsDir() {
-			c.reportSubdirectory(child)
-		}
-		total.Size += child.Size
-		total.AllocatedBytes += child.AllocatedBytes
-		total.FileCount += child.FileCount
-	}
-	return total, nil
 }

@@ -1,0 +1,121 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/frontend/transfer"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// listingConcurrency is the number of directories that du lists at once.
+const listingConcurrency = 64
+
+// usageNode is a directory, or a file with several links. Its other fields are set once listed is closed.
+type usageNode struct {
+	path   string
+	listed chan struct{}
+	// linkedID is set for a file with several links, which counts under the first of its names.
+	linkedID *format.FileID
+	// usage leaves out children.
+	usage    usageReport
+	children []*usageNode
+	err      error
+}
+
+// usageWalk lists directories in any order, and adds them up in the order of their names.
+type usageWalk struct {
+	volume             *blindfs.Volume
+	listings           errgroup.Group
+	countedLinks       map[format.FileID]bool
+	reportSubdirectory func(usageReport)
+}
+
+// measureUsage returns the total of path. reportSubdirectory receives each directory below it, after its own subdirectories.
+func measureUsage(ctx context.Context, volume *blindfs.Volume, path string, reportSubdirectory func(usageReport)) (usageReport, error) {
+	info, err := volume.Lstat(ctx, path)
+	if err != nil {
+		return usageReport{}, err
+	}
+	w := usageWalk{volume: volume, countedLinks: map[format.FileID]bool{}, reportSubdirectory: reportSubdirectory}
+	w.listings.SetLimit(listingConcurrency)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return w.sumNode(w.startNode(ctx, path, info))
+}
+
+func (r *usageReport) addUsage(other usageReport) {
+	r.Size, r.AllocatedBytes, r.FileCount = r.Size+other.Size, r.AllocatedBytes+other.AllocatedBytes, r.FileCount+other.FileCount
+}
+
+func getFileUsage(info fs.FileInfo) (usage usageReport, linkedID *format.FileID) {
+	if !info.Mode().IsRegular() {
+		return usageReport{}, nil
+	}
+	attributes := info.Sys().(*blindfs.Attributes)
+	if attributes.LinkCount > 1 {
+		linkedID = new(format.FileID(attributes.ID))
+	}
+	return usageReport{Size: uint64(info.Size()), AllocatedBytes: attributes.StoredBlockCount * format.BlockSize, FileCount: 1}, linkedID
+}
+
+// startNode lists a directory in the background, or itself if listingConcurrency listings are running.
+func (w *usageWalk) startNode(ctx context.Context, path string, info fs.FileInfo) *usageNode {
+	node := &usageNode{path: path, listed: make(chan struct{})}
+	node.usage, node.linkedID = getFileUsage(info)
+	if !info.IsDir() {
+		close(node.listed)
+	} else if !w.listings.TryGo(func() error { w.listNode(ctx, node, info); return nil }) {
+		w.listNode(ctx, node, info)
+	}
+	return node
+}
+
+func (w *usageWalk) listNode(ctx context.Context, node *usageNode, directory fs.FileInfo) {
+	defer close(node.listed)
+	entries, err := w.volume.ReadDirByInfo(ctx, directory)
+	if pathError, ok := errors.AsType[*fs.PathError](err); ok {
+		pathError.Path = node.path
+	}
+	node.err = err
+	for _, entry := range entries {
+		info, _ := entry.Info() // A listing includes it.
+		if usage, linkedID := getFileUsage(info); info.IsDir() || linkedID != nil {
+			node.children = append(node.children, w.startNode(ctx, transfer.JoinPath(node.path, entry.Name()), info))
+		} else {
+			node.usage.addUsage(usage)
+		}
+	}
+}
+
+func (w *usageWalk) sumNode(node *usageNode) (usageReport, error) {
+	if <-node.listed; node.err != nil {
+		return usageReport{}, node.err
+	}
+	if id := node.linkedID; id != nil {
+		if w.countedLinks[*id] {
+			return usageReport{}, nil
+		}
+		w.countedLinks[*id] = true
+	}
+	total := node.usage
+	total.Path, total.RawPath = node.path, getRawName(node.path)
+	for _, child := range node.children {
+		usage, err := w.sumNode(child)
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, blindfs.ErrFileDeleted) {
+			continue // The directory was removed after the listing of its parent.
+		} else if err != nil {
+			return total, err
+		}
+		if child.linkedID == nil {
+			w.reportSubdirectory(usage)
+		}
+		total.addUsage(usage)
+	}
+	node.children = nil // This frees the subtree.
+	return total, nil
+}
