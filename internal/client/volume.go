@@ -68,3 +68,6 @@ func (v *Volume) TrimCaches() {
 	v.Store.TrimCaches()
 	v.leases.Trim()
 }
+
+// HasReadLeases reports whether read leases are enabled, and the cluster supports them.
+func (v *Volume) HasReadLeases() bool { return v.leases.IsEnabled() }

@@ -123,6 +123,7 @@ func (t *Tree) prepareContents(ctx context.Context, c *creation) (content.Info, 
 	if len(c.inode.Data) == 0 {
 		if spare, ok := t.takeSpareFile(c.sessionID); ok {
 			c.id = spare.id
+			t.resumeContentsLease(c.id)
 			return spare.contents, nil
 		}
 	}

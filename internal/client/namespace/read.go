@@ -49,6 +49,7 @@ func (t *Tree) Lookup(ctx context.Context, parent format.FileID, name string) (I
 	if info, isCurrent, err := t.lookUpLeased(entryName{parent, name}); isCurrent {
 		return info, err
 	}
+	defer t.startListingAfterMisses(ctx, entryName{parent, name})()
 	infos, err := t.ResolveFrom(ctx, parent, []string{name})
 	if err != nil {
 		return Info{}, err

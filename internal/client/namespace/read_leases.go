@@ -83,6 +83,15 @@ func (t *Tree) leaseNewInode(opened openedInode) {
 	}
 }
 
+// resumeContentsLease counts as a use of the lease on a file's contents. If the leases of its shard are suspended, their
+// renewal so runs during the caller's next request.
+func (t *Tree) resumeContentsLease(id format.FileID) {
+	t.leases.View(func(view *readlease.View) bool {
+		_, ok := content.GetLeasedInfo(view, id)
+		return ok
+	})
+}
+
 // leaseEntry records the result of a lookup. directory was read together with it, or is nil.
 func (t *Tree) leaseEntry(directory *wire.Inode, entry entryName, child format.FileID) {
 	if directory != nil {
@@ -188,12 +197,18 @@ func (t *Tree) callChange(ctx context.Context, request *wire.ChangeNamespaceRequ
 	}
 	defer change.End()
 	newFacts := invalidateFacts(change, request, entries)
+	if create := request.GetCreate(); create.GetKey() != nil {
+		change.RequestNewInode(getLeasedObject(format.FileID(create.File)))
+	}
 	request.OwnLeases = change.OwnLeases
 	reply, err := metaclient.Call(ctx, t.volume.Client.Meta(), t.volume.Shard, wire.ChangeNamespace, request)
 	for _, changed := range reply.GetChangedInodes() {
 		id, parseErr := format.ParseID[format.FileID](changed.File)
 		if opened, openErr := t.openInode(ctx, id, &wire.InodeView{Inode: changed.Inode}); parseErr == nil && openErr == nil {
 			change.Confirm(getLeasedObject(id), changed.Inode.ChangeIndex, append(newFacts[id], opened.newFact())...)
+			if slices.Equal(changed.File, request.GetCreate().GetFile()) {
+				change.ConfirmNewInode(getLeasedObject(id), changed.LeaseIncarnation)
+			}
 		}
 	}
 	return reply, err

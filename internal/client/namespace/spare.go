@@ -8,8 +8,12 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-// maxSpareFiles bounds the spare files of a volume, including those being committed.
-const maxSpareFiles = 32
+// The bounds on the spare files of a volume that has created a file, including those being committed. With
+// minSpareFiles, each has time to get its read lease before a sequence of creations reaches it.
+const (
+	minSpareFiles = 4
+	maxSpareFiles = 32
+)
 
 // spareFile is the committed, empty contents of a file that has no inode yet. Its shard deletes it
 // unless it gets one before its session ends.
@@ -47,7 +51,8 @@ func (t *Tree) takeSpareFile(sessionID uint64) (spare spareFile, ok bool) {
 		spare, s.ready = s.ready[0], s.ready[1:]
 		ok = spare.sessionID == sessionID
 	}
-	if s.isEnabled && len(s.ready)+s.pendingCount < maxSpareFiles {
+	targetCount := min(max(len(s.ready)+s.pendingCount+1, minSpareFiles), maxSpareFiles)
+	for s.isEnabled && len(s.ready)+s.pendingCount < targetCount {
 		s.pendingCount++
 		t.volume.Client.StartTask(func(ctx context.Context) { t.addSpareFile(ctx, sessionID) })
 	}

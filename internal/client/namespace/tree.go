@@ -23,6 +23,8 @@ type Tree struct {
 	// recentChildren and recentInodes save Rename and SetAttributes a read. A server checks them too.
 	recentChildren *lru.Cache[entryName, format.FileID]
 	recentInodes   *lru.Cache[format.FileID, *wire.Inode]
+	// missCounts has, by leased directory, the lookups of unknown names. See lookup_misses.go.
+	missCounts *lru.Cache[format.FileID, uint64]
 	// nameEpochs and retiredHashes stay empty in the first key epoch. See name_hash.go.
 	nameEpochs    *lru.Cache[epochDirectory, []uint32]
 	retiredHashes *lru.Cache[epochName, []byte]
@@ -41,6 +43,7 @@ func NewTree(volume *session.Volume, contents *content.Store, locks *lock.Manage
 		directoryHints: session.NewCache[entryName, format.FileID](maxDirectoryHints),
 		recentChildren: session.NewCache[entryName, format.FileID](maxRecentHints),
 		recentInodes:   session.NewCache[format.FileID, *wire.Inode](maxRecentHints),
+		missCounts:     session.NewCache[format.FileID, uint64](maxRecentHints),
 		nameEpochs:     session.NewCache[epochDirectory, []uint32](maxDirectoryHints),
 		retiredHashes:  session.NewCache[epochName, []byte](maxDirectoryHints),
 	}

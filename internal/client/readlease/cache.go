@@ -140,16 +140,22 @@ func (c *Cache) Put(object Object, version uint64, facts ...Fact) {
 		if refused, _ := c.refusals.Peek(object); time.Now().Before(refused.retryTime) {
 			return
 		}
-		e = &entry{token: c.issueNumber(), version: version, facts: map[any]Fact{}, size: objectBytes}
-		if !c.getShard(object).requestLease(object, e) {
+		if e = c.addEntry(object, version); !c.getShard(object).requestLease(object, e) {
+			c.entries.Remove(object)
 			return
 		}
-		c.entries.Add(object, e)
-		c.usedBytes += e.size
 	}
 	if e.version == version {
 		c.addFacts(e, facts)
 	}
+}
+
+// addEntry adds an entry without a lease, for an object that has none.
+func (c *Cache) addEntry(object Object, version uint64) *entry {
+	e := &entry{token: c.issueNumber(), version: version, facts: map[any]Fact{}, size: objectBytes}
+	c.entries.Add(object, e)
+	c.usedBytes += e.size
+	return e
 }
 
 func (c *Cache) addFacts(e *entry, facts []Fact) {

@@ -68,6 +68,26 @@ func (c *Change) Confirm(object Object, version uint64, facts ...Fact) {
 	}
 }
 
+// RequestNewInode asks for a lease on the inode that the request creates, which saves the next read of it a round trip.
+// Its entry exists from now on, because a recall can overtake the reply.
+func (c *Change) RequestNewInode(object Object) {
+	c.cache.mutex.Lock()
+	defer c.cache.mutex.Unlock()
+	c.addObject(object)
+	c.OwnLeases.CreatedInodeToken = c.cache.addEntry(object, 0).token
+}
+
+// ConfirmNewInode records the answer to RequestNewInode, which is wire.ChangedInode.LeaseIncarnation.
+func (c *Change) ConfirmNewInode(object Object, incarnation uint64) {
+	c.cache.mutex.Lock()
+	defer c.cache.mutex.Unlock()
+	if e, ok := c.cache.entries.Peek(object); ok && incarnation != 0 && incarnation == c.cache.getShard(object).incarnation {
+		e.isGranted = true
+	} else {
+		c.cache.releaseLease(object)
+	}
+}
+
 // End releases the leases of the objects that were not confirmed. A copy of the request can still apply, and would
 // not recall them.
 func (c *Change) End() {

@@ -564,11 +564,13 @@ func (x *InodeView) GetChangedInodes() []*ChangedInode {
 
 // ChangedInode is an inode as a change left it.
 type ChangedInode struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	Inode         *Inode                 `protobuf:"bytes,2,opt,name=inode,proto3" json:"inode,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	File  []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Inode *Inode                 `protobuf:"bytes,2,opt,name=inode,proto3" json:"inode,omitempty"`
+	// As in AcquireReadLeasesResponse, if the lease of OwnReadLeases.created_inode_token was granted on this inode.
+	LeaseIncarnation uint64 `protobuf:"varint,3,opt,name=lease_incarnation,json=leaseIncarnation,proto3" json:"lease_incarnation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ChangedInode) Reset() {
@@ -613,6 +615,13 @@ func (x *ChangedInode) GetInode() *Inode {
 		return x.Inode
 	}
 	return nil
+}
+
+func (x *ChangedInode) GetLeaseIncarnation() uint64 {
+	if x != nil {
+		return x.LeaseIncarnation
+	}
+	return 0
 }
 
 // GetInodeRequest reads an InodeView linearizably.
@@ -2254,10 +2263,11 @@ const file_namespace_proto_rawDesc = "" +
 	"\x13extended_attributes\x18\x05 \x01(\v2\x17.blindfs.VersionedValueR\x12extendedAttributes\x12!\n" +
 	"\fretired_hash\x18\x06 \x01(\fR\vretiredHash\x12\x1b\n" +
 	"\tname_hash\x18\a \x01(\fR\bnameHash\x12<\n" +
-	"\x0echanged_inodes\x18( \x03(\v2\x15.blindfs.ChangedInodeR\rchangedInodes\"H\n" +
+	"\x0echanged_inodes\x18( \x03(\v2\x15.blindfs.ChangedInodeR\rchangedInodes\"u\n" +
 	"\fChangedInode\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12$\n" +
-	"\x05inode\x18\x02 \x01(\v2\x0e.blindfs.InodeR\x05inode\"\xb8\x01\n" +
+	"\x05inode\x18\x02 \x01(\v2\x0e.blindfs.InodeR\x05inode\x12+\n" +
+	"\x11lease_incarnation\x18\x03 \x01(\x04R\x10leaseIncarnation\"\xb8\x01\n" +
 	"\x0fGetInodeRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x1d\n" +

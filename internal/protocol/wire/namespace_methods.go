@@ -23,6 +23,9 @@ const (
 	NameHashSize = 32
 	// MaxResolveSteps is the largest length of ResolveNamesRequest.Steps.
 	MaxResolveSteps = 256
+	// MaxEntriesPerPage is the number of entries in a page of a listing. With the largest sealed names and
+	// attributes, a page has 4.5 MiB.
+	MaxEntriesPerPage = 512
 	// MaxRetiredHashes is the largest number of retired hashes in all steps of a ResolveNamesRequest.
 	MaxRetiredHashes = 4096
 	// MaxHoldsPerRequest is the largest length of UpdateHoldsRequest.Holds.

@@ -466,6 +466,11 @@ func (m *ChangedInode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaseIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseIncarnation))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Inode != nil {
 		size, err := m.Inode.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2221,6 +2226,9 @@ func (m *ChangedInode) SizeVT() (n int) {
 	if m.Inode != nil {
 		l = m.Inode.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LeaseIncarnation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseIncarnation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4087,6 +4095,25 @@ func (m *ChangedInode) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseIncarnation", wireType)
+			}
+			m.LeaseIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseIncarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -500,9 +500,11 @@ type OwnReadLeases struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	HolderId uint64                 `protobuf:"fixed64,1,opt,name=holder_id,json=holderId,proto3" json:"holder_id,omitempty"`
 	// At most 8.
-	Tokens        []uint64 `protobuf:"varint,2,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tokens []uint64 `protobuf:"varint,2,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	// Unless 0, a creation asks for a lease with this token on its inode.
+	CreatedInodeToken uint64 `protobuf:"varint,3,opt,name=created_inode_token,json=createdInodeToken,proto3" json:"created_inode_token,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *OwnReadLeases) Reset() {
@@ -547,6 +549,13 @@ func (x *OwnReadLeases) GetTokens() []uint64 {
 		return x.Tokens
 	}
 	return nil
+}
+
+func (x *OwnReadLeases) GetCreatedInodeToken() uint64 {
+	if x != nil {
+		return x.CreatedInodeToken
+	}
+	return 0
 }
 
 // RevokeReadLeasesCommand ends leases that their holder cannot use before its next renewal.
@@ -733,10 +742,11 @@ const file_read_lease_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12.\n" +
 	"\brecalled\x18\x02 \x03(\v2\x12.blindfs.ReadLeaseR\brecalled\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\x03 \x01(\bR\tisRefused\"D\n" +
+	"is_refused\x18\x03 \x01(\bR\tisRefused\"t\n" +
 	"\rOwnReadLeases\x12\x1b\n" +
 	"\tholder_id\x18\x01 \x01(\x06R\bholderId\x12\x16\n" +
-	"\x06tokens\x18\x02 \x03(\x04R\x06tokens\"\x87\x01\n" +
+	"\x06tokens\x18\x02 \x03(\x04R\x06tokens\x12.\n" +
+	"\x13created_inode_token\x18\x03 \x01(\x04R\x11createdInodeToken\"\x87\x01\n" +
 	"\x17RevokeReadLeasesCommand\x12,\n" +
 	"\x06holder\x18\x01 \x01(\v2\x14.blindfs.LeaseHolderR\x06holder\x12*\n" +
 	"\x06leases\x18\x02 \x03(\v2\x12.blindfs.ReadLeaseR\x06leases\x12\x12\n" +

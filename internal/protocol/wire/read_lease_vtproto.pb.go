@@ -434,6 +434,11 @@ func (m *OwnReadLeases) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CreatedInodeToken != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedInodeToken))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Tokens) > 0 {
 		var pksize2 int
 		for _, num := range m.Tokens {
@@ -756,6 +761,9 @@ func (m *OwnReadLeases) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.CreatedInodeToken != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreatedInodeToken))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1817,6 +1825,25 @@ func (m *OwnReadLeases) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tokens", wireType)
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedInodeToken", wireType)
+			}
+			m.CreatedInodeToken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreatedInodeToken |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

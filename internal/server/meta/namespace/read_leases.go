@@ -42,7 +42,11 @@ func executeUnlessLeased(tx kv.Writer, entry consensus.Entry, request *wire.Chan
 	if request.OwnLeases != nil {
 		for _, object := range objects {
 			if inode := FindInode(tx, volume, object.File); inode.GetLinkCount() > 0 {
-				changed = append(changed, &wire.ChangedInode{File: object.File[:], Inode: inode})
+				result := &wire.ChangedInode{File: object.File[:], Inode: inode}
+				if err == nil && slices.Equal(result.File, request.GetCreate().GetFile()) {
+					result.LeaseIncarnation = readlease.GrantToCreator(tx, entry, volume, request.OwnLeases, object.File)
+				}
+				changed = append(changed, result)
 			}
 		}
 	}

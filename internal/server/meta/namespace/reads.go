@@ -12,10 +12,6 @@ import (
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
-// pageSize is the number of entries in a page of a listing. With the largest sealed names and
-// attributes, a page has 4.5 MiB.
-const pageSize = 512
-
 // snapshotPageSize is lower because each key of a snapshot costs up to three seeks, during which the shard applies nothing.
 const snapshotPageSize = 128
 
@@ -79,7 +75,7 @@ func (s *service) listDirectory(ctx context.Context, _ rpc.Peer, request *wire.L
 	}
 	version, group := treeVersion{request.Volume, request.Snapshot}, s.node.Group(s.getVolumeShard(request.Volume))
 	var page *wire.ListDirectoryResponse
-	keyLimit := pageSize
+	keyLimit := wire.MaxEntriesPerPage
 	if request.Snapshot != 0 {
 		keyLimit = snapshotPageSize
 	}

@@ -64,6 +64,17 @@ func ApplyAcquisition(tx kv.Writer, entry consensus.Entry, readVersion VersionRe
 	return response, nil
 }
 
+// GrantToCreator grants the lease that own asks for on an inode that the same command has created. It returns the holder's
+// incarnation, or 0 if it grants nothing. The holder must have another lease, so that a Keeper has admitted it.
+func GrantToCreator(tx kv.Writer, entry consensus.Entry, volume format.VolumeID, own *wire.OwnReadLeases, inode format.FileID) uint64 {
+	e := editHolder(tx, entry, holderKey{volume, own.GetHolderId()})
+	if e.record.LeaseCount == 0 || !e.addLease(&wire.ReadLease{File: inode[:], Token: own.GetCreatedInodeToken()}) {
+		return 0
+	}
+	e.save()
+	return e.record.Incarnation
+}
+
 // ApplyRevocation ends leases, and keeps them for the holder's next renewal.
 func ApplyRevocation(tx kv.Writer, entry consensus.Entry, command *wire.RevokeReadLeasesCommand) error {
 	if err := validateLeases(command.Holder, command.Leases); err != nil {
