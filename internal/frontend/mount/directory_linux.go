@@ -48,10 +48,12 @@ func (l *listing) seek(ctx context.Context, f *fileSystem, directory *node, offs
 }
 
 func (l *listing) fetchNextPage(ctx context.Context, f *fileSystem, directory *node) error {
+	f.prefetcher.WaitForPrefetch(ctx, directory.id)
 	entries, next, err := f.volume.ReadDirectoryWithPositions(ctx, directory.id, l.next)
 	if err != nil {
 		return err
 	}
+	f.prefetcher.RecordListing(f.lifetime, directory.id, directory.lastSeen.Load().parent, entries)
 	l.page, l.next = []namespace.PositionedEntry{
 		{Position: 0, Entry: namespace.Entry{Name: ".", Info: namespace.Info{ID: directory.id, Mode: fs.ModeDir}}},
 		{Position: 1, Entry: namespace.Entry{Name: "..", Info: namespace.Info{ID: directory.lastSeen.Load().parent, Mode: fs.ModeDir}}},

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (result fuse.ReadResult, status fuse.Status) {
@@ -32,6 +34,10 @@ func (f *fileSystem) readDirect(ctx context.Context, _ *node, in *fuse.ReadIn, b
 	opened := f.handles.get(in.Fh)
 	if joined := f.takeJoinedRead(opened, in); joined != nil {
 		return f.serveJoinedRead(opened, in, joined, buffer), nil
+	}
+	if in.Offset < format.BlockSize {
+		f.prefetcher.RecordRead(f.lifetime, opened.fileID)
+		f.prefetcher.WaitForPrefetch(ctx, opened.fileID)
 	}
 	previous, _ := f.readParts.Peek(in.Pid)
 	byteCount, generation, err := opened.file.ReadWithGeneration(ctx, buffer, int64(in.Offset))

@@ -19,6 +19,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/frontend/buffered"
+	"github.com/blindfs/blindfs/internal/frontend/prefetch"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -48,6 +49,7 @@ type fileSystem struct {
 	// lifetime ends when the mount stops serving.
 	lifetime context.Context
 
+	prefetcher *prefetch.Prefetcher
 	// entries is nil unless the kernel checks permissions.
 	entries *entryCache
 
@@ -95,6 +97,7 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	f := &fileSystem{
 		RawFileSystem:   fuse.NewDefaultRawFileSystem(),
 		volume:          buffered.New(volume, options.WriteBack),
+		prefetcher:      prefetch.New(volume),
 		options:         options,
 		logger:          cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		nodes:           newNodeTable(root, options.Owner),
