@@ -32,5 +32,6 @@
 //   - In TestLeaseSeeds: the same with read leases, and no read of a name, attribute or byte is older than an earlier call.
 //   - In TestSeedsWithShardMoves: all of these while metadata servers are added and drained and shards move and are
 //     added. No server keeps data of a shard that has left it.
+//   - In TestSeedsWithAddedShards: the same for files in added shards, including shards that open during the faults.
 //   - Progress: after healing, status becomes healthy and every client can write.
 package simulation

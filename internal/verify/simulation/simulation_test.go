@@ -74,6 +74,8 @@ type simulation struct {
 	catchUp *catchUpObserver
 	// leases is nil in a run without read leases.
 	leases *leaseWorkload
+	// growth is nil in a run without files in added shards.
+	growth *growthWorkload
 	// replicaCount is 0 in a run without shard moves, and otherwise the fewest replicas that a shard ever has.
 	replicaCount int
 }
@@ -81,6 +83,9 @@ type simulation struct {
 func (s *simulation) run(t *testing.T) {
 	s.t, s.startTime = t, time.Now()
 	s.startCluster()
+	if s.growth != nil {
+		s.addFirstShards()
+	}
 	s.startWorkload()
 	s.startFragmenters()
 	if s.snapshots != nil {
@@ -91,6 +96,9 @@ func (s *simulation) run(t *testing.T) {
 	}
 	if s.replicaCount != 0 {
 		s.background.Go(s.requestMoves)
+	}
+	if s.growth != nil {
+		s.startGrowth()
 	}
 	s.injectFaults()
 	s.logEvent("heal")
@@ -103,6 +111,9 @@ func (s *simulation) run(t *testing.T) {
 	}
 	if s.leases != nil {
 		s.removeCounters()
+	}
+	if s.growth != nil {
+		s.finishGrowth()
 	}
 	s.checkNoOrphans()
 }

@@ -57,7 +57,7 @@ func delayCuts(observe func(*simcluster.Node, rpc.Peer, rpc.Message)) func(*simc
 func (s *simulation) startSnapshots() {
 	for index, foundCount := 0, 0; foundCount < shardCount; index++ {
 		id := createFile(s.t, s.volume, fmt.Sprint("marks", index), make([]byte, maxMarkCount))
-		if file := &s.snapshots.markFiles[format.GetFileShard(id, shardCount)-1]; *file == (format.FileID{}) {
+		if file := &s.snapshots.markFiles[format.GetFileShard(id, shardCount)%shardCount]; *file == (format.FileID{}) {
 			*file, foundCount = id, foundCount+1
 		}
 	}
@@ -111,6 +111,9 @@ func (s *simulation) finishSnapshots() {
 		require.NoError(s.t, err)
 		s.checkMarks(ctx, view, creation.name)
 		s.recordSnapshot(ctx, view, creation)
+		if s.growth != nil {
+			s.checkCreatedFiles(view, creation.fileTimes[0])
+		}
 	}
 	infos, err := s.volume.ListSnapshots(ctx)
 	require.NoError(s.t, err)
