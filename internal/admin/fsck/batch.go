@@ -54,7 +54,7 @@ func (c *checker) isIntact(ctx context.Context, group uint32, b batch) bool {
 	}
 	servers := cluster.Placement.Groups[group].Servers
 	for _, index := range servers {
-		response, err := c.sendGet(ctx, cluster.Placement.Servers[index].Address, &wire.GetRequest{Ranges: b.ranges})
+		response, err := c.sendGet(ctx, groupReplica{cluster.Placement.Servers[index].Address, group}, &wire.GetRequest{Ranges: b.ranges})
 		if err != nil || len(response.SealedBlocks) != int(b.blockCount)*format.SealedBlockSize {
 			return false
 		}

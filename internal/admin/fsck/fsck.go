@@ -92,6 +92,7 @@ type checker struct {
 
 	readSlots         *semaphore.Weighted
 	timedOutAddresses sync.Map
+	timedOutReplicas  sync.Map // of groupReplica
 
 	mutex sync.Mutex // guards Checkpoint
 }

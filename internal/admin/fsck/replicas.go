@@ -22,6 +22,12 @@ const retryInterval = 100 * time.Millisecond
 // errAuthentication marks a copy that its server returned and Options.Authenticate rejected.
 var errAuthentication = errors.New("authentication failed")
 
+// groupReplica is one server's copy of a placement group.
+type groupReplica struct {
+	address string
+	group   uint32
+}
+
 // blockState is what the servers of a group hold of one block.
 type blockState struct {
 	copyCount int
@@ -93,7 +99,7 @@ func (c *checker) readReplicas(ctx context.Context, placementMap *wire.Placement
 	var rejectedAddresses []string
 	for _, index := range placement.ListHolders(placementMap.Groups[group]) {
 		server := placementMap.Servers[index]
-		errs := c.readBlocks(ctx, server.Address, blocks)
+		errs := c.readBlocks(ctx, groupReplica{server.Address, group}, blocks)
 		for block, err := range errs {
 			switch {
 			case err == nil:
@@ -121,22 +127,22 @@ func (c *checker) readReplicas(ctx context.Context, placementMap *wire.Placement
 
 // readBlocks returns an error, or nil, for each block of a range on one server. It bisects a range
 // that fails, so that one bad block does not count against the others.
-func (c *checker) readBlocks(ctx context.Context, address string, blocks *wire.FragmentRange) []error {
-	err := c.readRange(ctx, address, blocks)
+func (c *checker) readBlocks(ctx context.Context, source groupReplica, blocks *wire.FragmentRange) []error {
+	err := c.readRange(ctx, source, blocks)
 	isDamage := errors.Is(err, errAuthentication) || errors.Is(err, errcode.DataMissing) || errors.Is(err, errcode.Corrupt)
 	if !isDamage || blocks.BlockCount == 1 {
 		return slices.Repeat([]error{err}, int(blocks.BlockCount))
 	}
 	readPart := func(offset, blockCount uint32) []error {
-		return c.readBlocks(ctx, address, &wire.FragmentRange{Volume: blocks.Volume, File: blocks.File, WriteId: blocks.WriteId, KeyEpoch: blocks.KeyEpoch,
+		return c.readBlocks(ctx, source, &wire.FragmentRange{Volume: blocks.Volume, File: blocks.File, WriteId: blocks.WriteId, KeyEpoch: blocks.KeyEpoch,
 			FirstBlock: blocks.FirstBlock + uint64(offset), BlockCount: blockCount})
 	}
 	half := blocks.BlockCount / 2
 	return append(readPart(0, half), readPart(half, blocks.BlockCount-half)...)
 }
 
-func (c *checker) readRange(ctx context.Context, address string, blocks *wire.FragmentRange) error {
-	response, err := c.sendGet(ctx, address, &wire.GetRequest{Ranges: []*wire.FragmentRange{blocks}})
+func (c *checker) readRange(ctx context.Context, source groupReplica, blocks *wire.FragmentRange) error {
+	response, err := c.sendGet(ctx, source, &wire.GetRequest{Ranges: []*wire.FragmentRange{blocks}})
 	if err != nil {
 		return err
 	}
@@ -150,8 +156,10 @@ func (c *checker) readRange(ctx context.Context, address string, blocks *wire.Fr
 }
 
 // sendGet retries transient failures for CallTimeout. A server that has failed for that long is
-// skipped until it answers pings again, so that it costs one timeout and not one per range.
-func (c *checker) sendGet(ctx context.Context, address string, request *wire.GetRequest) (*wire.GetResponse, error) {
+// skipped until it answers pings again, so that it costs one timeout and not one per range. A server
+// with a failed drive does answer pings, so a group that stayed unavailable on it gets one attempt per range.
+func (c *checker) sendGet(ctx context.Context, source groupReplica, request *wire.GetRequest) (*wire.GetResponse, error) {
+	address := source.address
 	_, hasTimedOut := c.timedOutAddresses.Load(address)
 	if address == "" || (hasTimedOut && c.pool.GetServerStatus(address, rpc.RoleStorage).Unresponsive) {
 		return nil, errcode.New(errcode.Unavailable, "storage server at %q does not answer", address)
@@ -160,11 +168,13 @@ func (c *checker) sendGet(ctx context.Context, address string, request *wire.Get
 	defer cancel()
 	for {
 		response, err := wire.Get.Call(ctx, c.pool, address, request)
-		if !retry.IsTransient(err) {
+		_, hasReplicaTimedOut := c.timedOutReplicas.Load(source)
+		if !retry.IsTransient(err) || hasReplicaTimedOut && errors.Is(err, errcode.Unavailable) {
 			return response, err
 		}
 		if periodic.Sleep(ctx, retryInterval) != nil {
 			c.timedOutAddresses.Store(address, nil)
+			c.timedOutReplicas.Store(source, nil)
 			return nil, err
 		}
 	}

@@ -67,7 +67,7 @@ func TestFailedDriveIsRepairedOnOthersAndReplacementIsFilled(t *testing.T) {
 	})
 }
 
-func TestOldDriveLosesItsGarbage(t *testing.T) {
+func TestOldDriveLosesItsGarbageAndSuppliesOnlyCopy(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) { c.storageConfig.Directories = []string{"/a", "/b"} }, func(c *testCluster) {
 		w := c.newWorkload(1)
 		w.writeFor(10 * time.Second)
@@ -77,6 +77,18 @@ func TestOldDriveLosesItsGarbage(t *testing.T) {
 		w.writeFor(5 * time.Second)
 		require.NoError(c, c.disks["s0"].Rename("/removed", "/b"))
 		c.waitForGroupCounts(testGroupCount/2, testGroupCount/2)
+		w.requireConvergence()
+
+		c.crashServer("s1")
+		c.crashServer("s2")
+		require.NoError(c, c.disks["s0"].Rename("/b", "/removed"))
+		c.waitForGroupCounts(testGroupCount, 0)
+		c.startServer("s1", nil)
+		c.startServer("s2", nil)
+		time.Sleep(10 * time.Second)
+		require.False(c, c.getStatus().Healthy)
+		require.NotEmpty(c, c.runFsck().Unreadable)
+		require.NoError(c, c.disks["s0"].Rename("/removed", "/b"))
 		w.requireConvergence()
 	})
 }
