@@ -26,7 +26,7 @@ Only the last was built. The others were rejected by reasoning.
 
 ## The rule
 
-A started replica is a learner whose Raft ID is a random incarnation number. The voter set never changes.
+A started replica is a learner whose Raft ID is a random incarnation number. A restart never changes the voter set; [moves](shard-moves.md) do.
 
 **Barrier.** The leader adds the learner to its own configuration only: a learner is in no quorum, so this needs no consensus. It
 commits an empty entry E without the learner. When the learner has E, it takes its voter ID back. The log does the job of an
@@ -77,7 +77,7 @@ one. A partitioned old server together with peers that have not yet heard of the
 
 ## Model checking
 
-`model/rejoin.pml`, Spin, exhaustive search with hash compaction; `model/check.sh full` repeats it in 12 minutes.
+`model/rejoin.pml`, Spin, exhaustive search with hash compaction; `model/check.sh full` repeats it.
 
 The first model kept every vote request deliverable forever and chose each step's parameters with `select`. None of five configurations
 finished in 8 minutes, so the code was written before the model gave an answer. Dropping requests of ended candidacies, unrolling the

@@ -2,7 +2,7 @@
 # Model-checks the .pml files with spin and gcc: each protocol must hold, and must fail without each safeguard.
 #
 #   check.sh         the quick configurations
-#   check.sh full    also the large ones, which take about 12 minutes and several GB of memory
+#   check.sh full    also the large ones, which take about 20 minutes and several GB of memory
 set -euo pipefail
 
 model_directory=$(realpath "$(dirname "$0")")
@@ -61,7 +61,27 @@ check_model election_possible WITHOUT_VOTING_BELOW_FLOOR MAX_TERM=1 MAX_ENTRY=1
 check_model leader_completeness WITHOUT_FLOOR "${one_restart[@]}"
 check_model one_leader_per_term WITHOUT_INCARNATION "${two_candidates[@]}"
 
+# Server 3 takes over from server 2, or leaves a group of four.
+move=(SERVERS=4 FOUNDERS=7 TARGETS=11)
+move_with_elections=("${move[@]}" MAX_TERM=2 MAX_ENTRY=3 RESTARTABLE=0 SURVEYORS=0)
+move_with_stale_leader=("${move[@]}" MAX_RESTARTS=1 MAX_TERM=2 MAX_ENTRY=2 RESTARTABLE=1 SURVEYORS=1 CANDIDATES=10)
+move_with_two_restarts=("${move[@]}" MAX_TERM=1 MAX_ENTRY=1 RESTARTABLE=3 SURVEYORS=3)
+removal=(SERVERS=4 TARGETS=7 MAX_STALE=1 MAX_RESTARTS=1 MAX_TERM=2 MAX_ENTRY=2 RESTARTABLE=2 SURVEYORS=2 CANDIDATES=9)
+
+check_model none "${move_with_elections[@]}"
+check_model none "${move_with_stale_leader[@]}"
+check_model none "${move_with_two_restarts[@]}"
+
+check_model leader_completeness WITHOUT_SINGLE_CHANGE "${move_with_elections[@]}"
+check_model one_leader_per_term WITHOUT_COMMITTED_VERSION "${move_with_stale_leader[@]}"
+check_model one_leader_per_term WITHOUT_REPORTED_VERSION "${move_with_stale_leader[@]}"
+check_model election_possible WITHOUT_VOTER_FLOOR "${move_with_two_restarts[@]}"
+
 if [[ ${1:-} == full ]]; then
+  check_model one_leader_per_term WITHOUT_COMMITTED_MOVE "${removal[@]}"
+  check_model none "${removal[@]}"
+  check_model none "${move[@]}" MAX_RESTARTS=1 MAX_TERM=2 MAX_ENTRY=3 RESTARTABLE=4 SURVEYORS=4 CANDIDATES=12
+  check_model none "${move[@]}" MAX_RESTARTS=1 MAX_TERM=3 MAX_ENTRY=3 RESTARTABLE=1 SURVEYORS=1 CANDIDATES=8
   check_model leader_completeness WITHOUT_SECOND_ROUND "${two_rollbacks[@]}"
   check_model one_leader_per_term MAX_STALE=2 MAX_TERM=3 MAX_ENTRY=1
   check_model none MAX_TERM=1 MAX_ENTRY=2 MAX_RESTARTS=3

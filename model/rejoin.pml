@@ -9,6 +9,13 @@
  *            the start of the survey and its report. The server moves above the highest term and
  *            takes the highest position as the floor for any candidate that it votes for.
  *
+ * With TARGETS, the group moves from the servers FOUNDERS to those. Its assignment has three versions:
+ * before, during and after the move. Servers learn of them late, and forget them with their disks. An
+ * entry carries the version that its leader knew, and the voters, which take effect when it is appended.
+ * The leader commits the version first, and then changes one voter at a time. A server that learns that
+ * it is no holder deletes its log. "Every other server" of a survey then means the holders of the
+ * newest version in any report.
+ *
  * Entries form a tree, and a log is the ID of its last entry. Messages have no channels: an append
  * stays deliverable forever, and a vote or acknowledgement may be counted at any later time. This
  * covers loss, delay, duplication, reordering and messages from earlier incarnations. Left out: vote
@@ -34,7 +41,7 @@
 #define MAX_RESTARTS 2
 #endif
 #ifndef MAX_STALE
-#define MAX_STALE (SERVERS / 2)
+#define MAX_STALE (COUNT(FOUNDERS) / 2)
 #endif
 /* Bit sets of the servers that may restart, survey and campaign. Server 0 leads term 1. */
 #ifndef RESTARTABLE
@@ -46,8 +53,19 @@
 #ifndef CANDIDATES
 #define CANDIDATES 31
 #endif
+#ifndef FOUNDERS
+#define FOUNDERS ALL
+#endif
+#ifndef TARGETS
+#define TARGETS FOUNDERS
+#endif
 
-#define QUORUM (SERVERS / 2 + 1)
+#define BEFORE_MOVE 0
+#define DURING_MOVE 1
+#define AFTER_MOVE 2
+#define HOLDERS(v) (((v) == AFTER_MOVE -> 0 : FOUNDERS) | ((v) == BEFORE_MOVE -> 0 : TARGETS))
+
+#define IS_QUORUM(set, entry) (2 * COUNT((set) & voters[entry]) > COUNT(voters[entry]))
 #define ALL ((1 << SERVERS) - 1)
 #define BIT(n) (1 << (n))
 #define HAS(set, n) (((set) >> (n)) & 1)
@@ -74,10 +92,13 @@ byte acknowledged[MAX_ENTRY + 1]; /* servers that ever acknowledged the entry in
 byte barrier_for[MAX_ENTRY + 1];  /* rejoining servers that restarted before the entry was created */
 byte committed;                   /* entries that the leader of their term committed */
 
+byte voters[MAX_ENTRY + 1], entry_version[MAX_ENTRY + 1];
+byte version, known_version[SERVERS]; /* of the assignment */
+
 byte votes[SERVERS], votes_term[SERVERS]; /* the votes sent to a candidate, and their term */
 byte elected_with[MAX_TERM + 1];          /* 1 + the leader's log at its election, or 0 */
 
-hidden byte i, j, best, supporters;
+hidden byte i, j, best, highest_floor, supporters;
 
 /* Each property is asserted through a variable, so that a violation is reported by name. */
 hidden byte one_leader_per_term, leader_completeness, match_is_true, election_possible;
@@ -95,6 +116,13 @@ inline raise_term(new_term) {
 
 inline reset_survey(s) {
   surveyed[s] = 0; survey_term[s] = 0; survey_floor[s] = 0
+}
+
+inline learn_version(new_version) {
+  if
+  :: new_version > known_version[server] -> known_version[server] = new_version; reset_survey(server)
+  :: else
+  fi
 }
 
 inline leave_rejoin() {
@@ -132,8 +160,10 @@ inline become_leader() {
   role[server] = LEADER
 }
 
-inline create_entry() {
+inline create_entry(new_voters) {
   entry_count++;
+  voters[entry_count] = new_voters;
+  entry_version[entry_count] = known_version[server];
   entry_term[entry_count] = term[server];
   prefix[entry_count] = prefix[last[server]] | BIT(entry_count);
   acknowledged[entry_count] = BIT(server);
@@ -146,6 +176,7 @@ inline create_entry() {
 /* server receives the log that ends at entry. A rejoining server is a learner. */
 inline receive_append(entry) {
   raise_term(entry_term[entry]);
+  learn_version(entry_version[entry]);
   role[server] = (role[server] == CANDIDATE -> FOLLOWER : role[server]);
   last[server] = (CONTAINS(last[server], entry) -> last[server] : entry);
   for (i : 1 .. MAX_ENTRY) {
@@ -181,23 +212,44 @@ inline roll_back(entry) {
   stale = stale | BIT(server);
   last[server] = entry;
   term[server] = entry_term[entry];
+  known_version[server] = entry_version[entry];
   voted = voted & ~BIT(server)
 }
+
+/* The term and the vote stay. */
+inline delete_replica() {
+  role[server] = REJOINING;
+  last[server] = 0;
+  vote_floor[server] = 0;
+  stale = stale & ~BIT(server)
+}
+
+#define IS_VOTER(s) HAS(voters[last[s]], s)
+#ifdef WITHOUT_VOTER_FLOOR
+#define SETS_FLOOR(s) true
+#else
+#define SETS_FLOOR(s) IS_VOTER(s)
+#endif
 
 inline receive_report(other) {
   surveyed[server] = surveyed[server] | BIT(other);
   survey_term[server] = (term[other] > survey_term[server] -> term[other] : survey_term[server]);
-  survey_floor[server] = (REACHES(last[other], survey_floor[server]) -> last[other] : survey_floor[server])
+  survey_floor[server] = (SETS_FLOOR(other) && REACHES(last[other], survey_floor[server]) -> last[other] : survey_floor[server]);
+#ifndef WITHOUT_REPORTED_VERSION
+  learn_version(known_version[other])
+#endif
 }
 
 #ifdef WITHOUT_FULL_SURVEY
-#define SURVEY_COMPLETE (COUNT(surveyed[server]) >= QUORUM)
+#define SURVEY_COMPLETE IS_QUORUM(surveyed[server], 0)
 #else
-#define SURVEY_COMPLETE ((surveyed[server] | BIT(server)) == ALL)
+#define SURVEY_COMPLETE ((surveyed[server] | BIT(server)) == HOLDERS(known_version[server]))
 #endif
 
+#define IS_HOLDER(s) HAS(HOLDERS(known_version[server]), s)
+
 /* A voter below its floor repeats the survey, in case the floor's entry no longer exists. */
-#define SURVEYING (HAS(SURVEYORS, server) && (role[server] == REJOINING || vote_floor[server] != 0))
+#define SURVEYING (HAS(SURVEYORS, server) && IS_HOLDER(server) && (role[server] == REJOINING || vote_floor[server] != 0))
 
 inline finish_survey() {
   if
@@ -227,6 +279,10 @@ inline finish_survey() {
 #endif
 
 inline finish_step() {
+  if
+  :: !IS_HOLDER(server) -> delete_replica()
+  :: else
+  fi;
   if
   :: role[server] != REJOINING && REACHES(last[server], vote_floor[server]) ->
      vote_floor[server] = 0;
@@ -261,42 +317,75 @@ inline check_invariants() {
     fi
   }
 
-  /* Once all servers are voters and their floors exist, the best log can win an election. */
+  /* Once all servers have rejoined and their floors exist, the best log of a voter can win an election. */
   best = 0;
-  for (i : 0 .. SERVERS - 1) { best = (REACHES(last[i], best) -> last[i] : best) }
+  highest_floor = 0;
+  for (i : 0 .. SERVERS - 1) {
+    best = (IS_VOTER(i) && REACHES(last[i], best) -> last[i] : best);
+    highest_floor = (SETS_FLOOR(i) && REACHES(last[i], highest_floor) -> last[i] : highest_floor)
+  }
   supporters = 0;
   for (i : 0 .. SERVERS - 1) {
-    if
-    :: role[i] == REJOINING || !REACHES(best, vote_floor[i]) -> supporters = supporters + QUORUM
-    :: else -> supporters = supporters + MAY_VOTE(i, best)
-    fi
+    supporters = supporters | ((role[i] == REJOINING || !REACHES(highest_floor, vote_floor[i]) || MAY_VOTE(i, best)) << i)
   }
-  CHECK(election_possible, supporters >= QUORUM)
+  CHECK(election_possible, IS_QUORUM(supporters, best))
 }
 
 #define STEP(guard, action) :: d_step { guard -> action; finish_step() }
 #define FOR_EACH(steps) steps(0) steps(1) steps(2) steps(3) steps(4)
 
+/* The leader has committed an entry of its term that has its last configuration. Entry 0 counts for term 1. */
+#ifdef WITHOUT_SINGLE_CHANGE
+#define IS_SETTLED true
+#else
+#define SETTLES(entry) entry <= entry_count && (entry == 0 -> term[server] == 1 : HAS(committed, entry) && entry_term[entry] == term[server]) && \
+  voters[entry] == voters[last[server]] && entry_version[entry] == entry_version[last[server]]
+#define IS_SETTLED (SETTLES(0) || SETTLES(1) || SETTLES(2) || SETTLES(3))
+#endif
+
+#ifdef WITHOUT_COMMITTED_VERSION
+#define LOGGED_VERSION known_version[server]
+#else
+#define LOGGED_VERSION entry_version[last[server]]
+#endif
+
+/* Additions precede removals. */
+#define MISSING_VOTERS (TARGETS & ~voters[last[server]])
+#define DUE_CHANGES (MISSING_VOTERS != 0 -> MISSING_VOTERS : voters[last[server]] & ~TARGETS)
+
+#ifdef WITHOUT_COMMITTED_MOVE
+#define ENDS_MOVE(entry) (voters[entry] == TARGETS)
+#else
+#define ENDS_MOVE(entry) (voters[entry] == TARGETS && HAS(committed, entry))
+#endif
+
 #define PEER_STEPS(other) \
-  STEP(other < SERVERS && other != server && SURVEYING && !HAS(surveyed[server], other), receive_report(other)) \
-  STEP(other < SERVERS && other != server && role[other] == CANDIDATE && role[server] != REJOINING && term[other] >= term[server], \
-       receive_vote_request(other))
+  STEP(other < SERVERS && other != server && role[server] == LEADER && LOGGED_VERSION == DURING_MOVE && IS_SETTLED && \
+       HAS(DUE_CHANGES, other) && entry_count < MAX_ENTRY, create_entry(voters[last[server]] ^ BIT(other))) \
+  STEP(other < SERVERS && other != server && SURVEYING && IS_HOLDER(other) && !HAS(surveyed[server], other), receive_report(other)) \
+  STEP(other < SERVERS && other != server && role[other] == CANDIDATE && role[server] != REJOINING && term[other] >= term[server] && \
+       HAS(voters[last[other]], server), receive_vote_request(other))
+
+/* Any other server could only pass the version on to one of these. */
+#define ACTS_ON_VERSION (role[server] == LEADER || SURVEYING || IS_HOLDER(server) != HAS(HOLDERS(version), server))
 
 #define MAY_RESTART (HAS(RESTARTABLE, server) && restart_count < MAX_RESTARTS)
 
 #define ENTRY_STEPS(entry) \
-  STEP(entry <= entry_count && entry_term[entry] >= term[server] && entry > 0, receive_append(entry)) \
-  STEP(entry <= entry_count && role[server] == LEADER && entry_term[entry] == term[server] && COUNT(acknowledged[entry]) >= QUORUM, \
+  STEP(entry <= entry_count && entry_term[entry] >= term[server] && entry > 0 && IS_HOLDER(server), receive_append(entry)) \
+  STEP(entry <= entry_count && role[server] == LEADER && entry_term[entry] == term[server] && IS_QUORUM(acknowledged[entry], last[server]), \
        committed = committed | BIT(entry)) \
+  STEP(entry <= entry_count && version == DURING_MOVE && ENDS_MOVE(entry), version = AFTER_MOVE) \
   STEP(entry <= entry_count && role[server] == REJOINING && IS_BARRIER(entry) && CONTAINS(last[server], entry), leave_rejoin()) \
   STEP(entry <= entry_count && MAY_RESTART && COUNT(stale | BIT(server)) <= MAX_STALE && REACHES(last[server], entry), \
        roll_back(entry); restart())
 
 proctype metadata_server(byte server) {
   do
-  STEP(HAS(CANDIDATES, server) && role[server] != REJOINING && vote_floor[server] == 0 && term[server] < MAX_TERM, campaign())
-  STEP(role[server] == CANDIDATE && COUNT(votes[server]) >= QUORUM, become_leader())
-  STEP(role[server] == LEADER && entry_count < MAX_ENTRY, create_entry())
+  STEP(HAS(CANDIDATES, server) && IS_VOTER(server) && role[server] != REJOINING && vote_floor[server] == 0 && term[server] < MAX_TERM, campaign())
+  STEP(role[server] == CANDIDATE && IS_QUORUM(votes[server], last[server]), become_leader())
+  STEP(role[server] == LEADER && entry_count < MAX_ENTRY, create_entry(voters[last[server]]))
+  STEP(known_version[server] < version && ACTS_ON_VERSION, learn_version(version))
   STEP(SURVEYING && SURVEY_COMPLETE, finish_survey())
   STEP(MAY_RESTART, restart())
   FOR_EACH(PEER_STEPS)
@@ -310,8 +399,14 @@ init {
     voted = ALL;
     role[0] = LEADER;
     elected_with[1] = 1;
+    voters[0] = FOUNDERS;
+    version = (TARGETS == FOUNDERS -> BEFORE_MOVE : DURING_MOVE);
     byte server;
-    for (server : 0 .. SERVERS - 1) { term[server] = 1; run metadata_server(server) }
+    for (server : 0 .. SERVERS - 1) {
+      term[server] = 1;
+      role[server] = (HAS(FOUNDERS, server) -> role[server] : REJOINING);
+      run metadata_server(server)
+    }
   }
   do
   :: d_step { check_invariants() }

@@ -225,7 +225,7 @@ func AddMeta(ctx context.Context, cluster *metaclient.Client, directory string, 
 	if _, err := metaclient.Call(ctx, cluster, format.ClusterGroup, wire.AddMetaServer, &wire.MetaMember{Name: name, Address: node.Address}); err != nil {
 		return nil, err
 	}
-	members := append(last.MetaServers, process.Member{Name: name, Address: node.Address, IsAdded: true})
+	members := append(slices.Clone(last.MetaServers), process.Member{Name: name, Address: node.Address, IsAdded: true})
 	return addNode(directory, process.Config{Role: process.RoleMeta, MetaServers: members, CacheBytes: last.CacheBytes, Cluster: last.Cluster}, count, node)
 }
 

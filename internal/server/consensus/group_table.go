@@ -66,7 +66,7 @@ func (n *Node) findGroup(index uint32) (*Group, error) {
 
 // openGroups follows the replay of the log. Each group can reveal a newer topology, with more groups.
 func (n *Node) openGroups() error {
-	for index := 0; index < max(len(n.getGroups()), len(n.GetTopology().Groups)); index++ {
+	for index := 0; index < max(len(n.getGroups()), len(n.GetTopology().Groups)); index++ { //nolint:intrange // The bound can grow.
 		g := n.Group(uint32(index))
 		if err := cmp.Or(g.loadStoredConfiguration(), g.checkStoreAgainstLog()); err != nil {
 			return err

@@ -17,7 +17,7 @@ import (
 
 // listGroupServers returns the servers of a Raft group, the preferred leader first.
 func (o operator) listGroupServers(cluster *simcluster.Cluster, group uint32) (nodes []*simcluster.Node) {
-	info, err := o.RefreshCluster(o.T.Context())
+	info, err := o.RefreshCluster(o.Context())
 	require.NoError(o, err)
 	for _, index := range info.Groups[group].Servers {
 		nodes = append(nodes, cluster.Meta[index])

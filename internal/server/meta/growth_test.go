@@ -40,7 +40,7 @@ func newOperator(t *testing.T, cluster *simcluster.Cluster) operator {
 }
 
 func callCluster[Request, Response any](o operator, method *rpc.Method[Request, Response], request *Request) *Response {
-	ctx, cancel := o.WithTimeout(o.T.Context())
+	ctx, cancel := o.WithTimeout(o.Context())
 	defer cancel()
 	response, err := metaclient.Call(ctx, o.Meta(), format.ClusterGroup, method, request)
 	require.NoError(o, err)

@@ -191,11 +191,12 @@ func (i *injector) injectServerFault(ctx context.Context, kind string) (targets 
 		nodes, addServer, count = i.cluster.MetaNodes(), i.cluster.AddMeta, 1+i.random.IntN(i.getReplicaCount()/2)
 	}
 	i.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
-	if kind == kindAdd {
+	switch {
+	case kind == kindAdd:
 		nodes[0], err = addServer(ctx)
-	} else if kind == kindDrain {
+	case kind == kindDrain:
 		count = 1
-	} else if i.role == process.RoleMeta {
+	case i.role == process.RoleMeta:
 		err = i.startShardMove(ctx)
 	}
 	if err != nil {
