@@ -116,7 +116,7 @@ func (c call) run(ctx context.Context, volume *client.Volume, file format.FileID
 
 // describeMessage prints every field. It reduces byte strings, which are IDs and ciphertext, to their
 // sizes, and leaves out the values of the numbers that are random or measure time. The order of a
-// fragment's servers follows from the random file ID.
+// fragment's servers, and its shard, follow from the random file ID.
 func describeMessage(message protoreflect.Message) string {
 	var fields []string
 	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
@@ -132,7 +132,7 @@ func describeMessage(message protoreflect.Message) string {
 			switch {
 			case field.Name() == "round_trip_us":
 				continue
-			case slices.Contains([]protoreflect.Name{"volume", "nonce", "lease", "candidate_id", "combiner_id", "last_lease", "session", "server"}, field.Name()):
+			case slices.Contains([]protoreflect.Name{"volume", "nonce", "lease", "candidate_id", "combiner_id", "last_lease", "session", "server", "shard"}, field.Name()):
 				text = "random"
 			case field.Kind() == protoreflect.BytesKind:
 				text = fmt.Sprint(len(value.Bytes()), " bytes")
