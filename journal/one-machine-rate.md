@@ -14,3 +14,9 @@ first round, and below 1% later. `36dcf1d` is not in the history; it had cached 
 
 So the default on one machine is about a tenth slower than it was. That is the cost of removing a default that only loopback had, and real clusters
 never got that tenth. The new build was not profiled on one machine.
+
+## With shard subsets, read leases and stripe records
+
+At `cf328f9`, three alternating runs of `mixed` gave 18,900 to 20,500 a second, against 21,500 to 27,100 for the first release with its loopback default.
+`shared-log` did not slow down, and `small-files` lost 5 to 20%, for a cause that was not looked for. With `relay_rate = 200` the first release gave only 8,900
+to 14,100. That would be the goal of twice the rate, but I do not count it: those runs came second on their cluster, 5 s after a restart.
