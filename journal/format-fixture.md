@@ -28,3 +28,12 @@ Only the last was built.
 - **Expected bytes that do not come from blindfs.** A table of changes is applied to a slice.
 
 The archive has no lock, pin, quota, certificate revocation, Raft snapshot in transfer, compacted segment or unfinished cut.
+
+## Feature level 1
+
+Its archive adds snapshots, a hold, an increment, an unconfirmed restore and a WebDAV lock. The cluster has also grown from 3 to 4 metadata
+servers and from 3 to 6 shards, each storage server has two drives, and a client still holds read leases when the servers are killed.
+
+No read shows a stripe record or a lease, and the earlier contents produced neither: no write filled two map pages. So `TestGrownClusterOpens`
+first counts those keys in the databases. The one large file is in a volume without a backup, which saves two of its copies.
+The archive has no archived Raft entries and no `cursors.json`, which are only hints, and no shard in the middle of a move.

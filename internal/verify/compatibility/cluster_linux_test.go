@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
 )
@@ -33,6 +34,11 @@ type testCluster struct {
 
 func startCluster(t *testing.T, directory string) testCluster {
 	return testCluster{devclustertest.Start(t, devcluster.Options{Directory: directory}), t}
+}
+
+func createCluster(t *testing.T, directory string) testCluster {
+	layout := deployment.Layout{ShardCount: initialShardCount, DriveCount: driveCount}
+	return testCluster{devclustertest.Start(t, devcluster.Options{Directory: directory, Layout: layout}), t}
 }
 
 func (c testCluster) getConfigPath(member string) string {

@@ -38,7 +38,7 @@ const (
 // startWithUnconfirmedRestore starts a new cluster and restores a volume of an earlier one into it.
 func startWithUnconfirmedRestore(t *testing.T, directory string) testCluster {
 	backupPath := filepath.Join(t.TempDir(), "backup")
-	cluster := startCluster(t, directory)
+	cluster := createCluster(t, directory)
 	cluster.run(administrator, "", "volume", "create", restoredVolume)
 	cluster.addReader(restoredMember, restoredVolume)
 	cluster.run(administrator, restoredText, "append", restoredPath)

@@ -81,7 +81,7 @@ func eraseCluster(t *testing.T, directory string) {
 		server, err := process.LoadConfig(path)
 		require.NoError(t, err)
 		require.NoError(t, os.RemoveAll(server.DataDirectory))
-		if server.Role == process.RoleMeta {
+		if server.Role == process.RoleMeta && filepath.Base(filepath.Dir(path)) != addedMetaID { // The added server stays a non-member.
 			require.NoError(t, server.InitializeMeta())
 		}
 	}
@@ -114,6 +114,9 @@ func TestBackupExtracts(t *testing.T) {
 }
 
 func checkRestore(t *testing.T, cluster testCluster, backupPath string) {
+	if _, err := cluster.GetNode(addedMetaID); err == nil { // The backup's cluster also had added shards.
+		addShards(cluster)
+	}
 	cluster.run(administrator, "", "backup", "restore", backupPath)
 	cluster.run(administrator, "", "backup", "confirm", volumeName, "--yes")
 	cluster.withVolume(reader, func(volume *blindfs.Volume) { checkContents(t, volume) })

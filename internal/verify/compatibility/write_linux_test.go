@@ -35,6 +35,8 @@ func TestWriteArchive(t *testing.T) {
 	}
 	directory := t.TempDir()
 	cluster := startWithUnconfirmedRestore(t, directory)
+	growCluster(t, cluster)
+	overwritePage := writeLeasedFiles(t, cluster)
 	cluster.run(administrator, "", "volume", "create", volumeName)
 	cluster.addReader(reader, volumeName)
 	cluster.addReader(revokedMember, volumeName)
@@ -46,6 +48,7 @@ func TestWriteArchive(t *testing.T) {
 	cluster.run(administrator, "", "member", "revoke", revokedMember, "--volume", volumeName)
 	cluster.withVolume(administrator, func(volume *blindfs.Volume) { writeContents(t, volume, 2) })
 	cluster.withVolume(administrator, func(volume *blindfs.Volume) { writeWebDAVLock(t, volume) })
+	overwritePage()
 	writeLatestSnapshot(cluster)
 	cluster.run(administrator, "", "backup", "create", volumeName, backupName)
 	require.NoError(t, cluster.KillAll())
