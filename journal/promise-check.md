@@ -279,7 +279,7 @@ My review of `8e8f170` concluded that only a handler's bug could withhold an ans
 
 ### After the fixes
 
-`0c228d5` fixes the Raft livelock, the 5 s stall, `sendfile` and both fuzz failures. The [timeouts after healing](simulation.md#open-a-timeout-behind-a-stalled-combiner)
+`0c228d5` fixes the Raft livelock, the 5 s stall, `sendfile` and both fuzz failures. The [timeouts after healing](simulation.md#a-timeout-behind-a-stalled-combiner)
 and the slow return to health remain. Only the fuzz targets below were repeated, and no machine was destroyed again.
 
 | Commit | Run | Result |
