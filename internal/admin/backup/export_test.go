@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -17,6 +18,7 @@ func EditRecords(t *testing.T, stream []byte, edit func(*wire.BackupRecord)) []b
 	writer, err := newStreamWriter(&output, reader.header)
 	require.NoError(t, err)
 	_, err = reader.visitRecords(func(record *wire.BackupRecord) error {
+		record = proto.CloneOf(record) // The reader still needs the original.
 		edit(record)
 		return writer.writeRecord(record)
 	})

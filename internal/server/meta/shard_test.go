@@ -67,6 +67,8 @@ func FuzzApply(f *testing.F) {
 	combined.ReadSet = []*wire.BlockVersion{{BlockIndex: 5000}}
 	punch := newCommit(file, newOperation(5), 10, 1)
 	punch.Hole = &wire.BlockRange{FirstBlock: 11, BlockCount: 70}
+	holder, leases := &wire.LeaseHolder{Volume: testVolume, Id: 1}, []*wire.ReadLease{{File: file[:], IsContents: true, Token: 1, Version: 2}}
+	enableStripeRecords := mustEncodeCommand(f, kindEnableStripeRecords, &wire.Empty{})
 	before := [][]byte{
 		mustEncodeCommand(f, kindCommit, newCreation(file, newOperation(1), 4000)),
 		mustEncodeCommand(f, kindPin, &wire.PinRequest{Volume: testVolume, File: file[:], Operation: newOperation(2)}),
@@ -91,12 +93,19 @@ func FuzzApply(f *testing.F) {
 		mustEncodeCommand(f, kindFollowAccess, &wire.FollowAccessCommand{Changes: []*wire.AccessChange{{Version: 1, Volume: testVolume, KeyEpoch: 2}}}),
 		mustEncodeCommand(f, kindPurgeVolume, &wire.PurgeVolumeCommand{Version: 2, Volume: testVolume + 1}),
 		mustEncodeCommand(f, kindTrimFeed, &wire.TrimFeedCommand{FirstSequence: 1, RecordCount: 5}),
+		mustEncodeCommand(f, kindAcquireReadLeases, &wire.AcquireReadLeasesRequest{Shard: 1, Holder: holder, Requested: leases}),
+		mustEncodeCommand(f, kindRevokeReadLeases, &wire.RevokeReadLeasesCommand{Holder: holder, Leases: leases}),
 	}, slices.Concat(before, after)...)
 	for i, seed := range seeds {
-		f.Add(seed, seeds[(i+1)%len(seeds)])
+		f.Add(seed, seeds[(i+1)%len(seeds)], false)
+		f.Add(seed, seeds[(i+1)%len(seeds)], true)
 	}
 
-	f.Fuzz(func(t *testing.T, first, second []byte) {
+	f.Fuzz(func(t *testing.T, first, second []byte, hasStripeRecords bool) {
+		before := before
+		if hasStripeRecords {
+			before = slices.Concat([][]byte{enableStripeRecords}, before)
+		}
 		db := openTestDatabase(t, 1<<20)
 		var states [2][][]byte
 		for replica := range states {
