@@ -3,6 +3,7 @@ package access_test
 import (
 	"bytes"
 	"context"
+	"io"
 	"io/fs"
 	"math"
 	"math/rand/v2"
@@ -19,12 +20,15 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/blindfs/blindfs/internal/admin/backup"
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -44,15 +48,35 @@ func FuzzMetaRequests(f *testing.F) {
 	fuzzRequests(f, rpc.Peer{Role: rpc.RoleMeta, Name: "replaced"}, 1)
 }
 
+// FuzzMemberRequests sends as a member of the metadata cluster, which alone may query shards, but no Raft messages.
+func FuzzMemberRequests(f *testing.F) {
+	fuzzRequests(f, rpc.Peer{Role: rpc.RoleMeta, Name: "meta1"}, 1, "StepRaft", "InstallSnapshot", "Survey", "AddLearner")
+}
+
+// destructiveMethods delete or disable what the recorded requests name, after which most of those fail validation.
+var destructiveMethods = []string{
+	"DeleteVolume", "EndDeletion", "DeleteSnapshot", "CloseSession", "CancelInvitations", "StartEpoch", "RevokeAdministrator", "SetQuota",
+	"DrainServer", "RemoveServer", "ReplaceMember", "ForceRejoin", "AddMetaServer", "ResizeMetadata",
+}
+
+func excludeMethods(methods []declaredMethod, names []string) []declaredMethod {
+	return slices.DeleteFunc(slices.Clone(methods), func(method declaredMethod) bool { return slices.Contains(names, method.name) })
+}
+
 // fuzzRequests sends arbitrary bytes, and mutations of the requests of a real workload, to every method
 // that sender may call. No server may panic or stop, the replicas must stay equal and replay their logs,
 // and another volume must stay intact.
-func fuzzRequests(f *testing.F, sender rpc.Peer, seedCount uint64) {
+func fuzzRequests(f *testing.F, sender rpc.Peer, seedCount uint64, excludedMethods ...string) {
 	for seed := range seedCount {
-		f.Add(seed, []byte("\x08\x01\x12\x02\x08\x01")[:2*seed])
+		f.Add(seed, []byte("\x08\x01\x12\x02\x08\x01")[:2*seed], true)
 	}
-	methods := listMethods(f, sender.Role)
-	f.Fuzz(func(t *testing.T, seed uint64, arbitrary []byte) {
+	f.Add(seedCount, []byte{}, false)
+	methods := excludeMethods(listMethods(f, sender.Role), excludedMethods)
+	f.Fuzz(func(t *testing.T, seed uint64, arbitrary []byte, isDestructive bool) {
+		methods := methods
+		if !isDestructive {
+			methods = excludeMethods(methods, destructiveMethods)
+		}
 		synctest.Test(t, func(t *testing.T) {
 			m := &mutator{random: rand.New(rand.NewPCG(seed, 0)), role: sender.Role}
 			cluster := simcluster.Start(t, simcluster.Options{MetaCount: 3, StorageCount: 3, Observe: m.recordRequest})
@@ -135,6 +159,8 @@ func runWorkload(t *testing.T, cluster *simcluster.Cluster) {
 	require.NoError(t, err)
 	mustSucceed := func(_ any, err error) { require.NoError(t, err) }
 
+	mustSucceed(volume.CreateSnapshot(ctx, "base"))
+
 	// This commit bypasses the relay, whose puts would refuse some of its mutations before Apply.
 	large := newRandomBytes((format.MaxRelayBlocks + 1) * format.BlockSize)
 	require.NoError(t, volume.WriteAt(ctx, createFile(t, volume, "overwritten", large), large, 0))
@@ -178,6 +204,51 @@ func runWorkload(t *testing.T, cluster *simcluster.Cluster) {
 	_, err = backup.Restore(ctx, administrator, bytes.NewReader(stream.Bytes()[:stream.Len()-64]))
 	require.Error(t, err)
 	mustSucceed(backup.Write(ctx, administrator, backup.Source{VolumeName: "scratch"}, &stream))
+	runFeatureLevel1Workload(t, cluster, administrator, file)
+}
+
+// runFeatureLevel1Workload continues runWorkload with snapshots, read leases, quotas and shards on different servers.
+func runFeatureLevel1Workload(t *testing.T, cluster *simcluster.Cluster, administrator *client.Client, file format.FileID) {
+	ctx, operator := t.Context(), newCaller(t, cluster, cluster.NewClientConfig("operator")).meta
+	mustSucceed := func(_ any, err error) { require.NoError(t, err) }
+	added := cluster.AddMeta()
+	mustSucceed(metaclient.Call(ctx, operator, format.ClusterGroup, wire.AddMetaServer, &wire.MetaMember{Name: added.Name, Address: added.GetAddress()}))
+	mustSucceed(metaclient.Call(ctx, operator, format.ClusterGroup, wire.ResizeMetadata, &wire.ResizeMetadataRequest{ShardCount: 3}))
+	time.Sleep(5 * time.Second) // Shards move to the added server.
+	for _, node := range cluster.Meta {
+		// These are refused, but their mutations combine the servers' names.
+		_, _ = metaclient.Call(ctx, operator, format.ClusterGroup, wire.MoveShard, &wire.MoveShardRequest{Shard: 1, Source: node.Name, Target: node.Name})
+	}
+
+	stored, err := administrator.FetchVolume(ctx, "scratch")
+	require.NoError(t, err)
+	volume, err := administrator.OpenVolume(ctx, "scratch")
+	require.NoError(t, err)
+	mustSucceed(volume.CreateSnapshot(ctx, "latest"))
+	mustSucceed(volume.ListSnapshots(ctx))
+	mustSucceed(backup.Write(ctx, administrator, backup.Source{VolumeName: "scratch", SnapshotName: "latest", BaseName: "base"}, io.Discard))
+	mustSucceed(client.CallSnapshotMethod(ctx, administrator, wire.SetSnapshotSchedule, &wire.SnapshotSchedule{Volume: stored.Id, IntervalSeconds: 60, KeepCount: 1}))
+	mustSucceed(metaclient.Call(ctx, operator, format.ClusterGroup, wire.SetQuota, &wire.Quota{Volume: stored.Id, LimitBlocks: 1 << 40}))
+
+	// The hold is on another volume, because it would protect the first from DeleteVolume.
+	require.NoError(t, administrator.CreateVolume(ctx, "held"))
+	held, err := administrator.OpenVolume(ctx, "held")
+	require.NoError(t, err)
+	snapshot, err := held.CreateSnapshot(ctx, "held")
+	require.NoError(t, err)
+	stored, err = administrator.FetchVolume(ctx, "held")
+	require.NoError(t, err)
+	reference := &wire.SnapshotReference{Volume: stored.Id, Name: snapshot.Name, Id: snapshot.Id}
+	snapshot, err = client.CallSnapshotMethod(ctx, administrator, wire.PlaceHold, &wire.PlaceHoldRequest{Snapshot: reference, Reason: "case"})
+	require.NoError(t, err)
+	mustSucceed(client.CallSnapshotMethod(ctx, administrator, wire.ReleaseHold, &wire.ReleaseHoldRequest{Snapshot: reference, HoldId: snapshot.Hold.Id}))
+
+	clienttest.EnableReadLeases(volume)
+	mustSucceed(volume.Lookup(ctx, format.RootID, "file"))
+	clienttest.ReadFile(t, volume, file)
+	time.Sleep(time.Second) // The client acquires and renews its leases.
+	require.NoError(t, volume.WriteAt(ctx, file, []byte("own"), 0))
+	createFile(t, volume, "leased", []byte("own"))
 }
 
 // mutator derives requests from recorded ones.
@@ -302,6 +373,9 @@ func (m *mutator) generateRequest(requestType protoreflect.MessageType, arbitrar
 				m.setField(message, field)
 			}
 		}
+	}
+	if resize, ok := request.Interface().(*wire.ResizeMetadataRequest); ok && resize.ShardCount <= meta.MaxShardCount {
+		resize.ShardCount = min(resize.ShardCount, 9) // Hundreds of shards make an input several times slower.
 	}
 	encoded := encodeRequest(request)
 	if m.random.IntN(8) == 0 {
