@@ -51,5 +51,6 @@ The removed lines of the test files were read commit by commit, except in two co
 - A storage server reconciles a group with all shards or not at all. So one shard without a quorum stops the refilling of an empty disk and every placement move, also for
   the files of other shards.
 - A temporary snapshot is not published, so nothing confirms that its coordinator still led. One that was deposed, and heard of no new topology while a shard
-  was added and opened, could cut a snapshot that lacks this shard. All of that must happen within 10 s.
+  was added and opened, could cut a snapshot that lacks this shard. All of that must happen within 10 s. The coordinator now reads the
+  open shards linearizably after the cut; no test produces that race.
 - A lookup or commit of a made-up ID that names an absent shard fails only at its timeout.

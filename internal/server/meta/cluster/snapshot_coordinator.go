@@ -69,6 +69,7 @@ func (s *service) createSnapshot(ctx context.Context, caller string, pending *wi
 }
 
 func (s *service) cutSnapshot(ctx context.Context, volume, id uint64) error {
+	shardCount := s.config.Router.GetShardCount()
 	// The probe keeps a shard without a leader from freezing the others.
 	for _, action := range []wire.SnapshotStep_Action{wire.SnapshotStep_PROBE, wire.SnapshotStep_FREEZE, wire.SnapshotStep_CUT} {
 		if _, err := s.stepShards(ctx, volume, id, action); err != nil {
@@ -79,7 +80,13 @@ func (s *service) cutSnapshot(ctx context.Context, volume, id uint64) error {
 			return err
 		}
 	}
-	return nil
+	// A deposed coordinator may not know of an added shard that already has files.
+	placementMap, err := s.readPlacement(ctx)
+	if err == nil && s.countOpenShards(placementMap) > shardCount {
+		_ = s.proposeDiscard(ctx, id)
+		err = errcode.New(errcode.Unavailable, "a shard was added during the cut of snapshot %d", id)
+	}
+	return err
 }
 
 func (s *service) proposeDiscard(ctx context.Context, id uint64) error {
