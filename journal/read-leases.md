@@ -22,7 +22,7 @@ Only the chosen options were built. The others were rejected by argument.
 | What does an idle holder keep? | Nothing. Each pause of 2 s would cost a whole walk again. | Its leases, suspended. Writers revoke them at once, and the next renewal lists up to 256 of those. |
 
 `model/read_lease.pml` has one holder, one object, two leases, two terms, pauses, and lost, late and duplicated messages. It found no stale read in
-16.5 million states, and one without each of 13 safeguards. It takes a renewal as one step, and has no incarnations or overlapping own changes.
+26.4 million states, and one without each of 14 safeguards. It takes a renewal as one step, and has no incarnations or overlapping own changes.
 
 ## Measurements
 
@@ -52,6 +52,11 @@ the walk it had 387 MiB, against 128 MiB.
   new leader waited 1.9 s for mounts that were not in use. In 2 of 300 seeds, an append with a timeout of 2 s failed in a healed cluster. Neither
   reproduced in 48 replays, so this cause is inferred. Suspension is now replicated, at two entries per shard and period of activity, and 500 seeds passed.
   A late `SUSPEND` must not outlive the next renewal, so that renewal is replicated even if the record does not look suspended.
+- **A holder that died while active was never suspended,** so each new leader waited 1.9 s for it again. Now the revocation after the first wait also suspends it,
+  if all of its renewals have run out. The holder does not know of that, so the leader replicates its next renewal: because it remembers its own proposal, or
+  because the record is suspended.
+- **A generation is not the version of a file's state.** A sweep lowers the stored block count after a large truncation or an unpin, and `st_blocks` of a
+  leased sparse file stayed too high. A sweep now recalls. That alone would miss one between a read and its grant, so the request also names the count.
 - **A change index is not a version within a Raft entry.** Two commands of one entry give an inode the same index. So the reply to a change starts no lease,
   unless it created the inode, and overlapping own changes cache none of their results.
 
@@ -73,5 +78,3 @@ Each ran against 24 seeds of `TestLeaseSeeds`. The four that it missed need a fa
 
 - A paused virtual machine can resume with every clock unchanged, so `--leases auto` is off under a hypervisor. A clock of the host, such as `ptp_kvm`, could
   reveal pauses. That was not tried.
-- A holder that dies while active is never recorded as suspended. Until its leases are swept, after 10 minutes of one leader, each new leader can wait for it once more.
-- The sweep after a large truncation lowers a file's stored block count without a new generation, and recalls nothing. `st_blocks` of a leased sparse file can so stay too high.

@@ -25,20 +25,21 @@
 #endif
 #define MAX_VERSION 2
 #define BIT(token) (1 << (token))
+#define MAX(a, b) (a > b -> a : b)
 #define COUNT_DOWN(timer) timer = (timer > 0 -> timer - 1 : 0)
 
 /* Replicated state. A set of tokens is a bit mask. */
 byte version, lease_token, revoked_tokens, recorded_sequence;
 bool is_suspended;
 /* The memory of the leader. A timer has the ticks until its deadline. */
-byte term = 1, term_timer, holder_timer, recall_timer, recalled_token, highest_sequence;
+byte term = 1, term_timer, holder_timer, recall_timer, recalled_token, highest_sequence, expiry_sequence;
 bool is_term_committed = true;
 /* The holder. own_token is the lease that its own change names. */
 byte last_token, token, cached_version, validity_timer, sequence, own_token;
 bool is_granted, is_changing, is_own_change_applied;
 /* Messages. renewal_timer runs from when the renewal was sent. */
 byte requested_version[MAX_TOKEN + 1], granted_tokens, released_tokens, own_version;
-byte renewal_timer, reply_tokens, suspension_sequence, revocation_token, revocation_term;
+byte renewal_timer, reply_tokens, suspension_sequence, revocation_token, revocation_term, revocation_sequence;
 bool is_renewal_sent, is_renewal_answered;
 bool cache_is_current = true;
 
@@ -49,6 +50,10 @@ inline drop_lease() {
 
 inline apply_revocation() {
   if
+  :: revocation_sequence > recorded_sequence -> recorded_sequence = revocation_sequence; is_suspended = true
+  :: else
+  fi;
+  if
   :: lease_token == revocation_token -> revoked_tokens = revoked_tokens | BIT(lease_token); lease_token = 0
   :: else
   fi;
@@ -56,7 +61,7 @@ inline apply_revocation() {
   :: revocation_term == term && recalled_token == revocation_token -> recalled_token = 0; recall_timer = 0
   :: else
   fi;
-  revocation_token = 0; revocation_term = 0
+  revocation_token = 0; revocation_term = 0; revocation_sequence = 0
 }
 
 inline apply_acquisition(requested) {
@@ -104,13 +109,15 @@ end:
   :: is_term_committed = true
   :: d_step {
       term < MAX_TERM -> term++; is_term_committed = false;
-      holder_timer = 0; recall_timer = 0; recalled_token = 0; highest_sequence = 0;
+      holder_timer = 0; recall_timer = 0; recalled_token = 0; highest_sequence = 0; expiry_sequence = 0;
 #ifndef WITHOUT_TERM_WAIT
       term_timer = DURATION
 #endif
     }
   od
 }
+
+#define LAST_SUSPENSION MAX(suspension_sequence, (is_suspended -> MAX(recorded_sequence, expiry_sequence) : expiry_sequence))
 
 active proctype leader() {
 end:
@@ -119,19 +126,23 @@ end:
   :: d_step { recalled_token && (released_tokens & BIT(recalled_token)) -> recalled_token = 0; recall_timer = 0 }
   :: d_step {
       recalled_token && !term_timer && (!recall_timer || !holder_timer) ->
-      revocation_token = recalled_token; revocation_term = term
+      revocation_token = recalled_token; revocation_term = term;
+      revocation_sequence = (holder_timer || is_suspended -> 0 : recorded_sequence + 1);
+#ifndef WITHOUT_EXPIRY_SEQUENCE
+      expiry_sequence = MAX(expiry_sequence, revocation_sequence)
+#endif
     }
   :: d_step {
 #ifdef WITHOUT_READ_INDEX
-      is_renewal_sent && !is_renewal_answered ->
+      is_renewal_sent && !is_renewal_answered && sequence > LAST_SUSPENSION ->
 #else
-      is_renewal_sent && !is_renewal_answered && is_term_committed ->
+      is_renewal_sent && !is_renewal_answered && sequence > LAST_SUSPENSION && is_term_committed ->
 #endif
       holder_timer = DURATION; highest_sequence = sequence; is_renewal_answered = true;
 #ifdef WITHOUT_RESUMPTION
       recorded_sequence = (is_suspended -> sequence : recorded_sequence);
 #else
-      recorded_sequence = (suspension_sequence && recorded_sequence <= suspension_sequence -> sequence : recorded_sequence);
+      recorded_sequence = (LAST_SUSPENSION && recorded_sequence <= LAST_SUSPENSION -> sequence : recorded_sequence);
 #endif
       is_suspended = false;
 #ifndef WITHOUT_PENDING_RECALLS

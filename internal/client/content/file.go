@@ -145,6 +145,6 @@ func (s *Store) OpenState(ctx context.Context, id format.FileID, sealed *wire.Fi
 	if err != nil {
 		return Info{}, err
 	}
-	s.leases.Put(getLeasedObject(id), state.Generation, newStateFact(state))
+	s.leases.Put(getLeasedObject(id), state.getLeasedVersion(), newStateFact(state))
 	return state.Info, nil
 }

@@ -30,6 +30,10 @@ func getLeasedObject(id format.FileID) readlease.Object {
 	return readlease.Object{File: id, IsContents: true}
 }
 
+func (s *fileState) getLeasedVersion() readlease.Version {
+	return readlease.Version{Number: s.Generation, StoredBlockCount: s.StoredBlockCount}
+}
+
 // GetLeasedInfo returns the state of a file's contents, if view has it.
 func GetLeasedInfo(view *readlease.View, id format.FileID) (Info, bool) {
 	if state, ok := view.Get(getLeasedObject(id), stateFactKey{}).(*fileState); ok {
@@ -57,7 +61,7 @@ func (m *blockMap) listFacts(ranges []*wire.BlockRange) []readlease.Fact {
 // leaseMap asks for a read lease on the result of a lookup of ranges.
 func (f *file) leaseMap(ranges []*wire.BlockRange, current *blockMap) {
 	if f.store.leases.IsEnabled() {
-		f.store.leases.Put(getLeasedObject(f.ID), current.state.Generation, current.listFacts(ranges)...)
+		f.store.leases.Put(getLeasedObject(f.ID), current.state.getLeasedVersion(), current.listFacts(ranges)...)
 	}
 }
 
@@ -112,7 +116,7 @@ func (f *file) callCommit(ctx context.Context, request *wire.CommitRequest) (*wi
 			for _, e := range request.Extents {
 				committed.extents = append(committed.extents, convertExtent(e))
 			}
-			change.Confirm(object, state.Generation, committed.listFacts(written)...)
+			change.Confirm(object, state.getLeasedVersion(), committed.listFacts(written)...)
 		}
 	}
 	return reply, err

@@ -85,7 +85,7 @@ func (t *Tree) fetchExtendedAttributes(ctx context.Context, id format.FileID) (m
 	if err != nil {
 		return nil, nil, err
 	}
-	t.leases.Put(getLeasedObject(id), view.Inode.GetChangeIndex(), newExtendedFact(view.ExtendedAttributes))
+	t.leases.Put(getLeasedObject(id), getLeasedVersion(view.Inode), newExtendedFact(view.ExtendedAttributes))
 	attributes, err := t.openExtendedAttributes(ctx, id, view.ExtendedAttributes)
 	return attributes, view.ExtendedAttributes, err
 }

@@ -47,6 +47,10 @@ type directoryPage struct {
 
 func getLeasedObject(id format.FileID) readlease.Object { return readlease.Object{File: id} }
 
+func getLeasedVersion(inode *wire.Inode) readlease.Version {
+	return readlease.Version{Number: inode.GetChangeIndex()}
+}
+
 func newEntryFact(name string, child format.FileID) readlease.Fact {
 	return readlease.Fact{Key: entryFactKey(name), Value: child, Size: len(name) + 2*format.IDSize}
 }
@@ -69,7 +73,7 @@ func (o openedInode) newFact() readlease.Fact {
 // qualify, because a later command of the same Raft entry can change the inode again, and gives it the same index.
 func (t *Tree) leaseInode(opened openedInode, facts ...readlease.Fact) {
 	if inode := opened.view.Inode; t.leases.IsEnabled() && inode.LinkCount > 0 {
-		t.leases.Put(getLeasedObject(opened.id), inode.ChangeIndex, append(facts, opened.newFact())...)
+		t.leases.Put(getLeasedObject(opened.id), getLeasedVersion(inode), append(facts, opened.newFact())...)
 	}
 }
 
@@ -95,7 +99,7 @@ func (t *Tree) resumeContentsLease(id format.FileID) {
 // leaseEntry records the result of a lookup. directory was read together with it, or is nil.
 func (t *Tree) leaseEntry(directory *wire.Inode, entry entryName, child format.FileID) {
 	if directory != nil {
-		t.leases.Put(getLeasedObject(entry.parent), directory.ChangeIndex, newEntryFact(entry.name, child))
+		t.leases.Put(getLeasedObject(entry.parent), getLeasedVersion(directory), newEntryFact(entry.name, child))
 	}
 }
 
@@ -205,7 +209,7 @@ func (t *Tree) callChange(ctx context.Context, request *wire.ChangeNamespaceRequ
 	for _, changed := range reply.GetChangedInodes() {
 		id, parseErr := format.ParseID[format.FileID](changed.File)
 		if opened, openErr := t.openInode(ctx, id, &wire.InodeView{Inode: changed.Inode}); parseErr == nil && openErr == nil {
-			change.Confirm(getLeasedObject(id), changed.Inode.ChangeIndex, append(newFacts[id], opened.newFact())...)
+			change.Confirm(getLeasedObject(id), getLeasedVersion(changed.Inode), append(newFacts[id], opened.newFact())...)
 			if slices.Equal(changed.File, request.GetCreate().GetFile()) {
 				change.ConfirmNewInode(getLeasedObject(id), changed.LeaseIncarnation)
 			}

@@ -32,6 +32,16 @@ type Object struct {
 	IsContents bool
 }
 
+// Version identifies a state of an object, as in wire.ReadLease.
+type Version struct {
+	// Number is a change index or a generation. StoredBlockCount only falls within one generation.
+	Number, StoredBlockCount uint64
+}
+
+func (v Version) isBefore(other Version) bool {
+	return v.Number < other.Number || v.Number == other.Number && v.StoredBlockCount > other.StoredBlockCount
+}
+
 // Fact is something that holds for one version of an object.
 type Fact struct {
 	// Key is comparable. Value is not nil, and is never modified.
@@ -42,10 +52,11 @@ type Fact struct {
 
 // entry is an object with a lease, or with a request for one.
 type entry struct {
-	token, version uint64
-	isGranted      bool
-	facts          map[any]Fact
-	size           int
+	token     uint64
+	version   Version
+	isGranted bool
+	facts     map[any]Fact
+	size      int
 	// hasOverlappingChanges is set if the last own change began during another.
 	hasOverlappingChanges bool
 }
@@ -128,14 +139,14 @@ func (c *Cache) IsEnabled() bool {
 }
 
 // Put records facts that hold at a version of object. That version need not be current.
-func (c *Cache) Put(object Object, version uint64, facts ...Fact) {
+func (c *Cache) Put(object Object, version Version, facts ...Fact) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.clock == nil || c.changeCounts[object] > 0 {
 		return
 	}
 	e, _ := c.entries.Get(object)
-	if e == nil || e.version < version {
+	if e == nil || e.version.isBefore(version) {
 		c.releaseLease(object)
 		if refused, _ := c.refusals.Peek(object); time.Now().Before(refused.retryTime) {
 			return
@@ -151,7 +162,7 @@ func (c *Cache) Put(object Object, version uint64, facts ...Fact) {
 }
 
 // addEntry adds an entry without a lease, for an object that has none.
-func (c *Cache) addEntry(object Object, version uint64) *entry {
+func (c *Cache) addEntry(object Object, version Version) *entry {
 	e := &entry{token: c.issueNumber(), version: version, facts: map[any]Fact{}, size: objectBytes}
 	c.entries.Add(object, e)
 	c.usedBytes += e.size

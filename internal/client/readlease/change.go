@@ -13,7 +13,7 @@ type Change struct {
 }
 
 type changeResult struct {
-	version uint64
+	version Version
 	facts   []Fact
 }
 
@@ -62,7 +62,7 @@ func (c *Change) addObject(object Object) *entry {
 }
 
 // Confirm records that the request has applied, and has left object at version with facts.
-func (c *Change) Confirm(object Object, version uint64, facts ...Fact) {
+func (c *Change) Confirm(object Object, version Version, facts ...Fact) {
 	if _, isAdded := c.results[object]; isAdded {
 		c.results[object] = &changeResult{version, facts}
 	}
@@ -74,7 +74,7 @@ func (c *Change) RequestNewInode(object Object) {
 	c.cache.mutex.Lock()
 	defer c.cache.mutex.Unlock()
 	c.addObject(object)
-	c.OwnLeases.CreatedInodeToken = c.cache.addEntry(object, 0).token
+	c.OwnLeases.CreatedInodeToken = c.cache.addEntry(object, Version{}).token
 }
 
 // ConfirmNewInode records the answer to RequestNewInode, which is wire.ChangedInode.LeaseIncarnation.
@@ -101,8 +101,11 @@ func (c *Change) End() {
 		if e, ok := cache.entries.Peek(object); result == nil {
 			cache.releaseLease(object)
 		} else if ok {
+			if e.version.isBefore(result.version) {
+				e.version = result.version
+			}
 			// The order of overlapping changes is unknown, because those of one Raft entry give an inode the same version.
-			if e.version = max(e.version, result.version); !e.hasOverlappingChanges {
+			if !e.hasOverlappingChanges {
 				cache.addFacts(e, result.facts)
 			}
 		}

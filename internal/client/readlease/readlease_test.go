@@ -462,6 +462,49 @@ func TestNewLeaderWaitsForNoSuspendedHolder(t *testing.T) {
 	})
 }
 
+func TestNewLeaderDoesNotWaitAgainForDeadHolder(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		first, second, third := f.createLeasedFile(), f.createLeasedFile(), f.createLeasedFile()
+		f.cluster.Net.Pause("holder")
+		f.overwriteFile(first)
+		f.findShardLeader().Crash()
+		duration := f.overwriteFile(second)
+		f.cluster.Net.Resume("holder")
+		require.Less(f, duration, wire.ReadLeaseDuration)
+		for range 4 { // The holder stays active, so it sends no SUSPEND of its own.
+			f.requireContents(third, "old")
+			time.Sleep(time.Second)
+		}
+		f.acquireLeases(func() { f.requireContents(third, "old") })
+		f.overwriteFile(third) // The holder has resumed, so this must recall.
+		for _, id := range []format.FileID{third, second, first} {
+			f.requireContents(id, "new")
+		}
+	})
+}
+
+func TestSweepEndsLeaseOnStoredBlockCount(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		for _, volume := range []*client.Volume{f.holder, f.writer} {
+			id := clienttest.CreateFile(f.T, f.writer, clienttest.NewRandomBytes(1, 5<<20))
+			getStoredBlockCount := func() uint64 {
+				info, err := f.holder.StatContent(f.Context(), id)
+				require.NoError(f, err)
+				return info.StoredBlockCount
+			}
+			if volume == f.holder {
+				f.acquireLeases(func() { getStoredBlockCount() })
+			}
+			require.NoError(f, volume.Truncate(f.Context(), id, 1))
+			for range 10 {
+				getStoredBlockCount()
+				time.Sleep(time.Second)
+			}
+			f.acquireLeases(func() { require.EqualValues(f, 1, getStoredBlockCount()) })
+		}
+	})
+}
+
 func TestLeaderWithoutQuorumRenewsNothing(t *testing.T) {
 	runFixture(t, 1, func(f *fixture) {
 		leader := f.findShardLeader()

@@ -54,7 +54,10 @@ func (s *shard) queueLease(queue *[]*wire.ReadLease, object Object, e *entry) bo
 	if len(*queue) >= maxQueueLength {
 		return false
 	}
-	*queue = append(*queue, &wire.ReadLease{File: object.File[:], IsContents: object.IsContents, Token: e.token, Version: e.version})
+	*queue = append(*queue, &wire.ReadLease{
+		File: object.File[:], IsContents: object.IsContents, Token: e.token,
+		Version: e.version.Number, StoredBlockCount: e.version.StoredBlockCount,
+	})
 	s.isAcquiring = s.isAcquiring || s.volume.Client.StartTask(s.runAcquisitions)
 	return true
 }

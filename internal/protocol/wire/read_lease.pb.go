@@ -86,9 +86,11 @@ type ReadLease struct {
 	// The holder's name for this lease. Its later leases have higher tokens.
 	Token uint64 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
 	// In a request for the lease: the FileState.generation or Inode.change_index that the holder has cached.
-	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// Likewise FileState.stored_block_count, which a sweep lowers without a new generation.
+	StoredBlockCount uint64 `protobuf:"varint,5,opt,name=stored_block_count,json=storedBlockCount,proto3" json:"stored_block_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadLease) Reset() {
@@ -145,6 +147,13 @@ func (x *ReadLease) GetToken() uint64 {
 func (x *ReadLease) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *ReadLease) GetStoredBlockCount() uint64 {
+	if x != nil {
+		return x.StoredBlockCount
 	}
 	return 0
 }
@@ -565,9 +574,11 @@ type RevokeReadLeasesCommand struct {
 	Leases []*ReadLease           `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
 	// The term whose leader has waited for the holder. The command is void in an entry of another term.
 	// If it is 0, nobody has waited, and the command is void unless the holder's record is suspended.
-	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// Unless 0, all of the holder's renewals have run out, and the command also counts as its SUSPEND with this sequence.
+	SuspensionSequence uint64 `protobuf:"varint,4,opt,name=suspension_sequence,json=suspensionSequence,proto3" json:"suspension_sequence,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RevokeReadLeasesCommand) Reset() {
@@ -617,6 +628,13 @@ func (x *RevokeReadLeasesCommand) GetLeases() []*ReadLease {
 func (x *RevokeReadLeasesCommand) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *RevokeReadLeasesCommand) GetSuspensionSequence() uint64 {
+	if x != nil {
+		return x.SuspensionSequence
 	}
 	return 0
 }
@@ -705,13 +723,14 @@ var File_read_lease_proto protoreflect.FileDescriptor
 
 const file_read_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x10read_lease.proto\x12\ablindfs\"p\n" +
+	"\x10read_lease.proto\x12\ablindfs\"\x9e\x01\n" +
 	"\tReadLease\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x1f\n" +
 	"\vis_contents\x18\x02 \x01(\bR\n" +
 	"isContents\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"5\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12,\n" +
+	"\x12stored_block_count\x18\x05 \x01(\x04R\x10storedBlockCount\"5\n" +
 	"\vLeaseHolder\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"\xff\x01\n" +
@@ -746,11 +765,12 @@ const file_read_lease_proto_rawDesc = "" +
 	"\rOwnReadLeases\x12\x1b\n" +
 	"\tholder_id\x18\x01 \x01(\x06R\bholderId\x12\x16\n" +
 	"\x06tokens\x18\x02 \x03(\x04R\x06tokens\x12.\n" +
-	"\x13created_inode_token\x18\x03 \x01(\x04R\x11createdInodeToken\"\x87\x01\n" +
+	"\x13created_inode_token\x18\x03 \x01(\x04R\x11createdInodeToken\"\xb8\x01\n" +
 	"\x17RevokeReadLeasesCommand\x12,\n" +
 	"\x06holder\x18\x01 \x01(\v2\x14.blindfs.LeaseHolderR\x06holder\x12*\n" +
 	"\x06leases\x18\x02 \x03(\v2\x12.blindfs.ReadLeaseR\x06leases\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xc3\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12/\n" +
+	"\x13suspension_sequence\x18\x04 \x01(\x04R\x12suspensionSequence\"\xc3\x01\n" +
 	"\x11LeaseHolderRecord\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vlease_count\x18\x02 \x01(\rR\n" +

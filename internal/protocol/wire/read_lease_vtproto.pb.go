@@ -49,6 +49,11 @@ func (m *ReadLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoredBlockCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredBlockCount))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
@@ -498,6 +503,11 @@ func (m *RevokeReadLeasesCommand) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SuspensionSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspensionSequence))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Term != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
 		i--
@@ -616,6 +626,9 @@ func (m *ReadLease) SizeVT() (n int) {
 	}
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	if m.StoredBlockCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoredBlockCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -788,6 +801,9 @@ func (m *RevokeReadLeasesCommand) SizeVT() (n int) {
 	if m.Term != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
+	if m.SuspensionSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SuspensionSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -934,6 +950,25 @@ func (m *ReadLease) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredBlockCount", wireType)
+			}
+			m.StoredBlockCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoredBlockCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1981,6 +2016,25 @@ func (m *RevokeReadLeasesCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspensionSequence", wireType)
+			}
+			m.SuspensionSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuspensionSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -27,13 +27,13 @@ func (s *shard) newLeaseKeeper() *readlease.Keeper {
 }
 
 // readObjectVersion implements readlease.VersionReader.
-func readObjectVersion(reader kv.Reader, volume format.VolumeID, object readlease.Object) (version uint64, changeTimeNs int64, isLeasable bool) {
+func readObjectVersion(reader kv.Reader, volume format.VolumeID, object readlease.Object) (version readlease.Version, isLeasable bool) {
 	if object.IsContents {
 		state := content.GetState(reader, content.FileKey{Volume: volume, File: object.File})
-		return state.GetGeneration(), state.GetCommitTimeNs(), state != nil
+		return readlease.Version{Number: state.GetGeneration(), StoredBlockCount: state.GetStoredBlockCount(), ChangeTimeNs: state.GetCommitTimeNs()}, state != nil
 	}
 	inode := namespace.FindInode(reader, volume, object.File)
-	return inode.GetChangeIndex(), inode.GetChangeTimeNs(), inode.GetLinkCount() > 0
+	return readlease.Version{Number: inode.GetChangeIndex(), ChangeTimeNs: inode.GetChangeTimeNs()}, inode.GetLinkCount() > 0
 }
 
 // parseLeaseShard is parseShard for a request about read leases.

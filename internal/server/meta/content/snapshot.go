@@ -3,7 +3,6 @@ package content
 // A snapshot keeps a version of a file's state, which pins that generation of its map.
 
 import (
-	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -66,13 +65,23 @@ func (e *editor) preserveState(fence *VolumeFence) {
 // they lost their names.
 // It also fails while one of the files has a read lease.
 func (b *Batch) checkDeletable(keys []FileKey) error {
+	for _, key := range keys {
+		fence := LoadVolumeFence(b.tx, key.Volume)
+		if err := fence.CheckNotFrozen(); err != nil {
+			return err
+		}
+	}
+	return b.checkNotLeased(keys)
+}
+
+// checkNotLeased is readlease.Check for a command that changes the states of several files.
+func (b *Batch) checkNotLeased(keys []FileKey) error {
 	objects := map[format.VolumeID][]readlease.Object{}
 	for _, key := range keys {
 		objects[key.Volume] = append(objects[key.Volume], readlease.Object{File: key.File, IsContents: true})
 	}
 	for _, volume := range slices.Sorted(maps.Keys(objects)) {
-		fence := LoadVolumeFence(b.tx, volume)
-		if err := cmp.Or(fence.CheckNotFrozen(), readlease.Check(b.tx, volume, nil, objects[volume]...)); err != nil {
+		if err := readlease.Check(b.tx, volume, nil, objects[volume]...); err != nil {
 			return err
 		}
 	}

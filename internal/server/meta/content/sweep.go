@@ -51,9 +51,13 @@ func ListSweeps(reader kv.Reader, after FileKey, limit int) []FileKey {
 }
 
 // Sweep applies range tombstones and releases unpinned extents. The files share one step's budget equally.
+// It lowers their stored block counts, so it fails while one of them has a read lease.
 func (b *Batch) Sweep(command *wire.SweepCommand) error {
 	keys, err := ParseFileKeys(command.FileKeys)
 	if err != nil {
+		return err
+	}
+	if err := b.checkNotLeased(keys); err != nil {
 		return err
 	}
 	for _, key := range keys {

@@ -20,9 +20,16 @@ const (
 	maxMissedRevocations = 256
 )
 
-// VersionReader returns the version of an object and when that was committed, in Unix nanoseconds. isLeasable is
-// false if the object can disappear without a Check.
-type VersionReader func(kv.Reader, format.VolumeID, Object) (version uint64, changeTimeNs int64, isLeasable bool)
+// Version is the current state of an object.
+type Version struct {
+	// Number and StoredBlockCount must equal those of a requested wire.ReadLease.
+	Number, StoredBlockCount uint64
+	// ChangeTimeNs is when Number was committed, in Unix nanoseconds.
+	ChangeTimeNs int64
+}
+
+// VersionReader returns the version of an object. isLeasable is false if the object can disappear without a Check.
+type VersionReader func(kv.Reader, format.VolumeID, Object) (version Version, isLeasable bool)
 
 func validateLeases(holder *wire.LeaseHolder, lists ...[]*wire.ReadLease) error {
 	if holder.GetVolume() == 0 || holder.GetId() == 0 {
@@ -47,16 +54,15 @@ func ApplyAcquisition(tx kv.Writer, entry consensus.Entry, readVersion VersionRe
 		return nil, err
 	}
 	e := editHolder(tx, entry, getHolderKey(request.Holder))
-	if request.Sequence > e.record.Sequence {
-		e.record.Sequence, e.record.IsSuspended = request.Sequence, request.IsSuspended
-	}
+	e.setSuspension(request.Sequence, request.IsSuspended)
 	for _, lease := range request.Released {
 		e.removeLease(lease)
 		e.record.Revoked = slices.DeleteFunc(e.record.Revoked, func(revoked *wire.ReadLease) bool { return revoked.Token == lease.Token })
 	}
 	response := &wire.AcquireReadLeasesResponse{Incarnation: e.record.Incarnation}
 	for _, lease := range request.Requested {
-		if version, _, isLeasable := readVersion(tx, e.volume, getObject(lease)); isLeasable && version == lease.Version && e.addLease(lease) {
+		version, isLeasable := readVersion(tx, e.volume, getObject(lease))
+		if isLeasable && version.Number == lease.Version && version.StoredBlockCount == lease.StoredBlockCount && e.addLease(lease) {
 			response.GrantedTokens = append(response.GrantedTokens, lease.Token)
 		}
 	}
@@ -87,6 +93,7 @@ func ApplyRevocation(tx kv.Writer, entry consensus.Entry, command *wire.RevokeRe
 	if command.Term == 0 && !e.record.IsSuspended {
 		return errcode.New(errcode.Conflict, "the lease holder is not suspended")
 	}
+	e.setSuspension(command.SuspensionSequence, true)
 	for _, lease := range command.Leases {
 		if e.removeLease(lease) {
 			e.record.Revoked = append(e.record.Revoked, lease)
@@ -113,6 +120,13 @@ func editHolder(tx kv.Writer, entry consensus.Entry, holder holderKey) *holderEd
 		record = &wire.LeaseHolderRecord{Incarnation: entry.Index}
 	}
 	return &holderEditor{holder, tx, record, CountLeases(tx, holder.volume)}
+}
+
+// setSuspension has no effect if the record has a later sequence.
+func (e *holderEditor) setSuspension(sequence uint64, isSuspended bool) {
+	if sequence > e.record.Sequence {
+		e.record.Sequence, e.record.IsSuspended = sequence, isSuspended
+	}
 }
 
 // splitGrants returns the key of an object's record, the holder's token in it or 0, and the grants of the others.

@@ -27,8 +27,8 @@ func runUpdate(t *testing.T, test func(kv.Writer)) {
 	require.NoError(t, database.Store(1).Update(testEntry.Index, testEntry.Term, test))
 }
 
-func readTestVersion(kv.Reader, format.VolumeID, Object) (uint64, int64, bool) {
-	return currentVersion, 0, true
+func readTestVersion(kv.Reader, format.VolumeID, Object) (Version, bool) {
+	return Version{Number: currentVersion}, true
 }
 
 func newTestLeases(token, version uint64) []*wire.ReadLease {
@@ -64,6 +64,17 @@ func TestDelayedRequestsKeepTheLatestLease(t *testing.T) {
 			t.Errorf("key %x outlives the last lease", key)
 			return true
 		})
+	})
+}
+
+// A sweep can apply between a read and the request for its lease.
+func TestOutdatedStoredBlockCountGetsNoLease(t *testing.T) {
+	runUpdate(t, func(tx kv.Writer) {
+		request := &wire.AcquireReadLeasesRequest{Holder: &wire.LeaseHolder{Volume: testVolume, Id: 1}, Requested: newTestLeases(1, currentVersion)}
+		request.Requested[0].StoredBlockCount++
+		response, err := ApplyAcquisition(tx, testEntry, readTestVersion, request)
+		require.NoError(t, err)
+		require.Empty(t, response.GrantedTokens)
 	})
 }
 

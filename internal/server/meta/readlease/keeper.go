@@ -106,12 +106,12 @@ func (k *Keeper) isContended(term *termState, volume format.VolumeID, object Obj
 	if !wasRecalled || time.Since(recallTime) >= recallRetention {
 		return false
 	}
-	var changeTimeNs int64
+	var version Version
 	_ = k.config.Group.ReadLocal(func(reader kv.Reader) error { // A failure stops the node.
-		_, changeTimeNs, _ = k.config.ReadVersion(reader, volume, object)
+		version, _ = k.config.ReadVersion(reader, volume, object)
 		return nil
 	})
-	return min(time.Since(recallTime), time.Since(time.Unix(0, changeTimeNs)).Abs()) < contentionPeriod
+	return min(time.Since(recallTime), time.Since(time.Unix(0, version.ChangeTimeNs)).Abs()) < contentionPeriod
 }
 
 // Renew serves wire.RenewReadLeases. The caller has checked the feature level.
@@ -133,16 +133,12 @@ func (k *Keeper) Renew(ctx context.Context, request *wire.RenewReadLeasesRequest
 		return &wire.RenewReadLeasesResponse{}, err
 	}
 	// A recall leaves the memory only after it has entered the record, so reading them in this order misses none.
-	recalled, isExtended := term.extendHolder(holder, request.Sequence)
+	recalled, suspensionSequence, isExtended := term.extendHolder(holder, request.Sequence)
 	if !isExtended {
 		return &wire.RenewReadLeasesResponse{IsRefused: true}, nil
 	}
-	record, err := k.readRecord(ctx, term, holder)
-	for err == nil && record != nil && request.SuspensionSequence != 0 && record.Sequence <= request.SuspensionSequence {
-		if err = k.proposeSuspension(ctx, request, false); err == nil {
-			record, err = k.readRecord(ctx, term, holder)
-		}
-	}
+	request.SuspensionSequence = max(request.SuspensionSequence, suspensionSequence)
+	record, err := k.resumeHolder(ctx, term, request)
 	if err != nil {
 		return nil, err
 	}
@@ -153,6 +149,25 @@ func (k *Keeper) Renew(ctx context.Context, request *wire.RenewReadLeasesRequest
 		recalled, isExtended = nil, false
 	}
 	return &wire.RenewReadLeasesResponse{Incarnation: record.GetIncarnation(), Recalled: recalled, IsRefused: !isExtended}, nil
+}
+
+// resumeHolder returns the holder's record, or nil, once it is not suspended and no delayed suspension can apply to it.
+func (k *Keeper) resumeHolder(ctx context.Context, term *termState, request *wire.RenewReadLeasesRequest) (*wire.LeaseHolderRecord, error) {
+	for {
+		record, err := k.readRecord(ctx, term, getHolderKey(request.Holder))
+		if err != nil || record == nil {
+			return nil, err
+		}
+		if record.IsSuspended { // The holder does not know of a suspension by an earlier leader.
+			request.SuspensionSequence = max(request.SuspensionSequence, record.Sequence)
+		}
+		if request.SuspensionSequence == 0 || record.Sequence > request.SuspensionSequence {
+			return record, nil
+		}
+		if err := k.proposeSuspension(ctx, request, false); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // proposeSuspension records whether the holder is suspended as of request.
@@ -211,28 +226,35 @@ func (k *Keeper) Recall(ctx context.Context, conflict *ConflictError) error {
 // endLeases waits until the holder has released leases, or revokes them once it cannot use them. It can also return
 // when the holder suspends, so the caller must look again.
 func (k *Keeper) endLeases(term *termState, holder holderKey, leases []*wire.ReadLease) error {
-	revokeLeases := func(termNumber uint64) error {
-		command := &wire.RevokeReadLeasesCommand{Holder: &wire.LeaseHolder{Volume: uint64(holder.volume), Id: holder.id}, Leases: leases, Term: termNumber}
-		err := k.config.ProposeRevocation(term.lifetime, command)
+	revokeLeases := func(termNumber, suspensionSequence uint64) error {
+		err := k.config.ProposeRevocation(term.lifetime, &wire.RevokeReadLeasesCommand{
+			Holder: &wire.LeaseHolder{Volume: uint64(holder.volume), Id: holder.id},
+			Leases: leases, Term: termNumber, SuspensionSequence: suspensionSequence,
+		})
 		if err == nil {
 			term.finishRecalls(holder, leases)
 		}
 		return err
 	}
-	var isSuspended bool
+	var record *wire.LeaseHolderRecord
 	_ = k.config.Group.ReadLocal(func(reader kv.Reader) error { // A failure stops the node.
-		isSuspended = holder.loadRecord(reader).GetIsSuspended()
+		record = holder.loadRecord(reader)
 		return nil
 	})
-	if isSuspended {
-		if err := revokeLeases(0); !errors.Is(err, errcode.Conflict) {
+	if record.GetIsSuspended() {
+		if err := revokeLeases(0, 0); !errors.Is(err, errcode.Conflict) {
 			return err
 		}
 	}
 	if hasExpired, err := term.recallLeases(holder, leases); !hasExpired || err != nil {
 		return err
 	}
-	return revokeLeases(term.number)
+	// A holder that has stopped renewing is recorded as suspended, so that no later leader waits for it again.
+	if sequence := record.GetSequence() + 1; term.beginSuspension(holder, sequence) {
+		defer term.endSuspension(holder)
+		return revokeLeases(term.number, sequence)
+	}
+	return revokeLeases(term.number, 0)
 }
 
 // SuspendVolumes calls change while no lease in volumes is usable. Afterwards each holder must renew, and so

@@ -45,6 +45,9 @@ type holderState struct {
 	// sequence is the highest of any renewal.
 	sequence        uint64
 	suspensionCount int
+	// suspensionSequence is the highest of any suspension that this leader has begun on the holder's behalf.
+	suspensionSequence     uint64
+	pendingSuspensionCount int
 	// recalls has, by token, the recalled leases that are neither released nor revoked.
 	recalls map[uint64]*wire.ReadLease
 	// changed is closed and replaced after each event that a call may wait for.
@@ -90,15 +93,34 @@ func (t *termState) admitHolder(key holderKey) error {
 	return nil
 }
 
-// extendHolder records a renewal, unless the volume is suspended. The reply must deliver recalled.
-func (t *termState) extendHolder(key holderKey, sequence uint64) (recalled []*wire.ReadLease, isExtended bool) {
+// extendHolder records a renewal, unless the volume is suspended. The reply must deliver recalled, and wait until
+// the holder's record is past suspensionSequence.
+func (t *termState) extendHolder(key holderKey, sequence uint64) (recalled []*wire.ReadLease, suspensionSequence uint64, isExtended bool) {
 	holder := t.lockHolder(key)
 	defer t.mutex.Unlock()
 	if slices.Contains(t.suspendedVolumes, key.volume) {
-		return nil, false
+		return nil, 0, false
 	}
 	holder.expiry, holder.sequence = t.getAge()+wire.ReadLeaseDuration, max(holder.sequence, sequence)
-	return slices.Collect(maps.Values(holder.recalls)), true
+	return slices.Collect(maps.Values(holder.recalls)), holder.suspensionSequence, true
+}
+
+// beginSuspension reports whether all renewals of the holder have run out, those of earlier terms included. The
+// caller may then propose a suspension with sequence in this term, and calls endSuspension afterwards.
+func (t *termState) beginSuspension(key holderKey, sequence uint64) bool {
+	holder := t.lockHolder(key)
+	defer t.mutex.Unlock()
+	if t.getAge() < max(holder.expiry, wire.ReadLeaseDuration) {
+		return false
+	}
+	holder.suspensionSequence = max(holder.suspensionSequence, sequence)
+	holder.pendingSuspensionCount++
+	return true
+}
+
+func (t *termState) endSuspension(key holderKey) {
+	t.lockHolder(key).pendingSuspensionCount--
+	t.mutex.Unlock()
 }
 
 func (t *termState) suspendHolder(key holderKey, sequence uint64, isClosing bool) {
@@ -217,6 +239,6 @@ func (t *termState) forgetAbandonedHolders() {
 	defer t.mutex.Unlock()
 	age := t.getAge()
 	maps.DeleteFunc(t.holders, func(_ holderKey, holder *holderState) bool {
-		return max(holder.retentionEnd, holder.expiry) <= age && len(holder.recalls) == 0
+		return max(holder.retentionEnd, holder.expiry) <= age && len(holder.recalls) == 0 && holder.pendingSuspensionCount == 0
 	})
 }
