@@ -29,7 +29,7 @@ func TestLocalDirectoryGivesNoWrongResult(t *testing.T) {
 
 func TestLostWriteAndFailedCheckAreCounted(t *testing.T) {
 	r := newLocalRunner(t, io.Discard)
-	require.NoError(t, r.withJobFiles("file", 2, blockSize, func(files []jobFile) error {
+	require.NoError(t, r.withJobFiles(2, blockSize, func(files []jobFile) error {
 		files[0].expected[0]++
 		return nil
 	}))

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -27,11 +28,15 @@ type jobFile struct {
 }
 
 // withJobFiles calls measure with a new file for each job, and then verifies their expected contents.
-func (r *runner) withJobFiles(prefix string, jobCount, size int, measure func([]jobFile) error) error {
+func (r *runner) withJobFiles(jobCount, size int, measure func([]jobFile) error) error {
 	files := make([]jobFile, jobCount)
 	err := runJobs(jobCount, func(jobIndex int) (err error) {
 		file := &files[jobIndex]
-		file.name, file.expected = fmt.Sprint(prefix, "-", jobIndex), newRandomBytes(size)
+		// The kernel creates one file at a time in each directory.
+		file.name, file.expected = fmt.Sprint(jobIndex/8, "/", jobIndex), newRandomBytes(size)
+		if err = os.MkdirAll(filepath.Dir(r.getReferencePath(file.name)), 0o755); err != nil {
+			return err
+		}
 		if err = writeDurably(r.getReferencePath(file.name), file.expected); err == nil {
 			file.File, err = os.OpenFile(r.getJobPath(jobIndex, file.name), os.O_RDWR, 0)
 		}
@@ -42,7 +47,7 @@ func (r *runner) withJobFiles(prefix string, jobCount, size int, measure func([]
 	}
 	return errors.Join(err, runJobs(jobCount, func(jobIndex int) error {
 		file := files[jobIndex]
-		return errors.Join(file.Close(), r.verifyFile(file.name, file.expected), os.Remove(r.getReferencePath(file.name)))
+		return errors.Join(file.Close(), r.verifyFile(file.name, file.expected), os.Truncate(r.getReferencePath(file.name), 0))
 	}))
 }
 
@@ -57,7 +62,7 @@ func syncData(file *os.File) error {
 
 // measureSmallWrites writes 1,000 bytes at odd random offsets, each followed by fdatasync.
 func (r *runner) measureSmallWrites(name string, jobCount int) error {
-	return r.withJobFiles(name, jobCount, r.fileMiB*mebibyte, func(files []jobFile) error {
+	return r.withJobFiles(jobCount, r.fileMiB*mebibyte, func(files []jobFile) error {
 		latencies, err := r.measureRate(name, "writes/s", jobCount, func(jobIndex, _ int) error {
 			file, data := files[jobIndex], newRandomBytes(1000)
 			offset := rand.IntN(len(file.expected)-len(data)) | 1
@@ -74,7 +79,7 @@ func (r *runner) measureSmallWrites(name string, jobCount int) error {
 
 // measureRandomReads reads blocks in random order, each at most once.
 func (r *runner) measureRandomReads() error {
-	return r.withJobFiles("W3", parallelJobCount, r.fileMiB*mebibyte, func(files []jobFile) error {
+	return r.withJobFiles(parallelJobCount, r.fileMiB*mebibyte, func(files []jobFile) error {
 		for _, file := range files {
 			if err := unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM); err != nil {
 				return err
@@ -123,9 +128,12 @@ func (r *runner) measureLargeFile() error {
 // measureSharedAppends appends records to one file, each followed by fdatasync. Every record must then appear once.
 func (r *runner) measureSharedAppends() error {
 	const jobCount, recordSize = 32, 200
+	if err := writeDurably(r.getReferencePath("W5"), nil); err != nil {
+		return err
+	}
 	files, records := make([]*os.File, jobCount), make([][][]byte, jobCount)
 	err := runJobs(jobCount, func(jobIndex int) (err error) {
-		files[jobIndex], err = os.OpenFile(r.getJobPath(jobIndex, "W5"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+		files[jobIndex], err = os.OpenFile(r.getJobPath(jobIndex, "W5"), os.O_WRONLY|os.O_APPEND, 0)
 		return err
 	})
 	if err == nil {
@@ -154,7 +162,7 @@ func (r *runner) measureSharedAppends() error {
 // measureTruncates truncates to an unaligned length, extends by 8 KiB and calls fsync.
 func (r *runner) measureTruncates() error {
 	const extension = 8192
-	return r.withJobFiles("W6", 1, mebibyte, func(files []jobFile) error {
+	return r.withJobFiles(1, mebibyte, func(files []jobFile) error {
 		file := &files[0]
 		_, err := r.measureRate("W6", "operations/s", 1, func(_, _ int) error {
 			length := (mebibyte - extension + rand.IntN(blockSize)) | 1
