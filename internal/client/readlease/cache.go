@@ -18,7 +18,7 @@ import (
 const (
 	// capacityBytes bounds a Cache, and idleCapacityBytes is what Trim keeps. A file takes about 2 KiB.
 	capacityBytes     = 48 << 20
-	idleCapacityBytes = 12 << 20
+	idleCapacityBytes = 4 << 20
 	// objectBytes and factBytes are the cache's own memory per object and per fact.
 	objectBytes = 512
 	factBytes   = 64

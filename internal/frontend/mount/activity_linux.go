@@ -1,10 +1,10 @@
 package mount
 
 import (
-	"context"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +18,12 @@ const idleInterval = 10 * time.Second
 // minReleasedBytes is how much an idle mount allocates between two releases of memory. Background
 // defragmentation allocates long after the last request.
 const minReleasedBytes = 4 << 20
+
+// trimDelay lets the kernel forget the pruned nodes, and the shards take the released leases.
+const trimDelay = 2 * time.Second
+
+// nodesPerPrune is the number of node IDs in one FUSE_NOTIFY_PRUNE.
+const nodesPerPrune = 4096
 
 // The opcodes in linux/fuse.h of frequent requests that change nothing.
 const (
@@ -43,18 +49,33 @@ func (m *activityMonitor) recordRequest(opcode uint32, target *node) {
 	}
 }
 
-// releaseMemoryWhenIdle runs until ctx ends. The Go runtime alone would take minutes to shrink the heap.
-func (m *activityMonitor) releaseMemoryWhenIdle(ctx context.Context, trimCaches func()) {
+// releaseMemoryWhenIdle runs for the lifetime of the mount. The Go runtime alone would take minutes to shrink the heap.
+func (f *fileSystem) releaseMemoryWhenIdle(buffers *bufferPool) {
 	var previousCount, allocatedAtRelease uint64
-	for range periodic.Ticks(ctx, idleInterval) {
-		count := m.requestCount.Load()
+	for range periodic.Ticks(f.lifetime, idleInterval) {
+		count := f.activity.requestCount.Load()
 		if count == previousCount && getAllocatedBytes() >= allocatedAtRelease+minReleasedBytes {
-			trimCaches()
+			f.pruneNodes()
+			f.volume.TrimCaches()
+			f.prefetcher.ClearHistory()
+			if f.entries != nil {
+				f.entries.Purge()
+			}
+			_ = periodic.Sleep(f.lifetime, trimDelay)
+			buffers.releasePages()
 			runtime.GC() // A sync.Pool keeps its items through one collection.
 			debug.FreeOSMemory()
 			allocatedAtRelease = getAllocatedBytes()
 		}
 		previousCount = count
+	}
+}
+
+// pruneNodes asks the kernel to forget the inodes that no process uses. It revalidates each on every use, so they save
+// nothing. Before FUSE 7.45 this fails, and the kernel forgets them only under memory pressure.
+func (f *fileSystem) pruneNodes() {
+	for nodeIDs := range slices.Chunk(f.nodes.listNodeIDs(), nodesPerPrune) {
+		f.kernel.PruneNotify(nodeIDs)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -40,15 +39,13 @@ type requestLoop struct {
 	logger   *slog.Logger
 	// cancelRequests ends the requests in progress.
 	cancelRequests func()
-	// buffers have room for a request and its reply, of which at most one is large.
-	buffers     sync.Pool
-	workers     errgroup.Group
-	readerCount atomic.Int32
+	buffers        *bufferPool
+	workers        errgroup.Group
+	readerCount    atomic.Int32
 }
 
-func newRequestLoop(device *fuseDevice, handler fuse.RawFileSystem, options *fuse.MountOptions, logger *slog.Logger, cancelRequests func()) *requestLoop {
-	l := &requestLoop{protocol: fuse.NewProtocolServer(handler, options), device: device, logger: logger, cancelRequests: cancelRequests}
-	l.buffers.New = func() any { return new(make([]byte, options.MaxWrite+2*maxHeaderSize)) }
+func newRequestLoop(device *fuseDevice, handler fuse.RawFileSystem, options *fuse.MountOptions, buffers *bufferPool, logger *slog.Logger, cancelRequests func()) *requestLoop {
+	l := &requestLoop{protocol: fuse.NewProtocolServer(handler, options), device: device, buffers: buffers, logger: logger, cancelRequests: cancelRequests}
 	l.workers.SetLimit(maxRequestMemory / options.MaxWrite)
 	return l
 }
@@ -71,17 +68,20 @@ func (l *requestLoop) run(initRequest *fuse.InitIn) error {
 
 // runWorker answers requests until a read fails, or enough other workers are idle.
 func (l *requestLoop) runWorker() error {
-	buffer := l.buffers.Get().(*[]byte)
-	defer l.buffers.Put(buffer)
+	buffer, err := l.buffers.getBuffer()
+	if err != nil {
+		return err
+	}
+	defer l.buffers.putBuffer(buffer)
 	for limit := int32(min(runtime.GOMAXPROCS(0)+1, maxReaderCount)); l.readerCount.Load() < limit; {
 		l.readerCount.Add(1)
-		size, err := l.device.readRequest((*buffer)[:len(*buffer)-maxHeaderSize])
+		size, err := l.device.readRequest(buffer[:len(buffer)-maxHeaderSize])
 		isLastReader := l.readerCount.Add(-1) == 0
 		if err != nil {
 			l.cancelRequests()
 			return err
 		}
-		request, header := (*buffer)[:size], (*fuse.InHeader)(unsafe.Pointer(&(*buffer)[0]))
+		request, header := buffer[:size], (*fuse.InHeader)(unsafe.Pointer(&buffer[0]))
 		// No caller waits for a FORGET, so a burst of them would start every worker.
 		if isLastReader && header.Opcode != opcodeForget && header.Opcode != opcodeBatchForget {
 			l.workers.TryGo(l.runWorker)
@@ -90,7 +90,7 @@ func (l *requestLoop) runWorker() error {
 			header.NodeId = secondRootID
 		}
 		// ENOENT means that the kernel no longer waits for the reply.
-		if err := l.answerRequest(request, (*buffer)[(size+7)&^7:]); err != nil && !errors.Is(err, unix.ENOENT) {
+		if err := l.answerRequest(request, buffer[(size+7)&^7:]); err != nil && !errors.Is(err, unix.ENOENT) {
 			l.logger.Error("reply failed", "opcode", header.Opcode, "error", err)
 		}
 	}

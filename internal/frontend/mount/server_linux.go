@@ -129,8 +129,10 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	f.kernel, f.prober = s.fuse, s.prober
 	s.prober.device, err = openFuseDevice(earlierDescriptors)
 	f.lifetime, s.endLifetime = context.WithCancel(context.Background())
-	go f.activity.releaseMemoryWhenIdle(f.lifetime, volume.TrimCaches)
-	go s.answerRequests(handler, mountOptions)
+	// A buffer has room for a request and its reply, of which at most one is large.
+	buffers := &bufferPool{size: mountOptions.MaxWrite + 2*maxHeaderSize}
+	go f.releaseMemoryWhenIdle(buffers)
+	go s.answerRequests(handler, mountOptions, buffers)
 	var connectionID uint32
 	if err == nil {
 		connectionID, err = s.prober.cacheDirectory()
@@ -149,7 +151,7 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 }
 
 // answerRequests closes s.stopped once the connection has ended.
-func (s *Server) answerRequests(handler fuse.RawFileSystem, options *fuse.MountOptions) {
+func (s *Server) answerRequests(handler fuse.RawFileSystem, options *fuse.MountOptions, buffers *bufferPool) {
 	defer close(s.stopped)
 	defer s.fuse.Serve() // Unmount waits until go-fuse's own loop has seen the end.
 	device := s.prober.device
@@ -157,7 +159,7 @@ func (s *Server) answerRequests(handler fuse.RawFileSystem, options *fuse.MountO
 		return
 	}
 	defer device.file.Close()
-	if err := newRequestLoop(device, handler, options, s.logger, s.endLifetime).run(s.fuse.KernelSettings()); err != nil {
+	if err := newRequestLoop(device, handler, options, buffers, s.logger, s.endLifetime).run(s.fuse.KernelSettings()); err != nil {
 		s.logger.Error("reading requests failed", "error", err)
 	}
 }

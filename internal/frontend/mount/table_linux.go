@@ -2,6 +2,8 @@ package mount
 
 import (
 	"io/fs"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -94,6 +96,16 @@ func (t *nodeTable) find(id format.FileID) *node {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.byFileID[id]
+}
+
+// listNodeIDs returns the newest nodes first, so children usually precede their parents.
+func (t *nodeTable) listNodeIDs() []uint64 {
+	t.mutex.RLock()
+	nodeIDs := slices.Collect(maps.Keys(t.byNodeID))
+	t.mutex.RUnlock()
+	slices.Sort(nodeIDs)
+	slices.Reverse(nodeIDs)
+	return nodeIDs
 }
 
 // add fills out with an entry, and counts the kernel's reference to its node.

@@ -125,6 +125,14 @@ func (p *Prefetcher) WaitForPrefetch(ctx context.Context, id format.FileID) {
 	}
 }
 
+// ClearHistory frees the record of past walks, for a client that has become idle.
+func (p *Prefetcher) ClearHistory() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.directories.Purge()
+	p.unreadFiles.Purge()
+}
+
 func isRecent(stepTime time.Time) bool { return time.Since(stepTime) < maxStepInterval }
 
 func (p *Prefetcher) addDirectory(id format.FileID, entries []namespace.PositionedEntry) *directory {
