@@ -65,7 +65,7 @@ install -d -o nobody "$output_directory/home"
 for_each_run measure_system lan 5 --file-mib 2 --large-file-mib 128 --packages 10 --transactions 20
 # At 30 ms the programs only wait for the network, some for minutes, so all of their runs overlap.
 for_each_run start_measurement 30ms 2 --workloads calls,vim,tree,sqlite --packages 3 --transactions 5
-for_each_run measure_system 30ms 5 --workloads W1,W2,W3,W4,W5,W6,W7 --file-mib 1 --large-file-mib 32
+for_each_run measure_system 30ms 5 --workloads W1,W2,W3,W4,W6,W7 --file-mib 1 --large-file-mib 32
 wait
 for network in lan 30ms; do
   mountbench report "${systems[@]}" <"$output_directory/$network.jsonl" | tee "$output_directory/$network.md"
