@@ -74,7 +74,7 @@ func (f *fileSystem) releaseMemoryWhenIdle(buffers *bufferPool) {
 // pruneNodes asks the kernel to forget the inodes that no process uses. It revalidates each on every use, so they save
 // nothing. Before FUSE 7.45 this fails, and the kernel forgets them only under memory pressure.
 func (f *fileSystem) pruneNodes() {
-	for nodeIDs := range slices.Chunk(f.nodes.listNodeIDs(), nodesPerPrune) {
+	for nodeIDs := range slices.Chunk(f.nodes.listPrunableNodeIDs(), nodesPerPrune) {
 		f.kernel.PruneNotify(nodeIDs)
 	}
 }

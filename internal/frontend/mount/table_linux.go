@@ -2,7 +2,6 @@ package mount
 
 import (
 	"io/fs"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,9 +29,10 @@ type node struct {
 	lastAppend     atomic.Pointer[appendPart]
 	// hasLostCapability is set from the kernel's removal of capabilityAttribute until the SETATTR of the same call.
 	hasLostCapability atomic.Bool
-	// dentries and lookupCount are guarded by nodeTable.mutex.
+	// dentries, lookupCount and wasProbed are guarded by nodeTable.mutex.
 	dentries          []*dentry
 	lookupCount       uint64
+	wasProbed         bool
 	lastSeen          atomic.Pointer[nodeAttributes]
 	changes           changeRecord
 	kernel            kernelInode
@@ -98,10 +98,15 @@ func (t *nodeTable) find(id format.FileID) *node {
 	return t.byFileID[id]
 }
 
-// listNodeIDs returns the newest nodes first, so children usually precede their parents.
-func (t *nodeTable) listNodeIDs() []uint64 {
+// listPrunableNodeIDs returns the newest nodes first, so children usually precede their parents. It leaves out probed
+// nodes, because the kernel would prune the probes' directory with its last child.
+func (t *nodeTable) listPrunableNodeIDs() (nodeIDs []uint64) {
 	t.mutex.RLock()
-	nodeIDs := slices.Collect(maps.Keys(t.byNodeID))
+	for nodeID, n := range t.byNodeID {
+		if !n.wasProbed {
+			nodeIDs = append(nodeIDs, nodeID)
+		}
+	}
 	t.mutex.RUnlock()
 	slices.Sort(nodeIDs)
 	slices.Reverse(nodeIDs)
@@ -144,6 +149,7 @@ func (t *nodeTable) addReference(n *node, out *fuse.EntryOut) bool {
 		return false
 	}
 	n.lookupCount++
+	n.wasProbed = true
 	out.NodeId, out.Attr = n.nodeID, n.getProbeAttributes()
 	return true
 }
