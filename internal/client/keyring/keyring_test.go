@@ -373,7 +373,13 @@ func FuzzParseKeys(f *testing.F) {
 	f.Add(identity.Marshal())
 	f.Add([]byte(identity.Recipient().String()))
 	f.Add([]byte(identity.VerifyingKey().String()))
+	f.Add([]byte(Fingerprint{1, 2, 3}.String()))
 	f.Fuzz(func(t *testing.T, text []byte) {
+		if parsed, err := ParseFingerprint(string(text)); err == nil {
+			reparsed, err := ParseFingerprint(parsed.String())
+			require.NoError(t, err)
+			require.Equal(t, parsed, reparsed)
+		}
 		if parsed, err := ParseIdentity(text); err == nil {
 			require.Contains(t, string(text), parsed.decryptionKey.String())
 		}
