@@ -82,7 +82,7 @@ No real program is known to do that, but a default may give no wrong answer, so 
 
 ## Programs
 
-[The manual](../docs/mount-performance.md#path-lookups) has the times at 30 ms. Before the entry cache, `--allow-other` took 49.8 s for
+At 30 ms, with a tree of 102 files and before the entry cache, `--allow-other` took 49.8 s for
 `cp -r` in, 35.9 s for `ls -lR`, 230 s for `git clone` and 46.5 s for `git status`, which is 1.3 to 1.5 times as long.
 
 With the option, a `stat` or `open` takes one round trip, and
