@@ -308,3 +308,38 @@ Seen and not changed:
 - **Two failed storage servers stalled some calls for 24 s**, until the first was evicted. About two of the 2,048 groups would have had both, and so no quorum.
 - **The log fell 4.6, 5.9 and 7.8 s behind** in three of four open-loop runs, each time within the first 30 s, and then caught up. Clients were still opening connections then, but I did not
   confirm that as the cause. On 40 servers at 20,000/s it stayed within 1.5 s, with faults.
+
+## The third 30-minute run
+
+[Scale](../docs/scale.md#30-minutes-with-faults) has its figures. It followed the changes in [packets per mutation](packets.md), after which the log had stayed within 0.7 s beside a closed loop on 40 storage servers.
+Those short runs did not predict the long one. The machines' steal time changed by tens of percent within minutes, so choosing them beforehand helped little.
+
+### The log's collapse
+
+When a metadata server hung, the log's leader took a third shard and retransmitted 2,100 segments/s. Within 6 s the log fell to about 10 appends/s, and stayed there for 200 s after the leader had recovered.
+Its clients moved 3 MB/s instead of 19, so their submissions no longer carried operations. An append may be [sealed for four combiners](length-oracle.md), and must then be committed by its own client.
+2,000 such commits take 200 s. In a second soon after they had drained, the log made 9,467 appends.
+
+So the log still has a second state, which four changes of the combiner in a row suffice to enter. Two short runs with a hung leader did not reproduce it, nor did 15% packet loss.
+30% loss each way at a round trip of 120 ms, for 15 s, did. The leader's trace showed two causes:
+
+- **Leases expire in a row**, 1 to 4 s apart. Each expiry makes 2,000 clients submit again, which delays the next combiner.
+- **The combiner releases its term** with a batch outstanding. From the code: it repeats a commit whose reply is slow, the leader has granted the next lease by then and redirects the copy, and the combiner takes that for a failure.
+
+I tried a fix for both. After the lease of a queue of 256 or more has expired, leases last 5 s for the next 30 s. And a repeated commit gets its result and the next batch. Three alternating runs each,
+with 2,000 clients on 3 metadata and 3 storage servers; the two parts were not measured separately:
+
+| | Combiners that ended | The log |
+| --- | --- | --- |
+| Without the fix | 0 / 5 / 8 | No result / collapsed / collapsed |
+| With it | 1 / 0 / 0 | Caught up in 8 s / no result / caught up in 12 s |
+
+The runs without a result exceeded my script's timeout. The fix makes the collapse rarer, and does not remove it: four changes of the leader would also cause it. It was not run on 80 servers.
+
+### Seen and not changed
+
+- **Every client fetches the whole placement map** when a storage server is marked as down or up. That adds up to 18 MB/s to each metadata server's 27, for 3 s. A reply with only the changes would avoid it.
+- **Forwarding to a leader that no client reaches** did not carry its two shards at this rate. The leader should hand them over.
+- **A server that refuses a connection for its limit only closes it**, so the client reports `EOF`. I inferred that this stopped 9,000 of 18,900 clients; the servers' logs were lost.
+- **Raft's messages per mutation rise with the servers**: 0.5 with 5 and 1.1 to 1.4 with 15, because fewer groups share each pair.
+- **`/metrics` on the cluster group's leader took 3 s** while a storage machine was gone.
