@@ -203,7 +203,7 @@ func (c *Coordinator) finishLease(key content.FileKey, held *lease, response *wi
 			// The holder repeats the commit. A successor would meet the same refusal, and each change of the holder
 			// costs the operations one of their few attempts.
 			held.isCommitting = false
-			held.timer.Reset(LeaseTimeout)
+			held.timer.Reset(q.getLeaseTimeout())
 			return
 		case status == wire.CommitResponse_COMMITTED || status == wire.CommitResponse_DUPLICATE:
 			q.endLease(held, leaseCommitted)
@@ -262,7 +262,7 @@ func (c *Coordinator) UpdateLease(request *wire.LeaseRequest) error {
 		case request.Release:
 			q.endLease(held, leaseFailed)
 		default:
-			held.timer.Reset(LeaseTimeout)
+			held.timer.Reset(q.getLeaseTimeout())
 			q.clearOverdue()
 		}
 	})

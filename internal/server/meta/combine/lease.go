@@ -90,7 +90,7 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 // startLease sets the queue's lease to a new one that has no holder yet.
 func (q *queue) startLease(current *wire.LookupResponse) *lease {
 	granted := &lease{grant: &wire.Grant{Lease: rand.Uint64() | 1, Current: current}, grantedAt: time.Now()}
-	granted.timer = time.AfterFunc(LeaseTimeout, func() {
+	granted.timer = time.AfterFunc(q.getLeaseTimeout(), func() {
 		q.coordinator.updateQueue(q.key, false, func(q *queue) {
 			if q.lease == granted && !granted.isCommitting {
 				q.recallWaiters()

@@ -43,6 +43,8 @@ type queue struct {
 	isLeaseOverdue bool
 	// recallTimer is not nil from a recall until a client has submitted again.
 	recallTimer *time.Timer
+	// longQueueExpiredAt is when a lease last expired with at least longQueueLength entries.
+	longQueueExpiredAt time.Time
 }
 
 func (q *queue) isIdle() bool {

@@ -2,8 +2,25 @@ package combine
 
 import "time"
 
-// recallTimeout is how long a queue keeps its entries if no client answers a recall.
-const recallTimeout = 8 * time.Second
+const (
+	// recallTimeout is how long a queue keeps its entries if no client answers a recall.
+	recallTimeout = 8 * time.Second
+
+	// When the lease of a long queue expires, all its clients submit again at once, which can delay the next
+	// combiner as much. After a few expiries they have no sealed copies left, and must commit one at a time.
+	// So leases then last for extendedLeaseTimeout, during extensionPeriod (journal/scale.md).
+	longQueueLength      = 256
+	extendedLeaseTimeout = 5 * time.Second
+	extensionPeriod      = 30 * time.Second
+)
+
+// getLeaseTimeout returns how long a lease lasts without a renewal.
+func (q *queue) getLeaseTimeout() time.Duration {
+	if time.Since(q.longQueueExpiredAt) < extensionPeriod {
+		return extendedLeaseTimeout
+	}
+	return LeaseTimeout
+}
 
 // recallWaiters marks the lease as overdue and asks the waiting clients to submit again. They keep their
 // positions. The silence may be the leader's own delay, which then holds up their submissions as long as
@@ -37,6 +54,9 @@ func (q *queue) observeSubmission(submitted *entry) {
 	if !q.isLeaseOverdue {
 		q.stopRecallTimer()
 	} else if old := q.entries[submitted.getSlot()]; old != nil && old.recall == q.recall {
+		if len(q.entries) >= longQueueLength {
+			q.longQueueExpiredAt = time.Now()
+		}
 		q.answerAll(nil)
 	}
 }
