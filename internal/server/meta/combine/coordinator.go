@@ -174,8 +174,12 @@ func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest, re
 	finish, admitted = reply, len(request.Combined) == 0
 	isDirectEdge := request.Edge != nil && !request.Create
 	c.updateQueue(key, isDirectEdge, func(q *queue) {
-		switch held := q.lease; {
-		case held != nil && held.grant.Lease == request.Lease && held.covers(request.Combined):
+		switch held, committed := q.lease, q.committedLease; {
+		case committed.allowsCommit(request):
+			// A client repeats a commit whose reply is slow. The slot table answers it, where a redirection would end the term.
+			admitted = true
+			finish = func(response *wire.CommitResponse, err error) { go c.finishLease(key, committed, response, err, reply) }
+		case held.allowsCommit(request):
 			admitted, held.isCommitting, held.duration = true, true, time.Since(held.grantedAt)
 			q.clearOverdue()
 			// Waking a batch of waiters would delay the shard's apply loop.

@@ -42,6 +42,11 @@ func (l *lease) isNamedBy(request *wire.LeaseRequest) bool {
 	return request.Lease == l.grant.Lease || l.combinerID != 0 && request.CombinerId == l.combinerID
 }
 
+// allowsCommit reports whether request is a commit under l, which may be nil.
+func (l *lease) allowsCommit(request *wire.CommitRequest) bool {
+	return l != nil && l.grant.Lease == request.Lease && l.covers(request.Combined)
+}
+
 // covers reports whether the combined operations are a subsequence of the lease's batch.
 func (l *lease) covers(combined []*wire.CombinedOperation) bool {
 	for _, e := range l.batch {
@@ -126,7 +131,7 @@ func (q *queue) endLease(ended *lease, result leaseResult) {
 	q.lease = nil
 	q.clearOverdue()
 	if result == leaseCommitted {
-		q.committedAt = time.Now()
+		q.committedLease, q.committedAt = ended, time.Now()
 		if q.hasCombiner(ended.combinerID) {
 			if q.combiner.recordCommit(ended); q.isTermOver() {
 				q.retireCombiner()

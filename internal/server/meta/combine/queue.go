@@ -24,6 +24,8 @@ type queue struct {
 	// waiting is in FIFO order. It can hold answered entries, which dispatchBatch skips.
 	waiting []*entry
 	lease   *lease
+	// committedLease is the last lease that ended with a commit.
+	committedLease *lease
 	// combiner is nil while no queued operation can be combined.
 	combiner *combiner
 	// preemptedAt is when a nearer client last replaced a combiner.
