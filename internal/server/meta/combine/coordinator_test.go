@@ -2,6 +2,7 @@ package combine
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -32,4 +33,25 @@ func TestLeaseOutlastsACommitThatItsHolderRepeats(t *testing.T) {
 		<-replied
 		assert.Equal(t, test.isRepeated, c.getQueue(key, false) != nil, name)
 	}
+}
+
+func TestRepeatedCommitGetsTheNextBatch(t *testing.T) {
+	c, key, next := NewCoordinator(content.Shard{}, nil), content.FileKey{}, &wire.Grant{}
+	queued := newEntry(newSubmission(1, nil))
+	request := &wire.CommitRequest{Combined: []*wire.CombinedOperation{{Operation: queued.request.Queued.Operation}}}
+	c.updateQueue(key, true, func(q *queue) {
+		q.directCommitCount = 1 // The test grants the leases itself.
+		require.True(t, offerCandidate(q, time.Millisecond))
+		committed := q.startLease(nil)
+		committed.batch, request.Lease = []*entry{queued}, committed.grant.Lease
+		q.endLease(committed, leaseCommitted)
+		granted := q.startLease(nil)
+		granted.combinerID, next = q.combiner.id, granted.grant
+		committed.combinerID = q.combiner.id
+	})
+	replies := make(chan *wire.CommitResponse)
+	finish, admitted := c.Admit(key, request, func(response *wire.CommitResponse, _ error) { replies <- response })
+	require.True(t, admitted)
+	finish(&wire.CommitResponse{Status: wire.CommitResponse_DUPLICATE}, nil)
+	require.Same(t, next, (<-replies).Next)
 }
