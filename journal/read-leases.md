@@ -74,6 +74,20 @@ Each ran against 24 seeds of `TestLeaseSeeds`. The four that it missed need a fa
 | A lease survives an own change with an unknown outcome | 0 | `TestLateCopyOfOwnCommitIsRecalled` |
 | An entry stays cached during the own change that sets it | 0 | `TestOwnChangeInProgressHidesWhatItAffects` |
 
+## Comparison with a mount without leases
+
+On a real cluster, a script leased a small tree on one mount, changed it, and compared all attributes, extended attributes, listings and contents with
+those on a mount with `--leases off`. It found no difference.
+
+| Changes | Conditions |
+| --- | --- |
+| 37 kinds of links, renames, removals, writes and attribute changes | By the holder, by another mount, and by that mount while the holder was stopped, which took at most 1.89 s |
+| 229 of those, drawn at random | Each of 4 metadata servers was paused and later killed, 2 shard moves were started, and shards were added |
+| 11 more, among them large truncations, `snapshot restore`, `snapshot delete`, `backup extract`, `defrag` and `volume rekey` | No fault |
+
+After `volume delete`, a cluster administrator's mount still read a file until the purge, less than 0.5 s later. That looked like a stale lease, but the mount
+without leases did the same.
+
 ## Limits
 
 - A paused virtual machine can resume with every clock unchanged, so `--leases auto` is off under a hypervisor. A clock of the host, such as `ptp_kvm`, could
