@@ -3,6 +3,8 @@ package storage
 import (
 	"context"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -37,7 +39,7 @@ type resolution struct {
 	unreferenced fragment.Bitmap
 }
 
-// resolveBlocks asks the shards which blocks of at most pageSize sets are referenced.
+// resolveBlocks asks the shards concurrently which blocks of at most pageSize sets are referenced.
 func (s *Server) resolveBlocks(ctx context.Context, sets []blockSet) ([]resolution, error) {
 	current := s.assignment.Load()
 	indicesByShard := make([][]int, len(current.followers)+1)
@@ -47,32 +49,41 @@ func (s *Server) resolveBlocks(ctx context.Context, sets []blockSet) ([]resoluti
 		}
 	}
 	resolutions := make([]resolution, len(sets))
+	var calls errgroup.Group
 	for shard, indices := range indicesByShard {
-		if len(indices) == 0 {
-			continue
-		}
-		request := &wire.ResolveFragmentsRequest{Shard: uint32(shard)}
-		for _, index := range indices {
-			question := &wire.ResolveFragmentsRequest_Fragment{Range: encodeRange(sets[index].getSpan())}
-			if id := sets[index].operation; id != (fragment.Operation{}) {
-				question.Operation = &wire.OperationID{Session: id.Session, Slot: id.Slot, Sequence: id.Sequence, Nonce: id.Nonce}
-			}
-			request.Fragments = append(request.Fragments, question)
-		}
-		response, err := callMeta(ctx, s, request.Shard, wire.ResolveFragments, request)
-		if err != nil {
-			return nil, err
-		}
-		if len(response.Resolutions) != len(indices) {
-			return nil, errcode.New(errcode.Internal, "shard %d resolved %d fragments, expected %d", shard, len(response.Resolutions), len(indices))
-		}
-		for position, index := range indices {
-			if resolutions[index], err = decodeResolution(sets[index], response.Resolutions[position]); err != nil {
-				return nil, err
-			}
+		if len(indices) > 0 {
+			calls.Go(func() error { return s.resolveInShard(ctx, uint32(shard), sets, indices, resolutions) })
 		}
 	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
 	return resolutions, nil
+}
+
+// resolveInShard resolves the sets at indices, and stores the results at the same indices of resolutions.
+func (s *Server) resolveInShard(ctx context.Context, shard uint32, sets []blockSet, indices []int, resolutions []resolution) error {
+	request := &wire.ResolveFragmentsRequest{Shard: shard}
+	for _, index := range indices {
+		question := &wire.ResolveFragmentsRequest_Fragment{Range: encodeRange(sets[index].getSpan())}
+		if id := sets[index].operation; id != (fragment.Operation{}) {
+			question.Operation = &wire.OperationID{Session: id.Session, Slot: id.Slot, Sequence: id.Sequence, Nonce: id.Nonce}
+		}
+		request.Fragments = append(request.Fragments, question)
+	}
+	response, err := callMeta(ctx, s, shard, wire.ResolveFragments, request)
+	if err != nil {
+		return err
+	}
+	if len(response.Resolutions) != len(indices) {
+		return errcode.New(errcode.Internal, "shard %d resolved %d fragments, expected %d", shard, len(response.Resolutions), len(indices))
+	}
+	for position, index := range indices {
+		if resolutions[index], err = decodeResolution(sets[index], response.Resolutions[position]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func decodeResolution(set blockSet, answer *wire.ResolveFragmentsResponse_Resolution) (resolution, error) {
