@@ -55,3 +55,19 @@ func TestRepeatedCommitGetsTheNextBatch(t *testing.T) {
 	finish(&wire.CommitResponse{Status: wire.CommitResponse_DUPLICATE}, nil)
 	require.Same(t, next, (<-replies).Next)
 }
+
+func TestRepeatedCommitIsAdmittedAfterItsBatchHasLeftTheQueue(t *testing.T) {
+	c, key, queued := NewCoordinator(content.Shard{}, nil), content.FileKey{}, newEntry(newSubmission(1, nil))
+	request := &wire.CommitRequest{Combined: []*wire.CombinedOperation{{Operation: queued.request.Queued.Operation}}}
+	c.updateQueue(key, true, func(q *queue) {
+		q.directCommitCount = 1 // The test takes the batches itself.
+		committed := q.startLease(nil)
+		committed.batch, request.Lease = []*entry{queued}, committed.grant.Lease
+		q.endLease(committed, leaseCommitted)
+		q.removeEntry(queued, nil, nil)
+		require.Empty(t, q.takeBatch(nil))
+		require.Empty(t, q.waiting)
+	})
+	_, admitted := c.Admit(key, request, nil)
+	require.True(t, admitted)
+}

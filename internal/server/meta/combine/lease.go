@@ -144,6 +144,7 @@ func (q *queue) endLease(ended *lease, result leaseResult) {
 	for _, e := range ended.batch {
 		e.isConsumed, e.isSolo = true, result != leaseFailed
 	}
-	q.waiting = append(ended.batch, q.waiting...)
+	// takeBatch clears the elements of waiting, so it must not share the array of committedLease.
+	q.waiting = slices.Concat(ended.batch, q.waiting)
 	q.dispatchBatch()
 }
