@@ -2,7 +2,6 @@ package combine
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -34,6 +33,7 @@ func TestLeaseOutlastsACommitThatItsHolderRepeats(t *testing.T) {
 		assert.Equal(t, test.isRepeated, c.getQueue(key, false) != nil, name)
 	}
 }
+<<<<<<< HEAD
 
 func TestRepeatedCommitGetsTheNextBatch(t *testing.T) {
 	c, key, next := NewCoordinator(content.Shard{}, nil), content.FileKey{}, &wire.Grant{}
@@ -71,3 +71,5 @@ func TestRepeatedCommitIsAdmittedAfterItsBatchHasLeftTheQueue(t *testing.T) {
 	_, admitted := c.Admit(key, request, nil)
 	require.True(t, admitted)
 }
+=======
+>>>>>>> parent of 44e4b3d (Test repeated commits and extended leases)
