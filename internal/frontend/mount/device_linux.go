@@ -21,6 +21,9 @@ type fuseDevice struct {
 	descriptors []int
 }
 
+// connectMutex is held from listFuseDescriptors to openFuseDevice, so that no other mount adds a descriptor in between.
+var connectMutex sync.Mutex
+
 // listFuseDescriptors returns this process's descriptors of /dev/fuse.
 func listFuseDescriptors() (descriptors []int) {
 	entries, _ := os.ReadDir("/proc/self/fd")

@@ -120,14 +120,17 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	if s.prober, err = newProber(mountpoint); err != nil {
 		return nil, err
 	}
+	connectMutex.Lock()
 	earlierDescriptors := listFuseDescriptors()
 	handler, mountOptions := newSnapshotHandler(probeHandler{f}), buildMountOptions(options)
 	if s.fuse, err = fuse.NewServer(handler, mountpoint, mountOptions); err != nil {
+		connectMutex.Unlock()
 		s.prober.close()
 		return nil, fmt.Errorf("mount %s (this needs /dev/fuse, and root or fusermount3): %w", mountpoint, err)
 	}
 	f.kernel, f.prober = s.fuse, s.prober
 	s.prober.device, err = openFuseDevice(earlierDescriptors)
+	connectMutex.Unlock()
 	f.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	// A buffer has room for a request and its reply, of which at most one is large.
 	buffers := &bufferPool{size: mountOptions.MaxWrite + 2*maxHeaderSize}
