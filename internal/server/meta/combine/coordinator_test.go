@@ -2,6 +2,7 @@ package combine
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -33,7 +34,6 @@ func TestLeaseOutlastsACommitThatItsHolderRepeats(t *testing.T) {
 		assert.Equal(t, test.isRepeated, c.getQueue(key, false) != nil, name)
 	}
 }
-<<<<<<< HEAD
 
 func TestRepeatedCommitGetsTheNextBatch(t *testing.T) {
 	c, key, next := NewCoordinator(content.Shard{}, nil), content.FileKey{}, &wire.Grant{}
@@ -71,5 +71,3 @@ func TestRepeatedCommitIsAdmittedAfterItsBatchHasLeftTheQueue(t *testing.T) {
 	_, admitted := c.Admit(key, request, nil)
 	require.True(t, admitted)
 }
-=======
->>>>>>> parent of 44e4b3d (Test repeated commits and extended leases)

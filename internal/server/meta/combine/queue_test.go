@@ -2,6 +2,8 @@ package combine
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,5 +37,29 @@ func TestCommitsThatOverlapAQueuedWriteConflict(t *testing.T) {
 		require.Equal(t, expected, q.conflictsWith(write), "write at block %d", firstBlock)
 		punch := &wire.CommitRequest{Hole: &wire.BlockRange{FirstBlock: firstBlock, BlockCount: 3}}
 		require.Equal(t, expected, q.conflictsWith(punch), "hole at block %d", firstBlock)
+	}
+}
+
+func TestExpiryExtendsOnlyTheLeasesOfALongQueue(t *testing.T) {
+	for length, expected := range map[uint64]time.Duration{longQueueLength - 1: LeaseTimeout, longQueueLength: extendedLeaseTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			q := newBlockedQueue()
+			var last *entry
+			for session := range length {
+				request := newSubmission(1, nil)
+				request.Queued.Operation.Session = session
+				var err error
+				last, err = q.addEntry(request)
+				require.NoError(t, err)
+			}
+			q.recall = make(chan struct{})
+			q.recallWaiters()
+			last.recall = q.recall
+			q.observeSubmission(last)
+			require.Empty(t, q.entries)
+			require.Equal(t, expected, q.getLeaseTimeout())
+			time.Sleep(extensionPeriod)
+			require.Equal(t, LeaseTimeout, q.getLeaseTimeout())
+		})
 	}
 }
