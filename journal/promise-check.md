@@ -295,3 +295,82 @@ suggested a real loss. The second showed an error of the test in 5 of 5 failures
 mutated requests included a valid `DeleteVolume` of that volume, whose reply mostly timed out. The test is not yet corrected, so this target has had little fuzzing.
 
 The fuzz test of client requests now waits for its setup's last requests before it records. It then passed 3,029 inputs in one minute, without instrumentation.
+
+## Repeat after read leases and shard moves
+
+A fifth checker, which wrote none of the product but the two fixes below, repeated the checks. Every run that was started is listed. None gave a wrong
+answer or lost data. `533d003` was the candidate. `febe8ef` adds the fix of `status` and two changes for long queues, and `b840bb4` fixes one of those.
+Nobody else has reviewed the two fixes.
+
+### The promises
+
+| Promise | Check | Result |
+| --- | --- | --- |
+| P1 | Read-back after 6 power losses of all servers, one with the clients, and after two machines were destroyed | Held |
+| P2 and P3, through the SDK, WebDAV and mounts with leases | Porcupine | Held. No block was damaged. |
+| P4 | The duration of every call in chaos | **One call took 31.7 s**, before the first fault. The goal of 2 s held only in seeds 401 and 406, at the lowest loads. |
+| P5 | A scan of 14 servers' data and logs for a marker, names of files and attributes, and identities | Held. The control found a volume's name. Lengths were not scanned. |
+| No answer under a read lease is stale | Counters, below | Held in 383,984 reads beside 4,192 changes |
+| Shards move and are added, and metadata servers are added and drained, while clients see no error | 197 requested moves among 8 or 9 servers; 7 shards grown to 11 across a power loss | Held, but **a move can stall its shard for 5 s** |
+| A server on an old or empty disk catches up; a drive can fail, return or be replaced | `status` and `fsck` | Held. The record does not show whether the log archive or a digest was used. |
+| The cluster heals without an operator | `status` after each fault | **Failed** once, and fixed |
+| Calls proceed once faults have ended | The simulation | **Failed** on `febe8ef`, and fixed |
+| Increments merge into the backup of their last snapshot | 56 increments, taken during the faults, in 5 chains | Held: each extracted tree had the snapshot's names, bytes, modes and times. |
+
+Not checked from outside: `backup restore` and resumption, extended attributes in backups, quotas, full disks, the spread over failure domains, the 1.9 s bound on
+a dead lease holder, and a paused virtual machine.
+
+**Counters.** The files of `chaos load` are contended, so they rarely keep a lease. A separate program kept 80 counters in contents, sizes, times,
+extended attributes, replaced names, listings, created names and removed names, and raised each through one mount every 5 to 7 s. Four mounts read them in a loop.
+A read had to return at least the value that was acknowledged before it began. One reader was on another machine, 30 ms away, which allowed it 50 ms of clock skew.
+It answered 74% of its reads in under 15 ms, so from its leases. With the reads shifted by 0.3 s, the check rejected every record.
+
+### Runs
+
+The separate machines were AMD EPYC virtual machines, 2 ms or more apart: 8 metadata servers and a spare, and 6 storage servers with three drive directories on one disk,
+all with 2 cores. One more ran 64 SDK clients, six mounts, and `mixed` at 500/s, which had no error or wrong answer. A shard move was requested about every 2 s.
+
+| Commit | Run on separate machines | Successful calls | Longest call | Result |
+| --- | --- | --- | --- | --- |
+| `533d003` | 130 s: power loss of one server twice and of all three times; four partitions, three of them one-way; a paused mount; an added server and shards | 138,288 | 3.82 s | Passed |
+| `533d003` | 170 s: two slow disks; a drive removed and returned; an old metadata disk; a metadata machine destroyed and drained; a storage machine destroyed and replaced; power loss of all | 183,839 | 5.33 s | Passed. One `pread` got the [documented](../docs/posix.md#limits) `EIO` beside a refused store. |
+| `febe8ef` | 90 s: a one-way partition; a slow disk; a replaced drive; power loss of one server and of all | 91,992 | 4.60 s | Passed |
+| `febe8ef` | Power loss of all servers and of 6 clients, which so resent nothing | 742 | 0.17 s | Passed. A 256 MiB file from before the first run compared equal. |
+
+The local runs shared 32 cores with other work, at load averages of 70 to 430.
+
+| Commit | Local run | Successful calls | Longest call | Result |
+| --- | --- | --- | --- | --- |
+| `2bfc51c` | Chaos seed 401 | 169,844 | 5.20 s | Passed |
+| `8be0b2d` | Chaos seed 402, 9 metadata servers | 130,014 | 31.7 s | **Failed** the limit of 30 s |
+| `533d003` | The same | | | **Not healthy after 3 minutes**; the histories were not checked |
+| `533d003` | Chaos seeds 403 and 404 | 215,623 | 13.5 s | Passed |
+| `febe8ef` | Chaos seed 402, 9 metadata servers | 131,261 | 12.3 s | Passed, at a load average near 300 |
+| `febe8ef` | Chaos seed 405 | 130,068 | 2.81 s | Passed |
+| `2bfc51c` | Simulation: seeds 400,001-400,040 in all six tests, and 380 runs from 400,101 until my timeout | | | Passed |
+| `533d003` | Simulation seeds 410,001-411,000, divided among the six tests | | | Passed |
+| `febe8ef` | Simulation seeds 430,001-431,000, likewise, in batches of 20 | | | **12 of 50 batches hung** |
+| `b840bb4` | 1,000 of those seeds, including the 12 batches | | | Passed |
+| `b840bb4` | Chaos seed 406 | 170,643 | 2.77 s | Passed |
+
+That makes 2,620 distinct simulation runs of the 10,000 that I had planned. Only `533d003` ran with destroyed machines, and `b840bb4` did not run on separate machines.
+
+Four local runs with 9 metadata servers prepared the scripts for the machines, and two of them also went from 5 replicas to 3 and back. All four were linearizable.
+Those two failed other checks through errors of my script. It restarted servers before their ports were free, which left shards without a quorum
+for 220 s. Then it rolled a disk back during the final `fsck`; the same histories passed once the faults had ended.
+
+### What was found
+
+| Symptom | Cause | Evidence |
+| --- | --- | --- |
+| Every mutation of a contended file hung | `22c25b2` kept the last committed lease, whose batch shared an array with the queue, which clears its elements. A repeated commit dereferenced nil with the queue locked, and the RPC server recovered from the panic. | All 12 dumps had goroutines in `updateQueue`; those that I read waited for a mutex without a holder. A directed test panics before the fix. Chaos and the machines had passed with this bug, and I first took the hung batches for slow ones. |
+| `status` stayed unhealthy with 17 shards | A storage server resolved its unconfirmed fragments in one shard after another, under one timeout of about 2 s. It now asks them concurrently. | Most of the 40 servers reported that timeout, each at some shard. A test with 32 shards 100 ms away fails with the same message before the fix. |
+| A `GET` took 31.7 s before the first fault | I attribute it to the machine's disk and a load average near 400. | Writing the cluster's configuration files took 90 s, before any server ran. The whole start of seed 401 took 4 s. |
+| **Open:** some writes and creations stalled for 4.8 s and 5.3 s | By reading and logs, not by a test: a leader whose replica moves away hands over to the new replica once that has *synced* the log. It may still have all of it to apply. | Both stalls began as a replica became leader 0.5 s after its creation, with 30,372 and 25,127 entries and no snapshot. |
+| **Open:** calls stalled for 2.6 s soon after a storage machine was destroyed | Not found | |
+| After a plain restart, a server logs "the disk counts as empty" for one group | Its replica had moved away and back, and the log had outlasted the first one. I first feared a lost database. Only the message is wrong. | The deletion and the creation precede the warning on all three servers. |
+
+### Changed fault tests
+
+I read the changes to the existing tests in `acceptance` and `simulation`, and to the faults of `chaos`. They add faults and checks, with one exception. The comparison
+of requests now ignores the value of `shard`, which follows from a random ID and not from a length. That is as strict about P5.
