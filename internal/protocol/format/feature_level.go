@@ -6,6 +6,8 @@ package format
 const (
 	// FeatureLevel1 is the level of the second release.
 	FeatureLevel1 = 1
+	// FeatureLevel2 is the level of the third release.
+	FeatureLevel2 = 2
 	// CurrentFeatureLevel is the highest level that this build supports.
-	CurrentFeatureLevel = FeatureLevel1
+	CurrentFeatureLevel = FeatureLevel2
 )

@@ -209,16 +209,21 @@ func (s *Server) followPlacement(ctx context.Context) {
 	}
 }
 
-// preventDowngrade waits until the cluster has reached this server's feature level, and then keeps older
-// releases out of its Raft groups and its directory.
+// preventDowngrade keeps releases below the cluster's feature level out of this server's Raft groups and
+// its directory. It follows each level, because a cluster can stay below this server's for long.
 func (s *Server) preventDowngrade(ctx context.Context) {
 	gate := cluster.NewFeatureGate(s.node)
+	var level, recordedLevel uint32
 	for range periodic.Ticks(ctx, s.config.PollInterval) {
-		if gate.HasLevel(format.CurrentFeatureLevel) {
-			s.node.RequireFeatureLevel(format.CurrentFeatureLevel)
-			if recordLayout(&s.config, format.CurrentFeatureLevel) == nil { // It fails while the disk is full.
-				return
-			}
+		for level < format.CurrentFeatureLevel && gate.HasLevel(level+1) {
+			level++
+		}
+		s.node.RequireFeatureLevel(level)
+		if level > recordedLevel && recordLayout(&s.config, level) == nil { // It fails while the disk is full.
+			recordedLevel = level
+		}
+		if recordedLevel == format.CurrentFeatureLevel {
+			return
 		}
 	}
 }
