@@ -854,12 +854,16 @@ type ClusterCommand struct {
 	EndSessions  []uint64 `protobuf:"varint,2,rep,packed,name=end_sessions,json=endSessions,proto3" json:"end_sessions,omitempty"`
 	CreateVolume *Volume  `protobuf:"bytes,3,opt,name=create_volume,json=createVolume,proto3" json:"create_volume,omitempty"`
 	// Applies only if its epoch is one more than the current map's.
-	SetPlacement  *PlacementMap    `protobuf:"bytes,4,opt,name=set_placement,json=setPlacement,proto3" json:"set_placement,omitempty"`
-	SetDowntimes  *Downtimes       `protobuf:"bytes,5,opt,name=set_downtimes,json=setDowntimes,proto3" json:"set_downtimes,omitempty"`
-	Member        *MemberCommand   `protobuf:"bytes,10,opt,name=member,proto3" json:"member,omitempty"`
-	Snapshot      *SnapshotCommand `protobuf:"bytes,40,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SetPlacement *PlacementMap    `protobuf:"bytes,4,opt,name=set_placement,json=setPlacement,proto3" json:"set_placement,omitempty"`
+	SetDowntimes *Downtimes       `protobuf:"bytes,5,opt,name=set_downtimes,json=setDowntimes,proto3" json:"set_downtimes,omitempty"`
+	Member       *MemberCommand   `protobuf:"bytes,10,opt,name=member,proto3" json:"member,omitempty"`
+	Snapshot     *SnapshotCommand `protobuf:"bytes,40,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Not a command: the leader's service time. Every command has it from feature level 2 on.
+	ServiceTimeNs int64 `protobuf:"varint,70,opt,name=service_time_ns,json=serviceTimeNs,proto3" json:"service_time_ns,omitempty"`
+	// Changes nothing but the service time.
+	RecordServiceTime bool `protobuf:"varint,71,opt,name=record_service_time,json=recordServiceTime,proto3" json:"record_service_time,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClusterCommand) Reset() {
@@ -953,6 +957,20 @@ func (x *ClusterCommand) GetSnapshot() *SnapshotCommand {
 		return x.Snapshot
 	}
 	return nil
+}
+
+func (x *ClusterCommand) GetServiceTimeNs() int64 {
+	if x != nil {
+		return x.ServiceTimeNs
+	}
+	return 0
+}
+
+func (x *ClusterCommand) GetRecordServiceTime() bool {
+	if x != nil {
+		return x.RecordServiceTime
+	}
+	return false
 }
 
 // Downtimes is the part of the eviction delay that has passed for each storage server.
@@ -1076,7 +1094,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\rR\n" +
-	"afterEpoch\"\xc2\x03\n" +
+	"afterEpoch\"\x9a\x04\n" +
 	"\x0eClusterCommand\x12+\n" +
 	"\tset_quota\x18\x1e \x01(\v2\x0e.blindfs.QuotaR\bsetQuota\x12\x16\n" +
 	"\x06caller\x18\x1f \x01(\tR\x06caller\x12&\n" +
@@ -1087,7 +1105,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\rset_downtimes\x18\x05 \x01(\v2\x12.blindfs.DowntimesR\fsetDowntimes\x12.\n" +
 	"\x06member\x18\n" +
 	" \x01(\v2\x16.blindfs.MemberCommandR\x06member\x124\n" +
-	"\bsnapshot\x18( \x01(\v2\x18.blindfs.SnapshotCommandR\bsnapshotB\x0f\n" +
+	"\bsnapshot\x18( \x01(\v2\x18.blindfs.SnapshotCommandR\bsnapshot\x12&\n" +
+	"\x0fservice_time_ns\x18F \x01(\x03R\rserviceTimeNs\x12.\n" +
+	"\x13record_service_time\x18G \x01(\bR\x11recordServiceTimeB\x0f\n" +
 	"\r_open_session\"%\n" +
 	"\tDowntimes\x12\x18\n" +
 	"\aseconds\x18\x01 \x03(\rR\asecondsB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"

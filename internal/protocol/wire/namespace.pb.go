@@ -1514,7 +1514,9 @@ type NamespaceCommand struct {
 	//	*NamespaceCommand_ReleaseSession
 	//	*NamespaceCommand_ReclaimOrphans_
 	//	*NamespaceCommand_TrimTombstones_
-	Command       isNamespaceCommand_Command `protobuf_oneof:"command"`
+	Command isNamespaceCommand_Command `protobuf_oneof:"command"`
+	// With release_session, from feature level 2 on: the cluster's service time, which then measures the retention.
+	ServiceTimeNs int64 `protobuf:"varint,70,opt,name=service_time_ns,json=serviceTimeNs,proto3" json:"service_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1599,6 +1601,13 @@ func (x *NamespaceCommand) GetTrimTombstones() *NamespaceCommand_TrimTombstones 
 		}
 	}
 	return nil
+}
+
+func (x *NamespaceCommand) GetServiceTimeNs() int64 {
+	if x != nil {
+		return x.ServiceTimeNs
+	}
+	return 0
 }
 
 type isNamespaceCommand_Command interface {
@@ -2371,13 +2380,14 @@ const file_namespace_proto_rawDesc = "" +
 	"\x04Hold\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
-	"\arelease\x18\x03 \x01(\bR\arelease\"\xd8\x04\n" +
+	"\arelease\x18\x03 \x01(\bR\arelease\"\x80\x05\n" +
 	"\x10NamespaceCommand\x129\n" +
 	"\x06change\x18\x01 \x01(\v2\x1f.blindfs.ChangeNamespaceRequestH\x00R\x06change\x12@\n" +
 	"\fupdate_holds\x18\x02 \x01(\v2\x1b.blindfs.UpdateHoldsRequestH\x00R\vupdateHolds\x12)\n" +
 	"\x0frelease_session\x18\x03 \x01(\x04H\x00R\x0ereleaseSession\x12S\n" +
 	"\x0freclaim_orphans\x18\x04 \x01(\v2(.blindfs.NamespaceCommand.ReclaimOrphansH\x00R\x0ereclaimOrphans\x12S\n" +
-	"\x0ftrim_tombstones\x18\x05 \x01(\v2(.blindfs.NamespaceCommand.TrimTombstonesH\x00R\x0etrimTombstones\x1a\x86\x01\n" +
+	"\x0ftrim_tombstones\x18\x05 \x01(\v2(.blindfs.NamespaceCommand.TrimTombstonesH\x00R\x0etrimTombstones\x12&\n" +
+	"\x0fservice_time_ns\x18F \x01(\x03R\rserviceTimeNs\x1a\x86\x01\n" +
 	"\x0eReclaimOrphans\x12)\n" +
 	"\x10through_sequence\x18\x01 \x01(\x04R\x0fthroughSequence\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +

@@ -1933,6 +1933,13 @@ func (m *NamespaceCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ServiceTimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceTimeNs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -2789,6 +2796,9 @@ func (m *NamespaceCommand) SizeVT() (n int) {
 	_ = l
 	if vtmsg, ok := m.Command.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.ServiceTimeNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ServiceTimeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7448,6 +7458,25 @@ func (m *NamespaceCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Command = &NamespaceCommand_TrimTombstones_{TrimTombstones: v}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceTimeNs", wireType)
+			}
+			m.ServiceTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServiceTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

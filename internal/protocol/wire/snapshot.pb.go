@@ -93,8 +93,10 @@ type SnapshotInfo struct {
 	// The interval of the schedule that created the snapshot, or 0.
 	IntervalSeconds uint32     `protobuf:"varint,5,opt,name=interval_seconds,json=intervalSeconds,proto3" json:"interval_seconds,omitempty"`
 	Hold            *LegalHold `protobuf:"bytes,6,opt,name=hold,proto3" json:"hold,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The cluster's service time at a scheduled creation, from feature level 2 on.
+	ServiceTimeNs int64 `protobuf:"varint,70,opt,name=service_time_ns,json=serviceTimeNs,proto3" json:"service_time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotInfo) Reset() {
@@ -167,6 +169,13 @@ func (x *SnapshotInfo) GetHold() *LegalHold {
 		return x.Hold
 	}
 	return nil
+}
+
+func (x *SnapshotInfo) GetServiceTimeNs() int64 {
+	if x != nil {
+		return x.ServiceTimeNs
+	}
+	return 0
 }
 
 // LegalHold keeps a snapshot and its volume from being deleted.
@@ -1316,14 +1325,15 @@ var File_snapshot_proto protoreflect.FileDescriptor
 
 const file_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x0esnapshot.proto\x12\ablindfs\x1a\x0fnamespace.proto\"\xb4\x01\n" +
+	"\x0esnapshot.proto\x12\ablindfs\x1a\x0fnamespace.proto\"\xdc\x01\n" +
 	"\fSnapshotInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
 	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x06R\x05token\x12)\n" +
 	"\x10interval_seconds\x18\x05 \x01(\rR\x0fintervalSeconds\x12&\n" +
-	"\x04hold\x18\x06 \x01(\v2\x12.blindfs.LegalHoldR\x04hold\"\x99\x01\n" +
+	"\x04hold\x18\x06 \x01(\v2\x12.blindfs.LegalHoldR\x04hold\x12&\n" +
+	"\x0fservice_time_ns\x18F \x01(\x03R\rserviceTimeNs\"\x99\x01\n" +
 	"\tLegalHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +

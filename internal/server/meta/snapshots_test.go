@@ -113,7 +113,7 @@ func TestReleaseNeedsTwoEarlierAdministrators(t *testing.T) {
 }
 
 func TestDeletedVolumeIsClosedAndLaterPurged(t *testing.T) {
-	runSnapshotTest(t, simcluster.Options{}, func(t *testing.T, f snapshotFixture) {
+	runSnapshotTest(t, simcluster.Options{ConfigureMeta: shortenUndeletePeriod}, func(t *testing.T, f snapshotFixture) {
 		for index := range 3 {
 			file, err := f.volume.Create(t.Context(), format.RootID, fmt.Sprint(index), namespace.NewInode{Data: make([]byte, 5<<20)})
 			require.NoError(t, err)
@@ -131,11 +131,8 @@ func TestDeletedVolumeIsClosedAndLaterPurged(t *testing.T) {
 		require.ErrorIs(t, err, errcode.PermissionDenied)
 		require.ErrorIs(t, f.volume.Truncate(t.Context(), file.ID, 2), errcode.PermissionDenied)
 
-		for index, offset := range []time.Duration{wire.UndeletePeriod - time.Minute, wire.UndeletePeriod} {
-			for _, node := range f.Meta {
-				node.SetClockOffset(offset)
-			}
-			time.Sleep(2 * time.Second)
+		for index, delay := range []time.Duration{shortUndeletePeriod - time.Second, purgeDelay + 2*time.Second} {
+			time.Sleep(delay)
 			deleted, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.ListVolumes, &wire.ListVolumesRequest{Deleted: true})
 			require.NoError(t, err)
 			require.Len(t, deleted.Volumes, 1-index)

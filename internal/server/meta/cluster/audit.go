@@ -20,6 +20,8 @@ type auditWriter struct {
 	kv.Writer
 	time   time.Time
 	caller string
+	// serviceTime is 0 for a command from below feature level 2.
+	serviceTime time.Duration
 	// callerMember is looked up once, because the command may remove the caller.
 	callerMember string
 }

@@ -24,6 +24,8 @@ type leader struct {
 	retirementTimes map[int]time.Time
 	// plannedEpoch is the epoch of the last map for which no move could start or end.
 	plannedEpoch uint64
+	// inheritedServiceTime is the replicated service time at the start of the term.
+	inheritedServiceTime time.Duration
 	// inheritedDowntimes were stored when the term began, and recordedDowntimes are stored now.
 	inheritedDowntimes, recordedDowntimes []uint32
 }
@@ -43,6 +45,7 @@ func (s *service) getLeader() (*leader, error) {
 func (s *service) runLeader(ctx context.Context) {
 	current := &leader{sessions: map[uint64]*sessionLease{}, heartbeats: map[string]heartbeat{}, retirementTimes: map[int]time.Time{}}
 	_ = s.group.ReadLocal(func(reader kv.Reader) error { // A failure stops the node.
+		current.inheritedServiceTime = GetServiceTime(reader)
 		current.inheritedDowntimes = loadDowntimes(reader)
 		current.recordedDowntimes = current.inheritedDowntimes
 		return nil
@@ -75,6 +78,9 @@ func (s *service) runTick(ctx context.Context, current *leader, elapsed time.Dur
 	}
 	if epoch == 0 {
 		return s.createPlacement(ctx)
+	}
+	if err := s.recordServiceTime(ctx); err != nil {
+		return err
 	}
 	if err := s.expireSessions(ctx, current); err != nil {
 		return err

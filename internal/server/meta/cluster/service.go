@@ -47,6 +47,8 @@ type Options struct {
 	StatusTimeout time.Duration
 	// TickInterval is the period at which the leader checks timeouts and moves. The default is 250 ms.
 	TickInterval time.Duration
+	// UndeletePeriod is the service time after which a deleted volume is purged. The default is wire.UndeletePeriod.
+	UndeletePeriod time.Duration
 }
 
 // Config describes the cluster to its metadata servers.
@@ -85,6 +87,7 @@ func (config *Config) setDefaults() {
 	config.DownTimeout = cmp.Or(config.DownTimeout, 3*time.Second)
 	config.EvictionDelay = cmp.Or(config.EvictionDelay, time.Minute)
 	config.StatusTimeout = cmp.Or(config.StatusTimeout, 3*time.Second)
+	config.UndeletePeriod = cmp.Or(config.UndeletePeriod, wire.UndeletePeriod)
 	config.TickInterval = cmp.Or(config.TickInterval, 250*time.Millisecond)
 }
 
@@ -145,7 +148,7 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.SetSnapshotSchedule.Handle(server, s.handleSetSnapshotSchedule)
 	wire.EndDeletion.Handle(server, s.handleEndDeletion)
 	s.group.RunAsLeader(s.runLeader)
-	s.group.RunAsLeader(func(ctx context.Context) { s.runSnapshotJobs(ctx, s.listDuePurges) })
+	s.group.RunAsLeader(func(ctx context.Context) { s.runSnapshotJobs(ctx, (&purger{service: s}).listJobs) })
 	s.group.RunAsLeader(func(ctx context.Context) { s.runSnapshotJobs(ctx, (&scheduler{service: s}).listJobs) })
 	s.group.RunAsLeader(func(ctx context.Context) { s.runSnapshotJobs(ctx, s.listDueDrops) })
 	s.group.RunAsLeader(s.maintainTopology)
@@ -197,6 +200,7 @@ func (s *service) loadPlacement(reader kv.Reader) *wire.PlacementMap {
 
 // proposeCommand replicates command and returns its result.
 func (s *service) proposeCommand(ctx context.Context, command *wire.ClusterCommand) commandResult {
+	command.ServiceTimeNs = int64(s.getProposedServiceTime())
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return commandResult{err: err}

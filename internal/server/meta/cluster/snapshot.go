@@ -125,6 +125,9 @@ func applyBeginSnapshot(tx *auditWriter, pending *wire.PendingSnapshot) (*wire.S
 		return nil, errcode.New(errcode.TooLarge, "the cluster has %d temporary snapshots, which is the limit; wait for a backup to end", maxTemporarySnapshots)
 	}
 	info.Id, info.TimeNs = snapshotSequence.add(tx, 1), tx.time.UnixNano()
+	if info.IntervalSeconds != 0 {
+		info.ServiceTimeNs = int64(tx.serviceTime)
+	}
 	tx.Set(encodeIDKey(prefixPendingSnapshot, info.Id), wire.MustMarshal(pending))
 	return info, nil
 }
@@ -158,11 +161,10 @@ func applyPublishSnapshot(tx *auditWriter, id uint64) (*wire.SnapshotInfo, error
 	tx.Delete(encodeIDKey(prefixPendingSnapshot, id))
 	storeSnapshot(tx, pending.Volume, pending.Info)
 	snapshotCount.add(tx, 1)
-	if interval := pending.Info.IntervalSeconds; interval != 0 {
-		advanceSchedule(tx, pending.Volume, interval)
-	} else {
+	if pending.Info.IntervalSeconds == 0 || tx.serviceTime != 0 { // Below feature level 2, schedules are not audited.
 		tx.recordSnapshot(wire.AuditEntry_CREATE_SNAPSHOT, pending.Volume, pending.Info)
 	}
+	advanceSchedule(tx, pending.Volume, pending.Info.IntervalSeconds)
 	return pending.Info, nil
 }
 

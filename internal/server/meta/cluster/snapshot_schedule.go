@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -90,8 +91,7 @@ func postponeSchedule(tx *auditWriter, volume uint64, intervalSeconds uint32) {
 	}
 }
 
-// advanceSchedule follows a scheduled snapshot. Retention counts snapshots and not their age, so neither an
-// outage nor a jump of the clock can expire more than one. The volume's random ID sets the phase, which spreads
+// advanceSchedule follows a scheduled snapshot. The volume's random ID sets the phase, which spreads
 // the schedules of many volumes over their interval.
 func advanceSchedule(tx *auditWriter, volume uint64, intervalSeconds uint32) {
 	schedule := findSchedule(tx, volume, intervalSeconds)
@@ -107,9 +107,32 @@ func advanceSchedule(tx *auditWriter, volume uint64, intervalSeconds uint32) {
 			expendable = append(expendable, info)
 		}
 	}
-	for _, info := range expendable[:max(0, len(expendable)-int(schedule.KeepCount))] {
-		unpublishSnapshot(tx, volume, info)
+	expired := expendable[:max(0, len(expendable)-int(schedule.KeepCount))]
+	if tx.serviceTime != 0 {
+		expired = expired[:min(len(expired), countAgedSnapshots(expendable, schedule, tx.serviceTime))]
 	}
+	for _, info := range expired {
+		unpublishSnapshot(tx, volume, info)
+		if tx.serviceTime != 0 {
+			tx.recordSnapshot(wire.AuditEntry_DELETE_SNAPSHOT, volume, info)
+		}
+	}
+}
+
+// countAgedSnapshots returns how many of infos, which are oldest first, have existed for KeepCount-1 intervals of
+// service time. Only those expire, so the extra snapshots that wrong clocks cause do not displace others. One
+// from below feature level 2 counts as one interval older than its successor.
+func countAgedSnapshots(infos []*wire.SnapshotInfo, schedule *wire.SnapshotSchedule, now time.Duration) int {
+	ageSeconds, interval := int64(0), int64(schedule.IntervalSeconds)
+	for index, info := range slices.Backward(infos) {
+		if ageSeconds += interval; info.ServiceTimeNs != 0 {
+			ageSeconds = int64((now - time.Duration(info.ServiceTimeNs)) / time.Second)
+		}
+		if ageSeconds >= int64(schedule.KeepCount-1)*interval {
+			return index + 1
+		}
+	}
+	return 0
 }
 
 func (s *service) handleSetSnapshotSchedule(ctx context.Context, peer rpc.Peer, schedule *wire.SnapshotSchedule) (*wire.Empty, error) {

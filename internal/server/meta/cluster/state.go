@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -39,6 +40,9 @@ const (
 	prefixHoldApprover    = 44 // hold ID, device key -> member name
 	prefixDeletion        = 45 // volume name -> purge time
 	prefixDuePurge        = 46 // purge time, volume ID -> empty
+
+	prefixServiceTime         = 70 // -> the replicated service time
+	prefixDeletionServiceTime = 71 // volume ID -> the service time of its deletion
 )
 
 // counter names a stored integer that starts at 0.
@@ -99,6 +103,7 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result c
 	var command wire.ClusterCommand
 	err := command.UnmarshalVTUnsafe(encoded)
 	audited := &auditWriter{Writer: tx, time: entry.Time, caller: command.Caller}
+	audited.serviceTime = advanceServiceTime(tx, time.Duration(command.ServiceTimeNs))
 	tx = audited
 	switch {
 	case err != nil:
@@ -119,6 +124,7 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result c
 		result.err = applySetPlacement(tx, command.SetPlacement)
 	case command.SetDowntimes != nil:
 		tx.Set([]byte{prefixDowntimes}, wire.MustMarshal(command.SetDowntimes))
+	case command.RecordServiceTime:
 	default:
 		result.err = errcode.New(errcode.UnsupportedVersion, "cluster command of %d bytes has no known field", len(encoded))
 	}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -51,6 +52,9 @@ func applyDeleteVolume(tx *auditWriter, id uint64) error {
 	purgeTime := tx.time.Add(wire.UndeletePeriod).Unix()
 	tx.Set(encodeDeletionKey(volume.Name), binary.BigEndian.AppendUint64(nil, uint64(purgeTime)))
 	tx.Set(encodeDuePurgeKey(purgeTime, id), nil)
+	if tx.serviceTime != 0 {
+		tx.Set(encodeIDKey(prefixDeletionServiceTime, id), encodeServiceTime(tx.serviceTime))
+	}
 	for _, schedule := range listSchedules(tx, id) {
 		tx.Delete(encodeDueKey(schedule))
 	}
@@ -78,6 +82,7 @@ func applyEndDeletion(tx *auditWriter, request *wire.EndDeletionRequest) error {
 	}
 	tx.Delete(encodeDeletionKey(volume.Name))
 	tx.Delete(encodeDuePurgeKey(purgeTime, volume.Id))
+	tx.Delete(encodeIDKey(prefixDeletionServiceTime, volume.Id))
 	if request.Purge {
 		purgeVolume(tx, volume)
 		return nil
@@ -105,10 +110,27 @@ func (s *service) proposeEndDeletion(ctx context.Context, caller string, request
 	return err
 }
 
-func (s *service) listDuePurges(reader kv.Reader) (jobs []snapshotJob) {
-	reader.Scan([]byte{prefixDuePurge}, encodeDuePurgeKey(s.config.WallClock().Unix(), 0), func(key, _ []byte) bool {
-		request := &wire.EndDeletionRequest{PurgeTime: int64(binary.BigEndian.Uint64(key[1:])), Volume: binary.BigEndian.Uint64(key[9:]), Purge: true}
-		jobs = append(jobs, func(ctx context.Context) error { return s.proposeEndDeletion(ctx, "", request) })
+// purger finds the due purges during one term.
+type purger struct {
+	*service
+	// nextScanTime is the service time before which no purge is due.
+	nextScanTime time.Duration
+}
+
+// listJobs returns a purge for each of the next volumes that were deleted UndeletePeriod of service time ago.
+// The stored purge time is only an estimate for users. A deletion from below feature level 2 counts from that level.
+func (s *purger) listJobs(reader kv.Reader) (jobs []snapshotJob) {
+	now := GetServiceTime(reader)
+	if now < s.nextScanTime {
+		return nil
+	}
+	s.nextScanTime = now + s.config.UndeletePeriod
+	scanPrefix(reader, []byte{prefixDuePurge}, nil, func(suffix, _ []byte) bool {
+		request := &wire.EndDeletionRequest{PurgeTime: int64(binary.BigEndian.Uint64(suffix)), Volume: binary.BigEndian.Uint64(suffix[8:]), Purge: true}
+		dueTime := decodeServiceTime(reader.Get(encodeIDKey(prefixDeletionServiceTime, request.Volume))) + s.config.UndeletePeriod
+		if s.nextScanTime = min(s.nextScanTime, dueTime); dueTime <= now {
+			jobs = append(jobs, func(ctx context.Context) error { return s.proposeEndDeletion(ctx, "", request) })
+		}
 		return len(jobs) < maxSnapshotJobs
 	})
 	return jobs

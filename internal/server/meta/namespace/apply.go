@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"errors"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -37,13 +38,14 @@ func Apply(tx kv.Writer, entry consensus.Entry, encoded []byte) any {
 		return result{err: errcode.New(errcode.InvalidArgument, "namespace command of %d bytes is malformed", len(encoded))}
 	}
 	tx = &preservingWriter{Writer: tx}
+	now := cleanupTime{entry.Time, time.Duration(command.ServiceTimeNs)}
 	switch command := command.Command.(type) {
 	case *wire.NamespaceCommand_Change:
 		return applyChange(tx, entry, command.Change)
 	case *wire.NamespaceCommand_UpdateHolds:
 		return result{err: updateHolds(tx, command.UpdateHolds)}
 	case *wire.NamespaceCommand_ReleaseSession:
-		return result{more: releaseSessionHolds(tx, command.ReleaseSession, entry.Time)}
+		return result{more: releaseSessionHolds(tx, command.ReleaseSession, now)}
 	case *wire.NamespaceCommand_ReclaimOrphans_:
 		return reclaimOrphans(tx, command.ReclaimOrphans)
 	case *wire.NamespaceCommand_TrimTombstones_:

@@ -8,8 +8,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/meta/routing"
 	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
@@ -55,21 +57,47 @@ func (c *cleaner) proposeUntilDone(ctx context.Context, command *wire.NamespaceC
 }
 
 func (c *cleaner) releaseExpiredHolds(ctx context.Context) error {
+	now, err := readCleanupTime(c.node.Group(format.ClusterGroup).ReadLocal)
+	if err != nil {
+		return err
+	}
 	for range holdersPerPass {
 		var expired bool
 		err := c.node.Group(c.shard).ReadLocal(func(r kv.Reader) error {
 			c.lastHolder = findNextHolder(r, c.lastHolder)
-			expired = c.lastHolder != 0 && session.IsExpired(r, c.lastHolder) && !isRetained(r, c.lastHolder, time.Now())
+			expired = c.lastHolder != 0 && session.IsExpired(r, c.lastHolder) && !isRetained(r, c.lastHolder, now)
 			return nil
 		})
 		if expired {
-			err = c.proposeUntilDone(ctx, &wire.NamespaceCommand{Command: &wire.NamespaceCommand_ReleaseSession{ReleaseSession: c.lastHolder}})
+			err = c.releaseSession(ctx, c.lastHolder)
 		}
 		if err != nil || c.lastHolder == 0 {
 			return err
 		}
 	}
 	return nil
+}
+
+// releaseSession reads the service time linearizably, because an outdated one would shorten a retention.
+func (c *cleaner) releaseSession(ctx context.Context, sessionID uint64) error {
+	readContext, cancel := context.WithTimeout(ctx, deliveryTimeout)
+	defer cancel()
+	now, err := readCleanupTime(func(read func(kv.Reader) error) error {
+		return c.node.Group(format.ClusterGroup).Read(readContext, read)
+	})
+	if err != nil {
+		return err
+	}
+	return c.proposeUntilDone(ctx, &wire.NamespaceCommand{Command: &wire.NamespaceCommand_ReleaseSession{ReleaseSession: sessionID}, ServiceTimeNs: int64(now.serviceTime)})
+}
+
+func readCleanupTime(readCluster func(func(kv.Reader) error) error) (cleanupTime, error) {
+	now := cleanupTime{wallTime: time.Now()}
+	err := readCluster(func(r kv.Reader) error {
+		now.serviceTime = cluster.GetServiceTime(r)
+		return nil
+	})
+	return now, err
 }
 
 func (c *cleaner) getQueueBounds(q queue) (removed, added uint64, err error) {

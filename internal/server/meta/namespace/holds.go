@@ -2,7 +2,6 @@ package namespace
 
 import (
 	"encoding/binary"
-	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -76,7 +75,7 @@ func updateHolds(tx kv.Writer, request *wire.UpdateHoldsRequest) error {
 }
 
 // releaseSessionHolds releases a batch of the holds of an expired session, unless they are retained.
-func releaseSessionHolds(tx kv.Writer, sessionID uint64, now time.Time) (more bool) {
+func releaseSessionHolds(tx kv.Writer, sessionID uint64, now cleanupTime) (more bool) {
 	if !session.IsExpired(tx, sessionID) || advanceRetention(tx, sessionID, now) {
 		return false
 	}

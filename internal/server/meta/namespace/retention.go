@@ -1,8 +1,9 @@
 package namespace
 
 // A session can ask that its holds outlast it by wire.HoldRetention. Its retention record has the key of
-// a hold on no inode, so that the cleaner finds it. The value is the session's volume, followed by a
-// deadline in Unix seconds once the cleaner has found the session expired.
+// a hold on no inode, so that the cleaner finds it. The value is the session's volume. Once the cleaner has
+// found the session expired, a deadline in Unix seconds follows, and from feature level 2 on one in the
+// cluster's service time, which overrides it.
 
 import (
 	"encoding/binary"
@@ -13,7 +14,17 @@ import (
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
-const volumeIDSize = 8
+const (
+	volumeIDSize = 8
+	// serviceDeadlineOffset is where a retention record has its deadline in service time.
+	serviceDeadlineOffset = volumeIDSize + 8
+)
+
+// cleanupTime is the time of a cleanup command. serviceTime is 0 below feature level 2.
+type cleanupTime struct {
+	wallTime    time.Time
+	serviceTime time.Duration
+}
 
 func encodeRetentionKey(sessionID uint64) []byte { return hold{session: sessionID}.encodeKey() }
 
@@ -30,18 +41,26 @@ func updateRetention(tx kv.Writer, request *wire.UpdateHoldsRequest) {
 }
 
 // isRetained reports whether the retention of an expired session has begun, and lasts beyond now.
-func isRetained(r kv.Reader, sessionID uint64, now time.Time) bool {
+func isRetained(r kv.Reader, sessionID uint64, now cleanupTime) bool {
 	record := r.Get(encodeRetentionKey(sessionID))
-	return len(record) > volumeIDSize && now.Unix() < int64(binary.BigEndian.Uint64(record[volumeIDSize:]))
+	if len(record) > serviceDeadlineOffset {
+		return now.serviceTime < time.Duration(binary.BigEndian.Uint64(record[serviceDeadlineOffset:]))
+	}
+	return now.serviceTime == 0 && len(record) > volumeIDSize && now.wallTime.Unix() < int64(binary.BigEndian.Uint64(record[volumeIDSize:]))
 }
 
 // advanceRetention begins or ends the retention of an expired session, and reports whether it lasts.
-func advanceRetention(tx kv.Writer, sessionID uint64, now time.Time) bool {
+func advanceRetention(tx kv.Writer, sessionID uint64, now cleanupTime) bool {
 	key := encodeRetentionKey(sessionID)
 	switch record := tx.Get(key); {
-	case len(record) == volumeIDSize:
-		tx.Set(key, binary.BigEndian.AppendUint64(slices.Clone(record), uint64(now.Add(wire.HoldRetention).Unix())))
-	case record != nil && !isRetained(tx, sessionID, now):
+	case record == nil:
+	case len(record) == volumeIDSize || len(record) == serviceDeadlineOffset && now.serviceTime != 0:
+		record = binary.BigEndian.AppendUint64(slices.Clone(record[:volumeIDSize]), uint64(now.wallTime.Add(wire.HoldRetention).Unix()))
+		if now.serviceTime != 0 {
+			record = binary.BigEndian.AppendUint64(record, uint64(now.serviceTime+wire.HoldRetention))
+		}
+		tx.Set(key, record)
+	case !isRetained(tx, sessionID, now):
 		tx.Delete(key)
 	}
 	return isRetained(tx, sessionID, now)
