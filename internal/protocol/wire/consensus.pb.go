@@ -1066,12 +1066,14 @@ func (x *SurveyRequest) GetTopology() *Topology {
 }
 
 type SurveyResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Topology      *Topology              `protobuf:"bytes,2,opt,name=topology,proto3" json:"topology,omitempty"`
-	Groups        []*GroupReport         `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
-	Name          string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
-	Layout        string                 `protobuf:"bytes,5,opt,name=layout,proto3" json:"layout,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Topology    *Topology              `protobuf:"bytes,2,opt,name=topology,proto3" json:"topology,omitempty"`
+	Groups      []*GroupReport         `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	Name        string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Layout      string                 `protobuf:"bytes,5,opt,name=layout,proto3" json:"layout,omitempty"`
+	// The highest that the server supports. It is absent below level 2.
+	FeatureLevel  uint32 `protobuf:"varint,30,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1139,6 +1141,13 @@ func (x *SurveyResponse) GetLayout() string {
 		return x.Layout
 	}
 	return ""
+}
+
+func (x *SurveyResponse) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
 }
 
 // GroupReport is what a restarted server needs to know about a peer's replica.
@@ -1712,13 +1721,14 @@ const file_consensus_proto_rawDesc = "" +
 	"keepsOrder\"k\n" +
 	"\rSurveyRequest\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x12-\n" +
-	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\"\xbb\x01\n" +
+	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\"\xe0\x01\n" +
 	"\x0eSurveyResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\x12,\n" +
 	"\x06groups\x18\x03 \x03(\v2\x14.blindfs.GroupReportR\x06groups\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x16\n" +
-	"\x06layout\x18\x05 \x01(\tR\x06layout\"\xc1\x01\n" +
+	"\x06layout\x18\x05 \x01(\tR\x06layout\x12#\n" +
+	"\rfeature_level\x18\x1e \x01(\rR\ffeatureLevel\"\xc1\x01\n" +
 	"\vGroupReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +

@@ -64,9 +64,14 @@ func (g *Group) applyEntry(entry *raftpb.Entry) error {
 	results := make([]any, len(batch.Commands))
 	g.prefetch.commandCount += len(batch.Commands)
 	controlResult := at.index
+	_, previousTerm := g.store.Applied()
 	err := g.store.Update(at.index, at.term, func(tx kv.Writer) {
+		applied := Entry{Index: at.index, Term: at.term, Time: time.Unix(0, batch.UnixNanoseconds)}
+		if recoverer, ok := g.stateMachine.(Recoverer); ok && applied.GetRecoveryNumber() > getRecoveryNumber(previousTerm) {
+			recoverer.Recover(tx, applied)
+		}
 		if len(batch.Commands) > 0 {
-			g.stateMachine.Apply(tx, Entry{Index: at.index, Term: at.term, Time: time.Unix(0, batch.UnixNanoseconds)}, batch.Commands, results)
+			g.stateMachine.Apply(tx, applied, batch.Commands, results)
 		}
 		switch {
 		case batch.Replacement != nil:

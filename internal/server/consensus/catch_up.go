@@ -31,7 +31,7 @@ func (g *Group) startCatchUp(id uint64) {
 		err := g.sendArchivedEntries(to.peer, id, term)
 		if errors.Is(err, errSnapshotNeeded) {
 			g.logger.Info("sending a snapshot", "peer", to.name, "cause", err)
-			err = g.sendSnapshot(to.peer, id, term)
+			err = g.sendSnapshot(to.peer, term, func() error { return g.checkLeaderOf(id, term) })
 		}
 		status := raft.SnapshotFinish
 		if err != nil {

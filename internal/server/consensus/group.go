@@ -251,9 +251,16 @@ func (g *Group) receive(from *peer, incarnation uint64, m *wire.RaftMessage) {
 		return
 	}
 	switch getType(m) {
-	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgAppResp, raftpb.MsgReadIndex,
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgReadIndex,
 		raftpb.MsgReadIndexResp, raftpb.MsgPreVoteResp, raftpb.MsgTransferLeader, raftpb.MsgTimeoutNow:
+	case raftpb.MsgAppResp:
+		if m.Term == g.term && !m.Reject && m.Index > g.log.getLastIndex() {
+			return // The sender has another history, and Raft would panic.
+		}
 	case raftpb.MsgApp:
+		if g.refuseDivergedLog(m) {
+			return
+		}
 		g.leaderCommitIndex = max(g.leaderCommitIndex, m.Commit)
 		if g.isWriteQueueFull() || len(m.Entries) > 0 && g.isApplyQueueFull() {
 			return // the leader sends it again

@@ -177,12 +177,18 @@ func (n *Node) GetTopology() *wire.Topology { return n.getView().Topology }
 func (n *Node) UpdateTopology(ctx context.Context, modify func(*wire.Topology) error) error {
 	g := n.Group(0)
 	for {
-		if err := cmp.Or(g.Read(ctx, func(kv.Reader) error { return nil }), g.CheckLeader()); err != nil {
+		// A recovery can lose the entry of a topology that servers have adopted. It is then committed again.
+		knownVersion, isStored := n.GetTopology().Version, false
+		err := g.Read(ctx, func(reader kv.Reader) error {
+			isStored = loadTopology(reader).Version >= knownVersion
+			return nil
+		})
+		if err = cmp.Or(err, g.CheckLeader()); err != nil {
 			return err
 		}
 		previous := n.GetTopology()
 		next := proto.CloneOf(previous)
-		if err := modify(next); err != nil || proto.Equal(next, previous) {
+		if err := modify(next); err != nil || isStored && proto.Equal(next, previous) {
 			return err
 		}
 		if err := cmp.Or(topology.Validate(next), n.checkMemberIDs(next)); err != nil {
@@ -226,6 +232,10 @@ func (n *Node) ReplaceMember(ctx context.Context, replacement Member) error {
 	if address := member.getAddress(); address != replacement.Address && n.isAnswering(ctx, member) {
 		return errcode.New(errcode.Conflict, "metadata server %s still runs at %s: stop it first", member.name, address)
 	}
+	// The entry changes the stored topology, which must be the newest.
+	if err := n.UpdateTopology(ctx, func(*wire.Topology) error { return nil }); err != nil {
+		return err
+	}
 	_, err := g.commitControlEntry(ctx, &wire.CommandBatch{Replacement: &wire.MetaMember{Name: member.name, Address: replacement.Address}})
 	return err
 }
@@ -260,12 +270,13 @@ func loadTopology(reader kv.Reader) *wire.Topology {
 	return cmp.Or(wire.DecodeStored[wire.Topology](reader.Get([]byte(topologyKey))), &wire.Topology{})
 }
 
-// storeTopology reports whether next was derived from the stored topology, and so replaced it.
+// storeTopology reports whether next was derived from the stored topology, or from a later one that a recovery has
+// lost, and so replaced it.
 func storeTopology(tx kv.Writer, index uint64, next *wire.Topology) bool {
-	if next.Version != loadTopology(tx).Version {
+	if next.Version < loadTopology(tx).Version {
 		return false
 	}
-	next.Version = index
+	next.Version = max(index, next.Version+1)
 	tx.Set([]byte(topologyKey), wire.MustMarshal(next))
 	return true
 }

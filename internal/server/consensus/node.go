@@ -88,6 +88,7 @@ func Start(config Config) (*Node, error) {
 	wire.StepRaft.HandleInline(config.Server, n.handleStepRaft)
 	wire.InstallSnapshot.HandleInline(config.Server, n.handleInstallSnapshot)
 	wire.Survey.Handle(config.Server, n.handleSurvey)
+	wire.CopyLog.Handle(config.Server, n.handleCopyLog)
 	wire.AddLearner.Handle(config.Server, n.handleAddLearner)
 	wire.GetConsensusStatus.Handle(config.Server, n.handleGetStatus)
 	wire.ReplaceMember.Handle(config.Server, n.handleReplaceMember)

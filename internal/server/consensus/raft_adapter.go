@@ -39,6 +39,9 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 // Snapshot implements raft.Storage. It only names a position; sendSnapshot streams the state.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	applied := s.getPosition(s.group.appliedIndex)
+	if applied.index == 0 {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &applied.index, Term: &applied.term}}, nil
 }
 

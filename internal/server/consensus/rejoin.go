@@ -14,6 +14,8 @@ package consensus
 // votes and acknowledgements, and takes the voters' highest position as its vote floor: it votes only for a
 // candidate whose log reaches the floor, whether or not its own log does.
 //
+// If at least half of the voters are lost or empty, the survey is a recovery (recovery.go).
+//
 // No acknowledged command is lost if, at every moment, fewer than half of a group's present or former voters
 // have lost synced data and not yet caught up. journal/raft-rejoin.md and journal/shard-moves.md have the reasoning.
 
@@ -160,6 +162,7 @@ func (n *Node) handleSurvey(_ context.Context, caller rpc.Peer, request *wire.Su
 		return nil, err
 	}
 	response := &wire.SurveyResponse{Name: n.self.name, Layout: n.config.Layout, Incarnation: n.sender.Incarnation}
+	response.FeatureLevel = n.sender.FeatureLevel
 	for index := range n.GetTopology().Groups {
 		g := n.Group(uint32(index))
 		g.mutex.Lock()
@@ -234,10 +237,7 @@ func (n *Node) rejoinGroups() {
 		for _, g := range groups {
 			err := current.checkComplete(g)
 			if err == nil && previous.isConsistent(current, g) {
-				if g.lock() {
-					err = g.finishSurvey(current)
-					g.unlock()
-				}
+				err = g.applySurvey(current)
 			} else if err == nil && (previous.view == nil || previous.checkComplete(g) != nil) {
 				interval = 0
 			}
@@ -388,11 +388,16 @@ func (g *Group) finishSurvey(s survey) error {
 		reports[name], highestTerm = report, max(highestTerm, report.Term)
 	}
 	voters := g.resolveVoters(best.Voters)
-	emptyMembers := slices.DeleteFunc(slices.Sorted(slices.Values(voters)), func(name string) bool {
-		return reports[name] != nil && !reports[name].Empty || n.isLost(name)
-	})
-	if 2*len(emptyMembers) >= len(voters) {
+	emptyMembers := slices.DeleteFunc(slices.Sorted(slices.Values(voters)), func(name string) bool { return reports[name] != nil && !reports[name].Empty })
+	isRecovery := 2*len(emptyMembers) >= len(voters)
+	if emptyMembers = slices.DeleteFunc(emptyMembers, n.isLost); 2*len(emptyMembers) >= len(voters) {
 		return fmt.Errorf("metadata servers %v, a majority, started on empty disks: restore one, or run 'blindfs cluster force-rejoin' and accept that recent writes may be lost", emptyMembers)
+	}
+	if isRecovery && !g.isVoter {
+		if err := g.checkRecoverable(s); err != nil {
+			return err
+		}
+		highestTerm = max(highestTerm, getRecoveryTerm(g.log.getLastPosition().term))
 	}
 	// A voter repeats the survey in case the only holder of its floor has lost that entry.
 	g.voteFloor = floor
@@ -408,7 +413,7 @@ func (g *Group) finishSurvey(s survey) error {
 }
 
 // ForceRejoin makes this server rejoin without the data of lostMembers, which may be down for good
-// or run on empty disks. A command that only they had synced is lost. It lasts until the server
+// or run on empty disks. A command that no other server has is lost. It lasts until the server
 // restarts, and is needed on each server that waits.
 func (n *Node) ForceRejoin(lostMembers []string) error {
 	for _, name := range lostMembers {

@@ -10,8 +10,8 @@ import (
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
-// sendSnapshot streams the group's state to the voter or learner id.
-func (g *Group) sendSnapshot(to *peer, id, term uint64) error {
+// sendSnapshot streams the group's state to a peer, for as long as checkNeeded returns nil.
+func (g *Group) sendSnapshot(to *peer, term uint64, checkNeeded func() error) error {
 	snapshot, err := g.store.NewSnapshot()
 	if err != nil {
 		return err
@@ -23,7 +23,7 @@ func (g *Group) sendSnapshot(to *peer, id, term uint64) error {
 	stream := newChunkStream(g.node, to, wire.InstallSnapshot)
 	buffer := make([]byte, 0, chunkBytes)
 	sendChunk := func() error {
-		if err := g.checkLeaderOf(id, term); err != nil {
+		if err := checkNeeded(); err != nil {
 			return err
 		}
 		err := stream.sendChunk(chunk)

@@ -103,8 +103,12 @@ func (n *Node) identifySender(caller rpc.Peer, sender *wire.RaftSender) (*peer, 
 	return from, nil
 }
 
-// RequireFeatureLevel makes the node refuse peers below level, which would misapply the log.
-func (n *Node) RequireFeatureLevel(level uint32) { n.minFeatureLevel.Store(level) }
+// RequireFeatureLevel makes the node refuse peers below level, which would misapply the log. It never lowers the level.
+func (n *Node) RequireFeatureLevel(level uint32) {
+	for current := n.minFeatureLevel.Load(); current < level && !n.minFeatureLevel.CompareAndSwap(current, level); {
+		current = n.minFeatureLevel.Load()
+	}
+}
 
 // findMember returns nil for a server that is unknown or removed.
 func (n *Node) findMember(name string) *peer {

@@ -1,0 +1,200 @@
+package consensus
+
+// A recovery is the survey of a group in which at least half of the voters are lost or empty. It needs ForceRejoin.
+//
+// The remaining voters may lack committed entries that a replica without a vote has. So every server that has a
+// replica must report, and each rejoining holder copies the best log before it votes.
+//
+// The lost voters may have used terms that no survivor knows. So a recovery skips to a new range of terms. The
+// number of that range tells the state machine that entries may have been lost, and exposes a replica that returns
+// with some of them.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/topology"
+)
+
+const (
+	// recoveryTermShift is the position of the recovery number in a term.
+	recoveryTermShift = 32
+	// copyTimeout bounds one CopyLog call, which may transfer a snapshot.
+	copyTimeout = 10 * time.Minute
+)
+
+// Recoverer is an optional interface of a StateMachine.
+type Recoverer interface {
+	// Recover runs before the first entry of a recovery applies, and so before any linearizable read. Committed
+	// entries may be lost, although other nodes have acted on them. It must be deterministic.
+	Recover(tx kv.Writer, entry Entry)
+}
+
+// GetRecoveryNumber returns 0 until the group's first recovery, and a higher number after each.
+func (e Entry) GetRecoveryNumber() uint32 { return getRecoveryNumber(e.Term) }
+
+func getRecoveryNumber(term uint64) uint32 { return uint32(term >> recoveryTermShift) }
+
+// getRecoveryTerm returns the first term of the recovery that continues a log whose last entry has lastTerm.
+func getRecoveryTerm(lastTerm uint64) uint64 {
+	return uint64(getRecoveryNumber(lastTerm)+1) << recoveryTermShift
+}
+
+// longerLogError says that a recovery must first copy the log of source, which ends at last.
+type longerLogError struct {
+	source *peer
+	last   position
+}
+
+func (e *longerLogError) Error() string {
+	return fmt.Sprintf("metadata server %s has a longer log, which ends at index %d of term %d", e.source.name, e.last.index, e.last.term)
+}
+
+// checkRecoverable returns nil if this replica's log reaches that of every other server. s must be complete.
+func (g *Group) checkRecoverable(s survey) error {
+	names := topology.ListHolders(s.view.Groups[g.index])
+	if g.index == 0 {
+		names = listNames(s.view.members)
+	}
+	best := &longerLogError{last: g.log.getLastPosition()}
+	for _, name := range names {
+		response := s.responses[name]
+		switch {
+		case s.failures[name] != nil:
+			return fmt.Errorf("%w; it may have the newest commits of group %d: start it, or add it to --lost", s.failures[name], g.index)
+		case response == nil:
+		case response.FeatureLevel < format.FeatureLevel2:
+			return fmt.Errorf("the recovery of group %d needs feature level %d: upgrade metadata server %s", g.index, format.FeatureLevel2, name)
+		case !best.last.reaches(getLastPosition(response.Groups[g.index])):
+			best = &longerLogError{source: s.view.peers[name], last: getLastPosition(response.Groups[g.index])}
+		}
+	}
+	if best.source != nil {
+		return best
+	}
+	return nil
+}
+
+// applySurvey is finishSurvey for an unlocked group. It copies the log that a recovery needs.
+func (g *Group) applySurvey(s survey) error {
+	if !g.lock() {
+		return nil
+	}
+	err := g.finishSurvey(s)
+	g.unlock()
+	if longer, isBehind := errors.AsType[*longerLogError](err); isBehind {
+		if copyErr := g.copyLog(longer.source, longer.last); copyErr != nil {
+			return fmt.Errorf("group %d: %w; copy it: %w", g.index, err, copyErr)
+		}
+	}
+	return err
+}
+
+// copyLog returns nil once the log reaches last, which is the end of the log of source.
+func (g *Group) copyLog(source *peer, last position) error {
+	g.logger.Warn("copying the longest log", "peer", source.name, "term", last.term, "index", last.index)
+	request := &wire.CopyLogRequest{Sender: g.node.sender, Group: g.index}
+	for {
+		var isDone bool
+		g.mutex.Lock()
+		request.AfterIndex, isDone = max(request.AfterIndex, g.commitIndex), g.log.getLastPosition().reaches(last)
+		g.mutex.Unlock()
+		if isDone {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(g.node.ctx, copyTimeout)
+		response, err := wire.CopyLog.Call(ctx, g.node.config.Pool, source.getAddress(), request)
+		if cancel(); err == nil {
+			err = g.storeCopiedEntries(position{term: response.PreviousTerm, index: request.AfterIndex}, response.Entries, last)
+		}
+		if err != nil {
+			return err
+		}
+		request.AfterIndex += uint64(len(response.Entries))
+	}
+}
+
+// storeCopiedEntries acts like an append from the leader of last.term, without an acknowledgement.
+func (g *Group) storeCopiedEntries(previous position, entries []*wire.RaftEntry, last position) error {
+	if !g.lock() {
+		return g.node.newStoppedError()
+	}
+	defer g.unlock()
+	if len(entries) == 0 || g.log.getLastPosition().reaches(last) {
+		return nil
+	}
+	if g.isVoter || !g.isHeld.Load() || !g.log.contains(previous) {
+		return errcode.New(errcode.Conflict, "this replica lacks its entry at index %d of term %d", previous.index, previous.term)
+	}
+	for offset, entry := range entries {
+		at := position{term: entry.Term, index: previous.index + 1 + uint64(offset)}
+		if at.index > g.commitIndex && !g.log.contains(at) {
+			g.raiseTerm(at.term)
+			g.log.put(newEntry(at, slices.Clone(entry.Data)))
+			g.writeRecord(g.log.getSlot(at.index).entry)
+		}
+	}
+	g.restartRaft()
+	return nil
+}
+
+func (n *Node) handleCopyLog(ctx context.Context, caller rpc.Peer, request *wire.CopyLogRequest) (*wire.CopyLogResponse, error) {
+	from, err := n.identifySender(caller, request.Sender)
+	if err != nil {
+		return nil, err
+	}
+	g, err := n.findGroup(request.Group)
+	if err != nil {
+		return nil, err
+	}
+	response, term, err := g.readLogPage(request.AfterIndex)
+	if errors.Is(err, errSnapshotNeeded) {
+		return &wire.CopyLogResponse{}, g.sendSnapshot(from, term, ctx.Err)
+	}
+	return response, err
+}
+
+// readLogPage also returns the current term.
+func (g *Group) readLogPage(afterIndex uint64) (page *wire.CopyLogResponse, term uint64, err error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if afterIndex < g.log.getBaseIndex() {
+		return nil, g.term, errSnapshotNeeded
+	}
+	if afterIndex >= g.log.getLastIndex() {
+		return nil, g.term, errcode.New(errcode.Conflict, "after_index is %d, but the log of group %d ends at %d", afterIndex, g.index, g.log.getLastIndex())
+	}
+	page = &wire.CopyLogResponse{PreviousTerm: g.log.getPosition(afterIndex).term}
+	entries, err := g.log.Entries(afterIndex+1, g.log.getLastIndex()+1, maxAppendBytes)
+	for _, entry := range entries {
+		page.Entries = append(page.Entries, encodeEntry(entry))
+	}
+	return page, g.term, err
+}
+
+// refuseDivergedLog stops the node and returns true if the append m shows that a recovery has discarded an entry
+// that this replica has committed. Raft would acknowledge the leader's entry at that index without a comparison.
+func (g *Group) refuseDivergedLog(m *wire.RaftMessage) bool {
+	committed := g.log.getPosition(g.commitIndex)
+	if m.Term < g.term || getRecoveryNumber(m.Term) <= getRecoveryNumber(committed.term) {
+		return false
+	}
+	conflicts := func(index, term uint64) bool {
+		return index <= committed.index && term > committed.term || index >= committed.index && term < committed.term
+	}
+	if !conflicts(m.Index, m.LogTerm) && !slices.ContainsFunc(m.Entries, func(e *wire.RaftEntry) bool { return conflicts(e.Index, e.Term) }) {
+		return false
+	}
+	g.node.fail(errcode.New(errcode.InvalidArgument,
+		"directory %s has commits of group %d, up to index %d, that 'blindfs cluster force-rejoin' has discarded; move it away and start this server on an empty one",
+		g.node.config.Directory, g.index, committed.index))
+	return true
+}
