@@ -131,6 +131,7 @@ func (c *Client) loadCluster(ctx context.Context, isFresh func(*clusterCache) bo
 	if cache.info, err = c.fetchCluster(ctx); err != nil {
 		return nil, err
 	}
+	c.pool.SetClusterID(cache.info.Placement.GetClusterId())
 	c.SetServers(cache.info)
 	expectMetaNames(c.pool, cache.info)
 	ExpectStorageNames(c.pool, cache.info.Placement)

@@ -140,7 +140,7 @@ func (c *clientConn) dial() (Conn, error) {
 	return conn, nil
 }
 
-// ErrRefused is wrapped by a PermissionDenied or UnsupportedVersion error that concerns the connection
+// ErrRefused is wrapped by an error that concerns the connection
 // to one server, rather than the request. Another server may accept the same request.
 var ErrRefused = errors.New("handshake refused")
 
@@ -261,7 +261,8 @@ func (c *clientConn) readResponse(reader *frameReader, h header) error {
 	var callErr error
 	if h.kind == kindError {
 		remote := new(errorPayload)
-		callErr, err = (*errcode.Error)(remote), remote.UnmarshalVTUnsafe(payload)
+		err = remote.UnmarshalVTUnsafe(payload)
+		callErr = classifyRemoteError((*errcode.Error)(remote))
 	} else {
 		err = call.response.UnmarshalVTUnsafe(payload)
 	}

@@ -19,6 +19,8 @@ type descriptor struct {
 	name        string
 	serverRole  Role
 	callerRoles []Role
+
+	allowsOtherClusters bool
 }
 
 type messagePointer[T any] interface {
@@ -31,7 +33,7 @@ type messagePointer[T any] interface {
 func NewMethod[Request, Response any, _ messagePointer[Request], _ messagePointer[Response]](
 	id uint16, name string, serverRole Role, callerRoles ...Role,
 ) *Method[Request, Response] {
-	return &Method[Request, Response]{descriptor{id, name, serverRole, callerRoles}}
+	return &Method[Request, Response]{descriptor{id: id, name: name, serverRole: serverRole, callerRoles: callerRoles}}
 }
 
 // Name returns the name that the method was declared with.

@@ -28,6 +28,7 @@ type Pool struct {
 	// conns is nil after Close.
 	conns       map[endpoint]*clientConn
 	serverNames [RoleClient + 1]serverNames
+	clusterID   uint64
 }
 
 // endpoint includes the role, so that no request is written before the server has proved it.
@@ -115,6 +116,7 @@ func (p *Pool) getConn(target endpoint, create bool) *clientConn {
 	defer p.mutex.Unlock()
 	if p.conns != nil && p.conns[target] == conn {
 		next := newClientConn(p, target, conn)
+		next.announceClusterID()
 		p.conns[target] = next
 		p.goroutines.Go(next.connect)
 	}

@@ -33,6 +33,7 @@ type Server struct {
 	accounts     *accountTable
 	maxConnCount int64
 	authorizer   Authorizer
+	clusterID    atomic.Uint64
 	conns        sync.Map // of *serverConn keys
 
 	// mutex orders Serve against Close, and serializes the copy-on-write updates of handlers.

@@ -28,6 +28,8 @@ type serverConn struct {
 	account  *account
 	// isReaderFlushing is set if the reader flushes before it waits for more requests.
 	isReaderFlushing bool
+	// clusterID is what the peer has announced, or 0. The reader owns it.
+	clusterID uint64
 
 	// sent is set by each frame sent and cleared by each read.
 	sent atomic.Bool
@@ -79,6 +81,8 @@ func (c *serverConn) readRequests() error {
 		h, err := reader.readHeader()
 		switch {
 		case err != nil:
+		case isAnnouncement(h):
+			err = c.readAnnouncement(reader, h)
 		case h.kind == kindRequest:
 			err = c.readRequest(reader, h)
 		case h.kind == kindPing && h.payloadSize == 0:
@@ -126,6 +130,8 @@ func (c *serverConn) admitRequest(h header, caller Peer, account *account) (*ser
 		return nil, errcode.New(errcode.UnsupportedVersion, "server has no method with ID %d", h.methodID)
 	case !slices.Contains(handler.callerRoles, caller.Role):
 		return nil, errcode.New(errcode.PermissionDenied, "%q has role %s, but %s requires one of %v", caller.Name, caller.Role, handler.name, handler.callerRoles)
+	case !handler.allowsOtherClusters && c.isOtherCluster():
+		return nil, c.newOtherClusterError()
 	}
 	if err := c.checkSendQueue(); err != nil {
 		return nil, err

@@ -15,6 +15,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -125,7 +126,11 @@ func TestNewClusterDeletesNothingOfOldOne(t *testing.T) {
 		require.ErrorContains(c, <-c.servers["s0"].Failed(), "belongs to cluster")
 		require.ErrorIs(c, c.sendPut(put, "s0"), errcode.Unavailable)
 		require.EqualValues(c, 2*format.SealedBlockSize, c.servers["s0"].store.GetStats().LiveBytes)
-		require.Empty(c, c.getPlacement().Servers)
+		newPool := rpc.NewPool(c.net.NewHost("new client", rpc.Peer{Role: rpc.RoleClient, Name: "client"}))
+		defer newPool.Close()
+		info, err := metaclient.New(newPool, c.storageConfig.MetaAddresses).RefreshCluster(c.newContext())
+		require.NoError(c, err)
+		require.Empty(c, info.Placement.Servers)
 	})
 }
 

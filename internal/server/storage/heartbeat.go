@@ -41,6 +41,14 @@ func (s *Server) refreshAssignment(ctx context.Context) error {
 	return nil
 }
 
+// publishClusterID keeps the servers of other clusters away, which would call every fragment unreferenced.
+func (s *Server) publishClusterID() {
+	clusterID := s.store.GetClusterID()
+	s.pool.SetClusterID(clusterID)
+	s.forwardPool.SetClusterID(clusterID)
+	s.rpcServer.SetClusterID(clusterID)
+}
+
 func (s *Server) sendHeartbeat(ctx context.Context) error {
 	if s.ctx.Err() != nil {
 		return errcode.New(errcode.Unavailable, "storage server %q has stopped", s.config.Name)
@@ -59,6 +67,9 @@ func (s *Server) sendHeartbeat(ctx context.Context) error {
 		request.PlacementEpoch = current.Epoch
 	}
 	response, err := callMeta(ctx, s, format.ClusterGroup, wire.Heartbeat, request)
+	if errors.Is(err, rpc.ErrOtherCluster) { // A majority of the metadata servers have refused.
+		s.fail(errcode.New(errcode.InvalidArgument, "register storage server: %v", err))
+	}
 	// A refused handshake stops only a server that has never registered. Later it means that the addresses
 	// have passed to other machines, or that a certificate needs renewal, and either can be undone.
 	isFinal := !errors.Is(err, rpc.ErrRefused) || request.PlacementEpoch == 0
@@ -74,6 +85,7 @@ func (s *Server) sendHeartbeat(ctx context.Context) error {
 		s.fail(err)
 		return errcode.New(errcode.Unavailable, "storage server %q has stopped: %v", s.config.Name, err)
 	}
+	s.publishClusterID()
 	if response.Placement == nil {
 		return nil
 	}

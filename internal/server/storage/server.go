@@ -126,6 +126,7 @@ func Start(config Config) (*Server, error) {
 		fetchRate:      rate.NewLimiter(rate.Limit(config.RepairBytesPerSecond), maxFragmentSize),
 		damageLock:     semaphore.NewWeighted(1),
 	}
+	s.publishClusterID()
 	s.meta = metaclient.New(s.pool, config.MetaAddresses)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.stalls.initialize()

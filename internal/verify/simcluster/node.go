@@ -45,9 +45,12 @@ func (n *Node) IsRunning() bool { return n.server != nil }
 func (n *Node) Failed() <-chan error { return n.server.Failed() }
 
 // Start starts the node on its disk, unless it is running.
-func (n *Node) Start() {
+func (n *Node) Start() { require.NoError(n.cluster.t, n.TryStart(), "start %s", n.Name) }
+
+// TryStart is Start for a node that may refuse its disk or configuration.
+func (n *Node) TryStart() error {
 	if n.IsRunning() {
-		return
+		return nil
 	}
 	var started server
 	var err error
@@ -56,8 +59,10 @@ func (n *Node) Start() {
 	} else {
 		started, err = storage.Start(n.newStorageConfig())
 	}
-	require.NoError(n.cluster.t, err, "start %s", n.Name)
-	n.server = started
+	if err == nil {
+		n.server = started
+	}
+	return err
 }
 
 // Crash stops the node at once, unless it is down. Its disk keeps a random part of the unsynced writes.

@@ -1,0 +1,86 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+// A cluster that is rebuilt from its backups keeps its certificates, so they cannot tell its nodes from those of its
+// predecessor. A Pool that knows its cluster ID announces it on each connection, and a Server of another cluster
+// refuses the requests that follow. Older releases ignore the announcement, as they do any unknown one-way request.
+const (
+	announcementMethodID = 0xfffd
+	announcementSize     = 8
+	// otherClusterCode is the code of the refusal on the wire. Only a Pool that has announced an ID receives it.
+	otherClusterCode errcode.Code = 1 << 16
+)
+
+// ErrOtherCluster is wrapped, with ErrRefused, by the Unavailable error of a server that has another cluster ID.
+var ErrOtherCluster = errors.New("the cluster IDs differ")
+
+// AllowOtherClusters exempts the method from the comparison of cluster IDs. It is part of the declaration.
+func (m *Method[Request, Response]) AllowOtherClusters() *Method[Request, Response] {
+	m.allowsOtherClusters = true
+	return m
+}
+
+// SetClusterID makes servers of any other cluster refuse later calls. Only the first ID other than 0 counts.
+func (p *Pool) SetClusterID(clusterID uint64) {
+	p.mutex.Lock()
+	var conns []*clientConn
+	if p.clusterID == 0 && clusterID != 0 {
+		p.clusterID, conns = clusterID, slices.Collect(maps.Values(p.conns))
+	}
+	for _, conn := range conns {
+		conn.announceClusterID()
+	}
+	p.mutex.Unlock()
+	for _, conn := range conns {
+		conn.sender.flush(0)
+	}
+}
+
+// announceClusterID requires the pool's mutex.
+func (c *clientConn) announceClusterID() {
+	if c.pool.clusterID != 0 {
+		payload := rawMessage(binary.BigEndian.AppendUint64(nil, c.pool.clusterID))
+		h := header{payloadSize: len(payload), kind: kindRequest, methodID: announcementMethodID, callID: oneWayCallID}
+		_ = c.sender.enqueue(h, &payload) // Copying the payload cannot fail.
+	}
+}
+
+// classifyRemoteError returns the error of a call that the server answered with remote.
+func classifyRemoteError(remote *errcode.Error) error {
+	if remote.Code != otherClusterCode {
+		return remote
+	}
+	return fmt.Errorf("%w: %w: %w", ErrRefused, ErrOtherCluster, errcode.New(errcode.Unavailable, "%s", remote.Message))
+}
+
+// SetClusterID makes the server refuse the callers that have announced another ID. 0 refuses none.
+func (s *Server) SetClusterID(clusterID uint64) { s.clusterID.Store(clusterID) }
+
+func isAnnouncement(h header) bool {
+	return h.kind == kindRequest && h.methodID == announcementMethodID && h.payloadSize == announcementSize
+}
+
+func (c *serverConn) readAnnouncement(reader *frameReader, h header) error {
+	payload, err := reader.readPayload(h)
+	c.clusterID = binary.BigEndian.Uint64(payload)
+	return err
+}
+
+// isOtherCluster reports whether the cluster IDs of both ends are known and differ.
+func (c *serverConn) isOtherCluster() bool {
+	own := c.server.clusterID.Load()
+	return c.clusterID != own && c.clusterID != 0 && own != 0
+}
+
+func (c *serverConn) newOtherClusterError() error {
+	return errcode.New(otherClusterCode, "%q belongs to cluster %d, but the server that it called belongs to cluster %d", c.peer.Name, c.clusterID, c.server.clusterID.Load())
+}
