@@ -155,7 +155,7 @@ func (v *Volume) removePath(ctx context.Context, path string) error {
 }
 
 // RemoveAll removes path and everything below it, without following symbolic links. It succeeds if
-// path does not exist. It is not atomic.
+// path does not exist. It is not atomic, and it spares what is left of a directory that is moved out of the tree meanwhile.
 func (v *Volume) RemoveAll(ctx context.Context, path string) error {
 	return v.RemoveAllIfSame(ctx, path, nil)
 }
@@ -164,50 +164,70 @@ func (v *Volume) RemoveAll(ctx context.Context, path string) error {
 // as expected. So it never empties a directory that has been moved to path since. A nil expected matches any file.
 func (v *Volume) RemoveAllIfSame(ctx context.Context, path string, expected fs.FileInfo) (err error) {
 	defer wrapPathError(ctx, "remove", path, &err)
-	target, err := v.resolveExisting(ctx, path, keepSymlink)
-	if err != nil {
-		return ignoreMissing(err)
+	for {
+		target, err := v.resolveExisting(ctx, path, keepSymlink)
+		if err != nil {
+			return ignoreMissing(err)
+		}
+		if err := target.checkNamed(); err != nil {
+			return err
+		}
+		if known, isKnown := expected.(*fileInfo); expected != nil && (!isKnown || known.info.ID != target.info.ID) {
+			return errcode.New(errcode.Conflict, "%q was replaced", path)
+		}
+		var ancestry namespace.Ancestry
+		if expected != nil && !target.info.Mode.IsDir() {
+			ancestry = ancestry.AppendEntry(target.parent, target.name, target.info.ID)
+		}
+		err = v.removeTree(ctx, semaphore.NewWeighted(removalConcurrency), ancestry, target.parent, namespace.Entry{Name: target.name, Info: target.info})
+		if !errors.Is(err, errcode.Conflict) {
+			return err
+		} else if expected == nil {
+			return nil // The tree has left path. Whatever is there now came later.
+		}
 	}
-	if err := target.checkNamed(); err != nil {
-		return err
-	}
-	if known, isKnown := expected.(*fileInfo); expected != nil && (!isKnown || known.info.ID != target.info.ID) {
-		return errcode.New(errcode.Conflict, "%q was replaced", path)
-	}
-	return v.removeTree(ctx, semaphore.NewWeighted(removalConcurrency), target.parent, namespace.Entry{Name: target.name, Info: target.info})
 }
 
-func (v *Volume) removeTree(ctx context.Context, slots *semaphore.Weighted, parent format.FileID, root namespace.Entry) error {
+// removeTree fails with Conflict if root is a directory that has been moved, or an entry of ancestry has changed.
+func (v *Volume) removeTree(ctx context.Context, slots *semaphore.Weighted, ancestry namespace.Ancestry, parent format.FileID, root namespace.Entry) error {
 	if !root.Info.Mode.IsDir() {
-		return ignoreMissing(v.tree.Unlink(ctx, parent, root.Name))
+		return ignoreMissing(v.tree.ChangeWithin(ctx, ancestry, func(ctx context.Context) error { return v.tree.Unlink(ctx, parent, root.Name) }))
 	}
+	ancestry = ancestry.AppendEntry(parent, root.Name, root.Info.ID)
 	for cursor := []byte(nil); ; {
 		page, next, err := v.tree.ReadDirectory(ctx, root.Info.ID, cursor)
 		if err != nil {
 			return ignoreMissing(err)
 		}
-		if err := v.removeEntries(ctx, slots, root.Info.ID, page); err != nil {
+		if err := v.removeEntries(ctx, slots, ancestry, root.Info.ID, page); err != nil {
 			return err
 		}
 		if cursor = next; cursor == nil {
-			return ignoreMissing(v.tree.RemoveDirectory(ctx, parent, root.Name))
+			return ignoreMissing(v.tree.ChangeWithin(ctx, ancestry, func(ctx context.Context) error { return v.tree.RemoveDirectory(ctx, parent, root.Name) }))
 		}
 	}
 }
 
 // removeEntries starts a goroutine for each entry that gets one of slots, and removes the others itself. Waiting for a
 // slot could deadlock, because the ancestors hold theirs.
-func (v *Volume) removeEntries(ctx context.Context, slots *semaphore.Weighted, parent format.FileID, entries []namespace.Entry) (err error) {
+func (v *Volume) removeEntries(ctx context.Context, slots *semaphore.Weighted, ancestry namespace.Ancestry, parent format.FileID, entries []namespace.Entry) (err error) {
+	removeEntry := func(entry namespace.Entry) error {
+		err := v.removeTree(ctx, slots, ancestry, parent, entry)
+		if errors.Is(err, errcode.Conflict) && entry.Info.Mode.IsDir() {
+			return nil // The subdirectory has left the tree. If parent has too, the next removal in it fails.
+		}
+		return err
+	}
 	// A failure stops the loop but not the removals in progress, whose outcomes would be unknown.
 	removals, untilFailure := errgroup.WithContext(context.Background())
 	for _, entry := range entries {
 		if slots.TryAcquire(1) {
 			removals.Go(func() error {
 				defer slots.Release(1)
-				return v.removeTree(ctx, slots, parent, entry)
+				return removeEntry(entry)
 			})
 		} else {
-			err = v.removeTree(ctx, slots, parent, entry)
+			err = removeEntry(entry)
 		}
 		if err != nil || untilFailure.Err() != nil {
 			break

@@ -65,24 +65,20 @@ func (v *Volume) OpenFile(ctx context.Context, path string, flag int, permission
 	if flag&os.O_TRUNC != 0 && !allowsWriting(flag) {
 		return nil, errcode.New(errcode.InvalidArgument, "flag has O_TRUNC without O_WRONLY or O_RDWR")
 	}
-	info, isCreated, err := v.findOrCreate(ctx, path, flag, permissions)
-	if err != nil {
-		return nil, err
-	}
-	if !info.Mode.IsDir() || allowsWriting(flag) {
-		if err := checkRegular(info.Mode); err != nil {
+	for {
+		info, isCreated, err := v.findOrCreate(ctx, path, flag, permissions)
+		if err == nil && (!info.Mode.IsDir() || allowsWriting(flag)) {
+			err = checkRegular(info.Mode)
+		}
+		if err == nil && flag&os.O_TRUNC != 0 && !isCreated {
+			err = v.truncateResolved(ctx, path, info, 0)
+		}
+		if err == nil {
+			return v.openInode(ctx, info, path, flag), nil
+		} else if !errors.Is(err, content.ErrNameChanged) {
 			return nil, err
 		}
 	}
-	if flag&os.O_TRUNC != 0 && !isCreated {
-		if err := clearSetID(ctx, v.tree, info.ID, info.Mode); err != nil {
-			return nil, err
-		}
-		if err := v.tree.Truncate(ctx, info.ID, 0); err != nil {
-			return nil, err
-		}
-	}
-	return v.openInode(ctx, info, path, flag), nil
 }
 
 func (v *Volume) openInode(ctx context.Context, info namespace.Info, path string, flag int) *File {

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io/fs"
 
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // Preconditions maps paths to what Stat returned for them, or to nil if they must not exist. They hold
@@ -15,6 +17,7 @@ type Preconditions map[string]fs.FileInfo
 
 // RemoveIfUnchanged is like Remove, but fails with [ErrModified] unless expected holds, atomically across
 // clients. Writes to the files in expected wait meanwhile: if this client crashes, until its session expires.
+// Then a call that takes a path writes to what the path has, and an open [File] to its own file.
 func (v *Volume) RemoveIfUnchanged(ctx context.Context, path string, expected Preconditions) (err error) {
 	defer wrapPathError(ctx, "remove", path, &err)
 	return v.changeIf(ctx, expected, func(ctx context.Context) error { return v.removePath(ctx, path) })
@@ -25,6 +28,11 @@ func (v *Volume) RemoveIfUnchanged(ctx context.Context, path string, expected Pr
 func (v *Volume) RenameIfUnchanged(ctx context.Context, oldPath, newPath string, expected Preconditions) (err error) {
 	defer wrapLinkError(ctx, "rename", oldPath, newPath, &err)
 	return v.changeIf(ctx, expected, func(ctx context.Context) error { return v.rename(ctx, oldPath, newPath, 0) })
+}
+
+// withNameCheck returns the context for a mutation of the file at path. See content.WithNameCheck.
+func (v *Volume) withNameCheck(ctx context.Context, path string) context.Context {
+	return content.WithNameCheck(ctx, func(ctx context.Context) (format.FileID, error) { return v.resolveID(ctx, path) })
 }
 
 func (v *Volume) changeIf(ctx context.Context, expected Preconditions, change func(context.Context) error) error {

@@ -52,7 +52,7 @@ func (v *Volume) WriteFile(ctx context.Context, path string, data []byte, permis
 			_, err = v.put(ctx, target, bytes.NewReader(data), PutOptions{NoReplace: true}, permissions)
 		} else if err = checkRegular(target.info.Mode); err == nil {
 			if err = clearSetID(ctx, v.tree, target.info.ID, target.info.Mode); err == nil {
-				err = v.tree.Commit(ctx, target.info.ID, replacement)
+				err = v.tree.Commit(v.withNameCheck(ctx, path), target.info.ID, replacement)
 			}
 		}
 		if !errors.Is(err, errcode.Exists) && !errors.Is(err, errcode.FileDeleted) {
@@ -64,7 +64,7 @@ func (v *Volume) WriteFile(ctx context.Context, path string, data []byte, permis
 
 // WriteFileIfUnchanged is like WriteFile, but fails with [ErrModified] unless path still has the file and
 // generation of expected, which is from Stat. The generation is compared atomically with the write, across
-// clients. A concurrent rename or removal of path counts as later, as for a write to an open file.
+// clients. A concurrent rename or removal of path without a condition counts as later, as for a write to an open file.
 func (v *Volume) WriteFileIfUnchanged(ctx context.Context, path string, data []byte, expected fs.FileInfo) (err error) {
 	defer wrapPathError(ctx, "write", path, &err)
 	known, ok := expected.(*fileInfo)
@@ -81,7 +81,7 @@ func (v *Volume) WriteFileIfUnchanged(ctx context.Context, path string, data []b
 			err = clearSetID(ctx, v.tree, target.info.ID, target.info.Mode)
 		}
 		if err == nil {
-			err = v.tree.CommitIfUnchanged(ctx, known.info.ID, replacement, known.info.PlaintextGeneration)
+			err = v.tree.CommitIfUnchanged(v.withNameCheck(ctx, path), known.info.ID, replacement, known.info.PlaintextGeneration)
 		}
 	} else if err == nil {
 		err = errcode.New(errcode.Conflict, "path has file %v, expected %v", target.info.ID, known.info.ID)

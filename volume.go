@@ -2,12 +2,14 @@ package blindfs
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"math"
 	"os"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -69,14 +71,23 @@ func (v *Volume) stat(ctx context.Context, operation, path string, policy symlin
 // Truncate sets the length of the file at path. An extension reads as zeros and takes no space.
 func (v *Volume) Truncate(ctx context.Context, path string, size int64) (err error) {
 	defer wrapPathError(ctx, "truncate", path, &err)
-	info, err := v.resolveRegular(ctx, path)
-	if err != nil {
-		return err
+	for {
+		info, err := v.resolveRegular(ctx, path)
+		if err == nil {
+			err = v.truncateResolved(ctx, path, info, size)
+		}
+		if !errors.Is(err, content.ErrNameChanged) {
+			return err
+		}
 	}
+}
+
+// truncateResolved truncates the file that a lookup of path has found. It can fail with content.ErrNameChanged.
+func (v *Volume) truncateResolved(ctx context.Context, path string, info namespace.Info, size int64) error {
 	if err := clearSetID(ctx, v.tree, info.ID, info.Mode); err != nil {
 		return err
 	}
-	return v.tree.Truncate(ctx, info.ID, size)
+	return v.tree.Truncate(v.withNameCheck(ctx, path), info.ID, size)
 }
 
 // Defragment merges the extents that small writes and appends have left in the file at path, and

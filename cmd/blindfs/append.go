@@ -3,10 +3,10 @@ package main
 import (
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
+	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -28,16 +28,13 @@ held in memory and is at most 2 GiB.`,
 			if int64(len(data)) > format.MaxWriteSize {
 				return errcode.New(errcode.TooLarge, "standard input exceeds the %d bytes of an atomic append", int64(format.MaxWriteSize))
 			}
-			file, err := target.volume.OpenFile(command.Context(), target.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-			if err != nil {
+			return target.mutateFile(command.Context(), func(file *blindfs.File) error {
+				offset, err := file.Append(data)
+				if err == nil && printOffset {
+					_, err = fmt.Fprintln(command.OutOrStdout(), offset)
+				}
 				return err
-			}
-			defer file.Close()
-			offset, err := file.Append(data)
-			if err == nil && printOffset {
-				_, err = fmt.Fprintln(command.OutOrStdout(), offset)
-			}
-			return err
+			})
 		}),
 	}
 	command.Flags().BoolVar(&printOffset, "print-offset", false, "print the offset of the appended bytes")

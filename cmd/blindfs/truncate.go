@@ -3,9 +3,10 @@ package main
 import (
 	"errors"
 	"io/fs"
-	"os"
 
 	"github.com/spf13/cobra"
+
+	"github.com/blindfs/blindfs"
 )
 
 func newTruncateCommand(app *application) *cobra.Command {
@@ -21,12 +22,7 @@ func newTruncateCommand(app *application) *cobra.Command {
 			if !create || !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
-			file, err := target.volume.OpenFile(command.Context(), target.path, os.O_WRONLY|os.O_CREATE, 0o644)
-			if err != nil {
-				return err
-			}
-			defer file.Close()
-			return file.Truncate(int64(size))
+			return target.mutateFile(command.Context(), func(file *blindfs.File) error { return file.Truncate(int64(size)) })
 		}),
 	}
 	command.Flags().VarP(&size, "size", "s", "new size in bytes")

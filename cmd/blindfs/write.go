@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
+	"sync"
 
 	"github.com/spf13/cobra"
+
+	"github.com/blindfs/blindfs"
 )
 
 // writeChunkSize is the most input that write buffers, and so the most that it writes atomically.
@@ -22,21 +24,21 @@ the file reads as zeros. Each 64 MiB of input is written atomically.`,
 		Example: "  printf hello | blindfs write --offset 4094 /data.bin",
 		Args:    cobra.ExactArgs(1),
 		RunE: app.withLocations(func(command *cobra.Command, target location) error {
-			file, err := target.volume.OpenFile(command.Context(), target.path, os.O_WRONLY|os.O_CREATE, 0o644)
-			if err != nil {
-				return err
-			}
-			defer file.Close()
 			input, buffer := openInput(command), make([]byte, writeChunkSize)
-			for position := int64(offset); ; position += writeChunkSize {
-				byteCount, err := readChunk(input, buffer)
-				if err == nil && byteCount > 0 {
-					_, err = file.WriteAt(buffer[:byteCount], position)
+			readFirstChunk := sync.OnceValues(func() (int, error) { return readChunk(input, buffer) })
+			return target.mutateFile(command.Context(), func(file *blindfs.File) error {
+				byteCount, err := readFirstChunk()
+				for position := int64(offset); ; position += writeChunkSize {
+					if err == nil && byteCount > 0 {
+						_, err = file.WriteAt(buffer[:byteCount], position)
+					}
+					if err != nil || byteCount < writeChunkSize {
+						return err
+					}
+					file = file.WithContext(command.Context()) // The other chunks follow the first, wherever its file goes.
+					byteCount, err = readChunk(input, buffer)
 				}
-				if err != nil || byteCount < writeChunkSize {
-					return err
-				}
-			}
+			})
 		}),
 	}
 	command.Flags().Var(&offset, "offset", "offset of the first byte")

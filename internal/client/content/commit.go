@@ -23,6 +23,8 @@ func (t *transaction) commitDraft(ctx context.Context, keys *session.FileKeys, d
 		t.file.cacheCommit(d, request.Extents, reply.State)
 		t.file.scheduleMerge(reply)
 		reply.SealedResult = request.SealedResult
+	} else if err == nil {
+		err = t.checkName(ctx, reply.ActualFreezes)
 	}
 	return reply, err
 }

@@ -28,6 +28,8 @@ type transaction struct {
 	isCreation bool
 	// expectedPlaintextGeneration, if not 0, is the only plaintext generation that the mutations may follow.
 	expectedPlaintextGeneration uint64
+	// expectedFreezes is set under WithNameCheck. The path has led to the file since that many freezes had ended.
+	expectedFreezes *wire.FreezeCount
 
 	operation   *session.Operation
 	retrier     session.Retrier
@@ -68,6 +70,9 @@ func (t *transaction) run(ctx context.Context) (offset int64, err error) {
 		if err := t.mutations[index].validate(); err != nil {
 			return 0, err
 		}
+	}
+	if err := t.enableNameCheck(ctx); err != nil {
+		return 0, err
 	}
 	if len(t.mutations) == 1 && len(t.mutations[0].data) == 0 {
 		return t.runAttempts(ctx) // A mutation without data may free space, so a full cluster must not delay it.
@@ -201,7 +206,7 @@ func (t *transaction) buildDraft(keys *session.FileKeys, start *base, queued []m
 		return nil, nil, errcode.New(errcode.Conflict, "file %v has plaintext generation %d, expected %d", t.file.ID, generation, t.expectedPlaintextGeneration)
 	}
 	d, request := newDraft(start), t.file.newCommit(t.operation, start.getReadSet())
-	request.ExpectedGeneration = t.expectedPlaintextGeneration
+	request.ExpectedGeneration, request.ExpectedFreezes = t.expectedPlaintextGeneration, t.expectedFreezes
 	for index, m := range t.mutations {
 		offset, err := d.apply(m)
 		if err != nil {

@@ -22,7 +22,7 @@ type EntryCondition struct {
 	Expected *Info
 }
 
-// conditionSet is the context value under conditionKey. Its files were frozen by sessionID.
+// conditionSet is the context value under conditionKey. Its files were frozen by sessionID, which is 0 if it froze none.
 type conditionSet struct {
 	conditions []EntryCondition
 	sessionID  uint64
@@ -71,8 +71,8 @@ func (t *Tree) checkPlaintextUnchanged(ctx context.Context, expected *Info) erro
 
 // addConditions adds the conditions of an enclosing ChangeIf to request.
 func (t *Tree) addConditions(ctx context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
-	set, isConditional := ctx.Value(conditionKey{}).(conditionSet)
-	if isConditional && set.sessionID != request.Operation.Session {
+	set, _ := ctx.Value(conditionKey{}).(conditionSet)
+	if set.sessionID != 0 && set.sessionID != request.Operation.Session {
 		return errcode.New(errcode.LockLost, "session %d expired after it checked the conditions", set.sessionID)
 	}
 	for _, condition := range set.conditions {

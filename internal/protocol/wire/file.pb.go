@@ -132,7 +132,7 @@ func (x CommitResponse_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CommitResponse_Status.Descriptor instead.
 func (CommitResponse_Status) EnumDescriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{13, 0}
+	return file_file_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // FileState describes the contents of a file at one generation.
@@ -875,10 +875,12 @@ type CommitRequest struct {
 	// Blocks that are removed before the extents are applied. It excludes create and a truncation.
 	Hole *BlockRange `protobuf:"bytes,15,opt,name=hole,proto3" json:"hole,omitempty"`
 	// If not 0, the generation that must be the last one to have changed the plaintext.
-	ExpectedGeneration uint64         `protobuf:"varint,21,opt,name=expected_generation,json=expectedGeneration,proto3" json:"expected_generation,omitempty"`
-	OwnLeases          *OwnReadLeases `protobuf:"bytes,40,opt,name=own_leases,json=ownLeases,proto3" json:"own_leases,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	ExpectedGeneration uint64 `protobuf:"varint,21,opt,name=expected_generation,json=expectedGeneration,proto3" json:"expected_generation,omitempty"`
+	// If set, the commit conflicts unless the file has this count. It needs feature level 2.
+	ExpectedFreezes *FreezeCount   `protobuf:"bytes,25,opt,name=expected_freezes,json=expectedFreezes,proto3" json:"expected_freezes,omitempty"`
+	OwnLeases       *OwnReadLeases `protobuf:"bytes,40,opt,name=own_leases,json=ownLeases,proto3" json:"own_leases,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -1023,11 +1025,63 @@ func (x *CommitRequest) GetExpectedGeneration() uint64 {
 	return 0
 }
 
+func (x *CommitRequest) GetExpectedFreezes() *FreezeCount {
+	if x != nil {
+		return x.ExpectedFreezes
+	}
+	return nil
+}
+
 func (x *CommitRequest) GetOwnLeases() *OwnReadLeases {
 	if x != nil {
 		return x.OwnLeases
 	}
 	return nil
+}
+
+// FreezeCount is a value of FileRecord.freeze_count.
+type FreezeCount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreezeCount) Reset() {
+	*x = FreezeCount{}
+	mi := &file_file_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreezeCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreezeCount) ProtoMessage() {}
+
+func (x *FreezeCount) ProtoReflect() protoreflect.Message {
+	mi := &file_file_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreezeCount.ProtoReflect.Descriptor instead.
+func (*FreezeCount) Descriptor() ([]byte, []int) {
+	return file_file_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FreezeCount) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
 }
 
 type EdgeChange struct {
@@ -1045,7 +1099,7 @@ type EdgeChange struct {
 
 func (x *EdgeChange) Reset() {
 	*x = EdgeChange{}
-	mi := &file_file_proto_msgTypes[11]
+	mi := &file_file_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1111,7 @@ func (x *EdgeChange) String() string {
 func (*EdgeChange) ProtoMessage() {}
 
 func (x *EdgeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[11]
+	mi := &file_file_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1124,7 @@ func (x *EdgeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeChange.ProtoReflect.Descriptor instead.
 func (*EdgeChange) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{11}
+	return file_file_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EdgeChange) GetExpectedWriteId() []byte {
@@ -1111,7 +1165,7 @@ type CombinedOperation struct {
 
 func (x *CombinedOperation) Reset() {
 	*x = CombinedOperation{}
-	mi := &file_file_proto_msgTypes[12]
+	mi := &file_file_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1177,7 @@ func (x *CombinedOperation) String() string {
 func (*CombinedOperation) ProtoMessage() {}
 
 func (x *CombinedOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[12]
+	mi := &file_file_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1190,7 @@ func (x *CombinedOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CombinedOperation.ProtoReflect.Descriptor instead.
 func (*CombinedOperation) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{12}
+	return file_file_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CombinedOperation) GetOperation() *OperationID {
@@ -1164,14 +1218,16 @@ type CommitResponse struct {
 	// For COMMITTED, up to 16 of the map pages that the commit wrote and left with too many extents.
 	FragmentedPages []*BlockRange `protobuf:"bytes,6,rep,name=fragmented_pages,json=fragmentedPages,proto3" json:"fragmented_pages,omitempty"`
 	// Present while the client is the file's combiner: its next batch, or an empty grant if there is none yet.
-	Next          *Grant `protobuf:"bytes,10,opt,name=next,proto3" json:"next,omitempty"`
+	Next *Grant `protobuf:"bytes,10,opt,name=next,proto3" json:"next,omitempty"`
+	// Set for a CONFLICT with expected_freezes. The file was not frozen.
+	ActualFreezes *FreezeCount `protobuf:"bytes,25,opt,name=actual_freezes,json=actualFreezes,proto3" json:"actual_freezes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_file_proto_msgTypes[13]
+	mi := &file_file_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1239,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[13]
+	mi := &file_file_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1252,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{13}
+	return file_file_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitResponse) GetStatus() CommitResponse_Status {
@@ -1241,6 +1297,13 @@ func (x *CommitResponse) GetNext() *Grant {
 	return nil
 }
 
+func (x *CommitResponse) GetActualFreezes() *FreezeCount {
+	if x != nil {
+		return x.ActualFreezes
+	}
+	return nil
+}
+
 // SubmitRequest adds an operation to the in-memory queue of a contended file on the shard leader.
 // The reply comes when the operation has applied, its client is granted the lease, or it must be sealed again.
 type SubmitRequest struct {
@@ -1263,7 +1326,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_file_proto_msgTypes[14]
+	mi := &file_file_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1338,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[14]
+	mi := &file_file_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1351,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{14}
+	return file_file_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SubmitRequest) GetVolume() uint64 {
@@ -1354,7 +1417,7 @@ type QueuedOperation struct {
 
 func (x *QueuedOperation) Reset() {
 	*x = QueuedOperation{}
-	mi := &file_file_proto_msgTypes[15]
+	mi := &file_file_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1429,7 @@ func (x *QueuedOperation) String() string {
 func (*QueuedOperation) ProtoMessage() {}
 
 func (x *QueuedOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[15]
+	mi := &file_file_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1442,7 @@ func (x *QueuedOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedOperation.ProtoReflect.Descriptor instead.
 func (*QueuedOperation) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{15}
+	return file_file_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *QueuedOperation) GetOperation() *OperationID {
@@ -1428,7 +1491,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_file_proto_msgTypes[16]
+	mi := &file_file_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1503,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[16]
+	mi := &file_file_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1516,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{16}
+	return file_file_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SubmitResponse) GetApplied() bool {
@@ -1505,7 +1568,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_file_proto_msgTypes[17]
+	mi := &file_file_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1580,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[17]
+	mi := &file_file_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1593,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{17}
+	return file_file_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Grant) GetLease() uint64 {
@@ -1569,7 +1632,7 @@ type AwaitBatchRequest struct {
 
 func (x *AwaitBatchRequest) Reset() {
 	*x = AwaitBatchRequest{}
-	mi := &file_file_proto_msgTypes[18]
+	mi := &file_file_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1644,7 @@ func (x *AwaitBatchRequest) String() string {
 func (*AwaitBatchRequest) ProtoMessage() {}
 
 func (x *AwaitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[18]
+	mi := &file_file_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1657,7 @@ func (x *AwaitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitBatchRequest.ProtoReflect.Descriptor instead.
 func (*AwaitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{18}
+	return file_file_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AwaitBatchRequest) GetVolume() uint64 {
@@ -1635,7 +1698,7 @@ type AwaitBatchResponse struct {
 
 func (x *AwaitBatchResponse) Reset() {
 	*x = AwaitBatchResponse{}
-	mi := &file_file_proto_msgTypes[19]
+	mi := &file_file_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1710,7 @@ func (x *AwaitBatchResponse) String() string {
 func (*AwaitBatchResponse) ProtoMessage() {}
 
 func (x *AwaitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[19]
+	mi := &file_file_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1723,7 @@ func (x *AwaitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitBatchResponse.ProtoReflect.Descriptor instead.
 func (*AwaitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{19}
+	return file_file_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AwaitBatchResponse) GetNext() *Grant {
@@ -1686,7 +1749,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_file_proto_msgTypes[20]
+	mi := &file_file_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1761,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[20]
+	mi := &file_file_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1774,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{20}
+	return file_file_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LeaseRequest) GetVolume() uint64 {
@@ -1815,7 +1878,7 @@ const file_file_proto_rawDesc = "" +
 	"\fUnpinRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12 \n" +
-	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\x99\x05\n" +
+	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xda\x05\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
@@ -1834,9 +1897,12 @@ const file_file_proto_rawDesc = "" +
 	"\vuse_reserve\x18\r \x01(\bR\n" +
 	"useReserve\x12'\n" +
 	"\x04hole\x18\x0f \x01(\v2\x13.blindfs.BlockRangeR\x04hole\x12/\n" +
-	"\x13expected_generation\x18\x15 \x01(\x04R\x12expectedGeneration\x125\n" +
+	"\x13expected_generation\x18\x15 \x01(\x04R\x12expectedGeneration\x12?\n" +
+	"\x10expected_freezes\x18\x19 \x01(\v2\x14.blindfs.FreezeCountR\x0fexpectedFreezes\x125\n" +
 	"\n" +
-	"own_leases\x18( \x01(\v2\x16.blindfs.OwnReadLeasesR\townLeases\"\xb2\x01\n" +
+	"own_leases\x18( \x01(\v2\x16.blindfs.OwnReadLeasesR\townLeases\"#\n" +
+	"\vFreezeCount\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\"\xb2\x01\n" +
 	"\n" +
 	"EdgeChange\x12*\n" +
 	"\x11expected_write_id\x18\x01 \x01(\fR\x0fexpectedWriteId\x122\n" +
@@ -1846,7 +1912,7 @@ const file_file_proto_rawDesc = "" +
 	"\rsealed_length\x18\x04 \x01(\fR\fsealedLength\"l\n" +
 	"\x11CombinedOperation\x122\n" +
 	"\toperation\x18\x01 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12#\n" +
-	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"\x97\x03\n" +
+	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"\xd4\x03\n" +
 	"\x0eCommitResponse\x126\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1e.blindfs.CommitResponse.StatusR\x06status\x12#\n" +
 	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\x12%\n" +
@@ -1854,7 +1920,8 @@ const file_file_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\v2\x12.blindfs.FileStateR\x05state\x12>\n" +
 	"\x10fragmented_pages\x18\x06 \x03(\v2\x13.blindfs.BlockRangeR\x0ffragmentedPages\x12\"\n" +
 	"\x04next\x18\n" +
-	" \x01(\v2\x0e.blindfs.GrantR\x04next\"m\n" +
+	" \x01(\v2\x0e.blindfs.GrantR\x04next\x12;\n" +
+	"\x0eactual_freezes\x18\x19 \x01(\v2\x14.blindfs.FreezeCountR\ractualFreezes\"m\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\r\n" +
@@ -1925,7 +1992,7 @@ func file_file_proto_rawDescGZIP() []byte {
 }
 
 var file_file_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_file_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_file_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_file_proto_goTypes = []any{
 	(RelayMode)(0),             // 0: blindfs.RelayMode
 	(CommitResponse_Status)(0), // 1: blindfs.CommitResponse.Status
@@ -1940,18 +2007,19 @@ var file_file_proto_goTypes = []any{
 	(*PinRequest)(nil),         // 10: blindfs.PinRequest
 	(*UnpinRequest)(nil),       // 11: blindfs.UnpinRequest
 	(*CommitRequest)(nil),      // 12: blindfs.CommitRequest
-	(*EdgeChange)(nil),         // 13: blindfs.EdgeChange
-	(*CombinedOperation)(nil),  // 14: blindfs.CombinedOperation
-	(*CommitResponse)(nil),     // 15: blindfs.CommitResponse
-	(*SubmitRequest)(nil),      // 16: blindfs.SubmitRequest
-	(*QueuedOperation)(nil),    // 17: blindfs.QueuedOperation
-	(*SubmitResponse)(nil),     // 18: blindfs.SubmitResponse
-	(*Grant)(nil),              // 19: blindfs.Grant
-	(*AwaitBatchRequest)(nil),  // 20: blindfs.AwaitBatchRequest
-	(*AwaitBatchResponse)(nil), // 21: blindfs.AwaitBatchResponse
-	(*LeaseRequest)(nil),       // 22: blindfs.LeaseRequest
-	(*OperationID)(nil),        // 23: blindfs.OperationID
-	(*OwnReadLeases)(nil),      // 24: blindfs.OwnReadLeases
+	(*FreezeCount)(nil),        // 13: blindfs.FreezeCount
+	(*EdgeChange)(nil),         // 14: blindfs.EdgeChange
+	(*CombinedOperation)(nil),  // 15: blindfs.CombinedOperation
+	(*CommitResponse)(nil),     // 16: blindfs.CommitResponse
+	(*SubmitRequest)(nil),      // 17: blindfs.SubmitRequest
+	(*QueuedOperation)(nil),    // 18: blindfs.QueuedOperation
+	(*SubmitResponse)(nil),     // 19: blindfs.SubmitResponse
+	(*Grant)(nil),              // 20: blindfs.Grant
+	(*AwaitBatchRequest)(nil),  // 21: blindfs.AwaitBatchRequest
+	(*AwaitBatchResponse)(nil), // 22: blindfs.AwaitBatchResponse
+	(*LeaseRequest)(nil),       // 23: blindfs.LeaseRequest
+	(*OperationID)(nil),        // 24: blindfs.OperationID
+	(*OwnReadLeases)(nil),      // 25: blindfs.OwnReadLeases
 }
 var file_file_proto_depIdxs = []int32{
 	4,  // 0: blindfs.LookupRequest.ranges:type_name -> blindfs.BlockRange
@@ -1961,34 +2029,36 @@ var file_file_proto_depIdxs = []int32{
 	2,  // 4: blindfs.LookupResponse.state:type_name -> blindfs.FileState
 	3,  // 5: blindfs.LookupResponse.extents:type_name -> blindfs.Extent
 	7,  // 6: blindfs.LookupResponse.blocks:type_name -> blindfs.SealedBlock
-	23, // 7: blindfs.PinRequest.operation:type_name -> blindfs.OperationID
+	24, // 7: blindfs.PinRequest.operation:type_name -> blindfs.OperationID
 	9,  // 8: blindfs.UnpinRequest.pin:type_name -> blindfs.PinID
-	23, // 9: blindfs.CommitRequest.operation:type_name -> blindfs.OperationID
+	24, // 9: blindfs.CommitRequest.operation:type_name -> blindfs.OperationID
 	5,  // 10: blindfs.CommitRequest.read_set:type_name -> blindfs.BlockVersion
 	3,  // 11: blindfs.CommitRequest.extents:type_name -> blindfs.Extent
-	13, // 12: blindfs.CommitRequest.edge:type_name -> blindfs.EdgeChange
-	14, // 13: blindfs.CommitRequest.combined:type_name -> blindfs.CombinedOperation
+	14, // 12: blindfs.CommitRequest.edge:type_name -> blindfs.EdgeChange
+	15, // 13: blindfs.CommitRequest.combined:type_name -> blindfs.CombinedOperation
 	0,  // 14: blindfs.CommitRequest.relay:type_name -> blindfs.RelayMode
 	4,  // 15: blindfs.CommitRequest.hole:type_name -> blindfs.BlockRange
-	24, // 16: blindfs.CommitRequest.own_leases:type_name -> blindfs.OwnReadLeases
-	23, // 17: blindfs.CombinedOperation.operation:type_name -> blindfs.OperationID
-	1,  // 18: blindfs.CommitResponse.status:type_name -> blindfs.CommitResponse.Status
-	2,  // 19: blindfs.CommitResponse.state:type_name -> blindfs.FileState
-	4,  // 20: blindfs.CommitResponse.fragmented_pages:type_name -> blindfs.BlockRange
-	19, // 21: blindfs.CommitResponse.next:type_name -> blindfs.Grant
-	17, // 22: blindfs.SubmitRequest.queued:type_name -> blindfs.QueuedOperation
-	4,  // 23: blindfs.SubmitRequest.range:type_name -> blindfs.BlockRange
-	0,  // 24: blindfs.SubmitRequest.relay:type_name -> blindfs.RelayMode
-	23, // 25: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
-	19, // 26: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
-	17, // 27: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
-	8,  // 28: blindfs.Grant.current:type_name -> blindfs.LookupResponse
-	19, // 29: blindfs.AwaitBatchResponse.next:type_name -> blindfs.Grant
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	13, // 16: blindfs.CommitRequest.expected_freezes:type_name -> blindfs.FreezeCount
+	25, // 17: blindfs.CommitRequest.own_leases:type_name -> blindfs.OwnReadLeases
+	24, // 18: blindfs.CombinedOperation.operation:type_name -> blindfs.OperationID
+	1,  // 19: blindfs.CommitResponse.status:type_name -> blindfs.CommitResponse.Status
+	2,  // 20: blindfs.CommitResponse.state:type_name -> blindfs.FileState
+	4,  // 21: blindfs.CommitResponse.fragmented_pages:type_name -> blindfs.BlockRange
+	20, // 22: blindfs.CommitResponse.next:type_name -> blindfs.Grant
+	13, // 23: blindfs.CommitResponse.actual_freezes:type_name -> blindfs.FreezeCount
+	18, // 24: blindfs.SubmitRequest.queued:type_name -> blindfs.QueuedOperation
+	4,  // 25: blindfs.SubmitRequest.range:type_name -> blindfs.BlockRange
+	0,  // 26: blindfs.SubmitRequest.relay:type_name -> blindfs.RelayMode
+	24, // 27: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
+	20, // 28: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
+	18, // 29: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
+	8,  // 30: blindfs.Grant.current:type_name -> blindfs.LookupResponse
+	20, // 31: blindfs.AwaitBatchResponse.next:type_name -> blindfs.Grant
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_file_proto_init() }
@@ -2004,7 +2074,7 @@ func file_file_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_file_proto_rawDesc), len(file_file_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

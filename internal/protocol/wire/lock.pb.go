@@ -176,8 +176,10 @@ type UpdateLocksRequest struct {
 	// Makes an acquisition the recovery of this expired session's record. It fails with LockLost unless that
 	// has been dropped, and no lock on the file has been acquired since. It needs feature level 1.
 	PreviousSession uint64 `protobuf:"varint,15,opt,name=previous_session,json=previousSession,proto3" json:"previous_session,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by the leader together with freeze, from feature level 2 on. See FileRecord.freeze_count.
+	CountFreeze   bool `protobuf:"varint,25,opt,name=count_freeze,json=countFreeze,proto3" json:"count_freeze,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateLocksRequest) Reset() {
@@ -271,6 +273,13 @@ func (x *UpdateLocksRequest) GetPreviousSession() uint64 {
 		return x.PreviousSession
 	}
 	return 0
+}
+
+func (x *UpdateLocksRequest) GetCountFreeze() bool {
+	if x != nil {
+		return x.CountFreeze
+	}
+	return false
 }
 
 // UpdateLocksResponse is final for its operation: a refusal is recorded as its outcome too.
@@ -484,7 +493,7 @@ const file_lock_proto_rawDesc = "" +
 	"\ttentative\x18\x05 \x01(\bR\ttentative\x12\x16\n" +
 	"\x06freeze\x18\x06 \x01(\bR\x06freeze\":\n" +
 	"\tLockTable\x12-\n" +
-	"\arecords\x18\x01 \x03(\v2\x13.blindfs.LockRecordR\arecords\"\xc8\x02\n" +
+	"\arecords\x18\x01 \x03(\v2\x13.blindfs.LockRecordR\arecords\"\xeb\x02\n" +
 	"\x12UpdateLocksRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
@@ -494,7 +503,8 @@ const file_lock_proto_rawDesc = "" +
 	"\x10observed_version\x18\x06 \x01(\x04R\x0fobservedVersion\x12'\n" +
 	"\x0fallow_tentative\x18\a \x01(\bR\x0eallowTentative\x12\x16\n" +
 	"\x06freeze\x18\b \x01(\bR\x06freeze\x12)\n" +
-	"\x10previous_session\x18\x0f \x01(\x04R\x0fpreviousSession\"u\n" +
+	"\x10previous_session\x18\x0f \x01(\x04R\x0fpreviousSession\x12!\n" +
+	"\fcount_freeze\x18\x19 \x01(\bR\vcountFreeze\"u\n" +
 	"\x13UpdateLocksResponse\x12\x16\n" +
 	"\x06stored\x18\x01 \x01(\bR\x06stored\x12(\n" +
 	"\x05table\x18\x02 \x01(\v2\x12.blindfs.LockTableR\x05table\x12\x1c\n" +

@@ -170,6 +170,18 @@ func (m *UpdateLocksRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CountFreeze {
+		i--
+		if m.CountFreeze {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.PreviousSession != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousSession))
 		i--
@@ -500,6 +512,9 @@ func (m *UpdateLocksRequest) SizeVT() (n int) {
 	}
 	if m.PreviousSession != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousSession))
+	}
+	if m.CountFreeze {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1060,6 +1075,26 @@ func (m *UpdateLocksRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountFreeze", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CountFreeze = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -48,6 +48,13 @@ func (m *FileRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FreezeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FreezeCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Frozen {
 		i--
 		if m.Frozen {
@@ -519,6 +526,9 @@ func (m *FileRecord) SizeVT() (n int) {
 	if m.Frozen {
 		n += 2
 	}
+	if m.FreezeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FreezeCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -870,6 +880,25 @@ func (m *FileRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Frozen = bool(v != 0)
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreezeCount", wireType)
+			}
+			m.FreezeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FreezeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

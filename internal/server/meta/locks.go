@@ -30,6 +30,7 @@ func (s *Server) handleUpdateLocks(_ rpc.Peer, request *wire.UpdateLocksRequest,
 		reply(nil, err)
 		return
 	}
+	request.CountFreeze = request.Freeze && s.features.HasLevel(format.FeatureLevel2)
 	command, err := encodeCommand(kindUpdateLocks, request)
 	if err != nil {
 		reply(nil, err)

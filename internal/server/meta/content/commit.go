@@ -43,6 +43,9 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	if err := e.checkFences(request.Extents, fence.KeyEpoch); err != nil {
 		return nil, err
 	}
+	if expected := request.ExpectedFreezes; expected != nil && expected.Count != e.record.FreezeCount {
+		return &wire.CommitResponse{Status: wire.CommitResponse_CONFLICT, ActualFreezes: &wire.FreezeCount{Count: e.record.FreezeCount}}, nil
+	}
 	if e.hasConflict(request) {
 		return &wire.CommitResponse{Status: wire.CommitResponse_CONFLICT}, nil
 	}

@@ -2,10 +2,13 @@ package content
 
 import "github.com/blindfs/blindfs/internal/protocol/errcode"
 
-// SetFrozen sets whether a file refuses commits. It ignores a file that does not exist.
-func (b *Batch) SetFrozen(encodedKey []byte, isFrozen bool) {
+// SetFrozen sets whether a file refuses commits, and with isCounted adds 1 to its freeze count. It ignores a file that
+// does not exist.
+func (b *Batch) SetFrozen(encodedKey []byte, isFrozen, isCounted bool) {
 	if e := b.editFile(decodeFileKey(encodedKey)); e.checkExists() == nil {
-		e.record.Frozen = isFrozen
+		if e.record.Frozen = isFrozen; isCounted {
+			e.record.FreezeCount++
+		}
 		e.save()
 	}
 }

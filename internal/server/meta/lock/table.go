@@ -109,7 +109,7 @@ func Update(tx kv.Writer, contents *content.Batch, request *wire.UpdateLocksRequ
 			return nil, err
 		}
 		if isFrozen(table) != wasFrozen {
-			contents.SetFrozen(file, !wasFrozen)
+			contents.SetFrozen(file, !wasFrozen, request.CountFreeze)
 		}
 		session.Record(tx, operation, result)
 	}
@@ -228,7 +228,7 @@ func Drop(tx kv.Writer, contents *content.Batch, command *wire.DropLocksCommand)
 			return err
 		}
 		if wasFrozen {
-			contents.SetFrozen(file, isFrozen(table))
+			contents.SetFrozen(file, isFrozen(table), false)
 		}
 	}
 	return nil

@@ -9,8 +9,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// maxConditionCount bounds the work of one change.
-const maxConditionCount = 64
+const maxConditionCount = wire.MaxEntryConditions
 
 func validateConditions(conditions []*wire.EntryCondition) (err error) {
 	if len(conditions) > maxConditionCount {

@@ -1,0 +1,57 @@
+package content
+
+// A write by path is a lookup in one shard and a commit in another. A conditional change of names between the
+// two must not take the file away, because its condition has not seen the write. Each such change freezes the
+// file first, and the file's shard counts the freezes. So the commit names the count as of which the client has
+// checked the path, and conflicts if there has been another.
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// ErrNameChanged means that a mutation under WithNameCheck did not apply, and that its path must be resolved again.
+var ErrNameChanged error = errcode.New(errcode.FileDeleted, "the path no longer leads to the file")
+
+// NameResolver returns the file that a path leads to now.
+type NameResolver func(context.Context) (format.FileID, error)
+
+type nameResolverKey struct{}
+
+// WithNameCheck returns a context whose mutations fail with ErrNameChanged if a conditional change of names has
+// taken their file from the path of resolve. Below format.FeatureLevel2 it has no effect.
+func WithNameCheck(ctx context.Context, resolve NameResolver) context.Context {
+	return context.WithValue(ctx, nameResolverKey{}, resolve)
+}
+
+// enableNameCheck applies an enclosing WithNameCheck. Most files were never frozen, so it starts with a count of 0.
+func (t *transaction) enableNameCheck(ctx context.Context) error {
+	if ctx.Value(nameResolverKey{}) == nil || t.isCreation {
+		return nil
+	}
+	isSupported, err := t.file.Volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel2)
+	if isSupported {
+		t.expectedFreezes, t.isSolo = &wire.FreezeCount{}, true // A combiner would not check it.
+	}
+	return err
+}
+
+// checkName resolves the path again if a commit has conflicted with actual freezes, all of which have ended.
+func (t *transaction) checkName(ctx context.Context, actual *wire.FreezeCount) error {
+	if actual == nil || t.expectedFreezes == nil {
+		return nil
+	}
+	id, err := ctx.Value(nameResolverKey{}).(NameResolver)(ctx)
+	switch {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errcode.NotDirectory), errors.Is(err, errcode.FileDeleted), err == nil && id != t.file.ID:
+		return ErrNameChanged
+	case err == nil:
+		t.expectedFreezes = actual
+	}
+	return err
+}

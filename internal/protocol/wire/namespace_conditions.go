@@ -1,0 +1,4 @@
+package wire
+
+// MaxEntryConditions bounds the work of one ChangeNamespaceRequest.
+const MaxEntryConditions = 64

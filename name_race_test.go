@@ -1,0 +1,130 @@
+package blindfs_test
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
+)
+
+// openDistantVolume returns a volume whose client has a session and a round-trip time of 20 ms.
+func openDistantVolume(t *testing.T, cluster *simcluster.Cluster) *blindfs.Volume {
+	volume := openSimulatedVolume(t, cluster, "distant")
+	time.Sleep(10 * time.Second) // The leaders settle.
+	require.NoError(t, volume.Mkdir(t.Context(), "/first", 0o755))
+	cluster.Net.SetHostFaults("distant", simnet.Faults{MinDelay: 10 * time.Millisecond, MaxDelay: 10 * time.Millisecond})
+	return volume
+}
+
+func startCall(call func() error) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- call() }()
+	return result
+}
+
+// The removal starts at each instant of the write. If both succeed, the write was second, and must have created a file.
+func TestWriteByPathSurvivesConditionalRemoval(t *testing.T) {
+	type writeFunc func(ctx context.Context, volume *blindfs.Volume, path string, info fs.FileInfo) error
+	for name, write := range map[string]writeFunc{
+		"WriteFile": func(ctx context.Context, volume *blindfs.Volume, path string, _ fs.FileInfo) error {
+			return volume.WriteFile(ctx, path, []byte("new"), 0o644)
+		},
+		"WriteFileIfUnchanged": func(ctx context.Context, volume *blindfs.Volume, path string, info fs.FileInfo) error {
+			return volume.WriteFileIfUnchanged(ctx, path, []byte("new"), info)
+		},
+		"Truncate": func(ctx context.Context, volume *blindfs.Volume, path string, _ fs.FileInfo) error {
+			return volume.Truncate(ctx, path, 3)
+		},
+		"Create": func(ctx context.Context, volume *blindfs.Volume, path string, _ fs.FileInfo) error {
+			file, err := volume.OpenFile(ctx, path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
+			if err != nil {
+				return err
+			}
+			return file.Close()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+				ctx, near, distant := t.Context(), openSimulatedVolume(t, cluster, "near"), openDistantVolume(t, cluster)
+				removalCounts := map[bool]int{}
+				for delay := time.Duration(0); delay < 120*time.Millisecond; delay += 7 * time.Millisecond {
+					path := fmt.Sprint("/file", delay)
+					require.NoError(t, near.WriteFile(ctx, path, []byte("original"), 0o644))
+					info, err := near.Stat(ctx, path)
+					require.NoError(t, err)
+					result := startCall(func() error { return write(ctx, distant, path, info) })
+					time.Sleep(delay)
+					removalErr, writeErr := near.RemoveIfUnchanged(ctx, path, blindfs.Preconditions{path: info}), <-result
+					removalCounts[removalErr == nil]++
+					switch {
+					case removalErr != nil:
+						require.ErrorIs(t, removalErr, blindfs.ErrModified)
+						require.NoError(t, writeErr)
+					case name == "WriteFileIfUnchanged":
+						require.ErrorIs(t, writeErr, blindfs.ErrModified, path)
+					case name == "Truncate":
+						require.ErrorIs(t, writeErr, fs.ErrNotExist, path)
+					default:
+						require.NoError(t, writeErr)
+						require.NoError(t, getError(near.Stat(ctx, path)))
+					}
+				}
+				require.Len(t, removalCounts, 2, "both orders must occur")
+			})
+		})
+	}
+}
+
+func TestWriteByPathAfterConditionalRename(t *testing.T) {
+	ctx, volume := createVolume(t)
+	require.NoError(t, volume.WriteFile(ctx, "/old", []byte("original"), 0o644))
+	info, err := volume.Stat(ctx, "/old")
+	require.NoError(t, err)
+	require.NoError(t, volume.RenameIfUnchanged(ctx, "/old", "/new", blindfs.Preconditions{"/old": info}))
+	require.NoError(t, volume.WriteFileIfUnchanged(ctx, "/new", []byte("second"), info))
+	require.NoError(t, volume.Truncate(ctx, "/new", 3))
+	contents, err := volume.ReadFile(ctx, "/new")
+	require.NoError(t, err)
+	require.Equal(t, "sec", string(contents))
+}
+
+func TestRemoveAllSparesDirectoryMovedOutOfTree(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, near, distant := t.Context(), openSimulatedVolume(t, cluster, "near"), openDistantVolume(t, cluster)
+		var savedCount int
+		for delay := time.Duration(0); delay < 160*time.Millisecond; delay += 7 * time.Millisecond {
+			root, kept := fmt.Sprint("/old", delay), fmt.Sprint("/kept", delay)
+			require.NoError(t, near.MkdirAll(ctx, root+"/case/letters", 0o755))
+			require.NoError(t, near.WriteFile(ctx, root+"/case/letters/file", nil, 0o644))
+			result := startCall(func() error { return distant.RemoveAll(ctx, root) })
+			time.Sleep(delay)
+			isSaved := near.Rename(ctx, root+"/case", kept) == nil && getError(near.Stat(ctx, kept+"/letters/file")) == nil
+			require.NoError(t, <-result)
+			require.ErrorIs(t, getError(near.Stat(ctx, root)), fs.ErrNotExist)
+			if isSaved {
+				savedCount++
+				require.NoError(t, getError(near.Stat(ctx, kept+"/letters/file")))
+			}
+		}
+		require.Greater(t, savedCount, 10)
+	})
+}
+
+func TestRemoveAllOfTreeDeeperThanConditionLimit(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, volume, path := t.Context(), openSimulatedVolume(t, cluster, "near"), strings.Repeat("/d", 70)
+		require.NoError(t, volume.MkdirAll(ctx, path, 0o755))
+		require.NoError(t, volume.WriteFile(ctx, path+"/file", nil, 0o644))
+		require.NoError(t, volume.RemoveAll(ctx, "/d"))
+		require.ErrorIs(t, getError(volume.Stat(ctx, "/d")), fs.ErrNotExist)
+	})
+}
