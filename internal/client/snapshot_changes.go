@@ -14,7 +14,7 @@ import (
 
 // VisitChangedKeys sends query to every shard, and calls visit once for each key, in order. It holds one page per shard.
 //
-// It skips a shard that lacks a snapshot, unless that has the tree: a shard that was added later has only new files,
+// It skips an added shard that lacks a snapshot: a shard that was added later has only new files,
 // whose inodes are listed. So the caller must check afterwards that neither snapshot was deleted.
 func (c *Client) VisitChangedKeys(ctx context.Context, query *wire.ListChangedKeysRequest, visit func(*wire.ChangedKey) error) error {
 	cluster, err := c.RefreshCluster(ctx)
@@ -57,7 +57,7 @@ func (c *Client) VisitChangedKeys(ctx context.Context, query *wire.ListChangedKe
 func (c *Client) listChangedKeys(ctx context.Context, query *wire.ListChangedKeysRequest, shard uint32, after []byte) ([]*wire.ChangedKey, error) {
 	request := &wire.ListChangedKeysRequest{Shard: shard, Volume: query.Volume, BaseSnapshot: query.BaseSnapshot, Snapshot: query.Snapshot, After: after}
 	page, err := session.Call(ctx, c.Client, shard, wire.ListChangedKeys, request)
-	if errors.Is(err, errcode.FileDeleted) && shard != format.GetVolumeShard(format.VolumeID(query.Volume), c.ShardCount()) {
+	if errors.Is(err, errcode.FileDeleted) && shard > c.ShardCount() {
 		return nil, nil
 	}
 	return page.GetKeys(), err

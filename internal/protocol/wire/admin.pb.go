@@ -38,7 +38,9 @@ type HeartbeatRequest struct {
 	// The disk does not complete puts. The heartbeat fetches the map, but does not keep the server up.
 	DiskStalled bool `protobuf:"varint,8,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	// The highest that the server supports.
-	FeatureLevel  uint32 `protobuf:"varint,9,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	FeatureLevel uint32 `protobuf:"varint,9,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// The groups of which the server stores fragments, or which its map gives it.
+	Inventory     []uint32 `protobuf:"varint,70,rep,packed,name=inventory,proto3" json:"inventory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +136,13 @@ func (x *HeartbeatRequest) GetFeatureLevel() uint32 {
 		return x.FeatureLevel
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetInventory() []uint32 {
+	if x != nil {
+		return x.Inventory
+	}
+	return nil
 }
 
 // MoveReport says that a server has reconciled a group with listings that were fenced at group_epoch.
@@ -1200,7 +1209,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\ablindfs\x1a\rcluster.proto\"\xcf\x02\n" +
+	"\vadmin.proto\x12\ablindfs\x1a\rcluster.proto\"\xed\x02\n" +
 	"\x10HeartbeatRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -1211,7 +1220,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x05moves\x18\x06 \x03(\v2\x13.blindfs.MoveReportR\x05moves\x12+\n" +
 	"\x05usage\x18\a \x01(\v2\x15.blindfs.StorageUsageR\x05usage\x12!\n" +
 	"\fdisk_stalled\x18\b \x01(\bR\vdiskStalled\x12#\n" +
-	"\rfeature_level\x18\t \x01(\rR\ffeatureLevel\"]\n" +
+	"\rfeature_level\x18\t \x01(\rR\ffeatureLevel\x12\x1c\n" +
+	"\tinventory\x18F \x03(\rR\tinventory\"]\n" +
 	"\n" +
 	"MoveReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +

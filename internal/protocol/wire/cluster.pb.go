@@ -324,9 +324,11 @@ type StorageServer struct {
 	// The server has been down without a group, and so been refused access leases, for longer than one lasts.
 	LeaseExpired bool `protobuf:"varint,7,opt,name=lease_expired,json=leaseExpired,proto3" json:"lease_expired,omitempty"`
 	// An operator removed the server. Its entry stays, because groups and feeds refer to servers by index.
-	Removed       bool `protobuf:"varint,8,opt,name=removed,proto3" json:"removed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Removed bool `protobuf:"varint,8,opt,name=removed,proto3" json:"removed,omitempty"`
+	// The server may have groups by a map that a recovery has lost. It gets no map until one lists them.
+	NeedsInventory bool `protobuf:"varint,70,opt,name=needs_inventory,json=needsInventory,proto3" json:"needs_inventory,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StorageServer) Reset() {
@@ -411,6 +413,13 @@ func (x *StorageServer) GetLeaseExpired() bool {
 func (x *StorageServer) GetRemoved() bool {
 	if x != nil {
 		return x.Removed
+	}
+	return false
+}
+
+func (x *StorageServer) GetNeedsInventory() bool {
+	if x != nil {
+		return x.NeedsInventory
 	}
 	return false
 }
@@ -858,6 +867,8 @@ type ClusterCommand struct {
 	SetDowntimes *Downtimes       `protobuf:"bytes,5,opt,name=set_downtimes,json=setDowntimes,proto3" json:"set_downtimes,omitempty"`
 	Member       *MemberCommand   `protobuf:"bytes,10,opt,name=member,proto3" json:"member,omitempty"`
 	Snapshot     *SnapshotCommand `protobuf:"bytes,40,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Needs feature level 2.
+	ShardRecovery *ShardRecovery `protobuf:"bytes,75,opt,name=shard_recovery,json=shardRecovery,proto3" json:"shard_recovery,omitempty"`
 	// Not a command: the leader's service time. Every command has it from feature level 2 on.
 	ServiceTimeNs int64 `protobuf:"varint,70,opt,name=service_time_ns,json=serviceTimeNs,proto3" json:"service_time_ns,omitempty"`
 	// Changes nothing but the service time.
@@ -959,6 +970,13 @@ func (x *ClusterCommand) GetSnapshot() *SnapshotCommand {
 	return nil
 }
 
+func (x *ClusterCommand) GetShardRecovery() *ShardRecovery {
+	if x != nil {
+		return x.ShardRecovery
+	}
+	return nil
+}
+
 func (x *ClusterCommand) GetServiceTimeNs() int64 {
 	if x != nil {
 		return x.ServiceTimeNs
@@ -1023,7 +1041,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\ablindfs\x1a\vquota.proto\x1a\rkeyring.proto\x1a\rmembers.proto\x1a\x0esnapshot.proto\"\x84\x02\n" +
+	"\rcluster.proto\x12\ablindfs\x1a\vquota.proto\x1a\rkeyring.proto\x1a\rmembers.proto\x1a\x0erecovery.proto\x1a\x0esnapshot.proto\"\x84\x02\n" +
 	"\vClusterInfo\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12%\n" +
@@ -1048,7 +1066,7 @@ const file_cluster_proto_rawDesc = "" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12,\n" +
 	"\x12meta_feature_level\x18\x05 \x01(\rR\x10metaFeatureLevel\x12#\n" +
 	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\x12*\n" +
-	"\x11added_shard_count\x183 \x01(\rR\x0faddedShardCount\"\xed\x01\n" +
+	"\x11added_shard_count\x183 \x01(\rR\x0faddedShardCount\"\x96\x02\n" +
 	"\rStorageServer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -1057,7 +1075,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x18\n" +
 	"\aevicted\x18\x06 \x01(\bR\aevicted\x12#\n" +
 	"\rlease_expired\x18\a \x01(\bR\fleaseExpired\x12\x18\n" +
-	"\aremoved\x18\b \x01(\bR\aremoved\"k\n" +
+	"\aremoved\x18\b \x01(\bR\aremoved\x12'\n" +
+	"\x0fneeds_inventory\x18F \x01(\bR\x0eneedsInventory\"k\n" +
 	"\x0ePlacementGroup\x12\x18\n" +
 	"\aservers\x18\x01 \x03(\rR\aservers\x12)\n" +
 	"\x10previous_servers\x18\x02 \x03(\rR\x0fpreviousServers\x12\x14\n" +
@@ -1094,7 +1113,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\rR\n" +
-	"afterEpoch\"\x9a\x04\n" +
+	"afterEpoch\"\xd9\x04\n" +
 	"\x0eClusterCommand\x12+\n" +
 	"\tset_quota\x18\x1e \x01(\v2\x0e.blindfs.QuotaR\bsetQuota\x12\x16\n" +
 	"\x06caller\x18\x1f \x01(\tR\x06caller\x12&\n" +
@@ -1105,7 +1124,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\rset_downtimes\x18\x05 \x01(\v2\x12.blindfs.DowntimesR\fsetDowntimes\x12.\n" +
 	"\x06member\x18\n" +
 	" \x01(\v2\x16.blindfs.MemberCommandR\x06member\x124\n" +
-	"\bsnapshot\x18( \x01(\v2\x18.blindfs.SnapshotCommandR\bsnapshot\x12&\n" +
+	"\bsnapshot\x18( \x01(\v2\x18.blindfs.SnapshotCommandR\bsnapshot\x12=\n" +
+	"\x0eshard_recovery\x18K \x01(\v2\x16.blindfs.ShardRecoveryR\rshardRecovery\x12&\n" +
 	"\x0fservice_time_ns\x18F \x01(\x03R\rserviceTimeNs\x12.\n" +
 	"\x13record_service_time\x18G \x01(\bR\x11recordServiceTimeB\x0f\n" +
 	"\r_open_session\"%\n" +
@@ -1143,6 +1163,7 @@ var file_cluster_proto_goTypes = []any{
 	(*Quota)(nil),             // 14: blindfs.Quota
 	(*MemberCommand)(nil),     // 15: blindfs.MemberCommand
 	(*SnapshotCommand)(nil),   // 16: blindfs.SnapshotCommand
+	(*ShardRecovery)(nil),     // 17: blindfs.ShardRecovery
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: blindfs.ClusterInfo.placement:type_name -> blindfs.PlacementMap
@@ -1156,11 +1177,12 @@ var file_cluster_proto_depIdxs = []int32{
 	12, // 8: blindfs.ClusterCommand.set_downtimes:type_name -> blindfs.Downtimes
 	15, // 9: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
 	16, // 10: blindfs.ClusterCommand.snapshot:type_name -> blindfs.SnapshotCommand
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	17, // 11: blindfs.ClusterCommand.shard_recovery:type_name -> blindfs.ShardRecovery
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1171,6 +1193,7 @@ func file_cluster_proto_init() {
 	file_quota_proto_init()
 	file_keyring_proto_init()
 	file_members_proto_init()
+	file_recovery_proto_init()
 	file_snapshot_proto_init()
 	file_cluster_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}

@@ -804,14 +804,16 @@ func (x *RevokeAdministratorRequest) GetName() string {
 // AccessChange is an entry of the access log: a change that can invalidate a cached decision.
 type AccessChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Consecutive, from 1.
+	// Consecutive from 1, except that a recovery of the cluster group skips ahead.
 	Version  uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Volume   uint64 `protobuf:"fixed64,2,opt,name=volume,proto3" json:"volume,omitempty"`
 	KeyEpoch uint32 `protobuf:"varint,3,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
 	Deleted  bool   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// The certificate names whose role in the volume has changed or, without a volume, the cluster
 	// administrators that are revoked.
-	Principals    []string `protobuf:"bytes,5,rep,name=principals,proto3" json:"principals,omitempty"`
+	Principals []string `protobuf:"bytes,5,rep,name=principals,proto3" json:"principals,omitempty"`
+	// Some Raft group may have lost commits, so any earlier fact can be false. Only the version is set too.
+	Recovery      bool `protobuf:"varint,70,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -879,6 +881,13 @@ func (x *AccessChange) GetPrincipals() []string {
 		return x.Principals
 	}
 	return nil
+}
+
+func (x *AccessChange) GetRecovery() bool {
+	if x != nil {
+		return x.Recovery
+	}
+	return false
 }
 
 // ReadAccessRequest reads, linearizably, the end of the access log and the facts that decide one
@@ -1491,7 +1500,7 @@ const file_members_proto_rawDesc = "" +
 	"\x13DeleteVolumeRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\"0\n" +
 	"\x1aRevokeAdministratorRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x97\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xb3\x01\n" +
 	"\fAccessChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\x06R\x06volume\x12\x1b\n" +
@@ -1499,7 +1508,8 @@ const file_members_proto_rawDesc = "" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x1e\n" +
 	"\n" +
 	"principals\x18\x05 \x03(\tR\n" +
-	"principals\"\x88\x01\n" +
+	"principals\x12\x1a\n" +
+	"\brecovery\x18F \x01(\bR\brecovery\"\x88\x01\n" +
 	"\x11ReadAccessRequest\x12#\n" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x16\n" +

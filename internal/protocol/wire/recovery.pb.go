@@ -136,6 +136,185 @@ func (x *CopyLogResponse) GetEntries() []*RaftEntry {
 	return nil
 }
 
+// ShardRecovery tells the cluster group that a shard may have lost commits. It is also a command of that group.
+type ShardRecovery struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Shard          uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	RecoveryNumber uint32                 `protobuf:"varint,2,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ShardRecovery) Reset() {
+	*x = ShardRecovery{}
+	mi := &file_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardRecovery) ProtoMessage() {}
+
+func (x *ShardRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardRecovery.ProtoReflect.Descriptor instead.
+func (*ShardRecovery) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ShardRecovery) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardRecovery) GetRecoveryNumber() uint32 {
+	if x != nil {
+		return x.RecoveryNumber
+	}
+	return 0
+}
+
+// RepairCommand is one step of a shard's repair after a recovery of any group.
+type RepairCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest entry of the access log when the step was planned.
+	AccessVersion uint64 `protobuf:"varint,1,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"`
+	// Records of the change feed that precede the shard's recovery.
+	TrimmedSequences []uint64 `protobuf:"varint,2,rep,packed,name=trimmed_sequences,json=trimmedSequences,proto3" json:"trimmed_sequences,omitempty"`
+	// A volume whose fence is above its key epoch, which the fence then becomes.
+	Volume   uint64 `protobuf:"fixed64,3,opt,name=volume,proto3" json:"volume,omitempty"`
+	KeyEpoch uint32 `protobuf:"varint,4,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	// The repair that this entry of the access log asked for is complete.
+	CompletedVersion uint64 `protobuf:"varint,5,opt,name=completed_version,json=completedVersion,proto3" json:"completed_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RepairCommand) Reset() {
+	*x = RepairCommand{}
+	mi := &file_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairCommand) ProtoMessage() {}
+
+func (x *RepairCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairCommand.ProtoReflect.Descriptor instead.
+func (*RepairCommand) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RepairCommand) GetAccessVersion() uint64 {
+	if x != nil {
+		return x.AccessVersion
+	}
+	return 0
+}
+
+func (x *RepairCommand) GetTrimmedSequences() []uint64 {
+	if x != nil {
+		return x.TrimmedSequences
+	}
+	return nil
+}
+
+func (x *RepairCommand) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *RepairCommand) GetKeyEpoch() uint32 {
+	if x != nil {
+		return x.KeyEpoch
+	}
+	return 0
+}
+
+func (x *RepairCommand) GetCompletedVersion() uint64 {
+	if x != nil {
+		return x.CompletedVersion
+	}
+	return 0
+}
+
+// RevokedAdministrators is what one server's replica of the cluster group says, without a quorum.
+type RevokedAdministrators struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokedAdministrators) Reset() {
+	*x = RevokedAdministrators{}
+	mi := &file_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokedAdministrators) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokedAdministrators) ProtoMessage() {}
+
+func (x *RevokedAdministrators) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokedAdministrators.ProtoReflect.Descriptor instead.
+func (*RevokedAdministrators) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RevokedAdministrators) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 var File_recovery_proto protoreflect.FileDescriptor
 
 const file_recovery_proto_rawDesc = "" +
@@ -148,7 +327,18 @@ const file_recovery_proto_rawDesc = "" +
 	"afterIndex\"d\n" +
 	"\x0fCopyLogResponse\x12#\n" +
 	"\rprevious_term\x18\x01 \x01(\x04R\fpreviousTerm\x12,\n" +
-	"\aentries\x18\x02 \x03(\v2\x12.blindfs.RaftEntryR\aentriesB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\aentries\x18\x02 \x03(\v2\x12.blindfs.RaftEntryR\aentries\"N\n" +
+	"\rShardRecovery\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
+	"\x0frecovery_number\x18\x02 \x01(\rR\x0erecoveryNumber\"\xc5\x01\n" +
+	"\rRepairCommand\x12%\n" +
+	"\x0eaccess_version\x18\x01 \x01(\x04R\raccessVersion\x12+\n" +
+	"\x11trimmed_sequences\x18\x02 \x03(\x04R\x10trimmedSequences\x12\x16\n" +
+	"\x06volume\x18\x03 \x01(\x06R\x06volume\x12\x1b\n" +
+	"\tkey_epoch\x18\x04 \x01(\rR\bkeyEpoch\x12+\n" +
+	"\x11completed_version\x18\x05 \x01(\x04R\x10completedVersion\"-\n" +
+	"\x15RevokedAdministrators\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05namesB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_recovery_proto_rawDescOnce sync.Once
@@ -162,16 +352,19 @@ func file_recovery_proto_rawDescGZIP() []byte {
 	return file_recovery_proto_rawDescData
 }
 
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_recovery_proto_goTypes = []any{
-	(*CopyLogRequest)(nil),  // 0: blindfs.CopyLogRequest
-	(*CopyLogResponse)(nil), // 1: blindfs.CopyLogResponse
-	(*RaftSender)(nil),      // 2: blindfs.RaftSender
-	(*RaftEntry)(nil),       // 3: blindfs.RaftEntry
+	(*CopyLogRequest)(nil),        // 0: blindfs.CopyLogRequest
+	(*CopyLogResponse)(nil),       // 1: blindfs.CopyLogResponse
+	(*ShardRecovery)(nil),         // 2: blindfs.ShardRecovery
+	(*RepairCommand)(nil),         // 3: blindfs.RepairCommand
+	(*RevokedAdministrators)(nil), // 4: blindfs.RevokedAdministrators
+	(*RaftSender)(nil),            // 5: blindfs.RaftSender
+	(*RaftEntry)(nil),             // 6: blindfs.RaftEntry
 }
 var file_recovery_proto_depIdxs = []int32{
-	2, // 0: blindfs.CopyLogRequest.sender:type_name -> blindfs.RaftSender
-	3, // 1: blindfs.CopyLogResponse.entries:type_name -> blindfs.RaftEntry
+	5, // 0: blindfs.CopyLogRequest.sender:type_name -> blindfs.RaftSender
+	6, // 1: blindfs.CopyLogResponse.entries:type_name -> blindfs.RaftEntry
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -191,7 +384,7 @@ func file_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

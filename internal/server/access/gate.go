@@ -242,13 +242,13 @@ func (g *Gate) recordAnswer(query *wire.ReadAccessRequest, answer *wire.ReadAcce
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if answer.Version < query.AfterVersion {
-		// The log has lost entries, as after a forced rejoin.
+		// The log has lost entries, as after a majority has returned on old disks.
 		g.clearFacts()
 		g.version.Store(0)
 		return false
 	}
 	for _, change := range answer.Changes {
-		if change.Version == g.version.Load()+1 {
+		if version := g.version.Load(); query.AfterVersion <= version && version < change.Version {
 			g.applyChange(change)
 			g.version.Store(change.Version)
 		}
@@ -292,7 +292,7 @@ func (g *Gate) clearFacts() {
 }
 
 func (g *Gate) applyChange(change *wire.AccessChange) {
-	if change.Deleted {
+	if change.Deleted || change.Recovery {
 		g.clearFacts() // The entry does not list the members, of which there can be many.
 	}
 	g.keyEpochs.Delete(change.Volume)

@@ -68,6 +68,8 @@ func (s *Server) leadShard(ctx context.Context, replica *shard) {
 	startTask("trim feed", leader.trimFeed)
 	startTask("thaw volumes", leader.thawVolumes)
 	startTask("enable stripe records", leader.enableStripeRecords)
+	startTask("report recovery", leader.reportRecovery)
+	startTask("repair shard", leader.repairShard)
 	tasks.Wait()
 }
 

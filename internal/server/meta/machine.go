@@ -41,6 +41,7 @@ const (
 	kindStepSnapshot      commandKind = 0x38 // wire.SnapshotStep
 
 	kindEnableStripeRecords commandKind = 0x3b // wire.Empty
+	kindRepair              commandKind = 0x3f // wire.RepairCommand
 
 	// Kinds from this one on belong to package namespace.
 	firstNamespaceKind commandKind = 0x40
@@ -60,6 +61,7 @@ type shardMachine struct{ content.Shard }
 // command's response, or nil if it has none.
 func (m shardMachine) Apply(tx kv.Writer, entry consensus.Entry, commands [][]byte, results []any) {
 	batch := m.NewBatch(tx, entry.Time)
+	batch.RecoveryNumber = entry.GetRecoveryNumber()
 	for i, command := range commands {
 		switch {
 		case len(command) == 0:
@@ -109,6 +111,8 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kin
 	case kindEnableStripeRecords:
 		batch.EnableStripeRecords()
 		return nil
+	case kindRepair:
+		return applyMessage(payload, batch.Repair)
 	case kindPin:
 		return applyRequest(payload, batch.Pin)
 	case kindUnpin:

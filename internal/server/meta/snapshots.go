@@ -2,9 +2,11 @@ package meta
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -29,7 +31,12 @@ func (s *Server) handleListChangedKeys(ctx context.Context, _ rpc.Peer, request 
 	if err != nil {
 		return nil, err
 	}
-	return serveRead(ctx, target, request, namespace.ListChangedKeys)
+	response, err := serveRead(ctx, target, request, namespace.ListChangedKeys)
+	if errors.Is(err, errcode.FileDeleted) && target.Index > target.ShardCount && target.getRecoveryNumber() > 0 {
+		// The client would take the shard to be newer than the snapshot, and omit its changes.
+		return nil, errcode.New(errcode.DataMissing, "shard %d may have lost a snapshot in a forced rejoin; start from a newer one: %v", target.Index, err)
+	}
+	return response, err
 }
 
 // thawVolumes ends the freezes whose coordinator has failed or is slow. Their snapshots are never published.

@@ -32,11 +32,14 @@ func appendAccessChange(tx kv.Writer, change *wire.AccessChange) {
 
 // ListAccessChanges returns up to limit of the access log's entries that follow afterVersion.
 func ListAccessChanges(reader kv.Reader, afterVersion uint64, limit int) (changes []*wire.AccessChange) {
-	newest := accessVersion.get(reader)
-	for version, size := afterVersion, 0; version < newest && len(changes) < limit && size < maxPageSize; version++ {
-		value := reader.Get(encodeIDKey(prefixAccessChange, version+1))
-		changes, size = append(changes, wire.DecodeStored[wire.AccessChange](value)), size+len(value)
+	if afterVersion >= accessVersion.get(reader) {
+		return nil
 	}
+	size := 0
+	reader.Scan(encodeIDKey(prefixAccessChange, afterVersion+1), []byte{prefixAccessChange + 1}, func(_, value []byte) bool {
+		changes, size = append(changes, wire.DecodeStored[wire.AccessChange](value)), size+len(value)
+		return len(changes) < limit && size < maxPageSize
+	})
 	return changes
 }
 

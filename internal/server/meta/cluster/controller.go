@@ -27,6 +27,7 @@ type heartbeat struct {
 	moves         map[uint32]*wire.MoveReport
 	usage         *wire.StorageUsage
 	featureLevel  uint32
+	inventory     []uint32
 }
 
 func (s *service) handleHeartbeat(ctx context.Context, peer rpc.Peer, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
@@ -59,13 +60,13 @@ func (s *service) handleHeartbeat(ctx context.Context, peer rpc.Peer, request *w
 		response.Placement = placementMap
 	}
 	if request.DiskStalled {
-		return response, nil
+		return response, checkInventoryAdopted(placementMap, request)
 	}
-	if len(request.Moves) > len(placementMap.Groups) {
-		return nil, errcode.New(errcode.TooLarge, "heartbeat reports %d moves, limit %d", len(request.Moves), len(placementMap.Groups))
+	if count := max(len(request.Moves), len(request.Inventory)); count > len(placementMap.Groups) {
+		return nil, errcode.New(errcode.TooLarge, "heartbeat reports %d groups, limit %d", count, len(placementMap.Groups))
 	}
 	record := heartbeat{address: request.Address, failureDomain: failureDomain, usage: request.Usage, featureLevel: request.FeatureLevel,
-		moves: map[uint32]*wire.MoveReport{}}
+		inventory: request.Inventory, moves: map[uint32]*wire.MoveReport{}}
 	for _, move := range request.Moves {
 		record.moves[move.Group] = move
 	}
@@ -79,7 +80,7 @@ func (s *service) handleHeartbeat(ctx context.Context, peer rpc.Peer, request *w
 	}
 	record.arrivalTime = current.serviceTime
 	current.heartbeats[request.Name] = record
-	return response, nil
+	return response, checkInventoryAdopted(placementMap, request)
 }
 
 func (current *leader) copyHeartbeats() (heartbeats map[string]heartbeat, serviceTime time.Duration) {
@@ -125,6 +126,7 @@ func (s *service) maintainPlacement(ctx context.Context, current *leader) error 
 		heartbeats, serviceTime := current.copyHeartbeats()
 		changed := current.trackRetirements(next)
 		changed = registerServers(next, heartbeats) || changed
+		changed = adoptInventories(next, heartbeats) || changed
 		changed = current.detectFailures(next, heartbeats, serviceTime, s.config.Options) || changed
 		changed = raiseFeatureLevel(next, heartbeats) || changed
 		if !placement.IsAssigned(next) {
@@ -161,7 +163,7 @@ func registerServers(placementMap *wire.PlacementMap, heartbeats map[string]hear
 		delete(unregistered, server.Name)
 	}
 	for _, name := range slices.Sorted(maps.Keys(unregistered)) {
-		placementMap.Servers = append(placementMap.Servers, &wire.StorageServer{Name: name})
+		placementMap.Servers = append(placementMap.Servers, &wire.StorageServer{Name: name, NeedsInventory: len(heartbeats[name].inventory) > 0})
 	}
 	owners := map[string]string{}
 	for _, server := range placementMap.Servers {

@@ -84,7 +84,7 @@ func applyRestore(tx kv.Writer, now time.Time, encoded []byte) (result commandRe
 		result.err = stageKeyring(tx, id.Volume, request.Stage)
 	case request.Publish != nil:
 		if result.err = publishVolume(tx, id.Volume, request.Publish); result.err == nil && request.SuspendMembers {
-			tx.Set(encodeSuspensionKey(request.Publish.Volume.Name), binary.BigEndian.AppendUint64(nil, id.Volume))
+			suspendMembers(tx, request.Publish.Volume)
 		}
 	case request.Abandon:
 		retireVolumeID(tx, id.Volume)

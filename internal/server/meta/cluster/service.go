@@ -128,6 +128,7 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.StageGrants.Handle(server, s.handleStageGrants)
 	wire.StartEpoch.Handle(server, s.handleStartEpoch)
 	wire.RevokeAdministrator.Handle(server, s.handleRevokeAdministrator)
+	wire.ReportShardRecovery.Handle(server, s.handleReportShardRecovery)
 	wire.ReadAccess.Handle(server, s.handleReadAccess)
 	wire.Heartbeat.Handle(server, s.handleHeartbeat)
 	wire.RestoreVolume.Handle(server, s.handleRestoreVolume)

@@ -41,6 +41,9 @@ const (
 	prefixDeletion        = 45 // volume name -> purge time
 	prefixDuePurge        = 46 // purge time, volume ID -> empty
 
+	prefixRepairVersion = 85 // -> the version of the newest wire.AccessChange for a recovery
+	prefixShardRecovery = 86 // shard -> wire.ShardRecovery
+
 	prefixServiceTime         = 70 // -> the replicated service time
 	prefixDeletionServiceTime = 71 // volume ID -> the service time of its deletion
 )
@@ -120,6 +123,8 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result c
 		result.err = applyMemberCommand(audited, entry.Time, command.Member)
 	case command.Snapshot != nil:
 		result.snapshot, result.err = applySnapshotCommand(audited, command.Snapshot)
+	case command.ShardRecovery != nil:
+		applyShardRecovery(tx, command.ShardRecovery)
 	case command.SetPlacement != nil:
 		result.err = applySetPlacement(tx, command.SetPlacement)
 	case command.SetDowntimes != nil:

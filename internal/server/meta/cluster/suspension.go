@@ -1,22 +1,28 @@
 package cluster
 
 import (
+	"encoding/binary"
+
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
-// A backup holds the members who were revoked after it was made, so a restore suspends all members.
-// They keep their roles, by which an administrator of the cluster can sign revocations meanwhile.
+// A backup holds the members who were revoked after it was made, so a restore suspends all members, as does a
+// recovery of the cluster group. They keep their roles, by which an administrator of the cluster can sign revocations meanwhile.
 
 func encodeSuspensionKey(volumeName string) []byte {
 	return append([]byte{prefixSuspension}, volumeName...)
 }
 
+func suspendMembers(tx kv.Writer, volume *wire.Volume) {
+	tx.Set(encodeSuspensionKey(volume.Name), binary.BigEndian.AppendUint64(nil, volume.Id))
+}
+
 // checkMembersConfirmed fails if the members of a volume are suspended.
 func checkMembersConfirmed(reader kv.Reader, volumeName string) error {
 	if reader.Get(encodeSuspensionKey(volumeName)) != nil {
-		return errcode.New(errcode.PermissionDenied, "volume %q was restored from a backup, and admits no member until an administrator of the cluster runs 'blindfs backup confirm'", volumeName)
+		return errcode.New(errcode.PermissionDenied, "volume %q was restored from a backup or by force-rejoin, and admits no member until an administrator of the cluster runs 'blindfs backup confirm'", volumeName)
 	}
 	return nil
 }

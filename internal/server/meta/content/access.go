@@ -16,6 +16,8 @@ const (
 	FenceCursor AccessCursor = iota
 	// PurgeCursor is the last entry through which the shard has purged the deleted volumes.
 	PurgeCursor
+	// RepairCursor is the last entry for a recovery after which the shard has completed a repair.
+	RepairCursor
 )
 
 // Get returns the version of the entry that the cursor points to.

@@ -8,6 +8,9 @@ import (
 
 // Batch applies the mutations of one Raft entry. They share a record of the change feed.
 type Batch struct {
+	// RecoveryNumber is that of the Raft entry.
+	RecoveryNumber uint32
+
 	shard  Shard
 	tx     kv.Writer
 	timeNs int64

@@ -138,7 +138,7 @@ func (t treeWriter) restoreEntry(key *wire.EntryKey, view *wire.InodeView) error
 func (t treeWriter) restoreInode(view *wire.InodeView, parent []byte) {
 	file, exported := format.FileID(view.File), view.Inode
 	inode := &wire.Inode{
-		Type: exported.Type, LinkCount: 1, Attributes: exported.Attributes, Generation: exported.Generation, ChangeIndex: t.entry.Index,
+		Type: exported.Type, LinkCount: 1, Attributes: exported.Attributes, Generation: exported.Generation, ChangeIndex: t.getChangeIndex(),
 		CreateTimeNs: exported.CreateTimeNs, ChangeTimeNs: exported.ChangeTimeNs, ModifyTimeNs: exported.ModifyTimeNs,
 	}
 	if inode.Type == wire.Inode_DIRECTORY {

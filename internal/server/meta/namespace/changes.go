@@ -35,7 +35,7 @@ func (t treeWriter) createInode(create *wire.ChangeNamespaceRequest_Create, sess
 		Attributes:   &wire.VersionedValue{Version: 1, Sealed: create.SealedAttributes},
 		CreateTimeNs: now,
 		ChangeTimeNs: now,
-		ChangeIndex:  t.entry.Index,
+		ChangeIndex:  t.getChangeIndex(),
 		ModifyTimeNs: now,
 		Generation:   1,
 	}
@@ -190,7 +190,7 @@ func (t treeWriter) setAttributes(set *wire.ChangeNamespaceRequest_SetAttributes
 		// Mounts validate a cached subdirectory, with its mode and owner, by the index of its parent.
 		parentID := format.FileID(inode.Parent)
 		parent := t.findInode(parentID)
-		parent.ChangeIndex = t.entry.Index
+		parent.ChangeIndex = t.getChangeIndex()
 		storeInode(t.tx, address{t.volume, parentID}, parent)
 	}
 	return &wire.InodeView{File: set.File, Inode: inode}, nil

@@ -31,7 +31,7 @@ func storeInode(tx kv.Writer, target address, inode *wire.Inode) {
 
 // storeChangedInode sets the change time of an inode and writes it.
 func (t treeWriter) storeChangedInode(file format.FileID, inode *wire.Inode) {
-	inode.ChangeTimeNs, inode.ChangeIndex = t.entry.Time.UnixNano(), t.entry.Index
+	inode.ChangeTimeNs, inode.ChangeIndex = t.entry.Time.UnixNano(), t.getChangeIndex()
 	storeInode(t.tx, address{t.volume, file}, inode)
 }
 

@@ -1,0 +1,143 @@
+package cluster
+
+// After a recovery (see package consensus), a group may lack commits on which other groups, storage servers and
+// clients have acted. The cluster group then adds an entry to the access log, on which gates empty their caches and
+// shards start a repair.
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/placement"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// Recover implements consensus.Recoverer.
+func (StateMachine) Recover(tx kv.Writer, entry consensus.Entry) {
+	base := format.GetRecoveryBase(entry.GetRecoveryNumber())
+	for _, c := range []counter{sessionsVersion, highestSessionID, accessVersion, snapshotSequence} {
+		c.raise(tx, base)
+	}
+	// A revocation may be among the lost commits.
+	for _, key := range listKeys(tx, []byte{prefixVolume}) {
+		suspendMembers(tx, wire.DecodeStored[wire.Volume](tx.Get(key)))
+	}
+	startRepair(tx)
+
+	placementMap := GetPlacement(tx)
+	if placementMap.Epoch == 0 {
+		return
+	}
+	placementMap.Epoch = placementEpoch.raise(tx, base)
+	// Older servers cannot follow an access log with a gap.
+	placementMap.MetaFeatureLevel = max(placementMap.MetaFeatureLevel, format.FeatureLevel2)
+	placementMap.FeatureLevel = max(placementMap.FeatureLevel, format.FeatureLevel2)
+	for _, server := range placementMap.Servers {
+		server.NeedsInventory = true
+	}
+	for _, group := range placementMap.Groups {
+		group.Epoch = placementMap.Epoch // Shards then refuse what was put under a lost map.
+	}
+	tx.Set([]byte{prefixPlacement}, wire.MustMarshal(placementMap))
+}
+
+// raise makes the counter at least minimum, and returns its value.
+func (c counter) raise(tx kv.Writer, minimum uint64) uint64 {
+	return c.add(tx, int(minimum-min(minimum, c.get(tx))))
+}
+
+// startRepair also ends all sessions, whose locks, pins and leases may be lost.
+func startRepair(tx kv.Writer) {
+	applyEndSessions(tx, listSessionsAfter(tx, 0))
+	change := &wire.AccessChange{Recovery: true}
+	appendAccessChange(tx, change)
+	tx.Set([]byte{prefixRepairVersion}, binary.BigEndian.AppendUint64(nil, change.Version))
+}
+
+// GetRepairVersion returns the version of the newest entry of the access log that stands for a recovery, or 0.
+func GetRepairVersion(reader kv.Reader) uint64 {
+	if value := reader.Get([]byte{prefixRepairVersion}); value != nil {
+		return binary.BigEndian.Uint64(value)
+	}
+	return 0
+}
+
+// IsRecoveryRecorded reports whether a repair has started for recovery.
+func IsRecoveryRecorded(reader kv.Reader, recovery *wire.ShardRecovery) bool {
+	recorded := wire.DecodeStored[wire.ShardRecovery](reader.Get(encodeIDKey(prefixShardRecovery, uint64(recovery.Shard))))
+	return recorded.GetRecoveryNumber() >= recovery.RecoveryNumber
+}
+
+func applyShardRecovery(tx kv.Writer, recovery *wire.ShardRecovery) {
+	if !IsRecoveryRecorded(tx, recovery) {
+		tx.Set(encodeIDKey(prefixShardRecovery, uint64(recovery.Shard)), wire.MustMarshal(recovery))
+		startRepair(tx)
+	}
+}
+
+func (s *service) handleReportShardRecovery(ctx context.Context, caller rpc.Peer, recovery *wire.ShardRecovery) (*wire.Empty, error) {
+	if err := s.config.Router.CheckCaller(caller); err != nil {
+		return nil, err
+	}
+	if err := s.features.RequireLevel(ctx, format.FeatureLevel2); err != nil {
+		return nil, err
+	}
+	return &wire.Empty{}, s.proposeCommand(ctx, &wire.ClusterCommand{ShardRecovery: recovery}).err
+}
+
+// VolumeFacts is what a shard's repair compares its own records of a volume with.
+type VolumeFacts struct {
+	AccessVersion uint64
+	// KeyEpoch is 0 unless the volume is published.
+	KeyEpoch uint32
+	// SnapshotIDs has the volume's published snapshots, and the pending ones of all volumes.
+	SnapshotIDs []uint64
+}
+
+// GetVolumeFacts describes a volume, which need not exist.
+func GetVolumeFacts(reader kv.Reader, volume uint64) VolumeFacts {
+	facts := VolumeFacts{AccessVersion: accessVersion.get(reader), KeyEpoch: findVolume(reader, volume).GetKeyEpoch()}
+	for _, info := range listSnapshots(reader, volume) {
+		facts.SnapshotIDs = append(facts.SnapshotIDs, info.Id)
+	}
+	for _, key := range listKeys(reader, []byte{prefixPendingSnapshot}) {
+		facts.SnapshotIDs = append(facts.SnapshotIDs, binary.BigEndian.Uint64(key[1:]))
+	}
+	return facts
+}
+
+// checkInventoryAdopted withholds the map from a storage server that may have groups by a lost map. It would erase them.
+func checkInventoryAdopted(placementMap *wire.PlacementMap, request *wire.HeartbeatRequest) error {
+	index, isRegistered := placement.FindServer(placementMap, request.Name)
+	if isRegistered && placementMap.Servers[index].NeedsInventory || !isRegistered && len(request.Inventory) > 0 {
+		return errcode.New(errcode.Unavailable, "placement map %d does not list the groups of storage server %q yet", placementMap.Epoch, request.Name)
+	}
+	return nil
+}
+
+// adoptInventories makes each server that needs it a previous server of the groups that it has reported. The move
+// then copies whatever the groups' servers lack.
+func adoptInventories(placementMap *wire.PlacementMap, heartbeats map[string]heartbeat) (changed bool) {
+	for index, server := range placementMap.Servers {
+		record, isFound := heartbeats[server.Name]
+		if !isFound || !server.NeedsInventory || !placement.IsAssigned(placementMap) {
+			continue
+		}
+		for _, groupIndex := range record.inventory {
+			if int(groupIndex) >= len(placementMap.Groups) {
+				continue
+			}
+			if group := placementMap.Groups[groupIndex]; !slices.Contains(placement.ListHolders(group), uint32(index)) {
+				group.PreviousServers, group.Epoch = append(group.PreviousServers, uint32(index)), placementMap.Epoch
+			}
+		}
+		server.NeedsInventory, changed = false, true
+	}
+	return changed
+}

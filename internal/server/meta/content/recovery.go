@@ -1,0 +1,69 @@
+package content
+
+// What a shard does after a recovery (see package consensus), in which it or another group may have lost commits.
+
+import (
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// RestartFeed continues the change feed above every sequence that was issued. Each storage server then finds its
+// cursor trimmed, and compares all of its groups with the maps.
+func RestartFeed(tx kv.Writer, recoveryNumber uint32) {
+	totals, base := loadSummary(tx), format.GetRecoveryBase(recoveryNumber)
+	totals.trimmedSequence, totals.newestSequence = base, base
+	totals.store(tx)
+}
+
+// ListTrimmedSequences returns up to MaxTrimRecords of the records above after that RestartFeed has left behind.
+func ListTrimmedSequences(reader kv.Reader, after uint64) (sequences []uint64) {
+	scanFeed(reader, after, loadSummary(reader).trimmedSequence, func(sequence uint64, _ []byte) bool {
+		sequences = append(sequences, sequence)
+		return len(sequences) < MaxTrimRecords
+	})
+	return sequences
+}
+
+// FindNextFence returns the first volume above after that has a fence, or 0.
+func FindNextFence(reader kv.Reader, after format.VolumeID) (volume format.VolumeID) {
+	reader.Scan(getSuccessor(makeIntegerKey(prefixVolumeFence, uint64(after))), []byte{prefixVolumeFence + 1}, func(key, _ []byte) bool {
+		volume = format.VolumeID(decodeInteger(key[1:]))
+		return false
+	})
+	return volume
+}
+
+// ListSettledFiles visits up to limit files of one volume above after, and returns the last, which is zero at the end.
+// The settled ones exist and had an inode, unless their volume is being restored.
+func ListSettledFiles(reader kv.Reader, after FileKey, limit int) (settled []FileKey, last FileKey) {
+	reader.Scan(getSuccessor(makeFileKey(prefixFile, after)), []byte{prefixFile + 1}, func(key, _ []byte) bool {
+		next := decodeFileKey(key[1:])
+		if len(settled) > 0 && next.Volume != last.Volume {
+			return false
+		}
+		settled, last = append(settled, next), next
+		return len(settled) < limit
+	})
+	return slices.DeleteFunc(settled, func(key FileKey) bool {
+		record := loadRecord(reader, key)
+		return record.Deleted || reader.Get(makeCreationKey(record.Creator, key)) != nil
+	}), last
+}
+
+// Repair applies a wire.RepairCommand.
+func (b *Batch) Repair(command *wire.RepairCommand) error {
+	for _, sequence := range command.TrimmedSequences {
+		b.tx.Delete(makeIntegerKey(prefixFeed, sequence))
+	}
+	// A later entry of the access log may have started the epoch of the fence again.
+	if volume := format.VolumeID(command.Volume); volume != 0 && FenceCursor.Get(b.tx) <= command.AccessVersion {
+		fence := LoadVolumeFence(b.tx, volume)
+		fence.KeyEpoch = uint64(command.KeyEpoch)
+		fence.store(b.tx, volume)
+	}
+	RepairCursor.Advance(b.tx, command.CompletedVersion)
+	return nil
+}

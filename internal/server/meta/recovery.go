@@ -1,0 +1,154 @@
+package meta
+
+// After a recovery of any group (see package consensus), each shard removes what only the lost commits referred to.
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/namespace"
+	"github.com/blindfs/blindfs/internal/server/meta/routing"
+)
+
+// repairPageFiles is the number of files whose inodes one query looks for.
+const repairPageFiles = 256
+
+// Recover implements consensus.Recoverer.
+func (shardMachine) Recover(tx kv.Writer, entry consensus.Entry) {
+	content.RestartFeed(tx, entry.GetRecoveryNumber())
+	namespace.RenumberTombstones(tx, entry.GetRecoveryNumber())
+}
+
+func (s *shard) getRecoveryNumber() uint32 {
+	term, _ := s.group.Leadership()
+	return consensus.Entry{Term: term}.GetRecoveryNumber()
+}
+
+func (l *shardLeader) reportRecovery(ctx context.Context) (bool, error) {
+	recovery := &wire.ShardRecovery{Shard: l.Index, RecoveryNumber: l.getRecoveryNumber()}
+	isRecorded, err := readLocal(l.node.Group(format.ClusterGroup), func(reader kv.Reader) bool { return cluster.IsRecoveryRecorded(reader, recovery) })
+	if err == nil && !isRecorded {
+		_, err = routing.Call(ctx, l.server.router, format.ClusterGroup, wire.ReportShardRecovery, recovery)
+	}
+	return false, err
+}
+
+// repairShard runs a whole repair if one is due. After an error, or under a new leader, it starts again.
+func (l *shardLeader) repairShard(ctx context.Context) (bool, error) {
+	version, clusterErr := readLocal(l.node.Group(format.ClusterGroup), cluster.GetRepairVersion)
+	completedVersion, err := readLocal(l.group, content.RepairCursor.Get)
+	if err = cmp.Or(clusterErr, err); err != nil || version <= completedVersion {
+		return false, err
+	}
+	for _, step := range []func(context.Context) error{l.repairVolumes, l.deleteUnnamedFiles, l.deleteTrimmedRecords} {
+		if err := step(ctx); err != nil {
+			return false, err
+		}
+	}
+	l.server.config.Logger.Info("repaired the shard after a recovery", "group", l.Index)
+	return false, l.proposeStep(ctx, kindRepair, &wire.RepairCommand{CompletedVersion: version})
+}
+
+func (l *shardLeader) readVolumeFacts(ctx context.Context, volume format.VolumeID) (facts cluster.VolumeFacts, err error) {
+	err = l.node.Group(format.ClusterGroup).Read(ctx, func(reader kv.Reader) error {
+		facts = cluster.GetVolumeFacts(reader, uint64(volume))
+		return nil
+	})
+	return facts, err
+}
+
+func (l *shardLeader) repairVolumes(ctx context.Context) error {
+	for volume := format.VolumeID(0); ; {
+		var keyEpoch uint64
+		snapshotIDs, err := readLocal(l.group, func(reader kv.Reader) []uint64 {
+			volume = content.FindNextFence(reader, volume)
+			fence := content.LoadVolumeFence(reader, volume)
+			if !content.IsVolumeDeleted(reader, volume) {
+				keyEpoch = fence.KeyEpoch
+			}
+			return fence.ListIDs(reader, uint64(volume))
+		})
+		if err != nil || volume == 0 {
+			return err
+		}
+		if err := l.repairVolume(ctx, volume, keyEpoch, snapshotIDs); err != nil {
+			return err
+		}
+	}
+}
+
+// repairVolume removes the key epoch fence and the snapshots that the cluster group does not know. They were read
+// before the call, so it has lost or forgotten them for good.
+func (l *shardLeader) repairVolume(ctx context.Context, volume format.VolumeID, keyEpoch uint64, snapshotIDs []uint64) error {
+	facts, err := l.readVolumeFacts(ctx, volume)
+	if err == nil && facts.KeyEpoch != 0 && uint64(facts.KeyEpoch) < keyEpoch {
+		err = l.proposeStep(ctx, kindRepair, &wire.RepairCommand{AccessVersion: facts.AccessVersion, Volume: uint64(volume), KeyEpoch: facts.KeyEpoch})
+	}
+	for _, id := range snapshotIDs {
+		for more := !slices.Contains(facts.SnapshotIDs, id); more && err == nil; {
+			var response *wire.SnapshotStepResponse
+			step := &wire.SnapshotStep{Volume: uint64(volume), Id: id, Action: wire.SnapshotStep_DROP}
+			response, err = proposeCommand[wire.SnapshotStepResponse](ctx, l.shard, kindStepSnapshot, step)
+			more = response.GetMore()
+		}
+	}
+	return err
+}
+
+// deleteUnnamedFiles deletes the contents whose inode, or whose deletion, was lost. No inode appears for a settled file.
+func (l *shardLeader) deleteUnnamedFiles(ctx context.Context) error {
+	for last := (content.FileKey{}); ; {
+		keys, err := readLocal(l.group, func(reader kv.Reader) (keys []content.FileKey) {
+			keys, last = content.ListSettledFiles(reader, last, repairPageFiles)
+			return keys
+		})
+		if err != nil || last.Volume == 0 {
+			return err
+		}
+		unnamed, err := l.selectUnnamedFiles(ctx, last.Volume, keys)
+		for page := range slices.Chunk(unnamed, maxStepFiles) {
+			err = cmp.Or(err, l.proposeStep(ctx, kindDeleteFiles, &wire.DeleteFilesCommand{FileKeys: page}))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// selectUnnamedFiles returns no file of an unpublished volume, because a restore adds the inodes later.
+func (l *shardLeader) selectUnnamedFiles(ctx context.Context, volume format.VolumeID, keys []content.FileKey) (unnamed [][]byte, err error) {
+	if facts, err := l.readVolumeFacts(ctx, volume); err != nil || facts.KeyEpoch == 0 {
+		return nil, err
+	}
+	query := &wire.ShardQuery{Shard: format.GetVolumeShard(volume, l.ShardCount)}
+	for _, key := range keys {
+		query.InodeKeys = append(query.InodeKeys, key.Encode())
+	}
+	facts, err := l.server.queryShardLinearizably(ctx, query)
+	for index, hasInode := range facts.GetHasInode() {
+		if !hasInode {
+			unnamed = append(unnamed, query.InodeKeys[index])
+		}
+	}
+	return unnamed, err
+}
+
+func (l *shardLeader) deleteTrimmedRecords(ctx context.Context) error {
+	for after := uint64(0); ; {
+		sequences, err := readLocal(l.group, func(reader kv.Reader) []uint64 { return content.ListTrimmedSequences(reader, after) })
+		if err != nil || len(sequences) == 0 {
+			return err
+		}
+		if err := l.proposeStep(ctx, kindRepair, &wire.RepairCommand{TrimmedSequences: sequences}); err != nil {
+			return err
+		}
+		after = sequences[len(sequences)-1]
+	}
+}
