@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"syscall"
@@ -24,19 +25,36 @@ const (
 // because each is recovered from another log. name labels messages, and fail receives background errors.
 func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, name string, fail func(error)) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 fs,
+		FS:                 optionalUsageFS{fs},
 		Logger:             pebbleLogger{logger: logger, name: name},
 		FormatMajorVersion: pebble.FormatColumnarBlocks,
 		DisableWAL:         true,
 		EventListener: &pebble.EventListener{
-			BackgroundError: fail,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { fail(info.Details) },
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) { // An excision cancels a flush, which Pebble repeats.
+					fail(err)
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { fail(info.Details) },
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// The data is mostly ciphertext and random IDs.
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	return options
+}
+
+// optionalUsageFS keeps a failed statfs from becoming a background error. Pebble then uses the last result.
+type optionalUsageFS struct{ vfs.FS }
+
+func (f optionalUsageFS) Unwrap() vfs.FS { return f.FS }
+
+func (f optionalUsageFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := f.FS.GetDiskUsage(path)
+	if err != nil {
+		err = errors.Join(err, vfs.ErrUnsupported)
+	}
+	return usage, err
 }
 
 // ManifestGuard keeps a full disk from crashing a Pebble database or hanging its shutdown. Pebble panics if a
