@@ -33,6 +33,7 @@ const (
 func main() { os.Exit(runMain()) }
 
 func runMain() int {
+	abortOnCrash()
 	ctx := newShutdownContext()
 	root := newRootCommand()
 	hasStarted := false
