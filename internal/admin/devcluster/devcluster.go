@@ -105,15 +105,17 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	if err := os.MkdirAll(c.options.Directory, 0o700); err != nil {
 		return nil, err
 	}
-	if err := c.update(c.createOrCheck); err != nil {
+	var ports portReservations
+	defer ports.release()
+	if err := c.update(func() error { return c.createOrCheck(&ports) }); err != nil {
 		return nil, err
 	}
 	return c, c.startAll(ctx)
 }
 
-func (c *Cluster) createOrCheck() error {
+func (c *Cluster) createOrCheck(ports *portReservations) error {
 	if len(c.nodes) == 0 {
-		return c.create()
+		return c.create(ports)
 	}
 	for role, expected := range map[string]int{process.RoleMeta: c.options.MetaCount, process.RoleStorage: c.options.StorageCount} {
 		if actual := len(filterNodes(c.nodes, role)); expected != 0 && expected != actual {
@@ -123,12 +125,12 @@ func (c *Cluster) createOrCheck() error {
 	return nil
 }
 
-func (c *Cluster) create() error {
+func (c *Cluster) create(ports *portReservations) error {
 	metaCount, storageCount := cmp.Or(c.options.MetaCount, defaultMetaCount), cmp.Or(c.options.StorageCount, defaultStorageCount)
 	if min(metaCount, storageCount) < 1 || max(metaCount, storageCount) > maxNodeCount {
 		return errcode.New(errcode.InvalidArgument, "%d meta and %d storage nodes requested, expected 1 to %d of each", metaCount, storageCount, maxNodeCount)
 	}
-	addresses, err := findFreeAddresses(c.chooseHost(), 2*(metaCount+storageCount), nil)
+	addresses, err := ports.findFreeAddresses(c.chooseHost(), 2*(metaCount+storageCount), nil)
 	if err != nil {
 		return err
 	}
@@ -175,8 +177,10 @@ func (c *Cluster) AddMeta(ctx context.Context) (Node, error) {
 }
 
 func (c *Cluster) addNode(ctx context.Context, create func(string, deployment.NodePlan) (*process.Config, error)) (node Node, err error) {
+	var ports portReservations
+	defer ports.release()
 	err = c.update(func() error {
-		addresses, err := findFreeAddresses(c.chooseHost(), 2, c.nodes)
+		addresses, err := ports.findFreeAddresses(c.chooseHost(), 2, c.nodes)
 		if err != nil {
 			return err
 		}

@@ -24,8 +24,18 @@ func (c *Cluster) chooseHost() string {
 	return "127.0.0.1"
 }
 
-// findFreeAddresses returns count random addresses on host that are neither bound nor used by nodes.
-func findFreeAddresses(host string, count int, nodes []Node) (addresses []string, err error) {
+// portReservations keeps other clusters from choosing a port before its node has bound it. Each is a UDP socket
+// with the port's number, which leaves the TCP port free.
+type portReservations []net.PacketConn
+
+func (r *portReservations) release() {
+	for _, socket := range *r {
+		socket.Close()
+	}
+}
+
+// findFreeAddresses reserves count random addresses on host that are neither bound nor used by nodes.
+func (r *portReservations) findFreeAddresses(host string, count int, nodes []Node) (addresses []string, err error) {
 	isTaken := map[string]bool{}
 	for _, node := range nodes {
 		isTaken[node.Address], isTaken[node.ProfileAddress] = true, true
@@ -35,6 +45,11 @@ func findFreeAddresses(host string, count int, nodes []Node) (addresses []string
 		if isTaken[address] {
 			continue
 		}
+		var socket net.PacketConn
+		if socket, err = net.ListenPacket("udp", address); err != nil {
+			continue
+		}
+		*r = append(*r, socket)
 		var listener net.Listener
 		if listener, err = net.Listen("tcp", address); err != nil {
 			continue
