@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -66,7 +67,13 @@ func (i *Issuer) RevokeServer(ctx context.Context, name string) ([]Outcome, erro
 	if err != nil {
 		return nil, fmt.Errorf("find server %q: %w", name, err)
 	}
-	revocations := []*wire.Revocation{i.authority.Revoke(server.Name)}
+	// The revocation must follow those that another copy of the directory has made.
+	_ = i.credentials.SyncWithMetaServers(ctx, i.pool, i.metaAddresses) // updateServers reports the servers that do not answer.
+	authority, err := i.authority.WithRevocations(i.credentials.ListRevocations())
+	if err != nil {
+		return nil, err
+	}
+	revocations := []*wire.Revocation{authority.Revoke(server.Name)}
 	if err := errors.Join(pki.SaveRevocations(getAuthorityCertificatePath(i.directory), revocations), i.credentials.AddRevocations(revocations)); err != nil {
 		return nil, err
 	}
@@ -83,14 +90,19 @@ func (i *Issuer) RenewCertificates(ctx context.Context) ([]Outcome, error) {
 		if err != nil {
 			return err
 		}
-		renewed, err := i.authority.Renew(current, rpc.Peer{Role: t.role, Name: t.name}, i.credentials.CheckRevocation)
+		authority, err := i.authority.WithRevocations(i.credentials.ListRevocations())
+		if err != nil {
+			return err
+		}
+		renewed, err := authority.Renew(current, rpc.Peer{Role: t.role, Name: t.name}, i.credentials.CheckRevocation)
 		if err == nil {
 			_, err = i.syncServer(ctx, t, renewed)
 		}
 		return err
 	})
-	if err != nil {
-		return nil, err
+	// If no server accepts a certificate with this machine's date, the caller's own would lock it out.
+	if err != nil || !slices.ContainsFunc(outcomes, func(outcome Outcome) bool { return outcome.Err == nil }) {
+		return outcomes, err
 	}
 	own := i.credentials.GetCredentials()
 	renewed, err := i.authority.Renew(own.GetCertificate().Raw, own.Peer, i.credentials.CheckRevocation)

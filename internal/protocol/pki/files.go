@@ -39,7 +39,11 @@ func LoadAuthority(certificatePath, keyPath string) (*Authority, error) {
 	if !pair.certificate.IsCA || pair.certificate.MaxPathLenZero {
 		return nil, errcode.New(errcode.InvalidArgument, "%s is not the certificate of an authority", certificatePath)
 	}
-	return &Authority{pair}, nil
+	revocations, err := ReadRevocations(certificatePath)
+	if err != nil {
+		return nil, err
+	}
+	return (&Authority{keyPair: pair}).WithRevocations(revocations)
 }
 
 // Save writes the authority's certificate and the node's certificate and key as PEM files. It replaces
@@ -133,17 +137,27 @@ func writePEM(path, blockType string, mode fs.FileMode, blocks ...[]byte) error 
 	return nil
 }
 
-// replacePEM replaces a file of public contents atomically.
+// replacePEM atomically replaces the blocks of one public type. It keeps the file's other blocks, such as a key.
 func replacePEM(path, blockType string, blocks [][]byte) error {
+	stored, err := readText(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	var text []byte
+	mode := fs.FileMode(0o644)
+	for block, rest := pem.Decode(stored); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != blockType {
+			text, mode = append(text, pem.EncodeToMemory(block)...), 0o600
+		}
+	}
 	for _, contents := range blocks {
 		text = append(text, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: contents})...)
 	}
-	return atomicfile.Write(path, text, 0o644)
+	return atomicfile.Write(path, text, mode)
 }
 
-// readPEM parses the blocks of the given type, of which there must be at least one.
-func readPEM[T any](path, blockType string, parse func([]byte) (T, error)) (values []T, err error) {
+// readText returns a file as UTF-8, without its byte order mark.
+func readText(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -155,6 +169,15 @@ func readPEM[T any](path, blockType string, parse func([]byte) (T, error)) (valu
 	}
 	if len(text) > maxFileSize {
 		return nil, errcode.New(errcode.TooLarge, "%s has more than %d bytes", path, maxFileSize)
+	}
+	return text, nil
+}
+
+// readPEM parses the blocks of the given type, of which there must be at least one.
+func readPEM[T any](path, blockType string, parse func([]byte) (T, error)) (values []T, err error) {
+	text, err := readText(path)
+	if err != nil {
+		return nil, err
 	}
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type != blockType {

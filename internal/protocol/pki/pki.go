@@ -19,6 +19,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -40,6 +41,8 @@ const (
 // Authority is the certificate authority of a cluster.
 type Authority struct {
 	keyPair
+	// revocations are those that its new certificates supersede.
+	revocations revocationSet
 }
 
 // Credentials is what one node needs to make and accept connections.
@@ -70,7 +73,7 @@ func NewAuthority() (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{pair}, nil
+	return &Authority{keyPair: pair}, nil
 }
 
 // Issue creates a key and a certificate for peer.
@@ -81,7 +84,7 @@ func (a *Authority) Issue(peer rpc.Peer) (*Credentials, error) {
 	if peer.Name == "" || len(peer.Name) > maxNameLength || !utf8.ValidString(peer.Name) {
 		return nil, errcode.New(errcode.InvalidArgument, "node name is %q, expected 1 to %d bytes of UTF-8", peer.Name, maxNameLength)
 	}
-	pair, err := createKeyPair(newNodeTemplate(peer), nodeLifetime, &a.keyPair)
+	pair, err := createKeyPair(a.newOrderedTemplate(peer), nodeLifetime, &a.keyPair)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +111,7 @@ func (a *Authority) Renew(encoded []byte, expected rpc.Peer, checkRevocation fun
 	if err := checkRevocation(certificate); err != nil {
 		return nil, err
 	}
-	if certificate, err = createCertificate(newNodeTemplate(peer), nodeLifetime, key, &a.keyPair); err != nil {
+	if certificate, err = createCertificate(a.newOrderedTemplate(peer), nodeLifetime, key, &a.keyPair); err != nil {
 		return nil, err
 	}
 	return certificate.Raw, nil
@@ -165,6 +168,9 @@ func newCredentials(authority *x509.Certificate, chain []*x509.Certificate, key 
 		options.Intermediates.AddCert(issuer)
 	}
 	verified, err := c.certificate.Verify(options)
+	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired && time.Now().Before(c.GetExpiry()) {
+		return nil, errcode.New(errcode.Unavailable, "%v; check this machine's clock", err) // It becomes valid once the clock is set.
+	}
 	if err != nil {
 		return nil, errcode.New(errcode.InvalidArgument, "%v", err)
 	}

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"net/url"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,13 +24,46 @@ const revocationBlockType = "BLINDFS REVOCATION"
 // revocationSet holds the newest verified revocation of each server, by name. It is immutable.
 type revocationSet map[string]*wire.Revocation
 
-// Revoke voids every certificate that the named server has been issued. Certificates record their time
-// in seconds, so Revoke returns only at the next second, from which new ones are valid again.
+// supersededURIPrefix starts a URI in a server's certificate. The rest is the IssuedBeforeUnixSeconds of the newest
+// revocation of that server that preceded the certificate, or 0. So no clock decides what a revocation covers.
+const supersededURIPrefix = "blindfs:supersedes-revocation:"
+
+// WithRevocations returns a copy of the authority that also knows revocations.
+func (a *Authority) WithRevocations(revocations []*wire.Revocation) (*Authority, error) {
+	union, err := revocationSet(nil).merge(a.certificate, append(a.revocations.list(), revocations...))
+	return &Authority{a.keyPair, union}, err
+}
+
+// Revoke voids every certificate that the named server has been issued. Earlier releases compare a certificate's
+// time in seconds, so Revoke returns only at the next second. It must not run beside another method.
 func (a *Authority) Revoke(serverName string) *wire.Revocation {
-	revocation := &wire.Revocation{ServerName: serverName, IssuedBeforeUnixSeconds: time.Now().Unix() + 1}
+	now := time.Now().Unix()
+	revocation := &wire.Revocation{ServerName: serverName, IssuedBeforeUnixSeconds: max(now, a.revocations[serverName].GetIssuedBeforeUnixSeconds()) + 1}
 	revocation.Signature = ed25519.Sign(a.key, encodeSignedText(revocation))
-	time.Sleep(time.Until(time.Unix(revocation.IssuedBeforeUnixSeconds, 0)))
+	a.revocations, _ = a.revocations.merge(a.certificate, []*wire.Revocation{revocation}) // It is the newest, and signed.
+	time.Sleep(time.Until(time.Unix(now+1, 0)))
 	return revocation
+}
+
+// newOrderedTemplate is newNodeTemplate for a certificate that supersedes the known revocations.
+func (a *Authority) newOrderedTemplate(peer rpc.Peer) *x509.Certificate {
+	template := newNodeTemplate(peer)
+	if peer.Role != rpc.RoleClient {
+		uri, _ := url.Parse(fmt.Sprint(supersededURIPrefix, a.revocations[peer.Name].GetIssuedBeforeUnixSeconds())) // It is well-formed.
+		template.URIs = []*url.URL{uri}
+	}
+	return template
+}
+
+// getIssueOrder returns the highest IssuedBeforeUnixSeconds that does not cover certificate. For a certificate of
+// an earlier release, that is its time of issue.
+func getIssueOrder(certificate *x509.Certificate) int64 {
+	for _, uri := range certificate.URIs {
+		if order, err := strconv.ParseInt(strings.TrimPrefix(uri.String(), supersededURIPrefix), 10, 64); err == nil {
+			return order
+		}
+	}
+	return certificate.NotBefore.Add(maxClockSkew).Unix()
 }
 
 // encodeSignedText cannot be mistaken for a certificate, which starts with the byte 0x30.
@@ -64,8 +99,7 @@ func (s revocationSet) list() []*wire.Revocation {
 // checkCertificate fails with Unavailable, because callers treat a revoked server like one that is down.
 func (s revocationSet) checkCertificate(certificate *x509.Certificate) error {
 	peer, err := rpc.ParseSubject(certificate.Subject)
-	issueTime := certificate.NotBefore.Add(maxClockSkew)
-	if revocation := s[peer.Name]; revocation != nil && peer.Role != rpc.RoleClient && issueTime.Unix() < revocation.IssuedBeforeUnixSeconds {
+	if revocation := s[peer.Name]; revocation != nil && peer.Role != rpc.RoleClient && getIssueOrder(certificate) < revocation.IssuedBeforeUnixSeconds {
 		return errcode.New(errcode.Unavailable, "the certificate of server %q is revoked", peer.Name)
 	}
 	return err

@@ -58,6 +58,7 @@ func OpenStore(files Files) (*Store, error) {
 	s.credentials.Store(credentials)
 	s.revocations.Store(&revocationSet{})
 	config := credentials.TLSConfig()
+	config.Time = verificationClock{time.Now(), func() time.Time { return s.credentials.Load().GetExpiry() }}.getTime
 	config.Certificates = nil
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		return s.credentials.Load().getTLSCertificate(), nil

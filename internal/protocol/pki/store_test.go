@@ -120,3 +120,25 @@ func FuzzRevocationsFile(f *testing.F) {
 		require.Empty(t, store.ListRevocations())
 	})
 }
+
+func TestRenewalKeepsKeyInCertificateFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority, peer := createAuthority(t), rpc.Peer{Role: rpc.RoleClient, Name: "operator"}
+		files := createStore(t, authority, peer).files
+		certificate, err := os.ReadFile(files.CertificatePath)
+		require.NoError(t, err)
+		key, err := os.ReadFile(files.KeyPath)
+		require.NoError(t, err)
+		files.CertificatePath = files.KeyPath
+		require.NoError(t, os.WriteFile(files.KeyPath, slices.Concat([]byte("\xef\xbb\xbf"), key, certificate), 0o600))
+		store, err := OpenStore(files)
+		require.NoError(t, err)
+		time.Sleep(time.Hour)
+		renewed, err := authority.Renew(store.GetCredentials().certificate.Raw, peer, store.CheckRevocation)
+		require.NoError(t, err)
+		require.NoError(t, store.InstallCertificate([][]byte{renewed}))
+		store, err = OpenStore(files)
+		require.NoError(t, err)
+		require.Equal(t, renewed, store.GetCredentials().certificate.Raw)
+	})
+}

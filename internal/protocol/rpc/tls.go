@@ -166,17 +166,24 @@ func (c *tlsConn) Read(destination []byte) (int, error) {
 	return size, err
 }
 
-// classifyTLSError maps the refusal of a certificate, by either side, to PermissionDenied.
+// classifyTLSError maps the refusal of a certificate, by either side, to PermissionDenied. A certificate outside its
+// dates gives Unavailable, because the cause can be one node's clock.
 func classifyTLSError(err error) error {
 	if failure, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		if _, isForeign := errors.AsType[x509.UnknownAuthorityError](failure.Err); isForeign {
 			return errcode.New(errcode.PermissionDenied, "the peer's certificate was issued for another cluster: %v", err)
 		}
+		if invalid, ok := errors.AsType[x509.CertificateInvalidError](failure.Err); ok && invalid.Reason == x509.Expired {
+			return errcode.New(errcode.Unavailable, "%v; check this machine's clock", err)
+		}
 		return errcode.New(errcode.PermissionDenied, "%v", err)
 	}
 	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
 		// crypto/tls does not export the type of a received alert. These are the codes of RFC 8446, section 6.
-		for _, code := range []tls.AlertError{42, 43, 44, 45, 46, 48, 116} {
+		if alert.Err.Error() == tls.AlertError(45).Error() {
+			return errcode.New(errcode.Unavailable, "this node's certificate is outside its dates by the peer's clock: %v", err)
+		}
+		for _, code := range []tls.AlertError{42, 43, 44, 46, 48, 116} {
 			if alert.Err.Error() == code.Error() {
 				return errcode.New(errcode.PermissionDenied, "the peer refused this node's certificate: %v", err)
 			}
