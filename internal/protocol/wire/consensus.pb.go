@@ -28,9 +28,12 @@ type RaftSender struct {
 	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Address     string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// The highest that the process supports.
-	FeatureLevel  uint32 `protobuf:"varint,3,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FeatureLevel uint32 `protobuf:"varint,3,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// From feature level 2 on: the sender's MetaIdentity.cluster_id, and a hash of its founders and layout.
+	ClusterId      uint64 `protobuf:"fixed64,30,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	SettingsDigest uint64 `protobuf:"fixed64,31,opt,name=settings_digest,json=settingsDigest,proto3" json:"settings_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaftSender) Reset() {
@@ -84,6 +87,180 @@ func (x *RaftSender) GetFeatureLevel() uint32 {
 	return 0
 }
 
+func (x *RaftSender) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *RaftSender) GetSettingsDigest() uint64 {
+	if x != nil {
+		return x.SettingsDigest
+	}
+	return 0
+}
+
+// MetaIdentity ties a data directory to one metadata server of one cluster.
+type MetaIdentity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The PlacementMap has the same. It is 0 until the directory is bound.
+	ClusterId uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Name      string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The servers that the cluster was created with, ascending.
+	Founders []string `protobuf:"bytes,3,rep,name=founders,proto3" json:"founders,omitempty"`
+	Layout   string   `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
+	// Random, drawn at the directory's first start.
+	Nonce uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The nonces of the directories that the cluster's creator had heard from.
+	FounderNonces []uint64 `protobuf:"fixed64,6,rep,packed,name=founder_nonces,json=founderNonces,proto3" json:"founder_nonces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetaIdentity) Reset() {
+	*x = MetaIdentity{}
+	mi := &file_consensus_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetaIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetaIdentity) ProtoMessage() {}
+
+func (x *MetaIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetaIdentity.ProtoReflect.Descriptor instead.
+func (*MetaIdentity) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MetaIdentity) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *MetaIdentity) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MetaIdentity) GetFounders() []string {
+	if x != nil {
+		return x.Founders
+	}
+	return nil
+}
+
+func (x *MetaIdentity) GetLayout() string {
+	if x != nil {
+		return x.Layout
+	}
+	return ""
+}
+
+func (x *MetaIdentity) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *MetaIdentity) GetFounderNonces() []uint64 {
+	if x != nil {
+		return x.FounderNonces
+	}
+	return nil
+}
+
+type MetaIdentityReport struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity *MetaIdentity          `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	// Completed from the configuration, so it always has groups.
+	Topology *Topology `protobuf:"bytes,2,opt,name=topology,proto3" json:"topology,omitempty"`
+	// As in ConsensusStatus.
+	Empty bool `protobuf:"varint,3,opt,name=empty,proto3" json:"empty,omitempty"`
+	// What the server requires of its peers.
+	MinFeatureLevel uint32 `protobuf:"varint,4,opt,name=min_feature_level,json=minFeatureLevel,proto3" json:"min_feature_level,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *MetaIdentityReport) Reset() {
+	*x = MetaIdentityReport{}
+	mi := &file_consensus_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetaIdentityReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetaIdentityReport) ProtoMessage() {}
+
+func (x *MetaIdentityReport) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetaIdentityReport.ProtoReflect.Descriptor instead.
+func (*MetaIdentityReport) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MetaIdentityReport) GetIdentity() *MetaIdentity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *MetaIdentityReport) GetTopology() *Topology {
+	if x != nil {
+		return x.Topology
+	}
+	return nil
+}
+
+func (x *MetaIdentityReport) GetEmpty() bool {
+	if x != nil {
+		return x.Empty
+	}
+	return false
+}
+
+func (x *MetaIdentityReport) GetMinFeatureLevel() uint32 {
+	if x != nil {
+		return x.MinFeatureLevel
+	}
+	return 0
+}
+
 // RaftBatch carries messages of any groups from one metadata server to another.
 type RaftBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -95,7 +272,7 @@ type RaftBatch struct {
 
 func (x *RaftBatch) Reset() {
 	*x = RaftBatch{}
-	mi := &file_consensus_proto_msgTypes[1]
+	mi := &file_consensus_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -107,7 +284,7 @@ func (x *RaftBatch) String() string {
 func (*RaftBatch) ProtoMessage() {}
 
 func (x *RaftBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[1]
+	mi := &file_consensus_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -120,7 +297,7 @@ func (x *RaftBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftBatch.ProtoReflect.Descriptor instead.
 func (*RaftBatch) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{1}
+	return file_consensus_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RaftBatch) GetSender() *RaftSender {
@@ -160,7 +337,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_consensus_proto_msgTypes[2]
+	mi := &file_consensus_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +349,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[2]
+	mi := &file_consensus_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +362,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{2}
+	return file_consensus_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftMessage) GetGroup() uint32 {
@@ -290,7 +467,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_consensus_proto_msgTypes[3]
+	mi := &file_consensus_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +479,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[3]
+	mi := &file_consensus_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +492,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{3}
+	return file_consensus_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RaftEntry) GetIndex() uint64 {
@@ -356,7 +533,7 @@ type CommandBatch struct {
 
 func (x *CommandBatch) Reset() {
 	*x = CommandBatch{}
-	mi := &file_consensus_proto_msgTypes[4]
+	mi := &file_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +545,7 @@ func (x *CommandBatch) String() string {
 func (*CommandBatch) ProtoMessage() {}
 
 func (x *CommandBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[4]
+	mi := &file_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +558,7 @@ func (x *CommandBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandBatch.ProtoReflect.Descriptor instead.
 func (*CommandBatch) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{4}
+	return file_consensus_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommandBatch) GetUnixNanoseconds() int64 {
@@ -431,7 +608,7 @@ type GroupConfiguration struct {
 
 func (x *GroupConfiguration) Reset() {
 	*x = GroupConfiguration{}
-	mi := &file_consensus_proto_msgTypes[5]
+	mi := &file_consensus_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +620,7 @@ func (x *GroupConfiguration) String() string {
 func (*GroupConfiguration) ProtoMessage() {}
 
 func (x *GroupConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[5]
+	mi := &file_consensus_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +633,7 @@ func (x *GroupConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupConfiguration.ProtoReflect.Descriptor instead.
 func (*GroupConfiguration) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{5}
+	return file_consensus_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupConfiguration) GetVoters() []string {
@@ -489,7 +666,7 @@ type RaftLogRecord struct {
 
 func (x *RaftLogRecord) Reset() {
 	*x = RaftLogRecord{}
-	mi := &file_consensus_proto_msgTypes[6]
+	mi := &file_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +678,7 @@ func (x *RaftLogRecord) String() string {
 func (*RaftLogRecord) ProtoMessage() {}
 
 func (x *RaftLogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[6]
+	mi := &file_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +691,7 @@ func (x *RaftLogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftLogRecord.ProtoReflect.Descriptor instead.
 func (*RaftLogRecord) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{6}
+	return file_consensus_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaftLogRecord) GetGroup() uint32 {
@@ -569,7 +746,7 @@ type MetaMember struct {
 
 func (x *MetaMember) Reset() {
 	*x = MetaMember{}
-	mi := &file_consensus_proto_msgTypes[7]
+	mi := &file_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +758,7 @@ func (x *MetaMember) String() string {
 func (*MetaMember) ProtoMessage() {}
 
 func (x *MetaMember) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[7]
+	mi := &file_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +771,7 @@ func (x *MetaMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaMember.ProtoReflect.Descriptor instead.
 func (*MetaMember) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{7}
+	return file_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MetaMember) GetName() string {
@@ -649,7 +826,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_consensus_proto_msgTypes[8]
+	mi := &file_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +838,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[8]
+	mi := &file_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +851,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{8}
+	return file_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Topology) GetVersion() uint64 {
@@ -723,7 +900,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_consensus_proto_msgTypes[9]
+	mi := &file_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +912,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[9]
+	mi := &file_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +925,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{9}
+	return file_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Assignment) GetVersion() uint64 {
@@ -799,7 +976,7 @@ type MembershipFile struct {
 
 func (x *MembershipFile) Reset() {
 	*x = MembershipFile{}
-	mi := &file_consensus_proto_msgTypes[10]
+	mi := &file_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +988,7 @@ func (x *MembershipFile) String() string {
 func (*MembershipFile) ProtoMessage() {}
 
 func (x *MembershipFile) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[10]
+	mi := &file_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +1001,7 @@ func (x *MembershipFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipFile.ProtoReflect.Descriptor instead.
 func (*MembershipFile) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{10}
+	return file_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MembershipFile) GetFormatVersion() uint32 {
@@ -870,7 +1047,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_consensus_proto_msgTypes[11]
+	mi := &file_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1059,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[11]
+	mi := &file_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1072,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{11}
+	return file_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotChunk) GetSender() *RaftSender {
@@ -978,7 +1155,7 @@ type SnapshotChunkResponse struct {
 
 func (x *SnapshotChunkResponse) Reset() {
 	*x = SnapshotChunkResponse{}
-	mi := &file_consensus_proto_msgTypes[12]
+	mi := &file_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1167,7 @@ func (x *SnapshotChunkResponse) String() string {
 func (*SnapshotChunkResponse) ProtoMessage() {}
 
 func (x *SnapshotChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[12]
+	mi := &file_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1180,7 @@ func (x *SnapshotChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunkResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotChunkResponse) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{12}
+	return file_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotChunkResponse) GetKeepsOrder() bool {
@@ -1023,7 +1200,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_consensus_proto_msgTypes[13]
+	mi := &file_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1212,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[13]
+	mi := &file_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1225,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{13}
+	return file_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SurveyRequest) GetSender() *RaftSender {
@@ -1073,14 +1250,17 @@ type SurveyResponse struct {
 	Name        string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	Layout      string                 `protobuf:"bytes,5,opt,name=layout,proto3" json:"layout,omitempty"`
 	// The highest that the server supports. It is absent below level 2.
-	FeatureLevel  uint32 `protobuf:"varint,30,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FeatureLevel uint32 `protobuf:"varint,30,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// As in RaftSender.
+	ClusterId      uint64 `protobuf:"fixed64,31,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	SettingsDigest uint64 `protobuf:"fixed64,32,opt,name=settings_digest,json=settingsDigest,proto3" json:"settings_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_consensus_proto_msgTypes[14]
+	mi := &file_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1272,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[14]
+	mi := &file_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1285,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{14}
+	return file_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SurveyResponse) GetIncarnation() uint64 {
@@ -1150,6 +1330,20 @@ func (x *SurveyResponse) GetFeatureLevel() uint32 {
 	return 0
 }
 
+func (x *SurveyResponse) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *SurveyResponse) GetSettingsDigest() uint64 {
+	if x != nil {
+		return x.SettingsDigest
+	}
+	return 0
+}
+
 // GroupReport is what a restarted server needs to know about a peer's replica.
 type GroupReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1168,7 +1362,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_consensus_proto_msgTypes[15]
+	mi := &file_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1374,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[15]
+	mi := &file_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1387,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{15}
+	return file_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupReport) GetTerm() uint64 {
@@ -1257,7 +1451,7 @@ type AddLearnerRequest struct {
 
 func (x *AddLearnerRequest) Reset() {
 	*x = AddLearnerRequest{}
-	mi := &file_consensus_proto_msgTypes[16]
+	mi := &file_consensus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1463,7 @@ func (x *AddLearnerRequest) String() string {
 func (*AddLearnerRequest) ProtoMessage() {}
 
 func (x *AddLearnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[16]
+	mi := &file_consensus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1476,7 @@ func (x *AddLearnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLearnerRequest.ProtoReflect.Descriptor instead.
 func (*AddLearnerRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{16}
+	return file_consensus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AddLearnerRequest) GetSender() *RaftSender {
@@ -1316,7 +1510,7 @@ type AddLearnerResponse struct {
 
 func (x *AddLearnerResponse) Reset() {
 	*x = AddLearnerResponse{}
-	mi := &file_consensus_proto_msgTypes[17]
+	mi := &file_consensus_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1522,7 @@ func (x *AddLearnerResponse) String() string {
 func (*AddLearnerResponse) ProtoMessage() {}
 
 func (x *AddLearnerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[17]
+	mi := &file_consensus_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1535,7 @@ func (x *AddLearnerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLearnerResponse.ProtoReflect.Descriptor instead.
 func (*AddLearnerResponse) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{17}
+	return file_consensus_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AddLearnerResponse) GetBarrierIndex() uint64 {
@@ -1361,7 +1555,7 @@ type ForceRejoinRequest struct {
 
 func (x *ForceRejoinRequest) Reset() {
 	*x = ForceRejoinRequest{}
-	mi := &file_consensus_proto_msgTypes[18]
+	mi := &file_consensus_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1567,7 @@ func (x *ForceRejoinRequest) String() string {
 func (*ForceRejoinRequest) ProtoMessage() {}
 
 func (x *ForceRejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[18]
+	mi := &file_consensus_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1580,7 @@ func (x *ForceRejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRejoinRequest.ProtoReflect.Descriptor instead.
 func (*ForceRejoinRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{18}
+	return file_consensus_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ForceRejoinRequest) GetLostMembers() []string {
@@ -1421,7 +1615,7 @@ type ConsensusStatus struct {
 
 func (x *ConsensusStatus) Reset() {
 	*x = ConsensusStatus{}
-	mi := &file_consensus_proto_msgTypes[19]
+	mi := &file_consensus_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1627,7 @@ func (x *ConsensusStatus) String() string {
 func (*ConsensusStatus) ProtoMessage() {}
 
 func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[19]
+	mi := &file_consensus_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1640,7 @@ func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusStatus.ProtoReflect.Descriptor instead.
 func (*ConsensusStatus) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{19}
+	return file_consensus_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConsensusStatus) GetName() string {
@@ -1541,7 +1735,7 @@ type RaftGroupStatus struct {
 
 func (x *RaftGroupStatus) Reset() {
 	*x = RaftGroupStatus{}
-	mi := &file_consensus_proto_msgTypes[20]
+	mi := &file_consensus_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1747,7 @@ func (x *RaftGroupStatus) String() string {
 func (*RaftGroupStatus) ProtoMessage() {}
 
 func (x *RaftGroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[20]
+	mi := &file_consensus_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1760,7 @@ func (x *RaftGroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftGroupStatus.ProtoReflect.Descriptor instead.
 func (*RaftGroupStatus) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{20}
+	return file_consensus_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RaftGroupStatus) GetLeader() string {
@@ -1636,12 +1830,28 @@ var File_consensus_proto protoreflect.FileDescriptor
 
 const file_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x0fconsensus.proto\x12\ablindfs\"m\n" +
+	"\x0fconsensus.proto\x12\ablindfs\"\xb5\x01\n" +
 	"\n" +
 	"RaftSender\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
-	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"j\n" +
+	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x1e \x01(\x06R\tclusterId\x12'\n" +
+	"\x0fsettings_digest\x18\x1f \x01(\x06R\x0esettingsDigest\"\xb8\x01\n" +
+	"\fMetaIdentity\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
+	"\bfounders\x18\x03 \x03(\tR\bfounders\x12\x16\n" +
+	"\x06layout\x18\x04 \x01(\tR\x06layout\x12\x14\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x12%\n" +
+	"\x0efounder_nonces\x18\x06 \x03(\x06R\rfounderNoncesJ\x04\b\x0f\x10\x10\"\xb8\x01\n" +
+	"\x12MetaIdentityReport\x121\n" +
+	"\bidentity\x18\x01 \x01(\v2\x15.blindfs.MetaIdentityR\bidentity\x12-\n" +
+	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\x12\x14\n" +
+	"\x05empty\x18\x03 \x01(\bR\x05empty\x12*\n" +
+	"\x11min_feature_level\x18\x04 \x01(\rR\x0fminFeatureLevel\"j\n" +
 	"\tRaftBatch\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x120\n" +
 	"\bmessages\x18\x02 \x03(\v2\x14.blindfs.RaftMessageR\bmessages\"\xee\x02\n" +
@@ -1698,11 +1908,11 @@ const file_consensus_proto_rawDesc = "" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12)\n" +
 	"\x10previous_servers\x18\x03 \x03(\tR\x0fpreviousServers\x12\x16\n" +
 	"\x06moving\x18\x04 \x01(\bR\x06moving\x12\x1a\n" +
-	"\bfounders\x18\x05 \x03(\tR\bfounders\"|\n" +
+	"\bfounders\x18\x05 \x03(\tR\bfounders\"\x82\x01\n" +
 	"\x0eMembershipFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12-\n" +
-	"\btopology\x18\x03 \x01(\v2\x11.blindfs.TopologyR\btopology\"\x94\x02\n" +
+	"\btopology\x18\x03 \x01(\v2\x11.blindfs.TopologyR\btopologyJ\x04\b\x0f\x10\x10\"\x94\x02\n" +
 	"\rSnapshotChunk\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
@@ -1721,14 +1931,17 @@ const file_consensus_proto_rawDesc = "" +
 	"keepsOrder\"k\n" +
 	"\rSurveyRequest\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x12-\n" +
-	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\"\xe0\x01\n" +
+	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\"\xa8\x02\n" +
 	"\x0eSurveyResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\x12,\n" +
 	"\x06groups\x18\x03 \x03(\v2\x14.blindfs.GroupReportR\x06groups\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x16\n" +
 	"\x06layout\x18\x05 \x01(\tR\x06layout\x12#\n" +
-	"\rfeature_level\x18\x1e \x01(\rR\ffeatureLevel\"\xc1\x01\n" +
+	"\rfeature_level\x18\x1e \x01(\rR\ffeatureLevel\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x1f \x01(\x06R\tclusterId\x12'\n" +
+	"\x0fsettings_digest\x18  \x01(\x06R\x0esettingsDigest\"\xc1\x01\n" +
 	"\vGroupReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -1782,55 +1995,59 @@ func file_consensus_proto_rawDescGZIP() []byte {
 	return file_consensus_proto_rawDescData
 }
 
-var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_consensus_proto_goTypes = []any{
 	(*RaftSender)(nil),            // 0: blindfs.RaftSender
-	(*RaftBatch)(nil),             // 1: blindfs.RaftBatch
-	(*RaftMessage)(nil),           // 2: blindfs.RaftMessage
-	(*RaftEntry)(nil),             // 3: blindfs.RaftEntry
-	(*CommandBatch)(nil),          // 4: blindfs.CommandBatch
-	(*GroupConfiguration)(nil),    // 5: blindfs.GroupConfiguration
-	(*RaftLogRecord)(nil),         // 6: blindfs.RaftLogRecord
-	(*MetaMember)(nil),            // 7: blindfs.MetaMember
-	(*Topology)(nil),              // 8: blindfs.Topology
-	(*Assignment)(nil),            // 9: blindfs.Assignment
-	(*MembershipFile)(nil),        // 10: blindfs.MembershipFile
-	(*SnapshotChunk)(nil),         // 11: blindfs.SnapshotChunk
-	(*SnapshotChunkResponse)(nil), // 12: blindfs.SnapshotChunkResponse
-	(*SurveyRequest)(nil),         // 13: blindfs.SurveyRequest
-	(*SurveyResponse)(nil),        // 14: blindfs.SurveyResponse
-	(*GroupReport)(nil),           // 15: blindfs.GroupReport
-	(*AddLearnerRequest)(nil),     // 16: blindfs.AddLearnerRequest
-	(*AddLearnerResponse)(nil),    // 17: blindfs.AddLearnerResponse
-	(*ForceRejoinRequest)(nil),    // 18: blindfs.ForceRejoinRequest
-	(*ConsensusStatus)(nil),       // 19: blindfs.ConsensusStatus
-	(*RaftGroupStatus)(nil),       // 20: blindfs.RaftGroupStatus
+	(*MetaIdentity)(nil),          // 1: blindfs.MetaIdentity
+	(*MetaIdentityReport)(nil),    // 2: blindfs.MetaIdentityReport
+	(*RaftBatch)(nil),             // 3: blindfs.RaftBatch
+	(*RaftMessage)(nil),           // 4: blindfs.RaftMessage
+	(*RaftEntry)(nil),             // 5: blindfs.RaftEntry
+	(*CommandBatch)(nil),          // 6: blindfs.CommandBatch
+	(*GroupConfiguration)(nil),    // 7: blindfs.GroupConfiguration
+	(*RaftLogRecord)(nil),         // 8: blindfs.RaftLogRecord
+	(*MetaMember)(nil),            // 9: blindfs.MetaMember
+	(*Topology)(nil),              // 10: blindfs.Topology
+	(*Assignment)(nil),            // 11: blindfs.Assignment
+	(*MembershipFile)(nil),        // 12: blindfs.MembershipFile
+	(*SnapshotChunk)(nil),         // 13: blindfs.SnapshotChunk
+	(*SnapshotChunkResponse)(nil), // 14: blindfs.SnapshotChunkResponse
+	(*SurveyRequest)(nil),         // 15: blindfs.SurveyRequest
+	(*SurveyResponse)(nil),        // 16: blindfs.SurveyResponse
+	(*GroupReport)(nil),           // 17: blindfs.GroupReport
+	(*AddLearnerRequest)(nil),     // 18: blindfs.AddLearnerRequest
+	(*AddLearnerResponse)(nil),    // 19: blindfs.AddLearnerResponse
+	(*ForceRejoinRequest)(nil),    // 20: blindfs.ForceRejoinRequest
+	(*ConsensusStatus)(nil),       // 21: blindfs.ConsensusStatus
+	(*RaftGroupStatus)(nil),       // 22: blindfs.RaftGroupStatus
 }
 var file_consensus_proto_depIdxs = []int32{
-	0,  // 0: blindfs.RaftBatch.sender:type_name -> blindfs.RaftSender
-	2,  // 1: blindfs.RaftBatch.messages:type_name -> blindfs.RaftMessage
-	3,  // 2: blindfs.RaftMessage.entries:type_name -> blindfs.RaftEntry
-	7,  // 3: blindfs.CommandBatch.replacement:type_name -> blindfs.MetaMember
-	8,  // 4: blindfs.CommandBatch.topology:type_name -> blindfs.Topology
-	5,  // 5: blindfs.CommandBatch.configuration:type_name -> blindfs.GroupConfiguration
-	8,  // 6: blindfs.GroupConfiguration.topology:type_name -> blindfs.Topology
-	3,  // 7: blindfs.RaftLogRecord.entry:type_name -> blindfs.RaftEntry
-	7,  // 8: blindfs.Topology.members:type_name -> blindfs.MetaMember
-	9,  // 9: blindfs.Topology.groups:type_name -> blindfs.Assignment
-	8,  // 10: blindfs.MembershipFile.topology:type_name -> blindfs.Topology
-	0,  // 11: blindfs.SnapshotChunk.sender:type_name -> blindfs.RaftSender
-	0,  // 12: blindfs.SurveyRequest.sender:type_name -> blindfs.RaftSender
-	8,  // 13: blindfs.SurveyRequest.topology:type_name -> blindfs.Topology
-	8,  // 14: blindfs.SurveyResponse.topology:type_name -> blindfs.Topology
-	15, // 15: blindfs.SurveyResponse.groups:type_name -> blindfs.GroupReport
-	0,  // 16: blindfs.AddLearnerRequest.sender:type_name -> blindfs.RaftSender
-	7,  // 17: blindfs.ConsensusStatus.members:type_name -> blindfs.MetaMember
-	20, // 18: blindfs.ConsensusStatus.groups:type_name -> blindfs.RaftGroupStatus
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	1,  // 0: blindfs.MetaIdentityReport.identity:type_name -> blindfs.MetaIdentity
+	10, // 1: blindfs.MetaIdentityReport.topology:type_name -> blindfs.Topology
+	0,  // 2: blindfs.RaftBatch.sender:type_name -> blindfs.RaftSender
+	4,  // 3: blindfs.RaftBatch.messages:type_name -> blindfs.RaftMessage
+	5,  // 4: blindfs.RaftMessage.entries:type_name -> blindfs.RaftEntry
+	9,  // 5: blindfs.CommandBatch.replacement:type_name -> blindfs.MetaMember
+	10, // 6: blindfs.CommandBatch.topology:type_name -> blindfs.Topology
+	7,  // 7: blindfs.CommandBatch.configuration:type_name -> blindfs.GroupConfiguration
+	10, // 8: blindfs.GroupConfiguration.topology:type_name -> blindfs.Topology
+	5,  // 9: blindfs.RaftLogRecord.entry:type_name -> blindfs.RaftEntry
+	9,  // 10: blindfs.Topology.members:type_name -> blindfs.MetaMember
+	11, // 11: blindfs.Topology.groups:type_name -> blindfs.Assignment
+	10, // 12: blindfs.MembershipFile.topology:type_name -> blindfs.Topology
+	0,  // 13: blindfs.SnapshotChunk.sender:type_name -> blindfs.RaftSender
+	0,  // 14: blindfs.SurveyRequest.sender:type_name -> blindfs.RaftSender
+	10, // 15: blindfs.SurveyRequest.topology:type_name -> blindfs.Topology
+	10, // 16: blindfs.SurveyResponse.topology:type_name -> blindfs.Topology
+	17, // 17: blindfs.SurveyResponse.groups:type_name -> blindfs.GroupReport
+	0,  // 18: blindfs.AddLearnerRequest.sender:type_name -> blindfs.RaftSender
+	9,  // 19: blindfs.ConsensusStatus.members:type_name -> blindfs.MetaMember
+	22, // 20: blindfs.ConsensusStatus.groups:type_name -> blindfs.RaftGroupStatus
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_consensus_proto_init() }
@@ -1844,7 +2061,7 @@ func file_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensus_proto_rawDesc), len(file_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,6 +8,7 @@ var (
 	InstallSnapshot = rpc.NewMethod[SnapshotChunk, SnapshotChunkResponse](91, "InstallSnapshot", rpc.RoleMeta, rpc.RoleMeta)
 	Survey          = rpc.NewMethod[SurveyRequest, SurveyResponse](92, "Survey", rpc.RoleMeta, rpc.RoleMeta)
 	AddLearner      = rpc.NewMethod[AddLearnerRequest, AddLearnerResponse](93, "AddLearner", rpc.RoleMeta, rpc.RoleMeta)
+	GetMetaIdentity = rpc.NewMethod[Empty, MetaIdentityReport](89, "GetMetaIdentity", rpc.RoleMeta, rpc.RoleMeta).AllowOtherClusters()
 )
 
 // Methods for operators. ReplaceMember goes to the leader of group 0; the others concern the server that is called.

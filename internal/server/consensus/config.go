@@ -68,6 +68,10 @@ type Config struct {
 	// Layout describes the settings that the state machines depend on. A server does not rejoin
 	// peers that have another layout or another number of groups.
 	Layout string
+	// MinFeatureLevel is the first argument of RequireFeatureLevel.
+	MinFeatureLevel uint32
+	// OnClusterID, if set, is called once, before the node first exchanges a Raft message.
+	OnClusterID func(clusterID uint64)
 
 	// Database configures the store of the state machines.
 	Database kv.Options

@@ -1,10 +1,6 @@
 package consensus
 
 import (
-	"errors"
-	"io"
-	"os"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -25,7 +21,7 @@ func Initialize(fs vfs.FS, directory string, members []Member, replicaCount int)
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{membershipFileName, logDirectoryName} {
+	for _, name := range []string{membershipFileName, identityFileName, logDirectoryName} {
 		if _, err := fs.Stat(fs.PathJoin(directory, name)); err == nil {
 			return errcode.New(errcode.Exists, "directory %s already belongs to a metadata server", directory)
 		}
@@ -36,31 +32,23 @@ func Initialize(fs vfs.FS, directory string, members []Member, replicaCount int)
 	return writeMembershipFile(fs, directory, listNames(members), nil)
 }
 
-// readMembershipFile returns nil if directory is not initialized.
-func readMembershipFile(fs vfs.FS, directory string) (*wire.MembershipFile, error) {
-	path := fs.PathJoin(directory, membershipFileName)
-	file, err := fs.Open(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+// readMembershipFile returns nil if directory is not initialized. The file of an older release has no checksum.
+func readMembershipFile(fs vfs.FS, directory string) (contents *wire.MembershipFile, hasChecksum bool, err error) {
+	contents, path := &wire.MembershipFile{}, fs.PathJoin(directory, membershipFileName)
+	exists, hasChecksum, err := readChecksummedFile(fs, directory, membershipFileName, contents)
+	if err != nil || !exists {
+		return nil, false, err
 	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, 16<<20))
-	if err != nil {
-		return nil, err
-	}
-	contents := &wire.MembershipFile{}
-	if err := contents.UnmarshalVTUnsafe(data); err != nil || contents.FormatVersion == 0 {
-		return nil, errcode.New(errcode.Corrupt, "%s is not a membership file", path)
+	if contents.FormatVersion == 0 {
+		return nil, false, newDamagedFileError(path)
 	}
 	if contents.FormatVersion != formatVersion {
-		return nil, errcode.New(errcode.UnsupportedVersion, "%s has format version %d, expected %d", path, contents.FormatVersion, formatVersion)
+		return nil, false, errcode.New(errcode.UnsupportedVersion, "%s has format version %d, expected %d", path, contents.FormatVersion, formatVersion)
 	}
-	return contents, nil
+	return contents, hasChecksum, nil
 }
 
 func writeMembershipFile(fs vfs.FS, directory string, names []string, stored *wire.Topology) error {
 	contents := &wire.MembershipFile{FormatVersion: formatVersion, Names: names, Topology: stored}
-	return disk.WriteFile(fs, directory, membershipFileName, wire.MustMarshal(contents))
+	return writeChecksummedFile(fs, directory, membershipFileName, contents)
 }

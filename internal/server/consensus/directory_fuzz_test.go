@@ -18,7 +18,7 @@ func FuzzReadMembershipFile(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		fs := vfs.NewMem()
 		require.NoError(t, disk.WriteFile(fs, "/", membershipFileName, data))
-		if contents, err := readMembershipFile(fs, "/"); err == nil {
+		if contents, _, err := readMembershipFile(fs, "/"); err == nil {
 			require.EqualValues(t, formatVersion, contents.GetFormatVersion())
 		} else {
 			require.Contains(t, []errcode.Code{errcode.Corrupt, errcode.UnsupportedVersion}, errcode.GetCode(err))

@@ -20,6 +20,9 @@
 // Catch-up. A peer that lacks entries gets them from memory, else from the archive on disk (retention.go),
 // else in a snapshot (catch_up.go).
 //
+// Identity. A directory is bound to one server of one cluster, and servers of different clusters exchange no Raft
+// message (identity.go).
+//
 // Rejoin. A server cannot tell a current disk from an old one, so after every start it neither votes
 // nor acknowledges until it has learned from its peers what it may have forgotten. rejoin.go states
 // the rule, and model/rejoin.pml checks it. recovery.go continues a group that has lost a majority of its voters.

@@ -138,7 +138,7 @@ func (f *faultInjector) injectFault() {
 }
 
 func isInitialized(s *testServer) bool {
-	file, err := readMembershipFile(s.disk, testDirectory)
+	file, _, err := readMembershipFile(s.disk, testDirectory)
 	return file != nil && err == nil
 }
 

@@ -37,6 +37,8 @@ type membership struct {
 	isInitialized   atomic.Bool
 	recordedVersion atomic.Uint64
 	changed         signal
+	// lacksChecksum is set while the file is that of an older release. runMembershipWriter owns it.
+	lacksChecksum bool
 
 	// mutex serializes the changes of view.
 	mutex sync.Mutex
@@ -102,7 +104,7 @@ func (n *Node) loadMembership() error {
 		return newUnknownMemberError(n.config.Name)
 	}
 	n.membership.view.Store(n.newView(nil, configured))
-	file, err := readMembershipFile(n.config.FS, n.config.Directory)
+	file, hasChecksum, err := readMembershipFile(n.config.FS, n.config.Directory)
 	if err != nil {
 		return err
 	}
@@ -113,9 +115,10 @@ func (n *Node) loadMembership() error {
 		return nil
 	}
 	if names := n.membership.founders; !slices.Equal(names, file.Names) {
-		return errcode.New(errcode.InvalidArgument, "the configured metadata servers are %v, but directory %s belongs to %v", names, n.config.Directory, file.Names)
+		return newOtherFoundersError(names, n.config.Directory, file.Names)
 	}
 	n.membership.isInitialized.Store(true)
+	n.membership.lacksChecksum = !hasChecksum
 	n.membership.recordedVersion.Store(file.Topology.GetVersion())
 	n.adoptTopology(file.Topology)
 	return nil
@@ -309,16 +312,19 @@ func (n *Node) isRecorded(view *membershipView) bool {
 func (n *Node) runMembershipWriter() {
 	for {
 		view, isInitialized := n.getView(), n.membership.isInitialized.Load()
-		if isInitialized && !n.isRecorded(view) || !isInitialized && len(n.listRejoiningGroups(view)) == 0 {
+		if isInitialized && (!n.isRecorded(view) || n.membership.lacksChecksum) || !isInitialized && len(n.listRejoiningGroups(view)) == 0 {
 			err := n.log.Sync()
 			if err == nil {
+				n.directoryLock <- struct{}{}
 				err = writeMembershipFile(n.config.FS, n.config.Directory, n.membership.founders, view.stored)
+				<-n.directoryLock
 			}
 			if err != nil {
 				n.fail(fmt.Errorf("write the membership file: %w", err))
 				return
 			}
 			n.membership.isInitialized.Store(true)
+			n.membership.lacksChecksum = false
 		}
 		n.membership.recordedVersion.Store(view.Version)
 		for index := range view.Groups {

@@ -36,6 +36,7 @@ type Node struct {
 
 	groups     groupTable
 	membership membership
+	identity   identityState
 	rejoin     rejoinState
 	space      spaceState
 	archive    archiveState
@@ -43,6 +44,8 @@ type Node struct {
 	minFeatureLevel atomic.Uint32
 	// isFirstGroupStale is set while the replica of group 0 lags behind a known leader.
 	isFirstGroupStale atomic.Bool
+	// directoryLock is a semaphore that serializes the writes of the membership and identity files.
+	directoryLock chan struct{}
 	// segmentWritten wakes the checkpoint goroutine.
 	segmentWritten signal
 	// messageDeferred wakes runDeferredSends.
@@ -60,26 +63,29 @@ type Node struct {
 // directory that Initialize has not prepared is taken to be the replacement of a lost disk.
 func Start(config Config) (*Node, error) {
 	config = config.withDefaults()
-	if config.GroupCount < 1 || config.GroupCount > topology.MaxGroupCount {
-		return nil, errcode.New(errcode.InvalidArgument, "GroupCount is %d, expected 1 to %d", config.GroupCount, topology.MaxGroupCount)
-	}
 	n := &Node{
 		config:          config,
 		logger:          config.Logger,
 		rejoin:          rejoinState{wake: newSignal()},
+		directoryLock:   make(chan struct{}, 1),
 		segmentWritten:  newSignal(),
 		messageDeferred: newSignal(),
 		failed:          make(chan error, 1),
 	}
-	if err := n.loadMembership(); err != nil {
+	hasIdentityFile, err := n.loadFiles()
+	if err != nil {
 		return nil, err
 	}
+	n.RequireFeatureLevel(config.MinFeatureLevel)
 	n.sender = &wire.RaftSender{Incarnation: newLearnerID(), Address: n.self.configuredAddress, FeatureLevel: format.CurrentFeatureLevel}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.initializeArchive(config.FS)
 	n.config.FS = disk.NewSpaceRetryingFS(config.FS, n.waitForSpace)
 	n.closeOnce = sync.OnceValue(n.close)
-	if err := n.openStorage(); err != nil {
+	if err = n.openStorage(); err == nil {
+		err = n.openIdentity(hasIdentityFile)
+	}
+	if err != nil {
 		_ = n.Close()
 		return nil, fmt.Errorf("open metadata directory %s: %w", config.Directory, err)
 	}
@@ -89,6 +95,7 @@ func Start(config Config) (*Node, error) {
 	wire.InstallSnapshot.HandleInline(config.Server, n.handleInstallSnapshot)
 	wire.Survey.Handle(config.Server, n.handleSurvey)
 	wire.CopyLog.Handle(config.Server, n.handleCopyLog)
+	wire.GetMetaIdentity.Handle(config.Server, n.handleGetIdentity)
 	wire.AddLearner.Handle(config.Server, n.handleAddLearner)
 	wire.GetConsensusStatus.Handle(config.Server, n.handleGetStatus)
 	wire.ReplaceMember.Handle(config.Server, n.handleReplaceMember)
@@ -99,9 +106,20 @@ func Start(config Config) (*Node, error) {
 	n.goroutines.Go(n.runDeferredSends)
 	n.goroutines.Go(n.runCheckpoints)
 	n.goroutines.Go(n.runArchiver)
-	n.goroutines.Go(n.runRejoin)
+	n.goroutines.Go(n.runIdentity)
 	n.goroutines.Go(n.runSpaceMonitor)
 	return n, nil
+}
+
+// loadFiles validates the configuration and compares the directory with it. It writes nothing.
+func (n *Node) loadFiles() (hasIdentityFile bool, err error) {
+	if count := n.config.GroupCount; count < 1 || count > topology.MaxGroupCount {
+		return false, errcode.New(errcode.InvalidArgument, "GroupCount is %d, expected 1 to %d", count, topology.MaxGroupCount)
+	}
+	if err := n.loadMembership(); err != nil {
+		return false, err
+	}
+	return n.loadIdentity()
 }
 
 func (n *Node) openStorage() (err error) {

@@ -154,7 +154,7 @@ func (g *Group) requestBarrier(ctx context.Context, leader *peer) {
 }
 
 func (n *Node) handleSurvey(_ context.Context, caller rpc.Peer, request *wire.SurveyRequest) (*wire.SurveyResponse, error) {
-	if n.findMember(caller.Name) != nil {
+	if n.findMember(caller.Name) != nil && n.checkPeerIdentity(caller.Name, request.Sender.GetClusterId(), request.Sender.GetSettingsDigest()) == nil {
 		n.adoptTopology(request.Topology)
 	}
 	from, err := n.identifySender(caller, request.Sender)
@@ -163,6 +163,7 @@ func (n *Node) handleSurvey(_ context.Context, caller rpc.Peer, request *wire.Su
 	}
 	response := &wire.SurveyResponse{Name: n.self.name, Layout: n.config.Layout, Incarnation: n.sender.Incarnation}
 	response.FeatureLevel = n.sender.FeatureLevel
+	response.ClusterId, response.SettingsDigest = n.sender.ClusterId, n.sender.SettingsDigest
 	for index := range n.GetTopology().Groups {
 		g := n.Group(uint32(index))
 		g.mutex.Lock()
@@ -345,6 +346,9 @@ func (n *Node) surveyPeer(ctx context.Context, view *membershipView, p *peer) (*
 	if err != nil {
 		return nil, err
 	}
+	if err := n.checkPeerIdentity(p.name, response.ClusterId, response.SettingsDigest); err != nil {
+		return nil, err
+	}
 	if response.Name != p.name || len(response.Groups) < len(view.Groups) || len(response.Groups) > max(len(view.Groups), len(response.Topology.GetGroups())) {
 		return nil, errcode.New(errcode.InvalidArgument, "the server at %s is %q with %d groups, expected %q with %d",
 			p.getAddress(), response.Name, len(response.Groups), p.name, len(view.Groups))
@@ -391,7 +395,7 @@ func (g *Group) finishSurvey(s survey) error {
 	emptyMembers := slices.DeleteFunc(slices.Sorted(slices.Values(voters)), func(name string) bool { return reports[name] != nil && !reports[name].Empty })
 	isRecovery := 2*len(emptyMembers) >= len(voters)
 	if emptyMembers = slices.DeleteFunc(emptyMembers, n.isLost); 2*len(emptyMembers) >= len(voters) {
-		return fmt.Errorf("metadata servers %v, a majority, started on empty disks: restore one, or run 'blindfs cluster force-rejoin' and accept that recent writes may be lost", emptyMembers)
+		return newEmptyMajorityError(emptyMembers)
 	}
 	if isRecovery && !g.isVoter {
 		if err := g.checkRecoverable(s); err != nil {

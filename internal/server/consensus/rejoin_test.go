@@ -350,8 +350,11 @@ func TestSurveyNeedsTwoRoundsWithSameIncarnations(t *testing.T) {
 		increment.Store(1)
 		server := rpc.NewServer(nil)
 		defer server.Close()
-		wire.Survey.Handle(server, func(context.Context, rpc.Peer, *wire.SurveyRequest) (*wire.SurveyResponse, error) {
-			return &wire.SurveyResponse{Name: "n3", Incarnation: incarnation.Add(increment.Load()), Groups: []*wire.GroupReport{{}}}, nil
+		wire.Survey.Handle(server, func(_ context.Context, _ rpc.Peer, request *wire.SurveyRequest) (*wire.SurveyResponse, error) {
+			return &wire.SurveyResponse{
+				Name: "n3", Incarnation: incarnation.Add(increment.Load()), Groups: []*wire.GroupReport{{}},
+				ClusterId: request.Sender.ClusterId, SettingsDigest: request.Sender.SettingsDigest,
+			}, nil
 		})
 		listener, err := c.network.NewHost("n3", rpc.Peer{Role: rpc.RoleMeta, Name: "n3"}).Listen("n3:1")
 		require.NoError(t, err)

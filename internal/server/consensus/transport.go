@@ -85,6 +85,9 @@ func (n *Node) identifySender(caller rpc.Peer, sender *wire.RaftSender) (*peer, 
 	if n.ctx.Err() != nil {
 		return nil, n.newStoppedError()
 	}
+	if err := n.checkPeerIdentity(caller.Name, sender.GetClusterId(), sender.GetSettingsDigest()); err != nil {
+		return nil, err
+	}
 	from := n.findMember(caller.Name)
 	if from == nil || from == n.self {
 		return nil, errcode.New(errcode.PermissionDenied, "%q is not a peer of metadata server %s", caller.Name, n.self.name)

@@ -35,24 +35,24 @@ func formatLayout(config *Config) string {
 	return layout
 }
 
-// checkLayout fails if the directory was created with another layout.
-func checkLayout(config *Config) error {
+// checkLayout fails if the directory was created with another layout. It returns the recorded feature level.
+func checkLayout(config *Config) (featureLevel uint32, err error) {
 	recorded, err := atomicfs.ReadMarker(config.FS, config.Directory, layoutMarkerName)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("read the layout of %s: %w", config.Directory, err)
+		return 0, fmt.Errorf("read the layout of %s: %w", config.Directory, err)
 	}
 	var version int
 	if _, err := fmt.Sscanf(recorded, "format=%d", &version); err == nil && version != format.Version {
-		return errcode.New(errcode.UnsupportedVersion, "directory %s has version %d, expected %d", config.Directory, version, format.Version)
+		return 0, errcode.New(errcode.UnsupportedVersion, "directory %s has version %d, expected %d", config.Directory, version, format.Version)
 	}
 	recorded, level := splitMarker(recorded)
 	if level > format.CurrentFeatureLevel {
-		return errcode.New(errcode.UnsupportedVersion, "directory %s has feature level %d, expected at most %d", config.Directory, level, format.CurrentFeatureLevel)
+		return 0, errcode.New(errcode.UnsupportedVersion, "directory %s has feature level %d, expected at most %d", config.Directory, level, format.CurrentFeatureLevel)
 	}
 	if configured := formatLayout(config); recorded != "" && recorded != configured {
-		return errcode.New(errcode.InvalidArgument, "directory %s was created with %s, but the configuration has %s", config.Directory, recorded, configured)
+		return 0, errcode.New(errcode.InvalidArgument, "directory %s was created with %s, but the configuration has %s", config.Directory, recorded, configured)
 	}
-	return nil
+	return uint32(level), nil
 }
 
 // recordLayout durably records the layout of a directory that has none, and raises its feature level.

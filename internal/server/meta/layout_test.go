@@ -17,14 +17,19 @@ func TestNewerLayoutIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, marker.Move("format=2,other=1"))
 	require.NoError(t, marker.Close())
-	require.ErrorIs(t, checkLayout(config), errcode.UnsupportedVersion)
+	require.ErrorIs(t, getLayoutError(config), errcode.UnsupportedVersion)
 }
 
 func TestRecordedFeatureLevelOnlyRises(t *testing.T) {
 	config := &Config{FS: vfs.NewMem(), Directory: "/"}
 	require.NoError(t, recordLayout(config, format.CurrentFeatureLevel))
-	require.NoError(t, checkLayout(config))
+	require.NoError(t, getLayoutError(config))
 	require.NoError(t, recordLayout(config, format.CurrentFeatureLevel+1))
 	require.NoError(t, recordLayout(config, 0))
-	require.ErrorIs(t, checkLayout(config), errcode.UnsupportedVersion)
+	require.ErrorIs(t, getLayoutError(config), errcode.UnsupportedVersion)
+}
+
+func getLayoutError(config *Config) error {
+	_, err := checkLayout(config)
+	return err
 }

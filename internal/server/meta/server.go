@@ -72,7 +72,7 @@ func Initialize(config Config) error {
 	return recordLayout(&config, 0)
 }
 
-// Start opens the directory and serves requests until Close. It does not wait for other members.
+// Start opens the directory and serves requests until Close. It waits at most a second for other members.
 func Start(config Config) (*Server, error) {
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
@@ -80,27 +80,25 @@ func Start(config Config) (*Server, error) {
 	if config.Network == nil {
 		return nil, errcode.New(errcode.InvalidArgument, "the network is not set")
 	}
-	if err := checkLayout(&config); err != nil {
-		return nil, err
-	}
-	listener, err := config.Network.Listen(config.ListenAddress)
+	featureLevel, err := checkLayout(&config)
 	if err != nil {
-		return nil, fmt.Errorf("listen on %s: %w", config.ListenAddress, err)
+		return nil, err
 	}
 	s := &Server{
 		config:    config,
-		address:   listener.Address(),
 		pool:      rpc.NewPool(config.Network),
 		proxyPool: rpc.NewPool(config.Network),
 		rpcServer: rpc.NewServer(config.Logger),
 		usage:     newUsageCache(),
 		failed:    make(chan error, 1),
 	}
-	if err := s.startNode(); err != nil {
+	listener, err := s.openListenerAndNode(s.newNodeConfig(featureLevel))
+	if err != nil {
 		s.pool.Close()
 		s.proxyPool.Close()
-		return nil, errors.Join(err, listener.Close())
+		return nil, err
 	}
+	s.address = listener.Address()
 	var addresses []string
 	for _, member := range config.listMembers() {
 		addresses = append(addresses, member.Address)
@@ -125,9 +123,9 @@ func Start(config Config) (*Server, error) {
 	return s, nil
 }
 
-func (s *Server) startNode() (err error) {
+func (s *Server) newNodeConfig(featureLevel uint32) consensus.Config {
 	config := &s.config
-	s.node, err = consensus.Start(consensus.Config{
+	return consensus.Config{
 		Name:              config.Name,
 		Members:           config.Members,
 		AddedMembers:      config.AddedMembers,
@@ -146,7 +144,38 @@ func (s *Server) startNode() (err error) {
 		LogSegmentBytes:   config.LogSegmentBytes,
 		LogRetentionBytes: config.LogRetentionBytes,
 		LogArchiveBytes:   config.LogArchiveBytes,
-	})
+		MinFeatureLevel:   featureLevel,
+		OnClusterID: func(clusterID uint64) {
+			s.pool.SetClusterID(clusterID)
+			s.proxyPool.SetClusterID(clusterID)
+			s.rpcServer.SetClusterID(clusterID)
+		},
+	}
+}
+
+// openListenerAndNode listens only after the check of the directory, so that servers that start together do not
+// wait for each other's answers.
+func (s *Server) openListenerAndNode(nodeConfig consensus.Config) (rpc.Listener, error) {
+	// The calls to peers that are still down must not delay the first ones of the node's own pool.
+	checkConfig := nodeConfig
+	checkConfig.Pool = rpc.NewPool(s.config.Network)
+	err := consensus.CheckDirectory(checkConfig)
+	if checkConfig.Pool.Close(); err != nil {
+		return nil, err
+	}
+	listener, err := s.config.Network.Listen(s.config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen on %s: %w", s.config.ListenAddress, err)
+	}
+	if err := s.startNode(nodeConfig); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return listener, nil
+}
+
+func (s *Server) startNode(nodeConfig consensus.Config) (err error) {
+	config := &s.config
+	s.node, err = consensus.Start(nodeConfig)
 	if err != nil {
 		return err
 	}

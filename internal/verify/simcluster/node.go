@@ -47,6 +47,9 @@ func (n *Node) Failed() <-chan error { return n.server.Failed() }
 // Start starts the node on its disk, unless it is running.
 func (n *Node) Start() { require.NoError(n.cluster.t, n.TryStart(), "start %s", n.Name) }
 
+// Initialize prepares the empty disk of a metadata server, as 'meta init' does.
+func (n *Node) Initialize() { require.NoError(n.cluster.t, meta.Initialize(n.newMetaConfig())) }
+
 // TryStart is Start for a node that may refuse its disk or configuration.
 func (n *Node) TryStart() error {
 	if n.IsRunning() {

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -95,7 +94,7 @@ func (s *service) createPlacement(ctx context.Context) error {
 	queryContext, cancel := context.WithTimeout(ctx, s.config.TickInterval)
 	defer cancel()
 	level, _ := s.queryMetaFeatureLevel(queryContext) // A member that has not started yet does not hold a new cluster back.
-	placementMap := &wire.PlacementMap{Epoch: 1, ClusterId: max(rand.Uint64(), 1), MetaFeatureLevel: level, FeatureLevel: level}
+	placementMap := &wire.PlacementMap{Epoch: 1, ClusterId: s.node.GetClusterID(), MetaFeatureLevel: level, FeatureLevel: level}
 	for range s.config.PlacementGroupCount {
 		placementMap.Groups = append(placementMap.Groups, &wire.PlacementGroup{})
 	}
