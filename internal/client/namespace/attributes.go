@@ -46,6 +46,20 @@ type Info struct {
 	Target string
 	// Device is the number of a device file.
 	Device uint64
+	// areContentsLost marks a regular file of which only the inode exists, as after a forced rejoin.
+	areContentsLost bool
+}
+
+// CheckContents fails with DataMissing for a file whose contents are lost. Its size and generations are then meaningless.
+func (info Info) CheckContents() error {
+	if info.areContentsLost {
+		return newLostContentsError(info.ID)
+	}
+	return nil
+}
+
+func newLostContentsError(id format.FileID) error {
+	return errcode.New(errcode.DataMissing, "inode %s has no contents; remove or replace the file", id)
 }
 
 // AttributeChange lists attributes to set. A nil field is left unchanged.
@@ -105,7 +119,7 @@ func (t *Tree) openContents(ctx context.Context, opened openedInode) (content.In
 	case opened.view.Inode.Type != wire.Inode_FILE:
 		return opened.describeAsContents(), nil
 	case opened.view.State == nil:
-		return content.Info{}, errcode.New(errcode.DataMissing, "inode %s has no contents", opened.id)
+		return content.Info{}, newLostContentsError(opened.id)
 	}
 	return t.contents.OpenState(ctx, opened.id, opened.view.State)
 }
@@ -127,6 +141,21 @@ func (t *Tree) openInfo(ctx context.Context, id format.FileID, view *wire.InodeV
 	}
 	t.leaseInode(opened)
 	return opened.buildInfo(contents), nil
+}
+
+// openChildInfo is openInfo for the child of an entry. It accepts a file whose contents are lost, so that its directory
+// can be listed and its name removed. The size is then 1, so that no reader takes the file for empty without a request.
+func (t *Tree) openChildInfo(ctx context.Context, id format.FileID, view *wire.InodeView) (Info, error) {
+	if view.GetInode().GetType() != wire.Inode_FILE || view.GetState() != nil {
+		return t.openInfo(ctx, id, view)
+	}
+	opened, err := t.openInode(ctx, id, view)
+	if err != nil {
+		return Info{}, err
+	}
+	info := opened.buildInfo(content.Info{Size: 1, CommitTime: time.Unix(0, view.Inode.CreateTimeNs)})
+	info.areContentsLost = true
+	return info, nil
 }
 
 // openChangedInfo authenticates the reply to a mutation that has applied. If the reply was delayed

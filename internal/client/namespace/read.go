@@ -126,7 +126,7 @@ func (t *Tree) openStep(ctx context.Context, step entryName, view *wire.InodeVie
 	if err != nil {
 		return Info{}, err
 	}
-	info, err := t.openInfo(ctx, child, view)
+	info, err := t.openChildInfo(ctx, child, view)
 	if err == nil {
 		t.recordLookup(step, info, view.Inode)
 	}
@@ -210,7 +210,7 @@ func (t *Tree) readPage(ctx context.Context, id format.FileID, cursor []byte) (e
 		if err != nil {
 			return nil, nil, nil, err
 		}
-		info, err := t.openInfo(ctx, child, view)
+		info, err := t.openChildInfo(ctx, child, view)
 		if err != nil {
 			return nil, nil, nil, err
 		}

@@ -14,6 +14,8 @@ func HasEqualContents(ctx context.Context, first, second *Node) (bool, error) {
 	switch {
 	case first == nil || second == nil || first.Mode.Type() != second.Mode.Type() || content.GetPaddedSize(first.Size) != content.GetPaddedSize(second.Size):
 		return false, nil
+	case first.CheckContents() != nil || second.CheckContents() != nil:
+		return false, nil
 	case !first.Mode.IsRegular():
 		return first.Target == second.Target && first.Device == second.Device, nil
 	case first.sharesHistory(second.ID) && first.PlaintextGeneration == second.PlaintextGeneration:
