@@ -37,6 +37,8 @@ type FileRecord struct {
 	RetainedCount uint64 `protobuf:"varint,6,opt,name=retained_count,json=retainedCount,proto3" json:"retained_count,omitempty"`
 	// A record in the file's lock table has LockRecord.freeze set. This copy spares commits a read.
 	Frozen bool `protobuf:"varint,15,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// The shard's recovery number at the last commit.
+	RecoveryNumber uint32 `protobuf:"varint,70,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
 	// The number of updates with UpdateLocksRequest.count_freeze that found the file not frozen.
 	FreezeCount   uint64 `protobuf:"varint,25,opt,name=freeze_count,json=freezeCount,proto3" json:"freeze_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -120,6 +122,13 @@ func (x *FileRecord) GetFrozen() bool {
 		return x.Frozen
 	}
 	return false
+}
+
+func (x *FileRecord) GetRecoveryNumber() uint32 {
+	if x != nil {
+		return x.RecoveryNumber
+	}
+	return 0
 }
 
 func (x *FileRecord) GetFreezeCount() uint64 {
@@ -562,7 +571,7 @@ var File_shard_proto protoreflect.FileDescriptor
 const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"\vshard.proto\x12\ablindfs\x1a\n" +
-	"file.proto\"\xaf\x02\n" +
+	"file.proto\"\xd8\x02\n" +
 	"\n" +
 	"FileRecord\x12(\n" +
 	"\x05state\x18\x01 \x01(\v2\x12.blindfs.FileStateR\x05state\x12\x18\n" +
@@ -572,7 +581,8 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"newest_pin\x18\x05 \x01(\x04R\tnewestPin\x12%\n" +
 	"\x0eretained_count\x18\x06 \x01(\x04R\rretainedCount\x12\x16\n" +
-	"\x06frozen\x18\x0f \x01(\bR\x06frozen\x12!\n" +
+	"\x06frozen\x18\x0f \x01(\bR\x06frozen\x12'\n" +
+	"\x0frecovery_number\x18F \x01(\rR\x0erecoveryNumber\x12!\n" +
 	"\ffreeze_count\x18\x19 \x01(\x04R\vfreezeCount\"n\n" +
 	"\x0eRangeTombstone\x12\x1e\n" +
 	"\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -62,9 +63,11 @@ func (s *Server) sendHeartbeat(ctx context.Context) error {
 		Usage:         s.getUsage(0),
 		DiskStalled:   s.stalls.isStalled.Load(),
 		FeatureLevel:  format.CurrentFeatureLevel,
+		Inventory:     s.store.ListGroups(),
 	}
 	if current := s.assignment.Load(); current != nil {
 		request.PlacementEpoch = current.Epoch
+		request.Inventory = slices.Compact(slices.Sorted(slices.Values(append(request.Inventory, current.heldGroups...))))
 	}
 	response, err := callMeta(ctx, s, format.ClusterGroup, wire.Heartbeat, request)
 	if errors.Is(err, rpc.ErrOtherCluster) { // A majority of the metadata servers have refused.

@@ -60,6 +60,7 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 		return nil, err
 	}
 	e.preserveState(&fence)
+	e.skipLostGenerations()
 	e.applyCommit(request)
 	session.Record(b.tx, request.Operation, request.SealedResult)
 	for _, combined := range request.Combined {

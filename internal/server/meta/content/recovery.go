@@ -67,3 +67,15 @@ func (b *Batch) Repair(command *wire.RepairCommand) error {
 	RepairCursor.Advance(b.tx, command.CompletedVersion)
 	return nil
 }
+
+// generationsPerRecovery exceeds the number of commits that one file can have lost.
+const generationsPerRecovery = 1 << 32
+
+// skipLostGenerations precedes a commit, so that no generation of a file ever names two contents.
+func (e *editor) skipLostGenerations() {
+	if state := e.record.State; state.Generation > 0 {
+		skippedCount := uint64(e.batch.RecoveryNumber-e.record.RecoveryNumber) * generationsPerRecovery
+		state.Generation, state.ResealCount = state.Generation+skippedCount, state.ResealCount+skippedCount
+	}
+	e.record.RecoveryNumber = e.batch.RecoveryNumber
+}
