@@ -1,7 +1,11 @@
 package mount
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"math"
+	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -12,8 +16,9 @@ import (
 
 // The caller of a request goes to sleep just after it has queued it, unless it is preempted.
 const (
-	callerPollInterval = 20 * time.Microsecond
-	callerPollTimeout  = time.Second
+	callerPollInterval    = 20 * time.Microsecond
+	maxCallerPollInterval = 10 * time.Millisecond
+	callerPollTimeout     = time.Second
 )
 
 type systemCall struct {
@@ -21,16 +26,23 @@ type systemCall struct {
 	arguments [6]uint64
 }
 
-// readSystemCall returns the call in which a thread is blocked. It fails unless this process may
-// trace the thread.
+// readSystemCall is waitForSystemCall for at most callerPollTimeout.
 func readSystemCall(threadID uint32) (call systemCall, ok bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), callerPollTimeout)
+	defer cancel()
+	return waitForSystemCall(ctx, threadID)
+}
+
+// waitForSystemCall returns the call in which a thread is blocked. It fails unless this process may
+// trace the thread. The thread must await the reply to the current request, or it may never block.
+func waitForSystemCall(ctx context.Context, threadID uint32) (call systemCall, ok bool) {
 	descriptor, err := unix.Open("/proc/"+strconv.FormatUint(uint64(threadID), 10)+"/syscall", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return call, false
 	}
 	defer unix.Close(descriptor)
 	var buffer [256]byte
-	for start := time.Now(); time.Since(start) < callerPollTimeout; time.Sleep(callerPollInterval) {
+	for attempt := time.Duration(1); ctx.Err() == nil; attempt++ {
 		size, err := unix.Pread(descriptor, buffer[:], 0)
 		if err != nil {
 			break
@@ -38,6 +50,7 @@ func readSystemCall(threadID uint32) (call systemCall, ok bool) {
 		if line := string(buffer[:size]); line != "running\n" {
 			return parseSystemCall(line)
 		}
+		time.Sleep(min(attempt*callerPollInterval, maxCallerPollInterval))
 	}
 	return call, false
 }
@@ -79,6 +92,21 @@ func (c systemCall) readBuffers(threadID uint32) (buffers []unix.RemoteIovec, si
 		size += uint64(buffer.Len)
 	}
 	return buffers, size
+}
+
+// readOffset returns the file offset at which the call starts, if it has buffers and does not append.
+func (c systemCall) readOffset(threadID uint32) (offset uint64, ok bool) {
+	const currentOffset = math.MaxUint64 // -1, as in preadv2(2)
+	switch c.number {
+	case unix.SYS_PREAD64, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+		if c.arguments[3] != currentOffset {
+			return c.arguments[3], true
+		}
+	}
+	// The kernel advances the descriptor's offset only when the call returns.
+	info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", threadID, uint32(c.arguments[0])))
+	_, err := fmt.Sscanf(string(info), "pos: %d", &offset)
+	return offset, err == nil
 }
 
 // readMemory fills destination, which is not empty, from consecutive buffers of a thread.

@@ -10,17 +10,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// writeCall is a system call that writes synchronously.
+// writeCall is the system call that has sent a WRITE.
 type writeCall systemCall
 
-// readWriteCall returns the write in which a thread is blocked. It is unknown for asynchronous I/O.
-func readWriteCall(threadID uint32) (write writeCall, isKnown bool) {
-	call, ok := readSystemCall(threadID)
-	switch call.number {
+// isSynchronous reports whether the call's arguments describe the write. Those of asynchronous I/O do not.
+func (c writeCall) isSynchronous() bool {
+	switch c.number {
 	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
-		return writeCall(call), ok
+		return true
 	}
-	return write, false
+	return false
 }
 
 // isAppend reports whether the call appends, on a descriptor with openFlags.
@@ -30,6 +29,12 @@ func (c writeCall) isAppend(openFlags uint32) bool {
 		flags = c.arguments[5]
 	}
 	return flags&unix.RWF_APPEND != 0 || openFlags&unix.O_APPEND != 0 && flags&unix.RWF_NOAPPEND == 0
+}
+
+// startsAt reports whether the call, which has buffers and does not append, is known to write its first byte at offset.
+func (c writeCall) startsAt(threadID uint32, offset uint64) bool {
+	start, ok := systemCall(c).readOffset(threadID)
+	return ok && start == offset
 }
 
 // readFileSizeLimit returns a thread's RLIMIT_FSIZE, or 0 if the thread is not visible. prlimit(2) would need

@@ -55,6 +55,8 @@ type kernelInode struct {
 	pendingSetAttr *sizeReply
 	// pendingWriteEnds spans the ends of the writes that may not have been applied. Its high is 0 if there are none.
 	pendingWriteEnds sizeRange
+	// lastExtension is the end of the last write, if the size could not be that large before its time.
+	lastExtension sizeReply
 	// sizeBeforeWrite is the lowest size until the last write is applied, or nil once it certainly is.
 	sizeBeforeWrite *sizeReply
 	// confirmationTime is when a reply or a reached raise last stopped being pending.
@@ -314,6 +316,10 @@ func (k *kernelInode) recordWrite(dropped sizeRange, mayBeAppend bool) bool {
 		return true
 	}
 	written := newSingleSize(end)
+	k.lastExtension = sizeReply{}
+	if !k.exceedsSince(end-1, 0) {
+		k.lastExtension = sizeReply{newOrigin(0), end}
+	}
 	if mayBeAppend {
 		k.formerSizes.add(written) // The next part of a large append starts there, whatever the size is by then.
 	}
@@ -325,6 +331,28 @@ func (k *kernelInode) recordWrite(dropped sizeRange, mayBeAppend bool) bool {
 	}
 	k.pendingWriteEnds = written
 	return true
+}
+
+// recordPossibleEnd precedes the failure of a write at offset that may continue a call. That call then returns a short
+// count and raises the size to offset, although beginWrite has taken its earlier parts for applied.
+func (k *kernelInode) recordPossibleEnd(offset uint64) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	end := newSingleSize(offset)
+	if k.sizes.getMinimum() < offset {
+		k.sizes.add(end)
+	}
+	if k.pendingWriteEnds.high > 0 {
+		end = end.merge(k.pendingWriteEnds)
+	}
+	k.pendingWriteEnds = end
+}
+
+// isReachedOnlyByWrite reports whether nothing but the return of the last write can have raised the size to size.
+func (k *kernelInode) isReachedOnlyByWrite(size uint64) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.lastExtension.size == size && !k.exceedsSince(size-1, k.lastExtension.time)
 }
 
 // recordSetAttr precedes a reply to SETATTR, and returns size. If the request is no truncate and a larger size may be

@@ -32,7 +32,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 
 func (f *fileSystem) readDirect(ctx context.Context, _ *node, in *fuse.ReadIn, buffer []byte) (int, error) {
 	opened := f.handles.get(in.Fh)
-	if joined := f.takeJoinedRead(opened, in); joined != nil {
+	if joined := f.takeJoinedRead(ctx, opened, in); joined != nil {
 		return f.serveJoinedRead(opened, in, joined, buffer), nil
 	}
 	if in.Offset < format.BlockSize {
@@ -45,7 +45,7 @@ func (f *fileSystem) readDirect(ctx context.Context, _ *node, in *fuse.ReadIn, b
 		return 0, err
 	}
 	if previous.precedes(in) && byteCount > 0 && (generation == 0 || generation != previous.generation) {
-		if call, ok := traceContinuedRead(in); ok {
+		if call, ok := traceContinuedRead(ctx, in); ok {
 			return f.restartRead(ctx, opened, in, call, buffer)
 		}
 	}

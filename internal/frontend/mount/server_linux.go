@@ -53,9 +53,10 @@ type fileSystem struct {
 	// entries is nil unless the kernel checks permissions.
 	entries *entryCache
 
-	lookups   *lookupTable
-	refusals  *refusalTable
-	readParts *lru.Cache[uint32, readPart]
+	lookups    *lookupTable
+	refusals   *refusalTable
+	readParts  *lru.Cache[uint32, readPart]
+	writeParts *lru.Cache[writerKey, writePart]
 
 	nodes       *nodeTable
 	handles     handleTable
@@ -109,6 +110,7 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	}
 	f.lookups, _ = lru.New[uint32, lookupPair](maxTrackedCallers)
 	f.readParts, _ = lru.New[uint32, readPart](maxTrackedCallers)
+	f.writeParts, _ = lru.New[writerKey, writePart](maxTrackedCallers)
 	f.refusals, _ = lru.New[uint32, []entryKey](maxTrackedCallers)
 	if needsPermissionChecks(options) {
 		f.entries, _ = lru.New[entryKey, cachedEntry](maxCachedEntries)

@@ -103,7 +103,6 @@ func (f *fileSystem) applyUntracedAppend(ctx context.Context, file *node, opened
 	part := f.beginAppendPart(ctx, file, in)
 	switch {
 	case isContinuation:
-		defer f.finishWrite(file, in.Offset, false) // The earlier parts raise the size even if this one fails.
 		part.fileEnd = previous.fileEnd + int64(len(data))
 		if err = opened.file.Sync(ctx); err != nil {
 			return err

@@ -58,14 +58,14 @@ func (f *fileSystem) serveJoinedRead(opened *openHandle, in *fuse.ReadIn, joined
 }
 
 // takeJoinedRead returns the joinedRead of the call that a request continues, or nil.
-func (f *fileSystem) takeJoinedRead(opened *openHandle, in *fuse.ReadIn) *joinedRead {
+func (f *fileSystem) takeJoinedRead(ctx context.Context, opened *openHandle, in *fuse.ReadIn) *joinedRead {
 	value, ok := opened.joinedReads.LoadAndDelete(in.Pid)
 	if !ok {
 		return nil
 	}
 	// The kernel abandons a call at an unwritable address, or if its thread is killed.
 	joined := value.(*joinedRead)
-	if call, ok := traceContinuedRead(in); ok && call == joined.call && in.Offset-call.offset <= uint64(len(joined.data)) {
+	if call, ok := traceContinuedRead(ctx, in); ok && call == joined.call && in.Offset-call.offset <= uint64(len(joined.data)) {
 		return joined
 	}
 	f.releaseJoinedRead(joined)

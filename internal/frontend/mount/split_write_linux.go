@@ -4,13 +4,15 @@ import (
 	"bytes"
 	"context"
 	"sync"
+	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
 // The kernel splits a write into requests of a limited number of memory pages, and marks none of them. At the
 // first request of a traced call, the mount reads all the data from the caller's memory and commits it. The other
-// requests then have no effect (journal/split-writes.md).
+// requests then have no effect (journal/split-writes.md). A request that is not known to be the first applies only its
+// own data. The data never decides which request it is, since it can repeat.
 
 const (
 	// minSplitSize is the least data in a request that is not the last of its call: one byte in each page.
@@ -38,25 +40,74 @@ func (s *splitWrites) recordRemainder(threadID uint32, remainder callRemainder) 
 }
 
 // takeRemainder returns the remainder that starts with a request, or nil.
-func (s *splitWrites) takeRemainder(in *fuse.WriteIn) *callRemainder {
+func (s *splitWrites) takeRemainder(ctx context.Context, in *fuse.WriteIn) *callRemainder {
 	value, _ := s.remainders.LoadAndDelete(in.Pid)
 	remainder, ok := value.(callRemainder)
 	if !ok || in.Offset != remainder.offset || in.Offset+uint64(in.Size) > remainder.end {
 		return nil
 	}
 	// The kernel abandons a call at an unreadable address, or if it runs out of memory.
-	if call, isKnown := readWriteCall(in.Pid); isKnown && call != remainder.call {
+	call, isTraced := waitForSystemCall(ctx, in.Pid)
+	if isTraced && (writeCall(call) != remainder.call || !remainder.call.isAppend(in.Flags) && remainder.call.startsAt(in.Pid, in.Offset)) {
 		return nil
 	}
 	return &remainder
 }
 
-// applyTracedWrite applies the whole call whose first request has data, up to maxJoinedSize. It applies only data
-// if the kernel will stop at an unreadable address.
-func (f *fileSystem) applyTracedWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, call writeCall, data []byte) error {
+// writerKey identifies the writes of one thread through one handle.
+type writerKey struct {
+	handleID uint64
+	threadID uint32
+}
+
+// writePart is a writer's last request, if its call has an unknown size and so may send another.
+type writePart struct {
+	end uint64
+	// mayBeAppend is set if a trace of the next request could find that the same call appends.
+	mayBeAppend bool
+}
+
+// requestPosition is what the mount knows of a direct WRITE before it traces the call.
+type requestPosition struct {
+	// mayBeAtEnd is set if the offset can be the kernel's size.
+	mayBeAtEnd bool
+	// remainder is nil unless the request continues a traced call.
+	remainder *callRemainder
+	// previous is nil unless the request may continue a call that has no remainder.
+	previous *writePart
+}
+
+// takePreviousPart returns the writePart that ends where a request starts, or nil.
+func (f *fileSystem) takePreviousPart(in *fuse.WriteIn) *writePart {
+	key := writerKey{in.Fh, in.Pid}
+	part, ok := f.writeParts.Peek(key)
+	if !ok || !f.writeParts.Remove(key) || part.end != in.Offset {
+		return nil
+	}
+	return &part
+}
+
+// recordPart follows a request that was applied without a callRemainder.
+func (f *fileSystem) recordPart(in *fuse.WriteIn, mayBeAppend bool) {
+	if in.Size >= minSplitSize {
+		f.writeParts.Add(writerKey{in.Fh, in.Pid}, writePart{in.Offset + uint64(in.Size), mayBeAppend})
+	}
+}
+
+// applyTracedWrite applies the whole call, up to maxJoinedSize, if the request with data is its first. It applies
+// only data for any other request, and if the kernel will stop at an unreadable address.
+func (f *fileSystem) applyTracedWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, call writeCall, data []byte, previous *writePart) error {
+	isAppend := call.isAppend(in.Flags)
 	buffers, size := systemCall(call).readBuffers(in.Pid)
-	if size > uint64(len(data)) {
+	switch {
+	case size == uint64(len(data)):
+	case isAppend && previous != nil && previous.mayBeAppend:
+		// The arguments of an append have no offset, so this request can be any part. A later one ends the call.
+		return errnoError(syscall.EINTR)
+	case size > uint64(len(data)) && (isAppend || call.startsAt(in.Pid, in.Offset)):
 		size = min(size, max(readFileSizeLimit(in.Pid), in.Offset)-in.Offset) // The kernel ends the call there.
+	default:
+		size = 0
 	}
 	joinedSize := min(size, maxJoinedSize)
 	if joinedSize > uint64(len(data)) {
@@ -64,15 +115,19 @@ func (f *fileSystem) applyTracedWrite(ctx context.Context, opened *openHandle, i
 			return err
 		}
 		defer f.joinedBytes.Release(int64(joinedSize))
+		// Another thread can have changed the buffers since the kernel read them.
 		if whole := make([]byte, joinedSize); readMemory(in.Pid, buffers, whole) && bytes.HasPrefix(whole, data) {
 			data = whole
 		}
 	}
-	err := opened.file.Apply(ctx, newChange(data, in.Offset, call.isAppend(in.Flags)))
-	if err == nil {
-		opened.splitWrites.recordRemainder(in.Pid, callRemainder{call, in.Offset + uint64(in.Size), in.Offset + size, in.Offset + joinedSize, uint64(len(data)) == joinedSize})
+	if err := opened.file.Apply(ctx, newChange(data, in.Offset, isAppend)); err != nil {
+		return err
 	}
-	return err
+	if size < uint64(in.Size) {
+		f.recordPart(in, isAppend)
+	}
+	opened.splitWrites.recordRemainder(in.Pid, callRemainder{call, in.Offset + uint64(in.Size), in.Offset + size, in.Offset + joinedSize, uint64(len(data)) == joinedSize})
+	return nil
 }
 
 // applyLaterPart applies a request that continues a call, unless the call's first request has committed it.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -17,7 +16,8 @@ import (
 // The kernel derives two requests from its own size of a file, which another mount can have changed: the
 // write of RWF_APPEND, and a truncate after a failed asynchronous write. FUSE marks neither. A request that may
 // be one of them is applied only if that size is right. Otherwise the mount changes the kernel's size and fails
-// with EINTR. A retry is not ambiguous, since only a derived request moves (journal/kernel-inode.md).
+// with EINTR. The retry of any other request keeps its offset, and so is not ambiguous. A derived one moves to the
+// new size, where it is checked again (journal/kernel-inode.md).
 
 // capabilityAttribute is what the kernel asks the size of before a program's truncate, unless fallocate or
 // copy_file_range has done so since the last stat. It does not ask before a truncate of its own.
@@ -43,32 +43,22 @@ func (f *fileSystem) recordCapabilityQuery(header *fuse.InHeader, bufferSize int
 // program's next offset is unlikely to be the result.
 const sizeDisplacement = 4099
 
-// refusedWrite identifies a write that failed with EINTR.
-type refusedWrite struct {
-	offset   uint64
-	size     int
-	checksum uint32
-}
-
-func newRefusedWrite(offset uint64, data []byte) *refusedWrite {
-	return &refusedWrite{offset, len(data), crc32.ChecksumIEEE(data)}
-}
-
-// hasMovedTo reports whether a write repeats w, which may be nil, at another offset.
-func (w *refusedWrite) hasMovedTo(offset uint64, data []byte) bool {
-	return w != nil && w.offset != offset && *w == *newRefusedWrite(w.offset, data)
-}
-
 // getOrigin returns the origin of a request whose system call began at an unknown time after the open.
 func (h *openHandle) getOrigin(threadID uint32) requestOrigin {
 	return requestOrigin{threadID, h.openTime}
 }
 
 // applyAmbiguousWrite applies a write at the kernel's size, which may or may not have RWF_APPEND.
-func (f *fileSystem) applyAmbiguousWrite(ctx context.Context, file *node, opened *openHandle, in *fuse.WriteIn, data []byte) error {
+func (f *fileSystem) applyAmbiguousWrite(ctx context.Context, file *node, opened *openHandle, in *fuse.WriteIn, data []byte, position *requestPosition) error {
 	for {
 		if err := f.applyExtension(ctx, file, opened, data, int64(in.Offset)); !errors.Is(err, errNotAtEnd) {
 			return err
+		}
+		if position.previous != nil && f.hasWriteReturned(ctx, file, in.Offset) {
+			position.previous = nil
+		}
+		if position.previous != nil {
+			file.kernel.recordPossibleEnd(in.Offset)
 		}
 		fetchTime := advanceClock()
 		size, err := f.refreshKernelSize(ctx, file, 0)
@@ -79,12 +69,22 @@ func (f *fileSystem) applyAmbiguousWrite(ctx context.Context, file *node, opened
 			continue // The file has changed again.
 		}
 		if size < in.Offset {
-			_ = f.lowerKernelSize(ctx, file, fetchTime, size, false) // displaceKernelSize covers a failure.
+			err = f.lowerKernelSize(ctx, file, fetchTime, size, false) // displaceKernelSize covers a failure.
 		}
 		f.displaceKernelSize(file, in.Offset)
-		opened.refusedWrite.Store(newRefusedWrite(in.Offset, data))
+		isDisplaced := opened.displacedSize.Swap(in.Offset+sizeDisplacement) == in.Offset
+		if err != nil && isDisplaced && !errors.Is(err, errOutdatedSize) {
+			return err // An append would follow each displacement, and be retried forever.
+		}
 		return errnoError(syscall.EINTR)
 	}
+}
+
+// hasWriteReturned reports whether the call of the last write, which ended at end, has certainly returned. The kernel
+// raises its size only then.
+func (f *fileSystem) hasWriteReturned(ctx context.Context, file *node, end uint64) bool {
+	size, err := f.readKernelSize(ctx, file)
+	return err == nil && size == end && file.kernel.isReachedOnlyByWrite(end)
 }
 
 // displaceKernelSize makes it certain that the kernel's size is not staleSize.

@@ -149,10 +149,16 @@ func testContendedAppendFlag(f *fixture) {
 	const recordCount = 30
 	a, b := f.openOnBothMounts("log")
 	var writers errgroup.Group
+	var refusalCount int
 	for writer, file := range []*os.File{a, b} {
 		writers.Go(func() (err error) {
 			for index := 0; index < recordCount && err == nil; index++ {
-				err = retryOnce(func() error { return writeWithFlags(file, formatRecord(writer, index), 0, unix.RWF_APPEND) })
+				err = writeWithFlags(file, formatRecord(writer, index), 0, unix.RWF_APPEND)
+				// Each refusal of an untraced append takes a new record of B.
+				for f.isUntraceable && file == a && errors.Is(err, syscall.EINTR) && refusalCount < recordCount {
+					refusalCount++
+					err = writeWithFlags(file, formatRecord(writer, index), 0, unix.RWF_APPEND)
+				}
 			}
 			return err
 		})

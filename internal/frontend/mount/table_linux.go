@@ -179,10 +179,10 @@ type openHandle struct {
 	// openerID is the thread that opened a file.
 	openerID uint32
 	openTime logicalTime
-	// refusedWrite is the last write, if that was refused.
-	refusedWrite atomic.Pointer[refusedWrite]
-	splitWrites  splitWrites
-	copyProgress atomic.Pointer[copyProgress]
+	// displacedSize is the size that displaceKernelSize would set for the last write that got EINTR.
+	displacedSize atomic.Uint64
+	splitWrites   splitWrites
+	copyProgress  atomic.Pointer[copyProgress]
 	// joinedReads maps a thread to the *joinedRead of its call in progress.
 	joinedReads sync.Map
 	// isReadWrite is set if mappingTable counts the handle.

@@ -12,21 +12,27 @@ import (
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	status := f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
 		var end uint64
-		var mayBeAtEnd bool
-		var remainder *callRemainder
+		var position requestPosition
 		if in.WriteFlags&fuse.WRITE_CACHE == 0 {
-			if remainder = f.handles.get(in.Fh).splitWrites.takeRemainder(in); remainder != nil {
-				data = data[:min(uint64(len(data)), remainder.limit-in.Offset)] // A short count ends the call.
+			opened := f.handles.get(in.Fh)
+			position.previous = f.takePreviousPart(in)
+			if position.remainder = opened.splitWrites.takeRemainder(ctx, in); position.remainder != nil {
+				data = data[:min(uint64(len(data)), position.remainder.limit-in.Offset)] // A short count ends the call.
 			}
-			mayBeAtEnd = file.kernel.beginWrite(f.handles.get(in.Fh).getOrigin(in.Pid), in.Offset, in.Offset+uint64(len(data)))
-			defer func() { f.finishDirectWrite(file, in.Pid, end, mayBeAtEnd) }()
+			position.mayBeAtEnd = file.kernel.beginWrite(opened.getOrigin(in.Pid), in.Offset, in.Offset+uint64(len(data)))
+			defer func() {
+				if end == 0 && (position.previous != nil || position.remainder != nil) {
+					file.kernel.recordPossibleEnd(in.Offset)
+				}
+				f.finishDirectWrite(file, in.Pid, end, position.mayBeAtEnd)
+			}()
 		}
 		if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 			if err := f.clearSetID(ctx, file); err != nil {
 				return err
 			}
 		}
-		err := f.applyWrite(ctx, file, in, data, remainder, mayBeAtEnd)
+		err := f.applyWrite(ctx, file, in, data, &position)
 		if err == nil && in.Flags&syscall.O_DSYNC != 0 { // O_SYNC includes the bit of O_DSYNC.
 			err = f.handles.get(in.Fh).file.Sync(ctx)
 		}
@@ -38,36 +44,42 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 	return uint32(len(data)), status
 }
 
-// applyWrite applies a write at its offset or at the end of the file, as its caller asked. remainder is nil unless the
-// request continues a traced call.
-func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteIn, data []byte, remainder *callRemainder, mayBeAtEnd bool) error {
+// applyWrite applies a write at its offset or at the end of the file, as its caller asked.
+func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteIn, data []byte, position *requestPosition) (err error) {
 	opened := f.handles.get(in.Fh)
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		return f.writeMappedPages(ctx, file, opened, in.Offset, data)
 	}
-	if remainder != nil {
-		return f.applyLaterPart(ctx, opened, in, *remainder, data)
+	if position.remainder != nil {
+		return f.applyLaterPart(ctx, opened, in, *position.remainder, data)
 	}
 	isAppend := in.Flags&syscall.O_APPEND != 0 // in.Flags follows fcntl(F_SETFL).
-	refused := opened.refusedWrite.Swap(nil)
+	mayBeAppend := isAppend || position.mayBeAtEnd
 	// Tracing slows a buffered write, so write-back skips it for one that cannot be an append, unless it is
 	// synchronous and the kernel may have split it.
-	if !f.options.WriteBack || isAppend || mayBeAtEnd || len(data) >= minSplitSize && in.Flags&syscall.O_DSYNC != 0 {
-		switch call, isKnown := readWriteCall(in.Pid); {
-		case isKnown:
-			return f.applyTracedWrite(ctx, opened, in, call, data)
-		case isAppend && !mayBeAtEnd:
-			return errnoError(syscall.EOPNOTSUPP) // This is RWF_NOAPPEND, and the answer of Linux before 6.9.
-		case !isAppend && mayBeAtEnd && refused.hasMovedTo(in.Offset, data):
-			isAppend = true
-		case !isAppend && mayBeAtEnd:
-			return f.applyAmbiguousWrite(ctx, file, opened, in, data)
+	if !f.options.WriteBack || mayBeAppend || len(data) >= minSplitSize && in.Flags&syscall.O_DSYNC != 0 {
+		call, isTraced := waitForSystemCall(ctx, in.Pid)
+		if isTraced && writeCall(call).isSynchronous() {
+			return f.applyTracedWrite(ctx, opened, in, writeCall(call), data, position.previous)
 		}
+		mayBeAppend = mayBeAppend && !isTraced // No synchronous call continues an asynchronous one.
 	}
-	if isAppend {
-		return f.applyUntracedAppend(ctx, file, opened, in, data)
+	switch {
+	case ctx.Err() != nil:
+		err = ctx.Err()
+	case isAppend && position.mayBeAtEnd:
+		err = f.applyUntracedAppend(ctx, file, opened, in, data)
+	case isAppend:
+		err = errnoError(syscall.EOPNOTSUPP) // This is RWF_NOAPPEND, and the answer of Linux before 6.9.
+	case position.mayBeAtEnd:
+		err = f.applyAmbiguousWrite(ctx, file, opened, in, data, position)
+	default:
+		err = opened.file.Apply(ctx, content.NewWrite(data, int64(in.Offset)))
 	}
-	return opened.file.Apply(ctx, content.NewWrite(data, int64(in.Offset)))
+	if err == nil {
+		f.recordPart(in, mayBeAppend)
+	}
+	return err
 }
 
 func newChange(data []byte, offset uint64, isAppend bool) content.Change {
