@@ -72,10 +72,10 @@ func (f *File) Apply(ctx context.Context, change content.Change) error {
 	if f.buffer == nil {
 		return f.volume.Commit(ctx, f.id, content.Batch{change})
 	}
-	if !f.volume.HasLostLocks() {
+	if !f.volume.HasLostLocks() && change.GetBlockCount() <= maxBatchBlocks {
 		return f.buffer.reportError(f.buffer.add(ctx, change))
 	}
-	// The commit of a batch would depend on every lock. This one depends on those in the scope of ctx.
+	// No batch has room for the change, or its commit would depend on every lock. This one depends on those in the scope of ctx.
 	if err := f.Sync(ctx); err != nil {
 		return err
 	}

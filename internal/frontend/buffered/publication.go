@@ -9,13 +9,13 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-// maxIncompleteFiles bounds Volume.incompleteFiles.
-const maxIncompleteFiles = 1 << 16
+// MaxIncompleteFiles bounds Volume.incompleteFiles.
+const MaxIncompleteFiles = 1 << 16
 
-// SyncForPublication is Sync before a file gets a new name, which may replace its previous version. It
-// also fails if the file has lost changes and its writer may not know: a shell ignores the error of close(2).
+// SyncForPublication is WaitForCommit before a file gets a new name, which may replace its previous version. It
+// fails if the file has lost changes and its writer may not know: a shell ignores the error of close(2).
 func (v *Volume) SyncForPublication(ctx context.Context, id format.FileID) error {
-	if err := v.Sync(ctx, id); err != nil {
+	if err := v.WaitForCommit(ctx, id); err != nil {
 		return err
 	}
 	if cause, isIncomplete := v.incompleteFiles.Peek(id); isIncomplete {
@@ -34,6 +34,9 @@ func (v *Volume) ListUncommitted() (files []format.FileID) {
 	return append(files, v.incompleteFiles.Keys()...)
 }
 
+// IsIncomplete reports whether SyncForPublication fails for a file because of an earlier commit.
+func (v *Volume) IsIncomplete(id format.FileID) bool { return v.incompleteFiles.Contains(id) }
+
 // commitBatch calls commit. A file is complete again once all of its contents have been replaced.
 func (v *Volume) commitBatch(ctx context.Context, id format.FileID, batch content.Batch, commit func(context.Context, format.FileID, content.Batch) error) error {
 	err := commit(ctx, id, batch)
@@ -50,7 +53,7 @@ func (b *writeBuffer) isCommitted() bool {
 	defer b.access.Release(1)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return len(b.pending.batch) == 0 && b.err == nil
+	return len(b.pending.batch) == 0
 }
 
 // reportError returns err, and records whether the writer thereby learns of a failed commit.

@@ -11,7 +11,7 @@
 // The changes of all open Files of one inode form one sequence. It is committed in order, in batches
 // that are atomic, so other clients see a prefix of it. Reads and stats through this Volume see all of
 // it. Sync commits the rest. A batch is committed earlier only if it reaches a size limit or
-// maxBatchAge.
+// maxBatchAge. A change that exceeds the size limit alone is committed before Apply returns.
 //
 // After a failed commit, the rest of the sequence is discarded, and every later change and Sync of the
 // Files that were open for writing fails with the same error. If none of them has returned it, the file
@@ -30,6 +30,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -66,7 +67,7 @@ func New(volume *client.Volume, isWriteBack bool) *Volume {
 		bufferedBlocks:   semaphore.NewWeighted(maxBufferedBlocks),
 		buffers:          map[format.FileID]*writeBuffer{},
 	}
-	v.incompleteFiles, _ = lru.New[format.FileID, error](maxIncompleteFiles)
+	v.incompleteFiles, _ = lru.New[format.FileID, error](MaxIncompleteFiles)
 	v.lifetime, v.endLifetime = context.WithCancel(context.Background())
 	return v
 }
@@ -94,12 +95,21 @@ func (v *Volume) Sync(ctx context.Context, id format.FileID) error {
 	return nil
 }
 
+// WaitForCommit is Sync for a call that only has to follow the buffered changes. A failed commit has
+// discarded those, so it leaves that error to their Files and to SyncForPublication.
+func (v *Volume) WaitForCommit(ctx context.Context, id format.FileID) error {
+	if buffer := v.findBuffer(id); buffer != nil {
+		return buffer.waitForCommit(ctx)
+	}
+	return nil
+}
+
 // Truncate is client.Volume.Truncate, ordered after the buffered changes.
 func (v *Volume) Truncate(ctx context.Context, id format.FileID, length int64) error {
-	if err := v.Sync(ctx, id); err != nil {
+	if err := v.WaitForCommit(ctx, id); err != nil {
 		return err
 	}
-	return v.Volume.Truncate(ctx, id, length)
+	return v.commitBatch(ctx, id, content.Batch{content.NewTruncate(length)}, v.Commit)
 }
 
 // Link is client.Volume.Link. It commits the buffered changes first, so that a temporary file gets its
@@ -115,7 +125,7 @@ func (v *Volume) Link(ctx context.Context, id, parent format.FileID, name string
 // the buffered changes are committed before that is set.
 func (v *Volume) SetAttributes(ctx context.Context, id format.FileID, change namespace.AttributeChange) (namespace.Info, error) {
 	if change.ModifyTime != nil {
-		if err := v.Sync(ctx, id); err != nil {
+		if err := v.WaitForCommit(ctx, id); err != nil {
 			return namespace.Info{}, err
 		}
 	}

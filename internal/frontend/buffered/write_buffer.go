@@ -88,12 +88,12 @@ func (v *Volume) holdPending(ctx context.Context, id format.FileID) (pending pen
 	return b.pending, func() { b.access.Release(1) }, nil
 }
 
-// add waits for memory, and for room in the batch.
+// add waits for memory, and for room in the batch. change has at most maxBatchBlocks.
 func (b *writeBuffer) add(ctx context.Context, change content.Change) error {
 	if err := change.Validate(); err != nil {
 		return err
 	}
-	memory, blockCount := b.volume.bufferedBlocks, min(change.GetBlockCount(), maxBatchBlocks)
+	memory, blockCount := b.volume.bufferedBlocks, change.GetBlockCount()
 	if !memory.TryAcquire(blockCount) {
 		b.volume.startAllCommits()
 		if err := memory.Acquire(ctx, blockCount); err != nil {
@@ -187,6 +187,14 @@ func (b *writeBuffer) finishCommit(err error) {
 }
 
 func (b *writeBuffer) sync(ctx context.Context) error {
+	if err := b.waitForCommit(ctx); err != nil {
+		return err
+	}
+	return b.getError()
+}
+
+// waitForCommit returns once each buffered change is committed or discarded. It fails only if ctx ends.
+func (b *writeBuffer) waitForCommit(ctx context.Context) error {
 	if err := b.startCommit(ctx); err != nil {
 		return err
 	}
@@ -194,7 +202,7 @@ func (b *writeBuffer) sync(ctx context.Context) error {
 		return err
 	}
 	b.access.Release(1)
-	return b.getError()
+	return nil
 }
 
 func (b *writeBuffer) getError() error {

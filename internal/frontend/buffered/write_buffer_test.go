@@ -159,11 +159,11 @@ func TestFailedCommitFailsTheOpenFiles(t *testing.T) {
 		f.apply(content.NewTruncate(format.MaxFileSize))
 		f.apply(content.NewAppend([]byte("past the largest size")))
 		time.Sleep(2 * maxBatchAge)
+		_, err := f.volume.Link(f.Context(), f.id, format.RootID, "incomplete", false)
+		require.ErrorIs(f, err, errcode.TooLarge)
 		require.ErrorIs(f, f.file.Apply(f.Context(), content.NewAppend([]byte("after a gap"))), errcode.TooLarge)
 		require.ErrorIs(f, f.file.Sync(f.Context()), errcode.TooLarge)
 		require.ErrorIs(f, f.file.Sync(f.Context()), errcode.TooLarge)
-		_, err := f.volume.Link(f.Context(), f.id, format.RootID, "incomplete", false)
-		require.ErrorIs(f, err, errcode.TooLarge)
 		f.requireWindow(nil, 0, 10)
 
 		reopened := f.volume.OpenFile(f.id, true)
@@ -185,5 +185,33 @@ func TestModifyTimeOutlivesEarlierBufferedWrites(t *testing.T) {
 		info, err := f.other.Stat(f.Context(), f.id)
 		require.NoError(f, err)
 		require.Equal(f, expected, info.ModifyTime)
+	})
+}
+
+func TestReportedFailureBlocksNoCallByPath(t *testing.T) {
+	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+		f.apply(content.NewTruncate(format.MaxFileSize))
+		f.apply(content.NewAppend([]byte("past the largest size")))
+		require.ErrorIs(f, f.file.Flush(f.Context()), errcode.TooLarge)
+		require.NoError(f, f.volume.Truncate(f.Context(), f.id, 1))
+		require.ErrorIs(f, f.volume.SyncForPublication(f.Context(), f.id), errcode.TooLarge)
+
+		require.ErrorIs(f, f.file.Sync(f.Context()), errcode.TooLarge)
+		require.Empty(f, f.volume.ListUncommitted())
+		require.NoError(f, f.volume.SyncForPublication(f.Context(), f.id))
+		_, err := f.volume.SetAttributes(f.Context(), f.id, namespace.AttributeChange{ModifyTime: new(time.Unix(1234, 0))})
+		require.NoError(f, err)
+		require.ErrorIs(f, f.file.Sync(f.Context()), errcode.TooLarge)
+		f.requireCommitted([]byte{0})
+	})
+}
+
+func TestChangeAboveBatchLimitIsNotBuffered(t *testing.T) {
+	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+		data := f.drawBytes(maxBatchBlocks*format.BlockSize + 1)
+		f.apply(content.NewAppend([]byte("earlier")))
+		f.apply(content.NewAppend(data))
+		require.EqualValues(f, len("earlier")+len(data), f.statCommitted().Size)
+		f.requireWindow(append([]byte("earlier"), data...), 0, format.BlockSize)
 	})
 }

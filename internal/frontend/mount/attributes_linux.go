@@ -153,7 +153,8 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	})
 }
 
-// truncate buffers only ftruncate(2) and O_TRUNC, because no fsync or close follows a truncate(2).
+// truncate buffers only ftruncate(2) and O_TRUNC, because no fsync or close follows a truncate(2). The kernel sends
+// the same request for that as for O_TRUNC, so it commits an O_TRUNC that it cannot trace.
 func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, isAnnounced bool) error {
 	if isRollback, err := f.isWriteRollback(ctx, n, in, isAnnounced); isRollback {
 		return err
@@ -161,7 +162,7 @@ func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, 
 	if handle, ok := in.GetFh(); ok {
 		return f.handles.get(handle).file.Apply(ctx, content.NewTruncate(int64(in.Size)))
 	}
-	if opened := n.newHandle.Load(); opened != nil && opened.openerID == in.Pid && in.Size == 0 && f.options.WriteBack {
+	if opened := n.newHandle.Load(); opened != nil && opened.openerID == in.Pid && in.Size == 0 && f.options.WriteBack && isOpening(ctx, in.Pid) {
 		err := opened.file.Apply(ctx, content.NewTruncate(0))
 		if !n.newHandle.CompareAndSwap(opened, nil) && err == nil {
 			err = opened.file.Sync(ctx) // The handle may have been closed.

@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"os/exec"
-	"syscall"
 	"testing"
 	"time"
 
@@ -20,7 +19,6 @@ func TestWaitForSystemCallOutlastsARunningThread(t *testing.T) {
 	t.Cleanup(func() { _ = busy.Wait() })
 	_, err = output.Read(make([]byte, 1))
 	require.NoError(t, err)
-	require.NoError(t, syscall.Setpriority(syscall.PRIO_PROCESS, busy.Process.Pid, 19))
 
 	ctx, cancel := context.WithTimeout(t.Context(), 3*callerPollTimeout/2)
 	defer cancel()

@@ -17,3 +17,8 @@ func getArchitecturePathArguments(number uint64) []int {
 	}
 	return nil
 }
+
+// isArchitectureOpen reports whether a call that not every architecture has opens a file.
+func isArchitectureOpen(number uint64) bool {
+	return number == unix.SYS_OPEN || number == unix.SYS_CREAT
+}

@@ -12,3 +12,5 @@ func getArchitecturePathArguments(number uint64) []int {
 	}
 	return nil
 }
+
+func isArchitectureOpen(uint64) bool { return false }

@@ -3,3 +3,5 @@
 package mount
 
 func getArchitecturePathArguments(uint64) []int { return nil }
+
+func isArchitectureOpen(uint64) bool { return false }

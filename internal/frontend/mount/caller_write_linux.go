@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"os"
@@ -35,6 +36,12 @@ func (c writeCall) isAppend(openFlags uint32) bool {
 func (c writeCall) startsAt(threadID uint32, offset uint64) bool {
 	start, ok := systemCall(c).readOffset(threadID)
 	return ok && start == offset
+}
+
+// isOpening reports whether a thread is known to be in a call that opens a file.
+func isOpening(ctx context.Context, threadID uint32) bool {
+	call, ok := waitForSystemCall(ctx, threadID)
+	return ok && (call.number == unix.SYS_OPENAT || call.number == unix.SYS_OPENAT2 || isArchitectureOpen(call.number))
 }
 
 // readFileSizeLimit returns a thread's RLIMIT_FSIZE, or 0 if the thread is not visible. prlimit(2) would need

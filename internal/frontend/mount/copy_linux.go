@@ -55,7 +55,11 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 		if err != nil || byteCount == 0 {
 			return err
 		}
-		if err = f.handles.get(in.FhOut).file.Apply(ctx, content.NewWrite(buffer[:byteCount], int64(in.OffOut))); err == nil {
+		output := f.handles.get(in.FhOut)
+		if err = output.file.Apply(ctx, content.NewWrite(buffer[:byteCount], int64(in.OffOut))); err == nil && output.isSynchronous {
+			err = output.file.Sync(ctx)
+		}
+		if err == nil {
 			copiedBytes = uint32(byteCount)
 			progress.recordCall(byteCount, isOutpaced(source, in))
 			end = in.OffOut + uint64(byteCount)

@@ -66,7 +66,10 @@ func (f *fileSystem) addEntry(origin requestOrigin, parent *node, name string, e
 	}
 }
 
-func (f *fileSystem) Forget(nodeID, lookupCount uint64) { f.nodes.forget(nodeID, lookupCount) }
+func (f *fileSystem) Forget(nodeID, lookupCount uint64) {
+	f.keepIncompleteNames(nodeID)
+	f.nodes.forget(nodeID, lookupCount)
+}
 
 // describeInode returns a child of parent that caller owns. The kernel has applied the umask.
 func describeInode(parent *node, caller fuse.Caller, unixMode uint32) namespace.NewInode {

@@ -23,7 +23,7 @@ func (f *fileSystem) openFile(id format.FileID, hold *namespace.Handle, flags, t
 	if isReadWrite {
 		f.mappings.addHandle(id)
 	}
-	return fuse.OpenOut{Fh: f.handles.add(&openHandle{fileID: id, isReadWrite: isReadWrite, openerID: threadID, openTime: advanceClock(), hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
+	return fuse.OpenOut{Fh: f.handles.add(&openHandle{fileID: id, isReadWrite: isReadWrite, isSynchronous: flags&syscall.O_DSYNC != 0, openerID: threadID, openTime: advanceClock(), hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
 }
 
 // Open never has O_TRUNC, which follows as a SETATTR without a handle.
@@ -46,6 +46,8 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		*out = f.openFile(file.id, f.volume.Open(file.id), in.Flags, in.Pid)
 		if isOpenForWriting(in.Flags) {
 			file.newHandle.Store(f.handles.get(out.Fh))
+		} else {
+			file.newHandle.Store(nil) // An earlier handle must not buffer the O_TRUNC of this call.
 		}
 		return nil
 	})

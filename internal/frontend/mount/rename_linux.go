@@ -61,22 +61,6 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	})
 }
 
-// syncTree commits the buffered changes to an entry and to the files below it, so that a rename
-// publishes only complete files.
-func (f *fileSystem) syncTree(ctx context.Context, parent *node, name string) error {
-	files := f.volume.ListUncommitted()
-	if len(files) == 0 {
-		return nil
-	}
-	root, err := f.volume.Lookup(ctx, parent.id, name)
-	for _, id := range files {
-		if err == nil && (id == root.ID || f.nodes.isWithin(id, root.ID)) {
-			err = f.volume.SyncForPublication(ctx, id)
-		}
-	}
-	return err
-}
-
 // lookupTable has the last lookups of each thread that has sent no other request since.
 type lookupTable = lru.Cache[uint32, lookupPair]
 

@@ -58,6 +58,9 @@ type fileSystem struct {
 	readParts  *lru.Cache[uint32, readPart]
 	writeParts *lru.Cache[writerKey, writePart]
 
+	// incompleteNames has the names of the files that lost buffered writes before the kernel forgot them.
+	incompleteNames *lru.Cache[format.FileID, []entryKey]
+
 	nodes       *nodeTable
 	handles     handleTable
 	copySlots   *semaphore.Weighted
@@ -111,6 +114,7 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	f.lookups, _ = lru.New[uint32, lookupPair](maxTrackedCallers)
 	f.readParts, _ = lru.New[uint32, readPart](maxTrackedCallers)
 	f.writeParts, _ = lru.New[writerKey, writePart](maxTrackedCallers)
+	f.incompleteNames, _ = lru.New[format.FileID, []entryKey](buffered.MaxIncompleteFiles)
 	f.refusals, _ = lru.New[uint32, []entryKey](maxTrackedCallers)
 	if needsPermissionChecks(options) {
 		f.entries, _ = lru.New[entryKey, cachedEntry](maxCachedEntries)

@@ -187,6 +187,8 @@ type openHandle struct {
 	joinedReads sync.Map
 	// isReadWrite is set if mappingTable counts the handle.
 	isReadWrite bool
+	// isSynchronous is set for O_SYNC and O_DSYNC, which fcntl cannot change.
+	isSynchronous bool
 
 	hold *namespace.Handle
 	// file is nil for a directory.

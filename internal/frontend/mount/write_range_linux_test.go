@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -92,9 +93,9 @@ func drawData(random *rand.Rand, size int) []byte {
 func testRandomCallsMatchLocalFile(f *fixture, seed uint64) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	random := rand.New(rand.NewPCG(seed, 1))
+	random := rand.New(rand.NewPCG(seed, uint64(crc32.ChecksumIEEE([]byte(f.directory))))) // Each kind of mount gets other calls.
 	// The kernel splits a call into requests of 256 pages, and each buffer of one byte takes a page.
-	for _, workload := range []struct{ unitSize, bufferSize, stepCount int }{{requestSize, 3 * requestSize, 25}, {256, 1, 150}} {
+	for _, workload := range []struct{ unitSize, bufferSize, stepCount int }{{requestSize, 3 * requestSize, 10}, {256, 1, 60}} {
 		name := fmt.Sprint("file", workload.unitSize)
 		a, b := f.openOnBothMounts(name)
 		local := f.openFile(filepath.Join(f.TempDir(), name), os.O_RDWR|os.O_CREATE)

@@ -1,0 +1,92 @@
+package mount_test
+
+import (
+	"errors"
+	"os"
+	"runtime"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestWriteBackCommits(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutTracing(t, []string{"--write-back"}, map[string]func(*fixture){
+		"TruncateByPathAfterOpen":       testTruncateByPathAfterOpen,
+		"CopyIntoSynchronousDescriptor": testCopyIntoSynchronousDescriptor,
+		"CallsByPathAfterFailedSync":    testCallsByPathAfterFailedSync,
+		"RenameOfForgottenFile":         testRenameOfForgottenFile,
+		"RewriteCompletesFile":          testRewriteCompletesFile,
+	})
+}
+
+// blockForks keeps parallel tests from starting a process, which would close its copy of each descriptor and so commit the batch.
+func blockForks() (allowForks func()) {
+	syscall.ForkLock.RLock()
+	return sync.OnceFunc(syscall.ForkLock.RUnlock)
+}
+
+func testTruncateByPathAfterOpen(f *fixture) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	defer blockForks()()
+	f.writeFile(f.onB("log"), "old")
+	log := f.openFile(f.onA("log"), os.O_WRONLY|os.O_APPEND)
+	require.NoError(f, os.Truncate(log.Name(), 0))
+	f.writeString(f.openFile(f.onB("log"), os.O_WRONLY|os.O_APPEND), "record")
+	require.NoError(f, log.Close())
+	require.Equal(f, "record", readFile(f.T, f.onB("log")))
+}
+
+func testCopyIntoSynchronousDescriptor(f *fixture) {
+	defer blockForks()()
+	f.writeFile(f.onB("source"), "record")
+	source, destination := f.openFile(f.onA("source"), os.O_RDONLY), f.openFile(f.onA("copy"), os.O_WRONLY|os.O_CREATE|unix.O_DSYNC)
+	_, err := unix.CopyFileRange(int(source.Fd()), nil, int(destination.Fd()), nil, len("record"), 0)
+	require.NoError(f, err)
+	require.Equal(f, "record", readFile(f.T, f.onB("copy")))
+}
+
+// openWithFailingWrite creates a file on mount A, and buffers an append whose commit will fail with EFBIG.
+func (f *fixture) openWithFailingWrite(name string) *os.File {
+	file := f.openFile(f.onA(name), os.O_CREATE|os.O_WRONLY|os.O_APPEND)
+	require.NoError(f, os.Truncate(f.onB(name), 1<<60))
+	f.writeString(file, "past the largest size")
+	return file
+}
+
+func testCallsByPathAfterFailedSync(f *fixture) {
+	require.NoError(f, os.Mkdir(f.onA("logs"), 0o755))
+	log := f.openWithFailingWrite("logs/log")
+	require.ErrorIs(f, log.Sync(), unix.EFBIG)
+	require.NoError(f, os.Truncate(log.Name(), 1))
+	require.NoError(f, os.Rename(log.Name(), f.onA("logs/log.1")))
+	require.NoError(f, os.Rename(f.onA("logs"), f.onA("old")))
+	require.ErrorIs(f, log.Close(), unix.EFBIG)
+	f.requireContents("old/log.1", "\x00")
+}
+
+func testRewriteCompletesFile(f *fixture) {
+	require.ErrorIs(f, f.openWithFailingWrite("temporary").Close(), unix.EFBIG)
+	require.ErrorIs(f, os.Rename(f.onA("temporary"), f.onA("file")), unix.EFBIG)
+	f.writeFile(f.onA("temporary"), "complete")
+	require.NoError(f, os.Rename(f.onA("temporary"), f.onA("file")))
+	f.requireContents("file", "complete")
+}
+
+// The kernel drops the entries below a directory when a lookup finds that its name is gone.
+func testRenameOfForgottenFile(f *fixture) {
+	require.NoError(f, errors.Join(os.MkdirAll(f.onA("draft/part"), 0o755), os.Mkdir(f.onA("staging"), 0o755), os.Mkdir(f.onA("unrelated"), 0o755)))
+	require.ErrorIs(f, f.openWithFailingWrite("draft/part/report").Close(), unix.EFBIG)
+	require.NoError(f, os.Rename(f.onB("draft"), f.onB("staging/draft")))
+	require.NoDirExists(f, f.onA("draft"))
+
+	require.NoError(f, os.Rename(f.onA("unrelated"), f.onA("renamed")))
+	require.ErrorIs(f, unix.Rename(f.onA("staging"), f.onA("current")), unix.EFBIG)
+	require.ErrorIs(f, unix.Renameat2(unix.AT_FDCWD, f.onA("renamed"), unix.AT_FDCWD, f.onA("staging"), unix.RENAME_EXCHANGE), unix.EFBIG)
+	require.NoError(f, os.Remove(f.onB("staging/draft/part/report")))
+	require.NoError(f, os.Rename(f.onA("staging"), f.onA("current")))
+}
