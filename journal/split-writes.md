@@ -17,7 +17,8 @@ a `writev` of 3,000 bytes in 300 buffers. Two mounts that appended such records 
 [An earlier entry](posix.md) considered only the second option, and kept the split as a limit.
 
 The mount must not commit more than the kernel will report. So it cuts the call at the caller's `RLIMIT_FSIZE`, and commits part by part if
-some of the buffer is unreadable. The data that it reads must start with the request's.
+some of the buffer is unreadable. The data that it reads must start with the request's. That was also its only test for a first
+request, which [corrupted files](bug-edge1-write-lands-past-its-range.md).
 
 Four writes of 8 MiB took 472, 414 and 475 ms on 7213ce6, and 202, 198 and 315 ms now (alternating, 32 cores at a load average of 140).
 
