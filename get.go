@@ -44,6 +44,9 @@ func (v *Volume) Get(ctx context.Context, path string, writer io.Writer) (_ int6
 	if paddedSize := content.GetPaddedSize(source.Size); paddedSize <= content.ChunkSize {
 		buffer := make([]byte, paddedSize)
 		byteCount, err := v.tree.ReadAt(ctx, source.ID, buffer, 0)
+		if err == nil {
+			err = v.tree.CheckLocks(ctx, source.ID)
+		}
 		if err != nil {
 			return 0, err
 		}
@@ -55,10 +58,23 @@ func (v *Volume) Get(ctx context.Context, path string, writer io.Writer) (_ int6
 	return pinAndCopy(ctx, v.tree, source.ID, writer, 0)
 }
 
+// pinAndCheckLocks pins the current generation of a file, and fails if the file's locks were lost before that.
+func pinAndCheckLocks(ctx context.Context, tree *client.Volume, id format.FileID) (*content.Pin, error) {
+	pinned, err := tree.Pin(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if err := tree.CheckLocks(ctx, id); err != nil {
+		pinned.Close()
+		return nil, err
+	}
+	return pinned, nil
+}
+
 // pinAndCopy copies the current generation of a file from offset on. A suspended process loses its
 // pin and its calls in flight, so an interrupted copy that has made progress resumes under a new pin.
 func pinAndCopy(ctx context.Context, tree *client.Volume, id format.FileID, writer io.Writer, offset int64) (writtenBytes int64, err error) {
-	snapshot, err := tree.Pin(ctx, id)
+	snapshot, err := pinAndCheckLocks(ctx, tree, id)
 	if err != nil {
 		return 0, err
 	}

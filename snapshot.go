@@ -23,7 +23,7 @@ func (f *File) Pin() (_ *Snapshot, err error) {
 	if err := f.checkReadable(); err != nil {
 		return nil, err
 	}
-	pinned, err := f.tree.Pin(f.ctx, f.id)
+	pinned, err := pinAndCheckLocks(f.ctx, f.tree, f.id)
 	if err != nil {
 		return nil, err
 	}

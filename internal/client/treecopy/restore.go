@@ -196,9 +196,11 @@ func (r *restorer) restoreAttributes(ctx context.Context, source *Node, target n
 		return err
 	}
 	actual, err := r.tree.GetExtendedAttributes(ctx, target.ID)
+	maps.DeleteFunc(expected, namespace.IsWebDAVLock)
+	maps.DeleteFunc(actual, namespace.IsWebDAVLock)
 	if err == nil && !maps.EqualFunc(actual, expected, bytes.Equal) {
 		err = r.tree.UpdateExtendedAttributes(ctx, target.ID, func(attributes map[string][]byte) error {
-			clear(attributes)
+			maps.DeleteFunc(attributes, func(name string, value []byte) bool { return !namespace.IsWebDAVLock(name, value) })
 			maps.Copy(attributes, expected)
 			return nil
 		})

@@ -18,12 +18,17 @@ import (
 type mutationTarget struct {
 	path, destination string
 	changed           []scope
+	// copySource is the source of a COPY without symbolic links. It is empty for one in a snapshot, which cannot change.
+	copySource string
 	// linkedFile is the file at path, if it has several hard links and the request may change its inode.
 	linkedFile fs.FileInfo
 }
 
 // listExclusiveScopes returns the scopes that order the mutation with others. No path has a NUL.
 func (t mutationTarget) listExclusiveScopes() []scope {
+	if t.copySource != "" { // A shared lock would not do: each mutation below the source takes one too.
+		return append(slices.Clip(t.changed), scope{t.path, true}, scope{t.copySource, true})
+	}
 	if t.linkedFile == nil {
 		return t.changed
 	}
@@ -64,6 +69,9 @@ func (e *exchange) describeTarget(resolve func(string) (string, error)) (target 
 	case "COPY": // A file is copied to the target of a link, and a directory replaces the link.
 		target.path, target.destination = e.path, resolveParent(e.destination)
 		target.changed = slices.Compact([]scope{{target.destination, true}, {resolveAll(e.destination), true}})
+		if e.volume.root == "" {
+			target.copySource = resolveAll(e.path)
+		}
 	case "MOVE":
 		target.path, target.destination = resolveParent(e.path), resolveParent(e.destination)
 		target.changed = []scope{{target.destination, true}, {target.path, true}}
@@ -116,7 +124,7 @@ func (e *exchange) adoptTarget(target mutationTarget) error {
 			e.conditionLists[index].path = target.destination
 		}
 	}
-	e.path, e.destination = target.path, target.destination
+	e.path, e.destination, e.copySource = target.path, target.destination, cmp.Or(target.copySource, target.path)
 	if err := e.loadLocksForMutation(); err != nil || target.linkedFile == nil {
 		return err
 	}

@@ -5,7 +5,10 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -18,12 +21,6 @@ const (
 )
 
 func (e *exchange) serveGet() error {
-	if e.request.Method == http.MethodGet {
-		if err := e.transfers.Acquire(e.ctx, 1); err != nil {
-			return err
-		}
-		defer e.transfers.Release(1)
-	}
 	file, err := e.volume.Open(e.ctx, e.path)
 	if err != nil {
 		return err
@@ -49,7 +46,9 @@ func (e *exchange) serveGet() error {
 	}
 	e.response.Header().Set("ETag", formatTag(getAttributes(info).ID, snapshot.Generation()))
 	e.response.Header().Set("Content-Type", getContentType(e.path))
-	source := &download{snapshot: snapshot}
+	tryAcquireSlot, releaseSlot := newOptionalSlot(e.readAheadSlots)
+	defer releaseSlot()
+	source := &download{snapshot: snapshot, mayGrow: tryAcquireSlot}
 	e.hasStartedBody = true
 	http.ServeContent(e.response, e.request, "", info.ModTime(), io.NewSectionReader(source, 0, snapshot.Size()))
 	if failure := source.failure.Load(); failure != nil {
@@ -58,9 +57,31 @@ func (e *exchange) serveGet() error {
 	return nil
 }
 
+// newOptionalSlot returns a function that reports whether the caller has one of slots, and takes one if it can.
+// It takes none after release. Both are safe for concurrent use.
+func newOptionalSlot(slots *semaphore.Weighted) (tryAcquire func() bool, release func()) {
+	var mutex sync.Mutex
+	var isHeld, isReleased bool
+	tryAcquire = func() bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		isHeld = !isReleased && (isHeld || slots.TryAcquire(1))
+		return isHeld
+	}
+	return tryAcquire, func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if isReleased = true; isHeld {
+			slots.Release(1)
+		}
+	}
+}
+
 // download adds read-ahead to a snapshot, for one reader.
 type download struct {
 	snapshot *blindfs.Snapshot
+	// mayGrow, unless nil, reports whether buffer may exceed minReadAheadBytes.
+	mayGrow func() bool
 	// buffer holds the bytes from bufferOffset on.
 	buffer       []byte
 	bufferOffset int64
@@ -72,7 +93,7 @@ type download struct {
 func (d *download) ReadAt(destination []byte, offset int64) (int, error) {
 	if bufferEnd := d.bufferOffset + int64(len(d.buffer)); offset < d.bufferOffset || offset+int64(len(destination)) > bufferEnd {
 		size := max(minReadAheadBytes, len(destination))
-		if offset >= d.bufferOffset && offset <= bufferEnd {
+		if offset >= d.bufferOffset && offset <= bufferEnd && (d.mayGrow == nil || d.mayGrow()) {
 			size = max(size, min(2*len(d.buffer), maxReadAheadBytes))
 		}
 		// A further read for the edge block alone would show servers that it is not empty.

@@ -29,8 +29,11 @@ import (
 const UserName = "blindfs"
 
 const (
-	// maxTransferCount bounds memory, because a transfer buffers up to 40 MiB. Further ones wait.
+	// maxTransferCount bounds memory, because an upload or a copy buffers up to 40 MiB. Further ones wait.
 	maxTransferCount = 32
+	// maxReadAheadCount bounds the downloads that buffer more than minReadAheadBytes. A download never waits, because
+	// its client may feed it to an upload.
+	maxReadAheadCount = 32
 	// maxPathDepth bounds the byte-range locks of one mutation.
 	maxPathDepth   = 1024
 	allowedMethods = "OPTIONS, GET, HEAD, PUT, DELETE, MKCOL, COPY, MOVE, PROPFIND, PROPPATCH, LOCK, UNLOCK"
@@ -41,6 +44,8 @@ type handler struct {
 	password  string
 	logger    *slog.Logger
 	transfers *semaphore.Weighted
+	// readAheadSlots has maxReadAheadCount slots.
+	readAheadSlots *semaphore.Weighted
 	// bufferedBytes bounds the bodies of conditional PUTs, which are held in memory.
 	bufferedBytes  *semaphore.Weighted
 	cachedCapacity atomic.Pointer[capacityReport]
@@ -56,8 +61,10 @@ type exchange struct {
 	response http.ResponseWriter
 	// path is the request's, cleaned. destination is set for a COPY or MOVE.
 	path, destination string
-	conditionLists    []conditionList // of the If header
-	hasStartedBody    bool
+	// copySource is the path from which a COPY reads.
+	copySource     string
+	conditionLists []conditionList // of the If header
+	hasStartedBody bool
 	// modifyTime is the one that the request sets, or zero.
 	modifyTime time.Time
 	// observed has the files on which the last checkPreconditions depended.
@@ -76,6 +83,7 @@ func NewHandler(volume *blindfs.Volume, password string, logger *slog.Logger) ht
 	return &handler{
 		volume: volume, password: password, logger: logger,
 		transfers: semaphore.NewWeighted(maxTransferCount), bufferedBytes: semaphore.NewWeighted(blindfs.MaxWriteSize),
+		readAheadSlots: semaphore.NewWeighted(maxReadAheadCount),
 	}
 }
 

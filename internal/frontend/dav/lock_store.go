@@ -7,11 +7,13 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/blindfs/blindfs/internal/client/namespace"
 )
 
 // Each lock is an extended attribute of the volume's root, named by this prefix and its token. So it is
 // encrypted, every server of the volume sees it, and it outlasts the suspension or restart of a server.
-const lockAttributePrefix = "webdav.lock."
+const lockAttributePrefix = namespace.WebDAVLockPrefix
 
 // storedLock is the JSON value of a lock's attribute.
 type storedLock struct {
@@ -42,7 +44,7 @@ func decodeLocks(attributes map[string][]byte) (table lockTable) {
 
 // encodeLocks replaces the locks in attributes with those of table.
 func encodeLocks(attributes map[string][]byte, table lockTable) error {
-	maps.DeleteFunc(attributes, func(name string, _ []byte) bool { return strings.HasPrefix(name, lockAttributePrefix) })
+	maps.DeleteFunc(attributes, namespace.IsWebDAVLock)
 	for _, l := range table {
 		stored := storedLock{Root: []byte(l.root), IsRecursive: l.isRecursive, IsShared: l.isShared, OwnerXML: []byte(l.ownerXML), ExpiryMs: l.expiry.UnixMilli()}
 		if l.requestPath != l.root {

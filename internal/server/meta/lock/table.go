@@ -142,7 +142,8 @@ func storeRecord(tx kv.Writer, file []byte, table *wire.LockTable, request *wire
 		return deleteRecord(tx, file, table, id)
 	}
 	record := FindRecord(table, id)
-	if !request.Release || record == nil {
+	// A release that creates a record is a freeze, which acquires no lock. Below feature level 2 it counts as an acquisition.
+	if !request.Release || record == nil && !request.CountFreeze {
 		if err := consumeTombstones(tx, file, request); err != nil {
 			return err
 		}

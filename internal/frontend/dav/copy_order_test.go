@@ -1,0 +1,82 @@
+package dav
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+// A mutation of the source arrives between each two requests of another server's COPY in turn.
+func TestCopyIsOrderedWithMutationsOfItsSource(t *testing.T) {
+	runWithTwoServers(t, func(t *testing.T, _ *simcluster.Cluster, distant, near *testServer) {
+		volume, ctx := near.volume, t.Context()
+		require.NoError(t, volume.Symlink(ctx, "left", "/alias"))
+		for _, mutation := range [][3]string{{"MOVE", "/left/new/file", "/left/archive/file"}, {"COPY", "/right", "/left"}} {
+			for delay, isFinished := distantDelay/2, false; !isFinished; delay += 4 * distantDelay {
+				for _, root := range []string{"/left", "/right"} {
+					require.NoError(t, errors.Join(
+						volume.RemoveAll(ctx, root), volume.MkdirAll(ctx, root+"/archive", 0o755), volume.Mkdir(ctx, root+"/new", 0o755),
+						volume.WriteFile(ctx, root+"/new/file", nil, 0o644),
+					))
+				}
+				status := distant.startRequest("COPY", "/alias", http.NoBody, "Destination", "/right")
+				time.Sleep(delay)
+				isFinished = len(status) > 0
+				require.Less(t, <-near.startRequest(mutation[0], mutation[1], http.NoBody, "Destination", mutation[2]), 300, "%s after %v", mutation[0], delay)
+				require.Equal(t, http.StatusNoContent, <-status, "%s after %v", mutation[0], delay)
+				_, newErr := volume.Stat(ctx, "/right/new/file")
+				_, archiveErr := volume.Stat(ctx, "/right/archive/file")
+				require.NotEqual(t, newErr == nil, archiveErr == nil, "the copy has the file twice or not at all: %s after %v", mutation[0], delay)
+			}
+		}
+	})
+}
+
+// pipeResponse blocks a handler until its body is read.
+type pipeResponse struct {
+	http.ResponseWriter
+	body *io.PipeWriter
+}
+
+func (r pipeResponse) Write(data []byte) (int, error) { return r.body.Write(data) }
+
+func TestDownloadsThatFeedUploadsDoNotDeadlock(t *testing.T) {
+	runWithTwoServers(t, func(t *testing.T, _ *simcluster.Cluster, _, s *testServer) {
+		const copyCount = 2 * maxTransferCount
+		contents := strings.Repeat("x", 4*minReadAheadBytes)
+		s.requireStatus(http.StatusCreated, "PUT", "/source", contents)
+		var bodies []io.Reader
+		for range copyCount {
+			reader, writer := io.Pipe()
+			defer reader.Close()
+			bodies = append(bodies, reader)
+			request := s.newRequest("GET", "/source", nil)
+			go func() {
+				defer writer.Close()
+				s.handler.ServeHTTP(pipeResponse{httptest.NewRecorder(), writer}, request)
+			}()
+			time.Sleep(10 * time.Millisecond)
+		}
+		// The last downloads feed the first uploads.
+		var statuses []<-chan int
+		for index := range copyCount {
+			statuses = append(statuses, s.startRequest("PUT", "/"+strings.Repeat("c", index+1), bodies[copyCount-1-index]))
+		}
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		for index, status := range statuses {
+			require.Len(t, status, 1, "upload %d has no response", index)
+			require.Equal(t, http.StatusCreated, <-status)
+			s.requireContent("/"+strings.Repeat("c", index+1), contents)
+		}
+	})
+}
