@@ -174,7 +174,8 @@ func newBackupConfirmCommand(app *application) *cobra.Command {
 		Use:   "confirm VOLUME [--yes]",
 		Short: "List the devices of a restored volume, and admit them",
 		Long: `A backup holds the members who were revoked after it was made, so a restored volume admits no member.
-Confirm lists the devices. Repeat each 'member revoke' that is newer than the backup, then pass --yes.`,
+Nor does any volume after 'cluster force-rejoin' has recovered the cluster group from a minority.
+Confirm lists the devices. Repeat each 'member revoke' that the list lacks, then pass --yes.`,
 		Example: "  blindfs backup confirm legal\n  blindfs backup confirm legal --yes",
 		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {

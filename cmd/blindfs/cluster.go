@@ -149,7 +149,8 @@ func newForceRejoinCommand(app *application) *cobra.Command {
 		Long: `After all metadata servers have restarted, each waits for all the others before it votes. Force-rejoin
 makes the servers at the given addresses go on without the lost ones. Changes that only the lost
 servers had stored are lost. Give the address of every metadata server that runs. If a majority is
-lost, first start its replacements on empty data directories, and give their addresses too.`,
+lost, first start its replacements on empty data directories, and give their addresses too. Afterwards,
+run 'blindfs fsck', and 'blindfs backup confirm' for each volume.`,
 		Example: `  blindfs cluster force-rejoin --lost meta-3 a:7000 b:7000
   blindfs cluster force-rejoin --lost meta-2,meta-3 a:7000 b:7000 c:7000`,
 		Args: cobra.MinimumNArgs(1),

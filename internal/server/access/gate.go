@@ -40,8 +40,14 @@ const (
 // Source answers a wire.ReadAccessRequest.
 type Source func(context.Context, *wire.ReadAccessRequest) (*wire.ReadAccessResponse, error)
 
+// RevocationCheck reports, without a quorum, whether the administrator name is known to be revoked.
+type RevocationCheck func(ctx context.Context, name, methodName string) (bool, error)
+
 // Gate is the rpc.Authorizer of one server. It is safe for concurrent use.
 type Gate struct {
+	// IsRevoked, if set before the server serves, decides the requests of ScopeRescue while the gate has no lease.
+	IsRevoked RevocationCheck
+
 	server    *rpc.Server
 	source    Source
 	logger    *slog.Logger
@@ -101,10 +107,28 @@ func (g *Gate) CheckRequest(caller rpc.Peer, methodName string, request rpc.Mess
 		return nil, errcode.New(errcode.PermissionDenied, "method %s has no access rule", methodName)
 	}
 	requirement := r.getRequirement(request)
-	if isDecided, err := g.checkRequirement(caller, requirement, nil); isDecided {
+	switch isDecided, err := g.checkRequirement(caller, requirement, nil); {
+	case !isDecided:
+		return g.deferDecision(caller, requirement), nil
+	case err == nil && requirement.Scope == ScopeRescue && g.IsRevoked != nil && g.hasLeaseEnded():
+		return g.deferRevocationCheck(caller.Name, methodName), nil
+	default:
 		return nil, err
 	}
-	return g.deferDecision(caller, requirement), nil
+}
+
+func (g *Gate) deferRevocationCheck(name, methodName string) func(context.Context) error {
+	return func(ctx context.Context) error {
+		isRevoked, err := g.IsRevoked(ctx, name, methodName)
+		if isRevoked {
+			return newRevokedError(name)
+		}
+		return err
+	}
+}
+
+func newRevokedError(name string) error {
+	return errcode.New(errcode.PermissionDenied, "the certificate of administrator %q is revoked", name)
 }
 
 // deferDecision is a function of its own, so that the closure's variables are allocated only on a miss.
@@ -154,7 +178,7 @@ func (g *Gate) checkRequirement(caller rpc.Peer, r Requirement, answer *wire.Rea
 	case r.Scope == ScopeNone || caller.IsMember && r.Scope <= ScopeCluster:
 		return true, errcode.New(errcode.PermissionDenied, "the request is for administrators of the cluster only")
 	case !caller.IsMember && containsKey(&g.revokedAdministrators, caller.Name):
-		return true, errcode.New(errcode.PermissionDenied, "the certificate of administrator %q is revoked", caller.Name)
+		return true, newRevokedError(caller.Name)
 	case r.Scope == ScopeRescue:
 		return true, nil
 	}

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -49,6 +50,21 @@ func (g *Group) getNextCommittedEntry() *raftpb.Entry {
 		return nil
 	}
 	return g.log.getSlot(g.appliedIndex + 1).entry
+}
+
+// ListUnappliedCommands returns the commands of the log that have not applied. Some may never be committed. The caller
+// must not modify them.
+func (g *Group) ListUnappliedCommands() (commands [][]byte) {
+	g.mutex.Lock()
+	entries, _ := g.log.Entries(g.appliedIndex+1, g.log.getLastIndex()+1, math.MaxUint64) // The range is always in the log.
+	g.mutex.Unlock()
+	for _, entry := range entries {
+		var batch wire.CommandBatch
+		if batch.UnmarshalVTUnsafe(entry.Data) == nil {
+			commands = append(commands, batch.Commands...)
+		}
+	}
+	return commands
 }
 
 func (g *Group) isApplyQueueFull() bool {

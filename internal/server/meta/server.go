@@ -197,6 +197,8 @@ func (s *Server) newStateMachine(group uint32) consensus.StateMachine {
 func (s *Server) registerServices() {
 	config := &s.config
 	s.gate = access.NewGate(s.rpcServer, cluster.NewAccessSource(s.node.Group(format.ClusterGroup)), config.Logger)
+	s.gate.IsRevoked = s.isAdministratorRevoked
+	wire.ListRevokedAdministrators.Handle(s.rpcServer, s.handleListRevokedAdministrators)
 	wire.RefreshMetaAccess.Handle(s.rpcServer, s.gate.HandleRefresh)
 	cluster.Register(s.rpcServer, s.node, cluster.Config{
 		ShardCount:          config.ShardCount,

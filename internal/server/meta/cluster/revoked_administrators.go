@@ -1,0 +1,29 @@
+package cluster
+
+import (
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// ListRevokedAdministrators needs no quorum. It includes the revocations that are only in the replica's log, as recent
+// ones are after a restart.
+func ListRevokedAdministrators(group *consensus.Group) (names []string, err error) {
+	// The log is read first, because a command may apply meanwhile.
+	for _, encoded := range group.ListUnappliedCommands() {
+		var command wire.ClusterCommand
+		if command.UnmarshalVTUnsafe(encoded) == nil && command.Member.GetRevokeAdministrator() != nil {
+			names = append(names, command.Member.RevokeAdministrator.Name)
+		}
+	}
+	err = group.ReadLocal(func(reader kv.Reader) error {
+		scanPrefix(reader, []byte{prefixAccessChange}, nil, func(_, value []byte) bool {
+			if change := wire.DecodeStored[wire.AccessChange](value); change.Volume == 0 {
+				names = append(names, change.Principals...)
+			}
+			return true
+		})
+		return nil
+	})
+	return names, err
+}

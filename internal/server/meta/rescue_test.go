@@ -1,0 +1,52 @@
+package meta_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+func TestRevokedAdministratorCannotForceRejoin(t *testing.T) {
+	for name, stop := range map[string]func(*simcluster.Node){"after a crash": (*simcluster.Node).Crash, "after a shutdown": (*simcluster.Node).Stop} {
+		t.Run(name, func(t *testing.T) {
+			simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+				admin := cluster.Dial("admin", nil)
+				pool := rpc.NewPool(cluster.Net.NewHost("revoked", rpc.Peer{Role: rpc.RoleClient, Name: "revoked"}))
+				defer pool.Close()
+				_, err := wire.GetConsensusStatus.Call(t.Context(), pool, cluster.Meta[0].GetAddress(), &wire.Empty{})
+				require.NoError(t, err)
+				_, err = metaclient.Call(t.Context(), admin.Meta(), format.ClusterGroup, wire.RevokeAdministrator, &wire.RevokeAdministratorRequest{Name: "revoked"})
+				require.NoError(t, err)
+				time.Sleep(time.Second)
+				for _, node := range cluster.Meta {
+					stop(node)
+				}
+				survivor, emptied := cluster.Meta[0], cluster.Meta[1]
+				emptied.Disk = vfs.NewCrashableMem()
+				survivor.Start()
+				emptied.Start()
+				time.Sleep(5 * time.Second)
+
+				_, err = wire.GetConsensusStatus.Call(t.Context(), pool, survivor.GetAddress(), &wire.Empty{})
+				require.ErrorIs(t, err, errcode.PermissionDenied)
+				request := &wire.ForceRejoinRequest{LostMembers: []string{emptied.Name, cluster.Meta[2].Name}}
+				for _, node := range cluster.Meta[:2] {
+					_, err = wire.ForceRejoin.Call(t.Context(), pool, node.GetAddress(), request)
+					require.ErrorIs(t, err, errcode.PermissionDenied, node.Name)
+					_, err = wire.ForceRejoin.Call(t.Context(), admin.Pool(), node.GetAddress(), request)
+					require.NoError(t, err, node.Name)
+				}
+				require.NoError(t, cluster.Dial("later", nil).CreateVolume(t.Context(), "later"))
+			})
+		})
+	}
+}
