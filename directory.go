@@ -141,9 +141,9 @@ func (v *Volume) Remove(ctx context.Context, path string) (err error) {
 }
 
 func (v *Volume) removePath(ctx context.Context, path string) error {
-	target, err := v.resolveExisting(ctx, path, keepSymlink)
-	if err != nil {
-		return err
+	ctx, target, err := v.resolveForChange(ctx, path)
+	if err != nil || !target.exists {
+		return cmp.Or(err, error(errcode.NotFound))
 	}
 	if err := target.checkNamed(); err != nil {
 		return err

@@ -3,6 +3,7 @@ package blindfs_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"strings"
@@ -23,6 +24,20 @@ func openDistantVolume(t *testing.T, cluster *simcluster.Cluster) *blindfs.Volum
 	require.NoError(t, volume.Mkdir(t.Context(), "/first", 0o755))
 	cluster.Net.SetHostFaults("distant", simnet.Faults{MinDelay: 10 * time.Millisecond, MaxDelay: 10 * time.Millisecond})
 	return volume
+}
+
+func runWithSimulatedVolume(t *testing.T, test func(*testing.T, *simcluster.Cluster, *blindfs.Volume)) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		volume := openSimulatedVolume(t, cluster, "near")
+		time.Sleep(10 * time.Second) // The cluster reaches its feature level.
+		test(t, cluster, volume)
+	})
+}
+
+func requireStat(t *testing.T, volume *blindfs.Volume, path string) fs.FileInfo {
+	info, err := volume.Stat(t.Context(), path)
+	require.NoError(t, err)
+	return info
 }
 
 func startCall(call func() error) <-chan error {
@@ -126,5 +141,67 @@ func TestRemoveAllOfTreeDeeperThanConditionLimit(t *testing.T) {
 		require.NoError(t, volume.WriteFile(ctx, path+"/file", nil, 0o644))
 		require.NoError(t, volume.RemoveAll(ctx, "/d"))
 		require.ErrorIs(t, getError(volume.Stat(ctx, "/d")), fs.ErrNotExist)
+	})
+}
+
+func TestConditionalRemovalSparesFileOfSwappedDirectory(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, near, distant := t.Context(), openSimulatedVolume(t, cluster, "near"), openDistantVolume(t, cluster)
+		removalCounts := map[bool]int{}
+		for delay := time.Duration(0); delay < 200*time.Millisecond; delay += 11 * time.Millisecond {
+			current, staged := fmt.Sprint("/current", delay), fmt.Sprint("/staged", delay)
+			for _, directory := range []string{current, staged} {
+				require.NoError(t, near.Mkdir(ctx, directory, 0o755))
+				require.NoError(t, near.WriteFile(ctx, directory+"/report", nil, 0o644))
+			}
+			expected := blindfs.Preconditions{current + "/report": requireStat(t, near, current+"/report")}
+			result := startCall(func() error { return distant.RemoveIfUnchanged(ctx, current+"/report", expected) })
+			time.Sleep(delay)
+			require.NoError(t, near.Rename(ctx, current, current+".old"))
+			require.NoError(t, near.Rename(ctx, staged, current))
+			isRemoved := getError(near.Stat(ctx, current+".old/report")) != nil
+			removalCounts[isRemoved]++
+			if err := <-result; isRemoved {
+				require.NoError(t, err)
+			} else {
+				require.ErrorIs(t, err, blindfs.ErrModified, current)
+			}
+			requireStat(t, near, current+"/report")
+		}
+		require.Len(t, removalCounts, 2, "both orders must occur")
+	})
+}
+
+// changingReader calls change before it reports the end of its data.
+type changingReader struct{ change func() }
+
+func (r changingReader) Read([]byte) (int, error) {
+	r.change()
+	return 0, io.EOF
+}
+
+func TestPutUsesPathAndModeAtTheEndOfTheUpload(t *testing.T) {
+	runWithSimulatedVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *blindfs.Volume) {
+		ctx := t.Context()
+		putDuring := func(path string, change func()) {
+			_, err := volume.Put(ctx, path, io.MultiReader(strings.NewReader("new"), changingReader{change}), blindfs.PutOptions{})
+			require.NoError(t, err)
+			require.EqualValues(t, len("new"), requireStat(t, volume, path).Size())
+		}
+		require.NoError(t, volume.Mkdir(ctx, "/current", 0o755))
+		require.NoError(t, volume.WriteFile(ctx, "/current/old", []byte("archived"), 0o644))
+		for _, name := range []string{"/old", "/missing"} {
+			putDuring("/current"+name, func() {
+				require.NoError(t, volume.Rename(ctx, "/current", name))
+				require.NoError(t, volume.Mkdir(ctx, "/current", 0o755))
+			})
+		}
+		require.EqualValues(t, len("archived"), requireStat(t, volume, "/old/old").Size())
+		require.ErrorIs(t, getError(volume.Stat(ctx, "/missing/missing")), fs.ErrNotExist)
+
+		putDuring("/secret", func() { require.NoError(t, volume.WriteFile(ctx, "/secret", nil, 0o640)) })
+		require.Equal(t, fs.FileMode(0o640), requireStat(t, volume, "/secret").Mode())
+		putDuring("/secret", func() { require.NoError(t, volume.Chmod(ctx, "/secret", 0o600)) })
+		require.Equal(t, fs.FileMode(0o600), requireStat(t, volume, "/secret").Mode())
 	})
 }

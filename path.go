@@ -36,6 +36,9 @@ type location struct {
 	requiresDirectory bool
 	// resolvedNames lead from the root to the entry, without symbolic links before the last one.
 	resolvedNames []string
+	// entries are all that the resolution read, in order and with symbolic links. The last is that of name, if name is set.
+	// They are also set if the resolution fails with NotFound or NotDirectory.
+	entries namespace.Ancestry
 }
 
 func isDotName(name string) bool { return name == "." || name == ".." }
@@ -94,7 +97,7 @@ func (v *Volume) resolveOrCreate(ctx context.Context, path string, policy symlin
 	for pathNameCount, symlinkCount := len(names), 0; len(names) > 0; {
 		directory := stack[len(stack)-1]
 		if !directory.Mode.IsDir() {
-			return location{}, errcode.NotDirectory
+			return location{entries: target.entries}, errcode.NotDirectory
 		}
 		if isDotName(names[0]) {
 			if names[0] == ".." {
@@ -108,7 +111,8 @@ func (v *Volume) resolveOrCreate(ctx context.Context, path string, policy symlin
 		if index := slices.IndexFunc(names, isDotName); index >= 0 {
 			batch = names[:index]
 		}
-		infos, err := v.tree.ResolveFrom(ctx, directory.ID, batch)
+		parent := directory.ID
+		infos, err := v.tree.ResolveFrom(ctx, parent, batch)
 		if errors.Is(err, errcode.NotFound) && newDirectory != nil && len(names)-len(infos) <= pathNameCount {
 			if len(infos) > 0 {
 				directory = infos[len(infos)-1]
@@ -116,6 +120,12 @@ func (v *Volume) resolveOrCreate(ctx context.Context, path string, policy symlin
 			var created []namespace.Info
 			created, err = v.createDirectories(ctx, directory, batch[len(infos):], *newDirectory)
 			infos = append(infos, created...)
+		}
+		for index, info := range infos {
+			target.entries, parent = append(target.entries, namespace.NewEntryCondition(parent, batch[index], info.ID)), info.ID
+		}
+		if errors.Is(err, errcode.NotFound) && len(infos) < len(batch) {
+			target.entries = append(target.entries, namespace.EntryCondition{Parent: parent, Name: batch[len(infos)]})
 		}
 		target.resolvedNames = append(target.resolvedNames[:len(stack)-1], batch...)
 		stack, names = append(stack, infos...), names[len(infos):]
@@ -125,7 +135,7 @@ func (v *Volume) resolveOrCreate(ctx context.Context, path string, policy symlin
 			return target, nil
 		}
 		if err != nil {
-			return location{}, err
+			return location{entries: target.entries}, err
 		}
 		target.parent, target.name = stack[len(stack)-2].ID, batch[len(infos)-1]
 
@@ -147,7 +157,7 @@ func (v *Volume) resolveOrCreate(ctx context.Context, path string, policy symlin
 
 	target.exists, target.info, target.resolvedNames = true, stack[len(stack)-1], target.resolvedNames[:len(stack)-1]
 	if target.requiresDirectory && !target.info.Mode.IsDir() {
-		return location{}, errcode.NotDirectory
+		return location{entries: target.entries}, errcode.NotDirectory
 	}
 	var err error
 	if len(stack) == 1 {
@@ -155,6 +165,9 @@ func (v *Volume) resolveOrCreate(ctx context.Context, path string, policy symlin
 	}
 	return target, err
 }
+
+// listAncestors returns the entries that lead to the parent of l, which has a name.
+func (l location) listAncestors() namespace.Ancestry { return l.entries[:len(l.entries)-1] }
 
 // checkNamed fails for a location whose entry cannot be removed or renamed.
 func (l location) checkNamed() error {

@@ -1,6 +1,7 @@
 package blindfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -37,6 +38,7 @@ func (v *Volume) withNameCheck(ctx context.Context, path string) context.Context
 
 func (v *Volume) changeIf(ctx context.Context, expected Preconditions, change func(context.Context) error) error {
 	var conditions []namespace.EntryCondition
+	var ancestry namespace.Ancestry
 	for path, info := range expected {
 		known, isKnown := info.(*fileInfo)
 		if info != nil && !isKnown {
@@ -49,13 +51,32 @@ func (v *Volume) changeIf(ctx context.Context, expected Preconditions, change fu
 		if target.exists != isKnown || isKnown && target.info.ID != known.info.ID {
 			return errcode.New(errcode.Conflict, "%q was created, replaced or removed", path)
 		}
-		condition := namespace.EntryCondition{Parent: target.parent, Name: target.name}
-		if isKnown {
+		if len(target.entries) == 0 { // The root has no entry.
+			continue
+		}
+		condition := target.entries[len(target.entries)-1]
+		if isKnown && target.name != "" {
 			condition.Expected = &known.info
 		}
-		if target.name != "" { // The root has no entry, nor has a path in a missing directory.
-			conditions = append(conditions, condition)
-		}
+		conditions, ancestry = append(conditions, condition), append(ancestry, target.entries...)
 	}
-	return v.tree.ChangeIf(ctx, conditions, change)
+	return v.tree.ChangeIf(ctx, conditions, func(ctx context.Context) error {
+		ctx, err := namespace.WithAncestry(ctx, ancestry)
+		if err != nil {
+			return err
+		}
+		return change(ctx)
+	})
+}
+
+// resolveForChange is resolve for the entry that a removal or rename changes. Under changeIf, it extends the
+// conditions to the path, and fails with Conflict if the path leads elsewhere than it did for them.
+func (v *Volume) resolveForChange(ctx context.Context, path string) (context.Context, location, error) {
+	target, err := v.resolve(ctx, path, keepSymlink)
+	ancestry := target.entries
+	if target.name != "" {
+		ancestry = target.listAncestors()
+	}
+	ctx, conflict := namespace.WithAncestry(ctx, ancestry)
+	return ctx, target, cmp.Or(conflict, err)
 }

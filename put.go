@@ -49,7 +49,7 @@ func (v *Volume) WriteFile(ctx context.Context, path string, data []byte, permis
 			return err
 		}
 		if !target.exists {
-			_, err = v.put(ctx, target, bytes.NewReader(data), PutOptions{NoReplace: true}, permissions)
+			_, err = v.put(ctx, putRequest{PutOptions{NoReplace: true}, path, followSymlink, permissions}, target, bytes.NewReader(data))
 		} else if err = checkRegular(target.info.Mode); err == nil {
 			if err = clearSetID(ctx, v.tree, target.info.ID, target.info.Mode); err == nil {
 				err = v.tree.Commit(v.withNameCheck(ctx, path), target.info.ID, replacement)
@@ -110,34 +110,30 @@ func buildReplacement(data []byte) (content.Batch, error) {
 // Put creates a file from reader, links it at path in one atomic step, and returns its size. If Put
 // fails or the process crashes, path is unchanged. Open handles and other hard links keep a replaced
 // file. Put buffers at most 40 MiB. If reader is an [*os.File], its holes are kept.
-func (v *Volume) Put(ctx context.Context, path string, reader io.Reader, options PutOptions) (_ int64, err error) {
-	defer wrapPathError(ctx, "put", path, &err)
+func (v *Volume) Put(ctx context.Context, path string, reader io.Reader, options PutOptions) (int64, error) {
 	policy := followSymlink
 	if options.NoReplace {
 		policy = keepSymlink
 	}
-	target, err := v.resolve(ctx, path, policy)
-	if err != nil {
-		return 0, err
-	}
-	return v.put(ctx, target, reader, options, defaultFileMode)
+	return v.putPath(ctx, putRequest{options, path, policy, defaultFileMode}, reader)
 }
 
-func (v *Volume) put(ctx context.Context, target location, reader io.Reader, options PutOptions, newPermissions fs.FileMode) (_ int64, err error) {
-	inode := newInode(0, newPermissions)
-	if target.exists && !options.NoReplace {
-		inode = namespace.NewInode{Mode: target.info.Mode &^ (fs.ModeSetuid | fs.ModeSetgid), UID: target.info.UID, GID: target.info.GID}
-		err = checkRegular(inode.Mode)
-	} else {
-		inode, err = v.prepareChild(ctx, target, inode)
-	}
+func (v *Volume) putPath(ctx context.Context, request putRequest, reader io.Reader) (_ int64, err error) {
+	defer wrapPathError(ctx, "put", request.path, &err)
+	target, err := v.resolve(ctx, request.path, request.policy)
 	if err != nil {
 		return 0, err
 	}
-	if options.Mode != 0 {
-		inode.Mode = options.Mode & permissionBits
+	return v.put(ctx, request, target, reader)
+}
+
+func (v *Volume) put(ctx context.Context, request putRequest, target location, reader io.Reader) (_ int64, err error) {
+	inode, err := v.describePut(ctx, request, target)
+	if err != nil {
+		return 0, err
 	}
 
+	options := request.PutOptions
 	source := sparse.NewReader(reader, content.ChunkSize)
 	first, err := source.ReadChunk(nil)
 	if err != nil {
@@ -148,7 +144,11 @@ func (v *Volume) put(ctx context.Context, target location, reader io.Reader, opt
 		inode.Data = first.Data
 	}
 	if isInline && !target.exists && options.ModTime.IsZero() && len(options.ExtendedAttributes) == 0 {
-		if _, err := v.tree.Create(ctx, target.parent, target.name, inode); options.NoReplace || !errors.Is(err, errcode.Exists) {
+		err := v.tree.ChangeWithin(ctx, target.listAncestors(), func(ctx context.Context) error {
+			_, err := v.tree.Create(ctx, target.parent, target.name, inode)
+			return err
+		})
+		if !errors.Is(err, errcode.Conflict) && (options.NoReplace || !errors.Is(err, errcode.Exists)) {
 			return size, err
 		}
 	}
@@ -172,8 +172,7 @@ func (v *Volume) put(ctx context.Context, target location, reader io.Reader, opt
 	if err != nil {
 		return 0, explainLostUpload(downgradeUnknownOutcome(err))
 	}
-	_, err = v.tree.Link(ctx, info.ID, target.parent, target.name, !options.NoReplace)
-	return size, explainLostUpload(err)
+	return size, explainLostUpload(v.linkUpload(ctx, request, target, info.ID, inode))
 }
 
 // explainLostUpload names the cause for which a file without a name is deleted.

@@ -1,6 +1,7 @@
 package blindfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -115,11 +116,11 @@ func (v *Volume) RenameNoReplace(ctx context.Context, oldPath, newPath string) (
 }
 
 func (v *Volume) rename(ctx context.Context, oldPath, newPath string, flags namespace.RenameFlags) error {
-	source, err := v.resolveExisting(ctx, oldPath, keepSymlink)
-	if err != nil {
-		return err
+	ctx, source, err := v.resolveForChange(ctx, oldPath)
+	if err != nil || !source.exists {
+		return cmp.Or(err, error(errcode.NotFound))
 	}
-	target, err := v.resolve(ctx, newPath, keepSymlink)
+	ctx, target, err := v.resolveForChange(ctx, newPath)
 	if err != nil {
 		return err
 	}

@@ -97,15 +97,11 @@ func isFileAt(path string, statOpened func() (fs.FileInfo, error)) bool {
 }
 
 func (o backupOutput) publishFile(partialPath string) error {
-	if !o.replaces {
-		// Another program can have taken the name meanwhile. Unlike a hard link, O_EXCL works on every file system.
-		placeholder, err := os.OpenFile(o.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-		if err != nil {
-			return err
-		}
-		placeholder.Close()
+	rename := atomicfile.RenameNoReplace // Another program can have taken the name meanwhile.
+	if o.replaces {
+		rename = os.Rename
 	}
-	if err := os.Rename(partialPath, o.path); err != nil {
+	if err := rename(partialPath, o.path); err != nil {
 		return err
 	}
 	return atomicfile.SyncDirectory(filepath.Dir(o.path))

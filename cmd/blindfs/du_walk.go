@@ -25,6 +25,8 @@ type usageNode struct {
 	usage    usageReport
 	children []*usageNode
 	err      error
+	// volumeErr is set if err comes from the deletion of the whole snapshot or volume.
+	volumeErr error
 }
 
 // usageWalk lists directories in any order, and adds them up in the order of their names.
@@ -81,6 +83,9 @@ func (w *usageWalk) listNode(ctx context.Context, node *usageNode, directory fs.
 	if pathError, ok := errors.AsType[*fs.PathError](err); ok {
 		pathError.Path = node.path
 	}
+	if errors.Is(err, blindfs.ErrFileDeleted) {
+		_, node.volumeErr = w.volume.Lstat(ctx, "/")
+	}
 	node.err = err
 	for _, entry := range entries {
 		info, _ := entry.Info() // A listing includes it.
@@ -106,7 +111,7 @@ func (w *usageWalk) sumNode(node *usageNode) (usageReport, error) {
 	total.Path, total.RawPath = node.path, getRawName(node.path)
 	for _, child := range node.children {
 		usage, err := w.sumNode(child)
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, blindfs.ErrFileDeleted) {
+		if child.volumeErr == nil && (errors.Is(child.err, fs.ErrNotExist) || errors.Is(child.err, blindfs.ErrFileDeleted)) {
 			continue // The directory was removed after the listing of its parent.
 		} else if err != nil {
 			return total, err

@@ -48,6 +48,7 @@ func newGetCommand(app *application) *cobra.Command {
 				}
 				if !isDirectory || endsInSlash {
 					localPath = transfer.JoinPath(filepath.ToSlash(localPath), getEntryName(source.path))
+					options.IsNameAppended = true
 				}
 			}
 			return c.runTransfer(command, options, arguments[0], func(options transfer.Options) error {

@@ -3,10 +3,12 @@ package main
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"path"
 
 	"github.com/spf13/cobra"
 
+	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/frontend/transfer"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
@@ -30,15 +32,17 @@ func newMvCommand(app *application) *cobra.Command {
 			if len(sources) > 1 && !isDirectory {
 				return errcode.New(errcode.NotDirectory, "target %s of %d sources", target.path, len(sources))
 			}
+			movedPaths := map[string]bool{}
 			for _, argument := range sources {
-				err = errors.Join(err, moveFile(ctx, c, argument, target, isDirectory))
+				err = errors.Join(err, moveFile(ctx, c, argument, target, isDirectory, movedPaths))
 			}
 			return err
 		}),
 	}
 }
 
-func moveFile(ctx context.Context, c *sdkConnection, argument string, target location, isDirectory bool) error {
+// moveFile adds the destination to movedPaths, and refuses one that is there already.
+func moveFile(ctx context.Context, c *sdkConnection, argument string, target location, isDirectory bool, movedPaths map[string]bool) error {
 	source, err := c.openLocation(ctx, argument)
 	if err != nil {
 		return err
@@ -53,5 +57,31 @@ func moveFile(ctx context.Context, c *sdkConnection, argument string, target loc
 	if isDirectory {
 		target.path = transfer.JoinPath(target.path, path.Base(source.path))
 	}
-	return source.volume.Rename(ctx, source.path, target.path)
+	if movedPaths[target.path] {
+		return errcode.New(errcode.Exists, "%s would replace %s, which this command has just moved there", source.path, target.path)
+	}
+	if err = checkDifferentFiles(ctx, source, target.path); err == nil {
+		err = source.volume.Rename(ctx, source.path, target.path)
+	}
+	movedPaths[target.path] = err == nil || errors.Is(err, blindfs.ErrOutcomeUnknown)
+	return err
+}
+
+// checkDifferentFiles refuses to move a file onto one of its own names, which would do nothing, and a symbolic link
+// onto the file that it leads to, which would destroy that.
+func checkDifferentFiles(ctx context.Context, source location, targetPath string) error {
+	existing, err := source.volume.Lstat(ctx, targetPath)
+	for _, stat := range []func(context.Context, string) (fs.FileInfo, error){source.volume.Lstat, source.volume.Stat} {
+		var info fs.FileInfo
+		if err == nil {
+			info, err = stat(ctx, source.path)
+		}
+		if err == nil && blindfs.SameFile(info, existing) {
+			return errcode.New(errcode.InvalidArgument, "%s and %s are the same file", source.path, targetPath)
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, blindfs.ErrNotDirectory) || errors.Is(err, fs.ErrInvalid) {
+		return nil // A link may dangle or loop. Rename reports a path that is wrong.
+	}
+	return err
 }

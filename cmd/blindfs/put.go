@@ -107,6 +107,7 @@ func newPutCommand(app *application) *cobra.Command {
 			}
 			if isDirectory && (!info.IsDir() || strings.HasSuffix(target.path, "/")) {
 				target.path = transfer.JoinPath(target.path, getEntryName(filepath.ToSlash(localPath)))
+				options.IsNameAppended = true
 			}
 			return c.runTransfer(command, options, arguments[1], func(options transfer.Options) error {
 				return transfer.Put(ctx, target.volume, localPath, target.path, options)

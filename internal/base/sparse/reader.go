@@ -7,15 +7,9 @@ package sparse
 import (
 	"bytes"
 	"io"
-	"io/fs"
 	"math"
+	"os"
 )
-
-// seekableFile is implemented by *os.File and by types that embed it.
-type seekableFile interface {
-	fs.File
-	io.Seeker
-}
 
 // Chunk is a run of data. The bytes between two chunks are a hole.
 type Chunk struct {
@@ -31,20 +25,19 @@ type Reader struct {
 	source    io.Reader
 	chunkSize int64
 	offset    int64
-	// file is source, if that is a regular file. start is its position at offset 0.
-	file  seekableFile
-	start int64
+	// skipHole is nil if source has no holes.
+	skipHole func() (Run, error)
 }
 
-// NewReader returns a Reader that starts at the current position of source.
+// NewReader returns a Reader that starts at the current position of source. Only an *os.File or a HoleSkipper has
+// holes: io.Seeker does not define SEEK_DATA, and a type that embeds a file may read other bytes than the file has.
 func NewReader(source io.Reader, chunkSize int64) *Reader {
 	reader := &Reader{source: source, chunkSize: chunkSize}
-	if file, ok := source.(seekableFile); ok {
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-			if start, err := file.Seek(0, io.SeekCurrent); err == nil {
-				reader.file, reader.start = file, start
-			}
-		}
+	switch source := source.(type) {
+	case *os.File:
+		reader.skipHole = func() (Run, error) { return SkipFileHole(source) }
+	case HoleSkipper:
+		reader.skipHole = source.SkipHole
 	}
 	return reader
 }
@@ -52,12 +45,12 @@ func NewReader(source io.Reader, chunkSize int64) *Reader {
 // ReadChunk reads the next chunk into buffer, or into a new one if that is too small.
 func (r *Reader) ReadChunk(buffer []byte) (Chunk, error) {
 	dataSize := int64(math.MaxInt64)
-	if r.file != nil {
-		dataStart, dataEnd := findData(r.file, r.start+r.offset)
-		if _, err := r.file.Seek(dataStart, io.SeekStart); err != nil {
+	if r.skipHole != nil {
+		run, err := r.skipHole()
+		if err != nil {
 			return Chunk{}, err
 		}
-		r.offset, dataSize = dataStart-r.start, dataEnd-dataStart
+		r.offset, dataSize = r.offset+run.HoleSize, run.DataSize
 	}
 	limit := min(dataSize, r.chunkSize-r.offset%r.chunkSize)
 

@@ -3,6 +3,7 @@ package namespace
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -10,34 +11,86 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// Ancestry is the entries through which a recursive operation has reached an inode, outermost first. A walk
-// descends by ID, so without them it would also change a directory that has been moved out of its tree.
+// maxAncestryAttempts bounds the repeats of a change that conflicts although its Ancestry holds.
+const maxAncestryAttempts = 16
+
+// Ancestry is the entries through which a path or a walk has reached an inode, outermost first. A change names
+// directories by ID, so without them it would follow one that has been moved away. A request has room for the
+// innermost wire.MaxEntryConditions.
 type Ancestry []EntryCondition
 
-// AppendEntry returns a copy of a that ends in an entry of parent. It keeps the innermost wire.MaxEntryConditions.
-func (a Ancestry) AppendEntry(parent format.FileID, name string, id format.FileID) Ancestry {
-	kept := a[max(0, len(a)+1-wire.MaxEntryConditions):]
-	return append(slices.Clip(kept), EntryCondition{Parent: parent, Name: name, Expected: &Info{ID: id}})
+// NewEntryCondition returns the condition that an entry of parent has the inode id, whatever its contents.
+func NewEntryCondition(parent format.FileID, name string, id format.FileID) EntryCondition {
+	return EntryCondition{Parent: parent, Name: name, Expected: &Info{ID: id, Mode: fs.ModeIrregular}}
 }
 
-// ChangeWithin is ChangeIf for entries alone, so it freezes no file.
+// AppendEntry returns a copy of a that ends in NewEntryCondition.
+func (a Ancestry) AppendEntry(parent format.FileID, name string, id format.FileID) Ancestry {
+	return append(slices.Clip(a.selectInnermost()), NewEntryCondition(parent, name, id))
+}
+
+func (a Ancestry) selectInnermost() Ancestry { return a[max(0, len(a)-wire.MaxEntryConditions):] }
+
+// ChangeWithin is ChangeIf for entries alone, so it freezes no file. It repeats change after a conflict of another kind.
 func (t *Tree) ChangeWithin(ctx context.Context, ancestry Ancestry, change func(context.Context) error) error {
-	if len(ancestry) == 0 {
+	if ancestry = ancestry.selectInnermost(); len(ancestry) == 0 {
 		return change(ctx)
 	}
 	if isSupported, err := t.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel1); err != nil {
 		return err
-	} else if isSupported {
-		return change(context.WithValue(ctx, conditionKey{}, conditionSet{conditions: ancestry}))
+	} else if !isSupported { // A server of the first release would ignore the conditions.
+		if err := t.checkAncestry(ctx, ancestry); err != nil {
+			return err
+		}
+		return change(ctx)
 	}
-	// A server of the first release would ignore the conditions.
-	for _, entry := range ancestry {
-		info, err := t.Lookup(ctx, entry.Parent, entry.Name)
-		if errors.Is(err, errcode.NotFound) || err == nil && info.ID != entry.Expected.ID {
-			return errcode.New(errcode.Conflict, "%q was moved or removed", entry.Name)
-		} else if err != nil {
+	for attemptCount := 1; ; attemptCount++ {
+		err := change(context.WithValue(ctx, conditionKey{}, conditionSet{conditions: ancestry}))
+		if !errors.Is(err, errcode.Conflict) || attemptCount == maxAncestryAttempts {
+			return err
+		}
+		if err := t.checkAncestry(ctx, ancestry); err != nil {
 			return err
 		}
 	}
-	return change(ctx)
+}
+
+func (t *Tree) checkAncestry(ctx context.Context, ancestry Ancestry) error {
+	for _, entry := range slices.Backward(ancestry) {
+		info, err := t.Lookup(ctx, entry.Parent, entry.Name)
+		if err != nil && !errors.Is(err, errcode.NotFound) && !errors.Is(err, errcode.FileDeleted) {
+			return err
+		}
+		if (err == nil) != (entry.Expected != nil) || err == nil && (info.ID != entry.Expected.ID || entry.ChangeIndex != 0 && info.ChangeIndex != entry.ChangeIndex) {
+			return newChangedEntryError(entry)
+		}
+	}
+	return nil
+}
+
+func newChangedEntryError(entry EntryCondition) error {
+	return errcode.New(errcode.Conflict, "%q was moved, removed or changed", entry.Name)
+}
+
+// WithAncestry adds ancestry to the conditions of an enclosing ChangeIf, if there is one. It fails with Conflict if
+// it contradicts them, so a path that is resolved again leads to the same entry.
+func WithAncestry(ctx context.Context, ancestry Ancestry) (context.Context, error) {
+	set, isConditional := ctx.Value(conditionKey{}).(conditionSet)
+	if !isConditional {
+		return ctx, nil
+	}
+	set.ancestors = slices.Clip(set.ancestors)
+	children := map[entryName]*Info{}
+	for _, entry := range slices.Concat(set.conditions, set.ancestors) {
+		children[entryName{entry.Parent, entry.Name}] = entry.Expected
+	}
+	for _, entry := range slices.Backward(ancestry) {
+		name := entryName{entry.Parent, entry.Name}
+		if child, isKnown := children[name]; !isKnown {
+			children[name], set.ancestors = entry.Expected, append(set.ancestors, entry)
+		} else if (child == nil) != (entry.Expected == nil) || child != nil && child.ID != entry.Expected.ID {
+			return nil, newChangedEntryError(entry)
+		}
+	}
+	return context.WithValue(ctx, conditionKey{}, set), nil
 }

@@ -7,6 +7,7 @@ package namespace
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/client/seal"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -20,12 +21,16 @@ type EntryCondition struct {
 	Name   string
 	// Expected is nil if the entry must not exist.
 	Expected *Info
+	// ChangeIndex, if not 0, is the one that the inode must have. Servers check it from format.FeatureLevel2 on.
+	ChangeIndex uint64
 }
 
 // conditionSet is the context value under conditionKey. Its files were frozen by sessionID, which is 0 if it froze none.
 type conditionSet struct {
 	conditions []EntryCondition
 	sessionID  uint64
+	// ancestors are from WithAncestry. They take the room in a request that conditions leave.
+	ancestors []EntryCondition
 }
 
 type conditionKey struct{}
@@ -58,7 +63,7 @@ func (t *Tree) ChangeIf(ctx context.Context, conditions []EntryCondition, change
 			}
 		}
 	}
-	return change(context.WithValue(ctx, conditionKey{}, conditionSet{conditions, sessionID}))
+	return change(context.WithValue(ctx, conditionKey{}, conditionSet{conditions: conditions, sessionID: sessionID}))
 }
 
 func (t *Tree) checkPlaintextUnchanged(ctx context.Context, expected *Info) error {
@@ -75,7 +80,8 @@ func (t *Tree) addConditions(ctx context.Context, keys *seal.Keys, request *wire
 	if set.sessionID != 0 && set.sessionID != request.Operation.Session {
 		return errcode.New(errcode.LockLost, "session %d expired after it checked the conditions", set.sessionID)
 	}
-	for _, condition := range set.conditions {
+	ancestorCount := min(len(set.ancestors), max(0, wire.MaxEntryConditions-len(set.conditions)))
+	for _, condition := range slices.Concat(set.conditions, set.ancestors[:ancestorCount]) {
 		key, err := t.buildChangeKey(ctx, keys, entryName{condition.Parent, condition.Name})
 		if err != nil {
 			return err
@@ -83,6 +89,13 @@ func (t *Tree) addConditions(ctx context.Context, keys *seal.Keys, request *wire
 		encoded := &wire.EntryCondition{Key: key}
 		if condition.Expected != nil {
 			encoded.Child = condition.Expected.ID[:]
+		}
+		if condition.ChangeIndex != 0 {
+			if isSupported, err := t.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel2); err != nil {
+				return err
+			} else if isSupported {
+				encoded.ChangeIndex = condition.ChangeIndex
+			}
 		}
 		request.Conditions = append(request.Conditions, encoded)
 	}

@@ -22,3 +22,6 @@ func (c *Client) Session() *client.Client { return c.session }
 
 // DefaultVolume returns the volume that an empty name selects.
 func (c *Client) DefaultVolume() string { return c.defaultVolume }
+
+// ExtendVolume returns the sdkextension.Volume of a *blindfs.Volume. Package blindfs sets it, since it cannot import that package.
+var ExtendVolume func(volume any) any

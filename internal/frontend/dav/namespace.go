@@ -3,7 +3,6 @@ package dav
 import (
 	"cmp"
 	"errors"
-	"io"
 	"io/fs"
 	"maps"
 	"net/http"
@@ -222,9 +221,17 @@ func (e *exchange) checkOutside(name string, excluded fs.FileInfo) error {
 	if e.volume.snapshot != nil {
 		return nil // The source cannot change, although it has the IDs of live files.
 	}
-	// The first walk starts at what name resolves to, and the others at the directories on its path.
+	// The first walks start at what name resolves to, and the others at the directories on its path.
 	visited := map[format.FileID]bool{}
-	for start := name; ; start = path.Dir(start) {
+	resolved, err := e.resolvePath(name)
+	if err != nil {
+		return err
+	}
+	starts := []string{name, path.Dir(resolved)} // ".." does not lead from a file to its directory.
+	for start := name; start != "/"; starts = append(starts, start) {
+		start = path.Dir(start)
+	}
+	for _, start := range starts {
 		for ancestor := start; ; ancestor += "/.." {
 			info, err := e.volume.Stat(e.ctx, ancestor)
 			if isMissing(err) || err == nil && visited[getAttributes(info).ID] {
@@ -237,10 +244,8 @@ func (e *exchange) checkOutside(name string, excluded fs.FileInfo) error {
 			}
 			visited[getAttributes(info).ID] = true
 		}
-		if start == "/" {
-			return nil
-		}
 	}
+	return nil
 }
 
 // copyTree copies files, directories and symbolic links, with their dead properties.
@@ -291,7 +296,7 @@ func (e *exchange) copyFile(source, destination string, options blindfs.PutOptio
 		return err
 	}
 	defer snapshot.Close()
-	_, err = e.volume.Put(e.ctx, destination, io.NewSectionReader(&download{snapshot: snapshot}, 0, snapshot.Size()), options)
+	_, err = e.volume.Put(e.ctx, destination, newCopySource(e.volume.Volume, snapshot), options)
 	return err
 }
 

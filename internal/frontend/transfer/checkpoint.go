@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -85,15 +86,14 @@ func (c *checkpoint) close(isComplete bool) {
 
 // fileVersion differs after every change of a file. Its key is empty if no such version is known.
 type fileVersion struct {
-	key        string
-	size       int64
-	modifyTime time.Time
+	key  string
+	info fs.FileInfo
 	// isRecent is set if the file could change again and keep this version.
 	isRecent bool
 }
 
 func (c *copier) getVolumeVersion(ctx context.Context, path string) fileVersion {
-	info, err := c.volume.Stat(ctx, path)
+	info, err := c.volume.Lstat(ctx, path)
 	if err != nil {
 		return fileVersion{}
 	}
@@ -106,11 +106,19 @@ func (c *copier) getVolumeVersion(ctx context.Context, path string) fileVersion 
 		}
 		key += fmt.Sprintf(" %d %d %q", attributes.UID, attributes.GID, extended)
 	}
-	return fileVersion{key: key, size: info.Size(), modifyTime: info.ModTime()}
+	return fileVersion{key: key, info: info}
+}
+
+func getLocalVersion(_ context.Context, path string) fileVersion {
+	info, err := os.Lstat(path)
+	if err != nil {
+		return fileVersion{}
+	}
+	return newLocalVersion(info)
 }
 
 // copyUnlessFinished copies file unless the checkpoint lists it, and then records it.
-func (c *copier) copyUnlessFinished(ctx context.Context, file item) error {
+func (c *copier) copyUnlessFinished(ctx context.Context, file *item) error {
 	source := c.getSourceVersion(ctx, file.source)
 	if source.key == "" || source.isRecent {
 		return c.copyContent(ctx, file)
@@ -122,15 +130,17 @@ func (c *copier) copyUnlessFinished(ctx context.Context, file item) error {
 		if digest := computeDigest(source.key, c.getDestinationVersion(ctx, file.destination).key); c.checkpoint.finished[digest] {
 			c.checkpoint.addRecord(digest)
 			c.Progress.SkippedFileCount.Add(1)
+			file.info = source.info
 			return nil
 		}
 	}
-	if err := c.copyContent(ctx, file); err != nil {
+	isVersionReliable := c.source == fileSystem(c.volume) || writeBackPages(file.source) == nil
+	if err := c.copyContent(ctx, file); err != nil || !isVersionReliable || file.info.Mode() != source.info.Mode() {
 		return err
 	}
 	// A write to the copy before this call has replaced the modification time that it got from source.
 	copied := c.getDestinationVersion(ctx, file.destination)
-	if copied.key != "" && copied.size == source.size && copied.modifyTime.Equal(source.modifyTime) {
+	if copied.key != "" && copied.info.Size() == source.info.Size() && copied.info.ModTime().Equal(source.info.ModTime()) {
 		c.checkpoint.addRecord(computeDigest(source.key, copied.key))
 	}
 	return nil

@@ -10,6 +10,8 @@ import (
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/base/atomicfile"
+	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -17,14 +19,18 @@ const temporaryPattern = ".blindfs-get-*"
 
 // Get copies path in volume to localPath.
 func Get(ctx context.Context, volume *blindfs.Volume, path, localPath string, options Options) error {
-	if resolved, err := filepath.EvalSymlinks(localPath); err == nil {
-		localPath = resolved
+	followed, name := localPath, ""
+	if options.IsNameAppended {
+		followed, name = filepath.Split(localPath)
+	}
+	if resolved, err := filepath.EvalSymlinks(followed); err == nil {
+		localPath = filepath.Join(resolved, name)
 	}
 	return newDownloader(volume, options).run(ctx, path, localPath)
 }
 
 func newDownloader(volume *blindfs.Volume, options Options) *copier {
-	c := &copier{Options: options, volume: volume, source: volume, destination: localFileSystem{}, getInodeKey: getVolumeInodeKey}
+	c := &copier{Options: options, volume: volume, extension: sdkextension.ExtendVolume(volume), source: volume, destination: localFileSystem{}, getInodeKey: getVolumeInodeKey}
 	c.copyContent, c.getSourceVersion, c.getDestinationVersion = c.getFile, c.getVolumeVersion, getLocalVersion
 	c.getMode, c.syncDirectory = fs.FileInfo.Mode, atomicfile.SyncDirectory
 	c.newNameCheck = func(directory string) func(string) error {
@@ -40,23 +46,22 @@ func getVolumeInodeKey(info fs.FileInfo) any {
 	return nil
 }
 
-func (c *copier) getFile(ctx context.Context, file item) (err error) {
-	if existing, err := os.Stat(file.destination); err == nil && !existing.Mode().IsRegular() {
-		return c.getIntoSpecialFile(ctx, file)
+func (c *copier) getFile(ctx context.Context, file *item) (err error) {
+	if existing, err := os.Stat(file.destination); err == nil && !existing.Mode().IsRegular() && !file.replacesAnyFile {
+		return c.getIntoSpecialFile(ctx, *file)
+	} else if existing, err := os.Lstat(file.destination); err == nil && existing.IsDir() {
+		return errcode.New(errcode.IsDirectory, "%s, which is the destination of file %s", file.destination, file.source)
 	}
 	// Volume.Get resumes in a new session by itself, unless the file has changed.
 	for range maxAttemptCount - 1 {
 		if err = c.attemptGet(ctx, file); !errors.Is(err, blindfs.ErrSessionExpired) {
 			return err
 		}
-		if file.info, err = c.volume.Stat(ctx, file.source); err != nil {
-			return err
-		}
 	}
 	return c.attemptGet(ctx, file)
 }
 
-func (c *copier) attemptGet(ctx context.Context, file item) (err error) {
+func (c *copier) attemptGet(ctx context.Context, file *item) (err error) {
 	temporary, err := os.CreateTemp(filepath.Dir(file.destination), temporaryPattern)
 	if pathError, ok := errors.AsType[*fs.PathError](err); ok {
 		return &fs.PathError{Op: "create", Path: file.destination, Err: pathError.Err}
@@ -69,24 +74,28 @@ func (c *copier) attemptGet(ctx context.Context, file item) (err error) {
 		}
 	}()
 	writer := &sparseWriter{file: temporary, progress: c.Progress}
-	if _, err = c.volume.Get(ctx, file.source, writer); err == nil {
+	if file.info, err = c.extension.GetFile(ctx, file.source, writer); err == nil {
 		err = writer.extendOverLastHole()
 	}
 	// The contents are kept even if their attributes cannot be.
 	var attributeErr error
 	if err == nil {
-		attributeErr = errors.Join(c.copyOptionalAttributes(ctx, file, temporary.Name()),
-			c.copyTime(ctx, file, temporary.Name()), c.setMode(ctx, file, temporary.Name(), c.getFileMode(file)))
+		attributeErr = errors.Join(c.copyOptionalAttributes(ctx, *file, temporary.Name()),
+			c.copyTime(ctx, *file, temporary.Name()), c.setMode(ctx, *file, temporary.Name(), c.getFileMode(*file)))
 		// Without Sync, a power loss could leave zeros that a rerun skips as finished.
 		err = atomicfile.SyncFile(temporary)
 	}
 	if err := errors.Join(err, temporary.Close()); err != nil {
 		return err
 	}
+	return errors.Join(renameOver(temporary.Name(), file.destination), attributeErr)
+}
+
+func renameOver(temporaryPath, path string) error {
 	if isWindows {
-		_ = os.Chmod(file.destination, 0o600) // Windows does not replace a read-only file.
+		_ = os.Chmod(path, 0o600) // Windows does not replace a read-only file.
 	}
-	return errors.Join(os.Rename(temporary.Name(), file.destination), attributeErr)
+	return os.Rename(temporaryPath, path)
 }
 
 // getIntoSpecialFile writes to a device or pipe, which must not be replaced.

@@ -3,9 +3,10 @@
 package transfer
 
 import (
-	"context"
+	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"syscall"
 	"time"
 
@@ -19,14 +20,27 @@ func getLocalInodeKey(info fs.FileInfo) any {
 	return nil
 }
 
-func getLocalVersion(_ context.Context, path string) fileVersion {
-	var stat unix.Stat_t
-	if unix.Stat(path, &stat) != nil {
+// newLocalVersion returns no version for a file of a volume.
+func newLocalVersion(info fs.FileInfo) fileVersion {
+	stat, ok := info.Sys().(*syscall.Stat_t)
+	if !ok {
 		return fileVersion{}
 	}
-	return fileVersion{
-		key:  fmt.Sprint(stat.Dev, stat.Ino, stat.Size, stat.Mtim, stat.Ctim),
-		size: stat.Size, modifyTime: time.Unix(stat.Mtim.Unix()),
-		isRecent: time.Since(time.Unix(stat.Ctim.Unix())) < timestampGranularity,
+	changeTime := getChangeTime(stat)
+	key := fmt.Sprint(stat.Dev, stat.Ino, stat.Size, info.ModTime().UTC(), changeTime.UnixNano())
+	return fileVersion{key: key, info: info, isRecent: time.Since(changeTime) < timestampGranularity}
+}
+
+// writeBackPages makes the next store into a mapping of the file change its version. Only a store into a clean page does.
+func writeBackPages(path string) error {
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return err
 	}
+	defer file.Close()
+	// File.Sync would also flush the drive's cache on macOS. These errors come from read-only file systems.
+	if err := unix.Fsync(int(file.Fd())); !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EROFS) {
+		return err
+	}
+	return nil
 }

@@ -62,8 +62,6 @@ func (localFileSystem) Link(_ context.Context, oldPath, newPath string) error {
 	return os.Link(oldPath, newPath)
 }
 
-func (localFileSystem) Remove(_ context.Context, path string) error { return os.Remove(path) }
-
 func (localFileSystem) Chmod(_ context.Context, path string, mode fs.FileMode) error {
 	return os.Chmod(path, mode)
 }

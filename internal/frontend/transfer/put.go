@@ -8,6 +8,8 @@ import (
 	"os"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/base/sparse"
+	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
 )
 
 // maxAttemptCount bounds the copies of a file that keeps changing, or whose transfer keeps being interrupted.
@@ -15,23 +17,29 @@ const maxAttemptCount = 3
 
 // Put copies localPath to path in volume.
 func Put(ctx context.Context, volume *blindfs.Volume, localPath, path string, options Options) error {
-	c := &copier{Options: options, volume: volume, source: localFileSystem{}, destination: volume, getInodeKey: getLocalInodeKey}
+	return newUploader(volume, options).run(ctx, localPath, path)
+}
+
+func newUploader(volume *blindfs.Volume, options Options) *copier {
+	c := &copier{Options: options, volume: volume, extension: sdkextension.ExtendVolume(volume), source: localFileSystem{}, destination: volume, getInodeKey: getLocalInodeKey}
 	c.copyContent, c.getSourceVersion, c.getDestinationVersion = c.putFile, getLocalVersion, c.getVolumeVersion
 	c.getMode = getLocalPermissions
 	c.newNameCheck = func(string) func(string) error { return func(string) error { return nil } }
-	return c.run(ctx, localPath, path)
+	return c
 }
 
 // errSourceChanged means that a copy would mix two versions of a local file.
 var errSourceChanged = errors.New("the file changed while it was read; to copy it regardless, pass it as standard input")
 
-// sourceFile counts its reads, and fails at the end of a regular file that has changed since info. It
-// embeds the file, so that Volume.Put can find the holes.
+// sourceFile counts its reads, and fails at the end of a regular file that has changed since info.
 type sourceFile struct {
 	*os.File
 	info     fs.FileInfo
 	progress *Progress
 }
+
+// SkipHole implements sparse.HoleSkipper.
+func (f sourceFile) SkipHole() (sparse.Run, error) { return sparse.SkipFileHole(f.File) }
 
 func (f sourceFile) Read(buffer []byte) (int, error) {
 	byteCount, err := f.File.Read(buffer)
@@ -48,7 +56,7 @@ func (f sourceFile) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-func (c *copier) putFile(ctx context.Context, file item) (err error) {
+func (c *copier) putFile(ctx context.Context, file *item) (err error) {
 	for attempt, canRepeat := 0, true; attempt < maxAttemptCount && canRepeat; attempt++ {
 		canRepeat, err = c.attemptPut(ctx, file)
 	}
@@ -58,7 +66,7 @@ func (c *copier) putFile(ctx context.Context, file item) (err error) {
 	return err
 }
 
-func (c *copier) attemptPut(ctx context.Context, file item) (canRepeat bool, err error) {
+func (c *copier) attemptPut(ctx context.Context, file *item) (canRepeat bool, err error) {
 	source, err := os.Open(file.source)
 	if err != nil {
 		return false, err
@@ -67,13 +75,16 @@ func (c *copier) attemptPut(ctx context.Context, file item) (canRepeat bool, err
 	if file.info, err = source.Stat(); err != nil {
 		return false, err
 	}
-	reader := sourceFile{source, file.info, c.Progress}
+	reader, put := sourceFile{source, file.info, c.Progress}, c.volume.Put
+	if file.replacesAnyFile {
+		put = c.extension.ReplaceWithFile
+	}
 	if !file.info.Mode().IsRegular() {
-		_, err = c.volume.Put(ctx, file.destination, reader, blindfs.PutOptions{})
+		_, err = put(ctx, file.destination, reader, blindfs.PutOptions{})
 		return false, err
 	}
-	options := blindfs.PutOptions{Mode: c.getFileMode(file), ModTime: file.info.ModTime()}
-	switch _, err = c.volume.Put(ctx, file.destination, reader, options); {
+	options := blindfs.PutOptions{Mode: c.getFileMode(*file), ModTime: file.info.ModTime()}
+	switch _, err = put(ctx, file.destination, reader, options); {
 	case errors.Is(err, blindfs.ErrSessionExpired), errors.Is(err, blindfs.ErrUnavailable):
 		// The process may have been suspended. During an outage, the next attempt fails before it reads.
 		offset, _ := source.Seek(0, io.SeekCurrent)
@@ -83,5 +94,5 @@ func (c *copier) attemptPut(ctx context.Context, file item) (canRepeat bool, err
 	case options.Mode == 0: // Put takes this mode as unset.
 		err = c.volume.Chmod(ctx, file.destination, 0)
 	}
-	return false, errors.Join(err, checkTime(file), c.copyOptionalAttributes(ctx, file, file.destination))
+	return false, errors.Join(err, checkTime(*file), c.copyOptionalAttributes(ctx, *file, file.destination))
 }

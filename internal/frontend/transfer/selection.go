@@ -9,10 +9,33 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
+// translatePattern turns the shell's [!...] into the [^...] of path.Match. isSupported is false for a pattern with
+// [:class:], [=c=] or [.c.], whose characters path.Match would take literally.
+func translatePattern(pattern string) (_ string, isSupported bool) {
+	translated, isInClass := []byte(pattern), false
+	for index := 0; index < len(pattern); index++ {
+		next := pattern[index+1 : min(index+2, len(pattern))]
+		switch character := pattern[index]; {
+		case character == '\\':
+			index++
+		case character == '[' && isInClass && strings.ContainsAny(next, ":=.") && strings.Contains(pattern[index+2:], next+"]"):
+			return "", false
+		case character == '[' && !isInClass:
+			if isInClass = true; next == "!" {
+				translated[index+1] = '^'
+			}
+		case character == ']':
+			isInClass = false
+		}
+	}
+	return string(translated), true
+}
+
 func validatePatterns(patterns []string) error {
 	for _, pattern := range patterns {
-		if _, err := path.Match(pattern, ""); err != nil || strings.Trim(pattern, "/") == "" || strings.Contains(pattern, "**") {
-			return errcode.New(errcode.InvalidArgument, "exclusion %q is malformed, expected a name or path with *, ? and [...], and without **", pattern)
+		translated, isSupported := translatePattern(pattern)
+		if _, err := path.Match(translated, ""); err != nil || !isSupported || strings.Trim(pattern, "/") == "" || strings.Contains(pattern, "**") {
+			return errcode.New(errcode.InvalidArgument, "exclusion %q is malformed, expected a name or path with *, ? and [...], and without ** or [:class:]", pattern)
 		}
 	}
 	return nil
@@ -22,6 +45,7 @@ func validatePatterns(patterns []string) error {
 func (c *copier) isExcluded(source string, isDirectory bool) bool {
 	relative := "/" + strings.TrimPrefix(source, JoinPath(c.sourceRoot, ""))
 	return slices.ContainsFunc(c.Exclude, func(pattern string) bool {
+		pattern, _ = translatePattern(pattern)
 		pattern, needsDirectory := strings.CutSuffix(pattern, "/")
 		name := path.Base(relative)
 		if strings.Contains(pattern, "/") {

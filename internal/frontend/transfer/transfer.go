@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -25,6 +24,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -40,12 +40,15 @@ type Options struct {
 	// Recursive allows the source to be a directory. The destination then becomes its copy, and keeps
 	// the entries that the source lacks.
 	Recursive bool
+	// IsNameAppended means that the last name of the destination is the source's, and not the user's. A symbolic
+	// link there is not followed.
+	IsNameAppended bool
 	// Resume skips a file whose destination has the same size and modification time.
 	Resume bool
 	// CheckpointDirectory, if not empty, holds the record by which a recursive copy skips the files that
 	// an earlier run has finished and that have not changed on either side.
 	CheckpointDirectory string
-	// Exclude holds patterns of path.Match for entries to leave out. One with a slash matches the path below
+	// Exclude holds patterns of path.Match, in which [!...] is [^...], for entries to leave out. One with a slash matches the path below
 	// the source, and any other a name. One that ends in a slash matches only directories.
 	Exclude []string
 	// KeepOwners and KeepExtendedAttributes need Linux, and exclude Resume.
@@ -79,7 +82,6 @@ type fileSystem interface {
 	Mkdir(ctx context.Context, path string, permissions fs.FileMode) error
 	Symlink(ctx context.Context, target, path string) error
 	Link(ctx context.Context, oldPath, newPath string) error
-	Remove(ctx context.Context, path string) error
 	Chmod(ctx context.Context, path string, mode fs.FileMode) error
 	Chtimes(ctx context.Context, path string, accessTime, modifyTime time.Time) error
 	Get(ctx context.Context, path string, writer io.Writer) (int64, error)
@@ -94,11 +96,14 @@ type fileSystem interface {
 // item is a file or directory to copy.
 type item struct {
 	source, destination string
-	info                fs.FileInfo // of the source
+	// info describes the source. For a file that has been copied, it describes what the copy read.
+	info fs.FileInfo
+	// replacesAnyFile makes a file replace a link or special file at destination, and not be written through it.
+	replacesAnyFile bool
 }
 
 func (i item) getChild(name string) item {
-	return item{source: JoinPath(i.source, name), destination: JoinPath(i.destination, name)}
+	return item{source: JoinPath(i.source, name), destination: JoinPath(i.destination, name), replacesAnyFile: true}
 }
 
 func getWeight(entry item) int64 { return min(1+entry.info.Size()>>20, maxFileWeight) }
@@ -107,8 +112,9 @@ type copier struct {
 	Options
 	sourceRoot          string
 	volume              *blindfs.Volume
+	extension           sdkextension.Volume // of volume
 	source, destination fileSystem
-	copyContent         func(context.Context, item) error
+	copyContent         func(context.Context, *item) error
 	// getInodeKey returns a comparable identity of a source file that has several links, else nil.
 	getInodeKey func(fs.FileInfo) any
 
@@ -129,12 +135,6 @@ type copier struct {
 	symlinks    []item
 	directories []item
 	failures    failureList
-}
-
-// linkGroup is the names of one inode. The first is copied, and the others are linked to its copy.
-type linkGroup struct {
-	names    []item
-	isCopied bool
 }
 
 // run copies source, following it if it is a symbolic link.
@@ -160,7 +160,7 @@ func (c *copier) run(ctx context.Context, source, destination string) error {
 	if err != nil {
 		return err
 	}
-	root := item{source, destination, info}
+	root := item{source: source, destination: destination, info: info}
 	switch c.sourceRoot, c.weight = source, semaphore.NewWeighted(maxWeight); {
 	case info.IsDir() && !c.Recursive:
 		return errcode.New(errcode.IsDirectory, "%s; pass -r to copy it with its contents", source)
@@ -179,15 +179,21 @@ func (c *copier) run(ctx context.Context, source, destination string) error {
 
 func (c *copier) copyRoot(ctx context.Context, root item) error {
 	source, destination := root.source, root.destination
+	stat := c.destination.Stat
+	if c.IsNameAppended {
+		stat = c.destination.Lstat
+		existing, err := stat(ctx, destination)
+		root.replacesAnyFile = err == nil && existing.Mode().Type() == fs.ModeSymlink
+	}
 	if !root.info.IsDir() {
-		if err := c.copyFile(ctx, root); err != nil {
+		if err := c.copyFile(ctx, &root); err != nil {
 			return err
 		}
 		return c.syncDirectories(destination)
 	}
 	c.checkpoint = openCheckpoint(c.CheckpointDirectory, source, destination)
 	c.linkGroups = map[any]*linkGroup{}
-	err := c.runPhase(ctx, func(ctx context.Context) error { return c.copyDirectory(ctx, root, c.destination.Stat) })
+	err := c.runPhase(ctx, func(ctx context.Context) error { return c.copyDirectory(ctx, root, stat) })
 	if c.checkpoint != nil {
 		c.checkpoint.close(err == nil)
 	}
@@ -221,8 +227,7 @@ func (c *copier) startTask(ctx context.Context, weight int64, task func() error)
 
 func (c *copier) copyDirectory(ctx context.Context, directory item, stat func(context.Context, string) (fs.FileInfo, error)) error {
 	err := c.destination.Mkdir(ctx, directory.destination, 0o700)
-	isMerge := errors.Is(err, fs.ErrExist)
-	if isMerge {
+	if errors.Is(err, fs.ErrExist) {
 		var existing fs.FileInfo
 		if existing, err = stat(ctx, directory.destination); err == nil && !existing.IsDir() {
 			err = errcode.New(errcode.NotDirectory, "%s, which is the destination of directory %s", directory.destination, directory.source)
@@ -247,7 +252,7 @@ func (c *copier) copyDirectory(ctx context.Context, directory item, stat func(co
 		if err = checkName(entry.Name()); err != nil {
 			err = fmt.Errorf("skipped %s: %w", child.source, err)
 		} else if child.info, err = entry.Info(); err == nil {
-			err = c.copyEntry(ctx, child, isMerge)
+			err = c.copyEntry(ctx, child)
 		}
 		if err := c.failures.recordUnlessFatal(ctx, err); err != nil {
 			return err
@@ -260,7 +265,7 @@ func (c *copier) copyDirectory(ctx context.Context, directory item, stat func(co
 func JoinPath(directory, name string) string { return strings.TrimSuffix(directory, "/") + "/" + name }
 
 // copyEntry descends into a directory, starts the copy of a file, and queues a link.
-func (c *copier) copyEntry(ctx context.Context, entry item, isMerge bool) error {
+func (c *copier) copyEntry(ctx context.Context, entry item) error {
 	switch entry.info.Mode().Type() {
 	case 0:
 	case fs.ModeDir:
@@ -271,24 +276,16 @@ func (c *copier) copyEntry(ctx context.Context, entry item, isMerge bool) error 
 	default:
 		return fmt.Errorf("skipped %s, a special file with mode %v", entry.source, entry.info.Mode())
 	}
-	group := &linkGroup{names: []item{entry}}
+	group := &linkGroup{names: []*item{&entry}}
 	if key := c.getInodeKey(entry.info); key != nil {
 		if known, ok := c.linkGroups[key]; ok {
-			known.names = append(known.names, entry)
+			known.names = append(known.names, &entry)
 			return nil
 		}
 		c.linkGroups[key] = group
 	}
 	return c.startTask(ctx, getWeight(entry), func() error {
-		// A file within a tree replaces a link or special file, and is never written through it.
-		if isMerge {
-			if existing, err := c.destination.Lstat(ctx, entry.destination); err == nil && !existing.IsDir() && !existing.Mode().IsRegular() {
-				if err := c.destination.Remove(ctx, entry.destination); err != nil {
-					return err
-				}
-			}
-		}
-		err := c.copyFile(ctx, entry)
+		err := c.copyFile(ctx, &entry)
 		group.isCopied = err == nil
 		return err
 	})
@@ -296,10 +293,8 @@ func (c *copier) copyEntry(ctx context.Context, entry item, isMerge bool) error 
 
 func (c *copier) copyLinks(ctx context.Context) error {
 	for _, group := range c.linkGroups {
-		for _, link := range group.names[1:] {
-			if err := c.startTask(ctx, 1, func() error { return c.copyHardLink(ctx, group, link) }); err != nil {
-				return err
-			}
+		if err := c.copyLinkGroup(ctx, group); err != nil {
+			return err
 		}
 	}
 	for _, link := range c.symlinks {
@@ -344,7 +339,7 @@ func (c *copier) finishDirectories(ctx context.Context) error {
 	return nil
 }
 
-func (c *copier) copyFile(ctx context.Context, file item) error {
+func (c *copier) copyFile(ctx context.Context, file *item) error {
 	defer c.Progress.FileCount.Add(1)
 	if c.Resume {
 		existing, err := c.destination.Lstat(ctx, file.destination)
@@ -359,26 +354,15 @@ func (c *copier) copyFile(ctx context.Context, file item) error {
 	return c.copyContent(ctx, file)
 }
 
-func (c *copier) copyHardLink(ctx context.Context, group *linkGroup, link item) error {
-	first := group.names[0]
-	if !group.isCopied {
-		return fmt.Errorf("skipped %s, a hard link to %s", link.source, first.source)
-	}
-	if existing, err := c.destination.Lstat(ctx, link.destination); err == nil {
-		if copied, err := c.destination.Lstat(ctx, first.destination); err == nil && (os.SameFile(existing, copied) || blindfs.SameFile(existing, copied)) {
-			return nil
-		}
-	}
-	return c.replace(ctx, link.destination, func() error { return c.destination.Link(ctx, first.destination, link.destination) })
-}
-
 func (c *copier) copySymlink(ctx context.Context, link item) error {
 	target, err := c.source.Readlink(ctx, link.source)
 	if err != nil {
 		return err
 	}
 	if existing, err := c.destination.Readlink(ctx, link.destination); err != nil || existing != target {
-		if err := c.replace(ctx, link.destination, func() error { return c.createSymlink(ctx, target, link.destination) }); err != nil {
+		err := c.createOrReplace(ctx, link.destination, func(path string) error { return c.createSymlink(ctx, target, path) },
+			func() error { return c.extension.ReplaceWithSymlink(ctx, target, link.destination) })
+		if err != nil {
 			return err
 		}
 	} else if info, err := c.destination.Lstat(ctx, link.destination); err == nil && info.ModTime().Equal(link.info.ModTime()) {
@@ -396,19 +380,4 @@ func (c *copier) createSymlink(ctx context.Context, target, destination string) 
 		return fmt.Errorf("symbolic link %s to %s was not created: %w", destination, target, err)
 	}
 	return nil
-}
-
-// replace calls create, after removing a file that is in its way.
-func (c *copier) replace(ctx context.Context, destination string, create func() error) error {
-	err := create()
-	if !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	if existing, statErr := c.destination.Lstat(ctx, destination); statErr != nil || existing.IsDir() {
-		return err
-	}
-	if err := c.destination.Remove(ctx, destination); err != nil {
-		return err
-	}
-	return create()
 }

@@ -404,9 +404,11 @@ func (x *EntryValue) GetSealedName() []byte {
 
 // EntryCondition holds if an entry has this child or, if child is empty, does not exist.
 type EntryCondition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           *EntryKey              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Child         []byte                 `protobuf:"bytes,2,opt,name=child,proto3" json:"child,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   *EntryKey              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Child []byte                 `protobuf:"bytes,2,opt,name=child,proto3" json:"child,omitempty"`
+	// If not 0, the Inode.change_index that the child must have. It needs feature level 2.
+	ChangeIndex   uint64 `protobuf:"varint,3,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +455,13 @@ func (x *EntryCondition) GetChild() []byte {
 		return x.Child
 	}
 	return nil
+}
+
+func (x *EntryCondition) GetChangeIndex() uint64 {
+	if x != nil {
+		return x.ChangeIndex
+	}
+	return 0
 }
 
 // InodeView joins an inode with its records in other keys and shards.
@@ -2259,10 +2268,11 @@ const file_namespace_proto_rawDesc = "" +
 	"EntryValue\x12\x14\n" +
 	"\x05child\x18\x01 \x01(\fR\x05child\x12\x1f\n" +
 	"\vsealed_name\x18\x02 \x01(\fR\n" +
-	"sealedName\"K\n" +
+	"sealedName\"n\n" +
 	"\x0eEntryCondition\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12\x14\n" +
-	"\x05child\x18\x02 \x01(\fR\x05child\"\xd8\x02\n" +
+	"\x05child\x18\x02 \x01(\fR\x05child\x12!\n" +
+	"\fchange_index\x18\x03 \x01(\x04R\vchangeIndex\"\xd8\x02\n" +
 	"\tInodeView\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.blindfs.InodeR\x05inode\x12\x1f\n" +

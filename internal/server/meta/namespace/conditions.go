@@ -3,6 +3,7 @@ package namespace
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -27,6 +28,17 @@ func (t treeReader) checkConditions(conditions []*wire.EntryCondition) error {
 		if !bytes.Equal(child.GetFile(), condition.Child) {
 			return errcode.New(errcode.Conflict, "an entry of directory %x has child %x, expected %x", condition.Key.Parent, child.GetFile(), condition.Child)
 		}
+		if actual := child.GetInode().GetChangeIndex(); condition.ChangeIndex != 0 && actual != condition.ChangeIndex {
+			return errcode.New(errcode.Conflict, "inode %x has change index %d, expected %d", condition.Child, actual, condition.ChangeIndex)
+		}
 	}
 	return nil
+}
+
+// getRequiredLevel returns the feature level that conditions need.
+func getRequiredLevel(conditions []*wire.EntryCondition) uint32 {
+	if slices.ContainsFunc(conditions, func(condition *wire.EntryCondition) bool { return condition.ChangeIndex != 0 }) {
+		return format.FeatureLevel2
+	}
+	return format.FeatureLevel1
 }

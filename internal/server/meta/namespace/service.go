@@ -76,7 +76,7 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 		return nil, err
 	}
 	if len(request.Conditions) > 0 {
-		if err := s.features.RequireLevel(ctx, format.FeatureLevel1); err != nil {
+		if err := s.features.RequireLevel(ctx, getRequiredLevel(request.Conditions)); err != nil {
 			return nil, err
 		}
 	}

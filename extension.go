@@ -1,0 +1,70 @@
+package blindfs
+
+import (
+	"context"
+	"io"
+	"io/fs"
+
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/sdkclient"
+)
+
+func init() {
+	sdkclient.ExtendVolume = func(volume any) any { return volumeExtension{volume.(*Volume)} }
+}
+
+// volumeExtension implements sdkextension.Volume.
+type volumeExtension struct{ volume *Volume }
+
+func (e volumeExtension) GetFile(ctx context.Context, path string, writer io.Writer) (_ fs.FileInfo, err error) {
+	defer wrapPathError(ctx, "get", path, &err)
+	source, err := e.volume.resolveRegular(ctx, path)
+	if err == nil {
+		handle := e.volume.tree.Open(source.ID)
+		defer handle.Close()
+		_, err = pinAndCopy(ctx, e.volume.tree, source.ID, writer, 0)
+	}
+	return newFileInfo(path, source), err
+}
+
+func (e volumeExtension) ReplaceWithFile(ctx context.Context, path string, reader io.Reader, options PutOptions) (int64, error) {
+	return e.volume.putPath(ctx, putRequest{options, path, keepSymlink, defaultFileMode}, reader)
+}
+
+func (e volumeExtension) ReplaceWithLink(ctx context.Context, oldPath, path string) (err error) {
+	defer wrapLinkError(ctx, "link", oldPath, path, &err)
+	source, err := e.volume.resolveExisting(ctx, oldPath, keepSymlink)
+	if err != nil {
+		return err
+	}
+	target, err := e.volume.resolve(ctx, path, keepSymlink)
+	if err == nil {
+		_, err = e.volume.tree.Link(ctx, source.info.ID, target.parent, target.name, true)
+	}
+	return err
+}
+
+func (e volumeExtension) ReplaceWithSymlink(ctx context.Context, linkTarget, path string) (err error) {
+	defer wrapLinkError(ctx, "symlink", linkTarget, path, &err)
+	v, inode := e.volume, newInode(fs.ModeSymlink, fs.ModePerm)
+	inode.Target = linkTarget
+	target, err := v.resolve(ctx, path, keepSymlink)
+	if err == nil {
+		inode, err = v.inheritFromParent(ctx, target, inode)
+	}
+	if err != nil {
+		return err
+	}
+	info, handle, err := v.tree.CreateUnlinked(ctx, inode)
+	if err != nil {
+		return downgradeUnknownOutcome(err)
+	}
+	defer handle.Close()
+	_, err = v.tree.Link(ctx, info.ID, target.parent, target.name, true)
+	return err
+}
+
+func (volumeExtension) FindData(snapshot *Snapshot, offset int64) (start, end int64, err error) {
+	defer wrapPathError(snapshot.ctx, "seek", snapshot.path, &err)
+	return content.FindData(snapshot.ctx, snapshot.pinned, offset)
+}

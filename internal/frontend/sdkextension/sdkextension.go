@@ -1,0 +1,27 @@
+// Package sdkextension has the calls of a volume that the front ends need for a faithful copy, and that the SDK
+// does not export.
+package sdkextension
+
+import (
+	"context"
+	"io"
+	"io/fs"
+
+	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/sdkclient"
+)
+
+// Volume extends a blindfs.Volume. Each Replace method atomically takes path from any file but a directory, and
+// does not follow a symbolic link there.
+type Volume interface {
+	// GetFile is Get, and describes the file that it has copied.
+	GetFile(ctx context.Context, path string, writer io.Writer) (fs.FileInfo, error)
+	ReplaceWithFile(ctx context.Context, path string, reader io.Reader, options blindfs.PutOptions) (int64, error)
+	ReplaceWithLink(ctx context.Context, oldPath, path string) error
+	ReplaceWithSymlink(ctx context.Context, linkTarget, path string) error
+	// FindData returns the next run of stored blocks from offset on. The last run ends after the size of snapshot.
+	FindData(snapshot *blindfs.Snapshot, offset int64) (start, end int64, err error)
+}
+
+// ExtendVolume returns the extension of volume.
+func ExtendVolume(volume *blindfs.Volume) Volume { return sdkclient.ExtendVolume(volume).(Volume) }

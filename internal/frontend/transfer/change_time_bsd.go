@@ -1,0 +1,10 @@
+//go:build darwin || freebsd || netbsd
+
+package transfer
+
+import (
+	"syscall"
+	"time"
+)
+
+func getChangeTime(stat *syscall.Stat_t) time.Time { return time.Unix(stat.Ctimespec.Unix()) }
