@@ -35,6 +35,12 @@ const (
 	opcodeAccess   = 34
 )
 
+// The opcodes of the other requests that fileSystem.handle tells apart.
+const (
+	opcodeWrite = 16
+	opcodeFlush = 25
+)
+
 // activityMonitor counts the requests that have been handled.
 type activityMonitor struct {
 	requestCount atomic.Uint64

@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bytes"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,7 +23,12 @@ import (
 // hangTimeout only keeps a broken test from hanging. No assertion depends on it.
 const hangTimeout = 2 * time.Minute
 
-func TestMain(m *testing.M) { os.Exit(devclustertest.Run(m)) }
+func TestMain(m *testing.M) {
+	if path := os.Getenv(writerPathVariable); path != "" {
+		log.Fatalf("the buffered writer was not killed: %v", runBufferedWriter(path))
+	}
+	os.Exit(devclustertest.Run(m))
+}
 
 func startCluster(t *testing.T) *devcluster.Cluster {
 	return startClusterWithOptions(t, devcluster.Options{})

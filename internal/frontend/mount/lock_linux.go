@@ -159,6 +159,9 @@ func (f *fileSystem) waitForLock(ctx context.Context, interrupt <-chan struct{},
 }
 
 func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*lock.Conflict, error) {
+	if err := f.waitForExitRelease(ctx, lockOwnerKey{file.id, in.Owner}); err != nil {
+		return nil, err
+	}
 	change := decodeLock(file, in)
 	if change.IsFlock && change.Mode != lock.Unlocked {
 		change.ProcessID = f.findFlockHolder(in)
@@ -223,7 +226,9 @@ func (f *fileSystem) releaseLocks(file *node, uses ...lockUse) {
 // releaseProcessLocks ends the fcntl(2) locks of the process that closes a descriptor.
 func (f *fileSystem) releaseProcessLocks(in *fuse.FlushIn) {
 	file := f.nodes.get(in.NodeId)
-	f.releaseLocks(file, file.lockUses.remove(in.Fh, func(use lockUse) bool { return use.owner == in.LockOwner && !use.isFlock })...)
+	if uses := file.lockUses.remove(in.Fh, func(use lockUse) bool { return use.owner == in.LockOwner && !use.isFlock }); len(uses) > 0 {
+		f.releaseUnlessKilled(lockOwnerKey{file.id, in.LockOwner}, in.Pid, func() { f.releaseLocks(file, uses...) })
+	}
 }
 
 // releaseHandleLocks ends the flock(2) and OFD locks of an open file description.

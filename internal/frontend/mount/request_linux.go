@@ -56,12 +56,20 @@ func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, ha
 	ctx, cancel := context.WithCancel(f.lifetime)
 	defer cancel()
 	// The timer saves a fast request the cost of a goroutine.
-	callerID := header.Pid
+	callerID, isFlush := header.Pid, header.Opcode == opcodeFlush
 	watchdog := time.AfterFunc(killPollInterval, func() {
-		waitUntilKilled(ctx, interrupt, callerID)
+		if !isFlush || !isProcessKilled(callerID) { // The kernel interrupts no request of an exiting process.
+			waitUntilKilled(ctx, interrupt, callerID)
+		}
 		cancel()
 	})
 	defer watchdog.Stop()
+	if header.Opcode == opcodeRead || header.Opcode == opcodeWrite {
+		if f.transferSlots.Acquire(ctx, 1) != nil {
+			return fuse.EIO
+		}
+		defer f.transferSlots.Release(1)
+	}
 
 	target := f.nodes.get(header.NodeId)
 	if header.Opcode != opcodeLookup {
@@ -97,6 +105,19 @@ func waitUntilKilled(ctx context.Context, interrupt <-chan struct{}, threadID ui
 // that terminates the process without a core dump.
 func isBeingKilled(threadID uint32) bool {
 	return readStatusField(threadID, "SigPnd", 16)&(1<<(syscall.SIGKILL-1)) != 0
+}
+
+// isProcessKilled reports whether a thread's process has been sent a signal that terminates it. Unlike the thread's
+// SIGKILL, that signal stays pending while the process exits.
+func isProcessKilled(threadID uint32) bool {
+	signals := readStatusField(threadID, "ShdPnd", 16)
+	for _, name := range []string{"SigBlk", "SigIgn", "SigCgt"} {
+		signals &^= readStatusField(threadID, name, 16)
+	}
+	for _, harmless := range []syscall.Signal{syscall.SIGCHLD, syscall.SIGCONT, syscall.SIGSTOP, syscall.SIGTSTP, syscall.SIGTTIN, syscall.SIGTTOU, syscall.SIGURG, syscall.SIGWINCH} {
+		signals &^= 1 << (harmless - 1)
+	}
+	return signals != 0
 }
 
 // readStatusField returns a number from /proc/THREAD/status, or 0 if the thread is not visible.

@@ -33,6 +33,8 @@ const (
 )
 
 // requestLoop passes the kernel's requests to go-fuse. The worker that reads a request also answers it, which saves a wakeup.
+// One worker always reads, or no caller could be killed: that takes an INTERRUPT and a FLUSH, which can be behind any
+// request. The kernel bounds the workers, with one request per blocked thread and maxBackgroundRequests.
 type requestLoop struct {
 	protocol *fuse.ProtocolServer
 	device   *fuseDevice
@@ -45,9 +47,7 @@ type requestLoop struct {
 }
 
 func newRequestLoop(device *fuseDevice, handler fuse.RawFileSystem, options *fuse.MountOptions, buffers *bufferPool, logger *slog.Logger, cancelRequests func()) *requestLoop {
-	l := &requestLoop{protocol: fuse.NewProtocolServer(handler, options), device: device, buffers: buffers, logger: logger, cancelRequests: cancelRequests}
-	l.workers.SetLimit(maxRequestMemory / options.MaxWrite)
-	return l
+	return &requestLoop{protocol: fuse.NewProtocolServer(handler, options), device: device, buffers: buffers, logger: logger, cancelRequests: cancelRequests}
 }
 
 // run answers requests until the connection ends. It first repeats initRequest, on which their layout depends.
@@ -84,7 +84,7 @@ func (l *requestLoop) runWorker() error {
 		request, header := buffer[:size], (*fuse.InHeader)(unsafe.Pointer(&buffer[0]))
 		// No caller waits for a FORGET, so a burst of them would start every worker.
 		if isLastReader && header.Opcode != opcodeForget && header.Opcode != opcodeBatchForget {
-			l.workers.TryGo(l.runWorker)
+			l.workers.Go(l.runWorker)
 		}
 		if header.NodeId == fuse.FUSE_ROOT_ID && bytes.Contains(request, []byte(reservedName)) {
 			header.NodeId = secondRootID

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -28,7 +29,7 @@ const (
 	// The sysctl fs.fuse.max_pages_limit selects the largest request between these sizes.
 	defaultRequestSize = 1 << 20
 	maxRequestSize     = 16 << 20
-	// maxRequestMemory bounds the requests in progress. Each counts as one of the largest size.
+	// maxRequestMemory bounds the reads and writes in progress. Each counts as one of the largest size.
 	maxRequestMemory = 1 << 30
 	// maxBackgroundRequests bounds the kernel's read-ahead and writeback for mmap.
 	maxBackgroundRequests = 64
@@ -70,8 +71,12 @@ type fileSystem struct {
 	joinedReadBytes *semaphore.Weighted
 	capacity        capacityCache
 	activity        activityMonitor
-	// lockWaitSlots leaves half of the requests in progress to those that end a wait for a lock.
+	// transferSlots enforces maxRequestMemory.
+	transferSlots *semaphore.Weighted
+	// lockWaitSlots bounds the waits for a lock.
 	lockWaitSlots *semaphore.Weighted
+	// exitReleases maps the lockOwnerKey of a killed process to a channel, which is closed once its locks are released.
+	exitReleases sync.Map
 }
 
 // Server is a mounted volume.
@@ -109,6 +114,7 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		mappings:        newMappingTable(),
 		joinedBytes:     semaphore.NewWeighted(maxJoinedSize),
 		joinedReadBytes: semaphore.NewWeighted(maxJoinedSize),
+		transferSlots:   semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize())),
 		lockWaitSlots:   semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize() / 2)),
 	}
 	f.lookups, _ = lru.New[uint32, lookupPair](maxTrackedCallers)

@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -8,9 +9,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 func TestHangupCommitsBufferedWrites(t *testing.T) {
@@ -31,6 +35,37 @@ func TestHangupCommitsBufferedWrites(t *testing.T) {
 // The unlock makes a thread of the mount wait in the kernel for a writeback that only the mount can finish.
 // It is not parallel: a process that another test starts would close its copy of the file, and wait for the same writeback.
 func TestKilledMountExitsDuringInvalidation(t *testing.T) {
+	runDuringInvalidation(t, func(killed *mountProcess, unlocked <-chan error) {
+		require.NoError(t, killed.command.Process.Kill())
+		waitUntil(t, "the mount has exited", func() bool { return killed.command.Process.Signal(syscall.Signal(0)) != nil })
+		require.Error(t, <-unlocked)
+	})
+}
+
+func TestMountThatIsKilledWithItsWatchdogExits(t *testing.T) {
+	runDuringInvalidation(t, func(killed *mountProcess, _ <-chan error) {
+		// Starting a process here would close its copy of the file, and wait for the same writeback.
+		var watchdogID int
+		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", killed.command.Process.Pid))
+		require.NoError(t, err)
+		for _, path := range paths {
+			children, _ := os.ReadFile(path) // The thread may have exited.
+			_, _ = fmt.Sscan(string(children), &watchdogID)
+		}
+		require.Positive(t, watchdogID)
+		require.NoError(t, syscall.Kill(watchdogID, syscall.SIGKILL))
+		require.NoError(t, killed.command.Process.Kill())
+		knownbug.ExpectIntermittentFailure(t, "known38", func(t require.TestingT) {
+			select {
+			case <-killed.exited:
+			case <-time.After(2 * time.Second):
+				require.Fail(t, "the mount has not exited 2 s after SIGKILL")
+			}
+		})
+	})
+}
+
+func runDuringInvalidation(t *testing.T, test func(killed *mountProcess, unlocked <-chan error)) {
 	f := &fixture{T: t, cluster: startCluster(t)}
 	killed := startMount(t, f.cluster)
 	defer func() {
@@ -50,8 +85,5 @@ func TestKilledMountExitsDuringInvalidation(t *testing.T) {
 	waitUntil(t, "the invalidation is blocked", func() bool {
 		return slices.Contains(f.listThreadStates(killed.command.Process.Pid), 'D')
 	})
-
-	require.NoError(t, killed.command.Process.Kill())
-	waitUntil(t, "the mount has exited", func() bool { return killed.command.Process.Signal(syscall.Signal(0)) != nil })
-	require.Error(t, <-unlocked)
+	test(killed, unlocked)
 }

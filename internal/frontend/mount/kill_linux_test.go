@@ -1,0 +1,109 @@
+package mount_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+// writerPathVariable makes the test binary call runBufferedWriter with its value.
+const writerPathVariable = "BLINDFS_TEST_WRITER_PATH"
+
+// The tests of this file are not parallel: a process that another test starts would close its copies of their descriptors, and block.
+func TestKilledWriterExitsBeforeItsCommit(t *testing.T) {
+	root := newFixture(t, "--write-back")
+	root.runCase("WithoutLock", func(f *fixture) {
+		f.killBufferedWriter("file")
+		waitUntil(f.T, "the write is committed", func() bool { return readFile(f.T, f.onA("file")) == "record" })
+	})
+	root.runCase("WithLock", func(f *fixture) {
+		f.killBufferedWriter("file.locked")
+		file := f.openFile(f.onA("file.locked"), os.O_RDWR)
+		require.NoError(f, unix.FcntlFlock(file.Fd(), unix.F_SETLKW, &unix.Flock_t{Type: unix.F_WRLCK}))
+		require.Equal(f, "record", readFile(f.T, file.Name()), "the lock ended before the commit")
+	})
+}
+
+// runBufferedWriter creates a file and locks it if path ends in ".locked". It exchanges a line with its parent before and after one write.
+func runBufferedWriter(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	waitForLine := func() error {
+		fmt.Println()
+		_, err := os.Stdin.Read(make([]byte, 1))
+		return err
+	}
+	if filepath.Ext(path) == ".locked" {
+		err = unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+	}
+	if err := errors.Join(err, waitForLine()); err != nil {
+		return err
+	}
+	_, err = file.WriteString("record")
+	return errors.Join(err, waitForLine())
+}
+
+// killBufferedWriter starts a process that writes a file on mount B while the storage servers are paused, and kills it.
+func (f *fixture) killBufferedWriter(name string) {
+	writer := exec.Command(os.Args[0])
+	writer.Env = append(os.Environ(), writerPathVariable+"="+f.onB(name))
+	input, inputErr := writer.StdinPipe()
+	output, outputErr := writer.StdoutPipe()
+	require.NoError(f, errors.Join(inputErr, outputErr, writer.Start()))
+	_, err := output.Read(make([]byte, 1))
+	require.NoError(f, err)
+	defer f.pauseNodes(f.cluster.StorageNodes())()
+	_, err = io.WriteString(input, "\n")
+	require.NoError(f, err)
+	_, err = output.Read(make([]byte, 1))
+	require.NoError(f, err)
+
+	require.NoError(f, writer.Process.Kill())
+	result := make(chan error, 1)
+	go func() { result <- writer.Wait() }()
+	waitUntil(f.T, "the writer has exited", func() bool { return len(result) > 0 })
+	require.ErrorContains(f, <-result, "killed")
+}
+
+func TestCallerCanBeKilledAmongManyBlockedCalls(t *testing.T) {
+	const readerCount = 1100
+	f := newFixture(t, "--leases=off")
+	f.writeFile(f.onA("file"), "contents")
+	file := f.openFile(f.onB("file"), os.O_RDWR|os.O_APPEND)
+	resume := f.pauseNodes(f.cluster.MetaNodes())
+	writer := f.startBlockedWriter(file)
+	var readers errgroup.Group
+	for range readerCount {
+		readers.Go(func() error {
+			_, err := file.ReadAt(make([]byte, 1), 0)
+			return err
+		})
+	}
+	waitUntil(t, "the readers are blocked", func() bool { return f.countThreadsInCall(unix.SYS_PREAD64) >= readerCount })
+	f.killWriter(writer)
+	resume()
+	require.NoError(t, readers.Wait())
+}
+
+func (f *fixture) countThreadsInCall(number int) (threadCount int) {
+	paths, err := filepath.Glob("/proc/self/task/*/syscall")
+	require.NoError(f, err)
+	for _, path := range paths {
+		if line, _ := os.ReadFile(path); strings.HasPrefix(string(line), fmt.Sprint(number, " ")) { // The thread may have exited.
+			threadCount++
+		}
+	}
+	return threadCount
+}
