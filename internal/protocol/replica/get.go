@@ -3,8 +3,9 @@ package replica
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -77,14 +78,14 @@ type reader struct {
 	restartDelay time.Duration
 }
 
-// read asks each replica for the whole request. If none has all ranges, which can happen because each
-// was put on its own two servers, it assembles them from several replicas.
+// read asks each replica for the whole request. If none has all blocks, which can happen because each range
+// was put on its own two servers or each copy has another damaged block, it assembles them from several replicas.
 func (r *reader) read(ctx context.Context, request *wire.GetRequest, verify func([]byte) error) error {
 	if len(r.location.current) == 0 {
 		return newUnplacedError()
 	}
 	isIncomplete, err := r.readHedged(ctx, request, verify)
-	if !isIncomplete || len(request.Ranges) == 1 {
+	if !isIncomplete || countBlocks(request.Ranges) == 1 {
 		return err
 	}
 	// verify takes only the whole, so a rejection cannot be attributed. Each replica is preferred once.
@@ -101,14 +102,25 @@ func (r *reader) read(ctx context.Context, request *wire.GetRequest, verify func
 	return err
 }
 
-// readHalves appends the unverified blocks of two or more ranges to sealedBlocks, by bisection.
+// bisectRanges splits between ranges, or inside the only one.
+func bisectRanges(ranges []*wire.FragmentRange) [2][]*wire.FragmentRange {
+	if middle := (len(ranges) + 1) / 2; len(ranges) > 1 {
+		return [2][]*wire.FragmentRange{ranges[:middle], ranges[middle:]}
+	}
+	head, tail := proto.CloneOf(ranges[0]), proto.CloneOf(ranges[0])
+	head.BlockCount /= 2
+	tail.FirstBlock, tail.BlockCount = tail.FirstBlock+uint64(head.BlockCount), tail.BlockCount-head.BlockCount
+	return [2][]*wire.FragmentRange{{head}, {tail}}
+}
+
+// readHalves appends the two or more unverified blocks of ranges to sealedBlocks, by bisection.
 func (r *reader) readHalves(ctx context.Context, ranges []*wire.FragmentRange, sealedBlocks []byte) ([]byte, error) {
-	for half := range slices.Chunk(ranges, (len(ranges)+1)/2) {
+	for _, half := range bisectRanges(ranges) {
 		isIncomplete, err := r.readHedged(ctx, &wire.GetRequest{Ranges: half}, func(part []byte) error {
 			sealedBlocks = append(sealedBlocks, part...)
 			return nil
 		})
-		if isIncomplete && len(half) > 1 {
+		if isIncomplete && countBlocks(half) > 1 {
 			sealedBlocks, err = r.readHalves(ctx, half, sealedBlocks)
 		}
 		if err != nil {
