@@ -39,8 +39,9 @@ func GetGroupSize(topology *wire.Topology) int {
 
 type planner struct {
 	*wire.Topology
-	// active is ListActiveServers, and ready has those of them that can take a group now.
-	active, ready []string
+	// active is ListActiveServers. working has those of them that are up and caught up, and ready those
+	// of working that have the space to take a group.
+	active, working, ready []string
 	// groupCounts counts the groups that a server has or will have, and incomingCounts those that it is copying.
 	groupCounts, incomingCounts map[string]int
 	failureDomains              map[string]string
@@ -53,8 +54,10 @@ func newPlanner(topology *wire.Topology, reports Reports) *planner {
 		p.failureDomains[member.Name] = cmp.Or(member.FailureDomain, member.Name)
 	}
 	for _, name := range p.active {
-		if reports.getGroup(name, format.ClusterGroup).GetCaughtUp() && !reports[name].Empty && !reports[name].LowOnSpace {
-			p.ready = append(p.ready, name)
+		if reports.getGroup(name, format.ClusterGroup).GetCaughtUp() && !reports[name].Empty {
+			if p.working = append(p.working, name); !reports[name].LowOnSpace {
+				p.ready = append(p.ready, name)
+			}
 		}
 	}
 	for group, assignment := range topology.Groups {
@@ -95,7 +98,7 @@ func Advance(topology *wire.Topology, reports Reports) {
 // IsBalanced reports whether Advance would start no move, even if every server were ready. It modifies nothing.
 func IsBalanced(topology *wire.Topology) bool {
 	p, size := newPlanner(topology, nil), GetGroupSize(topology)
-	p.ready, p.incomingCounts = p.active, nil
+	p.working, p.ready, p.incomingCounts = p.active, p.active, nil
 	return p.findBestMove().assignment == nil && !slices.ContainsFunc(topology.Groups, func(assignment *wire.Assignment) bool {
 		return !p.hasSize(assignment, size)
 	})
@@ -198,15 +201,19 @@ type move struct {
 	domainGain int
 	// countGain is positive if the move evens out the numbers of groups.
 	countGain int
+	// spaceGain is 1 if the move has another gain and its source is low on space.
+	spaceGain int
 }
 
-func compareGains(a, b move) int { return cmp.Or(a.domainGain-b.domainGain, a.countGain-b.countGain) }
+func compareGains(a, b move) int {
+	return cmp.Or(a.domainGain-b.domainGain, a.spaceGain-b.spaceGain, a.countGain-b.countGain)
+}
 
 // findBestMove returns the move of a healthy group with the highest gain, or the zero move. Among equals it takes
 // the group that moved least recently, and so does not undo an operator's move.
 func (p *planner) findBestMove() (best move) {
 	for group, assignment := range p.Groups {
-		if assignment.Moving || len(Exclude(assignment.Servers, p.ready...)) > 0 {
+		if assignment.Moving || len(Exclude(assignment.Servers, p.working...)) > 0 {
 			continue
 		}
 		targets := p.listTargets(assignment)
@@ -216,6 +223,9 @@ func (p *planner) findBestMove() (best move) {
 				next := move{assignment: assignment, source: source, target: target, domainGain: p.countSameDomain(others, source) - p.countSameDomain(others, target)}
 				if group != format.ClusterGroup { // Every server applies that group anyway.
 					next.countGain = p.groupCounts[source] - p.groupCounts[target] - 1
+				}
+				if compareGains(next, move{}) > 0 && !slices.Contains(p.ready, source) {
+					next.spaceGain = 1
 				}
 				if order := compareGains(next, best); order > 0 || order == 0 && assignment.Version < best.assignment.GetVersion() {
 					best = next
