@@ -9,6 +9,7 @@
 //   - A move ends only when all of the group's servers are up and hold everything that was committed
 //     before it began, so ending it never leaves a fragment with fewer copies than can be made.
 //   - A moving group changes again only to replace a server that cannot finish the move.
+//   - No move starts onto a server that lacks the space for it and for its earlier moves.
 package placement
 
 import (
@@ -84,13 +85,22 @@ func Assign(placementMap *wire.PlacementMap) bool {
 // Groups with a lost server have maxMoves of their own, so nothing delays repair. Moves that only improve
 // the spread over failure domains or the balance use half of maxMoves, and leave the rest to drains.
 func Advance(placementMap *wire.PlacementMap, getProgress ProgressFunc, maxMoves int) bool {
+	changed, _ := AdvanceWithinSpace(placementMap, getProgress, nil, maxMoves)
+	return changed
+}
+
+// AdvanceWithinSpace is Advance for servers whose usage is known. usages is indexed by server, and a nil element
+// sets no limit. lacksSpace reports that a later call may find more to do without any change of the map.
+func AdvanceWithinSpace(placementMap *wire.PlacementMap, getProgress ProgressFunc, usages []*wire.StorageUsage, maxMoves int) (changed, lacksSpace bool) {
 	p := newPlanner(placementMap)
 	p.endMoves(getProgress)
+	p.space = p.measureSpace(getProgress, usages)
 	p.replaceLostServers(maxMoves)
+	p.replaceFullServers(getProgress, maxMoves)
 	p.replaceDrainingServers(getProgress, maxMoves)
 	p.spreadDomains((maxMoves + 1) / 2)
 	p.balanceLoads((maxMoves + 1) / 2)
-	return p.changed
+	return p.changed, slices.ContainsFunc(p.candidates, func(server uint32) bool { return !p.space.hasRoom(server) })
 }
 
 // GetDefaultMaxMoves returns the default maxMoves of Advance: one per server that can take groups, and

@@ -16,6 +16,7 @@ type planner struct {
 	domains    []int        // by server: the index of its failure domain
 	candidates []uint32     // the servers that can take groups
 	copying    map[int]bool // the moving groups in which a server is copying data
+	space      spaceBudget
 	changed    bool
 }
 
@@ -154,7 +155,12 @@ func (p *planner) balanceLoads(maxMoves int) {
 // unloadServer moves one group from source to the least loaded server that can take one, if that
 // improves the balance.
 func (p *planner) unloadServer(source uint32) bool {
-	lowestLoad := p.loads[slices.MinFunc(p.candidates, p.compareLoads)]
+	lowestLoad := p.loads[source]
+	for _, server := range p.candidates {
+		if p.space.hasRoom(server) {
+			lowestLoad = min(lowestLoad, p.loads[server])
+		}
+	}
 	bestGroup, bestTarget, bestLoad := -1, uint32(0), p.loads[source]-1
 	for index, group := range p.Groups {
 		if bestLoad <= lowestLoad {
@@ -191,17 +197,18 @@ func (p *planner) startMove(groupIndex int, source, target uint32) {
 	group.Epoch = p.Epoch
 	p.loads[source]--
 	p.loads[target]++
+	p.space.reserveGroup(target)
 	p.copying[groupIndex] = true
 	p.changed = true
 }
 
-// selectTarget returns the best server to add to a group beside others: one in a new failure domain,
+// selectTarget returns the best server with room to add to a group beside others: one in a new failure domain,
 // then the least loaded. Ties are broken pseudo-randomly, so that a server shares its groups with
 // many peers and all of them take part in its repair.
 func (p *planner) selectTarget(groupIndex int, others []uint32) (target uint32, found bool) {
 	var bestRank [3]uint64
 	for _, server := range p.candidates {
-		if slices.Contains(p.Groups[groupIndex].Servers, server) {
+		if slices.Contains(p.Groups[groupIndex].Servers, server) || !p.space.hasRoom(server) {
 			continue
 		}
 		rank := [3]uint64{0, uint64(p.loads[server]), rand.NewPCG(uint64(groupIndex), uint64(server)).Uint64()}

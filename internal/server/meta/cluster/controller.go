@@ -27,6 +27,7 @@ type heartbeat struct {
 	moves         map[uint32]*wire.MoveReport
 	usage         *wire.StorageUsage
 	featureLevel  uint32
+	restarts      restartHistory
 	inventory     []uint32
 }
 
@@ -78,7 +79,8 @@ func (s *service) handleHeartbeat(ctx context.Context, peer rpc.Peer, request *w
 			return nil, errcode.New(errcode.TooLarge, "register %q: the limit of %d storage servers is reached", request.Name, MaxStorageServers)
 		}
 	}
-	record.arrivalTime = current.serviceTime
+	record.restarts = current.heartbeats[request.Name].restarts.addHeartbeat(request.PlacementEpoch == 0, current.serviceTime)
+	record.arrivalTime = record.restarts.getLastWorkingTime(s.config.DownTimeout + s.config.EvictionDelay)
 	current.heartbeats[request.Name] = record
 	return response, checkInventoryAdopted(placementMap, request)
 }
@@ -147,7 +149,12 @@ func (s *service) maintainPlacement(ctx context.Context, current *leader) error 
 			}
 		}
 		maxMoves := cmp.Or(s.config.MaxMoves, placement.GetDefaultMaxMoves(next))
-		if changed = placement.Advance(next, getProgress, maxMoves) || changed; !changed {
+		usages := make([]*wire.StorageUsage, len(next.Servers))
+		for index, server := range next.Servers {
+			usages[index] = heartbeats[server.Name].usage
+		}
+		isAdvanced, lacksSpace := placement.AdvanceWithinSpace(next, getProgress, usages, maxMoves)
+		if changed = isAdvanced || changed; !changed && !lacksSpace {
 			current.plannedEpoch = next.Epoch - 1
 		}
 		return changed, nil

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -101,12 +100,6 @@ func getAvailableBytes(usage *wire.StorageUsage) uint64 {
 		return usage.CapacityBytes - min(usage.DiskBytes, usage.CapacityBytes)
 	}
 	return min(*usage.AvailableBytes, usage.CapacityBytes)
-}
-
-// isFull reports whether a storage server refuses a fragment of the largest size. One more block
-// covers the header of its record.
-func isFull(usage *wire.StorageUsage) bool {
-	return usage != nil && usage.AvailableBytes != nil && *usage.AvailableBytes < (format.FragmentBlocks+1)*format.SealedBlockSize
 }
 
 func (s *service) queryMetaServer(ctx context.Context, member consensus.Member) *wire.NodeStatus {
@@ -257,7 +250,7 @@ func summarizeNodes(status *wire.ClusterStatus) {
 		switch {
 		case !node.Up:
 			status.Problems = append(status.Problems, fmt.Sprintf("%s server %s is down: %s", node.Role, node.Name, node.Problem))
-		case !node.Draining && isFull(node.Usage):
+		case !node.Draining && placement.IsFull(node.Usage):
 			status.Problems = append(status.Problems, fmt.Sprintf("storage server %s is full and refuses writes; delete files or add a server", node.Name))
 		case !node.CaughtUp:
 			status.Problems = append(status.Problems, fmt.Sprintf("%s server %s is not caught up: %s", node.Role, node.Name, node.Problem))
