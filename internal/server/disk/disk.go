@@ -20,7 +20,7 @@ func CreateDirectory(fileSystem vfs.FS, path string) error {
 		return err
 	}
 	for child, parent := path, fileSystem.PathDir(path); parent != child; child, parent = parent, fileSystem.PathDir(parent) {
-		switch err := syncDirectory(fileSystem, parent); {
+		switch err := SyncDirectory(fileSystem, parent); {
 		case errors.Is(err, fs.ErrPermission):
 			return nil // This process did not create it.
 		case errors.Is(err, syscall.EINVAL), errors.Is(err, syscall.EROFS):
@@ -46,10 +46,11 @@ func WriteFile(fileSystem vfs.FS, directory, name string, content []byte) error 
 	if err := fileSystem.Rename(temporaryPath, fileSystem.PathJoin(directory, name)); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, directory)
+	return SyncDirectory(fileSystem, directory)
 }
 
-func syncDirectory(fileSystem vfs.FS, path string) error {
+// SyncDirectory makes the creations, renames and removals in a directory durable.
+func SyncDirectory(fileSystem vfs.FS, path string) error {
 	directory, err := fileSystem.OpenDir(path)
 	if err != nil {
 		return err

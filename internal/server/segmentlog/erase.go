@@ -2,6 +2,8 @@ package segmentlog
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,9 +20,23 @@ func (p Position) GetPayloadRange(offset, length int) ByteRange {
 	return ByteRange{Offset: int64(p.Offset) + HeaderSize + int64(offset), Length: int64(length)}
 }
 
-// Erase durably overwrites payload ranges of a sealed segment with zeros. The records then fail
+// TruncatedError reports that the file of a segment has shrunk or disappeared since it was sealed or opened.
+type TruncatedError struct {
+	Segment uint64
+	// FileSize is 0 for a missing file.
+	FileSize int64
+}
+
+func (e *TruncatedError) Error() string {
+	return fmt.Sprintf("the file of segment %d is missing or truncated to %d bytes", e.Segment, e.FileSize)
+}
+
+// Erase durably overwrites ranges of a sealed segment with zeros. The records then fail
 // their checksums, so their other bytes are readable only by ReadAt and ScanSegment. The caller must
 // not remove the segment during the call.
+//
+// It never creates or extends the file, since the zeros would hide the loss. It erases the bytes that
+// exist, and returns a TruncatedError.
 func (l *Log) Erase(number uint64, ranges []ByteRange) error {
 	l.mutex.Lock()
 	index, err := l.findSealedSegment(number)
@@ -40,16 +56,25 @@ func (l *Log) Erase(number uint64, ranges []ByteRange) error {
 	if err := l.directory.Sync(); err != nil {
 		return err
 	}
+	info, err := l.options.FS.Stat(l.getPath(segment))
+	if errors.Is(err, fs.ErrNotExist) {
+		return &TruncatedError{Segment: number}
+	} else if err != nil {
+		return err
+	}
 	file, err := l.options.FS.OpenReadWrite(l.getPath(segment), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	for _, r := range ranges {
-		if err := writeZeros(file, r.Offset, min(r.Offset+r.Length, segment.FileSize)); err != nil {
+		if err := writeZeros(file, r.Offset, min(r.Offset+r.Length, info.Size())); err != nil {
 			return errors.Join(err, file.Close())
 		}
 	}
-	return errors.Join(file.SyncData(), file.Close())
+	if err := errors.Join(file.SyncData(), file.Close()); err != nil || info.Size() >= min(segment.Size, segment.FileSize) {
+		return err
+	}
+	return &TruncatedError{Segment: number, FileSize: info.Size()}
 }
 
 // eraseTail durably erases the bytes of file from offset on, and returns the file's size. The file

@@ -1,6 +1,8 @@
 package segmentlog
 
 import (
+	"errors"
+	"io/fs"
 	"slices"
 	"time"
 )
@@ -19,13 +21,14 @@ func (l *Log) Remove(numbers ...uint64) error {
 		}
 		path := l.getPath(segment)
 		if spareCount+len(spares) < l.options.MaxSpareSegments && segment.FileSize >= int64(l.options.SegmentSize/minSpareDivisor) {
-			err = l.options.FS.Rename(path, path+spareSuffix)
-			segment.RemovalTime = time.Now()
-			spares = append(spares, segment)
+			if err = l.options.FS.Rename(path, path+spareSuffix); err == nil {
+				segment.RemovalTime = time.Now()
+				spares = append(spares, segment)
+			}
 		} else {
 			err = l.options.FS.Remove(path)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -180,7 +181,7 @@ func (l *Log) RemoveIntoReserve(maxReserveBytes int64, numbers ...uint64) error 
 		l.mutex.Unlock()
 		f := reserveFile{id: rand.Uint64(), allocatedSize: segment.FileSize}
 		if !isNeeded || l.options.FS.Rename(l.getPath(segment), l.getReservePath(f)) != nil {
-			if err := l.options.FS.Remove(l.getPath(segment)); err != nil {
+			if err := l.options.FS.Remove(l.getPath(segment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 			continue

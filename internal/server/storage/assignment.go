@@ -136,6 +136,7 @@ func (s *Server) getAssignment(ctx context.Context) (*assignment, error) {
 
 // dropGroups erases the groups that have moved away. It holds assignmentLock for each page, so a
 // group that moves back loses nothing that this server acknowledges or reconciles under the new map.
+// Damaged blocks are left to offerDamagedBlocks, because the move may have ended without them.
 func (s *Server) dropGroups(ctx context.Context) (err error) {
 	for _, group := range s.store.ListGroups() {
 		for after, more := (*fragment.Key)(nil), true; more; more = after != nil {
@@ -162,7 +163,7 @@ func (s *Server) dropPage(ctx context.Context, group uint32, after *fragment.Key
 	}
 	changes := make([]fragment.Change, len(infos))
 	for index, info := range infos {
-		changes[index] = fragment.Change{Kind: fragment.Erase, Key: info.Key, Blocks: info.Live.Or(info.Damaged)}
+		changes[index] = fragment.Change{Kind: fragment.Erase, Key: info.Key, Blocks: info.Live}
 	}
 	_, err = s.store.Apply(changes)
 	return &infos[len(infos)-1].Key, err

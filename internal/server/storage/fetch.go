@@ -99,8 +99,9 @@ func selectFetchError(first, second error) error {
 	return first
 }
 
-// fetchRange copies r from a peer. It returns DataMissing only if every peer lacks one of its blocks.
-func (s *Server) fetchRange(ctx context.Context, r fragment.Range) error {
+// fetchRange copies r from a holder of its group, or else from one of formerHolders. It returns DataMissing only
+// if every peer lacks one of its blocks.
+func (s *Server) fetchRange(ctx context.Context, r fragment.Range, formerHolders ...uint32) error {
 	if s.activePuts.Load() > busyPutCount {
 		if err := periodic.Sleep(ctx, busyDelay); err != nil {
 			return err
@@ -109,7 +110,7 @@ func (s *Server) fetchRange(ctx context.Context, r fragment.Range) error {
 	current := s.assignment.Load()
 	var failure error = errcode.New(errcode.DataMissing, "no server of group %d has block %d of file %s under write ID %s", r.Group, r.FirstBlock, r.File, r.WriteID)
 	answerCount := 0
-	for _, peer := range s.peers.listPeers(current, r.Group) {
+	for _, peer := range append(s.peers.listPeers(current, r.Group), formerHolders...) {
 		sealedBlocks, err := s.readPeer(ctx, current.Servers[peer], r)
 		switch {
 		case err == nil:
@@ -133,11 +134,11 @@ func (s *Server) fetchRange(ctx context.Context, r fragment.Range) error {
 	head, tail := r, r
 	head.BlockCount /= 2
 	tail.FirstBlock, tail.BlockCount = r.FirstBlock+uint64(head.BlockCount), r.BlockCount-head.BlockCount
-	err := s.fetchRange(ctx, head)
+	err := s.fetchRange(ctx, head, formerHolders...)
 	if err != nil && !errors.Is(err, errcode.DataMissing) {
 		return err
 	}
-	return selectFetchError(err, s.fetchRange(ctx, tail))
+	return selectFetchError(err, s.fetchRange(ctx, tail, formerHolders...))
 }
 
 func (s *Server) readPeer(ctx context.Context, peer *wire.StorageServer, r fragment.Range) ([]byte, error) {

@@ -22,7 +22,7 @@ const (
 
 // handleGet serves whatever the store has, whether or not this server serves the group. It runs on the
 // connection's reader, which answers only small gets whose blocks are in memory.
-func (s *Server) handleGet(_ rpc.Peer, request *wire.GetRequest, reply func(*wire.GetResponse, error)) {
+func (s *Server) handleGet(caller rpc.Peer, request *wire.GetRequest, reply func(*wire.GetResponse, error)) {
 	var blockCount uint64
 	for _, encoded := range request.Ranges {
 		blockCount += uint64(encoded.BlockCount)
@@ -52,7 +52,11 @@ func (s *Server) handleGet(_ rpc.Peer, request *wire.GetRequest, reply func(*wir
 		defer s.readBytes.Release(int64(size))
 		response := getResponseBuffer(size)
 		defer responseBuffers.Put(response)
-		reply(response, readRanges(current, request.Ranges, response.SealedBlocks, s.readStored))
+		read := s.readStored
+		if caller.Role == rpc.RoleStorage {
+			read = s.readForPeer
+		}
+		reply(response, readRanges(current, request.Ranges, response.SealedBlocks, read))
 	})
 }
 
@@ -82,6 +86,18 @@ func (s *Server) readStored(r fragment.Range, destination []byte) error {
 	err := s.store.Read(r, destination)
 	if errors.Is(err, errcode.DataMissing) && (wasIncomplete || s.mayBeOnFailedDrive(r.Group)) {
 		return errcode.New(errcode.Unavailable, "a drive of server %q has failed, and group %d is not repaired", s.config.Name, r.Group)
+	}
+	return err
+}
+
+// readForPeer reports damage only once its flag is durable. The peer may end a move without the block, and
+// then only the flag keeps dropGroups from erasing it.
+func (s *Server) readForPeer(r fragment.Range, destination []byte) error {
+	err := s.readStored(r, destination)
+	if errors.Is(err, errcode.Corrupt) {
+		if err := s.store.Checkpoint(r.Group); err != nil {
+			return errcode.New(errcode.Unavailable, "server %q cannot record damage in group %d: %v", s.config.Name, r.Group, err)
+		}
 	}
 	return err
 }

@@ -141,18 +141,6 @@ func (table *groupTable) finishPass(finished pass, outcome passOutcome, err erro
 	state.dueTime = time.Now().Add(delay)
 }
 
-// isReconciled reports whether every group is.
-func (table *groupTable) isReconciled() bool {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	for _, state := range table.states {
-		if !state.isReconciled() {
-			return false
-		}
-	}
-	return true
-}
-
 func (table *groupTable) listMoveReports() (reports []*wire.MoveReport) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -90,19 +91,25 @@ func (s *Server) repairMissing(ctx context.Context) error {
 	}
 }
 
-// repairDamaged replaces the blocks that failed their checksum in a read, a scrub or a compaction.
+// repairDamaged handles the blocks that failed verification in a read, a scrub or a compaction. It erases
+// those that are unreferenced, replaces the others, and reads them again if no peer can supply them.
 func (s *Server) repairDamaged(ctx context.Context) error {
 	listPage := func(after *fragment.Key) ([]fragment.Info, error) { return s.store.ListDamaged(after, pageSize) }
 	var lastFailure error
 	err := visitPages(ctx, listPage, func(infos []fragment.Info) error {
-		sets := make([]blockSet, len(infos))
+		damaged, sets := slices.Clone(infos), make([]blockSet, len(infos))
 		for index, info := range infos {
+			damaged[index].Live = fragment.Bitmap{}
 			sets[index] = blockSet{key: info.Key, blocks: info.Damaged}
 		}
-		failures, err := s.repairBlocks(ctx, sets)
-		if len(failures) > 0 {
-			lastFailure = failures[0].err
+		if err := s.eraseGarbageNow(ctx, damaged); err != nil {
+			return err
 		}
+		failures, err := s.repairBlocks(ctx, sets)
+		for _, failure := range failures {
+			lastFailure, err = failure.err, cmp.Or(err, s.store.Verify(failure.key, failure.blocks))
+		}
+		lastFailure = cmp.Or(s.offerDamagedBlocks(ctx, sets), lastFailure)
 		return err
 	})
 	return errors.Join(err, lastFailure)
@@ -163,8 +170,8 @@ func (s *Server) selectAbsent(sets []blockSet) (absent []blockSet, err error) {
 	return absent, nil
 }
 
-// selectNeeded returns the blocks of sets that are absent and referenced, and forgets the damage of
-// those that are not referenced. If one of these commits later, the feed names it again.
+// selectNeeded returns the blocks of sets that are absent and referenced. If another one commits later,
+// the feed names it again.
 func (s *Server) selectNeeded(ctx context.Context, sets []blockSet) (needed []blockSet, err error) {
 	absent, err := s.selectAbsent(sets)
 	if err != nil || len(absent) == 0 {
@@ -174,15 +181,8 @@ func (s *Server) selectNeeded(ctx context.Context, sets []blockSet) (needed []bl
 	if err != nil {
 		return nil, err
 	}
-	var discards []fragment.Change
 	for index, resolution := range resolutions {
-		if !resolution.unreferenced.IsEmpty() {
-			discards = append(discards, fragment.Change{Kind: fragment.DiscardDamaged, Key: absent[index].key, Blocks: resolution.unreferenced})
-		}
 		absent[index].blocks = resolution.referenced
 	}
-	if len(discards) > 0 {
-		_, err = s.store.Apply(discards)
-	}
-	return slices.DeleteFunc(absent, func(set blockSet) bool { return set.blocks.IsEmpty() }), err
+	return slices.DeleteFunc(absent, func(set blockSet) bool { return set.blocks.IsEmpty() }), nil
 }

@@ -104,13 +104,13 @@ func decodeResolution(set blockSet, answer *wire.ResolveFragmentsResponse_Resolu
 }
 
 // findGarbage confirms the referenced blocks of stored fragments, and returns changes of the given
-// kind for the blocks that can never be referenced. Damaged blocks are left to repairDamaged.
+// kind for the blocks that can never be referenced, live or damaged.
 func (s *Server) findGarbage(ctx context.Context, infos []fragment.Info, kind fragment.ChangeKind) (garbage []fragment.Change, err error) {
 	var sets []blockSet
 	var unconfirmed []fragment.Bitmap
 	for _, info := range infos {
-		if !info.Live.IsEmpty() {
-			sets = append(sets, blockSet{key: info.Key, blocks: info.Live, operation: info.Operation})
+		if blocks := info.Live.Or(info.Damaged); !blocks.IsEmpty() {
+			sets = append(sets, blockSet{key: info.Key, blocks: blocks, operation: info.Operation})
 			unconfirmed = append(unconfirmed, info.Unconfirmed)
 		}
 	}
@@ -152,18 +152,17 @@ func (s *Server) resolveOrphans(ctx context.Context) error {
 	listPage := func(after *fragment.Key) ([]fragment.Info, error) {
 		return s.store.ListUnconfirmed(after, putBefore, pageSize)
 	}
-	// A crash can bring erased blocks back as unconfirmed ones, until reconciliation removes them.
-	kind := fragment.Erase
-	if s.groups.isReconciled() {
-		kind = fragment.Delete
+	return visitPages(ctx, listPage, func(infos []fragment.Info) error { return s.eraseGarbageNow(ctx, infos) })
+}
+
+// eraseGarbageNow is eraseGarbage without the delay. It erases because a block may have been truncated before its
+// copy arrived here, or before a crash brought it back.
+func (s *Server) eraseGarbageNow(ctx context.Context, infos []fragment.Info) error {
+	garbage, err := s.findGarbage(ctx, infos, fragment.Erase)
+	if err == nil && len(garbage) > 0 {
+		_, err = s.store.Apply(garbage)
 	}
-	return visitPages(ctx, listPage, func(infos []fragment.Info) error {
-		garbage, err := s.findGarbage(ctx, infos, kind)
-		if err == nil && len(garbage) > 0 {
-			_, err = s.store.Apply(garbage)
-		}
-		return err
-	})
+	return err
 }
 
 // visitPages calls visit with each page of a listing of the store.

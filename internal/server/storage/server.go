@@ -15,6 +15,8 @@
 //
 //   - A block is deleted only if a shard has said that it can never be referenced again, or if a map
 //     says that its group has finished moving away. No timer deletes anything by itself.
+//   - A failed read removes nothing. A damaged block stays until it is unreferenced or its replacement is
+//     durable, even if its group moves away (offer.go).
 //   - No request is served before a map has been read linearizably from the directory's own cluster.
 //   - No saved cursor or progress is trusted, so a disk of any age needs no special case.
 //   - Following a feed waits for a peer only during the replay after a start, and every
@@ -140,6 +142,7 @@ func Start(config Config) (*Server, error) {
 	wire.GetReceiptKey.HandleInline(s.rpcServer, s.handleGetReceiptKey)
 	wire.Get.HandleInline(s.rpcServer, s.handleGet)
 	wire.ReportDamage.Handle(s.rpcServer, s.handleReportDamage)
+	wire.OfferBlocks.Handle(s.rpcServer, s.handleOfferBlocks)
 	wire.GetStorageStatus.Handle(s.rpcServer, s.handleGetStatus)
 	wire.SyncStorageCredentials.Handle(s.rpcServer, config.Credentials.HandleSync)
 	wire.GetStorageStats.Handle(s.rpcServer, s.handleGetStats)
@@ -182,11 +185,11 @@ func (s *Server) startConvergence() {
 	}
 }
 
-// balanceDrives shares the rate limit of repair. It waits for reconciliation, which is more urgent and removes
-// what need not move.
+// balanceDrives shares the rate limit of repair. It does not wait for reconciliation, which never ends
+// while a full drive refuses puts.
 func (s *Server) balanceDrives(ctx context.Context) error {
 	throttle := func(byteCount int) error { return s.fetchRate.WaitN(ctx, byteCount) }
-	for ctx.Err() == nil && s.groups.isReconciled() {
+	for ctx.Err() == nil {
 		if isReassigned, err := s.store.Balance(ctx, throttle); !isReassigned || err != nil {
 			return err
 		}

@@ -104,6 +104,22 @@ func (s *Set) MarkDamaged(r fragment.Range) error {
 	})
 }
 
+// Verify reads every copy of blocks, and updates which are damaged.
+func (s *Set) Verify(key fragment.Key, blocks fragment.Bitmap) (err error) {
+	for _, store := range s.getHolders(key.Group) {
+		err = cmp.Or(err, store.Verify(key, blocks))
+	}
+	return err
+}
+
+// Checkpoint makes the earlier changes of a group durable.
+func (s *Set) Checkpoint(group uint32) (err error) {
+	for _, store := range s.getHolders(group) {
+		err = cmp.Or(err, store.Checkpoint())
+	}
+	return err
+}
+
 // Scrub verifies every live block now, at full speed.
 func (s *Set) Scrub(ctx context.Context) (err error) {
 	for _, store := range listStores(s.copyDrives()) {

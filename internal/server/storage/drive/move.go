@@ -110,6 +110,10 @@ func copyFragment(key fragment.Key, source, target *fragment.Store) (fragment.Bi
 	if err != nil {
 		return fragment.Bitmap{}, err
 	}
+	// A put skips the blocks that target lists as live, although they may have decayed on a drive that was removed.
+	if err := target.Verify(key, info.Live.Or(info.Damaged)); err != nil {
+		return fragment.Bitmap{}, err
+	}
 	result := make(chan error, 1)
 	for r := range key.Ranges(info.Live) {
 		sealedBlocks := make([]byte, r.BlockCount*format.SealedBlockSize)

@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - A drive takes puts only after its identity file names this server and its cluster.
-//   - A fragment leaves a drive only by a change, or once its copy on the primary drive is durable.
+//   - A fragment leaves a drive only by a change, or once its copy on the primary drive is durable and verified.
 //   - Whenever a drive with fragments of a group leaves or joins, Options.OnChange names that group.
 //   - The layout is derived from the drives' contents and never stored, so a drive of any age needs no special case.
 //

@@ -12,8 +12,6 @@ const (
 	Delete
 	// Erase is like Delete, and also overwrites the blocks on the disk within a minute.
 	Erase
-	// DiscardDamaged removes those of the blocks that are still damaged.
-	DiscardDamaged
 )
 
 // Change updates blocks of one fragment. Blocks that are not stored are unaffected.
@@ -59,7 +57,7 @@ func (s *Store) applyChange(change Change) (missing Bitmap, err error) {
 		if change.Operation == previous.operation {
 			owned = previous.unconfirmed
 		}
-		change.Blocks, spared = change.Blocks.And(owned), change.Blocks.And(live).AndNot(owned)
+		change.Blocks, spared = change.Blocks.And(owned), change.Blocks.And(previous.getLocated()).AndNot(owned)
 	}
 	switch change.Kind {
 	case Confirm:
@@ -70,8 +68,6 @@ func (s *Store) applyChange(change Change) (missing Bitmap, err error) {
 		next.removeBlocks(change.Blocks)
 	case Delete:
 		next.removeBlocks(change.Blocks)
-	case DiscardDamaged:
-		next.damaged = next.damaged.AndNot(change.Blocks)
 	default:
 		return Bitmap{}, errcode.New(errcode.InvalidArgument, "change of %v has unknown kind %d", change.Key, change.Kind)
 	}

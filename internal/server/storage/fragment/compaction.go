@@ -25,23 +25,21 @@ type compactor struct {
 	putBytes         int64 // space.putBytes at the start of the window
 	appendErr        error // set by log callbacks; read after a successful Sync
 	usesReserveFiles bool
+	// damagedRecords are the records of the current segment that could not be copied entirely.
+	damagedRecords map[segmentlog.Position]Key
 }
 
 func (s *Store) newCompactor(usesReserveFiles bool) *compactor {
 	return &compactor{store: s, usesReserveFiles: usesReserveFiles, remainingBytes: minCompactionWindow, putBytes: s.getSpace().putBytes}
 }
 
-// emptySegment leaves a sealed segment without live blocks.
-func (c *compactor) emptySegment(ctx context.Context, segment uint64) error {
-	s := c.store
-	isEmpty := func() bool {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		return s.counters.segments[segment].usedBytes == 0
-	}
-	if isEmpty() {
+// emptySegment leaves a sealed segment without live blocks. Its damaged blocks stay, and keep it from being removed.
+func (c *compactor) emptySegment(ctx context.Context, victim candidate) error {
+	s, segment := c.store, victim.Number
+	if s.getSegmentUsage(segment).usedBytes == 0 {
 		return nil
 	}
+	c.damagedRecords = map[segmentlog.Position]Key{}
 	if c.buffer == nil {
 		c.buffer = make([]byte, windowBytes)
 	}
@@ -58,7 +56,7 @@ func (c *compactor) emptySegment(ctx context.Context, segment uint64) error {
 	if err != nil && !isDataLoss(err) {
 		return err
 	}
-	if err := c.finishWindow(); err != nil || isEmpty() {
+	if isFinished, err := c.finishSegment(victim); isFinished || err != nil {
 		return err
 	}
 
@@ -79,10 +77,53 @@ func (c *compactor) emptySegment(ctx context.Context, segment uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := c.finishWindow(); err != nil || isEmpty() {
+	if isFinished, err := c.finishSegment(victim); isFinished || err != nil {
 		return err
 	}
-	return errcode.New(errcode.Internal, "segment %d has a non-zero usage counter, but no live block", segment)
+	return errcode.New(errcode.Internal, "segment %d has a usage counter above the size of its blocks", segment)
+}
+
+func (s *Store) getSegmentUsage(segment uint64) segmentUsage {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.counters.segments[segment]
+}
+
+// finishSegment reports whether victim has nothing left but damagedRecords. If it has those, its garbage is
+// erased in place when that is due.
+func (c *compactor) finishSegment(victim candidate) (isFinished bool, err error) {
+	s := c.store
+	if err := c.finishWindow(); err != nil {
+		return false, err
+	}
+	for {
+		usage := s.getSegmentUsage(victim.Number)
+		if usage.usedBytes == 0 {
+			return true, nil
+		}
+		var retained []location
+		var retainedBytes int64
+		for position, key := range c.damagedRecords {
+			e, err := s.getEntry(key)
+			if err != nil {
+				return false, err
+			}
+			if index := slices.IndexFunc(e.locations, func(l location) bool { return l.position == position }); index >= 0 {
+				retained, retainedBytes = append(retained, e.locations[index]), retainedBytes+getRecordSize(e.locations[index].live)
+			}
+		}
+		// The usage of a sealed segment only falls, so equal sums prove that retained is complete.
+		if retainedBytes == usage.usedBytes {
+			s.reclaimer.postponeCompaction(victim.Number)
+			if victim.isExpired || usage.garbageTime == interruptedCompactionTime {
+				s.queueAllExcept(victim.Segment, retained, retainedBytes)
+			}
+			return true, nil
+		}
+		if s.getSegmentUsage(victim.Number).usedBytes == usage.usedBytes {
+			return false, nil
+		}
+	}
 }
 
 // moveRecord copies the live blocks of the record at source.
@@ -97,6 +138,9 @@ func (c *compactor) moveRecord(ctx context.Context, key Key, source segmentlog.P
 		return nil
 	}
 	valid, err := s.readLocation(key, e.locations[index], c.buffer, 0)
+	if valid != e.locations[index].live {
+		c.damagedRecords[source] = key
+	}
 	if err != nil || valid.IsEmpty() {
 		return err
 	}

@@ -42,7 +42,7 @@ type Stats struct {
 
 // segmentUsage describes a segment that has live blocks.
 type segmentUsage struct {
-	// usedBytes is the log space that the live blocks would need after compaction.
+	// usedBytes is the log space that the live and damaged blocks would need after compaction.
 	usedBytes int64
 	// garbageTime is the Unix time in seconds at which garbage was first seen in the segment, or 0.
 	garbageTime int64
@@ -81,7 +81,7 @@ func (c *counters) addEntry(group uint32, e *entry, sign int64) {
 		stats.DamagedCount += sign
 	}
 	for _, l := range e.locations {
-		stats.LiveBytes += sign * int64(l.live.Count()) * format.SealedBlockSize
+		stats.LiveBytes += sign * int64(l.live.AndNot(e.damaged).Count()) * format.SealedBlockSize
 		usage := c.segments[l.position.Segment]
 		usage.usedBytes += sign * getRecordSize(l.live)
 		c.setSegment(l.position.Segment, usage)

@@ -13,20 +13,20 @@ type Info struct {
 	Key Key
 	// Live holds the readable blocks.
 	Live Bitmap
-	// Unconfirmed holds the live blocks that are not yet known to be referenced.
+	// Unconfirmed holds the live or damaged blocks that are not yet known to be referenced.
 	Unconfirmed Bitmap
-	// Damaged holds the blocks that were live until they failed verification.
+	// Damaged holds the blocks that were live until they failed verification. Their bytes stay on the disk.
 	Damaged Bitmap
 	// Operation and PutTime are set while Unconfirmed is not empty.
 	Operation Operation
 	PutTime   time.Time
 }
 
-// location is a log record that holds live blocks of a fragment.
+// location is a log record that holds live or damaged blocks of a fragment.
 type location struct {
 	position segmentlog.Position
 	stored   Bitmap // the blocks that the record has slots for
-	live     Bitmap // a non-empty subset of stored
+	live     Bitmap // a non-empty subset of stored: the blocks, live or damaged, whose current copy is here
 }
 
 // getSlotOffset returns the offset of a block's slot in the record's payload.
@@ -39,7 +39,7 @@ func (l location) getSlotOffset(index int) int {
 type entry struct {
 	locations   []location // with disjoint live blocks
 	unconfirmed Bitmap
-	damaged     Bitmap
+	damaged     Bitmap // a flag: the block keeps its location, unless MarkDamaged has discarded it
 	operation   Operation
 	putTime     int64 // Unix nanoseconds
 }
@@ -66,14 +66,17 @@ func (e *entry) getFlags() (flags entryFlags) {
 	return flags
 }
 
-func (e *entry) getLive() (live Bitmap) {
+// getLocated returns the blocks that have a location.
+func (e *entry) getLocated() (located Bitmap) {
 	for _, l := range e.locations {
-		live = live.Or(l.live)
+		located = located.Or(l.live)
 	}
-	return live
+	return located
 }
 
-// getLiveAt returns the blocks whose live copy is in the record at position.
+func (e *entry) getLive() Bitmap { return e.getLocated().AndNot(e.damaged) }
+
+// getLiveAt returns the blocks whose current copy is in the record at position.
 func (e *entry) getLiveAt(position segmentlog.Position) Bitmap {
 	for _, l := range e.locations {
 		if l.position == position {
@@ -145,7 +148,7 @@ func decodeEntry(data []byte) (e entry, err error) {
 		e.operation = decodeOperation(d.readBytes(operationSize))
 		e.putTime = int64(binary.LittleEndian.Uint64(d.readBytes(8)))
 	}
-	for seen := e.damaged; len(d.data) > 0 && !d.failed; {
+	for seen := (Bitmap{}); len(d.data) > 0 && !d.failed; {
 		l := location{position: d.readPosition(), stored: d.readRuns(), live: d.readRuns()}
 		if l.live.IsEmpty() || l.live.And(l.stored).AndNot(seen) != l.live {
 			d.failed = true

@@ -17,7 +17,7 @@ const maxErasureBatch = 4096
 // the index. The caller holds the mutex.
 //
 // An Erase change reaches only the live copy of a block. So every copy that stops being live while
-// its block may still be, such as a duplicate or a damaged one, is queued at that time.
+// its block may still be, such as a duplicate or a replaced one, is queued at that time.
 func (s *Store) queueErasure(locations []location, blocks Bitmap) {
 	for _, l := range locations {
 		for first, count := range l.live.And(blocks).Runs() {
@@ -55,7 +55,11 @@ func (s *Store) eraseQueuedRanges(ctx context.Context, activeSegment uint64) err
 		if err := s.persistChanges(isNeverNeeded); err != nil {
 			return err
 		}
-		if err := s.log.Erase(segment, ranges); err != nil && !errors.Is(err, errcode.NotFound) {
+		err = s.log.Erase(segment, ranges)
+		if truncated, ok := errors.AsType[*segmentlog.TruncatedError](err); ok {
+			err = s.markTruncatedSegments(map[uint64]int64{segment: truncated.FileSize}, s.checkpointIfFull)
+		}
+		if err != nil && !errors.Is(err, errcode.NotFound) {
 			return err
 		}
 		if err := s.dequeueErasure(segment, ranges); err != nil {

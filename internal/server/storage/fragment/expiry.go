@@ -3,6 +3,7 @@ package fragment
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/server/segmentlog"
 )
@@ -51,8 +52,34 @@ func (s *Store) queueDeadBlocks(ctx context.Context, c candidate) (isQueued bool
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	usage := s.counters.segments[c.Number]
-	usage.garbageTime = erasedGarbageTime + c.usedBytes
-	s.counters.setSegment(c.Number, usage)
+	s.markGarbageErased(c.Number, c.usedBytes)
 	return true, nil
+}
+
+// markGarbageErased records that the garbage which a segment had at usedBytes is queued. The caller holds the mutex.
+func (s *Store) markGarbageErased(segment uint64, usedBytes int64) {
+	usage := s.counters.segments[segment]
+	usage.garbageTime = erasedGarbageTime + usedBytes
+	s.counters.setSegment(segment, usage)
+}
+
+// queueAllExcept adds a sealed segment to the erasure queue, except for the headers and blocks of retained, which
+// take usedBytes. It reads nothing, so it works where the segment is unreadable.
+func (s *Store) queueAllExcept(segment segmentlog.Segment, retained []location, usedBytes int64) {
+	slices.SortFunc(retained, func(a, b location) int { return a.position.Compare(b.position) })
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var start int64
+	queueUntil := func(end int64) {
+		if end > start {
+			s.cache.setValue(encodeErasureKey(segment.Number, segmentlog.ByteRange{Offset: start}), encodeIntegers(end-start))
+		}
+	}
+	for _, l := range retained {
+		queueUntil(int64(l.position.Offset))
+		start = int64(l.position.Offset) + getRecordSize(l.stored)
+		s.queueErasure([]location{{position: l.position, stored: l.stored, live: l.stored}}, l.stored.AndNot(l.live))
+	}
+	queueUntil(segment.Size)
+	s.markGarbageErased(segment.Number, usedBytes)
 }

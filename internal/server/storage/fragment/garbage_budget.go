@@ -1,6 +1,7 @@
 package fragment
 
 import (
+	"maps"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -22,6 +23,8 @@ const (
 	ratePeriod = 2 * time.Second
 	// supersededLifetime is how long a server takes to delete a superseded block, which is live until then.
 	supersededLifetime = 5500 * time.Millisecond
+	// compactionRetryDelay is long because each attempt on a damaged segment can scan the whole index.
+	compactionRetryDelay = 10 * time.Minute
 )
 
 // reclaimer is the state that reclaimLock guards.
@@ -30,7 +33,19 @@ type reclaimer struct {
 	recentBytes int64 // put per reclaimInterval
 	roundTime   time.Time
 	interval    time.Duration // from the start of the previous round to that of the next
+	// retryTimes has the next compaction time of the segments that damaged blocks kept from being emptied.
+	retryTimes map[uint64]time.Time
 }
+
+func (r *reclaimer) postponeCompaction(segment uint64) {
+	if r.retryTimes == nil {
+		r.retryTimes = map[uint64]time.Time{}
+	}
+	maps.DeleteFunc(r.retryTimes, func(segment uint64, _ time.Time) bool { return !r.isPostponed(segment) })
+	r.retryTimes[segment] = time.Now().Add(compactionRetryDelay)
+}
+
+func (r *reclaimer) isPostponed(segment uint64) bool { return time.Now().Before(r.retryTimes[segment]) }
 
 func (r *reclaimer) updatePutRate(putBytes int64) {
 	elapsed := time.Since(r.roundTime)

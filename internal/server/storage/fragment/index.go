@@ -28,7 +28,7 @@ func encodeIndexKey(table byte, key Key) []byte {
 
 func (s *Store) openIndex() (*pebble.DB, error) {
 	fs := s.manifestGuard.WrapFS(disk.NewSpaceRetryingFS(s.indexFS, s.waitForSpace), func() bool { return true })
-	options := disk.NewPebbleOptions(disk.NewFailStopFS(fs, s.Fail), s.options.Logger, "fragment index", s.Fail)
+	options := disk.NewPebbleOptions(disk.NewFailStopFS(fs, s.Fail), s.options.Logger, "fragment index", s.failIndex)
 	options.CacheSize = s.options.CacheBytes / 4
 	options.MemTableSize = uint64(min(max(s.options.CacheBytes/256, 256<<10), 64<<20))
 	// Each checkpoint waits for its flush, which bounds the memtables. A write stall could not
@@ -38,7 +38,14 @@ func (s *Store) openIndex() (*pebble.DB, error) {
 	// Keys are random, so each compaction of level 0 rewrites the whole level below it. A busy store
 	// flushes twice a second, and Pebble's default would compact after every second flush.
 	options.L0CompactionThreshold = 16
-	return pebble.Open(s.getPath("index"), options)
+	if err := s.removeCorruptIndex(); err != nil {
+		return nil, err
+	}
+	index, err := pebble.Open(s.getPath("index"), options)
+	if err != nil {
+		s.recordCorruption(err)
+	}
+	return index, err
 }
 
 // useIndex runs use unless the store has stopped, and keeps the index open meanwhile.

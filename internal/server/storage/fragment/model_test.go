@@ -137,7 +137,7 @@ func (m model) runRandomStep(t *testing.T, s *Store, random *rand.Rand) {
 		require.NoError(t, s.MarkDamaged(r))
 		m[id] = modelFragment{f.live.AndNot(blocks), f.unconfirmed.AndNot(blocks), f.damaged.Or(f.live.And(blocks))}
 	case choice < 80:
-		mustApply(t, s, DiscardDamaged, r)
+		mustApply(t, s, Erase, slices.Collect(r.Key().Ranges(f.damaged.And(blocks)))...)
 		m.remove(id, f.damaged.And(blocks))
 	case choice < 94:
 		var expected error

@@ -43,7 +43,7 @@ func (s *Store) appendPut(r Range, blocks Bitmap, operation Operation, sealedBlo
 		if err != nil {
 			done(s.handleLogError(err))
 		} else {
-			done(s.applyPut(h, position))
+			done(s.applyPut(h, position, Bitmap{}))
 		}
 	}, h.encode(sealedBlocks, r.getFirstIndex())...)
 	if err != nil {
@@ -132,24 +132,30 @@ func (s *Store) findAbsentBlocks(key Key, blocks Bitmap, operation Operation) (B
 }
 
 // applyPut adds a durable put record to the index. The record's blocks replace any live copies, which
-// exist after concurrent puts or when a crash has undone the detection of damage.
-func (s *Store) applyPut(h recordHeader, position segmentlog.Position) error {
+// exist after concurrent puts or when a crash has undone the detection of damage. The skipped blocks
+// of the record are erased instead.
+func (s *Store) applyPut(h recordHeader, position segmentlog.Position, skipped Bitmap) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previous, err := s.loadEntry(h.key)
 	if err != nil {
 		return err
 	}
+	added := location{position: position, stored: h.blocks, live: h.blocks}
+	s.queueErasure([]location{added}, skipped)
+	s.applied = position
+	if added.live = added.live.AndNot(skipped); added.live.IsEmpty() {
+		return nil
+	}
 	next := previous
 	if next.unconfirmed.IsEmpty() {
 		next.operation, next.putTime = Operation{}, s.options.WallClock().UnixNano()
 	}
 	next.operation = cmp.Or(h.operation, next.operation)
-	next.unconfirmed = next.unconfirmed.Or(h.blocks.AndNot(previous.getLive()))
-	next.damaged = next.damaged.AndNot(h.blocks)
-	next.addLocation(location{position: position, stored: h.blocks, live: h.blocks})
-	s.queueErasure(previous.locations, h.blocks)
+	next.unconfirmed = next.unconfirmed.Or(added.live.AndNot(previous.getLive()))
+	next.damaged = next.damaged.AndNot(added.live)
+	next.addLocation(added)
+	s.queueErasure(previous.locations, added.live)
 	s.setEntry(h.key, &previous, &next)
-	s.applied = position
 	return nil
 }

@@ -24,23 +24,27 @@ func getSlotBuffer(count int) *[]byte {
 	return buffer
 }
 
-// Read fills destination with the sealed blocks of r. It fails with errcode.Corrupt if one of them is
-// damaged, and with errcode.DataMissing if one is not stored.
+// Read fills destination with the sealed blocks of r. It fails with errcode.Corrupt if one of them fails
+// verification, and with errcode.DataMissing if one is not stored. It tries damaged blocks too, and leaves their flag.
 func (s *Store) Read(r Range, destination []byte) error {
 	if err := r.validateBuffer(destination); err != nil {
 		return err
 	}
 	key := r.Key()
 	// A block that an iteration cannot read has been moved, deleted or marked as damaged.
-	for remaining := r.Blocks(); !remaining.IsEmpty(); {
+	for remaining, isRepeated := r.Blocks(), false; !remaining.IsEmpty(); isRepeated = true {
 		e, err := s.getEntry(key)
 		if err != nil {
 			return err
 		}
-		if damaged := remaining.And(e.damaged); !damaged.IsEmpty() {
+		damaged := remaining.And(e.damaged)
+		if !isRepeated {
+			damaged = damaged.AndNot(e.getLocated())
+		}
+		if !damaged.IsEmpty() {
 			return errcode.New(errcode.Corrupt, "block %d of %v", damaged.findFirst(), key)
 		}
-		if missing := remaining.AndNot(e.getLive()); !missing.IsEmpty() {
+		if missing := remaining.AndNot(e.getLocated()); !missing.IsEmpty() {
 			return errcode.New(errcode.DataMissing, "block %d of %v", missing.findFirst(), key)
 		}
 		for _, l := range e.locations {
@@ -81,7 +85,7 @@ func (s *Store) TryRead(r Range, destination []byte) bool {
 	return remaining.IsEmpty()
 }
 
-// readLocation copies the live blocks of l to destination, which starts with the block at firstIndex,
+// readLocation copies the blocks of l to destination, which starts with the block at firstIndex,
 // and returns those that are valid. It marks the others as damaged if l is still their location.
 func (s *Store) readLocation(key Key, l location, destination []byte, firstIndex int) (Bitmap, error) {
 	var valid Bitmap
@@ -122,31 +126,4 @@ func (s *Store) readRun(key Key, l location, first, count int, destination []byt
 // isDataLoss tells a read error that concerns the data from one that does not, such as EMFILE.
 func isDataLoss(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
-}
-
-// MarkDamaged discards the live blocks of r and lists them as damaged, so that Put replaces them. It
-// is for blocks that pass their checksums but not the client's authentication.
-func (s *Store) MarkDamaged(r Range) error {
-	if err := r.Validate(); err != nil {
-		return err
-	}
-	return s.markDamaged(r.Key(), func(e *entry) Bitmap { return e.getLive().And(r.Blocks()) })
-}
-
-func (s *Store) markDamaged(key Key, selectBlocks func(*entry) Bitmap) error {
-	s.mutex.Lock()
-	previous, err := s.loadEntry(key)
-	blocks := selectBlocks(&previous)
-	if !blocks.IsEmpty() {
-		next := previous
-		next.removeBlocks(blocks)
-		next.damaged = next.damaged.Or(blocks)
-		s.queueErasure(previous.locations, blocks)
-		s.setEntry(key, &previous, &next)
-	}
-	s.mutex.Unlock()
-	if !blocks.IsEmpty() {
-		s.options.Logger.Warn("found damaged blocks", "fragment", key, "block_count", blocks.Count())
-	}
-	return err
 }

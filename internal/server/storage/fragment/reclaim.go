@@ -189,7 +189,7 @@ func (s *Store) compactSegments(ctx context.Context, policy reclaimPolicy) (isCo
 			return !hasFreedGarbage, nil
 		}
 		hasFreedGarbage = hasFreedGarbage || victim.getGarbageBytes() > 0
-		if err := c.emptySegment(ctx, victim.Number); err != nil {
+		if err := c.emptySegment(ctx, victim); err != nil {
 			return false, err
 		}
 	}
@@ -293,6 +293,9 @@ func (s *Store) selectVictims(policy reclaimPolicy) (victims []candidate) {
 			victims = append(victims, c)
 			continue
 		}
+		if !c.isExpired && !policy.isExhaustive && s.reclaimer.isPostponed(c.Number) {
+			continue
+		}
 		others = append(others, c)
 		excessBytes += c.getFreeableBytes()
 		if isSmall(c) {
@@ -321,7 +324,7 @@ func (s *Store) selectVictims(policy reclaimPolicy) (victims []candidate) {
 func (s *Store) countUnfreeableBytes(policy reclaimPolicy, sealed []candidate, active candidate) {
 	var byteCount int64
 	for _, c := range append(sealed, active) {
-		if !policy.isWorthCopying(c.getGarbageBytes(), c.Size) || c.usedBytes > policy.maxMovedBytes {
+		if !policy.isWorthCopying(c.getGarbageBytes(), c.Size) || c.usedBytes > policy.maxMovedBytes || c.usedBytes > 0 && s.reclaimer.isPostponed(c.Number) {
 			byteCount += c.getGarbageBytes()
 		}
 	}

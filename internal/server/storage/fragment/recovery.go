@@ -2,7 +2,6 @@ package fragment
 
 import (
 	"cmp"
-	"maps"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -30,10 +29,11 @@ func (s *Store) recoverState() (err error) {
 	if err != nil {
 		return err
 	}
+	checkpoint := s.applied
 	if err := s.replayLog(); err != nil {
 		return err
 	}
-	if err := s.markLostSegments(); err != nil {
+	if err := s.markLostSegments(checkpoint); err != nil {
 		return err
 	}
 	return cmp.Or(s.measureIndex(), s.refreshSpace())
@@ -94,32 +94,10 @@ func (s *Store) replayRecord(position segmentlog.Position, prefix []byte) error 
 	if err := s.checkpointUntilNotFull(); err != nil {
 		return err
 	}
-	// A move is replayed as a put, because a full disk may have had its source removed.
-	return s.applyPut(h, position)
-}
-
-// markLostSegments marks the live blocks of segments whose files are missing as damaged, so that they
-// are repaired now instead of after the next scrub.
-func (s *Store) markLostSegments() error {
-	lost := maps.Clone(s.counters.segments)
-	for _, segment := range s.log.ListSegments() {
-		delete(lost, segment.Number)
-	}
-	if len(lost) == 0 {
-		return nil
-	}
-	s.options.Logger.Warn("log segments are missing: they were lost, or removed from a full disk", "segment_count", len(lost))
-	if err := s.publishChanges(isAlwaysNeeded); err != nil {
+	worse, err := s.findWorseCopies(h, position)
+	if err != nil {
 		return err
 	}
-	return s.visitEntries(nil, func(key Key, e *entry) error {
-		for _, l := range e.locations {
-			if _, isLost := lost[l.position.Segment]; isLost {
-				if err := s.markDamaged(key, func(*entry) Bitmap { return l.live }); err != nil {
-					return err
-				}
-			}
-		}
-		return s.checkpointUntilNotFull()
-	})
+	// A move is replayed as a put, because a full disk may have had its source removed.
+	return s.applyPut(h, position, worse)
 }

@@ -9,9 +9,10 @@
 //   - A block is live, and its put acknowledged, only after its record is durable.
 //   - A crash rolls the index back to a checkpoint and then repeats the later puts. It can undo a
 //     confirmation or a deletion, but never loses a live block.
-//   - A segment is removed only when it has no live block, and after a checkpoint unless the disk has no
+//   - A segment is removed only when it has no live or damaged block, and after a checkpoint unless the disk has no
 //     space for one. Open then finds the moved blocks in the log, and reports the deleted ones as damaged.
-//   - A read verifies every block that it returns.
+//   - A read verifies every block that it returns. One that fails is flagged as damaged, and keeps its bytes
+//     and its segment until a change removes it or the put of its replacement is durable.
 //   - Within a minute of an Erase change, no file holds a copy of its blocks. The same holds for a
 //     Delete change after Options.MaxGarbageAge.
 //
@@ -80,6 +81,8 @@ type Store struct {
 	closeOnce func() error
 	failure   chan error
 	stopped   chan struct{} // closed when err is set
+	// corruptionOnce writes the marker of a corrupt index.
+	corruptionOnce sync.Once
 
 	hashSeed maphash.Seed
 

@@ -1,0 +1,89 @@
+package fragment
+
+// A corrupt index stops the store. The next Open removes it, and so replays the whole log. That brings
+// deleted blocks back as unconfirmed ones, like a crash does.
+
+import (
+	"errors"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/blindfs/blindfs/internal/server/disk"
+	"github.com/blindfs/blindfs/internal/server/segmentlog"
+)
+
+const (
+	// corruptionMarkerName is the file that tells Open to rebuild the index.
+	corruptionMarkerName = "index-is-corrupt"
+	pebbleLockName       = "LOCK"
+)
+
+// failIndex receives Pebble's background errors and its reports of corruption.
+func (s *Store) failIndex(err error) {
+	s.recordCorruption(err)
+	s.Fail(err)
+}
+
+func (s *Store) recordCorruption(cause error) {
+	if !pebble.IsCorruptionError(cause) {
+		return
+	}
+	s.corruptionOnce.Do(func() {
+		if err := disk.WriteFile(s.options.FS, s.options.Directory, corruptionMarkerName, nil); err != nil {
+			s.options.Logger.Error("cannot schedule the rebuild of the corrupt fragment index", "error", err)
+		}
+	})
+}
+
+// removeCorruptIndex empties the index directory if the marker exists. It removes the marker last, so a crash repeats it.
+func (s *Store) removeCorruptIndex() (err error) {
+	fileSystem, directory := s.options.FS, s.getPath("index")
+	if _, err := fileSystem.Stat(s.getPath(corruptionMarkerName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := disk.CreateDirectory(fileSystem, directory); err != nil {
+		return err
+	}
+	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, pebbleLockName))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	s.options.Logger.Warn("rebuilding the corrupt fragment index from the log", "directory", s.options.Directory)
+	names, err := fileSystem.List(directory)
+	for _, name := range names {
+		if name != pebbleLockName {
+			err = errors.Join(err, fileSystem.RemoveAll(fileSystem.PathJoin(directory, name)))
+		}
+	}
+	if err := errors.Join(err, disk.SyncDirectory(fileSystem, directory)); err != nil {
+		return err
+	}
+	return errors.Join(fileSystem.Remove(s.getPath(corruptionMarkerName)), disk.SyncDirectory(fileSystem, s.options.Directory))
+}
+
+// findWorseCopies returns the blocks that fail verification in a replayed record, but pass it at their current
+// location. The record may be a duplicate that was erased, or may have decayed.
+func (s *Store) findWorseCopies(h recordHeader, position segmentlog.Position) (worse Bitmap, err error) {
+	e, err := s.getEntry(h.key)
+	if err != nil {
+		return Bitmap{}, err
+	}
+	replayed, block := location{position: position, stored: h.blocks}, make([]byte, slotSize)
+	for _, l := range e.locations {
+		for index := range l.live.And(h.blocks).iterateIndices() {
+			valid, err := s.readRun(h.key, replayed, index, 1, block)
+			if err == nil && valid.IsEmpty() {
+				valid, err = s.readRun(h.key, l, index, 1, block)
+				worse = worse.Or(valid)
+			}
+			if err != nil {
+				return Bitmap{}, err
+			}
+		}
+	}
+	return worse, nil
+}
