@@ -40,7 +40,9 @@ type HeartbeatRequest struct {
 	// The highest that the server supports.
 	FeatureLevel uint32 `protobuf:"varint,9,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// The groups of which the server stores fragments, or which its map gives it.
-	Inventory     []uint32 `protobuf:"varint,70,rep,packed,name=inventory,proto3" json:"inventory,omitempty"`
+	Inventory []uint32 `protobuf:"varint,70,rep,packed,name=inventory,proto3" json:"inventory,omitempty"`
+	// Random for each start of the server; 0 from a server below feature level 2.
+	Incarnation   uint64 `protobuf:"fixed64,20,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +145,13 @@ func (x *HeartbeatRequest) GetInventory() []uint32 {
 		return x.Inventory
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 // MoveReport says that a server has reconciled a group with listings that were fenced at group_epoch.
@@ -1209,7 +1218,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\ablindfs\x1a\rcluster.proto\"\xed\x02\n" +
+	"\vadmin.proto\x12\ablindfs\x1a\rcluster.proto\"\x8f\x03\n" +
 	"\x10HeartbeatRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -1221,7 +1230,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x05usage\x18\a \x01(\v2\x15.blindfs.StorageUsageR\x05usage\x12!\n" +
 	"\fdisk_stalled\x18\b \x01(\bR\vdiskStalled\x12#\n" +
 	"\rfeature_level\x18\t \x01(\rR\ffeatureLevel\x12\x1c\n" +
-	"\tinventory\x18F \x03(\rR\tinventory\"]\n" +
+	"\tinventory\x18F \x03(\rR\tinventory\x12 \n" +
+	"\vincarnation\x18\x14 \x01(\x06R\vincarnation\"]\n" +
 	"\n" +
 	"MoveReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +

@@ -59,6 +59,7 @@ func (s *Server) sendHeartbeat(ctx context.Context) error {
 		Address:       s.address,
 		FailureDomain: s.config.FailureDomain,
 		ClusterId:     s.store.GetClusterID(),
+		Incarnation:   s.incarnation,
 		Moves:         s.groups.listMoveReports(),
 		Usage:         s.getUsage(0),
 		DiskStalled:   s.stalls.isStalled.Load(),

@@ -79,7 +79,7 @@ func (s *service) handleHeartbeat(ctx context.Context, peer rpc.Peer, request *w
 			return nil, errcode.New(errcode.TooLarge, "register %q: the limit of %d storage servers is reached", request.Name, MaxStorageServers)
 		}
 	}
-	record.restarts = current.heartbeats[request.Name].restarts.addHeartbeat(request.PlacementEpoch == 0, current.serviceTime)
+	record.restarts = current.heartbeats[request.Name].restarts.addHeartbeat(request.Incarnation, current.serviceTime)
 	record.arrivalTime = record.restarts.getLastWorkingTime(s.config.DownTimeout + s.config.EvictionDelay)
 	current.heartbeats[request.Name] = record
 	return response, checkInventoryAdopted(placementMap, request)

@@ -10,26 +10,26 @@ const (
 
 // restartHistory describes the recent runs of a storage server, in service time.
 type restartHistory struct {
-	startTime, heartbeatTime time.Duration // of the current run
+	// These describe the current run.
+	incarnation              uint64
+	startTime, heartbeatTime time.Duration
 	// shortRunCount counts the consecutive short runs before the current one. The first began at loopStartTime.
 	shortRunCount int
 	loopStartTime time.Duration
 }
 
-// addHeartbeat returns the history after a heartbeat. isFirst is set for the first of a run.
-func (h restartHistory) addHeartbeat(isFirst bool, serviceTime time.Duration) restartHistory {
-	if !isFirst {
-		h.heartbeatTime = serviceTime
-	}
-	if h.heartbeatTime-h.startTime >= minUptime {
-		h.shortRunCount = 0
-	} else if isFirst {
-		h.shortRunCount++
-	}
-	if isFirst {
-		if h.startTime, h.heartbeatTime = serviceTime, serviceTime; h.shortRunCount <= 1 {
+// addHeartbeat returns the history after a heartbeat.
+func (h restartHistory) addHeartbeat(incarnation uint64, serviceTime time.Duration) restartHistory {
+	if incarnation != h.incarnation {
+		if h.incarnation != 0 && h.heartbeatTime-h.startTime < minUptime {
+			h.shortRunCount++
+		} else {
 			h.loopStartTime = serviceTime
 		}
+		h.incarnation, h.startTime = incarnation, serviceTime
+	}
+	if h.heartbeatTime = serviceTime; serviceTime-h.startTime >= minUptime {
+		h.shortRunCount = 0
 	}
 	return h
 }
