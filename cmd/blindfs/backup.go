@@ -159,6 +159,9 @@ file is verified before anything is stored. Members have no access until 'backup
 			if err != nil {
 				return err
 			}
+			if summary.WasRestored {
+				fmt.Fprintln(command.ErrOrStderr(), "An earlier run has restored this backup, so the volume is left as it is.")
+			}
 			fmt.Fprintln(command.ErrOrStderr(), "The members of the volume have no access until 'blindfs backup confirm'.")
 			return printSummary(command.OutOrStdout(), "restored", summary)
 		}),

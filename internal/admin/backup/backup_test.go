@@ -199,6 +199,7 @@ func TestRestoreKeepsEverything(t *testing.T) {
 		require.NoError(t, restored.Truncate(f.ctx, large, 6<<20))
 		require.True(t, bytes.Equal(append(expected[:1000], make([]byte, 6<<20-1000)...), f.readTree(restored)["/large"].data))
 
+		require.NoError(t, backup.ConfirmMembers(f.ctx, dialWithoutKeys(f.target, "confirmer"), volumeName, func([]*wire.Approval) error { return nil }))
 		for _, cluster := range []*simcluster.Cluster{f.source, f.target} {
 			_, err = backup.Restore(f.ctx, dialWithoutKeys(cluster, "again"), bytes.NewReader(stream))
 			require.ErrorIs(t, err, errcode.Exists)

@@ -54,6 +54,11 @@ func Restore(ctx context.Context, c *client.Client, input io.Reader) (Summary, e
 	if err != nil {
 		return Summary{}, err
 	}
+	if reply.Finished {
+		summary, err := stream.visitRecords(func(*wire.BackupRecord) error { return nil })
+		summary.WasRestored = true
+		return summary, err
+	}
 	if reply.Resumed {
 		r.uncertainCount = concurrency
 	}

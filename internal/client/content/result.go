@@ -37,7 +37,7 @@ func (f *file) openResult(ctx context.Context, id *wire.OperationID, m *mutation
 		return nil
 	})
 	if err != nil {
-		return 0, session.NewOutcomeUnknown(err)
+		return 0, errcode.NewOutcomeUnknown(err)
 	}
 	return offset, nil
 }

@@ -98,7 +98,7 @@ func (t *Table) runStep(ctx context.Context, file *session.File, step func(conte
 	case <-done:
 		return err
 	case <-ctx.Done():
-		return session.NewOutcomeUnknown(ctx.Err())
+		return errcode.NewOutcomeUnknown(ctx.Err())
 	}
 }
 

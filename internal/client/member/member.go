@@ -256,15 +256,16 @@ func (m *Manager) startEpoch(ctx context.Context, volume string, check func([]ke
 		if err := m.stageGrants(ctx, current, rotation, remaining); err != nil {
 			return err
 		}
-		if _, err = session.CallCluster(ctx, m.client, wire.StartEpoch, request); errors.Is(err, errcode.Unavailable) {
-			return session.NewOutcomeUnknown(err)
-		} else if err != nil {
+		if _, err = session.CallCluster(ctx, m.client, wire.StartEpoch, request); err != nil {
 			return err
 		}
 		// This stores the new head, so that this client never accepts a keyring without the change.
 		next, err := m.client.OpenKeyring(ctx, volume)
 		if err == nil && !next.HasRecord(request.Record) {
 			err = errcode.New(errcode.Corrupt, "the server confirmed the change, but its keyring of %d records does not contain it", next.Epoch())
+		}
+		if err != nil && !errors.Is(err, errcode.Corrupt) {
+			err = errcode.NewOutcomeUnknown(err)
 		}
 		if err != nil {
 			return fmt.Errorf("read the keyring after starting key epoch %d: %w", current.Epoch()+1, err)

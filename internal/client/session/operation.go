@@ -113,7 +113,7 @@ func (o *Operation) Abandon(ctx context.Context, cause error) (sealedResult []by
 		o.AbortInBackground()
 	}
 	if o.isSent {
-		return nil, NewOutcomeUnknown(cause)
+		return nil, errcode.NewOutcomeUnknown(cause)
 	}
 	return nil, cause
 }
@@ -145,12 +145,6 @@ func (o *Operation) AbortInBackground() {
 	}
 }
 
-// NewOutcomeUnknown returns the error of a mutation that may have applied. It quotes cause without wrapping it,
-// so that callers cannot mistake it for a definite failure.
-func NewOutcomeUnknown(cause error) error {
-	return errcode.New(errcode.OutcomeUnknown, "the operation may or may not have taken effect: %v", cause)
-}
-
 // RunOperation runs a mutation that consists of one request, and whose refusal the shard records as
 // its outcome.
 func (c *Client) RunOperation(ctx context.Context, shard uint32, send func(context.Context, *wire.OperationID) error) error {
@@ -166,13 +160,14 @@ func (c *Client) RunOperation(ctx context.Context, shard uint32, send func(conte
 		_, err = op.Abandon(ctx, err)
 		return err
 	}
-	if errors.Is(err, errcode.PermissionDenied) || errors.Is(err, errcode.StaleKeyEpoch) || errors.Is(err, rpc.ErrRefused) {
-		// A shard makes these refusals before it consults its outcome table. If the request was resent, an earlier
-		// copy may therefore have applied, and only an abort can tell.
+	if errors.Is(err, errcode.PermissionDenied) || errors.Is(err, errcode.StaleKeyEpoch) || errors.Is(err, rpc.ErrRefused) ||
+		errors.Is(err, errcode.Closed) || errcode.GetCode(err) == errcode.Internal {
+		// These errors do not come from the shard's outcome table. A copy of the request may therefore have
+		// applied, and only an abort can tell.
 		result, abortErr := op.Abandon(ctx, err)
 		var outcome wire.NamespaceOutcome
 		if abortErr == nil && (outcome.UnmarshalVTUnsafe(result) != nil || outcome.ErrorCode == 0) {
-			return NewOutcomeUnknown(err)
+			return errcode.NewOutcomeUnknown(err)
 		}
 		return cmp.Or(abortErr, err)
 	}

@@ -103,6 +103,12 @@ func New(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
+// NewOutcomeUnknown returns the error of a mutation that may have applied. It quotes cause without wrapping it,
+// so that callers cannot mistake it for a definite failure.
+func NewOutcomeUnknown(cause error) error {
+	return New(OutcomeUnknown, "the operation may or may not have taken effect: %v", cause)
+}
+
 func (e *Error) Error() string {
 	if e.Message == "" {
 		return e.Code.Error()

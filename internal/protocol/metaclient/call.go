@@ -27,7 +27,8 @@ const (
 // Call sends request to the leader of group and returns its response. It follows redirects, and tries
 // other servers after transient errors and while a server is silent or slow. A server that still follows
 // a silent leader forwards the request to it. No copy of the request is abandoned, so a handler may block
-// for long. When ctx ends, the error is Unavailable.
+// for long. When ctx ends, the error is Unavailable. A mutation that may have taken effect fails with
+// OutcomeUnknown instead, whatever the cause.
 func Call[Request, Response any](ctx context.Context, c *Client, group uint32, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
 	leader := c.getLeader(group)
 	response, address, err := route(ctx, c, group, leader, method, request)
@@ -38,7 +39,7 @@ func Call[Request, Response any](ctx context.Context, c *Client, group uint32, m
 }
 
 // route is Call with a choice of the first server. It also returns the server that answered, if any.
-func route[Request, Response any](ctx context.Context, c *Client, group uint32, first string, method *rpc.Method[Request, Response], request *Request) (*Response, string, error) {
+func route[Request, Response any](ctx context.Context, c *Client, group uint32, first string, method *rpc.Method[Request, Response], request *Request) (_ *Response, _ string, err error) {
 	type result struct {
 		attempt
 		response *Response
@@ -50,7 +51,12 @@ func route[Request, Response any](ctx context.Context, c *Client, group uint32, 
 	results, returned := make(chan result, 1), make(chan struct{})
 	defer close(returned)
 	r := router{client: c, group: group, latency: c.getLatency(method.Name()), startTime: time.Now(), isRetryDue: true, backoff: retry.Backoff{Initial: 10 * time.Millisecond, Max: 200 * time.Millisecond}}
+	var copies deliveries
+	if method.IsMutation() {
+		defer func() { err = copies.classifyMutationError(err) }()
+	}
 	r.send = func(sent attempt) {
+		copies.recordSend()
 		deliverResult := func(response *Response, err error) {
 			select {
 			case results <- result{sent, response, err}:
@@ -82,6 +88,7 @@ func route[Request, Response any](ctx context.Context, c *Client, group uint32, 
 		}
 		select {
 		case result := <-results:
+			copies.recordResult(result.err)
 			if r.isFinal(result.address, result.err) {
 				r.latency.Record(time.Since(result.sendTime))
 				return result.response, result.address, result.err

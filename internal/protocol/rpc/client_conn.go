@@ -144,6 +144,14 @@ func (c *clientConn) dial() (Conn, error) {
 // to one server, rather than the request. Another server may accept the same request.
 var ErrRefused = errors.New("handshake refused")
 
+// ErrNotSent matches the error of a request that was never written to a connection.
+var ErrNotSent = errors.New("request not sent")
+
+type notSentError struct{ error }
+
+func (e notSentError) Is(target error) bool { return target == ErrNotSent }
+func (e notSentError) Unwrap() error        { return e.error }
+
 // classifyError keeps the class of errors that a retry cannot fix. All others become Unavailable.
 func (c *clientConn) classifyError(err error) error {
 	if errors.Is(err, errcode.PermissionDenied) || errors.Is(err, errcode.UnsupportedVersion) {
@@ -176,6 +184,9 @@ func (c *clientConn) fail(err error) {
 	c.sender.close()
 	if conn != nil {
 		conn.Close()
+	}
+	if conn == nil {
+		err = notSentError{err}
 	}
 	for _, call := range calls {
 		call.complete(err)

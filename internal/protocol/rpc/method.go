@@ -21,6 +21,7 @@ type descriptor struct {
 	callerRoles []Role
 
 	allowsOtherClusters bool
+	isMutation          bool
 }
 
 type messagePointer[T any] interface {
@@ -35,6 +36,17 @@ func NewMethod[Request, Response any, _ messagePointer[Request], _ messagePointe
 ) *Method[Request, Response] {
 	return &Method[Request, Response]{descriptor{id: id, name: name, serverRole: serverRole, callerRoles: callerRoles}}
 }
+
+// AsMutation returns the method, declared as a change without an operation ID. So its caller cannot ask
+// afterwards whether it took effect.
+func (m *Method[Request, Response]) AsMutation() *Method[Request, Response] {
+	mutation := *m
+	mutation.isMutation = true
+	return &mutation
+}
+
+// IsMutation reports whether the method is the result of AsMutation.
+func (m *Method[Request, Response]) IsMutation() bool { return m.isMutation }
 
 // Name returns the name that the method was declared with.
 func (m *Method[Request, Response]) Name() string { return m.name }
@@ -88,7 +100,7 @@ func (m *Method[Request, Response]) Start(pool *Pool, address string, request *R
 		call.deadline = time.Now().Add(timeout)
 	}
 	if _, _, err := pool.startCall(address, call, any(request).(Message), timeout); err != nil {
-		go callback(nil, err)
+		go callback(nil, notSentError{err})
 	}
 }
 

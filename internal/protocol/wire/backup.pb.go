@@ -772,7 +772,9 @@ func (x *RestoreID) GetBackup() uint64 {
 type RestoreResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An earlier attempt has begun this restore.
-	Resumed       bool `protobuf:"varint,1,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	Resumed bool `protobuf:"varint,1,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	// An earlier attempt has finished it, and the volume's members are not yet confirmed.
+	Finished      bool `protobuf:"varint,2,opt,name=finished,proto3" json:"finished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +812,13 @@ func (*RestoreResponse) Descriptor() ([]byte, []int) {
 func (x *RestoreResponse) GetResumed() bool {
 	if x != nil {
 		return x.Resumed
+	}
+	return false
+}
+
+func (x *RestoreResponse) GetFinished() bool {
+	if x != nil {
+		return x.Finished
 	}
 	return false
 }
@@ -1148,9 +1157,10 @@ const file_backup_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x03 \x01(\fR\rnextPageToken\";\n" +
 	"\tRestoreID\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\x06R\x06backup\"+\n" +
+	"\x06backup\x18\x02 \x01(\x06R\x06backup\"G\n" +
 	"\x0fRestoreResponse\x12\x18\n" +
-	"\aresumed\x18\x01 \x01(\bR\aresumed\"\x9d\x01\n" +
+	"\aresumed\x18\x01 \x01(\bR\aresumed\x12\x1a\n" +
+	"\bfinished\x18\x02 \x01(\bR\bfinished\"\x9d\x01\n" +
 	"\x14RestoreWindowRequest\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.blindfs.RestoreIDR\x02id\x122\n" +
 	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12-\n" +

@@ -8,7 +8,7 @@ var (
 	ExportDirectory = rpc.NewMethod[ExportDirectoryRequest, ExportDirectoryResponse](184, "ExportDirectory", rpc.RoleMeta, rpc.RoleClient)
 	RestoreEntries  = rpc.NewMethod[RestoreEntriesRequest, Empty](185, "RestoreEntries", rpc.RoleMeta, rpc.RoleClient)
 	RestoreWindow   = rpc.NewMethod[RestoreWindowRequest, Empty](186, "RestoreWindow", rpc.RoleMeta, rpc.RoleClient)
-	RestoreVolume   = rpc.NewMethod[RestoreRequest, RestoreResponse](187, "RestoreVolume", rpc.RoleMeta, rpc.RoleClient)
+	RestoreVolume   = rpc.NewMethod[RestoreRequest, RestoreResponse](187, "RestoreVolume", rpc.RoleMeta, rpc.RoleClient).AsMutation()
 )
 
 // MaxExportedEntries is the largest number of entries in an ExportDirectoryResponse or a RestoreEntriesRequest.

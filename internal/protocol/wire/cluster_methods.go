@@ -8,6 +8,6 @@ var (
 	OpenSession  = rpc.NewMethod[Empty, Session](2, "OpenSession", rpc.RoleMeta, rpc.RoleClient)
 	RenewSession = rpc.NewMethod[SessionRequest, Session](3, "RenewSession", rpc.RoleMeta, rpc.RoleClient)
 	CloseSession = rpc.NewMethod[SessionRequest, Empty](4, "CloseSession", rpc.RoleMeta, rpc.RoleClient)
-	CreateVolume = rpc.NewMethod[Volume, Empty](5, "CreateVolume", rpc.RoleMeta, rpc.RoleClient)
+	CreateVolume = rpc.NewMethod[Volume, Empty](5, "CreateVolume", rpc.RoleMeta, rpc.RoleClient).AsMutation()
 	GetVolume    = rpc.NewMethod[GetVolumeRequest, Volume](6, "GetVolume", rpc.RoleMeta, rpc.RoleClient)
 )

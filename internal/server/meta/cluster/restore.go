@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -53,11 +54,30 @@ func (s *service) handleRestoreVolume(ctx context.Context, peer rpc.Peer, reques
 		return nil, err
 	}
 	result := applied.(commandResult)
+	if request.Begin != "" && errors.Is(result.err, errcode.Exists) {
+		return s.checkFinishedRestore(ctx, request, result.err)
+	}
 	if result.err != nil || request.Publish == nil && !request.Abandon {
 		return &wire.RestoreResponse{Resumed: result.isResumed}, result.err
 	}
 	s.config.Logger.Info("restore ended", "caller", peer.Name, "volume_id", request.Id.Volume, "abandoned", request.Abandon)
 	return &wire.RestoreResponse{}, s.enforceAccessLog(ctx)
+}
+
+// checkFinishedRestore returns refusal unless the volume is the complete restore of the same backup, and
+// still awaits the confirmation of its members.
+func (s *service) checkFinishedRestore(ctx context.Context, request *wire.RestoreRequest, refusal error) (*wire.RestoreResponse, error) {
+	err := s.group.Read(ctx, func(reader kv.Reader) error {
+		suspended := reader.Get(encodeSuspensionKey(request.Begin))
+		if suspended == nil || binary.BigEndian.Uint64(suspended) != request.Id.Volume || getRestoredBackup(reader, request.Id.Volume) != request.Id.Backup {
+			return refusal
+		}
+		return checkNotDeleted(reader, request.Begin, errcode.Exists)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &wire.RestoreResponse{Finished: true}, s.enforceAccessLog(ctx)
 }
 
 func applyRestore(tx kv.Writer, now time.Time, encoded []byte) (result commandResult) {
