@@ -20,9 +20,7 @@ func (e volumeExtension) GetFile(ctx context.Context, path string, writer io.Wri
 	defer wrapPathError(ctx, "get", path, &err)
 	source, err := e.volume.resolveRegular(ctx, path)
 	if err == nil {
-		handle := e.volume.tree.Open(source.ID)
-		defer handle.Close()
-		_, err = pinAndCopy(ctx, e.volume.tree, source.ID, writer, 0)
+		_, err = e.volume.getResolved(ctx, source, writer)
 	}
 	return newFileInfo(path, source), err
 }

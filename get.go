@@ -9,6 +9,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -37,6 +38,10 @@ func (v *Volume) Get(ctx context.Context, path string, writer io.Writer) (_ int6
 	if err != nil {
 		return 0, err
 	}
+	return v.getResolved(ctx, source, writer)
+}
+
+func (v *Volume) getResolved(ctx context.Context, source namespace.Info, writer io.Writer) (int64, error) {
 	handle := v.tree.Open(source.ID)
 	defer handle.Close()
 

@@ -14,7 +14,8 @@ import (
 // extended attributes and the hard links within the tree. It creates missing parents with mode 0755.
 //
 // Like Put, it replaces each file atomically. It removes no other name, and fails where only one side is a
-// directory. It skips files with equal contents, so a second call continues an interrupted one.
+// directory. It skips files with equal contents, so a second call continues an interrupted one. It fails with
+// [ErrModified] if a directory is moved while it is being restored.
 func (v *Volume) Restore(ctx context.Context, snapshot *Volume, sourcePath, targetPath string) error {
 	source, target, err := v.prepareRestore(ctx, snapshot, sourcePath, targetPath)
 	if err != nil {

@@ -6,6 +6,6 @@
 
 **Fix.** Before a copy that will be recorded, `put` syncs the source, which write-protects its pages. `sync_file_range` would be cheaper, but need not reach the file below an overlay.
 
-**Cost.** One `fsync` per copied file. tmpfs has no write-back and keeps its pages writable, so a store there can still be missed; `--verify` finds it.
+**Cost.** One `fsync` per copied file. tmpfs has no write-back and keeps its pages writable, so a copy from there is never recorded, and a rerun repeats it.
 
-**Test.** `TestRerunCopiesSecondStoreIntoMapping`.
+**Tests.** `TestRerunCopiesSecondStoreIntoMapping`, `TestFileInMemoryHasNoReliableVersion`.

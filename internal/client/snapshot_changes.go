@@ -70,7 +70,7 @@ var errTooManyChanges = errors.New("too many inodes have changed")
 // complete if CheckSnapshotExists succeeds afterwards for both.
 func (v *Volume) ListChangedInodes(ctx context.Context, later *Volume, limit int) (ids []format.FileID, isKnown bool, err error) {
 	query := &wire.ListChangedKeysRequest{Volume: uint64(v.opened.ID), BaseSnapshot: v.GetSnapshotID(), Snapshot: later.GetSnapshotID()}
-	if v.client != later.client || v.opened.ID != later.opened.ID || query.BaseSnapshot == 0 || query.Snapshot != 0 && query.Snapshot < query.BaseSnapshot {
+	if !v.IsSameVolume(later) || query.BaseSnapshot == 0 || query.Snapshot != 0 && query.Snapshot < query.BaseSnapshot {
 		return nil, false, nil
 	}
 	err = v.client.VisitChangedKeys(ctx, query, func(key *wire.ChangedKey) error {

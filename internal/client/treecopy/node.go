@@ -37,11 +37,12 @@ type Node struct {
 // NewNode returns the inode of source that info describes.
 func NewNode(source Source, info namespace.Info) *Node { return &Node{source, info} }
 
-// sharesHistory reports whether n and the volume's inode id count the same generations and changes. A backup
-// may not: its volume can have been restored from an earlier one.
-func (n *Node) sharesHistory(id format.FileID) bool {
-	_, isVolume := n.tree.(VolumeSource)
-	return isVolume && n.ID == id
+// sharesHistory reports whether n and other count the same generations and changes. A backup or a restored copy of
+// a volume has its IDs, and may not.
+func (n *Node) sharesHistory(other *Node) bool {
+	first, isFirstVolume := n.tree.(VolumeSource)
+	second, isSecondVolume := other.tree.(VolumeSource)
+	return isFirstVolume && isSecondVolume && n.ID == other.ID && first.IsSameVolume(second.Volume)
 }
 
 // VisitChildren visits nothing unless n is a directory.

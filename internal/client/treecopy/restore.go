@@ -17,7 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-// Restore copies up to restoreConcurrency files at once that are below smallFileSize, each in one commit.
+// Restore copies up to restoreConcurrency files at once that are below smallFileSize. One without holes takes one commit.
 const (
 	restoreConcurrency = 32
 	smallFileSize      = 1 << 20
@@ -29,28 +29,79 @@ type Target struct {
 	Name   string
 	Exists bool
 	Info   namespace.Info
+	// ancestry leads from the root of the restore to Parent.
+	ancestry namespace.Ancestry
+}
+
+// listEntries returns the ancestry of the inode id at t.
+func (t Target) listEntries(id format.FileID) namespace.Ancestry {
+	if t.Name == "" {
+		return t.ancestry
+	}
+	return t.ancestry.AppendEntry(t.Parent, t.Name, id)
 }
 
 // Restore copies source and all below it to target in volume, as blindfs.Volume.Restore describes. path names
 // target in errors.
 func Restore(ctx context.Context, volume *client.Volume, source *Node, target Target, path string) error {
-	r := &restorer{tree: volume, copies: map[format.FileID]format.FileID{}}
-	return r.restoreEntry(ctx, source, target, path)
+	r := &restorer{tree: volume, foreignInodes: map[format.FileID]bool{}}
+	for {
+		r.copies = map[format.FileID]*linkedCopy{}
+		foreignCount := len(r.foreignInodes)
+		if err := r.restoreEntry(ctx, source, target, path); err != nil {
+			return err
+		}
+		if err := r.verifyCopies(ctx); err != nil {
+			return &fs.PathError{Op: "restore", Path: path, Err: err}
+		} else if len(r.foreignInodes) == foreignCount {
+			return nil
+		}
+	}
 }
 
 type restorer struct {
 	tree *client.Volume
 	// copies has the copy of each inode with several links. Only the caller's goroutine restores those.
-	copies map[format.FileID]format.FileID
+	copies map[format.FileID]*linkedCopy
+	// foreignInodes have equal contents but also the names of another file, so the next pass replaces them.
+	foreignInodes map[format.FileID]bool
+}
+
+// linkedCopy is the inode that gets the names of a source with several links.
+type linkedCopy struct {
+	id        format.FileID
+	nameCount uint32
+	// unverifiedSource is set for an existing inode with several links. It can be the work of an earlier run, or
+	// serve another file too, so its attributes wait for verifyCopies.
+	unverifiedSource *Node
+}
+
+// verifyCopies finishes each existing inode that has only the names of its source, and adds the others to foreignInodes.
+func (r *restorer) verifyCopies(ctx context.Context) error {
+	for _, copied := range r.copies {
+		if copied.unverifiedSource == nil {
+			continue
+		}
+		info, err := r.tree.Stat(ctx, copied.id)
+		if err == nil && info.LinkCount > copied.nameCount {
+			r.foreignInodes[copied.id] = true
+		} else if err == nil {
+			err = r.restoreAttributes(ctx, copied.unverifiedSource, info)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *restorer) restoreEntry(ctx context.Context, source *Node, target Target, path string) error {
 	id, err := r.restoreInode(ctx, source, target)
 	if err == nil && source.Mode.IsDir() {
-		if err := r.restoreChildren(ctx, source, id, path); err != nil {
+		if err := r.restoreChildren(ctx, source, id, target.listEntries(id), path); err != nil {
 			return err
 		}
-		err = r.restoreAttributes(ctx, source, namespace.Info{ID: id})
+		err = r.restoreAttributesAt(ctx, source, target, namespace.Info{ID: id})
 	}
 	if err != nil {
 		return &fs.PathError{Op: "restore", Path: path, Err: err}
@@ -59,7 +110,7 @@ func (r *restorer) restoreEntry(ctx context.Context, source *Node, target Target
 }
 
 // restoreChildren restores small files in parallel and the rest one by one, which bounds memory.
-func (r *restorer) restoreChildren(ctx context.Context, source *Node, directory format.FileID, path string) error {
+func (r *restorer) restoreChildren(ctx context.Context, source *Node, directory format.FileID, ancestry namespace.Ancestry, path string) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(restoreConcurrency)
 	err := source.VisitChildren(ctx, func(name string, child *Node) error {
@@ -68,7 +119,7 @@ func (r *restorer) restoreChildren(ctx context.Context, source *Node, directory 
 			if err != nil && !errors.Is(err, errcode.NotFound) {
 				return err
 			}
-			return r.restoreEntry(ctx, child, Target{Parent: directory, Name: name, Exists: err == nil, Info: info}, JoinName(path, name))
+			return r.restoreEntry(ctx, child, Target{Parent: directory, Name: name, Exists: err == nil, Info: info, ancestry: ancestry}, JoinName(path, name))
 		}
 		if child.Mode.IsDir() || child.LinkCount > 1 || child.Size >= smallFileSize {
 			return restoreChild()
@@ -87,38 +138,61 @@ func (r *restorer) restoreInode(ctx context.Context, source *Node, target Target
 	case source.Mode.IsDir() && target.Exists:
 		return target.Info.ID, nil
 	case source.Mode.IsDir():
-		info, err := r.tree.Create(ctx, target.Parent, target.Name, source.describeCopy())
+		var info namespace.Info
+		err := r.tree.ChangeWithin(ctx, target.ancestry, func(ctx context.Context) (err error) {
+			info, err = r.tree.Create(ctx, target.Parent, target.Name, source.describeCopy())
+			return err
+		})
 		return info.ID, err
 	}
-	id, isCopied := format.FileID{}, false
-	if source.LinkCount > 1 {
-		id, isCopied = r.copies[source.ID]
+	if source.LinkCount <= 1 {
+		copied, err := r.restoreFile(ctx, source, target)
+		return copied.id, err
 	}
-	var err error
-	if !isCopied {
-		id, err = r.restoreFile(ctx, source, target)
-	} else if target.Info.ID != id {
-		_, err = r.tree.Link(ctx, id, target.Parent, target.Name, target.Exists)
+	if copied := r.copies[source.ID]; copied != nil {
+		if copied.nameCount++; target.Info.ID == copied.id {
+			return copied.id, nil
+		}
+		return copied.id, r.linkCopy(ctx, copied.id, target)
 	}
-	if source.LinkCount > 1 {
-		r.copies[source.ID] = id
-	}
-	return id, err
+	copied, err := r.restoreFile(ctx, source, target)
+	copied.nameCount, r.copies[source.ID] = 1, &copied
+	return copied.id, err
+}
+
+func (r *restorer) linkCopy(ctx context.Context, id format.FileID, target Target) error {
+	return r.tree.ChangeWithin(ctx, target.ancestry, func(ctx context.Context) error {
+		_, err := r.tree.Link(ctx, id, target.Parent, target.Name, target.Exists)
+		return err
+	})
 }
 
 func (n *Node) describeCopy() namespace.NewInode {
 	return namespace.NewInode{Mode: n.Mode, UID: n.UID, GID: n.GID, Target: n.Target, Device: n.Device}
 }
 
-func (r *restorer) restoreFile(ctx context.Context, source *Node, target Target) (id format.FileID, err error) {
-	if target.Exists {
-		if isEqual, err := HasEqualContents(ctx, source, &Node{VolumeSource{r.tree}, target.Info}); err != nil {
-			return id, err
-		} else if isEqual {
-			return target.Info.ID, r.restoreAttributes(ctx, source, target.Info)
+// restoreFile keeps an inode with equal contents, unless it may be another file's too.
+func (r *restorer) restoreFile(ctx context.Context, source *Node, target Target) (linkedCopy, error) {
+	existing := target.Info
+	isExclusive := existing.ID == source.ID || existing.LinkCount <= 1
+	if target.Exists && (isExclusive || source.LinkCount > 1 && !r.foreignInodes[existing.ID]) {
+		// An unreadable target differs. If the source is the unreadable one, the copy fails too.
+		switch isEqual, err := HasEqualContents(ctx, source, &Node{VolumeSource{r.tree}, existing}); {
+		case errcode.IsDamage(err) || errors.Is(err, errcode.Unavailable):
+		case err != nil:
+			return linkedCopy{}, err
+		case isEqual && isExclusive:
+			return linkedCopy{id: existing.ID}, r.restoreAttributesAt(ctx, source, target, existing)
+		case isEqual:
+			return linkedCopy{id: existing.ID, unverifiedSource: source}, nil
 		}
 	}
-	description, isSmall := source.describeCopy(), source.Size < smallFileSize
+	id, err := r.copyFile(ctx, source, target)
+	return linkedCopy{id: id}, err
+}
+
+func (r *restorer) copyFile(ctx context.Context, source *Node, target Target) (id format.FileID, err error) {
+	description, isSmall := source.describeCopy(), source.Size < smallFileSize && (!source.Mode.IsRegular() || source.StoredBlockCount == source.BlockCount)
 	if source.Mode.IsRegular() && isSmall {
 		buffer := make([]byte, content.GetPaddedSize(source.Size))
 		if _, err := source.tree.ReadAt(ctx, source.ID, buffer, 0); err != nil {
@@ -137,7 +211,7 @@ func (r *restorer) restoreFile(ctx context.Context, source *Node, target Target)
 		}
 	}
 	if err = r.restoreAttributes(ctx, source, info); err == nil {
-		_, err = r.tree.Link(ctx, info.ID, target.Parent, target.Name, target.Exists)
+		err = r.linkCopy(ctx, info.ID, target)
 	}
 	return info.ID, err
 }
@@ -155,7 +229,7 @@ func (r *restorer) copyContents(ctx context.Context, source *Node, id format.Fil
 	err = r.tree.Truncate(ctx, id, end)
 	for offset, dataEnd := int64(0), int64(0); offset < end && err == nil && writersContext.Err() == nil; {
 		if offset == dataEnd {
-			offset, dataEnd, err = findData(ctx, pin, offset, end)
+			offset, dataEnd, err = content.FindData(ctx, pin, offset)
 			continue
 		}
 		start, size := offset, min(dataEnd-offset, content.ChunkSize-offset%content.ChunkSize)
@@ -174,21 +248,13 @@ func (r *restorer) copyContents(ctx context.Context, source *Node, id format.Fil
 	return r.tree.Truncate(ctx, id, source.Size)
 }
 
-// findData returns the next run of stored blocks from offset on. The last run ends at paddedSize.
-func findData(ctx context.Context, pin content.Version, offset, paddedSize int64) (start, end int64, err error) {
-	holeSize, err := content.MeasureHole(ctx, pin, offset, paddedSize)
-	if err != nil {
-		return 0, 0, err
-	}
-	end, err = pin.Seek(ctx, offset+holeSize, content.SeekHole)
-	if end == pin.Info().Size || errors.Is(err, errcode.NotFound) {
-		end, err = paddedSize, nil
-	}
-	return offset + holeSize, end, err
+// restoreAttributesAt is restoreAttributes for the inode at target, as long as it is there.
+func (r *restorer) restoreAttributesAt(ctx context.Context, source *Node, target Target, inode namespace.Info) error {
+	return r.tree.ChangeWithin(ctx, target.listEntries(inode.ID), func(ctx context.Context) error { return r.restoreAttributes(ctx, source, inode) })
 }
 
 func (r *restorer) restoreAttributes(ctx context.Context, source *Node, target namespace.Info) error {
-	if source.sharesHistory(target.ID) && source.ChangeIndex == target.ChangeIndex && source.ModifyTime.Equal(target.ModifyTime) {
+	if source.sharesHistory(&Node{VolumeSource{r.tree}, target}) && source.ChangeIndex == target.ChangeIndex && source.ModifyTime.Equal(target.ModifyTime) {
 		return nil
 	}
 	expected, err := source.tree.GetExtendedAttributes(ctx, source.ID)

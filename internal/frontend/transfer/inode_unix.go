@@ -38,6 +38,9 @@ func writeBackPages(path string) error {
 		return err
 	}
 	defer file.Close()
+	if !hasWriteBack(file) {
+		return errors.ErrUnsupported
+	}
 	// File.Sync would also flush the drive's cache on macOS. These errors come from read-only file systems.
 	if err := unix.Fsync(int(file.Fd())); !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EROFS) {
 		return err

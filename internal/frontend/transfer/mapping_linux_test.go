@@ -2,6 +2,8 @@ package transfer
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,8 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Only the first store into a dirty page changes the file's times. The test needs a real clock, and a file system
-// with write-back.
+// Only the first store into a dirty page changes the file's times. The test needs a real clock.
 func TestRerunCopiesSecondStoreIntoMapping(t *testing.T) {
 	directory, checkpoints := t.TempDir(), t.TempDir()
 	file, err := os.Create(filepath.Join(directory, "source"))
@@ -31,14 +32,20 @@ func TestRerunCopiesSecondStoreIntoMapping(t *testing.T) {
 	c := newUploader(nil, Options{Progress: &Progress{}})
 	c.copyContent = func(context.Context, *item) error { copied += string(mapping); return nil }
 	c.getDestinationVersion = func(context.Context, string) fileVersion { return fileVersion{key: copied, info: info} }
-	for _, value := range []byte("1 2") {
-		if value != ' ' && len(copied) > 0 {
-			mapping[0] = value
-			time.Sleep(timestampGranularity)
-		}
+	runCopy := func() {
 		c.checkpoint = openCheckpoint(checkpoints, "source", "destination")
 		require.NoError(t, c.copyFile(t.Context(), &item{source: file.Name(), info: info}))
 		c.checkpoint.close(true)
 	}
+	runCopy()
+	mapping[0] = '2'
+	runCopy()
 	require.Equal(t, "12", copied)
+}
+
+func TestFileInMemoryHasNoReliableVersion(t *testing.T) {
+	descriptor, err := unix.MemfdCreate("source", 0)
+	require.NoError(t, err)
+	defer unix.Close(descriptor)
+	require.ErrorIs(t, writeBackPages(fmt.Sprint("/proc/self/fd/", descriptor)), errors.ErrUnsupported)
 }

@@ -1,0 +1,7 @@
+//go:build unix && !linux
+
+package transfer
+
+import "os"
+
+func hasWriteBack(*os.File) bool { return true }
