@@ -11,6 +11,8 @@ import (
 type File struct {
 	volume *Volume
 	id     format.FileID
+	// number is Volume.openCount at the open.
+	number uint64
 	// buffer is nil if changes are written through.
 	buffer    *writeBuffer
 	readAhead readAhead
@@ -19,7 +21,7 @@ type File struct {
 
 // OpenFile sends no request. The caller closes the File.
 func (v *Volume) OpenFile(id format.FileID, isWritable bool) *File {
-	f := &File{volume: v, id: id, readAhead: readAhead{volume: v, id: id}}
+	f := &File{volume: v, id: id, number: v.openCount.Add(1), readAhead: readAhead{volume: v, id: id}}
 	if v.isWriteBack && isWritable {
 		f.buffer = v.acquireBuffer(id)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -12,14 +13,35 @@ import (
 // MaxIncompleteFiles bounds Volume.incompleteFiles.
 const MaxIncompleteFiles = 1 << 16
 
+// commitFailure is a failed commit of which its writer may not know.
+type commitFailure struct {
+	cause error
+	// lastAffectedFile is the last File.number at the first ReportEarlierFailure, or 0 before it.
+	lastAffectedFile atomic.Uint64
+}
+
+// ReportEarlierFailure returns the error of a commit that only Flush has reported, whichever File made its changes.
+// As with fsync(2) on Linux, a File that is opened after that report does not get it.
+func (f *File) ReportEarlierFailure() error {
+	failure, isIncomplete := f.volume.incompleteFiles.Peek(f.id)
+	if !isIncomplete {
+		return nil
+	}
+	failure.lastAffectedFile.CompareAndSwap(0, f.volume.openCount.Load())
+	if f.number > failure.lastAffectedFile.Load() {
+		return nil
+	}
+	return fmt.Errorf("file %v has lost buffered writes: %w", f.id, failure.cause)
+}
+
 // SyncForPublication is WaitForCommit before a file gets a new name, which may replace its previous version. It
 // fails if the file has lost changes and its writer may not know: a shell ignores the error of close(2).
 func (v *Volume) SyncForPublication(ctx context.Context, id format.FileID) error {
 	if err := v.WaitForCommit(ctx, id); err != nil {
 		return err
 	}
-	if cause, isIncomplete := v.incompleteFiles.Peek(id); isIncomplete {
-		return fmt.Errorf("file %v has lost buffered writes; rewrite or copy it: %w", id, cause)
+	if failure, isIncomplete := v.incompleteFiles.Peek(id); isIncomplete {
+		return fmt.Errorf("file %v has lost buffered writes; rewrite or copy it: %w", id, failure.cause)
 	}
 	return nil
 }
@@ -61,7 +83,7 @@ func (b *writeBuffer) reportError(err error) error {
 	if err == nil {
 		return nil
 	}
-	if cause, _ := b.volume.incompleteFiles.Peek(b.id); errors.Is(err, cause) {
+	if failure, ok := b.volume.incompleteFiles.Peek(b.id); ok && errors.Is(err, failure.cause) {
 		b.volume.incompleteFiles.Remove(b.id)
 	}
 	return err

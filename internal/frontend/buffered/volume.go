@@ -48,7 +48,9 @@ type Volume struct {
 	bufferedBlocks   *semaphore.Weighted
 
 	// incompleteFiles has the error of each failed commit that no change or File.Sync has returned.
-	incompleteFiles *lru.Cache[format.FileID, error]
+	incompleteFiles *lru.Cache[format.FileID, *commitFailure]
+	// openCount numbers the Files.
+	openCount atomic.Uint64
 
 	mutex   sync.Mutex
 	buffers map[format.FileID]*writeBuffer
@@ -67,7 +69,7 @@ func New(volume *client.Volume, isWriteBack bool) *Volume {
 		bufferedBlocks:   semaphore.NewWeighted(maxBufferedBlocks),
 		buffers:          map[format.FileID]*writeBuffer{},
 	}
-	v.incompleteFiles, _ = lru.New[format.FileID, error](MaxIncompleteFiles)
+	v.incompleteFiles, _ = lru.New[format.FileID, *commitFailure](MaxIncompleteFiles)
 	v.lifetime, v.endLifetime = context.WithCancel(context.Background())
 	return v
 }

@@ -179,7 +179,7 @@ func (b *writeBuffer) finishCommit(err error) {
 	if err == nil {
 		return
 	}
-	v.incompleteFiles.Add(b.id, err)
+	v.incompleteFiles.Add(b.id, &commitFailure{cause: err})
 	b.mutex.Lock()
 	b.err = err
 	b.mutex.Unlock()

@@ -24,6 +24,8 @@ const (
 type systemCall struct {
 	number    uint64
 	arguments [6]uint64
+	// isCompat is set if the call's iovecs have fields of 32 bits.
+	isCompat bool
 }
 
 // readSystemCall is waitForSystemCall for at most callerPollTimeout.
@@ -55,6 +57,20 @@ func waitForSystemCall(ctx context.Context, threadID uint32) (call systemCall, o
 	return call, false
 }
 
+// waitForDataCall is waitForSystemCall for the caller of a direct READ or WRITE, or of a truncate. It returns the call
+// of a 32-bit program in its native form. /proc does not say which table a number is from, so only such a request tells.
+func waitForDataCall(ctx context.Context, threadID uint32) (call systemCall, ok bool) {
+	call, ok = waitForSystemCall(ctx, threadID)
+	if number, isCompat := compatCalls[call.number]; isCompat {
+		call.number, call.isCompat = number, true
+		for index, argument := range call.arguments {
+			call.arguments[index] = uint64(uint32(argument))
+		}
+		call.arguments[3] |= call.arguments[4] << 32 // An offset takes two arguments.
+	}
+	return call, ok
+}
+
 // parseSystemCall parses a line of /proc/THREAD/syscall, as proc(5) describes it. A worker of io_uring
 // shows the registers of the thread that started it, with a program counter of 0.
 func parseSystemCall(line string) (call systemCall, ok bool) {
@@ -82,16 +98,28 @@ func (c systemCall) readBuffers(threadID uint32) (buffers []unix.RemoteIovec, si
 		if count == 0 || count > maxBufferCount {
 			return nil, 0
 		}
-		buffers = make([]unix.RemoteIovec, count) // It has the layout of struct iovec.
-		encoded := unsafe.Slice((*byte)(unsafe.Pointer(&buffers[0])), len(buffers)*unix.SizeofIovec)
-		if !readMemory(threadID, []unix.RemoteIovec{{Base: address, Len: len(encoded)}}, encoded) {
-			return nil, 0
+		if c.isCompat {
+			for _, vector := range readArray[[2]uint32](threadID, address, count) {
+				buffers = append(buffers, unix.RemoteIovec{Base: uintptr(vector[0]), Len: int(vector[1])})
+			}
+		} else {
+			buffers = readArray[unix.RemoteIovec](threadID, address, count) // It has the layout of struct iovec.
 		}
 	}
 	for _, buffer := range buffers {
 		size += uint64(buffer.Len)
 	}
 	return buffers, size
+}
+
+// readArray returns count elements without pointers from a thread's memory, or nil. count is positive.
+func readArray[T any](threadID uint32, address uintptr, count uint64) []T {
+	elements := make([]T, count)
+	encoded := unsafe.Slice((*byte)(unsafe.Pointer(&elements[0])), len(elements)*int(unsafe.Sizeof(elements[0])))
+	if !readMemory(threadID, []unix.RemoteIovec{{Base: address, Len: len(encoded)}}, encoded) {
+		return nil
+	}
+	return elements
 }
 
 // readOffset returns the file offset at which the call starts, if it has buffers and does not append.

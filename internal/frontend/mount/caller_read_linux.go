@@ -15,7 +15,7 @@ type readCall struct {
 
 // traceContinuedRead returns the call of a request, if the request is known not to be its first.
 func traceContinuedRead(ctx context.Context, in *fuse.ReadIn) (call readCall, ok bool) {
-	call.systemCall, ok = waitForSystemCall(ctx, in.Pid)
+	call.systemCall, ok = waitForDataCall(ctx, in.Pid)
 	switch call.number {
 	case unix.SYS_READ, unix.SYS_READV, unix.SYS_PREAD64, unix.SYS_PREADV, unix.SYS_PREADV2:
 		if ok {

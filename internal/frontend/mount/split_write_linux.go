@@ -47,7 +47,7 @@ func (s *splitWrites) takeRemainder(ctx context.Context, in *fuse.WriteIn) *call
 		return nil
 	}
 	// The kernel abandons a call at an unreadable address, or if it runs out of memory.
-	call, isTraced := waitForSystemCall(ctx, in.Pid)
+	call, isTraced := waitForDataCall(ctx, in.Pid)
 	if isTraced && (writeCall(call) != remainder.call || !remainder.call.isAppend(in.Flags) && remainder.call.startsAt(in.Pid, in.Offset)) {
 		return nil
 	}

@@ -127,7 +127,7 @@ func (f *fileSystem) isWriteRollback(ctx context.Context, n *node, in *fuse.SetA
 	if handle, ok := in.GetFh(); !ok || !n.kernel.mayEqual(f.handles.get(handle).getOrigin(in.Pid), in.Size) {
 		return false, nil
 	}
-	call, _ := readSystemCall(in.Pid)
+	call, _ := waitForDataCall(ctx, in.Pid)
 	if call.number == unix.SYS_FTRUNCATE || isAnnounced {
 		return false, nil
 	}

@@ -19,6 +19,7 @@ func TestWriteBackCommits(t *testing.T) {
 		"CopyIntoSynchronousDescriptor": testCopyIntoSynchronousDescriptor,
 		"CallsByPathAfterFailedSync":    testCallsByPathAfterFailedSync,
 		"RenameOfForgottenFile":         testRenameOfForgottenFile,
+		"SyncOfNewDescriptor":           testSyncOfNewDescriptorReportsLostWrites,
 		"RewriteCompletesFile":          testRewriteCompletesFile,
 	})
 }
@@ -67,6 +68,17 @@ func testCallsByPathAfterFailedSync(f *fixture) {
 	require.NoError(f, os.Rename(f.onA("logs"), f.onA("old")))
 	require.ErrorIs(f, log.Close(), unix.EFBIG)
 	f.requireContents("old/log.1", "\x00")
+}
+
+func testSyncOfNewDescriptorReportsLostWrites(f *fixture) {
+	for name, flags := range map[string]int{"reader": os.O_RDONLY, "writer": os.O_WRONLY} {
+		require.ErrorIs(f, f.openWithFailingWrite(name).Close(), unix.EFBIG)
+		first, second := f.openFile(f.onA(name), flags), f.openFile(f.onA(name), os.O_WRONLY)
+		require.ErrorIs(f, first.Sync(), unix.EFBIG)
+		require.ErrorIs(f, second.Sync(), unix.EFBIG)
+		require.NoError(f, f.openFile(f.onA(name), os.O_WRONLY).Sync())
+		require.ErrorIs(f, os.Rename(f.onA(name), f.onA("published")), unix.EFBIG)
+	}
 }
 
 func testRewriteCompletesFile(f *fixture) {

@@ -58,7 +58,7 @@ func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteI
 	// Tracing slows a buffered write, so write-back skips it for one that cannot be an append, unless it is
 	// synchronous and the kernel may have split it.
 	if !f.options.WriteBack || mayBeAppend || len(data) >= minSplitSize && in.Flags&syscall.O_DSYNC != 0 {
-		call, isTraced := waitForSystemCall(ctx, in.Pid)
+		call, isTraced := waitForDataCall(ctx, in.Pid)
 		if isTraced && writeCall(call).isSynchronous() {
 			return f.applyTracedWrite(ctx, opened, in, writeCall(call), data, position.previous)
 		}
@@ -98,6 +98,9 @@ func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Sta
 		if err := f.handles.get(in.Fh).file.Sync(ctx); err != nil {
 			return err
 		}
-		return f.volume.Sync(ctx, file.id) // The descriptor may be read-only.
+		if err := f.volume.Sync(ctx, file.id); err != nil { // The descriptor may be read-only.
+			return err
+		}
+		return f.handles.get(in.Fh).file.ReportEarlierFailure()
 	})
 }
