@@ -77,6 +77,17 @@ check_model one_leader_per_term WITHOUT_COMMITTED_VERSION "${move_with_stale_lea
 check_model one_leader_per_term WITHOUT_REPORTED_VERSION "${move_with_stale_leader[@]}"
 check_model election_possible WITHOUT_VOTER_FLOOR "${move_with_two_restarts[@]}"
 
+# Servers 0 and 1 lose their disks, and server 3 follows the group without a vote.
+recovery=(SERVERS=4 FOUNDERS=7 FOLLOWING=8 LOST=3 RESTARTABLE=0)
+recovery_of_entries=("${recovery[@]}" RECOVERY_TERM=2 MAX_TERM=3 MAX_ENTRY=2)
+recovery_of_terms=("${recovery[@]}" RECOVERY_TERM=4 MAX_TERM=5 MAX_ENTRY=1 CANDIDATES=2)
+
+check_model none "${recovery_of_entries[@]}"
+check_model none "${recovery_of_terms[@]}"
+
+check_model leader_completeness WITHOUT_FOLLOWER_REPORTS "${recovery_of_entries[@]}"
+check_model one_leader_per_term WITHOUT_RECOVERY_TERM "${recovery_of_terms[@]}"
+
 if [[ ${1:-} == full ]]; then
   check_model one_leader_per_term WITHOUT_COMMITTED_MOVE "${removal[@]}"
   check_model none "${removal[@]}"

@@ -16,6 +16,11 @@
  * it is no holder deletes its log. "Every other server" of a survey then means the holders of the
  * newest version in any report.
  *
+ * With LOST, those servers lose their disks at once, and an operator forces the rejoin. The entries that
+ * no other server has no longer count as committed. The servers in FOLLOWING have a replica but no vote.
+ * A survey that finds half of the voters empty is a recovery: it needs their reports too, copies the best
+ * log of all, and moves to RECOVERY_TERM, which no increment reaches.
+ *
  * Entries form a tree, and a log is the ID of its last entry. Messages have no channels: an append
  * stays deliverable forever, and a vote or acknowledgement may be counted at any later time. This
  * covers loss, delay, duplication, reordering and messages from earlier incarnations. Left out: vote
@@ -60,6 +65,13 @@
 #define TARGETS FOUNDERS
 #endif
 
+#ifndef FOLLOWING
+#define FOLLOWING 0
+#endif
+#ifndef RECOVERY_TERM
+#define RECOVERY_TERM 0
+#endif
+
 #define BEFORE_MOVE 0
 #define DURING_MOVE 1
 #define AFTER_MOVE 2
@@ -84,6 +96,11 @@ byte voted, stale; /* sets of servers */
 byte restart_count;
 
 byte surveyed[SERVERS], survey_term[SERVERS], survey_floor[SERVERS];
+
+#ifdef LOST
+bit is_forced;
+byte survey_empty[SERVERS], survey_best[SERVERS];
+#endif
 
 byte entry_count;
 byte entry_term[MAX_ENTRY + 1];
@@ -116,6 +133,9 @@ inline raise_term(new_term) {
 
 inline reset_survey(s) {
   surveyed[s] = 0; survey_term[s] = 0; survey_floor[s] = 0
+#ifdef LOST
+  survey_empty[s] = 0; survey_best[s] = 0
+#endif
 }
 
 inline learn_version(new_version) {
@@ -235,6 +255,10 @@ inline receive_report(other) {
   surveyed[server] = surveyed[server] | BIT(other);
   survey_term[server] = (term[other] > survey_term[server] -> term[other] : survey_term[server]);
   survey_floor[server] = (SETS_FLOOR(other) && REACHES(last[other], survey_floor[server]) -> last[other] : survey_floor[server]);
+#ifdef LOST
+  survey_empty[server] = survey_empty[server] | (stale & BIT(other));
+  survey_best[server] = (REACHES(last[other], survey_best[server]) -> last[other] : survey_best[server]);
+#endif
 #ifndef WITHOUT_REPORTED_VERSION
   learn_version(known_version[other])
 #endif
@@ -243,15 +267,50 @@ inline receive_report(other) {
 #ifdef WITHOUT_FULL_SURVEY
 #define SURVEY_COMPLETE IS_QUORUM(surveyed[server], 0)
 #else
-#define SURVEY_COMPLETE ((surveyed[server] | BIT(server)) == HOLDERS(known_version[server]))
+#define SURVEY_COMPLETE (((surveyed[server] | BIT(server)) & ~FOLLOWING) == HOLDERS(known_version[server]))
 #endif
 
 #define IS_HOLDER(s) HAS(HOLDERS(known_version[server]), s)
+#define HAS_REPLICA(s) (IS_HOLDER(s) || HAS(FOLLOWING, s))
+
+#ifdef LOST
+#define IS_RECOVERY (role[server] == REJOINING && 2 * COUNT(survey_empty[server] | (stale & BIT(server))) >= COUNT(FOUNDERS))
+#define NEEDS_COPY (IS_RECOVERY && !REACHES(last[server], survey_best[server]))
+#ifdef WITHOUT_FOLLOWER_REPORTS
+#define MAY_FINISH_SURVEY (!NEEDS_COPY)
+#else
+#define MAY_FINISH_SURVEY (!IS_RECOVERY || (surveyed[server] & FOLLOWING) == FOLLOWING && !NEEDS_COPY)
+#endif
+
+inline lose_disks() {
+  is_forced = true;
+  supporters = 0; /* the entries that survive */
+  for (server : 0 .. SERVERS - 1) {
+    if
+    :: HAS(LOST, server) -> roll_back(0); restart()
+    :: else -> supporters = supporters | prefix[last[server]]
+    fi
+  }
+  committed = committed & supporters
+}
+
+inline copy_log() {
+  last[server] = survey_best[server];
+  raise_term(entry_term[last[server]]);
+  reset_survey(server)
+}
+#else
+#define IS_RECOVERY false
+#define MAY_FINISH_SURVEY true
+#endif
 
 /* A voter below its floor repeats the survey, in case the floor's entry no longer exists. */
 #define SURVEYING (HAS(SURVEYORS, server) && IS_HOLDER(server) && (role[server] == REJOINING || vote_floor[server] != 0))
 
 inline finish_survey() {
+#ifndef WITHOUT_RECOVERY_TERM
+  raise_term((IS_RECOVERY -> RECOVERY_TERM - 1 : 0));
+#endif
   if
   :: role[server] == REJOINING ->
      raise_term(survey_term[server]);
@@ -280,7 +339,7 @@ inline finish_survey() {
 
 inline finish_step() {
   if
-  :: !IS_HOLDER(server) -> delete_replica()
+  :: !HAS_REPLICA(server) -> delete_replica()
   :: else
   fi;
   if
@@ -362,7 +421,7 @@ inline check_invariants() {
 #define PEER_STEPS(other) \
   STEP(other < SERVERS && other != server && role[server] == LEADER && LOGGED_VERSION == DURING_MOVE && IS_SETTLED && \
        HAS(DUE_CHANGES, other) && entry_count < MAX_ENTRY, create_entry(voters[last[server]] ^ BIT(other))) \
-  STEP(other < SERVERS && other != server && SURVEYING && IS_HOLDER(other) && !HAS(surveyed[server], other), receive_report(other)) \
+  STEP(other < SERVERS && other != server && SURVEYING && HAS_REPLICA(other) && !HAS(surveyed[server], other), receive_report(other)) \
   STEP(other < SERVERS && other != server && role[other] == CANDIDATE && role[server] != REJOINING && term[other] >= term[server] && \
        HAS(voters[last[other]], server), receive_vote_request(other))
 
@@ -372,7 +431,7 @@ inline check_invariants() {
 #define MAY_RESTART (HAS(RESTARTABLE, server) && restart_count < MAX_RESTARTS)
 
 #define ENTRY_STEPS(entry) \
-  STEP(entry <= entry_count && entry_term[entry] >= term[server] && entry > 0 && IS_HOLDER(server), receive_append(entry)) \
+  STEP(entry <= entry_count && entry_term[entry] >= term[server] && entry > 0 && HAS_REPLICA(server), receive_append(entry)) \
   STEP(entry <= entry_count && role[server] == LEADER && entry_term[entry] == term[server] && IS_QUORUM(acknowledged[entry], last[server]), \
        committed = committed | BIT(entry)) \
   STEP(entry <= entry_count && version == DURING_MOVE && ENDS_MOVE(entry), version = AFTER_MOVE) \
@@ -382,11 +441,14 @@ inline check_invariants() {
 
 proctype metadata_server(byte server) {
   do
-  STEP(HAS(CANDIDATES, server) && IS_VOTER(server) && role[server] != REJOINING && vote_floor[server] == 0 && term[server] < MAX_TERM, campaign())
+  STEP(HAS(CANDIDATES, server) && IS_VOTER(server) && role[server] != REJOINING && vote_floor[server] == 0 && term[server] < MAX_TERM && term[server] + 1 != RECOVERY_TERM, campaign())
   STEP(role[server] == CANDIDATE && IS_QUORUM(votes[server], last[server]), become_leader())
   STEP(role[server] == LEADER && entry_count < MAX_ENTRY, create_entry(voters[last[server]]))
   STEP(known_version[server] < version && ACTS_ON_VERSION, learn_version(version))
-  STEP(SURVEYING && SURVEY_COMPLETE, finish_survey())
+  STEP(SURVEYING && SURVEY_COMPLETE && MAY_FINISH_SURVEY, finish_survey())
+#ifdef LOST
+  STEP(SURVEYING && SURVEY_COMPLETE && NEEDS_COPY, copy_log())
+#endif
   STEP(MAY_RESTART, restart())
   FOR_EACH(PEER_STEPS)
   FOR_EACH(ENTRY_STEPS)
@@ -394,6 +456,7 @@ proctype metadata_server(byte server) {
 }
 
 init {
+  byte server;
   atomic {
     prefix[0] = 1;
     voted = ALL;
@@ -401,7 +464,6 @@ init {
     elected_with[1] = 1;
     voters[0] = FOUNDERS;
     version = (TARGETS == FOUNDERS -> BEFORE_MOVE : DURING_MOVE);
-    byte server;
     for (server : 0 .. SERVERS - 1) {
       term[server] = 1;
       role[server] = (HAS(FOUNDERS, server) -> role[server] : REJOINING);
@@ -410,5 +472,8 @@ init {
   }
   do
   :: d_step { check_invariants() }
+#ifdef LOST
+  :: d_step { !is_forced -> lose_disks() }
+#endif
   od
 }
