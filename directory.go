@@ -117,7 +117,7 @@ func (f *File) ReadDir(limit int) (entries []fs.DirEntry, err error) {
 		switch {
 		case len(cursor.buffered) > 0:
 			entry := cursor.buffered[0]
-			entries = append(entries, fs.FileInfoToDirEntry(newFileInfo(entry.Name, entry.Info)))
+			entries = append(entries, directoryEntry{&fileInfo{name: entry.Name, info: entry.Info}})
 			cursor.buffered = cursor.buffered[1:]
 		case !cursor.isAtEnd:
 			page, next, err := f.tree.ReadDirectory(f.ctx, f.id, cursor.next)

@@ -30,7 +30,8 @@ var (
 	ErrModified error = errcode.Conflict
 	// ErrCorrupt means that no copy of the data passed authentication.
 	ErrCorrupt error = errcode.Corrupt
-	// ErrDataMissing means that no storage server has the data.
+	// ErrDataMissing means that no storage server has the data, or that a forced rejoin has lost all contents of a
+	// file. Stat, Lstat and a directory entry's Info then also return a FileInfo, whose size and times are meaningless.
 	ErrDataMissing error = errcode.DataMissing
 	// ErrSessionExpired means that the client was out of contact for so long that it lost a Snapshot or a transfer.
 	ErrSessionExpired error = errcode.SessionExpired

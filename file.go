@@ -1,6 +1,7 @@
 package blindfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -68,7 +69,7 @@ func (v *Volume) OpenFile(ctx context.Context, path string, flag int, permission
 	for {
 		info, isCreated, err := v.findOrCreate(ctx, path, flag, permissions)
 		if err == nil && (!info.Mode.IsDir() || allowsWriting(flag)) {
-			err = checkRegular(info.Mode)
+			err = cmp.Or(checkRegular(info.Mode), info.CheckContents())
 		}
 		if err == nil && flag&os.O_TRUNC != 0 && !isCreated {
 			err = v.truncateResolved(ctx, path, info, 0)

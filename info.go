@@ -38,6 +38,19 @@ func newFileInfo(filePath string, info namespace.Info) fs.FileInfo {
 	return &fileInfo{name: path.Base(filePath), info: info}
 }
 
+// directoryEntry differs from the result of fs.FileInfoToDirEntry in the error of Info.
+type directoryEntry struct{ *fileInfo }
+
+func (e directoryEntry) Type() fs.FileMode { return e.info.Mode.Type() }
+func (e directoryEntry) String() string    { return fs.FormatDirEntry(e) }
+
+func (e directoryEntry) Info() (fs.FileInfo, error) {
+	if err := e.info.CheckContents(); err != nil {
+		return e.fileInfo, &fs.PathError{Op: "lstat", Path: e.name, Err: err}
+	}
+	return e.fileInfo, nil
+}
+
 func (f *fileInfo) Name() string       { return f.name }
 func (f *fileInfo) Size() int64        { return f.info.Size }
 func (f *fileInfo) Mode() fs.FileMode  { return f.info.Mode }

@@ -1,6 +1,7 @@
 package blindfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -205,5 +206,5 @@ func (v *Volume) resolveRegular(ctx context.Context, path string) (namespace.Inf
 	if err != nil {
 		return namespace.Info{}, err
 	}
-	return target.info, checkRegular(target.info.Mode)
+	return target.info, cmp.Or(checkRegular(target.info.Mode), target.info.CheckContents())
 }

@@ -50,7 +50,7 @@ func (v *Volume) WriteFile(ctx context.Context, path string, data []byte, permis
 		}
 		if !target.exists {
 			_, err = v.put(ctx, putRequest{PutOptions{NoReplace: true}, path, followSymlink, permissions}, target, bytes.NewReader(data))
-		} else if err = checkRegular(target.info.Mode); err == nil {
+		} else if err = cmp.Or(checkRegular(target.info.Mode), target.info.CheckContents()); err == nil {
 			if err = clearSetID(ctx, v.tree, target.info.ID, target.info.Mode); err == nil {
 				err = v.tree.Commit(v.withNameCheck(ctx, path), target.info.ID, replacement)
 			}

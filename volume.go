@@ -66,7 +66,7 @@ func (v *Volume) stat(ctx context.Context, operation, path string, policy symlin
 	if err != nil {
 		return nil, err
 	}
-	return newFileInfo(path, target.info), nil
+	return newFileInfo(path, target.info), target.info.CheckContents()
 }
 
 // Truncate sets the length of the file at path. An extension reads as zeros and takes no space.

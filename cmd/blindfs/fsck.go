@@ -45,7 +45,7 @@ type fsckReport struct {
 // fsckAuthentication is the result of the checks that need keys.
 type fsckAuthentication struct {
 	EntryCount int64 `json:"entry_count"`
-	// DamagedFiles are the paths of the files in Unreadable.
+	// DamagedFiles are the paths of the files in Unreadable, and of those that have no contents.
 	DamagedFiles []string `json:"damaged_files"`
 	// MetadataProblems describe keyrings, names, attributes and lengths that do not authenticate.
 	MetadataProblems []string `json:"metadata_problems"`
@@ -138,7 +138,7 @@ func (s *fsckState) updateCheckpointFile(checkpointPath string, isComplete bool)
 // checkCluster continues the check in state. It returns nil only if the check is complete.
 func (c *connection) checkCluster(ctx context.Context, state *fsckState, checkpointPath string) error {
 	var roots []fsckDirectoryPage
-	var keyringProblems []string
+	var volumeProblems []string
 	volumes := map[uint64]*client.Volume{} // nil for a volume that cannot be opened
 	err := c.visitVolumes(ctx, func(volume *wire.Volume) error {
 		volumes[volume.Id] = nil
@@ -149,8 +149,13 @@ func (c *connection) checkCluster(ctx context.Context, state *fsckState, checkpo
 		case err == nil:
 			volumes[volume.Id] = opened
 			roots = append(roots, fsckDirectoryPage{Volume: volume.Id, Directory: format.RootID, Path: volume.Name + ":/"})
+			names, err := opened.ListIncompleteSnapshots(ctx)
+			for _, name := range names {
+				volumeProblems = append(volumeProblems, fmt.Sprintf("%s@%s: a shard has lost this snapshot", volume.Name, name))
+			}
+			return err
 		case errors.Is(err, errcode.Corrupt):
-			keyringProblems = append(keyringProblems, err.Error())
+			volumeProblems = append(volumeProblems, err.Error())
 		case !errors.Is(err, errcode.PermissionDenied) && !errors.Is(err, errcode.NotFound):
 			return err
 		}
@@ -183,7 +188,7 @@ func (c *connection) checkCluster(ctx context.Context, state *fsckState, checkpo
 		return state.updateCheckpointFile(checkpointPath, false)
 	}
 	_, err = fsck.Check(ctx, pool, c.Meta(), fsck.Options{Authenticate: authenticate, Checkpoint: &state.Blocks, OnProgress: saveProgress})
-	for _, problem := range keyringProblems {
+	for _, problem := range volumeProblems {
 		if !slices.Contains(state.MetadataProblems, problem) {
 			state.MetadataProblems = append(state.MetadataProblems, problem)
 		}
@@ -253,6 +258,8 @@ func (s *fsckState) addEntries(page fsckDirectoryPage, entries []namespace.Entry
 		entryPath, entryID := path.Join(page.Path, entry.Name), entry.Info.ID.String()
 		if slices.ContainsFunc(s.Blocks.Report.Unreadable, func(problem fsck.Problem) bool { return problem.File == entryID }) {
 			s.DamagedFiles = append(s.DamagedFiles, entryPath)
+		} else if err := entry.Info.CheckContents(); err != nil {
+			s.DamagedFiles, s.MetadataProblems = append(s.DamagedFiles, entryPath), append(s.MetadataProblems, fmt.Sprintf("%s: %v", entryPath, err))
 		}
 		if entry.Info.Mode.IsDir() {
 			s.PendingPages = append(s.PendingPages, fsckDirectoryPage{Volume: page.Volume, Directory: entry.Info.ID, Path: entryPath})

@@ -70,7 +70,7 @@ func (l location) isDirectory(ctx context.Context) (bool, error) {
 	switch mustBeDirectory := strings.HasSuffix(l.path, "/"); {
 	case errors.Is(err, fs.ErrNotExist) && !mustBeDirectory:
 		return false, nil
-	case err != nil:
+	case info == nil: // A file whose contents are lost has both an info and an error.
 		return false, err
 	case mustBeDirectory && !info.IsDir():
 		return false, errcode.New(errcode.NotDirectory, "%s", l.path)

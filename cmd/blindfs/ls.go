@@ -84,6 +84,7 @@ func (l *lister) listDirectory(ctx context.Context, directory location) error {
 	}
 	var reports []fileReport
 	var subdirectories []string
+	var damage error
 	for _, entry := range entries {
 		name, entryPath := entry.Name(), transfer.JoinPath(directory.path, entry.Name())
 		if strings.HasPrefix(name, ".") && !l.showsAll {
@@ -93,8 +94,9 @@ func (l *lister) listDirectory(ctx context.Context, directory location) error {
 			name = entryPath
 		}
 		info, err := entry.Info()
-		if err != nil {
-			return err
+		if err != nil && (l.isLong || l.asJSON) { // The contents are lost, and only the name is known.
+			damage = errors.Join(damage, fmt.Errorf("%s: %w", directory.path, err))
+			continue
 		}
 		report, err := describeFile(ctx, directory.volume, entryPath, name, info)
 		if errors.Is(err, fs.ErrNotExist) {
@@ -116,7 +118,7 @@ func (l *lister) listDirectory(ctx context.Context, directory location) error {
 	for _, directory.path = range subdirectories {
 		err = errors.Join(err, l.listDirectory(ctx, directory))
 	}
-	return err
+	return errors.Join(damage, err)
 }
 
 func (l *lister) printReports(reports []fileReport) {

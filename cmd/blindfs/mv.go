@@ -80,6 +80,9 @@ func checkDifferentFiles(ctx context.Context, source location, targetPath string
 			return errcode.New(errcode.InvalidArgument, "%s and %s are the same file", source.path, targetPath)
 		}
 	}
+	if errors.Is(err, blindfs.ErrDataMissing) {
+		return nil // A file whose contents are lost can be moved and replaced.
+	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, blindfs.ErrNotDirectory) || errors.Is(err, fs.ErrInvalid) {
 		return nil // A link may dangle or loop. Rename reports a path that is wrong.
 	}

@@ -23,7 +23,7 @@ func newRmCommand(app *application) *cobra.Command {
 			}
 			info, err := target.volume.Lstat(command.Context(), target.path)
 			switch {
-			case err != nil:
+			case info == nil: // A file whose contents are lost has both an info and an error.
 			case isRecursive:
 				err = target.volume.RemoveAll(command.Context(), target.path)
 			case info.IsDir() && !removesEmpty:

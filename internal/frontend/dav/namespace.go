@@ -63,7 +63,7 @@ func (e *exchange) serveDelete() error {
 
 func (e *exchange) removeResource() error {
 	info, err := e.volume.Lstat(e.ctx, e.path)
-	if err != nil {
+	if info == nil { // A file whose contents are lost has both an info and an error.
 		return err
 	}
 	if observed := e.observed[e.path]; info.IsDir() && (observed == nil || blindfs.SameFile(observed, info)) {
@@ -303,8 +303,8 @@ func (e *exchange) copyFile(source, destination string, options blindfs.PutOptio
 func (e *exchange) readDirectory(name string) ([]fs.FileInfo, error) {
 	entries, err := e.volume.ReadDir(e.ctx, name)
 	infos := make([]fs.FileInfo, len(entries))
-	for index := 0; err == nil && index < len(entries); index++ {
-		infos[index], err = entries[index].Info()
+	for index, entry := range entries {
+		infos[index], _ = entry.Info() // A file whose contents are lost stays listed, or a client would delete its own copy.
 	}
 	return infos, err
 }

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/clienttest"
+	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+// selectShardWithoutTree returns the servers of a shard other than the volume's. All but the first can be lost
+// without a majority of the volume's shard.
+func selectShardWithoutTree(t *testing.T, cluster *simcluster.Cluster) (nodes []*simcluster.Node) {
+	admin := cluster.Dial("selector", nil)
+	volume, err := admin.FetchVolume(t.Context(), simcluster.VolumeName)
+	require.NoError(t, err)
+	info, err := admin.Meta().RefreshCluster(t.Context())
+	require.NoError(t, err)
+	treeShard := format.GetVolumeShard(format.VolumeID(volume.Id), admin.ShardCount())
+	for _, server := range info.Groups[3-treeShard].Servers {
+		node := cluster.Meta[slices.IndexFunc(cluster.Meta, func(node *simcluster.Node) bool { return node.Name == info.MetaNames[server] })]
+		if slices.Contains(info.Groups[treeShard].Servers, server) {
+			nodes = slices.Insert(nodes, 0, node)
+		} else {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func TestFilesWhoseContentsAreLost(t *testing.T) {
+	options := simcluster.Options{MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ReplicaCount = 3 }}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, admin := t.Context(), cluster.Dial("admin", nil)
+		volume, err := (*blindfs.Client)(sdkclient.New(admin, simcluster.VolumeName)).Volume(ctx, "")
+		require.NoError(t, err)
+		require.NoError(t, volume.Mkdir(ctx, "/cases", 0o755))
+		require.NoError(t, volume.WriteFile(ctx, "/cases/old", []byte("old"), 0o644))
+		require.NoError(t, volume.CreateSnapshot(ctx, "old"))
+		creator := cluster.Dial("creator", nil)
+		creatorVolume, err := creator.OpenVolume(ctx, simcluster.VolumeName)
+		require.NoError(t, err)
+		for index := range 30 {
+			clienttest.CreateInode(t, creatorVolume, format.RootID, fmt.Sprint(index), namespace.NewInode{Data: []byte("removed")})
+		}
+		require.NoError(t, creator.Close())
+		time.Sleep(time.Minute) // The groups reach their servers.
+		nodes := selectShardWithoutTree(t, cluster)
+		nodes[0].Crash()
+		for index := range 30 {
+			require.NoError(t, volume.Remove(ctx, fmt.Sprint("/", index)))
+		}
+		time.Sleep(time.Minute) // The blocks are erased, so the shard must not keep the files whose deletion it loses.
+		for index := range 60 {
+			require.NoError(t, volume.WriteFile(ctx, fmt.Sprint("/cases/new", index), []byte("new"), 0o644))
+		}
+		require.NoError(t, volume.CreateSnapshot(ctx, "new"))
+		time.Sleep(time.Second)
+		for _, node := range nodes[1:] {
+			node.Crash()
+			node.Disk = vfs.NewCrashableMem()
+		}
+		for _, node := range nodes {
+			node.Start()
+		}
+		time.Sleep(5 * time.Second)
+		for _, node := range cluster.Meta {
+			_, err := wire.ForceRejoin.Call(ctx, admin.Pool(), node.GetAddress(), &wire.ForceRejoinRequest{LostMembers: []string{nodes[1].Name, nodes[2].Name}})
+			require.NoError(t, err)
+		}
+		time.Sleep(30 * time.Second)
+
+		entries, err := volume.ReadDir(ctx, "/cases")
+		require.NoError(t, err)
+		require.Len(t, entries, 61)
+		var lostPaths []string
+		for _, entry := range entries {
+			path := "/cases/" + entry.Name()
+			_, infoErr := entry.Info()
+			_, statErr := volume.Stat(ctx, path)
+			data, readErr := volume.ReadFile(ctx, path)
+			if errors.Join(infoErr, statErr, readErr) == nil {
+				require.Equal(t, entry.Name()[:3], string(data))
+				continue
+			}
+			for _, err := range []error{infoErr, statErr, readErr, volume.Truncate(ctx, path, 0), volume.WriteFile(ctx, path, nil, 0o644)} {
+				require.ErrorIs(t, err, blindfs.ErrDataMissing, path)
+			}
+			lostPaths = append(lostPaths, path)
+		}
+		require.NotContains(t, lostPaths, "/cases/old")
+		require.Greater(t, len(lostPaths), 3)
+
+		var output bytes.Buffer
+		l := &lister{output: &output, formatName: strings.Clone}
+		require.NoError(t, l.listArgument(ctx, location{volume: volume, path: "/cases"}))
+		require.Len(t, strings.Fields(output.String()), 61)
+		l.isLong = true
+		output.Reset()
+		require.ErrorIs(t, l.listArgument(ctx, location{volume: volume, path: "/cases"}), blindfs.ErrDataMissing)
+		require.Equal(t, 61-len(lostPaths), strings.Count(output.String(), "\n"))
+
+		runFsck := func() *fsckState {
+			state := &fsckState{}
+			require.NoError(t, (&connection{Client: admin, config: cluster.NewClientConfig("fsck")}).checkCluster(ctx, state, ""))
+			return state
+		}
+		state := runFsck()
+		require.Zero(t, state.Blocks.Report.UnreadableBlockCount)
+		require.ElementsMatch(t, lostPaths, strings.Fields(strings.ReplaceAll(strings.Join(state.DamagedFiles, " "), "default:", "")))
+		require.Contains(t, state.MetadataProblems, "default@new: a shard has lost this snapshot")
+		require.Len(t, state.MetadataProblems, len(lostPaths)+1)
+		snapshot, err := volume.OpenSnapshot(ctx, "new")
+		require.NoError(t, err)
+		require.Error(t, snapshot.Diff(ctx, volume, "/", func(blindfs.Difference) error { return nil }), "the changes in the recovered shard were omitted")
+
+		_, err = volume.Put(ctx, lostPaths[0], strings.NewReader("replaced"), blindfs.PutOptions{})
+		require.NoError(t, err)
+		isDirectory, err := location{volume: volume, path: lostPaths[1]}.isDirectory(ctx)
+		require.NoError(t, err)
+		require.False(t, isDirectory)
+		require.NoError(t, volume.Rename(ctx, lostPaths[0], lostPaths[1]))
+		require.NoError(t, volume.Remove(ctx, lostPaths[2]))
+		require.NoError(t, volume.RemoveAll(ctx, "/cases"))
+		require.NoError(t, volume.DeleteSnapshot(ctx, "new"))
+		require.Empty(t, runFsck().MetadataProblems)
+	})
+}

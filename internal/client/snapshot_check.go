@@ -1,0 +1,38 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// ListIncompleteSnapshots returns the names of the snapshots that one of the initial shards has lost in a forced
+// rejoin. An added shard may lack a snapshot because it is newer. A volume that was deleted has none.
+func (v *Volume) ListIncompleteSnapshots(ctx context.Context) (names []string, err error) {
+	snapshots, err := v.ListSnapshots(ctx)
+	var missingIDs []uint64
+	for _, info := range snapshots {
+		// The list of changes between a snapshot and itself is empty.
+		query := &wire.ListChangedKeysRequest{Volume: uint64(v.opened.ID), BaseSnapshot: info.Id, Snapshot: info.Id}
+		for shard := uint32(1); shard <= v.client.ShardCount() && err == nil; shard++ {
+			if _, err = v.client.listChangedKeys(ctx, query, shard, nil); errors.Is(err, errcode.FileDeleted) {
+				missingIDs, err = append(missingIDs, info.Id), nil
+			}
+		}
+	}
+	if err == nil && len(missingIDs) > 0 { // They may have been deleted meanwhile.
+		snapshots, err = v.ListSnapshots(ctx)
+	}
+	for _, info := range snapshots {
+		if slices.Contains(missingIDs, info.Id) {
+			names = append(names, info.Name)
+		}
+	}
+	if errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.UnsupportedVersion) {
+		return nil, nil
+	}
+	return names, err
+}
