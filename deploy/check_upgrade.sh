@@ -112,5 +112,9 @@ check_histories
 "$new" put -r tree /grown
 for path in /grown /new default:@upgraded/old; do check_tree "$new" "$path"; done
 "$new" fsck
-{ "$old" ls / 2>&1 || true; } | grep "upgrade this client"
+if "$old" cluster --help | grep -q resize; then
+  check_tree "$old" /grown
+else # The first release does not know added shards.
+  { "$old" ls / 2>&1 || true; } | grep "upgrade this client"
+fi
 log_step passed

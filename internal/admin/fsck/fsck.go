@@ -9,6 +9,7 @@
 package fsck
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -43,6 +44,9 @@ type Options struct {
 	Concurrency int
 	// CallTimeout limits each call to a server. The default is 5 s.
 	CallTimeout time.Duration
+	// OutageTimeout is how long a block without a good copy waits for a server that does not answer. The check
+	// then fails, because the block may be intact. The default is 30 s.
+	OutageTimeout time.Duration
 }
 
 // Report is the result of a check.
@@ -55,6 +59,36 @@ type Report struct {
 	UnderReplicatedBlockCount uint64    `json:"under_replicated_block_count"`
 	Unreadable                []Problem `json:"unreadable"`
 	UnderReplicated           []Problem `json:"under_replicated"`
+	// LostFiles has every unreadable block, by the file's ID in hexadecimal.
+	LostFiles map[string]*LostFile `json:"lost_files,omitempty"`
+}
+
+// LostFile lists the unreadable blocks of a file. They can belong to its current state or to snapshots.
+type LostFile struct {
+	Volume format.VolumeID `json:"volume"`
+	Runs   []LostRun       `json:"runs"`
+}
+
+// LostRun is consecutive unreadable blocks of one fragment.
+type LostRun struct {
+	FirstBlock uint64 `json:"first_block"`
+	BlockCount uint32 `json:"block_count"`
+	WriteID    []byte `json:"write_id"`
+}
+
+func (report *Report) addLostRun(volume format.VolumeID, file string, run LostRun) {
+	if report.LostFiles == nil {
+		report.LostFiles = map[string]*LostFile{}
+	}
+	lost := report.LostFiles[file]
+	if lost == nil {
+		report.LostFiles[file] = &LostFile{volume, []LostRun{run}}
+	} else if last := &lost.Runs[len(lost.Runs)-1]; last.FirstBlock+uint64(last.BlockCount) == run.FirstBlock &&
+		run.FirstBlock%format.FragmentBlocks != 0 && bytes.Equal(last.WriteID, run.WriteID) {
+		last.BlockCount += run.BlockCount
+	} else {
+		lost.Runs = append(lost.Runs, run)
+	}
 }
 
 func (report *Report) merge(other *Report) {
@@ -67,6 +101,11 @@ func (report *Report) merge(other *Report) {
 	report.UnderReplicatedBlockCount += other.UnderReplicatedBlockCount
 	report.Unreadable = appendProblems(report.Unreadable, other.Unreadable)
 	report.UnderReplicated = appendProblems(report.UnderReplicated, other.UnderReplicated)
+	for file, lost := range other.LostFiles {
+		for _, run := range lost.Runs {
+			report.addLostRun(lost.Volume, file, run)
+		}
+	}
 }
 
 // Problem is a run of referenced blocks with fewer than three good copies.
@@ -103,6 +142,7 @@ type checker struct {
 func Check(ctx context.Context, pool *rpc.Pool, meta *metaclient.Client, options Options) (*Report, error) {
 	options.Checkpoint = cmp.Or(options.Checkpoint, &Checkpoint{})
 	options.CallTimeout = cmp.Or(options.CallTimeout, 5*time.Second)
+	options.OutageTimeout = cmp.Or(options.OutageTimeout, 30*time.Second)
 	c := &checker{Options: options, pool: pool, meta: meta, readSlots: semaphore.NewWeighted(int64(cmp.Or(options.Concurrency, 32)))}
 	return &c.Checkpoint.Report, c.checkListings(ctx)
 }

@@ -22,6 +22,9 @@ const retryInterval = 100 * time.Millisecond
 // errAuthentication marks a copy that its server returned and Options.Authenticate rejected.
 var errAuthentication = errors.New("authentication failed")
 
+// errNoAnswer marks a read that says nothing about the server's copy.
+var errNoAnswer = errcode.New(errcode.Unavailable, "the storage server does not answer")
+
 // groupReplica is one server's copy of a placement group.
 type groupReplica struct {
 	address string
@@ -32,7 +35,11 @@ type groupReplica struct {
 type blockState struct {
 	copyCount int
 	causes    []string
+	// silentServers did not answer, and are neither evicted nor drained.
+	silentServers []string
 }
+
+func isUndecided(state blockState) bool { return state.copyCount == 0 && len(state.silentServers) > 0 }
 
 func isUnderReplicated(state blockState) bool {
 	return state.copyCount < placement.ReplicaCount
@@ -45,7 +52,7 @@ func (c *checker) checkRange(ctx context.Context, shard, group uint32, blocks *w
 	}
 	states := c.readReplicas(ctx, cluster.Placement, group, blocks)
 	var referenced []byte
-	if slices.ContainsFunc(states, isUnderReplicated) {
+	for startTime := time.Now(); slices.ContainsFunc(states, isUnderReplicated); {
 		// The group may have moved, or a third copy may have been in flight.
 		if cluster, err = c.refreshCluster(ctx); err != nil {
 			return err
@@ -60,17 +67,35 @@ func (c *checker) checkRange(ctx context.Context, shard, group uint32, blocks *w
 			return errcode.New(errcode.Internal, "shard %d returned a malformed resolution of %d blocks", shard, len(states))
 		}
 		referenced = response.Resolutions[0].Referenced
+		var silentServers []string
+		for index, state := range states {
+			if isUndecided(state) && isBitSet(referenced, index) {
+				silentServers = state.silentServers
+			}
+		}
+		if silentServers == nil {
+			break
+		}
+		if time.Since(startTime) >= c.OutageTimeout || periodic.Sleep(ctx, time.Second) != nil {
+			return errcode.New(errcode.Unavailable, "storage servers %s do not answer, and no other has a good copy of some blocks; start them, or drain those that are lost",
+				strings.Join(silentServers, ", "))
+		}
 	}
 
 	report.BlockCount += uint64(blocks.BlockCount)
 	for index, state := range states {
-		if isUnderReplicated(state) && referenced[index/8]&(1<<(index%8)) != 0 {
+		if isUnderReplicated(state) && isBitSet(referenced, index) {
 			report.add(Problem{Volume: format.VolumeID(blocks.Volume), File: fmt.Sprintf("%x", blocks.File),
 				FirstBlock: blocks.FirstBlock + uint64(index), BlockCount: 1, CopyCount: state.copyCount, Cause: strings.Join(state.causes, "; ")})
+			if state.copyCount == 0 {
+				report.addLostRun(format.VolumeID(blocks.Volume), fmt.Sprintf("%x", blocks.File), LostRun{blocks.FirstBlock + uint64(index), 1, slices.Clone(blocks.WriteId)})
+			}
 		}
 	}
 	return nil
 }
+
+func isBitSet(bitmap []byte, index int) bool { return bitmap[index/8]&(1<<(index%8)) != 0 }
 
 // add counts a problem of one block, and lists it as a new run or as the end of the last one.
 func (report *Report) add(problem Problem) {
@@ -107,6 +132,9 @@ func (c *checker) readReplicas(ctx context.Context, placementMap *wire.Placement
 			case errors.Is(err, errAuthentication):
 				states[block].causes = append(states[block].causes, fmt.Sprintf("%s: %v", server.Name, errAuthentication))
 			default:
+				if errors.Is(err, errNoAnswer) && server.Address != "" && !server.Evicted && !server.Draining {
+					states[block].silentServers = append(states[block].silentServers, server.Name)
+				}
 				states[block].causes = append(states[block].causes, fmt.Sprintf("%s: %v", server.Name, errcode.GetCode(err)))
 			}
 		}
@@ -162,12 +190,18 @@ func (c *checker) sendGet(ctx context.Context, source groupReplica, request *wir
 	address := source.address
 	_, hasTimedOut := c.timedOutAddresses.Load(address)
 	if address == "" || (hasTimedOut && c.pool.GetServerStatus(address, rpc.RoleStorage).Unresponsive) {
-		return nil, errcode.New(errcode.Unavailable, "storage server at %q does not answer", address)
+		return nil, errNoAnswer
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.CallTimeout)
 	defer cancel()
-	for {
+	for hasRefused := false; ; {
 		response, err := wire.Get.Call(ctx, c.pool, address, request)
+		// A request that the server holds is no answer. Its refusal of a group on a failed drive is one.
+		isHeld := ctx.Err() != nil && !hasRefused
+		if retry.IsTransient(err) && (isHeld || errors.Is(err, errcode.Overloaded) || c.pool.GetServerStatus(address, rpc.RoleStorage).Unresponsive) {
+			err = errNoAnswer
+		}
+		hasRefused = !errors.Is(err, errNoAnswer)
 		_, hasReplicaTimedOut := c.timedOutReplicas.Load(source)
 		if !retry.IsTransient(err) || hasReplicaTimedOut && errors.Is(err, errcode.Unavailable) {
 			return response, err
