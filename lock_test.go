@@ -29,6 +29,7 @@ func TestEveryReadReportsALostLock(t *testing.T) {
 		}
 		former, next := openVolume("former"), openVolume("next")
 		require.NoError(t, next.WriteFile(ctx, "/ledger", nil, 0o644))
+		require.NoError(t, next.WriteFile(ctx, "/unlocked", make([]byte, content.ChunkSize+1), 0o644))
 		for _, size := range []int{1, content.ChunkSize + 1} {
 			lost := lockFile(former)
 			cluster.Net.Isolate("former")
@@ -43,6 +44,9 @@ func TestEveryReadReportsALostLock(t *testing.T) {
 			require.ErrorIs(t, err, blindfs.ErrLockLost)
 			_, err = lost.Pin()
 			require.ErrorIs(t, err, blindfs.ErrLockLost)
+
+			_, err = former.ReadFile(ctx, "/unlocked")
+			require.NoError(t, err)
 
 			require.NoError(t, lost.Close())
 			require.NoError(t, held.Close())

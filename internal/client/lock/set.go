@@ -28,10 +28,14 @@ type Lock struct {
 	// IsFlock selects the locks of flock(2), which never conflict with those of fcntl(2).
 	IsFlock     bool
 	First, Last int64
-	// Owner identifies the holder within its client, and ProcessID is for the caller's use. Neither
-	// leaves the client, so both are 0 in another client's lock.
-	Owner     uint64
-	ProcessID uint32
+	// Owner identifies the holder within its client, and ProcessID and ProcessStartTime are for the caller's use.
+	// None of these leaves the client, nor does Handle, so they are 0 in another client's lock.
+	Owner            uint64
+	ProcessID        uint32
+	ProcessStartTime uint64
+	// Handle is the open file through which the bytes were last locked. An unlock with a Handle releases only
+	// the bytes that have it.
+	Handle uint64
 	// ExcludesOtherClients makes a shared lock exclusive between clients.
 	ExcludesOtherClients bool
 	// isFreeze makes the lock exclude commits to the file instead of other locks.
@@ -76,7 +80,7 @@ func (l Lock) excludes(other Lock) bool {
 }
 
 // lockSet is an immutable set of locks on one file. The locks of one owner are disjoint, and adjacent
-// only if their modes differ.
+// only if their modes or handles differ.
 type lockSet []Lock
 
 // apply returns the set in which the owner of change holds its bytes in its mode. Like fcntl(2), it
@@ -85,9 +89,9 @@ func (s lockSet) apply(change Lock) lockSet {
 	result := make(lockSet, 0, len(s)+2)
 	for _, held := range s {
 		switch {
-		case !held.hasSameOwner(change):
+		case !held.hasSameOwner(change), change.Mode == Unlocked && change.Handle != 0 && change.Handle != held.Handle:
 			result = append(result, held)
-		case held.Mode == change.Mode && held.ExcludesOtherClients == change.ExcludesOtherClients && held.First-1 <= change.Last && change.First-1 <= held.Last:
+		case held.Mode == change.Mode && held.Handle == change.Handle && held.ExcludesOtherClients == change.ExcludesOtherClients && held.First-1 <= change.Last && change.First-1 <= held.Last:
 			change.First, change.Last = min(change.First, held.First), max(change.Last, held.Last)
 		default:
 			if before := held; held.First < change.First {

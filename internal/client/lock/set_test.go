@@ -41,6 +41,13 @@ func TestLockSetMatchesByteModel(t *testing.T) {
 	}
 }
 
+func TestUnlockWithHandleKeepsTheLocksOfOtherHandles(t *testing.T) {
+	later := Lock{Mode: Exclusive, First: 3, Last: 5, Owner: 1, Handle: 2}
+	locks := lockSet{}.apply(Lock{Mode: Exclusive, Last: 9, Owner: 1, Handle: 1}).apply(later)
+	require.Equal(t, lockSet{later}, locks.apply(Lock{Last: MaxOffset, Owner: 1, Handle: 1}))
+	require.Empty(t, locks.apply(Lock{Last: MaxOffset, Owner: 1}))
+}
+
 func FuzzDecodeLocks(f *testing.F) {
 	record, err := encodeLocks(lockSet{{Mode: Shared, First: 1, Last: 2}, {Mode: Exclusive, IsFlock: true, Last: MaxOffset}})
 	require.NoError(f, err)

@@ -3,6 +3,7 @@ package lock
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -161,7 +162,11 @@ func (m *Manager) HasLostLocks() bool {
 }
 
 func (l *lockedFile) newLostError() error {
-	return errcode.New(errcode.LockLost, "locks on file %v ended with session %d; unlock or close the file to continue", l.file.ID, l.sessionID)
+	var holder string
+	if len(l.held) > 0 && l.held[0].ProcessID != 0 {
+		holder = fmt.Sprintf(" of process %d", l.held[0].ProcessID)
+	}
+	return errcode.New(errcode.LockLost, "locks%s on file %v ended with session %d; unlock or close the file to continue", holder, l.file.ID, l.sessionID)
 }
 
 // CheckLocks fails with LockLost if the client has lost a lock on a file. A reader calls it after

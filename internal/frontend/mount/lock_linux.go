@@ -13,7 +13,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 const (
@@ -36,7 +35,9 @@ var lockTypes = []uint32{syscall.F_UNLCK, syscall.F_RDLCK, syscall.F_WRLCK}
 // lockUse records that an owner has requested a lock through a file handle.
 //
 // The kernel sends no unlock on close. A process's locks end with its FLUSH of any handle of the file.
-// An owner that outlasts the RELEASE of its handle is that open file description itself.
+// An owner that outlasts the RELEASE of its handle is that open file description itself. The kernel names it
+// by an address, which a later description can have before that RELEASE is handled. So a RELEASE ends
+// only the locks that were taken through its handle.
 type lockUse struct {
 	owner, handle uint64
 	isFlock       bool
@@ -86,7 +87,7 @@ func (u *lockUses) mayBeReleased(owner uint64) bool {
 }
 
 func decodeLock(file *node, in *fuse.LkIn) lock.Lock {
-	return lock.Lock{
+	change := lock.Lock{
 		Mode:      lock.Mode(slices.Index(lockTypes, in.Lk.Typ)),
 		IsFlock:   in.LkFlags&fuse.LK_FLOCK != 0,
 		First:     int64(in.Lk.Start),
@@ -96,6 +97,13 @@ func decodeLock(file *node, in *fuse.LkIn) lock.Lock {
 
 		ExcludesOtherClients: file.isSharedMemory.Load(),
 	}
+	if change.IsFlock {
+		change.Owner = in.Fh
+	}
+	if change.Mode != lock.Unlocked {
+		change.Handle = in.Fh
+	}
+	return change
 }
 
 func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
@@ -166,11 +174,16 @@ func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*l
 	if change.IsFlock && change.Mode != lock.Unlocked {
 		change.ProcessID = f.findFlockHolder(in)
 	}
-	use := lockUse{owner: in.Owner, handle: in.Fh, isFlock: change.IsFlock}
+	if change.Mode != lock.Unlocked {
+		holder, _ := readProcess(change.ProcessID)
+		change.ProcessStartTime = holder.startTime
+	}
+	use := lockUse{owner: change.Owner, handle: in.Fh, isFlock: change.IsFlock}
 	if change.Mode != lock.Exclusive {
 		// This can release bytes, so buffered writes come first, to any file that the lock may guard.
 		// Their handles report a failed commit.
 		f.synchronizeFile(file)
+		f.rejectFencedStores()
 		if err := f.volume.SyncAll(ctx); ctx.Err() != nil {
 			return nil, cmp.Or(err, ctx.Err())
 		}
@@ -210,12 +223,13 @@ func (f *fileSystem) refreshLockedFile(ctx context.Context, file *node, threadID
 	return f.restoreKernelSize(ctx, file, threadID)
 }
 
-// releaseLocks ends all locks of the owners in uses.
+// releaseLocks ends the locks that were taken through uses.
 func (f *fileSystem) releaseLocks(file *node, uses ...lockUse) {
 	for _, use := range uses {
+		f.rejectFencedStores()
 		_ = f.volume.SyncAll(f.lifetime) // The handles that wrote report a failed commit.
 		ctx, cancel := context.WithTimeout(f.lifetime, closeTimeout)
-		_, err := f.volume.SetLock(ctx, file.id, lock.Lock{IsFlock: use.isFlock, Last: lock.MaxOffset, Owner: use.owner})
+		_, err := f.volume.SetLock(ctx, file.id, lock.Lock{IsFlock: use.isFlock, Last: lock.MaxOffset, Owner: use.owner, Handle: use.handle})
 		cancel()
 		if err != nil && f.lifetime.Err() == nil {
 			f.logger.Warn("release of locks is delayed", "file", file.id, "error", err)
@@ -235,14 +249,6 @@ func (f *fileSystem) releaseProcessLocks(in *fuse.FlushIn) {
 func (f *fileSystem) releaseHandleLocks(in *fuse.ReleaseIn) {
 	file := f.nodes.get(in.NodeId)
 	f.releaseLocks(file, file.lockUses.remove(in.Fh, func(use lockUse) bool { return use.handle == in.Fh })...)
-}
-
-// newLockScope returns the locks on which a request depends: those on its file, and those of the
-// calling process and its ancestors, as in `flock FILE COMMAND`. Only lost locks are ever tested.
-func newLockScope(target *node, threadID uint32) lock.Scope {
-	return func(file format.FileID, held lock.Lock) bool {
-		return file == target.id || isDescendant(threadID, held.ProcessID)
-	}
 }
 
 // findFlockHolder returns the process that opened the descriptor of a flock(2), if the caller has

@@ -2,6 +2,8 @@ package mount
 
 import (
 	"crypto/sha256"
+	"maps"
+	"slices"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -126,6 +128,13 @@ func (t *mappingTable) findPages(id format.FileID) *mappedPages {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.files[id]
+}
+
+// listFiles returns the files for which findPages has a result.
+func (t *mappingTable) listFiles() []format.FileID {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Keys(t.files))
 }
 
 // addHandle precedes the reply to an open with O_RDWR.

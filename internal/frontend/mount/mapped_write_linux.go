@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -74,6 +75,7 @@ func (f *fileSystem) writeMappedPages(ctx context.Context, file *node, opened *o
 			go f.synchronizeFile(file)
 		}
 	}()
+	ctx = lock.WithScope(ctx, dependOnEveryLock) // The caller is whoever caused the writeback, not who stored.
 	if err := opened.file.Sync(ctx); err != nil { // The baselines include buffered changes.
 		return err
 	}

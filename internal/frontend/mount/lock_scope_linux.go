@@ -1,0 +1,116 @@
+package mount
+
+// A lock on one file often guards others, so a lost lock fences every process that can be acting under it: its holder
+// and the holder's descendants, as in `flock FILE COMMAND`. The kernel forgets the ancestry of an orphan. So a process
+// that may be one is fenced too (journal/bug-mnt3-lost-lock-misses-orphans.md).
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// newLockScope returns the locks on which a request depends: those on its file, and those under which its caller
+// can be acting. Only lost locks are ever tested.
+func newLockScope(target *node, threadID uint32) lock.Scope {
+	return func(file format.FileID, held lock.Lock) bool {
+		return file == target.id || !isUnrelated(listAncestry(uint32(readStatusField(threadID, "Tgid", 10))), listHolderAncestry(held), file)
+	}
+}
+
+// dependOnEveryLock is the scope of a request that has no caller of its own.
+func dependOnEveryLock(format.FileID, lock.Lock) bool { return true }
+
+// processIdentity differs between two processes that have had the same ID.
+type processIdentity struct {
+	id, sessionID uint32
+	// startTime is in clock ticks since boot.
+	startTime uint64
+}
+
+// readProcess returns zeros for a process that is not visible.
+func readProcess(id uint32) (process processIdentity, parentID uint32) {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", id))
+	// These are the fields from the third on. The name before them can have any bytes.
+	const parentIndex, sessionIndex, startTimeIndex = 1, 3, 19
+	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	if len(fields) <= startTimeIndex {
+		return processIdentity{}, 0
+	}
+	numbers := fmt.Sprintf("%s %s %s", fields[parentIndex], fields[sessionIndex], fields[startTimeIndex])
+	if _, err := fmt.Sscan(numbers, &parentID, &process.sessionID, &process.startTime); err != nil {
+		return processIdentity{}, 0
+	}
+	process.id = id
+	return process, parentID
+}
+
+// listAncestry returns a process and then its ancestors, as far as they are visible.
+func listAncestry(processID uint32) (ancestry []processIdentity) {
+	for process, parentID := readProcess(processID); process.id != 0; process, parentID = readProcess(parentID) {
+		ancestry = append(ancestry, process)
+	}
+	return ancestry
+}
+
+// listHolderAncestry returns nil if the holder of a lock has exited or is not visible.
+func listHolderAncestry(held lock.Lock) []processIdentity {
+	if ancestry := listAncestry(held.ProcessID); len(ancestry) > 0 && ancestry[0].startTime == held.ProcessStartTime {
+		return ancestry
+	}
+	return nil
+}
+
+// isUnrelated reports whether the caller is neither the holder of a lock on file nor its descendant. Both are
+// ancestries. An orphan is adopted by an ancestor of the holder, and cannot be older than the holder.
+func isUnrelated(caller, holder []processIdentity, file format.FileID) bool {
+	for callerIndex, ancestor := range caller {
+		holderIndex := slices.Index(holder, ancestor)
+		if holderIndex < 0 {
+			continue
+		}
+		if holderIndex == 0 || callerIndex == 0 {
+			return holderIndex > 0
+		}
+		branch := caller[:callerIndex]
+		top := branch[len(branch)-1]
+		return top.startTime < holder[0].startTime ||
+			!mayBeAdopted(top, ancestor) && !slices.ContainsFunc(branch, func(process processIdentity) bool { return mayHaveOpen(process, file) })
+	}
+	return false
+}
+
+// mayBeAdopted reports whether parent is the init of a PID namespace, or child is in another session, as an orphan is from a
+// service manager. No file shows whether any other process adopts orphans.
+func mayBeAdopted(child, parent processIdentity) bool {
+	namespaceIDs, _ := readStatusLine(parent.id, "NSpid")
+	return strings.HasSuffix("\t"+namespaceIDs, "\t1") || child.sessionID != parent.sessionID
+}
+
+// mayHaveOpen reports whether a process has a descriptor of file, or hides its descriptors.
+func mayHaveOpen(process processIdentity, file format.FileID) bool {
+	directory := fmt.Sprintf("/proc/%d/fdinfo/", process.id)
+	descriptors, err := os.ReadDir(directory)
+	return err != nil || slices.ContainsFunc(descriptors, func(descriptor os.DirEntry) bool {
+		info, err := os.ReadFile(directory + descriptor.Name())
+		return os.IsPermission(err) || bytes.Contains(info, fmt.Appendf(nil, "\nino:\t%d\n", getInodeNumber(file)))
+	})
+}
+
+// rejectFencedStores precedes the release of a lock. If that was lost, stores into mappings must fail now, because they
+// would apply afterwards.
+func (f *fileSystem) rejectFencedStores() {
+	if !f.volume.HasLostLocks() {
+		return
+	}
+	for _, id := range f.mappings.listFiles() {
+		if file := f.nodes.find(id); file != nil {
+			f.synchronizeFile(file)
+		}
+	}
+}
