@@ -6,6 +6,9 @@
 
 **Fix.** Orphans are erased. A shard's answer does not say whether a block was ever committed, so this covers those of failed commits too.
 
+The same leak had a second path: a server that a group was leaving was never reconciled, so after a restart it kept what it had missed until the move ended.
+It now asks the shards about that group's fragments.
+
 **Cost.** Each orphan is written once more, as zeros, and a round that finds one in the active segment seals it.
 
-**Test.** `TestLateCopyOfTruncatedBlocksIsErased`.
+**Tests.** `TestLateCopyOfTruncatedBlocksIsErased`, `TestServerThatGroupIsLeavingErasesWhatItMissed`.

@@ -24,6 +24,8 @@ type groupTable struct {
 
 	mutex  sync.Mutex
 	states map[uint32]*groupState
+	// leaving has the groups that are moving away. The value is set if one may hold garbage that no feed will name.
+	leaving map[uint32]bool
 }
 
 type groupState struct {
@@ -64,12 +66,14 @@ func (state *groupState) isReconciled() bool {
 func (table *groupTable) applyAssignment(next *assignment) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	states := map[uint32]*groupState{}
+	states, leaving := map[uint32]*groupState{}, map[uint32]bool{}
 	for _, group := range next.heldGroups {
+		state := table.states[group]
 		if next.roles[group] != roleServing {
+			hasGap, wasLeaving := table.leaving[group]
+			leaving[group] = hasGap || !wasLeaving && (state == nil || !state.isReconciled())
 			continue
 		}
-		state := table.states[group]
 		if state == nil {
 			state = &groupState{gapCount: 1}
 		}
@@ -79,7 +83,7 @@ func (table *groupTable) applyAssignment(next *assignment) {
 		state.epoch, state.moving = next.Groups[group].Epoch, placement.IsMoving(next.Groups[group])
 		states[group] = state
 	}
-	table.states = states
+	table.states, table.leaving = states, leaving
 }
 
 // markUnreconciled records that blocks of groups may be missing or leaked without further notice.
@@ -87,6 +91,9 @@ func (table *groupTable) markUnreconciled(groups ...uint32) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	for _, group := range groups {
+		if _, isLeaving := table.leaving[group]; isLeaving {
+			table.leaving[group] = true
+		}
 		if state := table.states[group]; state != nil {
 			state.gapCount++
 			if state.failureCount == 0 {
@@ -94,6 +101,18 @@ func (table *groupTable) markUnreconciled(groups ...uint32) {
 			}
 		}
 	}
+}
+
+// takeLeavingGroups returns the leaving groups that may hold garbage, and clears their marks.
+func (table *groupTable) takeLeavingGroups() (groups []uint32) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	for group, hasGap := range table.leaving {
+		if hasGap {
+			groups, table.leaving[group] = append(groups, group), false
+		}
+	}
+	return groups
 }
 
 // startPass claims the group that has been due the longest.

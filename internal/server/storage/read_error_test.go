@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -179,5 +180,36 @@ func TestReadAssemblesFragmentFromDamagedReplicas(t *testing.T) {
 		require.NoError(c, c.replicas.Get(c.newContext(), &wire.GetRequest{Ranges: []*wire.FragmentRange{blocks}}, func(sealedBlocks []byte) error {
 			return authenticateBlocks(c.Context(), blocks, sealedBlocks)
 		}))
+	})
+}
+
+func TestServerThatGroupIsLeavingErasesWhatItMissed(t *testing.T) {
+	runCluster(t, 3, nil, func(c *testCluster) {
+		file := c.createFile(0)
+		blocks := c.writeBlocks(file, 0, 1)
+		c.writeBlocks(file, 2, 1)
+		c.net.Partition([]string{"s3"}, []string{"s0", "s1", "s2"})
+		c.startServer("s3", nil)
+		time.Sleep(2 * time.Second)
+		source := "s0"
+		for _, name := range []string{"s1", "s2"} {
+			if !slices.Contains(c.listServers(blocks), name) {
+				source = name
+			}
+		}
+		c.drainServer(source, false)
+		time.Sleep(20 * time.Second)
+		require.NotContains(c, c.listServers(blocks), source)
+
+		// The remaining block keeps the move from ending, and without cursors the feed does not repeat the truncation.
+		disk := c.crashServer(source)
+		require.NoError(c, disk.RemoveAll("/storage/cursors.json"))
+		mustCall(c, getShard(blocks), wire.Commit, &wire.CommitRequest{Volume: testVolume, File: file[:],
+			Operation: c.newPut(file, 0, 1).Operation, Hole: &wire.BlockRange{BlockCount: 1}})
+		c.startServer(source, disk)
+		require.True(c, hasPattern(c, disk, "/storage", generateBlocks(blocks)[:256]))
+		time.Sleep(time.Minute)
+		require.Equal(c, rolePrevious, c.servers[source].assignment.Load().roles[c.parseRange(source, blocks).Group])
+		require.False(c, hasPattern(c, disk, "/storage", generateBlocks(blocks)[:256]))
 	})
 }

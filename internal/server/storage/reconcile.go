@@ -30,6 +30,22 @@ func (s *Server) reconcileDueGroups(ctx context.Context) error {
 	}
 }
 
+// cleanLeavingGroups erases the garbage of the groups that are moving away, since a move can take arbitrarily long.
+func (s *Server) cleanLeavingGroups(ctx context.Context) error {
+	if err := s.waitForFeeds(ctx); err != nil {
+		return err
+	}
+	groups := s.groups.takeLeavingGroups()
+	for index, group := range groups {
+		listPage := func(after *fragment.Key) ([]fragment.Info, error) { return s.store.ListGroup(group, after, pageSize) }
+		if err := visitPages(ctx, listPage, func(infos []fragment.Info) error { return s.eraseGarbage(ctx, infos) }); err != nil {
+			s.groups.markUnreconciled(groups[index:]...)
+			return err
+		}
+	}
+	return nil
+}
+
 // reconcileGroup makes the store equal to what the maps reference in a group. The feeds cover whatever
 // changes meanwhile. A move needs the listings, because only they report the shards' fences.
 func (s *Server) reconcileGroup(ctx context.Context, current pass) (passOutcome, error) {

@@ -174,6 +174,7 @@ func (s *Server) startConvergence() {
 	s.startTask("fetch missing blocks", s.config.PollInterval, s.repairMissing)
 	s.startTask("repair damaged blocks", s.config.MaintenanceInterval, s.repairDamaged)
 	s.startTask("resolve orphans", s.config.MaintenanceInterval, s.resolveOrphans)
+	s.startTask("clean leaving groups", s.config.MaintenanceInterval, s.cleanLeavingGroups)
 	s.startTask("drop groups", s.config.MaintenanceInterval, s.dropGroups)
 	s.startTask("clean quarantine", s.config.MaintenanceInterval, s.cleanQuarantine)
 	s.startTask("balance drives", s.config.MaintenanceInterval, s.balanceDrives)
