@@ -879,8 +879,11 @@ type CommitRequest struct {
 	// If set, the commit conflicts unless the file has this count. It needs feature level 2.
 	ExpectedFreezes *FreezeCount   `protobuf:"bytes,25,opt,name=expected_freezes,json=expectedFreezes,proto3" json:"expected_freezes,omitempty"`
 	OwnLeases       *OwnReadLeases `protobuf:"bytes,40,opt,name=own_leases,json=ownLeases,proto3" json:"own_leases,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set only by the shard's leader, from feature level 2 on. The commit fails if the shard already references one
+	// of its blocks under the same write ID.
+	RefuseReusedWriteIds bool `protobuf:"varint,57,opt,name=refuse_reused_write_ids,json=refuseReusedWriteIds,proto3" json:"refuse_reused_write_ids,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -1037,6 +1040,13 @@ func (x *CommitRequest) GetOwnLeases() *OwnReadLeases {
 		return x.OwnLeases
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetRefuseReusedWriteIds() bool {
+	if x != nil {
+		return x.RefuseReusedWriteIds
+	}
+	return false
 }
 
 // FreezeCount is a value of FileRecord.freeze_count.
@@ -1878,7 +1888,7 @@ const file_file_proto_rawDesc = "" +
 	"\fUnpinRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12 \n" +
-	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xda\x05\n" +
+	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\x91\x06\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
@@ -1900,7 +1910,8 @@ const file_file_proto_rawDesc = "" +
 	"\x13expected_generation\x18\x15 \x01(\x04R\x12expectedGeneration\x12?\n" +
 	"\x10expected_freezes\x18\x19 \x01(\v2\x14.blindfs.FreezeCountR\x0fexpectedFreezes\x125\n" +
 	"\n" +
-	"own_leases\x18( \x01(\v2\x16.blindfs.OwnReadLeasesR\townLeases\"#\n" +
+	"own_leases\x18( \x01(\v2\x16.blindfs.OwnReadLeasesR\townLeases\x125\n" +
+	"\x17refuse_reused_write_ids\x189 \x01(\bR\x14refuseReusedWriteIds\"#\n" +
 	"\vFreezeCount\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\"\xb2\x01\n" +
 	"\n" +

@@ -40,9 +40,12 @@ type FileRecord struct {
 	// The shard's recovery number at the last commit.
 	RecoveryNumber uint32 `protobuf:"varint,70,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
 	// The number of updates with UpdateLocksRequest.count_freeze that found the file not frozen.
-	FreezeCount   uint64 `protobuf:"varint,25,opt,name=freeze_count,json=freezeCount,proto3" json:"freeze_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FreezeCount uint64 `protobuf:"varint,25,opt,name=freeze_count,json=freezeCount,proto3" json:"freeze_count,omitempty"`
+	// If not 0, the retained extents that left the map at this generation or later are indexed by write ID. Only a
+	// commit with refuse_reused_write_ids sets it.
+	FirstIndexedGeneration uint64 `protobuf:"varint,57,opt,name=first_indexed_generation,json=firstIndexedGeneration,proto3" json:"first_indexed_generation,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *FileRecord) Reset() {
@@ -134,6 +137,13 @@ func (x *FileRecord) GetRecoveryNumber() uint32 {
 func (x *FileRecord) GetFreezeCount() uint64 {
 	if x != nil {
 		return x.FreezeCount
+	}
+	return 0
+}
+
+func (x *FileRecord) GetFirstIndexedGeneration() uint64 {
+	if x != nil {
+		return x.FirstIndexedGeneration
 	}
 	return 0
 }
@@ -571,7 +581,7 @@ var File_shard_proto protoreflect.FileDescriptor
 const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"\vshard.proto\x12\ablindfs\x1a\n" +
-	"file.proto\"\xd8\x02\n" +
+	"file.proto\"\x92\x03\n" +
 	"\n" +
 	"FileRecord\x12(\n" +
 	"\x05state\x18\x01 \x01(\v2\x12.blindfs.FileStateR\x05state\x12\x18\n" +
@@ -583,7 +593,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x0eretained_count\x18\x06 \x01(\x04R\rretainedCount\x12\x16\n" +
 	"\x06frozen\x18\x0f \x01(\bR\x06frozen\x12'\n" +
 	"\x0frecovery_number\x18F \x01(\rR\x0erecoveryNumber\x12!\n" +
-	"\ffreeze_count\x18\x19 \x01(\x04R\vfreezeCount\"n\n" +
+	"\ffreeze_count\x18\x19 \x01(\x04R\vfreezeCount\x128\n" +
+	"\x18first_indexed_generation\x189 \x01(\x04R\x16firstIndexedGeneration\"n\n" +
 	"\x0eRangeTombstone\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -55,6 +55,13 @@ func (m *FileRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.FirstIndexedGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstIndexedGeneration))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.FreezeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FreezeCount))
 		i--
@@ -536,6 +543,9 @@ func (m *FileRecord) SizeVT() (n int) {
 	if m.FreezeCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FreezeCount))
 	}
+	if m.FirstIndexedGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstIndexedGeneration))
+	}
 	if m.RecoveryNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryNumber))
 	}
@@ -905,6 +915,25 @@ func (m *FileRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FreezeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstIndexedGeneration", wireType)
+			}
+			m.FirstIndexedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstIndexedGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -82,6 +82,7 @@ func (s *Server) relayCommit(target *shard, request *wire.CommitRequest, finish 
 // proposeCommit calls finish once a quorum has logged the commit and shardMachine.Apply has checked it.
 // If the file has read leases, it recalls them and proposes the commit again.
 func (s *Server) proposeCommit(target *shard, request *wire.CommitRequest, finish func(*wire.CommitResponse, error)) {
+	request.RefuseReusedWriteIds = s.features.HasLevel(format.FeatureLevel2)
 	target.encodeCommit(request, func(command []byte, err error) {
 		if err != nil {
 			finish(nil, err)

@@ -49,6 +49,9 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	if e.hasConflict(request) {
 		return &wire.CommitResponse{Status: wire.CommitResponse_CONFLICT}, nil
 	}
+	if err := e.checkWriteIDsUnused(request); err != nil {
+		return nil, err
+	}
 	if err := e.checkQuota(request.Edge); err != nil {
 		return nil, err
 	}
@@ -61,6 +64,7 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	}
 	e.preserveState(&fence)
 	e.skipLostGenerations()
+	e.startRetainedIndex(request)
 	e.applyCommit(request)
 	session.Record(b.tx, request.Operation, request.SealedResult)
 	for _, combined := range request.Combined {

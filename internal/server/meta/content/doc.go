@@ -15,7 +15,7 @@
 //   - A block version is referenced exactly while it is in a page, under a tombstone or not, or in a retained
 //     record. ListGroup, ResolveFragments and GetReferencedBlocks all report this set.
 //   - The feed reports a block version as ADDED when it enters the set, and as SUPERSEDED or TRUNCATED
-//     when it leaves. It never enters again, because only one operation commits a write ID.
+//     when it leaves. It is in the set once, because a commit may not name a referenced version (reuse.go).
 //   - A mutation that fails or conflicts changes no file and records no outcome.
 //
 // # Keys
@@ -39,6 +39,7 @@
 //	0x1b shard                         the last tombstone applied from that shard's namespace
 //	0x1c cursor                        a position in the access log
 //	0x1d                               present once commits write stripe records
+//	0x1f file write_id block died      a retained extent again, so that a commit finds it by its write ID
 //	0x30 volume                        the sum of the files' block counts
 //	0x3d volume                        the number of blocks that are retained for snapshots
 package content

@@ -187,6 +187,9 @@ func (e *editor) retireExtent(removed extent, died uint64, kind wire.Change_Kind
 		e.snapshotBlockDelta += int64(removed.end - removed.first)
 	}
 	e.batch.tx.Set(makeReleaseKey(e.key, died, removed.first), release)
+	if e.isIndexed(died) {
+		e.batch.tx.Set(e.makeIndexKey(removed, died), removed.appendTo(nil))
+	}
 	e.record.RetainedCount++
 }
 

@@ -27,6 +27,7 @@ const (
 )
 
 const (
+	prefixRetainedIndex  byte = 0x1f
 	prefixUsage          byte = 0x30
 	prefixSnapshotBlocks byte = 0x3d
 )

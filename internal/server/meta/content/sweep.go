@@ -155,6 +155,9 @@ func (e *editor) releaseExtents(progress *wire.SweepRecord, budget *int) []byte 
 		}
 		e.batch.tx.Delete(record.key)
 		e.batch.tx.Delete(e.makeRetainedKey(retained, died))
+		if e.isIndexed(died) {
+			e.batch.tx.Delete(e.makeIndexKey(retained, died))
+		}
 		e.addChange(wire.Change_Kind(record.value[encodedExtentSize]), retained)
 		e.record.RetainedCount--
 		if len(record.value) > encodedExtentSize+1 {
