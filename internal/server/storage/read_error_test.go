@@ -146,9 +146,9 @@ func TestReturnedDriveDoesNotReplaceGoodCopies(t *testing.T) {
 	})
 }
 
-// hasPattern reports whether a file under path contains pattern.
-func hasPattern(c *testCluster, disk *vfs.MemFS, path string, pattern []byte) bool {
-	return flipBit(c, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))}), path, pattern) > 0
+// hasPattern reports whether a file of a storage server contains pattern.
+func hasPattern(c *testCluster, disk *vfs.MemFS, pattern []byte) bool {
+	return flipBit(c, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))}), "/storage", pattern) > 0
 }
 
 func TestLateCopyOfTruncatedBlocksIsErased(t *testing.T) {
@@ -163,9 +163,9 @@ func TestLateCopyOfTruncatedBlocksIsErased(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.putOn(put, "s0")
 		c.writeBlocks(file, 2*format.FragmentBlocks, 12)
-		require.True(c, hasPattern(c, c.disks["s0"], "/storage", put.SealedBlocks[:256]))
+		require.True(c, hasPattern(c, c.disks["s0"], put.SealedBlocks[:256]))
 		time.Sleep(time.Minute)
-		require.False(c, hasPattern(c, c.disks["s0"], "/storage", put.SealedBlocks[:256]))
+		require.False(c, hasPattern(c, c.disks["s0"], put.SealedBlocks[:256]))
 	})
 }
 
@@ -207,9 +207,9 @@ func TestServerThatGroupIsLeavingErasesWhatItMissed(t *testing.T) {
 		mustCall(c, getShard(blocks), wire.Commit, &wire.CommitRequest{Volume: testVolume, File: file[:],
 			Operation: c.newPut(file, 0, 1).Operation, Hole: &wire.BlockRange{BlockCount: 1}})
 		c.startServer(source, disk)
-		require.True(c, hasPattern(c, disk, "/storage", generateBlocks(blocks)[:256]))
+		require.True(c, hasPattern(c, disk, generateBlocks(blocks)[:256]))
 		time.Sleep(time.Minute)
 		require.Equal(c, rolePrevious, c.servers[source].assignment.Load().roles[c.parseRange(source, blocks).Group])
-		require.False(c, hasPattern(c, disk, "/storage", generateBlocks(blocks)[:256]))
+		require.False(c, hasPattern(c, disk, generateBlocks(blocks)[:256]))
 	})
 }
