@@ -39,6 +39,7 @@ func findTimeParser(name xml.Name) func(string) (time.Time, error) {
 func (e *exchange) parseModifyTime() (err error) {
 	if text := e.request.Header.Get(modifyTimeHeader); text != "" {
 		e.modifyTime, err = parseUnixTime(text)
+		e.modifyTime = e.backdateRecentTime(e.modifyTime)
 	}
 	return err
 }

@@ -59,7 +59,7 @@ func (e *exchange) readQuery() (query propertyQuery, err error) {
 	if !query.includesAll && len(query.names) == 0 {
 		return query, newStatusError(http.StatusBadRequest, "propfind requests nothing, expected prop, allprop or propname")
 	}
-	return query, nil
+	return query, e.checkRcloneVendor(query)
 }
 
 func (e *exchange) servePropfind() error {
@@ -171,7 +171,7 @@ func (e *exchange) listLiveProperties(name string, info fs.FileInfo) (properties
 		add("getetag", formatTag(getAttributes(info).ID, getAttributes(info).Generation))
 	}
 	add("displayname", escapeText(strings.TrimPrefix(info.Name(), "/")))
-	add("getlastmodified", info.ModTime().UTC().Format(http.TimeFormat))
+	add("getlastmodified", e.backdateRecentTime(info.ModTime()).UTC().Format(http.TimeFormat))
 	add("supportedlock", supportedLocksXML)
 	var activeLocks strings.Builder
 	for _, l := range e.locks.listContaining(name, path.Join(e.resolvedPath, name[len(e.path):])) {

@@ -1,0 +1,77 @@
+package dav
+
+import (
+	"net/http"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+const (
+	rcloneAgent   = "rclone/v1.60.1"
+	owncloudQuery = `<propfind xmlns="DAV:"><prop><getlastmodified/><getcontentlength/><checksums xmlns="http://owncloud.org/ns"/></prop></propfind>`
+)
+
+func runWithSimulatedServer(t *testing.T, test func(s *testServer)) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		test(newTestServer(t, (*blindfs.Client)(sdkclient.New(cluster.Dial("dav", nil), ""))))
+	})
+}
+
+func (s *testServer) listForRclone(expectedStatus int, query string) string {
+	body, _ := s.requireStatus(expectedStatus, "PROPFIND", "/", query, "Depth", "1", "User-Agent", rcloneAgent)
+	return body
+}
+
+func TestRcloneWithoutVendorIsRefused(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		require.Contains(t, s.listForRclone(http.StatusForbidden, ""), "--webdav-vendor owncloud")
+		s.listForRclone(http.StatusForbidden, `<propfind xmlns="DAV:"><prop><getcontentlength/></prop></propfind>`)
+		s.listForRclone(http.StatusMultiStatus, `<propfind xmlns="DAV:"><prop><quota-used-bytes/></prop></propfind>`)
+		s.listForRclone(http.StatusMultiStatus, owncloudQuery)
+	})
+}
+
+// rclone skips a file whose two times are in the same second, so it must not get the second that can still have an edit.
+func TestRcloneNeverGetsTheCurrentSecond(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		putWithTime := func(modifyTime time.Time) time.Time {
+			s.requireStatus(http.StatusCreated, "PUT", "/upload", "100", "User-Agent", rcloneAgent, modifyTimeHeader, strconv.FormatInt(modifyTime.Unix(), 10))
+			info, err := s.volume.Stat(s.Context(), "/upload")
+			require.NoError(t, err)
+			require.NoError(t, s.volume.Remove(s.Context(), "/upload"))
+			return info.ModTime()
+		}
+		now := time.Now().Truncate(time.Second)
+		require.Less(t, putWithTime(now).Unix(), now.Unix())
+		require.NoError(t, s.volume.WriteFile(s.Context(), "/download", []byte("100"), 0o644))
+		require.NoError(t, s.volume.Chtimes(s.Context(), "/download", now, now))
+		expected := now.UTC().Format(http.TimeFormat)
+		require.NotContains(t, s.describeForRclone("/download"), expected)
+
+		time.Sleep(3 * time.Second)
+		require.Equal(t, now.Unix(), putWithTime(now).Unix())
+		require.Contains(t, s.describeForRclone("/download"), expected)
+	})
+}
+
+func (s *testServer) describeForRclone(path string) string {
+	body, _ := s.requireStatus(http.StatusMultiStatus, "PROPFIND", path, owncloudQuery, "User-Agent", rcloneAgent)
+	return body
+}
+
+// Without a checksum, rclone --checksum compares only sizes.
+func TestRcloneGetsChecksum(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		require.NoError(t, s.volume.WriteFile(s.Context(), "/file", []byte("100"), 0o644))
+		body := s.describeForRclone("/file")
+		knownbug.ExpectFailure(t, "known10", func(t require.TestingT) { require.Contains(t, body, "SHA1:") })
+	})
+}
