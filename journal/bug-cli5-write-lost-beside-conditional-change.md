@@ -18,4 +18,4 @@ starts over. `WriteFile`, `WriteFileIfUnchanged`, `Truncate`, `O_TRUNC`, and the
 **Cost.** Feature level 2; below it, and for clients of earlier releases, the race remains. A file that was ever frozen costs each such write a refused commit, a lookup and a
 second upload. These writes wait for their turn in a contended file's queue, and are not handed to its combiner.
 
-**Test.** `TestWriteByPathSurvivesConditionalRemoval` starts the removal at each instant of a distant client's write.
+**Tests.** `TestWriteByPathSurvivesConditionalRemoval` starts the removal at each instant of a distant client's write. `TestAppendSurvivesConditionalRemovalAfterOpen` covers the commands.
