@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"io/fs"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,7 @@ func TestFullMetadataDisksRefuseWritesButNotRemovals(t *testing.T) {
 		_, err := volume.Create(t.Context(), format.RootID, "removed", namespace.NewInode{Mode: 0o644, Data: data})
 		require.NoError(t, err)
 		file := clienttest.CreateFile(t, volume, nil)
+		require.NoError(t, volume.SetExtendedAttribute(t.Context(), file, "user.small", data[:1], 0))
 		for name := range isFull {
 			setFull(name, true)
 			require.NoError(t, volume.WriteAt(t.Context(), file, data, 0), "only %s is full", name)
@@ -53,6 +55,10 @@ func TestFullMetadataDisksRefuseWritesButNotRemovals(t *testing.T) {
 		setFull("meta1", true)
 		setFull("meta2", true)
 		require.ErrorIs(t, volume.WriteAt(t.Context(), file, []byte("refused"), 0), errcode.NoSpace)
+		_, err = volume.Create(t.Context(), format.RootID, "directory", namespace.NewInode{Mode: fs.ModeDir})
+		require.ErrorIs(t, err, errcode.NoSpace)
+		require.ErrorIs(t, volume.SetExtendedAttribute(t.Context(), file, "user.large", data, 0), errcode.NoSpace)
+		require.NoError(t, volume.RemoveExtendedAttribute(t.Context(), file, "user.small"))
 		require.NoError(t, volume.Truncate(t.Context(), file, 5000))
 		require.NoError(t, volume.Unlink(t.Context(), format.RootID, "removed"))
 		require.Equal(t, data[:5000], clienttest.ReadFile(t, volume, file))

@@ -3,7 +3,10 @@ package backup
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
+	"fmt"
+	"math"
 	"os"
 	"slices"
 
@@ -30,11 +33,20 @@ const (
 	pageBytes = 1 << 20
 )
 
+const (
+	indexFlushBytes = 8 << 20
+	// indexRecordOverhead approximates the memory of a record beyond its key and value.
+	indexRecordOverhead = 64
+)
+
 // index gives random access to the metadata of a backup in bounded memory. It is a database in a temporary
 // directory, and holds only what the backup does.
 type index struct {
 	directory string
 	database  *pebble.DB
+	// failure ends with the first background error, which Pebble would repeat for ever.
+	failure        context.Context
+	unflushedBytes int
 }
 
 // quietLogger discards Pebble's informational messages.
@@ -47,11 +59,17 @@ func newIndex() (*index, error) {
 	if err != nil {
 		return nil, err
 	}
-	database, err := pebble.Open(directory, &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, Logger: quietLogger{pebble.DefaultLogger}})
+	failure, fail := context.WithCancelCause(context.Background())
+	database, err := pebble.Open(directory, &pebble.Options{
+		DisableWAL: true, MemTableSize: 2 * indexFlushBytes, Logger: quietLogger{pebble.DefaultLogger},
+		EventListener: &pebble.EventListener{BackgroundError: fail},
+		// No error ends a write stall, so limitMemory waits instead.
+		MemTableStopWritesThreshold: math.MaxInt32, L0StopWritesThreshold: math.MaxInt32,
+	})
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
-	return &index{directory, database}, nil
+	return &index{directory: directory, database: database, failure: failure}, nil
 }
 
 // Close deletes the index.
@@ -62,7 +80,28 @@ func makeKey(prefix byte, parts ...[]byte) []byte {
 }
 
 func (x *index) storeMessage(key []byte, message interface{ MarshalVT() ([]byte, error) }) error {
-	return x.database.Set(key, wire.MustMarshal(message), pebble.NoSync)
+	value := wire.MustMarshal(message)
+	return cmp.Or(x.database.Set(key, value, pebble.NoSync), x.limitMemory(len(key)+len(value)))
+}
+
+// limitMemory follows a write of byteCount bytes. It waits for a flush after every indexFlushBytes.
+func (x *index) limitMemory(byteCount int) error {
+	if x.unflushedBytes += byteCount + indexRecordOverhead; x.unflushedBytes < indexFlushBytes {
+		return nil
+	}
+	x.unflushedBytes = 0
+	flushed, err := x.database.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-x.failure.Done():
+	}
+	if err := context.Cause(x.failure); err != nil {
+		return fmt.Errorf("write the backup's index in %s; set TMPDIR to use another directory: %w", x.directory, err)
+	}
+	return nil
 }
 
 // loadMessage leaves message alone if key is absent.
@@ -96,7 +135,8 @@ func (x *index) applyRecord(record *wire.BackupRecord) (err error) {
 	if change := record.GetChangedEntry(); change.GetEntry() != nil {
 		return x.storeMessage(makeKey(prefixEntry, change.Encode()), change.Entry)
 	} else if change != nil {
-		return x.database.Delete(makeKey(prefixEntry, change.Encode()), pebble.NoSync)
+		key := makeKey(prefixEntry, change.Encode())
+		return cmp.Or(x.database.Delete(key, pebble.NoSync), x.limitMemory(len(key)))
 	}
 	for _, entry := range record.GetEntries().GetEntries() {
 		view := entry.View

@@ -174,7 +174,7 @@ func isWellFormed(record *wire.BackupRecord, isIncrement bool) bool {
 // Summary describes a backup.
 type Summary struct {
 	// WasRestored is set if Restore wrote nothing, because an earlier call had finished.
-	WasRestored bool `json:"was_restored,omitempty"`
+	WasRestored bool      `json:"was_restored,omitempty"`
 	VolumeName  string    `json:"volume"`
 	StartTime   time.Time `json:"start_time"`
 	EntryCount  uint64    `json:"entry_count"`

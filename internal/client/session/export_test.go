@@ -11,10 +11,11 @@ func CloneSession(clone, original *Client) {
 	clone.sessions.current.Store(original.sessions.current.Load())
 	original.slots.mutex.Lock()
 	defer original.slots.mutex.Unlock()
-	clone.slots.mutex.Lock()
-	defer clone.slots.mutex.Unlock()
-	clone.slots.released = slices.Clone(original.slots.released)
-	clone.slots.slotCount, clone.slots.sequence = original.slots.slotCount, original.slots.sequence
+	for shard, slots := range original.slots.shards {
+		cloned := clone.slots.getShard(shard)
+		cloned.released, cloned.slotCount = slices.Clone(slots.released), slots.slotCount
+	}
+	clone.slots.sequence = original.slots.sequence
 }
 
 // StopSessionClock makes an idle client stop renewing its session, and take it for fresh nevertheless.

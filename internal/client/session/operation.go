@@ -44,7 +44,7 @@ func (c *Client) BeginOperation(ctx context.Context, shard uint32) (*Operation, 
 	if err := c.checkGuard(ctx, session); err != nil {
 		return nil, err
 	}
-	slot, sequence, err := c.slots.acquire(ctx)
+	slot, sequence, err := c.slots.acquire(ctx, shard)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +87,7 @@ func (o *Operation) MarkSent(ctx context.Context) error {
 // Finish ends an operation whose outcome the shard has recorded.
 func (o *Operation) Finish() {
 	if !o.hasSuccessor {
-		o.client.slots.release(o.ID.Slot)
+		o.client.slots.release(o.shard, o.ID.Slot)
 	}
 }
 
@@ -161,8 +161,8 @@ func (c *Client) RunOperation(ctx context.Context, shard uint32, send func(conte
 		return err
 	}
 	if errors.Is(err, errcode.PermissionDenied) || errors.Is(err, errcode.StaleKeyEpoch) || errors.Is(err, rpc.ErrRefused) ||
-		errors.Is(err, errcode.Closed) || errcode.GetCode(err) == errcode.Internal {
-		// These errors do not come from the shard's outcome table. A copy of the request may therefore have
+		errors.Is(err, errcode.NoSpace) || errors.Is(err, errcode.Closed) || errcode.GetCode(err) == errcode.Internal {
+		// These errors need not come from the shard's outcome table. A copy of the request may therefore have
 		// applied, and only an abort can tell.
 		result, abortErr := op.Abandon(ctx, err)
 		var outcome wire.NamespaceOutcome

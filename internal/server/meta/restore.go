@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -31,7 +32,7 @@ func (s *Server) handleRestoreEntries(ctx context.Context, _ rpc.Peer, request *
 // proposeRestore proposes a command of a restore that is in progress.
 func (s *Server) proposeRestore(ctx context.Context, id *wire.RestoreID, target *shard, kind commandKind, request rpc.Message) (*wire.Empty, error) {
 	err := s.node.Group(format.ClusterGroup).Read(ctx, func(reader kv.Reader) error { return cluster.CheckRestoring(reader, id) })
-	if err == nil {
+	if err = cmp.Or(err, target.group.CheckSpace()); err == nil {
 		_, err = proposeCommand[wire.Empty](ctx, target, kind, request)
 	}
 	return &wire.Empty{}, err

@@ -85,6 +85,9 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 			return nil, fmt.Errorf("create inode %x: %w", create.File, err)
 		}
 	}
+	if err := s.checkSpace(ctx, request); err != nil {
+		return nil, err
+	}
 	set := request.GetSetAttributes()
 	if set != nil {
 		s.reservations.awaitRelease(ctx, address{format.VolumeID(request.Volume), format.FileID(set.File)}, request.Operation.GetSession())
