@@ -23,7 +23,7 @@ without 'meta init'. Shards then move to it while the cluster serves clients.`,
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 			ctx, cancel := c.WithTimeout(command.Context())
 			defer cancel()
-			server, err := deployment.AddMeta(ctx, c.Meta(), directory, deployment.NodePlan{Address: arguments[0]})
+			server, err := deployment.AddMeta(ctx, c.Meta(), c.config.Credentials, directory, deployment.NodePlan{Address: arguments[0]})
 			if err == nil {
 				_, err = fmt.Fprintln(command.OutOrStdout(), deployment.GetNodeDirectory(directory, server.Name))
 			}

@@ -18,6 +18,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/client/config"
@@ -212,34 +214,77 @@ func AddStorage(directory string, node NodePlan) (*process.Config, error) {
 }
 
 // AddMeta admits another metadata server to the running cluster, and writes its directory, modelled on the last one.
-// It can be repeated after a failure.
-func AddMeta(ctx context.Context, cluster *metaclient.Client, directory string, node NodePlan) (*process.Config, error) {
-	last, count, err := loadLastNode(directory, process.RoleMeta)
+// credentials are those that cluster uses. It can be repeated after a failure.
+func AddMeta(ctx context.Context, cluster *metaclient.Client, credentials *pki.Store, directory string, node NodePlan) (*process.Config, error) {
+	last, index, err := loadLastNode(directory, process.RoleMeta)
 	if err != nil {
 		return nil, err
 	}
 	if err := process.ValidateAddress(node.Address); err != nil {
 		return nil, err
 	}
-	name := formatName(process.RoleMeta, count)
-	if _, err := metaclient.Call(ctx, cluster, format.ClusterGroup, wire.AddMetaServer, &wire.MetaMember{Name: name, Address: node.Address}); err != nil {
+	if _, err := loadAuthorityOf(directory, credentials); err != nil {
 		return nil, err
 	}
-	members := append(slices.Clone(last.MetaServers), process.Member{Name: name, Address: node.Address, IsAdded: true})
-	return addNode(directory, process.Config{Role: process.RoleMeta, MetaServers: members, CacheBytes: last.CacheBytes, Cluster: last.Cluster}, count, node)
+	if index, err = admitMeta(ctx, cluster, index, node.Address); err != nil {
+		return nil, err
+	}
+	members := append(slices.Clone(last.MetaServers), process.Member{Name: formatName(process.RoleMeta, index), Address: node.Address, IsAdded: true})
+	return addNode(directory, process.Config{Role: process.RoleMeta, MetaServers: members, CacheBytes: last.CacheBytes, Cluster: last.Cluster}, index, node)
 }
 
-// loadLastNode also returns the number of servers with the role.
-func loadLastNode(directory, role string) (last *process.Config, count int, err error) {
-	for ; ; count++ {
-		next, err := process.LoadConfig(filepath.Join(GetNodeDirectory(directory, formatName(role, count)), ServerConfigName))
-		if errors.Is(err, fs.ErrNotExist) && count > 0 {
-			return last, count, nil
-		} else if err != nil {
-			return nil, 0, err
-		}
-		last = next
+// admitMeta adds the server at address under the first name from firstIndex on that the cluster has never used, or
+// finds the name under which an earlier call has added it.
+func admitMeta(ctx context.Context, cluster *metaclient.Client, firstIndex int, address string) (index int, err error) {
+	info, err := cluster.RefreshCluster(ctx)
+	if err != nil {
+		return 0, err
 	}
+	addressIndex := slices.Index(info.MetaAddresses, address)
+	isAddressUsed := addressIndex >= 0 && addressIndex < len(info.MetaNames)
+	if isAddressUsed {
+		firstIndex = max(firstIndex, parseIndex(process.RoleMeta, info.MetaNames[addressIndex]))
+	}
+	for index = firstIndex; ; index++ {
+		_, err := metaclient.Call(ctx, cluster, format.ClusterGroup, wire.AddMetaServer, &wire.MetaMember{Name: formatName(process.RoleMeta, index), Address: address})
+		if !errors.Is(err, errcode.Exists) || isAddressUsed || index >= topology.MaxMemberCount {
+			return index, err
+		}
+	}
+}
+
+// loadAuthorityOf loads the authority of a deployment, which must be the one that has issued credentials.
+func loadAuthorityOf(directory string, credentials *pki.Store) (*pki.Authority, error) {
+	authority, err := pki.LoadAuthority(getAuthorityPaths(directory))
+	if err == nil && !authority.HasIssued(credentials.GetCredentials().GetCertificate()) {
+		return nil, errcode.New(errcode.InvalidArgument, "the configuration's certificate was not issued by the authority in %s, expected an administrator of that cluster", directory)
+	}
+	return authority, err
+}
+
+// loadLastNode returns the server of the role that has the highest number, and the index of the next one.
+func loadLastNode(directory, role string) (last *process.Config, nextIndex int, err error) {
+	entries, err := os.ReadDir(GetNodeDirectory(directory, ""))
+	if err != nil {
+		return nil, 0, err
+	}
+	lastIndex := 0
+	for _, entry := range entries {
+		if _, err := os.Stat(filepath.Join(GetNodeDirectory(directory, entry.Name()), ServerConfigName)); !errors.Is(err, fs.ErrNotExist) {
+			lastIndex = max(lastIndex, parseIndex(role, entry.Name()))
+		}
+	}
+	last, err = process.LoadConfig(filepath.Join(GetNodeDirectory(directory, formatName(role, lastIndex)), ServerConfigName))
+	return last, lastIndex + 1, err
+}
+
+// parseIndex is the inverse of formatName. It returns -1 for any other name.
+func parseIndex(role, name string) int {
+	number, err := strconv.Atoi(strings.TrimPrefix(name, role+"-"))
+	if err != nil || formatName(role, number-1) != name {
+		return -1
+	}
+	return number - 1
 }
 
 func addNode(directory string, template process.Config, index int, node NodePlan) (*process.Config, error) {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/placement"
@@ -41,12 +40,9 @@ type target struct {
 
 // OpenIssuer loads the authority of a deployment. credentials are those of an administrator of its cluster.
 func OpenIssuer(directory string, credentials *pki.Store, metaAddresses []string) (*Issuer, error) {
-	authority, err := pki.LoadAuthority(getAuthorityPaths(directory))
+	authority, err := loadAuthorityOf(directory, credentials)
 	if err != nil {
 		return nil, err
-	}
-	if !authority.HasIssued(credentials.GetCredentials().GetCertificate()) {
-		return nil, errcode.New(errcode.InvalidArgument, "the configuration's certificate was not issued by the authority in %s, expected an administrator of that cluster", directory)
 	}
 	revocations, err := pki.ReadRevocations(getAuthorityCertificatePath(directory))
 	if err == nil {

@@ -172,7 +172,7 @@ func (c *Cluster) AddMeta(ctx context.Context) (Node, error) {
 	}
 	defer connection.Close()
 	return c.addNode(ctx, func(directory string, plan deployment.NodePlan) (*process.Config, error) {
-		return deployment.AddMeta(ctx, connection.Meta(), directory, plan)
+		return deployment.AddMeta(ctx, connection.Meta(), connection.Config().Credentials, directory, plan)
 	})
 }
 
