@@ -9,8 +9,12 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// credentialsInterval is the period at which a client reads the revocations and checks its own expiry.
-const credentialsInterval = time.Minute
+const (
+	// credentialsInterval is the period at which a client reads the revocations and checks its own expiry.
+	credentialsInterval = time.Minute
+	// majorityTimeout is how long fetchRevocations waits for a majority after the first answer.
+	majorityTimeout = time.Second
+)
 
 // maintainCredentials updates the credentials once before it returns, so that short commands do so too,
 // and then in the background. A failure leaves the client usable, and the next period retries.
@@ -28,7 +32,7 @@ func (c *Client) maintainCredentials(ctx context.Context) {
 }
 
 // fetchRevocations asks every metadata server, because a revoked one would withhold its own revocation.
-// It waits only for a majority, so that a server that is down causes no delay.
+// It waits only for a majority, so that a server that is down causes no delay. Later answers still take effect.
 func (c *Client) fetchRevocations(ctx context.Context, addresses []string) {
 	results := make(chan error, len(addresses))
 	for _, address := range addresses {
@@ -37,14 +41,19 @@ func (c *Client) fetchRevocations(ctx context.Context, addresses []string) {
 			results <- err
 		})
 	}
+	var timeout <-chan time.Time
 	for resultCount, successCount := 0, 0; resultCount < len(addresses) && successCount <= len(addresses)/2; resultCount++ {
 		select {
 		case err := <-results:
 			if err == nil {
-				successCount++
+				if successCount++; successCount == 1 {
+					timeout = time.After(majorityTimeout)
+				}
 			} else {
 				c.config.Logger.Debug("revocations were not updated", "error", err)
 			}
+		case <-timeout:
+			return
 		case <-ctx.Done():
 			return
 		}

@@ -331,8 +331,12 @@ type RaftMessage struct {
 	Entries    []*RaftEntry           `protobuf:"bytes,12,rep,name=entries,proto3" json:"entries,omitempty"`
 	// In a vote response, the incarnation that requested the vote.
 	CandidateIncarnation uint64 `protobuf:"fixed64,13,opt,name=candidate_incarnation,json=candidateIncarnation,proto3" json:"candidate_incarnation,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// In a heartbeat response: the replica has a backlog to apply, or its disk is stalled.
+	Lagging bool `protobuf:"varint,30,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// In a heartbeat response: the server's replica of group 0 is current.
+	FollowsClusterGroup bool `protobuf:"varint,31,opt,name=follows_cluster_group,json=followsClusterGroup,proto3" json:"follows_cluster_group,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -454,6 +458,20 @@ func (x *RaftMessage) GetCandidateIncarnation() uint64 {
 		return x.CandidateIncarnation
 	}
 	return 0
+}
+
+func (x *RaftMessage) GetLagging() bool {
+	if x != nil {
+		return x.Lagging
+	}
+	return false
+}
+
+func (x *RaftMessage) GetFollowsClusterGroup() bool {
+	if x != nil {
+		return x.FollowsClusterGroup
+	}
+	return false
 }
 
 type RaftEntry struct {
@@ -1854,7 +1872,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x11min_feature_level\x18\x04 \x01(\rR\x0fminFeatureLevel\"j\n" +
 	"\tRaftBatch\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x120\n" +
-	"\bmessages\x18\x02 \x03(\v2\x14.blindfs.RaftMessageR\bmessages\"\xee\x02\n" +
+	"\bmessages\x18\x02 \x03(\v2\x14.blindfs.RaftMessageR\bmessages\"\xbc\x03\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1870,7 +1888,9 @@ const file_consensus_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\v \x01(\fR\acontext\x12,\n" +
 	"\aentries\x18\f \x03(\v2\x12.blindfs.RaftEntryR\aentries\x123\n" +
-	"\x15candidate_incarnation\x18\r \x01(\x06R\x14candidateIncarnation\"I\n" +
+	"\x15candidate_incarnation\x18\r \x01(\x06R\x14candidateIncarnation\x12\x18\n" +
+	"\alagging\x18\x1e \x01(\bR\alagging\x122\n" +
+	"\x15follows_cluster_group\x18\x1f \x01(\bR\x13followsClusterGroup\"I\n" +
 	"\tRaftEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

@@ -213,7 +213,8 @@ func (g *Group) selectNextVoters(voters, servers []string) []string {
 			return remaining
 		}
 	}
-	if index := slices.IndexFunc(servers, g.isUpToDate); index >= 0 && slices.Contains(leaving, self) && g.tickCount >= g.nextHandoverTick {
+	canLead := func(name string) bool { return g.isUpToDate(name) && g.canLead(g.node.getMemberID(name)) }
+	if index := slices.IndexFunc(servers, canLead); index >= 0 && slices.Contains(leaving, self) && g.tickCount >= g.nextHandoverTick {
 		g.nextHandoverTick = g.tickCount + rebalanceTicks
 		g.raft.TransferLeader(g.node.getMemberID(servers[index]))
 	}

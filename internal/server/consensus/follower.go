@@ -21,6 +21,8 @@ type follower struct {
 	// contact describes the last message from the peer, and probe the last entries that were sent to it.
 	contact contact
 	probe   appendProbe
+	// isLagging and followsClusterGroup are from the last heartbeat response. An older release sets neither.
+	isLagging, followsClusterGroup bool
 	// deferredAppend and deferredHeartbeat wait for runDeferredSends.
 	deferredAppend, deferredHeartbeat *wire.RaftMessage
 }

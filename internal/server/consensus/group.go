@@ -55,6 +55,7 @@ type Group struct {
 	electionState
 	voterState
 	lagState
+	contactState
 	deferralState
 
 	// prefetch belongs to runApply.
@@ -229,6 +230,10 @@ func (g *Group) dispatchMessage(m *raftpb.Message) {
 		if g.admitAppend(m) {
 			g.send(encodeMessage(g.index, m))
 		}
+	case raftpb.MsgHeartbeatResp:
+		encoded := encodeMessage(g.index, m)
+		encoded.Lagging, encoded.FollowsClusterGroup = g.isLagging.Load(), !g.node.isFirstGroupStale.Load()
+		g.send(encoded)
 	default:
 		g.send(encodeMessage(g.index, m))
 	}
@@ -251,7 +256,9 @@ func (g *Group) receive(from *peer, incarnation uint64, m *wire.RaftMessage) {
 		return
 	}
 	switch getType(m) {
-	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgReadIndex,
+	case raftpb.MsgHeartbeatResp:
+		sender.isLagging, sender.followsClusterGroup = m.Lagging, m.FollowsClusterGroup
+	case raftpb.MsgHeartbeat, raftpb.MsgReadIndex,
 		raftpb.MsgReadIndexResp, raftpb.MsgPreVoteResp, raftpb.MsgTransferLeader, raftpb.MsgTimeoutNow:
 	case raftpb.MsgAppResp:
 		if m.Term == g.term && !m.Reject && m.Index > g.log.getLastIndex() {
@@ -311,6 +318,7 @@ func (g *Group) tick() {
 	g.isTransferring = false
 	g.tickConfiguration()
 	g.tickReads()
+	g.tickContact()
 	if g.isLeader() {
 		g.demoteSilentFollowers()
 	}

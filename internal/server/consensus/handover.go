@@ -12,15 +12,10 @@ import (
 const handoverTicks = 20
 
 // tickHandover moves leaderships off a server whose replica of group 0 is stale, as while it awaits a
-// snapshot. The leader of any other group reads that replica, and serves no request without it.
+// snapshot or cannot reach its leader. The leader of any other group reads that replica, and serves no request without it.
 func (g *Group) tickHandover() {
 	if g.index == 0 {
-		// Without a leader every replica of group 0 is equally unreadable, so a transfer gains nothing.
-		isFollower := g.leadership.Load().leader != nil && !g.isLeader()
-		if isFollower && g.tickCount%handoverTicks == 0 {
-			g.joinReadBatch() // Heartbeats do not carry the leader's commit index, but a read index does.
-		}
-		g.node.isFirstGroupStale.Store(isFollower && g.appliedIndex < g.commitSamples[0])
+		g.node.isFirstGroupStale.Store(!g.hasLeaderContact() || !g.isLeader() && g.appliedIndex < g.commitSamples[0])
 		return
 	}
 	if !g.isLeader() || !g.node.isFirstGroupStale.Load() {
@@ -30,9 +25,12 @@ func (g *Group) tickHandover() {
 	if g.staleTickCount++; g.staleTickCount%handoverTicks != 0 {
 		return
 	}
+	// If group 0 has no leader at all, every replica of it is equally unreadable and a transfer gains nothing.
+	hasFirstGroupLeader := g.node.Group(0).hadLeaderContact.Load()
 	var candidateIDs []uint64
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if !progress.IsLearner && progress.State == tracker.StateReplicate && progress.Match >= g.commitSamples[0] && g.isResponding(id) {
+		if !progress.IsLearner && progress.State == tracker.StateReplicate && progress.Match >= g.commitSamples[0] && g.canLead(id) &&
+			(hasFirstGroupLeader || g.findFollower(id).followsClusterGroup) {
 			candidateIDs = append(candidateIDs, id)
 		}
 	})
@@ -41,3 +39,6 @@ func (g *Group) tickHandover() {
 		g.raft.TransferLeader(candidateIDs[rand.IntN(len(candidateIDs))])
 	}
 }
+
+// canLead reports whether a peer responds and has applied its log. A leader serves no request until it has.
+func (g *Group) canLead(id uint64) bool { return g.isResponding(id) && !g.findFollower(id).isLagging }

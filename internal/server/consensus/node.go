@@ -42,7 +42,7 @@ type Node struct {
 	archive    archiveState
 	// minFeatureLevel is what peers must support.
 	minFeatureLevel atomic.Uint32
-	// isFirstGroupStale is set while the replica of group 0 lags behind a known leader.
+	// isFirstGroupStale is set while the replica of group 0 lags, or has no contact with a leader.
 	isFirstGroupStale atomic.Bool
 	// directoryLock is a semaphore that serializes the writes of the membership and identity files.
 	directoryLock chan struct{}

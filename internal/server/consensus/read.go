@@ -122,6 +122,7 @@ func (g *Group) confirmRead(state raft.ReadState) {
 	g.leaderCommitIndex = max(g.leaderCommitIndex, state.Index)
 	if batch := g.requestedBatch; batch != nil && bytes.Equal(batch.id, state.RequestCtx) {
 		batch.index = state.Index
+		g.recordConfirmation()
 		g.requestedBatch, g.confirmedBatches = nil, append(g.confirmedBatches, batch)
 		g.releaseReads()
 	}

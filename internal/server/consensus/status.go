@@ -30,7 +30,7 @@ func (g *Group) sampleLag() {
 }
 
 func (g *Group) isCaughtUp() bool {
-	return g.hasRejoined() && g.leadership.Load().leader != nil &&
+	return g.hasRejoined() && g.hasLeaderContact() &&
 		g.appliedIndex >= max(g.commitSamples[0], g.barrierIndex) && g.log.getPosition(g.appliedIndex).term == g.term
 }
 

@@ -63,7 +63,7 @@ func readFacts(reader kv.Reader, query *wire.ShardQuery) (*wire.ShardFacts, erro
 	return facts, err
 }
 
-// queryShard reads this server's replica if it has one. Any replica can lag, so the caller may act only on facts that stay true.
+// queryShard reads this server's replica if it has one that follows its leader. Any replica can lag, so the caller may act only on facts that stay true.
 func (s *Server) queryShard(ctx context.Context, query *wire.ShardQuery) (facts *wire.ShardFacts, err error) {
 	if target := s.getShard(query.Shard); target.group.HasPermanentReplica() {
 		return target.readLocalFacts(query)

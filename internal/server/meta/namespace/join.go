@@ -97,8 +97,8 @@ func (s *service) joinStates(ctx context.Context, version treeVersion, views ...
 func (s *service) readStates(ctx context.Context, version treeVersion, files []*wire.InodeView) error {
 	group := s.getFileGroup(files[0])
 	if group.HasPermanentReplica() {
-		// A redirect would send the client to the servers of the wrong shard.
-		if err := readLocalStates(ctx, group, version, files); !errors.Is(err, errcode.NotLeader) {
+		// A redirect would send the client to the servers of the wrong shard, and another replica may still reach the leader.
+		if err := readLocalStates(ctx, group, version, files); !errors.Is(err, errcode.NotLeader) && !errors.Is(err, errcode.Unavailable) {
 			return err
 		}
 	}
