@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/blindfs/blindfs/internal/admin/backup"
 	"github.com/blindfs/blindfs/internal/admin/fsck"
@@ -27,6 +28,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -44,10 +46,12 @@ type recoveryScenario struct {
 	// files has the current contents by name, and versions all that each name has had.
 	files    map[string][]byte
 	versions map[string][][]byte
-	// contentsByGeneration has every generation that a client has seen.
-	contentsByGeneration map[string][]byte
-	snapshotNames        []string
-	nameCount            int
+	// seenGenerations has each ID and generation that a change has produced.
+	seenGenerations map[string]bool
+	snapshotNames   []string
+	lastSessionID   uint64
+	lastSnapshotID  uint64
+	nameCount       int
 }
 
 func (s *recoveryScenario) newName(prefix string) string {
@@ -58,6 +62,10 @@ func (s *recoveryScenario) newName(prefix string) string {
 func (s *recoveryScenario) connect() {
 	s.admin = s.cluster.Dial(s.newName("admin"), nil)
 	s.volume = s.openVolume(simcluster.VolumeName)
+	sessionID, err := s.admin.GetSessionID(s.Context())
+	require.NoError(s, err)
+	require.Greater(s, sessionID, s.lastSessionID)
+	s.lastSessionID = sessionID
 }
 
 func (s *recoveryScenario) openVolume(name string) *client.Volume {
@@ -79,19 +87,28 @@ func (s *recoveryScenario) writeFile(name string) {
 
 	info, err = s.volume.Stat(s.Context(), info.ID)
 	require.NoError(s, err)
+	s.recordNewGeneration(info)
+}
+
+func (s *recoveryScenario) recordNewGeneration(info namespace.Info) {
 	tag := fmt.Sprint(info.ID, "-", info.PlaintextGeneration)
-	require.True(s, s.contentsByGeneration[tag] == nil, "generation %s of %s names two contents", tag, name)
-	s.contentsByGeneration[tag] = data
+	require.False(s, s.seenGenerations[tag], "generation %s names two contents", tag)
+	s.seenGenerations[tag] = true
 }
 
 func (s *recoveryScenario) removeFile(name string) {
 	require.NoError(s, s.volume.Unlink(s.Context(), format.RootID, name))
 	delete(s.files, name)
+	root, err := s.volume.Stat(s.Context(), format.RootID)
+	require.NoError(s, err)
+	s.recordNewGeneration(root)
 }
 
 func (s *recoveryScenario) createSnapshot(volume *client.Volume, name string) {
-	_, err := volume.CreateSnapshot(s.Context(), name)
+	info, err := volume.CreateSnapshot(s.Context(), name)
 	require.NoError(s, err)
+	require.Greater(s, info.Id, s.lastSnapshotID)
+	s.lastSnapshotID = info.Id
 }
 
 // runRandomStep leaves the files in untouchedNames and the snapshot "old" alone.
@@ -115,7 +132,9 @@ func (s *recoveryScenario) runRandomStep(untouchedNames []string) {
 		require.NoError(s, s.admin.CreateVolume(s.Context(), name))
 		require.NoError(s, s.admin.DeleteVolume(s.Context(), name))
 	default:
-		time.Sleep(time.Duration(s.random.IntN(20)) * time.Second) // Sessions end, and garbage is collected.
+		require.NoError(s, s.admin.Close())
+		time.Sleep(time.Duration(s.random.IntN(20)) * time.Second) // Garbage is collected.
+		s.connect()
 	}
 }
 
@@ -345,7 +364,7 @@ func (s *recoveryScenario) run(stale *simcluster.Node, lost []*simcluster.Node, 
 func newRecoveryScenario(t *testing.T, cluster *simcluster.Cluster, seed uint64) *recoveryScenario {
 	return &recoveryScenario{
 		T: t, cluster: cluster, random: rand.New(rand.NewPCG(seed, 1)),
-		files: map[string][]byte{}, versions: map[string][][]byte{}, contentsByGeneration: map[string][]byte{},
+		files: map[string][]byte{}, versions: map[string][][]byte{}, seenGenerations: map[string]bool{},
 	}
 }
 
@@ -373,23 +392,60 @@ func TestForceRejoin(t *testing.T) {
 	}
 }
 
-// TestForceRejoinWithShardAhead drops the cluster group's entries on their way to its two followers. Their shard then
-// keeps the effects of commits that the cluster group loses.
+// runWithLaggingFollowers calls test with a cluster in which meta4 and meta5 hold the only shard, and get no entry of the
+// cluster group while dropsAppends is set. The shard then keeps the effects of commits that the cluster group loses.
+func runWithLaggingFollowers(t *testing.T, seed uint64, test func(s *recoveryScenario, dropsAppends *atomic.Bool)) {
+	var dropsAppends atomic.Bool
+	options := simcluster.Options{Seed: seed, MetaCount: 5, StorageCount: 3}
+	options.ConfigureMeta = func(config *meta.Config) { config.ReplicaCount, config.ShardCount = 3, 1 }
+	leaderTypes := []raftpb.MessageType{raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgTransferLeader}
+	options.Observe = func(server *simcluster.Node, caller rpc.Peer, request rpc.Message) {
+		if batch, isBatch := request.(*wire.RaftBatch); isBatch && dropsAppends.Load() {
+			batch.Messages = slices.DeleteFunc(batch.Messages, func(m *wire.RaftMessage) bool {
+				if m.Group == format.ClusterGroup {
+					return server.Name >= "meta4" && len(m.Entries) > 0
+				}
+				return caller.Name >= "meta4" && slices.Contains(leaderTypes, raftpb.MessageType(m.Type)) // So meta3 leads the shard.
+			})
+		}
+	}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		test(newRecoveryScenario(t, cluster, seed), &dropsAppends)
+	})
+}
+
 func TestForceRejoinWithShardAhead(t *testing.T) {
 	for seed := range *recoverySeedCount / 4 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			options := simcluster.Options{Seed: seed, MetaCount: 5, StorageCount: 3}
-			options.ConfigureMeta = func(config *meta.Config) { config.ReplicaCount, config.ShardCount = 3, 1 }
-			var dropsAppends atomic.Bool
-			options.Observe = func(server *simcluster.Node, _ rpc.Peer, request rpc.Message) {
-				if batch, isBatch := request.(*wire.RaftBatch); isBatch && dropsAppends.Load() && server.Name >= "meta4" {
-					batch.Messages = slices.DeleteFunc(batch.Messages, func(m *wire.RaftMessage) bool { return m.Group == format.ClusterGroup && len(m.Entries) > 0 })
-				}
-			}
-			simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
-				newRecoveryScenario(t, cluster, seed).run(cluster.Meta[0], cluster.Meta[1:3], &dropsAppends)
+			runWithLaggingFollowers(t, seed, func(s *recoveryScenario, dropsAppends *atomic.Bool) {
+				s.run(s.cluster.Meta[0], s.cluster.Meta[1:3], dropsAppends)
 			})
 		})
 	}
+}
+
+func TestDirectoryIsListedAfterLossOfEveryCopyOfKey(t *testing.T) {
+	runWithLaggingFollowers(t, 0, func(s *recoveryScenario, dropsAppends *atomic.Bool) {
+		s.connect()
+		s.writeFile("old")
+		time.Sleep(time.Minute) // The groups reach their servers.
+		s.cluster.Meta[0].Crash()
+		dropsAppends.Store(true)
+		time.Sleep(10 * time.Second)
+		require.NoError(s, s.admin.RotateKey(s.Context(), simcluster.VolumeName))
+		s.connect()
+		s.writeFile("new")
+		time.Sleep(time.Second)
+		s.cluster.Meta[1].Crash()
+		s.cluster.Meta[2].Crash()
+		dropsAppends.Store(false)
+		s.forceRejoin(s.cluster.Meta[1:3])
+		_, err := s.volume.Lookup(s.Context(), format.RootID, "old")
+		require.NoError(s, err)
+		knownbug.ExpectFailure(s, "raft10-no-copy", func(t require.TestingT) {
+			_, _, err := s.volume.ReadDirectory(s.Context(), format.RootID, nil)
+			require.NoError(t, err)
+		})
+	})
 }
