@@ -62,7 +62,7 @@ func TestRecoveryKeepsLongestLog(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			options := clusterOptions{serverCount: 5, replicaCount: 3, seed: seed, retentionBytes: int(seed%2) << 10}
-			runCluster(t, options, func(t *testing.T, c *testCluster) {
+			runCluster(t, options, func(_ *testing.T, c *testCluster) {
 				voters, _ := c.splitByVote()
 				var expected []string
 				for round := range 2 {

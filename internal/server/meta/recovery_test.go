@@ -249,6 +249,14 @@ func (s *recoveryScenario) deleteSnapshots(volume *client.Volume, kept string) {
 	s.snapshotNames = nil
 }
 
+// readAudit returns the entries of the audit log after sequence. There must be some.
+func (s *recoveryScenario) readAudit(sequence uint64) []*wire.AuditEntry {
+	page, err := metaclient.Call(s.Context(), s.admin.Meta(), format.ClusterGroup, wire.ReadAudit, &wire.ReadAuditRequest{AfterSequence: sequence})
+	require.NoError(s, err)
+	require.NotEmpty(s, page.Entries)
+	return page.Entries
+}
+
 func (s *recoveryScenario) listHolders() (holders [][]string) {
 	info, err := s.admin.Meta().RefreshCluster(s.Context())
 	require.NoError(s, err)
@@ -312,6 +320,7 @@ func (s *recoveryScenario) run(stale *simcluster.Node, lost []*simcluster.Node, 
 			untouchedNames = nil
 		}
 	}
+	archived := s.readAudit(0)
 	time.Sleep(time.Second)
 	for _, node := range lost {
 		node.Crash()
@@ -329,6 +338,7 @@ func (s *recoveryScenario) run(stale *simcluster.Node, lost []*simcluster.Node, 
 	if isRecovered(holders[0]) {
 		require.ErrorIs(s, useAsMember(), errcode.PermissionDenied)
 		require.NoError(s, backup.ConfirmMembers(s.Context(), s.admin, simcluster.VolumeName, func([]*wire.Approval) error { return nil }))
+		require.Equal(s, wire.AuditEntry_CONFIRM_MEMBERS, s.readAudit(archived[len(archived)-1].Sequence)[0].Action)
 	}
 	require.NoError(s, useAsMember())
 	s.deleteSnapshots(s.volume, "old")

@@ -21,7 +21,7 @@ import (
 // Recover implements consensus.Recoverer.
 func (StateMachine) Recover(tx kv.Writer, entry consensus.Entry) {
 	base := format.GetRecoveryBase(entry.GetRecoveryNumber())
-	for _, c := range []counter{sessionsVersion, highestSessionID, accessVersion, snapshotSequence} {
+	for _, c := range []counter{sessionsVersion, highestSessionID, accessVersion, auditSequence, snapshotSequence} {
 		c.raise(tx, base)
 	}
 	// A revocation may be among the lost commits.
