@@ -79,10 +79,25 @@ func (s *service) handleHeartbeat(ctx context.Context, peer rpc.Peer, request *w
 			return nil, errcode.New(errcode.TooLarge, "register %q: the limit of %d storage servers is reached", request.Name, MaxStorageServers)
 		}
 	}
+	if err := current.checkNameUnused(placementMap, request, s.config.DownTimeout); err != nil {
+		return nil, err
+	}
 	record.restarts = current.heartbeats[request.Name].restarts.addHeartbeat(request.Incarnation, current.serviceTime)
 	record.arrivalTime = record.restarts.getLastWorkingTime(s.config.DownTimeout + s.config.EvictionDelay)
 	current.heartbeats[request.Name] = record
 	return response, checkInventoryAdopted(placementMap, request)
+}
+
+// checkNameUnused refuses a storage server while one of the same name may run at another address. It requires the mutex.
+func (current *leader) checkNameUnused(placementMap *wire.PlacementMap, request *wire.HeartbeatRequest, downTimeout time.Duration) error {
+	last, isKnown := current.heartbeats[request.Name]
+	if index, isRegistered := placement.FindServer(placementMap, request.Name); !isKnown && isRegistered && !placementMap.Servers[index].Down {
+		last.address = placementMap.Servers[index].Address
+	}
+	if last.address != "" && last.address != request.Address && current.serviceTime-last.arrivalTime <= downTimeout {
+		return errcode.New(errcode.Unavailable, "storage server %q already runs at %s, so the one at %s is not registered", request.Name, last.address, request.Address)
+	}
+	return nil
 }
 
 func (current *leader) copyHeartbeats() (heartbeats map[string]heartbeat, serviceTime time.Duration) {

@@ -2,6 +2,7 @@ package drive
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
@@ -56,6 +57,9 @@ func (s *Set) CheckDrive(index int) {
 	switch {
 	case disk.LacksDescriptors(err):
 	case d.store != nil:
+		if err == nil && owner != d.owner {
+			err = fmt.Errorf("another drive is mounted at %s: %w", d.directory, fs.ErrNotExist)
+		}
 		if err != nil {
 			d.store.Fail(err)
 		}
@@ -63,9 +67,9 @@ func (s *Set) CheckDrive(index int) {
 		// A failed drive would lose fragments again and again, so it stays unused until it has been removed or emptied.
 		s.updateDrive(index, func(d *drive) { d.hasIdentity = !errors.Is(err, fs.ErrNotExist) })
 	case !time.Now().Before(d.retryTime):
-		store, err := s.openReplacement(d.directory, owner)
+		store, owner, err := s.openReplacement(d.directory, owner)
 		if err == nil {
-			s.attachDrive(index, store)
+			s.attachDrive(index, store, owner)
 			return
 		}
 		if d.err = err; !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
@@ -76,33 +80,33 @@ func (s *Set) CheckDrive(index int) {
 }
 
 // openReplacement does not create directory, which would then be on the file system of its parent.
-func (s *Set) openReplacement(directory string, owner identity) (*fragment.Store, error) {
+func (s *Set) openReplacement(directory string, owner identity) (*fragment.Store, identity, error) {
 	if err := s.adoptCluster(owner.ClusterID); err != nil {
-		return nil, err
+		return nil, owner, err
 	}
 	if _, err := s.options.Store.FS.Stat(directory); err != nil {
-		return nil, err
+		return nil, owner, err
 	}
-	store, clusterID, err := s.options.openDirectory(directory)
+	store, owner, err := s.options.openDirectory(directory)
 	if err != nil {
-		return nil, err
+		return nil, owner, err
 	}
-	if clusterID == 0 {
-		err = s.options.writeIdentity(directory, s.GetClusterID())
+	if owner.ClusterID == 0 {
+		owner, err = s.options.writeIdentity(directory, s.GetClusterID())
 	} else {
-		err = s.adoptCluster(clusterID)
+		err = s.adoptCluster(owner.ClusterID)
 	}
 	if err != nil {
-		return nil, errors.Join(err, store.Close())
+		return nil, owner, errors.Join(err, store.Close())
 	}
-	return store, nil
+	return store, owner, nil
 }
 
-func (s *Set) attachDrive(index int, store *fragment.Store) {
+func (s *Set) attachDrive(index int, store *fragment.Store, owner identity) {
 	s.options.Store.Logger.Info("drive is in use again", "directory", s.options.Directories[index])
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.drives[index] = drive{directory: s.options.Directories[index], store: store, hasIdentity: true}
+	s.drives[index] = drive{directory: s.options.Directories[index], store: store, hasIdentity: true, owner: owner}
 	primaries := map[uint32]*fragment.Store{}
 	for group := range store.GetGroupStats() {
 		primaries[group] = nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -27,37 +28,44 @@ type identity struct {
 	Version   int    `json:"version"`
 	Name      string `json:"name"`
 	ClusterID uint64 `json:"cluster_id,string"`
+	// DriveID is random. It tells the drives of one server apart.
+	DriveID uint64 `json:"drive_id,string"`
 }
 
-// openDirectory opens the fragment store. clusterID is 0 for a new directory.
-func (o *Options) openDirectory(directory string) (store *fragment.Store, clusterID uint64, err error) {
+// openDirectory opens the fragment store. owner is zero for a new directory.
+func (o *Options) openDirectory(directory string) (store *fragment.Store, owner identity, err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("open storage directory %s: %w", directory, err)
 		}
 	}()
-	owner, err := o.readIdentity(directory)
+	owner, err = o.readIdentity(directory)
 	isNew := errors.Is(err, fs.ErrNotExist)
 	switch {
 	case isNew:
 	case err != nil:
-		return nil, 0, err
+		return nil, identity{}, err
 	case owner.Version != format.Version:
-		return nil, 0, errcode.New(errcode.UnsupportedVersion, "%s has version %d, expected %d", identityFileName, owner.Version, format.Version)
+		return nil, identity{}, errcode.New(errcode.UnsupportedVersion, "%s has version %d, expected %d", identityFileName, owner.Version, format.Version)
 	case owner.Name != o.ServerName:
-		return nil, 0, errcode.New(errcode.InvalidArgument, "the directory belongs to server %q, not to %q", owner.Name, o.ServerName)
+		return nil, identity{}, errcode.New(errcode.InvalidArgument, "the directory belongs to server %q, not to %q", owner.Name, o.ServerName)
 	}
 	options := o.Store
 	options.Directory = options.FS.PathJoin(directory, fragmentDirectoryName)
 	store, err = fragment.Open(options)
 	if err != nil {
-		return nil, 0, err
+		return nil, identity{}, err
 	}
 	if fragmentCount := store.GetStats().FragmentCount; owner.ClusterID == 0 && fragmentCount > 0 {
 		err := errcode.New(errcode.Corrupt, "the directory has %d fragments but no cluster ID in %s", fragmentCount, identityFileName)
-		return nil, 0, errors.Join(err, store.Close())
+		return nil, identity{}, errors.Join(err, store.Close())
 	}
-	return store, owner.ClusterID, nil
+	if owner.ClusterID != 0 && owner.DriveID == 0 { // An older release wrote it. A full drive still opens.
+		if upgraded, err := o.writeIdentity(directory, owner.ClusterID); err == nil {
+			owner = upgraded
+		}
+	}
+	return store, owner, nil
 }
 
 func (o *Options) readIdentity(directory string) (owner identity, err error) {
@@ -72,10 +80,11 @@ func (o *Options) readIdentity(directory string) (owner identity, err error) {
 	return owner, nil
 }
 
-func (o *Options) writeIdentity(directory string, clusterID uint64) error {
-	content, err := json.Marshal(identity{Version: format.Version, Name: o.ServerName, ClusterID: clusterID})
+func (o *Options) writeIdentity(directory string, clusterID uint64) (identity, error) {
+	owner := identity{Version: format.Version, Name: o.ServerName, ClusterID: clusterID, DriveID: max(rand.Uint64(), 1)}
+	content, err := json.Marshal(owner)
 	if err != nil {
-		return err
+		return owner, err
 	}
-	return disk.WriteFile(o.Store.FS, directory, identityFileName, append(content, '\n'))
+	return owner, disk.WriteFile(o.Store.FS, directory, identityFileName, append(content, '\n'))
 }

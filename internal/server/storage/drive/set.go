@@ -61,6 +61,7 @@ type drive struct {
 	err       error           // why store is nil
 	// hasIdentity is set while the directory has the identity file that the store was opened or bound with.
 	hasIdentity bool
+	owner       identity  // the contents of that file
 	retryTime   time.Time // of the next attempt to open it
 }
 
@@ -82,21 +83,21 @@ func Open(options Options) (*Set, error) {
 	s := &Set{options: options, failure: make(chan error, 1), closing: make(chan struct{}), moveLock: semaphore.NewWeighted(exclusiveWeight)}
 	s.layout.Store(&layout{})
 	s.drives = make([]drive, driveCount)
-	clusterIDs, errs := make([]uint64, driveCount), make([]error, driveCount)
+	errs := make([]error, driveCount)
 	var opens sync.WaitGroup
 	for index, directory := range options.Directories {
 		opens.Go(func() {
 			d := &s.drives[index]
-			d.store, clusterIDs[index], errs[index] = options.openDirectory(directory)
-			d.directory, d.err, d.hasIdentity = directory, errs[index], clusterIDs[index] != 0
+			d.store, d.owner, errs[index] = options.openDirectory(directory)
+			d.directory, d.err, d.hasIdentity = directory, errs[index], d.owner.ClusterID != 0
 		})
 	}
 	opens.Wait()
 	if !slices.Contains(errs, nil) {
 		return nil, errors.Join(errs...)
 	}
-	for index, clusterID := range clusterIDs {
-		if err := s.adoptCluster(clusterID); err != nil {
+	for index, d := range s.drives {
+		if err := s.adoptCluster(d.owner.ClusterID); err != nil {
 			return nil, errors.Join(fmt.Errorf("open storage directory %s: %w", options.Directories[index], err), s.Close())
 		}
 	}
@@ -142,9 +143,9 @@ func (s *Set) JoinCluster(clusterID uint64) error {
 		if d.store == nil || d.hasIdentity {
 			continue
 		}
-		err := s.options.writeIdentity(d.directory, clusterID)
+		owner, err := s.options.writeIdentity(d.directory, clusterID)
 		if err == nil {
-			s.updateDrive(index, func(d *drive) { d.hasIdentity = true })
+			s.updateDrive(index, func(d *drive) { d.hasIdentity, d.owner = true, owner })
 			continue
 		}
 		if !disk.LacksDescriptors(err) {
