@@ -2,8 +2,8 @@
 # Usage: deploy/check_upgrade.sh OLD_BINARY NEW_BINARY [NODE_ID...]
 #
 # Fills a local cluster with OLD_BINARY and upgrades one server at a time, while clients of both versions
-# share files. Then it checks their histories, reads everything back and snapshots the old data. Last, it adds
-# metadata servers and shards under load.
+# share files. Then it checks their histories, reads everything back and snapshots the old data. Last, it
+# starts a server on the directory of another cluster, and adds metadata servers and shards under load.
 # NODE_ID... is the order of all seven servers; the default is storage first. A failure keeps the directory.
 set -euo pipefail
 if (($# != 2 && $# != 9)); then
@@ -22,7 +22,7 @@ load_pids=()
 clean_up() {
   local exit_code=$?
   kill "${load_pids[@]}" 2>/dev/null || true
-  "$new" dev down --dir cluster
+  for name in other cluster; do "$new" dev down --dir "$name" || true; done
   if ((exit_code == 0)); then rm -rf "$directory"; else echo "FAILED: see $directory" >&2; fi
 }
 trap clean_up EXIT
@@ -55,6 +55,10 @@ check_histories() {
   load_pids=()
   "$new" chaos check 0.jsonl 1.jsonl
 }
+
+log_step "prepare a metadata directory of another cluster"
+"$old" dev up --dir other --meta 3 --storage 3 --shards 2 --placement-groups 32 >/dev/null
+"$old" dev down --dir other
 
 log_step "fill a cluster with $("$old" --version)"
 "$old" dev up --dir cluster --meta 3 --storage 4 --shards 2 --placement-groups 32 >/dev/null
@@ -99,6 +103,21 @@ echo overwritten | "$old" write --offset 4000 /old/sizes/1048577
 "$old" rm -r /old/many
 check_tree "$new" default:@upgraded/old
 "$new" fsck
+
+log_step "start a server on the directory of another cluster"
+"$new" dev down --dir cluster
+mv cluster/nodes/meta-2/data own-data
+mv other/nodes/meta-2/data cluster/nodes/meta-2/data
+for node in meta-1 meta-3 meta-2; do "$new" dev start --dir cluster "$node" || true; done
+deadline=$((SECONDS + 30))
+until grep -r --include '*.log' "give this server its own directory" cluster; do
+  ((SECONDS < deadline))
+  sleep 1
+done
+"$new" dev down --dir cluster
+rm -r cluster/nodes/meta-2/data
+mv own-data cluster/nodes/meta-2/data
+"$new" dev up --dir cluster >/dev/null
 
 log_step "grow the cluster under load"
 rm 0.jsonl 1.jsonl
