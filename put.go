@@ -49,7 +49,7 @@ func (v *Volume) WriteFile(ctx context.Context, path string, data []byte, permis
 			return err
 		}
 		if !target.exists {
-			_, err = v.put(ctx, putRequest{PutOptions{NoReplace: true}, path, followSymlink, permissions}, target, bytes.NewReader(data))
+			_, err = v.put(ctx, putRequest{PutOptions{NoReplace: true}, path, followSymlink, permissions, nil}, target, bytes.NewReader(data))
 		} else if err = cmp.Or(checkRegular(target.info.Mode), target.info.CheckContents()); err == nil {
 			if err = clearSetID(ctx, v.tree, target.info.ID, target.info.Mode); err == nil {
 				err = v.tree.Commit(v.withNameCheck(ctx, path), target.info.ID, replacement)
@@ -115,7 +115,7 @@ func (v *Volume) Put(ctx context.Context, path string, reader io.Reader, options
 	if options.NoReplace {
 		policy = keepSymlink
 	}
-	return v.putPath(ctx, putRequest{options, path, policy, defaultFileMode}, reader)
+	return v.putPath(ctx, putRequest{options, path, policy, defaultFileMode, nil}, reader)
 }
 
 func (v *Volume) putPath(ctx context.Context, request putRequest, reader io.Reader) (_ int64, err error) {
@@ -143,7 +143,7 @@ func (v *Volume) put(ctx context.Context, request putRequest, target location, r
 	if isInline {
 		inode.Data = first.Data
 	}
-	if isInline && !target.exists && options.ModTime.IsZero() && len(options.ExtendedAttributes) == 0 {
+	if isInline && !target.exists && request.replacement == nil && options.ModTime.IsZero() && len(options.ExtendedAttributes) == 0 {
 		err := v.tree.ChangeWithin(ctx, target.listAncestors(), func(ctx context.Context) error {
 			_, err := v.tree.Create(ctx, target.parent, target.name, inode)
 			return err

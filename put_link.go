@@ -22,6 +22,15 @@ type putRequest struct {
 	policy symlinkPolicy
 	// newPermissions apply unless Mode or a replaced file has some.
 	newPermissions fs.FileMode
+	// replacement is optional.
+	replacement *exactReplacement
+}
+
+// exactReplacement makes a put conditional on the replaced generation, and receives the new one.
+type exactReplacement struct {
+	// expected is nil together with NoReplace.
+	expected *fileInfo
+	created  namespace.Info
 }
 
 // describePut returns the mode and owner of a file that is linked at target.
@@ -47,20 +56,46 @@ func (v *Volume) inheritFromParent(ctx context.Context, target location, inode n
 	return inode.InheritFrom(parent.Mode, parent.GID), err
 }
 
+// replaceGeneration runs link on condition that target has the generation of expected, and the attributes of its lookup.
+func (v *Volume) replaceGeneration(ctx context.Context, target location, expected *fileInfo, link func(context.Context) error) error {
+	condition := namespace.EntryCondition{Parent: target.parent, Name: target.name, Expected: &expected.info, ChangeIndex: target.info.ChangeIndex}
+	return v.tree.ChangeIf(ctx, []namespace.EntryCondition{condition}, func(ctx context.Context) error {
+		ctx, err := namespace.WithAncestry(ctx, target.listAncestors())
+		if err != nil {
+			return err
+		}
+		return link(ctx)
+	})
+}
+
 // linkUpload names the file id, whose attributes are from describePut. The link is conditional on what the lookup of
 // target saw, because an upload can take hours. If that has changed, it resolves the path and the attributes again.
 func (v *Volume) linkUpload(ctx context.Context, request putRequest, target location, id format.FileID, inode namespace.NewInode) error {
+	var expected *fileInfo
+	if replacement := request.replacement; replacement != nil {
+		var err error
+		if replacement.created, err = v.tree.Stat(ctx, id); err != nil {
+			return err
+		}
+		expected = replacement.expected
+	}
 	for conflictCount := 0; ; conflictCount++ {
 		ancestry := target.listAncestors()
 		if !request.NoReplace && conflictCount < maxInheritanceAttempts {
 			ancestry = slices.Clone(target.entries)
 			ancestry[len(ancestry)-1].ChangeIndex = target.info.ChangeIndex
 		}
-		err := v.tree.ChangeWithin(ctx, ancestry, func(ctx context.Context) error {
+		link := func(ctx context.Context) error {
 			_, err := v.tree.Link(ctx, id, target.parent, target.name, !request.NoReplace)
 			return err
-		})
-		if !errors.Is(err, errcode.Conflict) {
+		}
+		var err error
+		if expected == nil {
+			err = v.tree.ChangeWithin(ctx, ancestry, link)
+		} else {
+			err = v.replaceGeneration(ctx, target, expected, link)
+		}
+		if !errors.Is(err, errcode.Conflict) || expected != nil && conflictCount == maxInheritanceAttempts {
 			return err
 		}
 		previous := inode
