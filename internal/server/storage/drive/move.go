@@ -111,7 +111,11 @@ func copyFragment(key fragment.Key, source, target *fragment.Store) (fragment.Bi
 		return fragment.Bitmap{}, err
 	}
 	// A put skips the blocks that target lists as live, although they may have decayed on a drive that was removed.
-	if err := target.Verify(key, info.Live.Or(info.Damaged)); err != nil {
+	existing, err := target.GetInfo(key)
+	if err == nil {
+		err = target.Verify(key, existing.Live.And(info.Live.Or(info.Damaged)))
+	}
+	if err != nil {
 		return fragment.Bitmap{}, err
 	}
 	result := make(chan error, 1)

@@ -194,3 +194,21 @@ func TestErasureDoesNotRecreateLostSegment(t *testing.T) {
 		requireReadable(t, s, damaged...)
 	})
 }
+
+// Only the flag keeps a server from erasing a block that a move has left behind.
+func TestReplayedCompactionKeepsDamageFlag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFailing atomic.Bool
+		memory, r := vfs.NewCrashableMem(), newRange(1, 0, 4)
+		s := openStore(t, injectReadErrors(memory, func(int64) bool { return isFailing.Load() }))
+		fillSealedSegment(t, s)
+		isFailing.Store(true)
+		require.ErrorIs(t, readBlocks(s, r), errcode.Corrupt)
+		isFailing.Store(false)
+		require.NoError(t, s.Checkpoint())
+		synctest.Wait()
+		sealed, _ := s.listCandidates()
+		require.NoError(t, s.newCompactor(false).emptySegment(t.Context(), sealed[0]))
+		require.Equal(t, []Range{r}, listDamagedRanges(t, openStore(t, memory.CrashClone(vfs.CrashCloneCfg{}))))
+	})
+}

@@ -153,7 +153,11 @@ func (s *Store) applyPut(h recordHeader, position segmentlog.Position, skipped B
 	}
 	next.operation = cmp.Or(h.operation, next.operation)
 	next.unconfirmed = next.unconfirmed.Or(added.live.AndNot(previous.getLive()))
-	next.damaged = next.damaged.AndNot(added.live)
+	repaired := added.live
+	if h.kind == moveRecord { // Like applyMove, its replay keeps the flags.
+		repaired = repaired.AndNot(previous.getLocated())
+	}
+	next.damaged = next.damaged.AndNot(repaired)
 	next.addLocation(added)
 	s.queueErasure(previous.locations, added.live)
 	s.setEntry(h.key, &previous, &next)
