@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -34,19 +36,23 @@ const (
 
 // fsckReport adds the checks that need keys to a fsck.Report.
 type fsckReport struct {
-	*fsck.Report
+	fsck.Report
 	fsckAuthentication
 	// IsComplete is false if the other fields describe only a part of the cluster.
 	IsComplete bool `json:"is_complete"`
 	// BlockMapPercent is the percentage of the block maps whose blocks were all checked.
 	BlockMapPercent int `json:"block_map_percent"`
+	// RawDamagedFiles repeats the DamagedFiles that are not valid UTF-8.
+	RawDamagedFiles [][]byte `json:"damaged_files_base64,omitempty"`
 }
 
 // fsckAuthentication is the result of the checks that need keys.
 type fsckAuthentication struct {
 	EntryCount int64 `json:"entry_count"`
-	// DamagedFiles are the paths of the files in Unreadable, and of those that have no contents.
+	// DamagedFiles are the paths of the files that have an unreadable block, or no contents.
 	DamagedFiles []string `json:"damaged_files"`
+	// DamagedSnapshots are those that have an unreadable block.
+	DamagedSnapshots []string `json:"damaged_snapshots"`
 	// MetadataProblems describe keyrings, names, attributes and lengths that do not authenticate.
 	MetadataProblems []string `json:"metadata_problems"`
 	// HasUnauthenticatedBlocks is set if a volume with blocks was checked without its keys.
@@ -61,15 +67,30 @@ type fsckState struct {
 	HasStartedDirectories bool            `json:"has_started_directories"`
 	// PendingPages is a stack: the traversal is depth-first, which bounds its size.
 	PendingPages []fsckDirectoryPage `json:"pending_pages"`
+	// FoundPaths has the paths under which a traversal has met each of the report's LostFiles.
+	FoundPaths           map[string][][]byte `json:"found_paths"`
+	PathsWithoutContents [][]byte            `json:"paths_without_contents"`
 }
+
+// fsckVolume is a volume that existed when the check began. opened is nil if the client cannot open it.
+type fsckVolume struct {
+	name   string
+	opened *client.Volume
+}
+
+type fsckVolumes map[uint64]fsckVolume
 
 // fsckDirectoryPage identifies one page of a directory listing.
 type fsckDirectoryPage struct {
 	Volume    uint64        `json:"volume"`
 	Directory format.FileID `json:"directory"`
 	Path      string        `json:"path"`
-	Cursor    []byte        `json:"cursor"`
+	// RawPath is Path, which JSON changes if it is not valid UTF-8.
+	RawPath []byte `json:"path_base64"`
+	Cursor  []byte `json:"cursor"`
 }
+
+func (p fsckDirectoryPage) getPath() string { return cmp.Or(string(p.RawPath), p.Path) }
 
 func newFsckCommand(app *application) *cobra.Command {
 	var asJSON bool
@@ -91,7 +112,7 @@ the same command resumes it. FILE contains plaintext paths, and is deleted when 
 				return err
 			}
 			checkErr := c.checkCluster(command.Context(), state, checkpointPath)
-			report := &fsckReport{&state.Blocks.Report, state.fsckAuthentication, checkErr == nil, state.Blocks.GetCompletedPercent()}
+			report := state.newReport(checkErr == nil)
 			err = errors.Join(report.getError(), checkErr, state.updateCheckpointFile(checkpointPath, report.IsComplete))
 			if asJSON {
 				return errors.Join(printJSON(command.OutOrStdout(), report), err)
@@ -104,6 +125,17 @@ the same command resumes it. FILE contains plaintext paths, and is deleted when 
 	return command
 }
 
+func (s *fsckState) newReport(isComplete bool) *fsckReport {
+	report := &fsckReport{Report: s.Blocks.Report, fsckAuthentication: s.fsckAuthentication, IsComplete: isComplete, BlockMapPercent: s.Blocks.GetCompletedPercent()}
+	report.LostFiles = nil
+	for _, filePath := range report.DamagedFiles {
+		if !utf8.ValidString(filePath) {
+			report.RawDamagedFiles = append(report.RawDamagedFiles, []byte(filePath))
+		}
+	}
+	return report
+}
+
 // loadFsckState returns the state of a new check if checkpointPath is empty or does not exist.
 func loadFsckState(checkpointPath string) (*fsckState, error) {
 	state := &fsckState{}
@@ -113,6 +145,8 @@ func loadFsckState(checkpointPath string) (*fsckState, error) {
 		return nil, err
 	case json.Unmarshal(content, state) != nil || !state.Blocks.IsValid():
 		return nil, errcode.New(errcode.InvalidArgument, "--checkpoint %s exists and is not a checkpoint of fsck", checkpointPath)
+	case state.Blocks.Report.UnreadableBlockCount > 0 && len(state.Blocks.Report.LostFiles) == 0:
+		return &fsckState{}, nil // An earlier release can have taken an outage for that loss, so the check starts again.
 	}
 	return state, nil
 }
@@ -139,15 +173,15 @@ func (s *fsckState) updateCheckpointFile(checkpointPath string, isComplete bool)
 func (c *connection) checkCluster(ctx context.Context, state *fsckState, checkpointPath string) error {
 	var roots []fsckDirectoryPage
 	var volumeProblems []string
-	volumes := map[uint64]*client.Volume{} // nil for a volume that cannot be opened
+	volumes := fsckVolumes{}
 	err := c.visitVolumes(ctx, func(volume *wire.Volume) error {
-		volumes[volume.Id] = nil
+		volumes[volume.Id] = fsckVolume{name: volume.Name}
 		if c.config.Identity == nil {
 			return nil
 		}
 		switch opened, err := c.OpenVolume(ctx, volume.Name); {
 		case err == nil:
-			volumes[volume.Id] = opened
+			volumes[volume.Id] = fsckVolume{volume.Name, opened}
 			roots = append(roots, fsckDirectoryPage{Volume: volume.Id, Directory: format.RootID, Path: volume.Name + ":/"})
 			names, err := opened.ListIncompleteSnapshots(ctx)
 			for _, name := range names {
@@ -170,12 +204,14 @@ func (c *connection) checkCluster(ctx context.Context, state *fsckState, checkpo
 	var lacksKeys atomic.Bool
 	authenticate := func(ctx context.Context, blocks *wire.FragmentRange, sealed []byte) error {
 		volume, isListed := volumes[blocks.Volume] // A volume that is not listed is newer than the check.
-		if volume != nil {
-			if err := volume.AuthenticateBlocks(ctx, blocks, sealed); err == nil || errors.Is(err, errcode.Corrupt) {
+		if volume.opened != nil {
+			if err := volume.opened.AuthenticateBlocks(ctx, blocks, sealed); err == nil || errors.Is(err, errcode.Corrupt) {
 				return err
 			}
 		}
-		lacksKeys.CompareAndSwap(false, isListed && ctx.Err() == nil) // A canceled page is checked again.
+		if isListed && !lacksKeys.Load() && !c.isVolumeDeleted(ctx, volume.name, blocks.Volume) {
+			lacksKeys.CompareAndSwap(false, ctx.Err() == nil) // A canceled page is checked again.
+		}
 		return nil
 	}
 	var saveTime time.Time
@@ -187,11 +223,9 @@ func (c *connection) checkCluster(ctx context.Context, state *fsckState, checkpo
 		saveTime = time.Now()
 		return state.updateCheckpointFile(checkpointPath, false)
 	}
-	_, err = fsck.Check(ctx, pool, c.Meta(), fsck.Options{Authenticate: authenticate, Checkpoint: &state.Blocks, OnProgress: saveProgress})
+	_, err = fsck.Check(ctx, pool, c.Meta(), fsck.Options{Authenticate: authenticate, Checkpoint: &state.Blocks, OnProgress: saveProgress, OutageTimeout: c.getTimeout()})
 	for _, problem := range volumeProblems {
-		if !slices.Contains(state.MetadataProblems, problem) {
-			state.MetadataProblems = append(state.MetadataProblems, problem)
-		}
+		state.addMetadataProblem(problem)
 	}
 	if err != nil {
 		return err
@@ -200,17 +234,23 @@ func (c *connection) checkCluster(ctx context.Context, state *fsckState, checkpo
 	if !state.HasStartedDirectories {
 		state.HasStartedDirectories, state.PendingPages = true, roots
 	}
-	for len(state.PendingPages) > 0 {
-		if err := errors.Join(state.checkDirectoryPages(ctx, volumes), saveProgress()); err != nil {
+	for range maxFsckTraversals {
+		for len(state.PendingPages) > 0 {
+			if err := errors.Join(state.checkDirectoryPages(ctx, c, volumes), saveProgress()); err != nil {
+				return err
+			}
+		}
+		if isComplete, err := state.nameDamage(ctx, volumes); isComplete || err != nil {
 			return err
 		}
+		state.EntryCount, state.PendingPages = 0, slices.Clone(roots)
 	}
-	return nil
+	return errcode.New(errcode.Conflict, "%d traversals did not find every name of the damaged files; repeat the check while fewer directories are renamed", maxFsckTraversals)
 }
 
 // checkDirectoryPages reads the last PendingPages concurrently, which authenticates their names, attributes
 // and lengths. A page whose read fails for another reason than damage stays pending.
-func (s *fsckState) checkDirectoryPages(ctx context.Context, volumes map[uint64]*client.Volume) (lastErr error) {
+func (s *fsckState) checkDirectoryPages(ctx context.Context, c *connection, volumes fsckVolumes) (lastErr error) {
 	remainingCount := max(len(s.PendingPages)-fsckDirectoryConcurrency, 0)
 	pages := slices.Clone(s.PendingPages[remainingCount:])
 	s.PendingPages = s.PendingPages[:remainingCount]
@@ -219,13 +259,17 @@ func (s *fsckState) checkDirectoryPages(ctx context.Context, volumes map[uint64]
 	for _, page := range pages {
 		tasks.Go(func() {
 			entries, nextCursor, err := page.readEntries(ctx, volumes)
+			isSuspect := err != nil || slices.ContainsFunc(entries, func(entry namespace.Entry) bool { return entry.Info.CheckContents() != nil })
+			if volume, isListed := volumes[page.Volume]; isSuspect && isListed && c.isVolumeDeleted(ctx, volume.name, page.Volume) {
+				return
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			switch {
 			case err == nil:
 				s.addEntries(page, entries, nextCursor)
 			case errors.Is(err, errcode.Corrupt), errors.Is(err, errcode.DataMissing):
-				s.MetadataProblems = append(s.MetadataProblems, fmt.Sprintf("%s: %v", page.Path, err))
+				s.addMetadataProblem(fmt.Sprintf("%s: %v", page.Path, err))
 			case errors.Is(err, errcode.FileDeleted), errors.Is(err, errcode.NotFound):
 				// The directory was removed during the check.
 			default:
@@ -237,14 +281,14 @@ func (s *fsckState) checkDirectoryPages(ctx context.Context, volumes map[uint64]
 	return lastErr
 }
 
-func (p fsckDirectoryPage) readEntries(ctx context.Context, volumes map[uint64]*client.Volume) (entries []namespace.Entry, nextCursor []byte, err error) {
+func (p fsckDirectoryPage) readEntries(ctx context.Context, volumes fsckVolumes) (entries []namespace.Entry, nextCursor []byte, err error) {
 	switch volume, isListed := volumes[p.Volume]; {
 	case !isListed:
 		return nil, nil, errcode.New(errcode.NotFound, "volume %016x was deleted after the checkpoint", p.Volume)
-	case volume == nil:
+	case volume.opened == nil:
 		return nil, nil, errcode.New(errcode.PermissionDenied, "this client lacks the keys of volume %016x, which the checkpoint includes", p.Volume)
 	default:
-		return volume.ReadDirectory(ctx, p.Directory, p.Cursor)
+		return volume.opened.ReadDirectory(ctx, p.Directory, p.Cursor)
 	}
 }
 
@@ -253,17 +297,29 @@ func (s *fsckState) addEntries(page fsckDirectoryPage, entries []namespace.Entry
 	if page.Cursor = nextCursor; len(nextCursor) > 0 {
 		s.PendingPages = append(s.PendingPages, page)
 	}
+	if s.FoundPaths == nil {
+		s.FoundPaths = map[string][][]byte{}
+	}
 	s.EntryCount += int64(len(entries))
 	for _, entry := range entries {
-		entryPath, entryID := path.Join(page.Path, entry.Name), entry.Info.ID.String()
-		if slices.ContainsFunc(s.Blocks.Report.Unreadable, func(problem fsck.Problem) bool { return problem.File == entryID }) {
-			s.DamagedFiles = append(s.DamagedFiles, entryPath)
-		} else if err := entry.Info.CheckContents(); err != nil {
-			s.DamagedFiles, s.MetadataProblems = append(s.DamagedFiles, entryPath), append(s.MetadataProblems, fmt.Sprintf("%s: %v", entryPath, err))
+		entryPath, entryID := path.Join(page.getPath(), entry.Name), entry.Info.ID.String()
+		if s.Blocks.Report.LostFiles[entryID] != nil {
+			s.FoundPaths[entryID] = append(s.FoundPaths[entryID], []byte(entryPath))
+		}
+		if err := entry.Info.CheckContents(); err != nil {
+			s.PathsWithoutContents = append(s.PathsWithoutContents, []byte(entryPath))
+			s.addMetadataProblem(fmt.Sprintf("%s: %v", entryPath, err))
 		}
 		if entry.Info.Mode.IsDir() {
-			s.PendingPages = append(s.PendingPages, fsckDirectoryPage{Volume: page.Volume, Directory: entry.Info.ID, Path: entryPath})
+			s.PendingPages = append(s.PendingPages, fsckDirectoryPage{Volume: page.Volume, Directory: entry.Info.ID, Path: entryPath, RawPath: []byte(entryPath)})
 		}
+	}
+}
+
+// addMetadataProblem ignores a problem that a resumed check or another traversal has met before.
+func (s *fsckState) addMetadataProblem(problem string) {
+	if index, isKnown := slices.BinarySearch(s.MetadataProblems, problem); !isKnown {
+		s.MetadataProblems = slices.Insert(s.MetadataProblems, index, problem)
 	}
 }
 
@@ -283,6 +339,9 @@ func (r *fsckReport) print(output io.Writer) error {
 	}
 	for _, filePath := range r.DamagedFiles {
 		fmt.Fprintln(output, "damaged file:", escapeText(filePath))
+	}
+	for _, name := range r.DamagedSnapshots {
+		fmt.Fprintln(output, "damaged snapshot:", escapeText(name))
 	}
 	for _, problem := range r.MetadataProblems {
 		fmt.Fprintln(output, "damaged metadata:", escapeText(problem))

@@ -1,0 +1,134 @@
+package main
+
+// Operators replace the files that fsck names. So a path is named only if the file's current map has a lost
+// block, and the path still leads to that file when the check ends.
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/blindfs/blindfs/internal/admin/fsck"
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// maxFsckTraversals bounds the searches for damaged files that are renamed meanwhile.
+const maxFsckTraversals = 3
+
+// isRemoved reports whether err says that a file, directory or snapshot no longer exists.
+func isRemoved(err error) bool {
+	return errors.Is(err, errcode.FileDeleted) || errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.NotDirectory)
+}
+
+// countDamagedLinks returns the link count of a file if its map in view has a lost block, and otherwise 0.
+func countDamagedLinks(ctx context.Context, view *client.Volume, file string, lost *fsck.LostFile) (int, error) {
+	encoded, _ := hex.DecodeString(file) // A malformed ID has the wrong length.
+	id, err := format.ParseID[format.FileID](encoded)
+	isDamaged := false
+	for index := 0; index < len(lost.Runs) && !isDamaged && err == nil; index++ {
+		run := lost.Runs[index]
+		isDamaged, err = view.ReferencesVersion(ctx, id, &wire.BlockRange{FirstBlock: run.FirstBlock, BlockCount: run.BlockCount}, run.WriteID)
+	}
+	if isDamaged {
+		info, statErr := view.Stat(ctx, id)
+		if err = statErr; err == nil {
+			return int(info.LinkCount), nil
+		}
+	}
+	if isRemoved(err) {
+		err = nil
+	}
+	return 0, err
+}
+
+// nameDamage fills DamagedFiles and DamagedSnapshots from the paths that the traversal has found. It reports
+// false if a damaged file has a name that the traversal has missed.
+func (s *fsckState) nameDamage(ctx context.Context, volumes fsckVolumes) (isComplete bool, err error) {
+	s.DamagedFiles, s.DamagedSnapshots, isComplete = nil, nil, true
+	for _, found := range s.PathsWithoutContents {
+		s.DamagedFiles = append(s.DamagedFiles, string(found))
+	}
+	filesByVolume := map[uint64][]string{}
+	for _, file := range slices.Sorted(maps.Keys(s.Blocks.Report.LostFiles)) {
+		lost := s.Blocks.Report.LostFiles[file]
+		id := uint64(lost.Volume)
+		volume := volumes[id].opened
+		if volume == nil {
+			continue
+		}
+		filesByVolume[id] = append(filesByVolume[id], file)
+		linkCount, err := countDamagedLinks(ctx, volume, file, lost)
+		if err != nil {
+			return false, err
+		}
+		if linkCount == 0 {
+			continue
+		}
+		paths, err := s.listCurrentPaths(ctx, volume, file)
+		if err != nil {
+			return false, err
+		}
+		s.DamagedFiles, isComplete = append(s.DamagedFiles, paths...), isComplete && len(paths) >= linkCount
+	}
+	for id, files := range filesByVolume {
+		if err := s.addDamagedSnapshots(ctx, volumes[id], files); err != nil {
+			return false, err
+		}
+	}
+	slices.Sort(s.DamagedFiles)
+	s.DamagedFiles = slices.Compact(s.DamagedFiles)
+	slices.Sort(s.DamagedSnapshots)
+	return isComplete, nil
+}
+
+// listCurrentPaths returns the found paths that still lead to file.
+func (s *fsckState) listCurrentPaths(ctx context.Context, volume *client.Volume, file string) (paths []string, err error) {
+	for _, found := range s.FoundPaths[file] {
+		_, relativePath, _ := strings.Cut(string(found), ":/")
+		names := strings.Split(relativePath, "/")
+		infos, err := volume.Resolve(ctx, names)
+		if err != nil && !isRemoved(err) {
+			return nil, err
+		}
+		if err == nil && len(infos) > 0 && infos[len(infos)-1].ID.String() == file && !slices.Contains(paths, string(found)) {
+			paths = append(paths, string(found))
+		}
+	}
+	return paths, nil
+}
+
+func (s *fsckState) addDamagedSnapshots(ctx context.Context, volume fsckVolume, files []string) error {
+	snapshots, err := volume.opened.ListSnapshots(ctx)
+	if errors.Is(err, errcode.UnsupportedVersion) || isRemoved(err) {
+		return nil
+	}
+	for _, snapshot := range snapshots {
+		view, err := volume.opened.OpenSnapshot(ctx, snapshot.Name)
+		linkCount := 0
+		for index := 0; index < len(files) && linkCount == 0 && err == nil; index++ {
+			linkCount, err = countDamagedLinks(ctx, view, files[index], s.Blocks.Report.LostFiles[files[index]])
+		}
+		if err != nil && !isRemoved(err) {
+			return err
+		}
+		if linkCount > 0 {
+			s.DamagedSnapshots = append(s.DamagedSnapshots, fmt.Sprintf("%s:@%s", volume.name, snapshot.Name))
+		}
+	}
+	return err
+}
+
+// isVolumeDeleted reports whether the cluster has confirmed that the volume no longer exists. The failures of
+// reads from it are then no damage.
+func (c *connection) isVolumeDeleted(ctx context.Context, name string, id uint64) bool {
+	stored, err := callCluster(ctx, c, wire.GetVolume, &wire.GetVolumeRequest{Name: name, AfterEpoch: math.MaxUint32})
+	return errors.Is(err, errcode.NotFound) || err == nil && stored.Id != id
+}

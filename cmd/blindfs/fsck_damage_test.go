@@ -1,0 +1,88 @@
+package main
+
+import (
+	"io/fs"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
+)
+
+// runResumedFsck runs a check that was interrupted in the directory /current, which change has then affected.
+func runResumedFsck(t *testing.T, change func(*testing.T, *simcluster.Cluster), expectedPaths []string) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+		c := &connection{Client: cluster.Dial("administrator", nil), config: cluster.NewClientConfig("checker")}
+		volume := cluster.OpenVolume("writer")
+		stored, err := c.FetchVolume(t.Context(), simcluster.VolumeName)
+		require.NoError(t, err)
+		directory, err := volume.Create(t.Context(), format.RootID, "current", namespace.NewInode{Mode: fs.ModeDir})
+		require.NoError(t, err)
+		_, err = volume.Create(t.Context(), directory.ID, "ledger", namespace.NewInode{Data: []byte("old")})
+		require.NoError(t, err)
+		for _, node := range cluster.Storage {
+			node.Crash()
+			node.Disk = vfs.NewCrashableMem()
+		}
+		for _, node := range cluster.Storage {
+			node.Start()
+		}
+		time.Sleep(10 * time.Second)
+		state := &fsckState{}
+		require.NoError(t, c.checkCluster(t.Context(), state, ""))
+		require.Equal(t, []string{"default:/current/ledger"}, state.DamagedFiles)
+		state.FoundPaths, state.PendingPages = nil, []fsckDirectoryPage{{Volume: stored.Id, Directory: directory.ID, Path: "default:/current"}}
+		change(t, cluster)
+		require.NoError(t, c.checkCluster(t.Context(), state, ""))
+		require.Equal(t, expectedPaths, state.DamagedFiles)
+	})
+}
+
+func TestFsckFollowsRenamedDirectory(t *testing.T) {
+	runResumedFsck(t, func(t *testing.T, cluster *simcluster.Cluster) {
+		volume := cluster.OpenVolume("renamer")
+		require.NoError(t, volume.Rename(t.Context(), format.RootID, "current", format.RootID, "archive", 0))
+		directory, err := volume.Create(t.Context(), format.RootID, "current", namespace.NewInode{Mode: fs.ModeDir})
+		require.NoError(t, err)
+		_, err = volume.Create(t.Context(), directory.ID, "ledger", namespace.NewInode{Data: []byte("new")})
+		require.NoError(t, err)
+	}, []string{"default:/archive/ledger"})
+}
+
+func TestFsckIgnoresVolumeThatIsDeletedMeanwhile(t *testing.T) {
+	var onListing atomic.Pointer[func()]
+	observe := func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		if _, isListing := request.(*wire.ListDirectoryRequest); isListing {
+			if action := onListing.Swap(nil); action != nil {
+				go (*action)()
+			}
+		}
+	}
+	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3, Observe: observe}, func(t *testing.T, cluster *simcluster.Cluster) {
+		volume, parent := cluster.OpenVolume("writer"), format.RootID
+		for range 40 {
+			directory, err := volume.Create(t.Context(), parent, "directory", namespace.NewInode{Mode: fs.ModeDir})
+			require.NoError(t, err)
+			_, err = volume.Create(t.Context(), parent, "file", namespace.NewInode{Data: []byte("contents")})
+			require.NoError(t, err)
+			parent = directory.ID
+		}
+		administrator := cluster.Dial("administrator", nil)
+		deleteVolume := func() { assert.NoError(t, administrator.DeleteVolume(t.Context(), simcluster.VolumeName)) }
+		onListing.Store(&deleteVolume)
+		cluster.Net.SetHostFaults("checker", simnet.Faults{MinDelay: 50 * time.Millisecond, MaxDelay: 50 * time.Millisecond})
+		c, state := &connection{Client: cluster.Dial("checker", nil), config: cluster.NewClientConfig("pool")}, &fsckState{}
+		require.NoError(t, c.checkCluster(t.Context(), state, ""))
+		require.NoError(t, state.newReport(true).getError())
+		require.Less(t, state.EntryCount, int64(80))
+	})
+}

@@ -1,0 +1,19 @@
+package content
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// ReferencesVersion reports whether the file's map names writeID for one of blocks. It reads no block.
+func (s *Store) ReferencesVersion(ctx context.Context, id format.FileID, blocks *wire.BlockRange, writeID []byte) (bool, error) {
+	current, err := s.getFile(id).lookUp(ctx, &wire.LookupRequest{Ranges: []*wire.BlockRange{blocks}})
+	if err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(current.extents, func(e extent) bool { return bytes.Equal(e.writeID[:], writeID) }), nil
+}
