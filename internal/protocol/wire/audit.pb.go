@@ -117,7 +117,7 @@ func (AuditEntry_Action) EnumDescriptor() ([]byte, []int) {
 // AuditEntry is one change of who can access what.
 type AuditEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Consecutive, from 1.
+	// Consecutive from 1, except that a recovery of the cluster group skips ahead.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The leader's clock.
 	TimeNs int64             `protobuf:"varint,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
