@@ -26,8 +26,8 @@ three and was never told why. The quorum is now capped by the peers that it know
 restore is refused until it restarts. An emptied server binds only once a majority of the cluster group answer, which its rejoin needed anyway.
 
 **Limits.** A server of an older release checks nothing. A foreign directory is byte for byte unchanged only if it has an identity file and
-its peers answer at the start; otherwise its database and log are opened, and no entry is added. A new client that reaches a server
-configured as a cluster of one gets that cluster's answers, because `client.toml` has no cluster ID.
+its peers answer at the start; otherwise its database and log are opened, and no entry is added. A server that is configured as a cluster of one stops
+once two of the others have called it. Until then it can answer a new client, because `client.toml` has no cluster ID.
 
 **Tests.** `TestNoSingleServerDamagesTheOthers` (`-identity-seeds`), `TestNewClusterDoesNotAdoptOldDisk`, `TestDisksOfOlderReleaseGetTheirClusterID`,
 `TestServerRefusesCallerOfOtherCluster`, `TestPeerOfOlderReleaseIsRefusedAtFeatureLevel2`, and a step of `deploy/check_upgrade.sh`. The script of lead1 fails when it kills the

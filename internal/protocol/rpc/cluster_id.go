@@ -65,6 +65,12 @@ func classifyRemoteError(remote *errcode.Error) error {
 // SetClusterID makes the server refuse the callers that have announced another ID. 0 refuses none.
 func (s *Server) SetClusterID(clusterID uint64) { s.clusterID.Store(clusterID) }
 
+// ObserveOtherClusters must precede Serve. observe is called for each connection that announces another cluster ID, and
+// must not block.
+func (s *Server) ObserveOtherClusters(observe func(caller Peer, clusterID uint64)) {
+	s.onOtherCluster = observe
+}
+
 func isAnnouncement(h header) bool {
 	return h.kind == kindRequest && h.methodID == announcementMethodID && h.payloadSize == announcementSize
 }
@@ -72,6 +78,9 @@ func isAnnouncement(h header) bool {
 func (c *serverConn) readAnnouncement(reader *frameReader, h header) error {
 	payload, err := reader.readPayload(h)
 	c.clusterID = binary.BigEndian.Uint64(payload)
+	if err == nil && c.isOtherCluster() && c.server.onOtherCluster != nil {
+		c.server.onOtherCluster(c.peer, c.clusterID)
+	}
 	return err
 }
 

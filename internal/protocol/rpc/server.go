@@ -35,6 +35,8 @@ type Server struct {
 	authorizer   Authorizer
 	clusterID    atomic.Uint64
 	conns        sync.Map // of *serverConn keys
+	// onOtherCluster is the argument of ObserveOtherClusters, or nil.
+	onOtherCluster func(Peer, uint64)
 
 	// mutex orders Serve against Close, and serializes the copy-on-write updates of handlers.
 	mutex sync.Mutex

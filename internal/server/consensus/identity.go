@@ -36,6 +36,8 @@ import (
 // identityState holds an immutable identity, which is replaced at most once after Start.
 type identityState struct {
 	current atomic.Pointer[wire.MetaIdentity]
+	// foreignCallers maps each other cluster ID to the first metadata server that has called with it.
+	foreignCallers sync.Map
 }
 
 // identityReports has the answers of the other servers, by name.
@@ -209,6 +211,18 @@ func (n *Node) checkAgainstQuorum(reports identityReports) error {
 		return errcode.New(errcode.InvalidArgument, "the configuration differs from that of metadata servers %v: %v", witnesses, err)
 	}
 	return nil
+}
+
+// recordForeignCaller stops a cluster's only server once two servers of another cluster take it for their peer. It has no
+// peers to ask, and would answer that cluster's new clients.
+func (n *Node) recordForeignCaller(caller rpc.Peer, clusterID uint64) {
+	if caller.Role != rpc.RoleMeta || len(n.membership.founders) > 1 {
+		return
+	}
+	if first, _ := n.identity.foreignCallers.LoadOrStore(clusterID, caller.Name); first != caller.Name {
+		n.fail(errcode.New(errcode.InvalidArgument, "this server is configured as the only metadata server of cluster %d, but %s and %s of cluster %d expect a peer at its address",
+			n.GetClusterID(), first, caller.Name, clusterID))
+	}
 }
 
 // selectCluster returns the report whose cluster this unbound server joins, or why there is none yet.

@@ -95,6 +95,7 @@ func Start(config Config) (*Node, error) {
 	wire.InstallSnapshot.HandleInline(config.Server, n.handleInstallSnapshot)
 	wire.Survey.Handle(config.Server, n.handleSurvey)
 	wire.CopyLog.Handle(config.Server, n.handleCopyLog)
+	config.Server.ObserveOtherClusters(n.recordForeignCaller)
 	wire.GetMetaIdentity.Handle(config.Server, n.handleGetIdentity)
 	wire.AddLearner.Handle(config.Server, n.handleAddLearner)
 	wire.GetConsensusStatus.Handle(config.Server, n.handleGetStatus)

@@ -157,9 +157,9 @@ func (t *identityTest) downgradeDisk(fs vfs.FS) {
 // misfit gives a stopped server a disk or configuration that does not belong to it.
 type misfit struct {
 	name string
-	// cause is part of the refusal. A server without one runs as a cluster of its own.
+	// cause is part of the refusal.
 	cause string
-	// isDiskOpened is set if only the database reveals the cause.
+	// isDiskOpened is set if the cause shows only after the database is open.
 	isDiskOpened bool
 	apply        func(*simcluster.Node)
 }
@@ -215,7 +215,7 @@ func (t *identityTest) listMisfits(foreignDisks []*vfs.MemFS, singleServerDisk *
 		})},
 		{name: "other shard count", cause: "the cluster's layout is", apply: configure(func(config *meta.Config) { config.ShardCount++ })},
 		{name: "other replica count", cause: "the cluster's layout is", apply: configure(func(config *meta.Config) { config.ReplicaCount = 3 })},
-		{name: "cluster of one server", apply: func(node *simcluster.Node) {
+		{name: "cluster of one server", cause: "configured as the only metadata server", isDiskOpened: true, apply: func(node *simcluster.Node) {
 			node.Disk, t.overrides[node.Name] = t.cloneDisk(singleServerDisk), listOnlySelf
 			if node.Name != "meta1" {
 				node.Disk = vfs.NewCrashableMem()
@@ -262,11 +262,9 @@ func (t *identityTest) runMisfit(m misfit, isClusterHealthy bool) {
 	if node.IsRunning() && len(node.Failed()) > 0 {
 		err = <-node.Failed()
 	}
-	if m.cause != "" {
-		require.ErrorContains(t, err, m.cause)
-		require.Contains(t, []errcode.Code{errcode.InvalidArgument, errcode.Corrupt}, errcode.GetCode(err))
-	}
-	if isClusterHealthy && m.cause != "" && !m.isDiskOpened {
+	require.ErrorContains(t, err, m.cause)
+	require.Contains(t, []errcode.Code{errcode.InvalidArgument, errcode.Corrupt}, errcode.GetCode(err))
+	if isClusterHealthy && !m.isDiskOpened {
 		require.Equal(t, before, readTree(t, node.Disk, simcluster.DataDirectory))
 	}
 	if isClusterHealthy {
