@@ -6,6 +6,6 @@
 
 **Cause.** It took the list of servers from the cluster group, which needs a quorum.
 
-**Fix.** After 10 s it calls the servers of the `cluster` directory, and reports each. It still fails, because that directory may lack a server.
+**Fix.** After a third of its timeout it calls the servers of the `cluster` directory, and reports each. It still fails, because that directory may lack a server.
 
 **Test.** `TestRevocationWithoutQuorumNamesTheMissedServers`.

@@ -55,7 +55,7 @@ func (app *application) withIssuer(command *cobra.Command, summaryFormat string,
 		ctx, cancel := context.WithTimeout(command.Context(), (&connection{config: clientConfig}).getTimeout())
 		defer cancel()
 		outcomes, err := run(ctx, issuer, arguments)
-		if err != nil {
+		if err != nil && len(outcomes) == 0 {
 			return err
 		}
 		var failures []error
@@ -65,7 +65,7 @@ func (app *application) withIssuer(command *cobra.Command, summaryFormat string,
 			}
 		}
 		fmt.Fprintf(command.OutOrStdout(), summaryFormat, len(outcomes)-len(failures), len(outcomes))
-		return errors.Join(failures...)
+		return errors.Join(append(failures, err)...)
 	}
 	return command
 }

@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/placement"
+	"github.com/blindfs/blindfs/internal/protocol/retry"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/process"
@@ -112,14 +115,23 @@ func (i *Issuer) syncServer(ctx context.Context, t target, certificate []byte) (
 	return i.credentials.SyncWithServer(ctx, i.pool, t.method, t.address, &wire.ServerCredentials{Revocations: i.credentials.ListRevocations(), Certificate: certificate})
 }
 
-// updateServers calls update in parallel for every server but the excluded and the retired ones.
+// updateServers calls update in parallel for every server but the excluded and the retired ones. Without a quorum,
+// it returns the outcomes of the servers in the directory, and an error.
 func (i *Issuer) updateServers(ctx context.Context, excludedName string, update func(target) error) ([]Outcome, error) {
 	// This works without a quorum, which a stolen key can prevent. A server that it misses is reported below.
 	_ = i.credentials.SyncWithMetaServers(ctx, i.pool, i.metaAddresses)
 	if err := pki.SaveRevocations(getAuthorityCertificatePath(i.directory), i.credentials.ListRevocations()); err != nil {
 		return nil, err
 	}
-	targets, err := i.listTargets(ctx)
+	listTimeout := retry.GetAttemptTimeout(ctx) / 3 // The rest is for the servers.
+	listContext, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	targets, err := i.listTargets(listContext)
+	var listErr error
+	if errors.Is(err, errcode.Unavailable) {
+		listErr = fmt.Errorf("called only the servers in %s, which may lack some: %w", i.directory, err)
+		targets, err = i.listConfiguredTargets()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("list the servers: %w", err)
 	}
@@ -133,7 +145,23 @@ func (i *Issuer) updateServers(ctx context.Context, excludedName string, update 
 		}
 	}
 	calls.Wait()
-	return outcomes, nil
+	return outcomes, listErr
+}
+
+func (i *Issuer) listConfiguredTargets() (targets []target, err error) {
+	nodes, err := os.ReadDir(GetNodeDirectory(i.directory, ""))
+	for _, node := range nodes {
+		server, err := process.LoadConfig(filepath.Join(GetNodeDirectory(i.directory, node.Name()), ServerConfigName))
+		switch {
+		case err != nil:
+			return nil, err
+		case server.Role == process.RoleMeta:
+			targets = append(targets, target{server.Name, server.Address, rpc.RoleMeta, wire.SyncMetaCredentials})
+		default:
+			targets = append(targets, target{server.Name, server.Address, rpc.RoleStorage, wire.SyncStorageCredentials})
+		}
+	}
+	return targets, err
 }
 
 func (i *Issuer) listTargets(ctx context.Context) (targets []target, err error) {

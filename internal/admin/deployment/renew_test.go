@@ -189,3 +189,15 @@ func TestServerThatWasDownLearnsOfRevocation(t *testing.T) {
 		return len(revocations) == 1
 	}, waitTimeout, pollInterval)
 }
+
+func TestRevocationWithoutQuorumNamesTheMissedServers(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{})
+	require.NoError(t, cluster.Kill("meta-2"))
+	require.NoError(t, cluster.Kill("meta-3"))
+	output, err := exec.CommandContext(t.Context(), devclustertest.GetExecutable(t), "--config", cluster.ConfigPath(),
+		"cluster", "revoke-server", "--dir", cluster.Directory(), "storage-1").CombinedOutput()
+	require.Error(t, err)
+	for _, expected := range []string{"in force on 3 of 5", "server meta-2:", "server meta-3:"} {
+		require.Contains(t, string(output), expected)
+	}
+}
