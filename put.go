@@ -18,8 +18,8 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-// extensionSize is how far Put extends a file beyond the data that it has read. It counts toward the
-// volume's quota until Put ends.
+// extensionSize is how far Put extends a file beyond the data that it has read. Under a quota it does not,
+// because other uploads may need that space.
 const extensionSize = content.TransferConcurrency * content.ChunkSize
 
 // PutOptions sets attributes of the file that Put creates.
@@ -197,7 +197,10 @@ func (v *Volume) upload(ctx context.Context, id format.FileID, source *sparse.Re
 	writers, writersContext := errgroup.WithContext(ctx)
 	writers.SetLimit(content.TransferConcurrency)
 	buffers := make(chan []byte, content.TransferConcurrency+1)
-	var extendedSize int64
+	var extendedSize, extension int64
+	if !chunk.IsLast && !v.tree.MayHaveQuota(ctx) {
+		extension = extensionSize
+	}
 	for err == nil && writersContext.Err() == nil {
 		offset, data := chunk.Offset, chunk.Data
 		size = offset + int64(len(data))
@@ -205,7 +208,7 @@ func (v *Volume) upload(ctx context.Context, id format.FileID, source *sparse.Re
 			data = append(data, make([]byte, content.GetPaddedSize(size)-size)...)
 		}
 		if end := offset + int64(len(data)); end > extendedSize {
-			if extendedSize, err = v.extendPast(writersContext, id, end); err != nil {
+			if extendedSize, err = v.extendPast(writersContext, id, end, extension); err != nil {
 				break
 			}
 		}
@@ -230,11 +233,11 @@ func (v *Volume) upload(ctx context.Context, id format.FileID, source *sparse.Re
 	return size, v.tree.Truncate(ctx, id, size)
 }
 
-// extendPast extends a file to end, and by extensionSize more if the quota allows. It returns the size.
-func (v *Volume) extendPast(ctx context.Context, id format.FileID, end int64) (int64, error) {
-	err := v.tree.Truncate(ctx, id, end+extensionSize)
-	if errors.Is(err, errcode.NoSpace) || errors.Is(err, errcode.TooLarge) {
+// extendPast extends a file to end, and by extension more if there is space. It returns the size.
+func (v *Volume) extendPast(ctx context.Context, id format.FileID, end, extension int64) (int64, error) {
+	err := v.tree.Truncate(ctx, id, end+extension)
+	if extension > 0 && (errors.Is(err, errcode.NoSpace) || errors.Is(err, errcode.TooLarge)) {
 		return end, v.tree.Truncate(ctx, id, end)
 	}
-	return end + extensionSize, err
+	return end + extension, err
 }

@@ -52,12 +52,33 @@ func TestPutAndGetAroundChunkBoundaries(t *testing.T) {
 
 func TestPutFitsAQuota(t *testing.T) {
 	const size = 3*chunkSize + 5000
+	ctx, volume := createVolumeWithQuota(t, 13)
+	data := generateData(size)
+	_, err := volume.Put(ctx, "/file", strings.NewReader(data), blindfs.PutOptions{})
+	require.NoError(t, err)
+	requireContents(t, volume, "/file", data)
+}
+
+func TestPutLeavesTheRestOfAQuotaToOthers(t *testing.T) {
+	ctx, volume := createVolumeWithQuota(t, 45)
+	var otherErr error
+	putOther := readerFunc(func([]byte) (int, error) {
+		time.Sleep(time.Second) // The usage reaches the other shards.
+		_, otherErr = volume.Put(ctx, "/other", strings.NewReader(generateData(4*chunkSize)), blindfs.PutOptions{})
+		return 0, io.EOF
+	})
+	_, err := volume.Put(ctx, "/file", io.MultiReader(strings.NewReader(generateData(2*chunkSize+5000)), putOther), blindfs.PutOptions{})
+	require.NoError(t, err)
+	require.NoError(t, otherErr)
+}
+
+func createVolumeWithQuota(t *testing.T, limitMiB int64) (context.Context, *blindfs.Volume) {
 	ctx, name := t.Context(), "quota-"+strconv.FormatUint(rand.Uint64(), 16)
 	client, err := blindfs.Connect(ctx, "")
 	require.NoError(t, err)
-	defer client.Close()
+	t.Cleanup(func() { client.Close() })
 	require.NoError(t, client.CreateVolume(ctx, name))
-	output, err := exec.Command(devclustertest.GetExecutable(t), "quota", name, "--limit", "13MiB").CombinedOutput()
+	output, err := exec.Command(devclustertest.GetExecutable(t), "quota", name, "--limit", strconv.FormatInt(limitMiB, 10)+"MiB").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	volume, err := client.Volume(ctx, name)
 	require.NoError(t, err)
@@ -65,14 +86,10 @@ func TestPutFitsAQuota(t *testing.T) {
 	probe, err := volume.Create(ctx, "/probe")
 	require.NoError(t, err)
 	defer probe.Close()
-	for probe.Truncate(14<<20) == nil {
+	for probe.Truncate((limitMiB+1)<<20) == nil {
 		require.NoError(t, probe.Truncate(0))
 	}
-
-	data := generateData(size)
-	_, err = volume.Put(ctx, "/file", strings.NewReader(data), blindfs.PutOptions{})
-	require.NoError(t, err)
-	requireContents(t, volume, "/file", data)
+	return ctx, volume
 }
 
 func TestPutAttributes(t *testing.T) {

@@ -59,9 +59,17 @@ func TestFsckFollowsRenamedDirectory(t *testing.T) {
 }
 
 func TestFsckIgnoresVolumeThatIsDeletedMeanwhile(t *testing.T) {
+	for delay := time.Millisecond; delay < 100*time.Millisecond; delay *= 3 {
+		checkDeletionDuringFsck[*wire.ListVolumesRequest](t, delay)
+		checkDeletionDuringFsck[*wire.ListDirectoryRequest](t, delay)
+	}
+}
+
+// checkDeletionDuringFsck deletes the volume at the first Request of a check whose link has the given delay.
+func checkDeletionDuringFsck[Request rpc.Message](t *testing.T, delay time.Duration) {
 	var onListing atomic.Pointer[func()]
 	observe := func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
-		if _, isListing := request.(*wire.ListDirectoryRequest); isListing {
+		if _, isListing := request.(Request); isListing {
 			if action := onListing.Swap(nil); action != nil {
 				go (*action)()
 			}
@@ -79,10 +87,11 @@ func TestFsckIgnoresVolumeThatIsDeletedMeanwhile(t *testing.T) {
 		administrator := cluster.Dial("administrator", nil)
 		deleteVolume := func() { assert.NoError(t, administrator.DeleteVolume(t.Context(), simcluster.VolumeName)) }
 		onListing.Store(&deleteVolume)
-		cluster.Net.SetHostFaults("checker", simnet.Faults{MinDelay: 50 * time.Millisecond, MaxDelay: 50 * time.Millisecond})
+		cluster.Net.SetHostFaults("checker", simnet.Faults{MinDelay: delay, MaxDelay: delay})
 		c, state := &connection{Client: cluster.Dial("checker", nil), config: cluster.NewClientConfig("pool")}, &fsckState{}
 		require.NoError(t, c.checkCluster(t.Context(), state, ""))
 		require.NoError(t, state.newReport(true).getError())
-		require.Less(t, state.EntryCount, int64(80))
+		require.Nil(t, onListing.Load())
+		time.Sleep(10 * time.Second) // The deletion returns.
 	})
 }

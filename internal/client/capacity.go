@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -14,6 +15,14 @@ type Capacity struct {
 	TotalBlocks, FreeBlocks uint64
 	// AvailableBlocks is below FreeBlocks if the cluster has less space than the quota leaves.
 	AvailableBlocks uint64
+}
+
+// MayHaveQuota reports false only if the cluster confirms within a second that the volume has no quota.
+func (v *Volume) MayHaveQuota(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	quota, err := session.CallCluster(ctx, v.opened.Client, wire.GetQuota, &wire.Quota{Volume: uint64(v.opened.ID)})
+	return err != nil || quota.LimitBlocks > 0
 }
 
 // GetCapacity involves every server of the cluster, so frequent callers cache its result.
