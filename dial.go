@@ -36,6 +36,7 @@ type Config struct {
 	// Volume is the volume that an empty name selects. The default is "default".
 	Volume string
 	// Timeout is how long a call retries. The default is 30 s, and a negative value means no limit.
+	// The time that its bytes need on a slow link does not count.
 	Timeout time.Duration
 	// CacheBytes is the size of the block cache. The default is 32 MiB.
 	CacheBytes int64

@@ -17,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/replica"
 	"github.com/blindfs/blindfs/internal/protocol/retry"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -169,8 +170,10 @@ func (r *importer) putWindow(ctx context.Context, window *wire.BackupWindow, ope
 	}
 	upload := replica.NewUpload(&wire.CommitRequest{Volume: r.id.Volume, File: window.File, Operation: operation, Extents: extents, SealedBlocks: window.SealedBlocks})
 	err := session.RunWithConcurrency(ctx, putConcurrency, upload.Puts, func(ctx context.Context, put *wire.PutRequest) error {
-		_, err := r.client.Storage().Put(ctx, put)
-		return err
+		return r.client.RunTransfer(ctx, rpc.Upload, int(put.Range.BlockCount), func(ctx context.Context) error {
+			_, err := r.client.Storage().Put(ctx, put)
+			return err
+		})
 	})
 	upload.RecordPlacement()
 	return extents, err

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -58,15 +59,18 @@ func splitIntoWindows(extents []*wire.Extent) (windows [][]*wire.Extent) {
 }
 
 func (b *exporter) fetchWindow(ctx context.Context, window *wire.BackupWindow) error {
-	request := &wire.GetRequest{}
+	request, blockCount := &wire.GetRequest{}, 0
 	for _, extent := range window.Extents {
 		request.Ranges = append(request.Ranges, newFragmentRange(b.volume, window.File, extent))
+		blockCount += int(extent.BlockCount)
 	}
 	return b.client.RunWithTimeout(ctx, func(ctx context.Context) error {
-		// Without keys, the storage server's checksum is the only check.
-		return b.client.Storage().Get(ctx, request, func(sealedBlocks []byte) error {
-			window.SealedBlocks = sealedBlocks
-			return nil
+		return b.client.RunTransfer(ctx, rpc.Download, blockCount, func(ctx context.Context) error {
+			// Without keys, the storage server's checksum is the only check.
+			return b.client.Storage().Get(ctx, request, func(sealedBlocks []byte) error {
+				window.SealedBlocks = sealedBlocks
+				return nil
+			})
 		})
 	})
 }

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/blindfs/blindfs/internal/base/progress"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -42,7 +43,7 @@ type Options struct {
 	OnProgress func() error
 	// Concurrency is the number of concurrent reads from storage servers. The default is 32.
 	Concurrency int
-	// CallTimeout limits each call to a server. The default is 5 s.
+	// CallTimeout limits each call to a server, apart from its time on a slow link. The default is 5 s.
 	CallTimeout time.Duration
 	// OutageTimeout is how long a block without a good copy waits for a server that does not answer. The check
 	// then fails, because the block may be intact. The default is 30 s.
@@ -223,13 +224,13 @@ func (c *checker) completePage(listingIndex int, nextPageToken []byte, report *R
 }
 
 func (c *checker) refreshCluster(ctx context.Context) (*wire.ClusterInfo, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.CallTimeout)
+	ctx, cancel := progress.WithTimeout(ctx, c.CallTimeout)
 	defer cancel()
 	return c.meta.RefreshCluster(ctx)
 }
 
 func callShard[Request, Response any](ctx context.Context, c *checker, shard uint32, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.CallTimeout)
+	ctx, cancel := progress.WithTimeout(ctx, c.CallTimeout)
 	defer cancel()
 	return metaclient.Call(ctx, c.meta, shard, method, request)
 }

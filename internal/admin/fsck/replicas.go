@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/base/progress"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/placement"
@@ -144,7 +145,7 @@ func (c *checker) readReplicas(ctx context.Context, placementMap *wire.Placement
 	}
 	if slices.ContainsFunc(states, func(state blockState) bool { return state.copyCount > 0 }) {
 		for _, address := range rejectedAddresses {
-			reportContext, cancel := context.WithTimeout(ctx, c.CallTimeout)
+			reportContext, cancel := progress.WithTimeout(ctx, c.CallTimeout)
 			// The next check finds the block again if the report fails.
 			_, _ = wire.ReportDamage.Call(reportContext, c.pool, address, &wire.ReportDamageRequest{Range: blocks})
 			cancel()
@@ -192,8 +193,21 @@ func (c *checker) sendGet(ctx context.Context, source groupReplica, request *wir
 	if address == "" || (hasTimedOut && c.pool.GetServerStatus(address, rpc.RoleStorage).Unresponsive) {
 		return nil, errNoAnswer
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.CallTimeout)
-	defer cancel()
+	size := 0
+	for _, blocks := range request.Ranges {
+		size += int(blocks.BlockCount) * format.SealedBlockSize
+	}
+	var response *wire.GetResponse
+	err := c.pool.RunTransfer(ctx, rpc.Download, size, c.CallTimeout, func(ctx context.Context) (err error) {
+		response, err = c.retryGet(ctx, source, request)
+		return err
+	})
+	return response, err
+}
+
+// retryGet is the part of sendGet that runs under the timeout.
+func (c *checker) retryGet(ctx context.Context, source groupReplica, request *wire.GetRequest) (*wire.GetResponse, error) {
+	address := source.address
 	for hasRefused := false; ; {
 		response, err := wire.Get.Call(ctx, c.pool, address, request)
 		// A request that the server holds is no answer. Its refusal of a group on a failed drive is one.

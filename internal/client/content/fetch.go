@@ -7,6 +7,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -31,14 +32,14 @@ func (f *file) fetchBlocks(ctx context.Context, extents []extent, getDestination
 
 // fetchPieces reads extents of one window.
 func (f *file) fetchPieces(ctx context.Context, pieces []extent, getDestination func(index uint64) []byte) error {
-	ctx, cancel := f.Volume.Client.WithTimeout(ctx)
-	defer cancel()
+	client, blockCount := f.Volume.Client, 0
 	request := &wire.GetRequest{Ranges: make([]*wire.FragmentRange, len(pieces))}
 	for index, piece := range pieces {
 		request.Ranges[index] = f.newFragmentRange(piece)
+		blockCount += int(piece.end - piece.first)
 	}
-	err := f.Volume.Client.Storage().Get(ctx, request, func(sealed []byte) error {
-		return f.openBlocks(pieces, sealed, getDestination)
+	err := client.RunTransfer(ctx, rpc.Download, blockCount, func(ctx context.Context) error {
+		return client.Storage().Get(ctx, request, func(sealed []byte) error { return f.openBlocks(pieces, sealed, getDestination) })
 	})
 	if err != nil {
 		return fmt.Errorf("read blocks [%d, %d) of file %v: %w", pieces[0].first, pieces[len(pieces)-1].end, f.ID, err)

@@ -10,6 +10,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -109,7 +110,7 @@ func (f *file) recordState(state *fileState) {
 // lookUp reads the state and parts of the map at one generation. It fills in the request's file.
 func (f *file) lookUp(ctx context.Context, request *wire.LookupRequest) (*blockMap, error) {
 	request.Volume, request.File, request.Snapshot = uint64(f.Volume.ID), f.ID[:], f.Volume.SnapshotID
-	reply, err := session.Call(ctx, f.Volume.Client, f.Shard, wire.Lookup, request)
+	reply, err := session.CallWithBlocks(ctx, f.Volume.Client, rpc.Download, countRelayedBlocks(request), f.Shard, wire.Lookup, request)
 	if err != nil {
 		return nil, err
 	}

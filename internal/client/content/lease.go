@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/base/progress"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -21,7 +23,7 @@ const (
 	// is a received grant or a stored fragment. It allows two renewals, so a stalled client blocks the file for 1.5 s.
 	leaseStallTimeout    = 600 * time.Millisecond
 	leaseStallRoundTrips = 4
-	// leaseProgressTimeout replaces it while a transfer explains the delay.
+	// leaseProgressTimeout replaces it while a transfer explains the delay. It counts from the last bytes that moved.
 	leaseProgressTimeout = 5 * time.Second
 )
 
@@ -41,6 +43,8 @@ type lease struct {
 	renewedAt time.Time
 	// receivedBytes is what the leader had sent at the last call of renewPeriodically.
 	receivedBytes int64
+	// transferTimer is credited while the holder's blocks cross its link. It is nil before the first grant.
+	transferTimer *progress.Timer
 	// timer is nil once the lease is stopped.
 	timer *time.Timer
 }
@@ -86,6 +90,16 @@ func (l *lease) noteProgress() {
 	}
 }
 
+// observeTransfers returns a context whose transfers count as progress while their bytes move, and precede the
+// client's others.
+func (l *lease) observeTransfers(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := progress.WithTimeout(rpc.WithUrgency(ctx), -1)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.transferTimer = progress.GetTimer(ctx)
+	return ctx, cancel
+}
+
 // beginTransfer does nothing on a nil lease.
 func (l *lease) beginTransfer(baseIndices []uint64) {
 	if l != nil {
@@ -114,7 +128,7 @@ func (l *lease) renewPeriodically() {
 	client := l.file.Volume.Client
 	age, transfer, previousBytes := time.Since(l.progressAt), l.transfer.Load(), l.receivedBytes
 	l.receivedBytes = client.Meta().GetLeaderStatus(l.file.Shard).ReceivedBytes
-	if age >= leaseProgressTimeout {
+	if min(age, time.Since(l.transferTimer.GetState().CreditTime)) >= leaseProgressTimeout {
 		return
 	}
 	hasProgressed := age < leaseStallTimeout+leaseStallRoundTrips*l.roundTrip

@@ -2,9 +2,11 @@ package content
 
 import (
 	"context"
+	"errors"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/replica"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -39,7 +41,7 @@ func (f *file) predictMap(ranges ...*wire.BlockRange) *blockMap {
 }
 
 // predictBase fetches the base of mutations by the cached map, without a lookup. It returns nil if there is
-// no prediction, or storage no longer has the predicted versions.
+// no prediction, or the predicted versions cannot be read at once.
 func (f *file) predictBase(ctx context.Context, mutations []mutation) (*base, error) {
 	predicted := f.predictMap(getBaseRanges(mutations)...)
 	if predicted == nil || !areExtensionsAtEnd(mutations, predicted.state.Size) {
@@ -47,11 +49,18 @@ func (f *file) predictBase(ctx context.Context, mutations []mutation) (*base, er
 	}
 	result, extents := newBase(mutations, predicted)
 	var err error
-	if result.blocks, err = f.getBlocks(ctx, extents); errcode.IsDamage(err) {
+	if result.blocks, err = f.getBlocks(replica.WithPrediction(ctx), extents); isMisprediction(err) {
 		f.engine.maps.recordMisprediction(f, result.indices)
 		return nil, nil
 	}
 	return result, err
+}
+
+// isMisprediction reports whether a lookup may avoid the failure of a predicted read.
+func isMisprediction(err error) bool {
+	isFinal := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) ||
+		errors.Is(err, errcode.Closed) || errors.Is(err, errcode.StaleKeyEpoch)
+	return err != nil && !isFinal
 }
 
 // cacheLookup remembers the map that a lookup of ranges returned.

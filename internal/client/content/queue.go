@@ -8,7 +8,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -52,7 +52,7 @@ func (t *transaction) submit(ctx context.Context, request *wire.SubmitRequest) (
 	if err := t.operation.MarkSent(ctx); err != nil {
 		return nil, err
 	}
-	return metaclient.Call(ctx, f.Volume.Client.Meta(), f.Shard, wire.Submit, request)
+	return session.CallWithBlocks(ctx, f.Volume.Client, rpc.Upload, len(request.Queued.SealedOperation)/format.BlockSize, f.Shard, wire.Submit, request)
 }
 
 // newSubmission returns a request that carries the mutation for a combiner, unless combinerID is 0 or only
@@ -85,6 +85,8 @@ func (t *transaction) applyUnderLease(ctx context.Context, grant *wire.Grant, ca
 		t.file.startCombiner(held, t.operation.NewSuccessor(), result.next)
 	} else {
 		held.stop(!result.isApplied)
+		// On a slow link, the lease's renewals wait behind the blocks of a relayed commit until it has expired.
+		t.hasRelayFailed = t.hasRelayFailed || !result.isApplied
 	}
 	return result, err
 }
@@ -92,6 +94,8 @@ func (t *transaction) applyUnderLease(ctx context.Context, grant *wire.Grant, ca
 // commitGrant applies the transaction's mutations and then the queued ones to the state in grant.
 func (t *transaction) commitGrant(ctx context.Context, held *lease, grant *wire.Grant, queued []mutation) (outcome, error) {
 	held.setID(grant.Lease)
+	ctx, stopObserving := held.observeTransfers(ctx)
+	defer stopObserving()
 	t.lease = held
 	defer func() { t.lease = nil }()
 	current, err := t.file.openMap(ctx, grant.Current)

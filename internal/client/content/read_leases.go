@@ -8,7 +8,6 @@ import (
 	"context"
 
 	"github.com/blindfs/blindfs/internal/client/readlease"
-	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -88,7 +87,7 @@ func (f *file) findLeasedMap(first, last uint64) *blockMap {
 func (f *file) callCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
 	change, object := f.store.leases.BeginChange(), getLeasedObject(f.ID)
 	if change == nil {
-		return session.Call(ctx, f.Volume.Client, f.Shard, wire.Commit, request)
+		return f.transferCommit(ctx, request)
 	}
 	var committed *blockMap
 	var written []*wire.BlockRange
@@ -109,7 +108,7 @@ func (f *file) callCommit(ctx context.Context, request *wire.CommitRequest) (*wi
 		}
 	}
 	request.OwnLeases = change.OwnLeases
-	reply, err := session.Call(ctx, f.Volume.Client, f.Shard, wire.Commit, request)
+	reply, err := f.transferCommit(ctx, request)
 	if reply.GetStatus() == wire.CommitResponse_COMMITTED {
 		if state, err := f.decodeState(ctx, reply.State); err == nil {
 			committed = &blockMap{state: state}

@@ -1,9 +1,12 @@
 package content
 
 import (
+	"context"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -55,6 +58,22 @@ func (f *file) requestBlocks(request *wire.LookupRequest) {
 			}
 		}
 	}
+}
+
+// countRelayedBlocks estimates the blocks in the reply to a lookup.
+func countRelayedBlocks(request *wire.LookupRequest) (blockCount int) {
+	if request.Relay == wire.RelayMode_RELAY_NONE {
+		return 0
+	}
+	for _, blocks := range request.Ranges {
+		blockCount += int(blocks.BlockCount)
+	}
+	return max(min(blockCount, maxCachedBlocks)-len(request.Cached), 0)
+}
+
+// transferCommit sends a commit, in the client's window if it carries blocks.
+func (f *file) transferCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
+	return session.CallWithBlocks(ctx, f.Volume.Client, rpc.Upload, len(request.SealedBlocks)/format.SealedBlockSize, f.Shard, wire.Commit, request)
 }
 
 // cacheRelayedBlocks decrypts the blocks that came with a map into the cache. One that fails

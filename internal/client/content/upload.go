@@ -13,6 +13,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/replica"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -97,15 +98,17 @@ func (u *upload) putBoundary(ctx context.Context, interior *wire.Extent) error {
 
 // putFragment seals and stores the blocks of put.Range. Only fragments in flight take memory for ciphertext.
 func (u *upload) putFragment(ctx context.Context, put *wire.PutRequest) error {
-	client, start := u.file.Volume.Client, time.Now()
-	ctx, cancel := client.WithTimeout(ctx)
-	defer cancel()
+	client := u.file.Volume.Client
 	first, count := put.Range.FirstBlock, uint64(put.Range.BlockCount)
 	blocks := extent{first: first, end: first + count, writeID: format.WriteID(put.Range.WriteId)}
-	put.SealedBlocks = u.appendSealed(make([]byte, 0, count*format.SealedBlockSize), blocks)
-	_, err := client.Storage().Put(ctx, put)
-	put.SealedBlocks = nil
-	u.file.engine.uploadLimit.recordPut(blocks, time.Since(start), client.Meta().GetShortestRoundTrip())
+	err := client.RunTransfer(ctx, rpc.Upload, int(count), func(ctx context.Context) error {
+		start := time.Now()
+		put.SealedBlocks = u.appendSealed(make([]byte, 0, count*format.SealedBlockSize), blocks)
+		_, err := client.Storage().Put(ctx, put)
+		put.SealedBlocks = nil
+		u.file.engine.uploadLimit.recordPut(blocks, time.Since(start), client.Meta().GetShortestRoundTrip())
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("store blocks [%d, %d) of file %v: %w", blocks.first, blocks.end, u.file.ID, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/progress"
 	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -159,9 +160,14 @@ func (c *Client) CheckOpen() error {
 	return nil
 }
 
-// WithTimeout applies Config.Timeout to one step of a call.
+// WithTimeout applies Config.Timeout to one step of a call. Time that its requests spend on a slow link does not count.
 func (c *Client) WithTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	return c.withTimeoutFrom(ctx, time.Now())
+	return progress.WithTimeout(ctx, c.config.Timeout)
+}
+
+// RunTransfer runs a step of a call that moves blockCount blocks, in the client's window and within Config.Timeout.
+func (c *Client) RunTransfer(ctx context.Context, direction rpc.Direction, blockCount int, run func(context.Context) error) error {
+	return c.pool.RunTransfer(ctx, direction, blockCount*format.SealedBlockSize, c.config.Timeout, run)
 }
 
 func (c *Client) withTimeoutFrom(ctx context.Context, start time.Time) (context.Context, context.CancelFunc) {
@@ -176,6 +182,15 @@ func Call[Request, Response any](ctx context.Context, c *Client, group uint32, m
 	ctx, cancel := c.WithTimeout(ctx)
 	defer cancel()
 	return metaclient.Call(ctx, c.meta, group, method, request)
+}
+
+// CallWithBlocks is Call for a request that carries blockCount blocks, or asks for them.
+func CallWithBlocks[Request, Response any](ctx context.Context, c *Client, direction rpc.Direction, blockCount int, group uint32, method *rpc.Method[Request, Response], request *Request) (response *Response, err error) {
+	err = c.RunTransfer(ctx, direction, blockCount, func(ctx context.Context) (err error) {
+		response, err = metaclient.Call(ctx, c.meta, group, method, request)
+		return err
+	})
+	return response, err
 }
 
 // CallCluster is Call for the cluster group.

@@ -18,6 +18,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/blindfs/blindfs/internal/base/progress"
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/frontend/buffered"
 	"github.com/blindfs/blindfs/internal/frontend/prefetch"
@@ -33,7 +34,8 @@ const (
 	maxRequestMemory = 1 << 30
 	// maxBackgroundRequests bounds the kernel's read-ahead and writeback for mmap.
 	maxBackgroundRequests = 64
-	// finalCommitTimeout bounds the commit of buffered writes to files that are open at the unmount.
+	// finalCommitTimeout bounds the commit of buffered writes to files that are open at the unmount. The time
+	// that they spend on a slow link does not count.
 	finalCommitTimeout = time.Minute
 )
 
@@ -234,7 +236,7 @@ func (s *Server) Serve(ctx context.Context) (err error) {
 	case <-ctx.Done():
 		err = s.unmount()
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalCommitTimeout)
+	ctx, cancel := progress.WithTimeout(context.WithoutCancel(ctx), finalCommitTimeout)
 	defer cancel()
 	if commitErr := s.volume.Close(ctx); commitErr != nil {
 		err = errors.Join(err, fmt.Errorf("commit the buffered writes to open files: %w", commitErr))

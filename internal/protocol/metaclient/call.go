@@ -70,7 +70,7 @@ func route[Request, Response any](ctx context.Context, c *Client, group uint32, 
 			}
 		}
 		if sent.proxy == "" {
-			method.Start(c.pool, sent.address, request, retry.GetAttemptTimeout(ctx), deliverResult)
+			method.StartTimed(c.pool, sent.address, request, retry.GetAttemptTimeout(ctx), deliverResult)
 		} else {
 			method.StartForwarded(c.pool, sent.proxy, sent.address, request, retry.GetAttemptTimeout(ctx), deliverResult)
 		}

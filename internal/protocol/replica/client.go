@@ -39,6 +39,8 @@ type Client struct {
 	latency retry.LatencyPeak
 	// lateForwarderTime is when a forwarded put last missed its quorum, or nil.
 	lateForwarderTime atomic.Pointer[time.Time]
+	// slowLinkUntil is the end of isLinkSlow, or nil.
+	slowLinkUntil atomic.Pointer[time.Time]
 
 	mutex     sync.Mutex
 	latencies [sizeClassCount]latencyEstimate

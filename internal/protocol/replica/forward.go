@@ -50,6 +50,11 @@ func (c *Client) wasForwarderLate() bool {
 	return lateTime != nil && time.Since(*lateTime) < lateForwarderPeriod
 }
 
+type forwarderUpload struct {
+	index    int
+	sendTime time.Time
+}
+
 // putThroughReplica uploads the fragment to one server, the forwarder, which sends it to the others and
 // returns their receipts. It reports whether that reached a quorum. If not, the caller sends the missing
 // copies itself, so forwarding has no retries of its own.
@@ -59,6 +64,7 @@ func (p *quorumPut) putThroughReplica(ctx context.Context) bool {
 	if forwarderIndex < 0 || len(peerIndices) == 0 {
 		return false
 	}
+	upload := &forwarderUpload{forwarderIndex, time.Now()}
 	answered := p.sendToForwarder(ctx, forwarderIndex, peerIndices, keys)
 	p.sendToRemaining(ctx, append(slices.Clip(peerIndices), forwarderIndex)) // Its answer may have run forgetSend already.
 	address := p.location.current[forwarderIndex].Address
@@ -69,7 +75,11 @@ func (p *quorumPut) putThroughReplica(ctx context.Context) bool {
 	if confirmedCount < quorumSize && ctx.Err() == nil {
 		p.client.markSlow(address)
 		p.client.lateForwarderTime.Store(new(time.Now()))
-		p.forgetSend(forwarderIndex) // It may hold its answer for a hung peer, although its own copy is durable.
+		if p.request.Range.BlockCount >= largePutBlocks && !p.client.getStatus(address).AcknowledgedTime.After(upload.sendTime) {
+			p.lateForwarder = upload // A second copy would only queue behind the first.
+		} else {
+			p.forgetSend(forwarderIndex) // It may hold its answer for a hung peer, although its own copy is durable.
+		}
 	}
 	return confirmedCount >= quorumSize
 }
@@ -102,7 +112,7 @@ func (p *quorumPut) sendToForwarder(ctx context.Context, forwarderIndex int, pee
 		request.Forwards = append(request.Forwards, &wire.PutForward{Server: p.location.current[index].Name, Authenticator: authenticator})
 	}
 	answered, sendTime := make(chan []int, 1), p.recordSend(forwarderIndex)
-	wire.Put.Start(p.client.pool, p.location.current[forwarderIndex].Address, request, retry.GetAttemptTimeout(ctx), func(response *wire.PutResponse, err error) {
+	wire.Put.StartTimed(p.client.pool, p.location.current[forwarderIndex].Address, request, retry.GetAttemptTimeout(ctx), func(response *wire.PutResponse, err error) {
 		var failedIndices []int
 		results := response.GetForwards()
 		for resultIndex, result := range results[:min(len(results), len(peerIndices))] {
@@ -159,7 +169,11 @@ func (c *Client) awaitForwarder(ctx context.Context, address string, answered <-
 		if previous.AcknowledgedTime.After(sendTime) {
 			holdTime += rpc.ProbeInterval
 		}
-		if silence >= maxForwarderSilence+status.RoundTrip || holdTime >= max(maxForwarderHold, age-holdTime) || age >= maxAge {
+		isLate := silence >= maxForwarderSilence+status.RoundTrip || age >= maxAge
+		if isLate && c.isLinkSlow() {
+			isLate = silence >= maxTransferPause+status.RoundTrip
+		}
+		if isLate || holdTime >= max(maxForwarderHold, age-holdTime) {
 			return nil
 		}
 		previous = status

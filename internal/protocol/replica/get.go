@@ -18,6 +18,14 @@ import (
 // referenced can retry, because the only copy may be on that replica.
 var ErrReplicaUnreachable = errors.New("one replica is unreachable")
 
+type predictionKey struct{}
+
+// WithPrediction returns a context for reads of versions that may have been deleted. Such a Get asks each replica
+// at most once, and gives up as soon as two lack a block, since a lookup is then the faster way.
+func WithPrediction(ctx context.Context) context.Context {
+	return context.WithValue(ctx, predictionKey{}, true)
+}
+
 // Get reads exact block versions, and returns nil once verify has accepted them. verify runs on the
 // calling goroutine, possibly several times, on a buffer of the right size that it may keep.
 //
@@ -38,6 +46,12 @@ func (c *Client) Get(ctx context.Context, request *wire.GetRequest, verify func(
 		return err
 	}
 	r := reader{client: c, location: locateRange(cluster, request.Ranges[0]), rotation: c.rotation.Add(1), restartDelay: retryDelay}
+	if r.isPrediction = ctx.Value(predictionKey{}) != nil; r.isPrediction && len(r.location.current) > 0 {
+		if _, err = r.readHedged(ctx, request, verify); err != nil && ctx.Err() != nil {
+			return retry.NewTimeoutError(ctx, "get blocks from a storage server", err)
+		}
+		return err
+	}
 	backoff := newBackoff()
 	for {
 		cause := r.read(ctx, request, verify)
@@ -76,6 +90,7 @@ type reader struct {
 	location     location
 	rotation     uint32
 	restartDelay time.Duration
+	isPrediction bool
 }
 
 // read asks each replica for the whole request. If none has all blocks, which can happen because each range

@@ -37,14 +37,16 @@ func (r *reader) readHedged(ctx context.Context, request *wire.GetRequest, verif
 	hedgeDelay := c.getHedgeDelay(blockCount)
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
+	isLarge, missingCount := blockCount >= largePutBlocks, 0
 	for sentCount := 0; ctx.Err() == nil; {
-		if index := sentCount; index < len(attempts) {
+		isWaiting := isLarge && sentCount < len(attempts) && c.isHedgeRedundant(attempts[:sentCount])
+		if index := sentCount; index < len(attempts) && !isWaiting {
 			sentCount++
 			attempts[index].sendTime = time.Now()
-			wire.Get.Start(c.pool, attempts[index].server.Address, request, retry.GetAttemptTimeout(ctx), func(response *wire.GetResponse, err error) {
+			wire.Get.StartTimed(c.pool, attempts[index].server.Address, request, retry.GetAttemptTimeout(ctx), func(response *wire.GetResponse, err error) {
 				results <- result{index, response, err}
 			})
-		} else if len(results) == 0 && r.abandonAttempts(attempts) {
+		} else if !isWaiting && len(results) == 0 && r.abandonAttempts(attempts) {
 			break
 		}
 		select {
@@ -56,16 +58,27 @@ func (r *reader) readHedged(ctx context.Context, request *wire.GetRequest, verif
 				if attempt.rejected = attempt.err != nil; !attempt.rejected {
 					c.latency.Record(latency)
 					c.recordRead(blockCount, latency, attempts[:result.index])
+					if isLarge && result.index+1 < sentCount && attempts[result.index+1].err == nil {
+						c.recordRedundantCopy(latency)
+					}
 					c.reportDamage(attempts, request)
 					return false, nil
+				}
+			}
+			if errcode.GetCode(attempt.err) == errcode.DataMissing {
+				if missingCount++; r.isPrediction && missingCount == quorumSize {
+					return true, attempt.err
 				}
 			}
 		case <-timer.C:
 		case <-ctx.Done():
 		}
-		if sentCount < len(attempts) {
+		switch {
+		case isWaiting:
+			timer.Reset(min(hedgeDelay, pollInterval))
+		case sentCount < len(attempts):
 			timer.Reset(hedgeDelay)
-		} else {
+		default:
 			timer.Reset(pollInterval)
 		}
 	}
@@ -131,7 +144,11 @@ func summarizeFailures(attempts []readAttempt) (isIncomplete bool, err error) {
 			unreachableCount++
 		case attempt.err == nil:
 			states[index] = attempt.server.Name + ": no answer"
-			undecidedCount++
+			if attempt.server.Down { // With a hung disk, it still answers pings.
+				unreachableCount++
+			} else {
+				undecidedCount++
+			}
 		case retry.IsTransient(attempt.err) || code == errcode.StalePlacement:
 			undecidedCount++
 		case refusal == nil:

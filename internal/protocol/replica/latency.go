@@ -32,7 +32,11 @@ func (c *Client) getHedgeDelay(blockCount int) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	estimate := c.latencies[getSizeClass(blockCount)]
-	if estimate.mean == 0 {
+	switch {
+	case estimate.mean != 0:
+	case blockCount >= largePutBlocks: // The first bytes follow a handshake, and a needless copy is expensive.
+		return maxHedgeDelay + 4*c.meta.GetShortestRoundTrip()
+	default:
 		return maxHedgeDelay
 	}
 	return max(minHedgeDelay, 2*estimate.mean, min(estimate.mean+4*estimate.deviation, maxHedgeDelay))

@@ -60,6 +60,8 @@ type quorumPut struct {
 	request    *wire.PutRequest
 	location   location
 	canForward bool
+	// lateForwarder is set if copies were sent during the upload of a large fragment to the forwarder.
+	lateForwarder *forwarderUpload
 	// changed is signalled by a failure or a quorum, so that the first confirmation wakes nobody.
 	changed chan struct{}
 
@@ -100,6 +102,9 @@ func (p *quorumPut) run(ctx context.Context) error {
 		}
 		targets, confirmedCount := p.getProgress()
 		if confirmedCount >= quorumSize {
+			if late := p.lateForwarder; late != nil && targets[late.index].confirmed {
+				p.client.recordRedundantCopy(time.Since(late.sendTime))
+			}
 			return nil
 		}
 		if err := p.findLastingFailure(targets); err != nil {
@@ -146,7 +151,7 @@ func (p *quorumPut) sendToRemaining(ctx context.Context, skippedIndices []int) {
 
 func (p *quorumPut) send(ctx context.Context, index int) {
 	sendTime := p.recordSend(index)
-	wire.Put.Start(p.client.pool, p.location.current[index].Address, p.request, retry.GetAttemptTimeout(ctx), func(response *wire.PutResponse, err error) {
+	wire.Put.StartTimed(p.client.pool, p.location.current[index].Address, p.request, retry.GetAttemptTimeout(ctx), func(response *wire.PutResponse, err error) {
 		p.recordResult(index, sendTime, response.GetIncarnation(), err)
 	})
 }

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/base/progress"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 )
 
 // maxAttemptTimeout bounds how long a request that its caller has abandoned occupies a connection.
@@ -23,11 +25,12 @@ func IsTransient(err error) bool {
 }
 
 // GetAttemptTimeout returns the timeout of a request that is sent now under ctx.
-func GetAttemptTimeout(ctx context.Context) time.Duration {
-	if deadline, ok := ctx.Deadline(); ok {
-		return min(max(time.Until(deadline), 1), maxAttemptTimeout)
+func GetAttemptTimeout(ctx context.Context) rpc.Timeout {
+	timeout := rpc.Timeout{Duration: maxAttemptTimeout, Timer: progress.GetTimer(ctx)}
+	if deadline, ok := progress.GetDeadline(ctx); ok {
+		timeout.Duration = min(max(time.Until(deadline), 1), maxAttemptTimeout)
 	}
-	return maxAttemptTimeout
+	return timeout
 }
 
 // NewTimeoutError returns the Unavailable error of an operation whose ctx has ended. It wraps ctx.Err()

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/progress"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -29,7 +30,8 @@ const (
 
 // pendingCall is a request that awaits its response.
 type pendingCall struct {
-	method *descriptor
+	method      *descriptor
+	requestSize int
 	// response is decoded before complete is called with nil.
 	response Message
 	// complete is nil for a one-way request.
@@ -43,6 +45,10 @@ type pendingCall struct {
 	step int64
 	// deadline is zero if there is none, or if the caller enforces it.
 	deadline time.Time
+	// timeout is what remains until deadline after each progress.
+	timeout time.Duration
+	// timer is the caller's, or nil.
+	timer *progress.Timer
 }
 
 // clientConn is one connection attempt and, if it succeeds, the connection. It is never reused after
@@ -60,6 +66,7 @@ type clientConn struct {
 	nextHandshakeTimeout atomic.Int64
 	failure              atomic.Pointer[connFailure]
 	liveness
+	transit
 
 	mutex      sync.Mutex
 	conn       Conn
@@ -207,6 +214,9 @@ func (c *clientConn) addCall(call pendingCall) (callID uint64, callCount int, er
 	}
 	c.scheduleTickLocked()
 	c.lastCallTick = c.tickCount
+	if call.requestSize >= minBulkSize {
+		c.bulkRequestAge.Store(int64(c.getTimestamp()))
+	}
 	if call.complete == nil {
 		return oneWayCallID, 0, nil
 	}
@@ -231,6 +241,7 @@ func (c *clientConn) Read(destination []byte) (int, error) {
 	size, err := c.conn.Read(destination)
 	c.received.Store(true)
 	c.receivedBytes.Add(int64(size))
+	c.recordTransfer()
 	return size, err
 }
 
@@ -259,7 +270,9 @@ func (c *clientConn) readResponses() error {
 }
 
 func (c *clientConn) readResponse(reader *frameReader, h header) error {
+	c.isReadingBulk = h.payloadSize >= minBulkSize
 	payload, err := reader.readPayload(h)
+	c.isReadingBulk = false
 	if err != nil {
 		return err
 	}

@@ -19,16 +19,16 @@ var (
 // maxForwardTimeout bounds how long a proxy keeps a call whose caller may be gone.
 const maxForwardTimeout = 2 * time.Minute
 
-// StartForwarded is like Start, but sends request by way of the metadata server at proxyAddress. If that
+// StartForwarded is like StartTimed, but sends request by way of the metadata server at proxyAddress. If that
 // server cannot forward it, the error is Unavailable or Overloaded.
-func (m *Method[Request, Response]) StartForwarded(pool *Pool, proxyAddress, address string, request *Request, timeout time.Duration, callback func(*Response, error)) {
+func (m *Method[Request, Response]) StartForwarded(pool *Pool, proxyAddress, address string, request *Request, timeout Timeout, callback func(*Response, error)) {
 	outer := &envelope{methodID: m.id, name: address, request: any(request).(Message)}
 	if size := outer.request.SizeVT(); size > maxForwardedSize || len(address) > maxEnvelopeNameSize {
 		go callback(nil, errcode.New(errcode.Unavailable, "%s request of %d bytes is too large to forward to %s", m.name, size, address))
 		return
 	}
 	typed := Method[envelope, Response]{forwardMethod.descriptor}
-	typed.Start(pool, proxyAddress, outer, timeout, func(response *Response, err error) { callback(response, classifyHopError(err)) })
+	typed.StartTimed(pool, proxyAddress, outer, timeout, func(response *Response, err error) { callback(response, classifyHopError(err)) })
 }
 
 // classifyHopError turns the errors that concern one hop, and not the request, into Unavailable. A server

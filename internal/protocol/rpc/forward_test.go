@@ -27,7 +27,7 @@ func (f *fixture) acceptForwardedCalls(t *testing.T) {
 
 func callForwarded[Request any](pool *rpc.Pool, method *rpc.Method[Request, message], proxy, address string, request *Request) error {
 	done := make(chan error, 1)
-	method.StartForwarded(pool, proxy, address, request, time.Second, func(_ *message, err error) { done <- err })
+	method.StartForwarded(pool, proxy, address, request, rpc.Timeout{Duration: time.Second}, func(_ *message, err error) { done <- err })
 	return <-done
 }
 

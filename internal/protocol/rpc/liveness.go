@@ -84,14 +84,18 @@ func (s slowCall) getExpectedTicks(method *descriptor) int {
 	return min(s.tickCount, maxExpectedTicks)
 }
 
-func (l *liveness) getStatus() ServerStatus {
-	return ServerStatus{
-		Unresponsive:     l.unresponsive.Load(),
-		RoundTrip:        time.Duration(l.roundTrip.Load()),
-		AcknowledgedTime: l.startTime.Add(time.Duration(l.acknowledgedAge.Load())),
-		ReceivedBytes:    l.receivedBytes.Load(),
-		DialTime:         l.startTime,
+func (c *clientConn) getStatus() ServerStatus {
+	status := ServerStatus{
+		Unresponsive:     c.unresponsive.Load(),
+		RoundTrip:        time.Duration(c.roundTrip.Load()),
+		AcknowledgedTime: c.startTime.Add(time.Duration(c.acknowledgedAge.Load())),
+		ReceivedBytes:    c.receivedBytes.Load(),
+		DialTime:         c.startTime,
 	}
+	if age := c.transferAge.Load(); age != 0 {
+		status.TransferTime = c.startTime.Add(time.Duration(age - 1))
+	}
+	return status
 }
 
 func (l *liveness) getCongestionTicks() int {
@@ -130,7 +134,11 @@ func (c *clientConn) runTick() {
 	if c.received.Swap(false) {
 		c.silentTicks, c.unansweredPingTick = 0, 0
 		c.unresponsive.Store(false)
+		if c.established.Load() {
+			c.pool.receiveAge.Store(c.pool.getAge())
+		}
 	}
+	c.creditCallsLocked()
 	silentTicks, conn := c.silentTicks, c.conn
 	congestionTicks := c.getCongestionTicks()
 	roundTripTicks := int(2 * time.Duration(c.roundTrip.Load()) / tickInterval)

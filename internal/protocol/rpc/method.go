@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/progress"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -58,12 +59,12 @@ func (m *Method[Request, Response]) Call(ctx context.Context, pool *Pool, addres
 		return nil, m.newContextError(ctx, address)
 	}
 	var timeout time.Duration
-	if deadline, ok := ctx.Deadline(); ok {
+	if deadline, ok := progress.GetDeadline(ctx); ok {
 		timeout = max(time.Until(deadline), 1)
 	}
 	response := new(Response)
 	done := make(chan error, 1)
-	call := pendingCall{method: &m.descriptor, response: any(response).(Message), complete: func(err error) { done <- err }}
+	call := pendingCall{method: &m.descriptor, response: any(response).(Message), timer: progress.GetTimer(ctx), complete: func(err error) { done <- err }}
 	conn, callID, err := pool.startCall(address, call, any(request).(Message), timeout)
 	if err != nil {
 		return nil, err
@@ -87,19 +88,25 @@ func (d *descriptor) newContextError(ctx context.Context, address string) error 
 // Start sends request without blocking, and has encoded it on return. Requests that one goroutine
 // starts arrive in order. callback runs exactly once, never on the calling goroutine, and must not
 // block. A timeout of 0 means none; expiry is noticed within 100 ms and gives Unavailable.
+// Time that the call spends behind other bytes on a working link does not count.
 func (m *Method[Request, Response]) Start(pool *Pool, address string, request *Request, timeout time.Duration, callback func(*Response, error)) {
+	m.StartTimed(pool, address, request, Timeout{Duration: timeout}, callback)
+}
+
+// StartTimed is Start for a request that is part of a longer call.
+func (m *Method[Request, Response]) StartTimed(pool *Pool, address string, request *Request, timeout Timeout, callback func(*Response, error)) {
 	response := new(Response)
-	call := pendingCall{method: &m.descriptor, response: any(response).(Message), complete: func(err error) {
+	call := pendingCall{method: &m.descriptor, response: any(response).(Message), timeout: timeout.Duration, timer: timeout.Timer, complete: func(err error) {
 		if err != nil {
 			callback(nil, err)
 			return
 		}
 		callback(response, nil)
 	}}
-	if timeout > 0 {
-		call.deadline = time.Now().Add(timeout)
+	if call.timeout > 0 {
+		call.deadline = time.Now().Add(call.timeout)
 	}
-	if _, _, err := pool.startCall(address, call, any(request).(Message), timeout); err != nil {
+	if _, _, err := pool.startCall(address, call, any(request).(Message), call.timeout); err != nil {
 		go callback(nil, notSentError{err})
 	}
 }

@@ -23,6 +23,11 @@ type Pool struct {
 	isBatching  [RoleClient + 1]atomic.Bool
 	// nearest is the connection with the shortest round trip.
 	nearest atomic.Pointer[clientConn]
+	windows [Download + 1]window
+	// receiveAge is the pool's age when a server last sent anything, and transferAge when a connection last moved
+	// bulk bytes, each to within a tick.
+	startTime               time.Time
+	receiveAge, transferAge atomic.Int64
 
 	mutex sync.RWMutex
 	// conns is nil after Close.
@@ -40,7 +45,17 @@ type endpoint struct {
 // NewPool returns a Pool without connections.
 func NewPool(network Network) *Pool {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Pool{network: network, ctx: ctx, cancel: cancel, conns: map[endpoint]*clientConn{}}
+	p := &Pool{network: network, ctx: ctx, cancel: cancel, conns: map[endpoint]*clientConn{}, startTime: time.Now()}
+	for direction := range p.windows {
+		p.windows[direction].pool, p.windows[direction].active = p, map[*transfer]struct{}{}
+	}
+	return p
+}
+
+func (p *Pool) getAge() int64 { return int64(time.Since(p.startTime)) }
+
+func (p *Pool) getTime(age *atomic.Int64) time.Time {
+	return p.startTime.Add(time.Duration(age.Load()))
 }
 
 // Close fails all calls with Closed and waits for the connections to end. It must not be called from
@@ -70,6 +85,8 @@ type ServerStatus struct {
 	// still in flight, its request and response are not waiting behind other traffic: the server has
 	// held it for at least the difference.
 	AcknowledgedTime time.Time
+	// TransferTime is when the connection last moved the bytes of blocks, in either direction, or zero.
+	TransferTime time.Time
 	// ReceivedBytes counts what the server has sent on the current connection.
 	ReceivedBytes int64
 	// DialTime is when the current connection was begun.
@@ -134,6 +151,7 @@ func (p *Pool) startCall(address string, call pendingCall, request Message, time
 		return nil, 0, newPoolClosedError()
 	}
 	call.step = p.traffic.recordRequest(h.payloadSize, call.complete == nil)
+	call.requestSize = h.payloadSize
 	callID, callCount, err := conn.addCall(call)
 	if err != nil {
 		return nil, 0, err

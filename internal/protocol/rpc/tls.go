@@ -62,13 +62,14 @@ func NewCheckedTLSNetwork(config *tls.Config, checkServer func(*x509.Certificate
 	config.ClientAuth = tls.RequireAndVerifyClientCert
 	config.SessionTicketsDisabled = true
 	config.DynamicRecordSizingDisabled = true
-	return &TLSNetwork{config: config, checkServer: checkServer}
+	return &TLSNetwork{config: config, checkServer: checkServer, resolver: resolver{lookUp: net.DefaultResolver.LookupNetIP}}
 }
 
 // TLSNetwork is the Network over TCP.
 type TLSNetwork struct {
 	config      *tls.Config
 	checkServer func(*x509.Certificate) error
+	resolver    resolver
 	serverConns sync.Map // *tlsConn -> the *x509.Certificate of its peer
 }
 
@@ -92,7 +93,7 @@ var idleKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Minute, Int
 
 // Dial implements Network.
 func (n *TLSNetwork) Dial(ctx context.Context, address string) (Conn, error) {
-	conn, err := (&net.Dialer{KeepAliveConfig: handshakeKeepAlive}).DialContext(ctx, "tcp", address)
+	conn, err := n.resolver.dialAddress(ctx, &net.Dialer{KeepAliveConfig: handshakeKeepAlive}, address)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/base/progress"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -145,7 +146,7 @@ func (s *Server) readPeer(ctx context.Context, peer *wire.StorageServer, r fragm
 	if peer.Address == "" || s.pool.GetServerStatus(peer.Address, rpc.RoleStorage).Unresponsive {
 		return nil, errcode.New(errcode.Unavailable, "storage server %q at %q does not answer", peer.Name, peer.Address)
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.config.CallTimeout)
+	ctx, cancel := progress.WithTimeout(ctx, s.config.CallTimeout)
 	defer cancel()
 	response, err := wire.Get.Call(ctx, s.pool, peer.Address, &wire.GetRequest{Ranges: []*wire.FragmentRange{encodeRange(r)}})
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/base/progress"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/storage/fragment"
@@ -61,7 +62,7 @@ func (s *Server) loadPage(ctx context.Context, l *listing) error {
 // listFencedPage waits until the shard enforces fenceEpoch. An earlier listing could miss a fragment
 // that was put on the old servers and commits afterwards.
 func (s *Server) listFencedPage(ctx context.Context, request *wire.ListGroupRequest, fenceEpoch uint64) (*wire.ListGroupResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.config.CallTimeout)
+	ctx, cancel := progress.WithTimeout(ctx, s.config.CallTimeout)
 	defer cancel()
 	for {
 		response, err := callMeta(ctx, s, request.Shard, wire.ListGroup, request)

@@ -37,6 +37,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/base/progress"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/receipt"
@@ -268,7 +269,7 @@ func (s *Server) readAccess(ctx context.Context, query *wire.ReadAccessRequest) 
 
 // callMeta calls the leader of a Raft group within CallTimeout.
 func callMeta[Request, Response any](ctx context.Context, s *Server, group uint32, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.config.CallTimeout)
+	ctx, cancel := progress.WithTimeout(ctx, s.config.CallTimeout)
 	defer cancel()
 	return metaclient.Call(ctx, s.meta, group, method, request)
 }

@@ -36,7 +36,7 @@ func (c *conn) Read(destination []byte) (int, error) {
 	for c.err == nil {
 		var timer *time.Timer
 		if c.net.isOpenLocked(c.input.link) {
-			size, wait := c.input.read(destination)
+			size, wait := c.input.read(c.net, destination)
 			switch {
 			case size > 0 || len(destination) == 0:
 				return size, nil

@@ -45,6 +45,8 @@ type frame struct {
 	arrivalTime time.Time
 	segmentTime time.Duration
 	readSize    int
+	// reservedSize is the prefix of data that has had its turn on the shared links.
+	reservedSize int
 }
 
 func (n *Net) newPipeLocked(l link) *pipe {
@@ -106,7 +108,7 @@ func (p *pipe) schedule(data []byte, faults Faults, reorder bool) {
 		p.orderedTime = f.arrivalTime.Add(transferTime)
 	}
 	index := len(p.frames)
-	for index > 0 && p.frames[index-1].readSize == 0 && p.frames[index-1].arrivalTime.After(f.arrivalTime) {
+	for index > 0 && p.frames[index-1].reservedSize == 0 && p.frames[index-1].arrivalTime.After(f.arrivalTime) {
 		index--
 	}
 	p.frames = slices.Insert(p.frames, index, f)
@@ -115,7 +117,7 @@ func (p *pipe) schedule(data []byte, faults Faults, reorder bool) {
 
 // read copies bytes that have arrived. If there are none, wait is the time until the next arrival, or
 // 0 if nothing is in transit.
-func (p *pipe) read(destination []byte) (size int, wait time.Duration) {
+func (p *pipe) read(n *Net, destination []byte) (size int, wait time.Duration) {
 	if len(p.frames) == 0 {
 		return 0, 0
 	}
@@ -124,6 +126,12 @@ func (p *pipe) read(destination []byte) (size int, wait time.Duration) {
 		return 0, wait
 	}
 	segmentEnd := min(len(f.data), f.readSize-f.readSize%segmentSize+segmentSize)
+	if f.reservedSize < segmentEnd {
+		if endTime := p.reserveSegment(n, segmentEnd); time.Until(endTime) > 0 {
+			f.arrivalTime = endTime
+			return 0, max(time.Until(endTime), 1)
+		}
+	}
 	size = copy(destination, f.data[f.readSize:segmentEnd])
 	switch f.readSize += size; f.readSize {
 	case len(f.data):
@@ -137,6 +145,23 @@ func (p *pipe) read(destination []byte) (size int, wait time.Duration) {
 	}
 	p.unreadBytes -= size
 	return size, 0
+}
+
+// reserveSegment takes a turn on the shared links for the first frame up to segmentEnd, and for the small frames
+// that wait behind it. It returns the end of that turn.
+func (p *pipe) reserveSegment(n *Net, segmentEnd int) time.Time {
+	size := segmentEnd - p.frames[0].reservedSize
+	p.frames[0].reservedSize = segmentEnd
+	if !n.isSharedLocked(p.link) {
+		return time.Time{}
+	}
+	for _, next := range p.frames[1:] {
+		if segmentEnd < len(p.frames[0].data) || size+len(next.data) > segmentSize || time.Until(next.arrivalTime) > 0 {
+			break
+		}
+		size, next.reservedSize = size+len(next.data), len(next.data)
+	}
+	return n.reserveLinkLocked(p.link, size)
 }
 
 // discard drops all present and future frames, because the reader has closed.

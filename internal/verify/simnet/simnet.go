@@ -32,6 +32,8 @@ type Faults struct {
 	ResetRate float64
 	// BytesPerSecond limits each direction of each connection. 0 means no limit.
 	BytesPerSecond int64
+	// SharedBytesPerSecond limits each direction of the host that SetHostFaults names. Its connections take turns.
+	SharedBytesPerSecond int64
 }
 
 // link is a direction between two hosts.
@@ -57,6 +59,8 @@ type Net struct {
 	conns         map[*conn]struct{}
 	dialCounts    map[link]uint64
 	lastPort      int
+	// busyUntil has the end of the last segment on each shared link, whose other host is "".
+	busyUntil map[link]time.Time
 }
 
 // New returns a Net without hosts.
@@ -65,6 +69,7 @@ func New[Seed int | int64 | uint64](seed Seed) *Net {
 		seed: uint64(seed), hostFaults: map[string]Faults{}, blocked: map[link]bool{}, isolated: map[string]bool{},
 		paused: map[string]bool{}, hosts: map[string][]*host{}, listeners: map[string]*listener{},
 		conns: map[*conn]struct{}{}, dialCounts: map[link]uint64{}, addressOwners: map[string]string{},
+		busyUntil: map[link]time.Time{},
 	}
 	n.topologyChanged = sync.NewCond(&n.mutex)
 	return n
@@ -171,6 +176,25 @@ func (n *Net) isOpenLocked(l link) bool {
 		return false
 	}
 	return l.from == l.to || !n.blocked[l] && !n.isolated[l.from] && !n.isolated[l.to]
+}
+
+func (n *Net) isSharedLocked(l link) bool {
+	return n.hostFaults[l.from].SharedBytesPerSecond > 0 || n.hostFaults[l.to].SharedBytesPerSecond > 0
+}
+
+// reserveLinkLocked returns when size more bytes will have crossed the shared links of both hosts.
+func (n *Net) reserveLinkLocked(l link, size int) time.Time {
+	now := time.Now()
+	endTime := now
+	for _, shared := range [...]link{{from: l.from}, {to: l.to}} {
+		if rate := n.hostFaults[shared.from+shared.to].SharedBytesPerSecond; rate > 0 {
+			n.busyUntil[shared] = now.Add(max(n.busyUntil[shared].Sub(now), 0) + time.Duration(size)*time.Second/time.Duration(rate))
+			if n.busyUntil[shared].After(endTime) {
+				endTime = n.busyUntil[shared]
+			}
+		}
+	}
+	return endTime
 }
 
 func (n *Net) getFaultsLocked(l link) Faults {
