@@ -162,7 +162,7 @@ file is verified before anything is stored. Members have no access until 'backup
 			if summary.WasRestored {
 				fmt.Fprintln(command.ErrOrStderr(), "An earlier run has restored this backup, so the volume is left as it is.")
 			}
-			fmt.Fprintln(command.ErrOrStderr(), "The members of the volume have no access until 'blindfs backup confirm'.")
+			fmt.Fprintln(command.ErrOrStderr(), "The volume admits no member and no change until 'blindfs backup confirm'.")
 			return printSummary(command.OutOrStdout(), "restored", summary)
 		}),
 	}
@@ -178,11 +178,13 @@ func newBackupConfirmCommand(app *application) *cobra.Command {
 		Short: "List the devices of a restored volume, and admit them",
 		Long: `A backup holds the members who were revoked after it was made, so a restored volume admits no member.
 Nor does any volume after 'cluster force-rejoin' has recovered the cluster group from a minority.
-Confirm lists the devices. Repeat each 'member revoke' that the list lacks, then pass --yes.`,
+Confirm lists the devices. Repeat each 'member revoke' that the list lacks, then pass --yes.
+A revoked device may hold the volume's key, so confirm starts a key epoch if its caller administers the
+volume. Otherwise the volume is read-only until 'volume rekey --rotate'.`,
 		Example: "  blindfs backup confirm legal\n  blindfs backup confirm legal --yes",
 		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
-			return backup.ConfirmMembers(command.Context(), c.Client, arguments[0], func(approvals []*wire.Approval) error {
+			err := backup.ConfirmMembers(command.Context(), c.Client, arguments[0], func(approvals []*wire.Approval) error {
 				slices.SortStableFunc(approvals, func(a, b *wire.Approval) int { return cmp.Compare(a.MemberName, b.MemberName) })
 				table := newTable(command.OutOrStdout())
 				fmt.Fprintln(table, "NAME\tDEVICE\tROLE")
@@ -194,6 +196,14 @@ Confirm lists the devices. Repeat each 'member revoke' that the list lacks, then
 				}
 				return errcode.New(errcode.InvalidArgument, "nothing was confirmed; repeat each 'member revoke' that is newer than the backup, then pass --yes")
 			})
+			if err != nil {
+				return err
+			}
+			volume, err := c.FetchVolume(command.Context(), arguments[0])
+			if volume.GetIsKeyRetired() {
+				fmt.Fprintf(command.ErrOrStderr(), "The members can read volume %q. It accepts changes after one of its administrators runs 'blindfs volume rekey --rotate'.\n", arguments[0])
+			}
+			return err
 		}),
 	}
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "admit the listed devices")

@@ -80,7 +80,7 @@ so do the devices that administered the volume when the hold was placed.`,
 		if hold == nil {
 			return errcode.New(errcode.NotFound, "snapshot %q has no legal hold", reference.Name)
 		}
-		info, err := client.CallSnapshotMethod(command.Context(), c.Client, wire.ReleaseHold, &wire.ReleaseHoldRequest{Snapshot: reference, HoldId: hold.Id})
+		info, err := c.ApproveRelease(command.Context(), reference, hold.Id)
 		if err != nil {
 			return err
 		}

@@ -46,7 +46,7 @@ needs for 'member approve'. With an existing configuration, its identity joins o
 		},
 	}
 	command.Flags().StringVar(&options.DeviceName, "device", "", "`name` of this device (default: the host name)")
-	command.Flags().BoolVar(&hasPassphrase, "passphrase", false, "protect a new identity with a passphrase, from the terminal or $"+config.PassphraseVariable)
+	command.Flags().BoolVar(&hasPassphrase, "passphrase", false, "protect the identity with a passphrase, from the terminal or $"+config.PassphraseVariable)
 	return command
 }
 

@@ -2,26 +2,20 @@ package main
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 const (
 	defaultInvitationLifetime = 7 * 24 * time.Hour
 	maxInvitationLifetime     = 90 * 24 * time.Hour
-	maxConcurrentRevocations  = 16
 )
 
 func newMemberCommand(app *application) *cobra.Command {
@@ -114,58 +108,23 @@ member never had. Data written earlier stays under the old keys until 'volume re
 			if command.Flags().Changed("device") && device == "" {
 				return errcode.New(errcode.InvalidArgument, "--device is empty, expected a name or fingerprint")
 			}
-			var outputMutex sync.Mutex
-			revoke := func(volume string) error {
-				if err := c.Revoke(command.Context(), volume, arguments[0], device); err != nil {
-					return err
-				}
-				outputMutex.Lock()
-				defer outputMutex.Unlock()
-				_, err := fmt.Fprintf(command.OutOrStdout(), "Revoked in volume %q.\n", volume)
-				return err
-			}
+			report := func(volume string) { fmt.Fprintf(command.OutOrStdout(), "Revoked in volume %q.\n", volume) }
 			if inAllVolumes {
-				return c.revokeInAllVolumes(command.Context(), arguments[0], revoke)
+				return c.RevokeInAllVolumes(command.Context(), arguments[0], device, report)
 			}
-			return revoke(volume)
+			err := c.Revoke(command.Context(), volume, arguments[0], device)
+			if err == nil {
+				report(volume)
+			}
+			return err
 		}),
 	}
 	addVolumeFlag(command, &volume)
 	command.Flags().StringVar(&device, "device", "", "`name` or fingerprint of the one device to revoke (default: all, and open invitations)")
-	command.Flags().BoolVar(&inAllVolumes, "all-volumes", false, "revoke in every volume that 'volume list' prints")
+	command.Flags().BoolVar(&inAllVolumes, "all-volumes", false, "revoke in every volume, deleted ones included, and fail if one is left")
 	command.MarkFlagsOneRequired("volume", "all-volumes")
 	command.MarkFlagsMutuallyExclusive("volume", "all-volumes")
 	return command
-}
-
-// revokeInAllVolumes overlaps the calls of revoke, because each waits out the lease of any server that is down.
-func (c *connection) revokeInAllVolumes(ctx context.Context, memberName string, revoke func(volume string) error) error {
-	var (
-		calls        errgroup.Group
-		mutex        sync.Mutex
-		failures     []error
-		revokedCount int
-	)
-	calls.SetLimit(maxConcurrentRevocations)
-	err := c.visitVolumes(ctx, func(volume *wire.Volume) error {
-		calls.Go(func() error {
-			err := revoke(volume.Name)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err == nil {
-				revokedCount++
-			} else if !errors.Is(err, errcode.NotFound) {
-				failures = append(failures, fmt.Errorf("revoke in volume %q: %w", volume.Name, err))
-			}
-			return nil
-		})
-		return ctx.Err()
-	})
-	_ = calls.Wait() // The calls report through failures, so that each is printed.
-	if err = errors.Join(append(failures, err)...); err == nil && revokedCount == 0 {
-		return errcode.New(errcode.NotFound, "no volume has such a device of member %q", memberName)
-	}
-	return err
 }
 
 func newSetRoleCommand(app *application) *cobra.Command {

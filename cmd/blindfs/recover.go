@@ -53,7 +53,7 @@ interrupted, run it again.`,
 			defer c.Close()
 			var failures []error
 			recoveredCount := 0
-			err = c.visitVolumes(command.Context(), func(volume *wire.Volume) error {
+			err = c.VisitStoredVolumes(command.Context(), func(volume *wire.Volume) error {
 				if err := c.AddDevices(command.Context(), volume.Name, device); err != nil {
 					failures = append(failures, err)
 				} else {
@@ -79,8 +79,19 @@ func newRevokeAdministratorCommand(app *application) *cobra.Command {
 		Example: "  blindfs cluster revoke-admin bob",
 		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
-			_, err := callCluster(command.Context(), c, wire.RevokeAdministrator, &wire.RevokeAdministratorRequest{Name: arguments[0]})
-			return err
+			name := arguments[0]
+			response, err := callCluster(command.Context(), c, wire.RevokeAdministrator, &wire.RevokeAdministratorRequest{Name: name})
+			switch {
+			case err != nil:
+				return err
+			case response.IsUnknown:
+				fmt.Fprintf(command.ErrOrStderr(), "Warning: no client has connected as %q, so check the name. These administrators keep their access: %q.\n", name, response.KnownNames)
+			}
+			if len(response.UnconfirmedServers) > 0 {
+				return errcode.New(errcode.Unavailable, "%q is revoked, but the servers %q have not confirmed it; one that is running serves that certificate until it reaches the metadata servers",
+					name, response.UnconfirmedServers)
+			}
+			return nil
 		}),
 	}
 }

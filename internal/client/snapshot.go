@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -12,7 +13,7 @@ import (
 )
 
 // SnapshotsDirectoryName is the entry of the root under which front ends show snapshots.
-const SnapshotsDirectoryName = ".snapshots"
+const SnapshotsDirectoryName = namespace.SnapshotsDirectoryName
 
 // CallSnapshotMethod calls the cluster group, or fails with UnsupportedVersion if a metadata server may not
 // know snapshots.
@@ -39,6 +40,21 @@ func (c *Client) GetSnapshot(ctx context.Context, volume uint64, name string) (*
 		return nil, errcode.New(errcode.NotFound, "snapshot %q", name)
 	}
 	return response.Snapshots[0], nil
+}
+
+// ApproveRelease approves the release of a legal hold. It names the client's identity, so that the servers count an
+// administrator of the cluster and that person's devices once.
+func (c *Client) ApproveRelease(ctx context.Context, snapshot *wire.SnapshotReference, holdID uint64) (*wire.SnapshotInfo, error) {
+	request := &wire.ReleaseHoldRequest{Snapshot: snapshot, HoldId: holdID}
+	hasLevel, err := c.HasMetaFeatureLevel(ctx, format.FeatureLevel2)
+	if err != nil {
+		return nil, err
+	}
+	if identity := c.Config().Identity; hasLevel && identity != nil {
+		key := identity.VerifyingKey()
+		request.DeviceKey = key[:]
+	}
+	return CallSnapshotMethod(ctx, c, wire.ReleaseHold, request)
 }
 
 // CreateSnapshot records the whole volume as it is at one instant during the call.

@@ -86,12 +86,21 @@ func (f *fixture) create(parent format.FileID, name string, inode namespace.NewI
 
 func (f *fixture) writeBackup() []byte { return f.writeSnapshot("", "") }
 
-// openRestored opens the volume in the target cluster with the keys of the source's member.
-func (f *fixture) openRestored() (*client.Volume, error) {
+// dialTarget connects to the target cluster with the keys of the source's member.
+func (f *fixture) dialTarget(host string) *client.Client {
 	original := f.source.NewClientConfig("keys")
-	return f.target.Dial("member", func(config *client.Config) {
+	return f.target.Dial(host, func(config *client.Config) {
 		config.Identity, config.Trust = original.Identity, original.Trust
-	}).OpenVolume(f.ctx, volumeName)
+	})
+}
+
+func (f *fixture) openRestored() (*client.Volume, error) {
+	return f.dialTarget("member").OpenVolume(f.ctx, volumeName)
+}
+
+// confirmMembers makes the restored volume writable.
+func (f *fixture) confirmMembers() {
+	require.NoError(f.t, backup.ConfirmMembers(f.ctx, f.dialTarget("owner"), volumeName, func([]*wire.Approval) error { return nil }))
 }
 
 func (f *fixture) restore(stream []byte) *client.Volume {
@@ -195,6 +204,7 @@ func TestRestoreKeepsEverything(t *testing.T) {
 		require.Equal(t, getQuota(t, f.member), getQuota(t, dialWithoutKeys(f.target, "quota")))
 
 		expected := f.readTree(restored)["/large"].data
+		f.confirmMembers()
 		require.NoError(t, restored.Truncate(f.ctx, large, 1000))
 		require.NoError(t, restored.Truncate(f.ctx, large, 6<<20))
 		require.True(t, bytes.Equal(append(expected[:1000], make([]byte, 6<<20-1000)...), f.readTree(restored)["/large"].data))
@@ -250,6 +260,7 @@ func TestBackupOfVolumeInUse(t *testing.T) {
 		}
 		require.NotZero(t, ends[0])
 		require.LessOrEqual(t, ends[0]-ends[1], byte(1))
+		f.confirmMembers()
 		require.NoError(t, restored.Unlink(f.ctx, format.RootID, "rewritten"))
 		require.Len(t, f.readTree(restored), 12)
 	})

@@ -2,15 +2,18 @@ package backup
 
 import (
 	"context"
+	"errors"
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // ConfirmMembers admits the devices of a restored volume, unless review returns an error. Without keys
-// the approvals cannot be authenticated, but they are the ones by which the servers grant access.
+// the approvals cannot be authenticated, but they are the ones by which the servers grant access. The volume then
+// accepts no change until a key epoch starts, which the call does if c administers the volume.
 func ConfirmMembers(ctx context.Context, c *client.Client, name string, review func([]*wire.Approval) error) error {
 	volume, err := call(ctx, c, format.ClusterGroup, wire.GetVolume, &wire.GetVolumeRequest{Name: name})
 	if err != nil {
@@ -35,6 +38,14 @@ func ConfirmMembers(ctx context.Context, c *client.Client, name string, review f
 	if err := review(approvals); err != nil {
 		return err
 	}
-	_, err = call(ctx, c, format.ClusterGroup, wire.RestoreVolume, &wire.RestoreRequest{Id: &wire.RestoreID{Volume: volume.Id}, Confirm: true})
+	if _, err = call(ctx, c, format.ClusterGroup, wire.RestoreVolume, &wire.RestoreRequest{Id: &wire.RestoreID{Volume: volume.Id}, Confirm: true}); err != nil {
+		return err
+	}
+	if volume, err = c.FetchVolume(ctx, name); err != nil || !volume.IsKeyRetired || len(volume.Grant) == 0 {
+		return err
+	}
+	if err = c.RotateKey(ctx, name); errors.Is(err, errcode.PermissionDenied) {
+		return nil
+	}
 	return err
 }

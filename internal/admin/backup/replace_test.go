@@ -44,6 +44,7 @@ func TestRestoredCopySharesNoHistory(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id := f.create(format.RootID, "ledger", namespace.NewInode{Mode: 0o644, Data: []byte("100")})
 		restored := f.restore(f.writeBackup())
+		f.confirmMembers()
 		var nodes []*treecopy.Node
 		for data, volume := range map[string]*client.Volume{"200": f.Volume, "900": restored} {
 			require.NoError(t, volume.WriteAt(f.ctx, id, []byte(data), 0))

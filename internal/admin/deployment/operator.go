@@ -31,7 +31,7 @@ func AddOperator(directory, name, outputDirectory string) error {
 	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 		return errcode.New(errcode.Exists, "%s; name a new directory", path)
 	}
-	if err := issueCredentials(authority, rpc.Peer{Role: rpc.RoleClient, Name: name}, outputDirectory); err != nil {
+	if err := ensureCredentials(authority, rpc.Peer{Role: rpc.RoleClient, Name: name}, outputDirectory); err != nil {
 		return err
 	}
 	file := config.File{TLS: getTLSPaths(outputDirectory)}

@@ -52,11 +52,38 @@ func AddAdministrator(directory, path, name string, recovery *keyring.Identity) 
 	file.TLS = getTLSPaths(keyDirectory)
 	file.Keys.CreatorApproval = base64.StdEncoding.EncodeToString(trust.CreatorApproval)
 	file.Keys.RecoveryRecipient = filepath.Join(keyDirectory, "recovery-recipient.txt")
+	if err := ensureCredentials(authority, rpc.Peer{Role: rpc.RoleClient, Name: name}, keyDirectory); err != nil {
+		return nil, err
+	}
 	if err := os.WriteFile(file.Keys.RecoveryRecipient, fmt.Appendln(nil, trust.Recovery), 0o600); err != nil {
 		return nil, err
 	}
-	if err := issueCredentials(authority, rpc.Peer{Role: rpc.RoleClient, Name: name}, keyDirectory); err != nil {
-		return nil, err
-	}
 	return file, file.Write(path)
+}
+
+// ensureCredentials is issueCredentials for a directory in which an interrupted call may have left files. It keeps
+// complete credentials of peer, removes incomplete ones, and fails on any others.
+func ensureCredentials(authority *pki.Authority, peer rpc.Peer, directory string) error {
+	paths := getTLSPaths(directory)
+	var incompletePaths []string
+	if _, err := pki.ReadAuthority(paths.Authority); errors.Is(err, errcode.InvalidArgument) {
+		incompletePaths = append(incompletePaths, paths.Authority)
+	}
+	switch holder, err := pki.ReadHolder(paths.Certificate); {
+	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, errcode.InvalidArgument):
+		incompletePaths = append(incompletePaths, paths.Key, paths.Certificate)
+	case err == nil && holder == peer:
+		if stored, err := pki.LoadCredentials(paths.Authority, paths.Certificate, paths.Key); err == nil && authority.HasIssued(stored.GetCertificate()) {
+			return nil
+		}
+		fallthrough
+	default:
+		return errcode.New(errcode.Exists, "%s has the credentials of another configuration; give another path", directory)
+	}
+	for _, path := range incompletePaths {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return issueCredentials(authority, peer, directory)
 }

@@ -18,7 +18,10 @@ func replaceFile(path string, content []byte, permissions fs.FileMode) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.Write(content); err == nil {
+	if err = copyOwner(path, file.File); err == nil {
+		_, err = file.Write(content)
+	}
+	if err == nil {
 		err = file.CloseAtomicallyReplace()
 	}
 	if err != nil {
@@ -26,6 +29,18 @@ func replaceFile(path string, content []byte, permissions fs.FileMode) error {
 	}
 	// renameio syncs the content, but not the rename.
 	return SyncDirectory(filepath.Dir(path))
+}
+
+// copyOwner gives file the owner of path if this process is root's, or that owner would lose access to its own key.
+func copyOwner(path string, file *os.File) error {
+	info, err := os.Stat(path)
+	if err != nil || os.Geteuid() != 0 {
+		return nil
+	}
+	if owner := info.Sys().(*syscall.Stat_t); owner.Uid != 0 {
+		return file.Chown(int(owner.Uid), int(owner.Gid))
+	}
+	return nil
 }
 
 // CountStaleLinks returns the number of other hard links that would keep the old content after a Write to path.

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -66,7 +67,7 @@ func CreateIdentity(path, passphrase string) (*keyring.Identity, error) {
 // JoinOptions describes the joining device.
 type JoinOptions struct {
 	DeviceName string
-	// Passphrase, unless it is empty, protects a new identity.
+	// Passphrase, unless it is empty, protects the identity, even one that exists.
 	Passphrase string
 	Timeout    time.Duration
 }
@@ -91,12 +92,19 @@ func Join(ctx context.Context, path string, invitation *wire.InvitationSecret, o
 			return nil, err
 		}
 		file.Volume = invitation.VolumeName
+		if err := checkLeftoverCertificates(file, invitation); err != nil {
+			return nil, err
+		}
 	case err != nil:
 		return nil, fmt.Errorf("%w; give the path of a new file, or of this device's configuration", err)
 	case file.Keys.RootKey != root.String():
 		return nil, errcode.New(errcode.Exists, "%s belongs to the organization with root key %s, but the invitation is from %v", path, file.Keys.RootKey, root)
 	}
+	_, statErr := os.Lstat(file.Keys.Identity)
 	identity, err := CreateIdentity(file.Keys.Identity, options.Passphrase)
+	if isReused := statErr == nil; err == nil && isReused && options.Passphrase != "" {
+		err = WriteIdentity(file.Keys.Identity, identity, options.Passphrase)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -107,11 +115,14 @@ func Join(ctx context.Context, path string, invitation *wire.InvitationSecret, o
 	if err != nil {
 		return nil, err
 	}
-	if err := keyring.StoreInvitedHead(file.Keys.HeadDirectory, invitation); err != nil || !isNew {
+	if err := keyring.StoreInvitedHead(file.Keys.HeadDirectory, invitation); err != nil || !isNew && !needsCertificate(file, identity, invitation) {
 		return identity, err
 	}
 	if credentials, err = pki.NewMemberCredentials(invitation.Authority, certificates, identity.SigningKey()); err != nil {
 		return nil, fmt.Errorf("certificate from the server: %w", err)
+	}
+	if !isNew {
+		return identity, credentials.ReplaceCertificate(file.TLS.Certificate)
 	}
 	// An interrupted call may have left certificates, which nothing refers to.
 	for _, name := range []string{file.TLS.Authority, file.TLS.Certificate} {
@@ -123,4 +134,26 @@ func Join(ctx context.Context, path string, invitation *wire.InvitationSecret, o
 		return nil, err
 	}
 	return identity, file.Write(path)
+}
+
+// checkLeftoverCertificates fails if the key directory of a new configuration has certificates that Join cannot have
+// left for invitation. They belong to a configuration that was renamed.
+func checkLeftoverCertificates(file *File, invitation *wire.InvitationSecret) error {
+	directory := filepath.Dir(file.TLS.Authority)
+	authority, authorityErr := pki.ReadAuthority(file.TLS.Authority)
+	holder, holderErr := pki.ReadHolder(file.TLS.Certificate)
+	if authorityErr == nil && !bytes.Equal(authority, invitation.Authority) || holderErr == nil && !holder.IsMember {
+		return errcode.New(errcode.Exists, "%s has the certificates of another configuration; give another path with --config", directory)
+	}
+	return nil
+}
+
+// needsCertificate reports whether an existing configuration of a member has an invalid certificate for the cluster
+// of invitation, as after its expiry.
+func needsCertificate(file *File, identity *keyring.Identity, invitation *wire.InvitationSecret) bool {
+	if authority, _ := pki.ReadAuthority(file.TLS.Authority); file.TLS.Key != "" || !bytes.Equal(authority, invitation.Authority) {
+		return false
+	}
+	stored, err := pki.LoadMemberCredentials(file.TLS.Authority, file.TLS.Certificate, identity.SigningKey())
+	return err != nil || time.Now().After(stored.GetExpiry())
 }

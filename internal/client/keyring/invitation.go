@@ -71,12 +71,22 @@ func (k *Keyring) VerifyInvitation(invitation *wire.Invitation) (Applicant, erro
 	if err != nil {
 		return Applicant{}, fmt.Errorf("invitation to volume %q: %w", k.volume.Name, err)
 	}
-	applicant := Applicant{Device: Device{MemberName: offer.MemberName, Role: offer.Role}, Expiry: time.Unix(offer.ExpiryUnixSeconds, 0)}
-	if joined := invitation.Device; len(joined.GetKey()) == ed25519.PublicKeySize && chain.ValidateName("device name", joined.Name) == nil {
-		applicant.HasJoined, applicant.Name, applicant.Key = true, joined.Name, VerifyingKey(joined.Key)
-		applicant.recipient, applicant.recipientHash = joined.Recipient, chain.Hash([]byte(joined.Recipient))
-	}
+	applicant := Applicant{Expiry: time.Unix(offer.ExpiryUnixSeconds, 0)}
+	applicant.Device, applicant.HasJoined = DescribeJoinedDevice(offer.MemberName, invitation)
+	applicant.Role = offer.Role
 	return applicant, nil
+}
+
+// DescribeJoinedDevice returns the device that has redeemed an invitation for memberName. It verifies nothing.
+func DescribeJoinedDevice(memberName string, invitation *wire.Invitation) (device Device, hasJoined bool) {
+	joined := invitation.Device
+	if len(joined.GetKey()) != ed25519.PublicKeySize || chain.ValidateName("device name", joined.Name) != nil {
+		return Device{MemberName: memberName}, false
+	}
+	return Device{
+		MemberName: memberName, Name: joined.Name, Key: VerifyingKey(joined.Key),
+		recipient: joined.Recipient, recipientHash: chain.Hash([]byte(joined.Recipient)),
+	}, true
 }
 
 // FormatInvitation returns an invitation as one word.

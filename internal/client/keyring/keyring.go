@@ -177,6 +177,9 @@ func (k *Keyring) VolumeID() uint64 { return k.volume.Id }
 // IsReadOnly reports whether the servers refuse changes by the keyring's identity. It is not authenticated.
 func (k *Keyring) IsReadOnly() bool { return k.volume.IsReadOnly }
 
+// IsKeyRetired reports whether the servers refuse ciphertext until another epoch starts. It is not authenticated.
+func (k *Keyring) IsKeyRetired() bool { return k.volume.IsKeyRetired }
+
 // Epoch returns the newest key epoch.
 func (k *Keyring) Epoch() uint32 { return k.volume.KeyEpoch }
 

@@ -31,11 +31,31 @@ type Manager struct{ client *session.Client }
 // NewManager returns a Manager that acts with the identity of client.
 func NewManager(client *session.Client) *Manager { return &Manager{client: client} }
 
+// hasFeatureLevel2 reports whether every metadata server can change the members of a deleted volume.
+func (m *Manager) hasFeatureLevel2(ctx context.Context) (bool, error) {
+	if hasLevel, err := m.client.HasMetaFeatureLevel(ctx, format.FeatureLevel2); hasLevel || err != nil {
+		return hasLevel, err
+	}
+	ctx, cancel := m.client.WithTimeout(ctx)
+	defer cancel()
+	info, err := m.client.Meta().RefreshCluster(ctx)
+	return info.GetPlacement().GetMetaFeatureLevel() >= format.FeatureLevel2, err
+}
+
+// openKeyring also finds a deleted volume if the cluster can, because an undeletion restores all roles.
+func (m *Manager) openKeyring(ctx context.Context, volume string) (*keyring.Keyring, error) {
+	includeDeleted, err := m.hasFeatureLevel2(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return m.client.OpenStoredKeyring(ctx, volume, includeDeleted)
+}
+
 // changeKeyring calls change with the current keyring of a volume, and again after each conflict.
 func (m *Manager) changeKeyring(ctx context.Context, volume string, change func(*keyring.Keyring) error) (err error) {
 	for range maxMemberAttempts {
 		var current *keyring.Keyring
-		if current, err = m.client.OpenKeyring(ctx, volume); err != nil {
+		if current, err = m.openKeyring(ctx, volume); err != nil {
 			return err
 		}
 		if err = current.CheckAdministrator(); err != nil {
@@ -146,18 +166,25 @@ func (m *Manager) ListMembers(ctx context.Context, volume string) (devices []key
 
 // listApplicants leaves out the invitations that have expired or that no current administrator signed.
 func (m *Manager) listApplicants(ctx context.Context, current *keyring.Keyring, memberName string) (applicants []keyring.Applicant, err error) {
+	invitations, err := m.listInvitations(ctx, current, memberName)
+	for _, invitation := range invitations {
+		if applicant, err := current.VerifyInvitation(invitation); err == nil && applicant.Expiry.After(time.Now()) {
+			applicants = append(applicants, applicant)
+		}
+	}
+	return applicants, err
+}
+
+// listInvitations returns the open invitations of a member, or of all if memberName is empty. They are not verified.
+func (m *Manager) listInvitations(ctx context.Context, current *keyring.Keyring, memberName string) (invitations []*wire.Invitation, err error) {
 	for query := (&wire.InvitationQuery{Volume: current.VolumeID(), MemberName: memberName}); ; {
 		page, err := session.CallCluster(ctx, m.client, wire.ListInvitations, query)
 		if err != nil {
 			return nil, err
 		}
-		for _, invitation := range page.Invitations {
-			if applicant, err := current.VerifyInvitation(invitation); err == nil && applicant.Expiry.After(time.Now()) {
-				applicants = append(applicants, applicant)
-			}
-		}
+		invitations = append(invitations, page.Invitations...)
 		if query.PageToken = page.NextPageToken; len(query.PageToken) == 0 {
-			return applicants, nil
+			return invitations, nil
 		}
 	}
 }
@@ -173,7 +200,7 @@ func (m *Manager) listDevices(ctx context.Context, volume string, known *keyring
 		}
 		members, request.PageToken = append(members, page.Members...), page.NextPageToken
 	}
-	current, err := m.client.OpenKeyring(ctx, volume)
+	current, err := m.openKeyring(ctx, volume)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -184,52 +211,41 @@ func (m *Manager) listDevices(ctx context.Context, volume string, known *keyring
 	return current, devices, err
 }
 
-// Revoke ends the access of a member's device, which is given by name or fingerprint, and starts a key
-// epoch. An empty device selects all of the member's devices and open invitations.
-func (m *Manager) Revoke(ctx context.Context, volume, memberName, device string) error {
-	hadInvitations := false
-	if device == "" {
-		err := m.changeKeyring(ctx, volume, func(current *keyring.Keyring) error {
-			applicants, err := m.listApplicants(ctx, current, memberName)
-			if hadInvitations = len(applicants) > 0; hadInvitations {
-				_, err = session.CallCluster(ctx, m.client, wire.CancelInvitations, &wire.InvitationQuery{Volume: current.VolumeID(), MemberName: memberName})
-			}
-			return err
-		})
-		if err != nil {
-			return err
+// selection names a member's device by name or fingerprint, or all of its devices if device is empty.
+type selection struct{ memberName, device string }
+
+func (s selection) matches(d keyring.Device) bool {
+	fingerprint, _ := keyring.ParseFingerprint(s.device)
+	return d.MemberName == s.memberName && (s.device == "" || d.Name == s.device || d.Fingerprint() == fingerprint)
+}
+
+// check fails unless s selects something unambiguous among the devices of volume.
+func (s selection) check(volume string, devices []keyring.Device) error {
+	switch first := slices.IndexFunc(devices, s.matches); {
+	case first < 0 && s.device == "":
+		return errcode.New(errcode.NotFound, "volume %q has no member %q", volume, s.memberName)
+	case first < 0:
+		return errcode.New(errcode.NotFound, "member %q of volume %q has no device %q", s.memberName, volume, s.device)
+	case s.device != "" && slices.ContainsFunc(devices[first+1:], s.matches):
+		return errcode.New(errcode.InvalidArgument, "member %q has several devices called %q; give a fingerprint instead", s.memberName, s.device)
+	}
+	return nil
+}
+
+// assignRole returns the function that gives role to the selected devices.
+func (s selection) assignRole(role wire.Role) func(keyring.Device) wire.Role {
+	return func(d keyring.Device) wire.Role {
+		if s.matches(d) {
+			return role
 		}
+		return d.Role
 	}
-	if err := m.SetRole(ctx, volume, memberName, device, wire.Role_NONE); !hadInvitations || !errors.Is(err, errcode.NotFound) {
-		return err
-	}
-	// A server can show an approved device, which holds the key, as an open invitation.
-	return m.RotateKey(ctx, volume)
 }
 
 // SetRole changes the role of a member's device, or of all if device is empty, and starts a key epoch.
 func (m *Manager) SetRole(ctx context.Context, volume, memberName, device string, role wire.Role) error {
-	fingerprint, _ := keyring.ParseFingerprint(device)
-	isSelected := func(d keyring.Device) bool {
-		return d.MemberName == memberName && (device == "" || d.Name == device || d.Fingerprint() == fingerprint)
-	}
-	return m.startEpoch(ctx, volume, func(devices []keyring.Device) error {
-		first := slices.IndexFunc(devices, isSelected)
-		switch {
-		case first < 0 && device == "":
-			return errcode.New(errcode.NotFound, "volume %q has no member %q", volume, memberName)
-		case first < 0:
-			return errcode.New(errcode.NotFound, "member %q of volume %q has no device %q", memberName, volume, device)
-		case device != "" && slices.ContainsFunc(devices[first+1:], isSelected):
-			return errcode.New(errcode.InvalidArgument, "member %q has several devices called %q; give a fingerprint instead", memberName, device)
-		}
-		return nil
-	}, func(d keyring.Device) wire.Role {
-		if isSelected(d) {
-			return role
-		}
-		return d.Role
-	})
+	selected := selection{memberName, device}
+	return m.startEpoch(ctx, volume, func(devices []keyring.Device) error { return selected.check(volume, devices) }, selected.assignRole(role))
 }
 
 // RotateKey starts a key epoch with the same members.
@@ -260,7 +276,7 @@ func (m *Manager) startEpoch(ctx context.Context, volume string, check func([]ke
 			return err
 		}
 		// This stores the new head, so that this client never accepts a keyring without the change.
-		next, err := m.client.OpenKeyring(ctx, volume)
+		next, err := m.openKeyring(ctx, volume)
 		if err == nil && !next.HasRecord(request.Record) {
 			err = errcode.New(errcode.Corrupt, "the server confirmed the change, but its keyring of %d records does not contain it", next.Epoch())
 		}

@@ -62,7 +62,7 @@ func (n NewInode) validate() error {
 
 // Create makes an inode under a new name. A regular file appears with all of its Data.
 func (t *Tree) Create(ctx context.Context, parent format.FileID, name string, inode NewInode) (Info, error) {
-	if err := validateNames(name); err != nil {
+	if err := validateNewName(ctx, parent, name); err != nil {
 		return Info{}, err
 	}
 	c := &creation{inode: inode, name: &entryName{parent, name}}
@@ -97,18 +97,24 @@ type creation struct {
 	// The file ID and the session of the current attempt.
 	id        format.FileID
 	sessionID uint64
+	// keyEpoch is at most that of the attempt's contents.
+	keyEpoch uint32
 }
 
 // errCreatorReplaced means that the session that committed the contents of a new file has ended, so
 // its shard may delete them. It is not a SessionExpired error, which would discard the new session.
 var errCreatorReplaced = errors.New("the session was replaced during the creation")
 
+// errContentsKeyRetired means that a key epoch has started since the contents of a new file were sealed. Until they
+// have an inode, Rekey does not find them.
+var errContentsKeyRetired = errors.New("a key epoch started during the creation")
+
 func (t *Tree) createInode(ctx context.Context, c *creation) (Info, error) {
 	if err := c.inode.validate(); err != nil {
 		return Info{}, err
 	}
 	for {
-		if info, err := t.attemptCreation(ctx, c); !errors.Is(err, errCreatorReplaced) {
+		if info, err := t.attemptCreation(ctx, c); !errors.Is(err, errCreatorReplaced) && !errors.Is(err, errContentsKeyRetired) {
 			return info, err
 		}
 	}
@@ -116,12 +122,12 @@ func (t *Tree) createInode(ctx context.Context, c *creation) (Info, error) {
 
 // prepareContents sets the file ID of an attempt. For a regular file, it has committed contents.
 func (t *Tree) prepareContents(ctx context.Context, c *creation) (content.Info, error) {
-	c.id = t.volume.Client.NewFileID()
+	c.id, c.keyEpoch = t.volume.Client.NewFileID(), t.volume.Keys().Epoch()
 	if !c.inode.Mode.IsRegular() {
 		return content.Info{}, nil
 	}
 	if len(c.inode.Data) == 0 {
-		if spare, ok := t.takeSpareFile(c.sessionID); ok {
+		if spare, ok := t.takeSpareFile(c.sessionID, c.keyEpoch); ok {
 			c.id = spare.id
 			t.resumeContentsLease(c.id)
 			return spare.contents, nil
@@ -156,6 +162,9 @@ func (t *Tree) attemptCreation(ctx context.Context, c *creation) (Info, error) {
 	view, err := t.changeNamespace(ctx, func(ctx context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) (err error) {
 		if request.Operation.Session != c.sessionID {
 			return errCreatorReplaced
+		}
+		if mode.IsRegular() && keys.Epoch() > c.keyEpoch {
+			return errContentsKeyRetired
 		}
 		create := &wire.ChangeNamespaceRequest_Create{
 			File:             c.id[:],

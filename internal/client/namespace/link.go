@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/blindfs/blindfs/internal/client/seal"
@@ -22,7 +23,7 @@ const (
 // Link adds a name to an inode that is not a directory. With replace, it atomically takes the name
 // from another such inode.
 func (t *Tree) Link(ctx context.Context, id, parent format.FileID, name string, replace bool) (Info, error) {
-	if err := validateNames(name); err != nil {
+	if err := validateNewName(ctx, parent, name); err != nil {
 		return Info{}, err
 	}
 	entry := entryName{parent, name}
@@ -66,7 +67,7 @@ func (t *Tree) Rename(ctx context.Context, oldParent format.FileID, oldName stri
 	if flags != 0 && flags != RenameNoReplace && flags != RenameExchange {
 		return errcode.New(errcode.InvalidArgument, "rename flags %#x are not supported", flags)
 	}
-	if err := validateNames(oldName, newName); err != nil {
+	if err := cmp.Or(validateNames(oldName), validateNewName(ctx, newParent, newName)); err != nil {
 		return err
 	}
 	source, destination := entryName{oldParent, oldName}, entryName{newParent, newName}

@@ -20,6 +20,7 @@ const (
 type spareFile struct {
 	id        format.FileID
 	sessionID uint64
+	keyEpoch  uint32 // at most that of the contents
 	contents  content.Info
 }
 
@@ -41,15 +42,15 @@ func (t *Tree) EnableSpareFiles() {
 	t.spares.isEnabled = true
 }
 
-// takeSpareFile returns a spare file of sessionID, if one is ready. Every call starts to commit another,
+// takeSpareFile returns a spare file of sessionID and keyEpoch, if one is ready. Every call starts to commit another,
 // so their number grows until the calls stop missing.
-func (t *Tree) takeSpareFile(sessionID uint64) (spare spareFile, ok bool) {
+func (t *Tree) takeSpareFile(sessionID uint64, keyEpoch uint32) (spare spareFile, ok bool) {
 	s := &t.spares
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for !ok && len(s.ready) > 0 {
 		spare, s.ready = s.ready[0], s.ready[1:]
-		ok = spare.sessionID == sessionID
+		ok = spare.sessionID == sessionID && spare.keyEpoch >= keyEpoch
 	}
 	targetCount := min(max(len(s.ready)+s.pendingCount+1, minSpareFiles), maxSpareFiles)
 	for s.isEnabled && len(s.ready)+s.pendingCount < targetCount {
@@ -62,12 +63,12 @@ func (t *Tree) takeSpareFile(sessionID uint64) (spare spareFile, ok bool) {
 // addSpareFile commits a spare file and labels it with sessionID. If the session is replaced meanwhile, the label
 // is that of an expired session, so takeSpareFile discards the file.
 func (t *Tree) addSpareFile(ctx context.Context, sessionID uint64) {
-	id := t.volume.Client.NewFileID()
+	id, keyEpoch := t.volume.Client.NewFileID(), t.volume.Keys().Epoch()
 	contents, err := t.contents.CreateContent(ctx, id, nil)
 	s := &t.spares
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.pendingCount--; err == nil {
-		s.ready = append(s.ready, spareFile{id, sessionID, contents})
+		s.ready = append(s.ready, spareFile{id, sessionID, keyEpoch, contents})
 	}
 }

@@ -39,7 +39,11 @@ func (c *Client) DeleteVolume(ctx context.Context, name string) error {
 // FetchVolume returns a volume as the servers store it, with its whole keyring and this client's grant.
 // Nothing in it is verified.
 func (c *Client) FetchVolume(ctx context.Context, name string) (*wire.Volume, error) {
-	request := &wire.GetVolumeRequest{Name: name}
+	return c.fetchVolume(ctx, name, false)
+}
+
+func (c *Client) fetchVolume(ctx context.Context, name string, includeDeleted bool) (*wire.Volume, error) {
+	request := &wire.GetVolumeRequest{Name: name, IncludeDeleted: includeDeleted}
 	if c.config.Identity != nil {
 		key := c.config.Identity.VerifyingKey()
 		request.DeviceKey = key[:]
@@ -60,10 +64,16 @@ func (c *Client) FetchVolume(ctx context.Context, name string) (*wire.Volume, er
 
 // OpenKeyring fetches and verifies the keyring of a volume.
 func (c *Client) OpenKeyring(ctx context.Context, name string) (*keyring.Keyring, error) {
+	return c.OpenStoredKeyring(ctx, name, false)
+}
+
+// OpenStoredKeyring is OpenKeyring, but with includeDeleted, which needs feature level 2, it also finds a volume that
+// is deleted and not yet purged.
+func (c *Client) OpenStoredKeyring(ctx context.Context, name string, includeDeleted bool) (*keyring.Keyring, error) {
 	// The head is read after the reply. If another client has advanced it meanwhile, an honest reply
 	// looks rolled back, and a later one does not.
 	for previousEpoch := uint32(0); ; {
-		volume, err := c.FetchVolume(ctx, name)
+		volume, err := c.fetchVolume(ctx, name, includeDeleted)
 		if err != nil {
 			return nil, err
 		}

@@ -44,6 +44,7 @@ func (t Target) listEntries(id format.FileID) namespace.Ancestry {
 // Restore copies source and all below it to target in volume, as blindfs.Volume.Restore describes. path names
 // target in errors.
 func Restore(ctx context.Context, volume *client.Volume, source *Node, target Target, path string) error {
+	ctx = namespace.AllowReservedName(ctx)
 	r := &restorer{tree: volume, foreignInodes: map[format.FileID]bool{}}
 	for {
 		r.copies = map[format.FileID]*linkedCopy{}

@@ -1,6 +1,6 @@
 package dav
 
-// A volume with snapshots shows them below snapshotsPath, unless it has an entry of that name. The root does not
+// A volume with snapshots shows them below snapshotsPath, which never leads to a stored entry. The root does not
 // list it, so that a copy of the volume does not copy every snapshot.
 
 import (
@@ -49,19 +49,16 @@ func (e *exchange) isInSnapshots(name string) (bool, error) {
 	if !(scope{snapshotsPath, true}).contains(name) {
 		return false, nil
 	}
-	if _, err := e.volume.Lstat(e.ctx, snapshotsPath); !errors.Is(err, fs.ErrNotExist) {
-		return false, err
-	}
 	infos, err := e.volume.ListSnapshots(e.ctx)
-	if errors.Is(err, errcode.UnsupportedVersion) {
-		return false, nil
+	if err == nil && len(infos) == 0 || errors.Is(err, errcode.UnsupportedVersion) {
+		return false, newStatusError(http.StatusNotFound, "the volume has no snapshots")
 	}
-	return len(infos) > 0, err
+	return err == nil, err
 }
 
 func (e *exchange) checkLive(name string) error {
-	if isVirtual, err := e.isInSnapshots(name); !isVirtual {
-		return err
+	if !(scope{snapshotsPath, true}).contains(name) {
+		return nil
 	}
 	return newStatusError(http.StatusForbidden, "%q is read-only", snapshotsPath)
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/client/namespace"
 )
 
 func TestSnapshotsDirectory(t *testing.T) {
@@ -38,6 +40,14 @@ func TestSnapshotsDirectory(t *testing.T) {
 	s.requireStatus(http.StatusNoContent, "COPY", "/.snapshots/monday/directory", "", "Destination", "/directory")
 	s.requireContent("/directory/file", "old")
 
-	require.NoError(t, s.volume.Mkdir(t.Context(), "/.snapshots", 0o755))
-	s.requireStatus(http.StatusCreated, "PUT", "/.snapshots/stored", "")
+	require.ErrorContains(t, s.volume.Mkdir(t.Context(), "/.snapshots", 0o755), "reserved")
+	s.requireStatus(http.StatusForbidden, "PUT", "/.snapshots/stored", "")
+
+	// Servers cannot keep a modified client from storing the name.
+	require.NoError(t, s.volume.Mkdir(t.Context(), "/forged", 0o755))
+	require.NoError(t, s.volume.Rename(namespace.AllowReservedName(t.Context()), "/forged", "/.snapshots"))
+	require.NoError(t, s.volume.Mkdir(t.Context(), "/.snapshots/tuesday", 0o755))
+	s.requireStatus(http.StatusNotFound, "PROPFIND", "/.snapshots/tuesday", "", "Depth", "0")
+	body, _ = s.requireStatus(http.StatusOK, "GET", past, "")
+	require.Equal(t, "old", body)
 }

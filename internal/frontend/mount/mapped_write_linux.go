@@ -75,7 +75,7 @@ func (f *fileSystem) writeMappedPages(ctx context.Context, file *node, opened *o
 			go f.synchronizeFile(file)
 		}
 	}()
-	ctx = lock.WithScope(ctx, dependOnEveryLock) // The caller is whoever caused the writeback, not who stored.
+	ctx = lock.WithScope(ctx, dependOnEveryLock)  // The caller is whoever caused the writeback, not who stored.
 	if err := opened.file.Sync(ctx); err != nil { // The baselines include buffered changes.
 		return err
 	}

@@ -1,6 +1,6 @@
 package mount
 
-// A volume with snapshots shows them in the directory .snapshots of its root, unless it has an entry of that name.
+// A volume with snapshots shows them in the directory .snapshots of its root. That name never leads to a stored entry.
 // The root does not list it, so that a copy of the volume does not copy every snapshot.
 //
 // A snapshot never changes, so its nodes need none of the coherence of fileSystem, and have a table of their own.
@@ -124,11 +124,10 @@ func (h *snapshotHandler) handleNode(interrupt <-chan struct{}, header *fuse.InH
 
 func (h *snapshotHandler) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	if !isSnapshotNode(header.NodeId) {
-		status := h.probeHandler.Lookup(interrupt, header, name, out)
-		if isMissing := status == fuse.ENOENT || status.Ok() && out.NodeId == 0; isMissing && header.NodeId == fuse.FUSE_ROOT_ID && name == client.SnapshotsDirectoryName {
+		if header.NodeId == fuse.FUSE_ROOT_ID && name == client.SnapshotsDirectoryName {
 			return h.lookUpSnapshotsDirectory(interrupt, header, out)
 		}
-		return status
+		return h.probeHandler.Lookup(interrupt, header, name, out)
 	}
 	return h.handleNode(interrupt, header, func(ctx context.Context, parent *snapshotNode) (err error) {
 		child := &snapshotNode{}

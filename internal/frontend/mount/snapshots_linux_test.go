@@ -44,8 +44,10 @@ require_failure cross-device ln $past/file link
 
 "$BLINDFS" snapshot delete monday --yes
 require_failure 'No such file' cat $past/file
-"$BLINDFS" mkdir /.snapshots
-[[ -z $(ls .snapshots) ]]
+require_failure reserved "$BLINDFS" mkdir /.snapshots
+require_failure reserved "$BLINDFS" mv /tree /.snapshots
+"$BLINDFS" snapshot restore @tuesday/tree /.snapshots # This stores the name, as a modified client can.
+[[ $(ls .snapshots) == tuesday ]]
 `
 
 func TestSnapshotsDirectory(t *testing.T) {

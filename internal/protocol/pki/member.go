@@ -52,3 +52,17 @@ func ReadAuthority(path string) ([]byte, error) {
 	}
 	return certificates[0].Raw, nil
 }
+
+// ReadHolder returns the peer that the certificate at path names. It verifies nothing.
+func ReadHolder(path string) (rpc.Peer, error) {
+	certificates, err := readPEM(path, certificateBlockType, x509.ParseCertificate)
+	if err != nil {
+		return rpc.Peer{}, err
+	}
+	return rpc.ParseChain(append(certificates, nil)) // The file lacks the authority, with which a chain ends.
+}
+
+// ReplaceCertificate atomically stores the chain of c at path.
+func (c *Credentials) ReplaceCertificate(path string) error {
+	return replacePEM(path, certificateBlockType, c.encodeChain())
+}

@@ -1120,9 +1120,11 @@ type ListVolumesRequest struct {
 	// The last name of the previous page; empty for the first.
 	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	// Lists the volumes that are deleted and not yet purged instead. It needs feature level 1.
-	Deleted       bool `protobuf:"varint,30,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deleted bool `protobuf:"varint,30,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// Lists both kinds. It needs feature level 2.
+	IncludeDeleted bool `protobuf:"varint,90,opt,name=include_deleted,json=includeDeleted,proto3" json:"include_deleted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListVolumesRequest) Reset() {
@@ -1165,6 +1167,13 @@ func (x *ListVolumesRequest) GetAfter() string {
 func (x *ListVolumesRequest) GetDeleted() bool {
 	if x != nil {
 		return x.Deleted
+	}
+	return false
+}
+
+func (x *ListVolumesRequest) GetIncludeDeleted() bool {
+	if x != nil {
+		return x.IncludeDeleted
 	}
 	return false
 }
@@ -1321,10 +1330,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x15ResizeMetadataRequest\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12#\n" +
-	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\"D\n" +
+	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\"m\n" +
 	"\x12ListVolumesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x18\n" +
-	"\adeleted\x18\x1e \x01(\bR\adeleted\"@\n" +
+	"\adeleted\x18\x1e \x01(\bR\adeleted\x12'\n" +
+	"\x0finclude_deleted\x18Z \x01(\bR\x0eincludeDeleted\"@\n" +
 	"\x13ListVolumesResponse\x12)\n" +
 	"\avolumes\x18\x01 \x03(\v2\x0f.blindfs.VolumeR\avolumesB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 

@@ -1011,7 +1011,9 @@ type RestoreRequest struct {
 	// Set by the server with publish, from feature level 1 on: servers refuse the volume's members until confirm.
 	SuspendMembers bool `protobuf:"varint,7,opt,name=suspend_members,json=suspendMembers,proto3" json:"suspend_members,omitempty"`
 	// Admits the members of a published volume. The ID needs no backup.
-	Confirm       bool `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	Confirm bool `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// Set by the server with publish and confirm: servers refuse ciphertext until a key epoch starts after confirm.
+	RetireKey     bool `protobuf:"varint,90,opt,name=retire_key,json=retireKey,proto3" json:"retire_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1102,6 +1104,13 @@ func (x *RestoreRequest) GetConfirm() bool {
 	return false
 }
 
+func (x *RestoreRequest) GetRetireKey() bool {
+	if x != nil {
+		return x.RetireKey
+	}
+	return false
+}
+
 var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
@@ -1171,7 +1180,7 @@ const file_backup_proto_rawDesc = "" +
 	"\vKeyringPage\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\rR\n" +
 	"firstEpoch\x12'\n" +
-	"\x06volume\x18\x02 \x01(\v2\x0f.blindfs.VolumeR\x06volume\"\x9d\x02\n" +
+	"\x06volume\x18\x02 \x01(\v2\x0f.blindfs.VolumeR\x06volume\"\xbc\x02\n" +
 	"\x0eRestoreRequest\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.blindfs.RestoreIDR\x02id\x12\x14\n" +
 	"\x05begin\x18\x02 \x01(\tR\x05begin\x12*\n" +
@@ -1180,7 +1189,9 @@ const file_backup_proto_rawDesc = "" +
 	"\aabandon\x18\x05 \x01(\bR\aabandon\x12\x16\n" +
 	"\x06caller\x18\x06 \x01(\tR\x06caller\x12'\n" +
 	"\x0fsuspend_members\x18\a \x01(\bR\x0esuspendMembers\x12\x18\n" +
-	"\aconfirm\x18\b \x01(\bR\aconfirmB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\aconfirm\x18\b \x01(\bR\aconfirm\x12\x1d\n" +
+	"\n" +
+	"retire_key\x18Z \x01(\bR\tretireKeyB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once

@@ -678,7 +678,9 @@ type Volume struct {
 	// In the reply to GetVolume: whether the caller has the role READER.
 	IsReadOnly bool `protobuf:"varint,15,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
 	// Set only in a listing of deleted volumes, in Unix seconds.
-	PurgeTime     int64 `protobuf:"varint,30,opt,name=purge_time,json=purgeTime,proto3" json:"purge_time,omitempty"`
+	PurgeTime int64 `protobuf:"varint,30,opt,name=purge_time,json=purgeTime,proto3" json:"purge_time,omitempty"`
+	// In the reply to GetVolume: a revoked device may hold the newest key, so servers accept no ciphertext under it.
+	IsKeyRetired  bool `protobuf:"varint,90,opt,name=is_key_retired,json=isKeyRetired,proto3" json:"is_key_retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -790,15 +792,24 @@ func (x *Volume) GetPurgeTime() int64 {
 	return 0
 }
 
+func (x *Volume) GetIsKeyRetired() bool {
+	if x != nil {
+		return x.IsKeyRetired
+	}
+	return false
+}
+
 // GetVolumeRequest reads a volume, with as many keyring records as fit in one reply.
 type GetVolumeRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	DeviceKey []byte                 `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
 	// The number of records to skip.
-	AfterEpoch    uint32 `protobuf:"varint,3,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AfterEpoch uint32 `protobuf:"varint,3,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
+	// Also finds a volume that is deleted and not yet purged. It needs feature level 2.
+	IncludeDeleted bool `protobuf:"varint,90,opt,name=include_deleted,json=includeDeleted,proto3" json:"include_deleted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetVolumeRequest) Reset() {
@@ -852,6 +863,13 @@ func (x *GetVolumeRequest) GetAfterEpoch() uint32 {
 	return 0
 }
 
+func (x *GetVolumeRequest) GetIncludeDeleted() bool {
+	if x != nil {
+		return x.IncludeDeleted
+	}
+	return false
+}
+
 // ClusterCommand is a Raft command of the cluster group. Exactly one field is set.
 type ClusterCommand struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -873,8 +891,10 @@ type ClusterCommand struct {
 	ServiceTimeNs int64 `protobuf:"varint,70,opt,name=service_time_ns,json=serviceTimeNs,proto3" json:"service_time_ns,omitempty"`
 	// Changes nothing but the service time.
 	RecordServiceTime bool `protobuf:"varint,71,opt,name=record_service_time,json=recordServiceTime,proto3" json:"record_service_time,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The certificate name of an administrator of the cluster that has connected. Needs feature level 2.
+	RecordAdministrator string `protobuf:"bytes,90,opt,name=record_administrator,json=recordAdministrator,proto3" json:"record_administrator,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ClusterCommand) Reset() {
@@ -991,6 +1011,13 @@ func (x *ClusterCommand) GetRecordServiceTime() bool {
 	return false
 }
 
+func (x *ClusterCommand) GetRecordAdministrator() string {
+	if x != nil {
+		return x.RecordAdministrator
+	}
+	return ""
+}
+
 // Downtimes is the part of the eviction delay that has passed for each storage server.
 type Downtimes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1092,7 +1119,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"highest_id\x18\x02 \x01(\x04R\thighestId\x12\x10\n" +
-	"\x03ids\x18\x03 \x03(\x04R\x03ids\"\xcd\x02\n" +
+	"\x03ids\x18\x03 \x03(\x04R\x03ids\"\xf3\x02\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1107,13 +1134,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\fis_read_only\x18\x0f \x01(\bR\n" +
 	"isReadOnly\x12\x1d\n" +
 	"\n" +
-	"purge_time\x18\x1e \x01(\x03R\tpurgeTime\"f\n" +
+	"purge_time\x18\x1e \x01(\x03R\tpurgeTime\x12$\n" +
+	"\x0eis_key_retired\x18Z \x01(\bR\fisKeyRetired\"\x8f\x01\n" +
 	"\x10GetVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\rR\n" +
-	"afterEpoch\"\xd9\x04\n" +
+	"afterEpoch\x12'\n" +
+	"\x0finclude_deleted\x18Z \x01(\bR\x0eincludeDeleted\"\x8c\x05\n" +
 	"\x0eClusterCommand\x12+\n" +
 	"\tset_quota\x18\x1e \x01(\v2\x0e.blindfs.QuotaR\bsetQuota\x12\x16\n" +
 	"\x06caller\x18\x1f \x01(\tR\x06caller\x12&\n" +
@@ -1127,7 +1156,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\bsnapshot\x18( \x01(\v2\x18.blindfs.SnapshotCommandR\bsnapshot\x12=\n" +
 	"\x0eshard_recovery\x18K \x01(\v2\x16.blindfs.ShardRecoveryR\rshardRecovery\x12&\n" +
 	"\x0fservice_time_ns\x18F \x01(\x03R\rserviceTimeNs\x12.\n" +
-	"\x13record_service_time\x18G \x01(\bR\x11recordServiceTimeB\x0f\n" +
+	"\x13record_service_time\x18G \x01(\bR\x11recordServiceTime\x121\n" +
+	"\x14record_administrator\x18Z \x01(\tR\x13recordAdministratorB\x0f\n" +
 	"\r_open_session\"%\n" +
 	"\tDowntimes\x12\x18\n" +
 	"\aseconds\x18\x01 \x03(\rR\asecondsB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"

@@ -275,8 +275,10 @@ type InvitationQuery struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	// Optional for ListInvitations.
-	MemberName    string `protobuf:"bytes,2,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
-	PageToken     []byte `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	MemberName string `protobuf:"bytes,2,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
+	PageToken  []byte `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// For CancelInvitations: selects the invitations that this device has redeemed. It needs feature level 2.
+	DeviceKey     []byte `protobuf:"bytes,90,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +330,13 @@ func (x *InvitationQuery) GetMemberName() string {
 func (x *InvitationQuery) GetPageToken() []byte {
 	if x != nil {
 		return x.PageToken
+	}
+	return nil
+}
+
+func (x *InvitationQuery) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
 	}
 	return nil
 }
@@ -801,6 +810,276 @@ func (x *RevokeAdministratorRequest) GetName() string {
 	return ""
 }
 
+// RecordAdministratorRequest tells the cluster group that a client has connected under a name. It needs feature level 2.
+type RecordAdministratorRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordAdministratorRequest) Reset() {
+	*x = RecordAdministratorRequest{}
+	mi := &file_members_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordAdministratorRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordAdministratorRequest) ProtoMessage() {}
+
+func (x *RecordAdministratorRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_members_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordAdministratorRequest.ProtoReflect.Descriptor instead.
+func (*RecordAdministratorRequest) Descriptor() ([]byte, []int) {
+	return file_members_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RecordAdministratorRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type RevokeAdministratorResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The servers that have not confirmed the revocation. One that is cut off may still serve the certificate.
+	UnconfirmedServers []string `protobuf:"bytes,1,rep,name=unconfirmed_servers,json=unconfirmedServers,proto3" json:"unconfirmed_servers,omitempty"`
+	// No client has connected under the name since the cluster reached feature level 2.
+	IsUnknown bool `protobuf:"varint,2,opt,name=is_unknown,json=isUnknown,proto3" json:"is_unknown,omitempty"`
+	// With is_unknown: the names under which clients have connected, without the revoked ones.
+	KnownNames    []string `protobuf:"bytes,3,rep,name=known_names,json=knownNames,proto3" json:"known_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeAdministratorResponse) Reset() {
+	*x = RevokeAdministratorResponse{}
+	mi := &file_members_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeAdministratorResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeAdministratorResponse) ProtoMessage() {}
+
+func (x *RevokeAdministratorResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_members_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeAdministratorResponse.ProtoReflect.Descriptor instead.
+func (*RevokeAdministratorResponse) Descriptor() ([]byte, []int) {
+	return file_members_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RevokeAdministratorResponse) GetUnconfirmedServers() []string {
+	if x != nil {
+		return x.UnconfirmedServers
+	}
+	return nil
+}
+
+func (x *RevokeAdministratorResponse) GetIsUnknown() bool {
+	if x != nil {
+		return x.IsUnknown
+	}
+	return false
+}
+
+func (x *RevokeAdministratorResponse) GetKnownNames() []string {
+	if x != nil {
+		return x.KnownNames
+	}
+	return nil
+}
+
+// FindDevicesRequest finds the volumes, deleted ones included, in which one of some devices has a role or
+// awaits its approval. The caller must administer a volume or the cluster. It needs feature level 2.
+type FindDevicesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DeviceKeys    [][]byte               `protobuf:"bytes,1,rep,name=device_keys,json=deviceKeys,proto3" json:"device_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindDevicesRequest) Reset() {
+	*x = FindDevicesRequest{}
+	mi := &file_members_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindDevicesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindDevicesRequest) ProtoMessage() {}
+
+func (x *FindDevicesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_members_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindDevicesRequest.ProtoReflect.Descriptor instead.
+func (*FindDevicesRequest) Descriptor() ([]byte, []int) {
+	return file_members_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *FindDevicesRequest) GetDeviceKeys() [][]byte {
+	if x != nil {
+		return x.DeviceKeys
+	}
+	return nil
+}
+
+type FindDevicesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first of those volumes that the caller may list.
+	VolumeNames []string `protobuf:"bytes,1,rep,name=volume_names,json=volumeNames,proto3" json:"volume_names,omitempty"`
+	// The number of all those volumes.
+	VolumeCount   uint32 `protobuf:"varint,2,opt,name=volume_count,json=volumeCount,proto3" json:"volume_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindDevicesResponse) Reset() {
+	*x = FindDevicesResponse{}
+	mi := &file_members_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindDevicesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindDevicesResponse) ProtoMessage() {}
+
+func (x *FindDevicesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_members_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindDevicesResponse.ProtoReflect.Descriptor instead.
+func (*FindDevicesResponse) Descriptor() ([]byte, []int) {
+	return file_members_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FindDevicesResponse) GetVolumeNames() []string {
+	if x != nil {
+		return x.VolumeNames
+	}
+	return nil
+}
+
+func (x *FindDevicesResponse) GetVolumeCount() uint32 {
+	if x != nil {
+		return x.VolumeCount
+	}
+	return 0
+}
+
+// SessionRecordQuery asks a shard, linearizably, which of the sessions have a lock, pin or hold in the volume.
+// The response is the query with only those sessions.
+type SessionRecordQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Volume        uint64                 `protobuf:"fixed64,2,opt,name=volume,proto3" json:"volume,omitempty"`
+	Sessions      []uint64               `protobuf:"varint,3,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionRecordQuery) Reset() {
+	*x = SessionRecordQuery{}
+	mi := &file_members_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionRecordQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionRecordQuery) ProtoMessage() {}
+
+func (x *SessionRecordQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_members_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionRecordQuery.ProtoReflect.Descriptor instead.
+func (*SessionRecordQuery) Descriptor() ([]byte, []int) {
+	return file_members_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SessionRecordQuery) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *SessionRecordQuery) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *SessionRecordQuery) GetSessions() []uint64 {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
 // AccessChange is an entry of the access log: a change that can invalidate a cached decision.
 type AccessChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -820,7 +1099,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_members_proto_msgTypes[13]
+	mi := &file_members_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +1111,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_members_proto_msgTypes[13]
+	mi := &file_members_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +1124,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_members_proto_rawDescGZIP(), []int{13}
+	return file_members_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AccessChange) GetVersion() uint64 {
@@ -905,7 +1184,7 @@ type ReadAccessRequest struct {
 
 func (x *ReadAccessRequest) Reset() {
 	*x = ReadAccessRequest{}
-	mi := &file_members_proto_msgTypes[14]
+	mi := &file_members_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1196,7 @@ func (x *ReadAccessRequest) String() string {
 func (*ReadAccessRequest) ProtoMessage() {}
 
 func (x *ReadAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_members_proto_msgTypes[14]
+	mi := &file_members_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1209,7 @@ func (x *ReadAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccessRequest.ProtoReflect.Descriptor instead.
 func (*ReadAccessRequest) Descriptor() ([]byte, []int) {
-	return file_members_proto_rawDescGZIP(), []int{14}
+	return file_members_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadAccessRequest) GetAfterVersion() uint64 {
@@ -970,19 +1249,21 @@ type ReadAccessResponse struct {
 	Enrolled      bool `protobuf:"varint,3,opt,name=enrolled,proto3" json:"enrolled,omitempty"`
 	Role          Role `protobuf:"varint,4,opt,name=role,proto3,enum=blindfs.Role" json:"role,omitempty"`
 	VolumeDeleted bool `protobuf:"varint,5,opt,name=volume_deleted,json=volumeDeleted,proto3" json:"volume_deleted,omitempty"`
-	// 0 for a volume without a record, in which only administrators of the cluster can write.
+	// The lowest epoch of new ciphertext. It is 0 for a volume without a record, in which only administrators of the cluster can write.
 	KeyEpoch uint32 `protobuf:"varint,6,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
 	// Empty if the session has ended, and absent if it was never opened.
 	SessionOwner *string `protobuf:"bytes,7,opt,name=session_owner,json=sessionOwner,proto3,oneof" json:"session_owner,omitempty"`
 	// The owners of the live sessions whose IDs are near the request's. Their clients probably follow.
 	NearbySessionOwners map[uint64]string `protobuf:"bytes,8,rep,name=nearby_session_owners,json=nearbySessionOwners,proto3" json:"nearby_session_owners,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Replaces role while the volume is deleted and not yet purged.
+	RoleInDeletedVolume Role `protobuf:"varint,90,opt,name=role_in_deleted_volume,json=roleInDeletedVolume,proto3,enum=blindfs.Role" json:"role_in_deleted_volume,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReadAccessResponse) Reset() {
 	*x = ReadAccessResponse{}
-	mi := &file_members_proto_msgTypes[15]
+	mi := &file_members_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1275,7 @@ func (x *ReadAccessResponse) String() string {
 func (*ReadAccessResponse) ProtoMessage() {}
 
 func (x *ReadAccessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_members_proto_msgTypes[15]
+	mi := &file_members_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1288,7 @@ func (x *ReadAccessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccessResponse.ProtoReflect.Descriptor instead.
 func (*ReadAccessResponse) Descriptor() ([]byte, []int) {
-	return file_members_proto_rawDescGZIP(), []int{15}
+	return file_members_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadAccessResponse) GetChanges() []*AccessChange {
@@ -1066,6 +1347,13 @@ func (x *ReadAccessResponse) GetNearbySessionOwners() map[uint64]string {
 	return nil
 }
 
+func (x *ReadAccessResponse) GetRoleInDeletedVolume() Role {
+	if x != nil {
+		return x.RoleInDeletedVolume
+	}
+	return Role_NONE
+}
+
 // MemberCommand is a Raft command of the cluster group. Exactly one field is set.
 type MemberCommand struct {
 	state               protoimpl.MessageState      `protogen:"open.v1"`
@@ -1083,7 +1371,7 @@ type MemberCommand struct {
 
 func (x *MemberCommand) Reset() {
 	*x = MemberCommand{}
-	mi := &file_members_proto_msgTypes[16]
+	mi := &file_members_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1383,7 @@ func (x *MemberCommand) String() string {
 func (*MemberCommand) ProtoMessage() {}
 
 func (x *MemberCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_members_proto_msgTypes[16]
+	mi := &file_members_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1396,7 @@ func (x *MemberCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberCommand.ProtoReflect.Descriptor instead.
 func (*MemberCommand) Descriptor() ([]byte, []int) {
-	return file_members_proto_rawDescGZIP(), []int{16}
+	return file_members_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MemberCommand) GetCreateInvitation() *Invitation {
@@ -1178,7 +1466,7 @@ type FollowAccessCommand struct {
 
 func (x *FollowAccessCommand) Reset() {
 	*x = FollowAccessCommand{}
-	mi := &file_members_proto_msgTypes[17]
+	mi := &file_members_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1478,7 @@ func (x *FollowAccessCommand) String() string {
 func (*FollowAccessCommand) ProtoMessage() {}
 
 func (x *FollowAccessCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_members_proto_msgTypes[17]
+	mi := &file_members_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1491,7 @@ func (x *FollowAccessCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowAccessCommand.ProtoReflect.Descriptor instead.
 func (*FollowAccessCommand) Descriptor() ([]byte, []int) {
-	return file_members_proto_rawDescGZIP(), []int{17}
+	return file_members_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FollowAccessCommand) GetChanges() []*AccessChange {
@@ -1228,7 +1516,7 @@ type PurgeVolumeCommand struct {
 
 func (x *PurgeVolumeCommand) Reset() {
 	*x = PurgeVolumeCommand{}
-	mi := &file_members_proto_msgTypes[18]
+	mi := &file_members_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1528,7 @@ func (x *PurgeVolumeCommand) String() string {
 func (*PurgeVolumeCommand) ProtoMessage() {}
 
 func (x *PurgeVolumeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_members_proto_msgTypes[18]
+	mi := &file_members_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1541,7 @@ func (x *PurgeVolumeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeVolumeCommand.ProtoReflect.Descriptor instead.
 func (*PurgeVolumeCommand) Descriptor() ([]byte, []int) {
-	return file_members_proto_rawDescGZIP(), []int{18}
+	return file_members_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PurgeVolumeCommand) GetVersion() uint64 {
@@ -1292,7 +1580,7 @@ type ListInodesRequest struct {
 
 func (x *ListInodesRequest) Reset() {
 	*x = ListInodesRequest{}
-	mi := &file_members_proto_msgTypes[19]
+	mi := &file_members_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1592,7 @@ func (x *ListInodesRequest) String() string {
 func (*ListInodesRequest) ProtoMessage() {}
 
 func (x *ListInodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_members_proto_msgTypes[19]
+	mi := &file_members_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1605,7 @@ func (x *ListInodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInodesRequest.ProtoReflect.Descriptor instead.
 func (*ListInodesRequest) Descriptor() ([]byte, []int) {
-	return file_members_proto_rawDescGZIP(), []int{19}
+	return file_members_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListInodesRequest) GetVolume() uint64 {
@@ -1351,7 +1639,7 @@ type ListInodesResponse struct {
 
 func (x *ListInodesResponse) Reset() {
 	*x = ListInodesResponse{}
-	mi := &file_members_proto_msgTypes[20]
+	mi := &file_members_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1651,7 @@ func (x *ListInodesResponse) String() string {
 func (*ListInodesResponse) ProtoMessage() {}
 
 func (x *ListInodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_members_proto_msgTypes[20]
+	mi := &file_members_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1664,7 @@ func (x *ListInodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInodesResponse.ProtoReflect.Descriptor instead.
 func (*ListInodesResponse) Descriptor() ([]byte, []int) {
-	return file_members_proto_rawDescGZIP(), []int{20}
+	return file_members_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListInodesResponse) GetFiles() [][]byte {
@@ -1396,7 +1684,7 @@ type StageGrantsRequest_Grant struct {
 
 func (x *StageGrantsRequest_Grant) Reset() {
 	*x = StageGrantsRequest_Grant{}
-	mi := &file_members_proto_msgTypes[21]
+	mi := &file_members_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1696,7 @@ func (x *StageGrantsRequest_Grant) String() string {
 func (*StageGrantsRequest_Grant) ProtoMessage() {}
 
 func (x *StageGrantsRequest_Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_members_proto_msgTypes[21]
+	mi := &file_members_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,13 +1748,15 @@ const file_members_proto_rawDesc = "" +
 	"\x06device\x18\x03 \x01(\v2\x0f.blindfs.DeviceR\x06device\x12%\n" +
 	"\x0einvitation_key\x18\x04 \x01(\fR\rinvitationKey\"6\n" +
 	"\x10CertificateChain\x12\"\n" +
-	"\fcertificates\x18\x01 \x03(\fR\fcertificates\"i\n" +
+	"\fcertificates\x18\x01 \x03(\fR\fcertificates\"\x88\x01\n" +
 	"\x0fInvitationQuery\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +
 	"memberName\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\fR\tpageToken\"x\n" +
+	"page_token\x18\x03 \x01(\fR\tpageToken\x12\x1d\n" +
+	"\n" +
+	"device_key\x18Z \x01(\fR\tdeviceKey\"x\n" +
 	"\x17ListInvitationsResponse\x125\n" +
 	"\vinvitations\x18\x01 \x03(\v2\x13.blindfs.InvitationR\vinvitations\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"V\n" +
@@ -1500,7 +1790,25 @@ const file_members_proto_rawDesc = "" +
 	"\x13DeleteVolumeRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\"0\n" +
 	"\x1aRevokeAdministratorRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xb3\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"0\n" +
+	"\x1aRecordAdministratorRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x8e\x01\n" +
+	"\x1bRevokeAdministratorResponse\x12/\n" +
+	"\x13unconfirmed_servers\x18\x01 \x03(\tR\x12unconfirmedServers\x12\x1d\n" +
+	"\n" +
+	"is_unknown\x18\x02 \x01(\bR\tisUnknown\x12\x1f\n" +
+	"\vknown_names\x18\x03 \x03(\tR\n" +
+	"knownNames\"5\n" +
+	"\x12FindDevicesRequest\x12\x1f\n" +
+	"\vdevice_keys\x18\x01 \x03(\fR\n" +
+	"deviceKeys\"[\n" +
+	"\x13FindDevicesResponse\x12!\n" +
+	"\fvolume_names\x18\x01 \x03(\tR\vvolumeNames\x12!\n" +
+	"\fvolume_count\x18\x02 \x01(\rR\vvolumeCount\"^\n" +
+	"\x12SessionRecordQuery\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06volume\x18\x02 \x01(\x06R\x06volume\x12\x1a\n" +
+	"\bsessions\x18\x03 \x03(\x04R\bsessions\"\xb3\x01\n" +
 	"\fAccessChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\x06R\x06volume\x12\x1b\n" +
@@ -1514,7 +1822,7 @@ const file_members_proto_rawDesc = "" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x16\n" +
 	"\x06volume\x18\x03 \x01(\x06R\x06volume\x12\x18\n" +
-	"\asession\x18\x04 \x01(\x04R\asession\"\xd0\x03\n" +
+	"\asession\x18\x04 \x01(\x04R\asession\"\x94\x04\n" +
 	"\x12ReadAccessResponse\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.blindfs.AccessChangeR\achanges\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1523,7 +1831,8 @@ const file_members_proto_rawDesc = "" +
 	"\x0evolume_deleted\x18\x05 \x01(\bR\rvolumeDeleted\x12\x1b\n" +
 	"\tkey_epoch\x18\x06 \x01(\rR\bkeyEpoch\x12(\n" +
 	"\rsession_owner\x18\a \x01(\tH\x00R\fsessionOwner\x88\x01\x01\x12h\n" +
-	"\x15nearby_session_owners\x18\b \x03(\v24.blindfs.ReadAccessResponse.NearbySessionOwnersEntryR\x13nearbySessionOwners\x1aF\n" +
+	"\x15nearby_session_owners\x18\b \x03(\v24.blindfs.ReadAccessResponse.NearbySessionOwnersEntryR\x13nearbySessionOwners\x12B\n" +
+	"\x16role_in_deleted_volume\x18Z \x01(\x0e2\r.blindfs.RoleR\x13roleInDeletedVolume\x1aF\n" +
 	"\x18NearbySessionOwnersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x10\n" +
@@ -1564,58 +1873,64 @@ func file_members_proto_rawDescGZIP() []byte {
 	return file_members_proto_rawDescData
 }
 
-var file_members_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_members_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_members_proto_goTypes = []any{
-	(*Invitation)(nil),                 // 0: blindfs.Invitation
-	(*Device)(nil),                     // 1: blindfs.Device
-	(*RedeemInvitationRequest)(nil),    // 2: blindfs.RedeemInvitationRequest
-	(*CertificateChain)(nil),           // 3: blindfs.CertificateChain
-	(*InvitationQuery)(nil),            // 4: blindfs.InvitationQuery
-	(*ListInvitationsResponse)(nil),    // 5: blindfs.ListInvitationsResponse
-	(*AddMembersRequest)(nil),          // 6: blindfs.AddMembersRequest
-	(*ListMembersRequest)(nil),         // 7: blindfs.ListMembersRequest
-	(*ListMembersResponse)(nil),        // 8: blindfs.ListMembersResponse
-	(*StageGrantsRequest)(nil),         // 9: blindfs.StageGrantsRequest
-	(*StartEpochRequest)(nil),          // 10: blindfs.StartEpochRequest
-	(*DeleteVolumeRequest)(nil),        // 11: blindfs.DeleteVolumeRequest
-	(*RevokeAdministratorRequest)(nil), // 12: blindfs.RevokeAdministratorRequest
-	(*AccessChange)(nil),               // 13: blindfs.AccessChange
-	(*ReadAccessRequest)(nil),          // 14: blindfs.ReadAccessRequest
-	(*ReadAccessResponse)(nil),         // 15: blindfs.ReadAccessResponse
-	(*MemberCommand)(nil),              // 16: blindfs.MemberCommand
-	(*FollowAccessCommand)(nil),        // 17: blindfs.FollowAccessCommand
-	(*PurgeVolumeCommand)(nil),         // 18: blindfs.PurgeVolumeCommand
-	(*ListInodesRequest)(nil),          // 19: blindfs.ListInodesRequest
-	(*ListInodesResponse)(nil),         // 20: blindfs.ListInodesResponse
-	(*StageGrantsRequest_Grant)(nil),   // 21: blindfs.StageGrantsRequest.Grant
-	nil,                                // 22: blindfs.ReadAccessResponse.NearbySessionOwnersEntry
-	(*Member)(nil),                     // 23: blindfs.Member
-	(Role)(0),                          // 24: blindfs.Role
+	(*Invitation)(nil),                  // 0: blindfs.Invitation
+	(*Device)(nil),                      // 1: blindfs.Device
+	(*RedeemInvitationRequest)(nil),     // 2: blindfs.RedeemInvitationRequest
+	(*CertificateChain)(nil),            // 3: blindfs.CertificateChain
+	(*InvitationQuery)(nil),             // 4: blindfs.InvitationQuery
+	(*ListInvitationsResponse)(nil),     // 5: blindfs.ListInvitationsResponse
+	(*AddMembersRequest)(nil),           // 6: blindfs.AddMembersRequest
+	(*ListMembersRequest)(nil),          // 7: blindfs.ListMembersRequest
+	(*ListMembersResponse)(nil),         // 8: blindfs.ListMembersResponse
+	(*StageGrantsRequest)(nil),          // 9: blindfs.StageGrantsRequest
+	(*StartEpochRequest)(nil),           // 10: blindfs.StartEpochRequest
+	(*DeleteVolumeRequest)(nil),         // 11: blindfs.DeleteVolumeRequest
+	(*RevokeAdministratorRequest)(nil),  // 12: blindfs.RevokeAdministratorRequest
+	(*RecordAdministratorRequest)(nil),  // 13: blindfs.RecordAdministratorRequest
+	(*RevokeAdministratorResponse)(nil), // 14: blindfs.RevokeAdministratorResponse
+	(*FindDevicesRequest)(nil),          // 15: blindfs.FindDevicesRequest
+	(*FindDevicesResponse)(nil),         // 16: blindfs.FindDevicesResponse
+	(*SessionRecordQuery)(nil),          // 17: blindfs.SessionRecordQuery
+	(*AccessChange)(nil),                // 18: blindfs.AccessChange
+	(*ReadAccessRequest)(nil),           // 19: blindfs.ReadAccessRequest
+	(*ReadAccessResponse)(nil),          // 20: blindfs.ReadAccessResponse
+	(*MemberCommand)(nil),               // 21: blindfs.MemberCommand
+	(*FollowAccessCommand)(nil),         // 22: blindfs.FollowAccessCommand
+	(*PurgeVolumeCommand)(nil),          // 23: blindfs.PurgeVolumeCommand
+	(*ListInodesRequest)(nil),           // 24: blindfs.ListInodesRequest
+	(*ListInodesResponse)(nil),          // 25: blindfs.ListInodesResponse
+	(*StageGrantsRequest_Grant)(nil),    // 26: blindfs.StageGrantsRequest.Grant
+	nil,                                 // 27: blindfs.ReadAccessResponse.NearbySessionOwnersEntry
+	(*Member)(nil),                      // 28: blindfs.Member
+	(Role)(0),                           // 29: blindfs.Role
 }
 var file_members_proto_depIdxs = []int32{
 	1,  // 0: blindfs.Invitation.device:type_name -> blindfs.Device
 	1,  // 1: blindfs.RedeemInvitationRequest.device:type_name -> blindfs.Device
 	0,  // 2: blindfs.ListInvitationsResponse.invitations:type_name -> blindfs.Invitation
-	23, // 3: blindfs.AddMembersRequest.members:type_name -> blindfs.Member
-	23, // 4: blindfs.ListMembersResponse.members:type_name -> blindfs.Member
-	21, // 5: blindfs.StageGrantsRequest.grants:type_name -> blindfs.StageGrantsRequest.Grant
-	13, // 6: blindfs.ReadAccessResponse.changes:type_name -> blindfs.AccessChange
-	24, // 7: blindfs.ReadAccessResponse.role:type_name -> blindfs.Role
-	22, // 8: blindfs.ReadAccessResponse.nearby_session_owners:type_name -> blindfs.ReadAccessResponse.NearbySessionOwnersEntry
-	0,  // 9: blindfs.MemberCommand.create_invitation:type_name -> blindfs.Invitation
-	2,  // 10: blindfs.MemberCommand.redeem_invitation:type_name -> blindfs.RedeemInvitationRequest
-	4,  // 11: blindfs.MemberCommand.cancel_invitations:type_name -> blindfs.InvitationQuery
-	6,  // 12: blindfs.MemberCommand.add_members:type_name -> blindfs.AddMembersRequest
-	9,  // 13: blindfs.MemberCommand.stage_grants:type_name -> blindfs.StageGrantsRequest
-	10, // 14: blindfs.MemberCommand.start_epoch:type_name -> blindfs.StartEpochRequest
-	11, // 15: blindfs.MemberCommand.delete_volume:type_name -> blindfs.DeleteVolumeRequest
-	12, // 16: blindfs.MemberCommand.revoke_administrator:type_name -> blindfs.RevokeAdministratorRequest
-	13, // 17: blindfs.FollowAccessCommand.changes:type_name -> blindfs.AccessChange
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	28, // 3: blindfs.AddMembersRequest.members:type_name -> blindfs.Member
+	28, // 4: blindfs.ListMembersResponse.members:type_name -> blindfs.Member
+	26, // 5: blindfs.StageGrantsRequest.grants:type_name -> blindfs.StageGrantsRequest.Grant
+	18, // 6: blindfs.ReadAccessResponse.changes:type_name -> blindfs.AccessChange
+	29, // 7: blindfs.ReadAccessResponse.role:type_name -> blindfs.Role
+	27, // 8: blindfs.ReadAccessResponse.nearby_session_owners:type_name -> blindfs.ReadAccessResponse.NearbySessionOwnersEntry
+	29, // 9: blindfs.ReadAccessResponse.role_in_deleted_volume:type_name -> blindfs.Role
+	0,  // 10: blindfs.MemberCommand.create_invitation:type_name -> blindfs.Invitation
+	2,  // 11: blindfs.MemberCommand.redeem_invitation:type_name -> blindfs.RedeemInvitationRequest
+	4,  // 12: blindfs.MemberCommand.cancel_invitations:type_name -> blindfs.InvitationQuery
+	6,  // 13: blindfs.MemberCommand.add_members:type_name -> blindfs.AddMembersRequest
+	9,  // 14: blindfs.MemberCommand.stage_grants:type_name -> blindfs.StageGrantsRequest
+	10, // 15: blindfs.MemberCommand.start_epoch:type_name -> blindfs.StartEpochRequest
+	11, // 16: blindfs.MemberCommand.delete_volume:type_name -> blindfs.DeleteVolumeRequest
+	12, // 17: blindfs.MemberCommand.revoke_administrator:type_name -> blindfs.RevokeAdministratorRequest
+	18, // 18: blindfs.FollowAccessCommand.changes:type_name -> blindfs.AccessChange
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_members_proto_init() }
@@ -1624,14 +1939,14 @@ func file_members_proto_init() {
 		return
 	}
 	file_keyring_proto_init()
-	file_members_proto_msgTypes[15].OneofWrappers = []any{}
+	file_members_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_members_proto_rawDesc), len(file_members_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,7 +13,8 @@ var (
 	StageGrants         = rpc.NewMethod[StageGrantsRequest, Empty](156, "StageGrants", rpc.RoleMeta, rpc.RoleClient)
 	StartEpoch          = rpc.NewMethod[StartEpochRequest, Empty](157, "StartEpoch", rpc.RoleMeta, rpc.RoleClient).AsMutation()
 	DeleteVolume        = rpc.NewMethod[DeleteVolumeRequest, Empty](158, "DeleteVolume", rpc.RoleMeta, rpc.RoleClient).AsMutation()
-	RevokeAdministrator = rpc.NewMethod[RevokeAdministratorRequest, Empty](159, "RevokeAdministrator", rpc.RoleMeta, rpc.RoleClient).AsMutation()
+	RevokeAdministrator = rpc.NewMethod[RevokeAdministratorRequest, RevokeAdministratorResponse](159, "RevokeAdministrator", rpc.RoleMeta, rpc.RoleClient).AsMutation()
+	FindDevices         = rpc.NewMethod[FindDevicesRequest, FindDevicesResponse](165, "FindDevices", rpc.RoleMeta, rpc.RoleClient)
 	GetCapacity         = rpc.NewMethod[Empty, StorageUsage](164, "GetCapacity", rpc.RoleMeta, rpc.RoleClient)
 	ListInodes          = rpc.NewMethod[ListInodesRequest, ListInodesResponse](160, "ListInodes", rpc.RoleMeta, rpc.RoleClient)
 )
@@ -22,6 +23,8 @@ var (
 var (
 	ReadAccess           = rpc.NewMethod[ReadAccessRequest, ReadAccessResponse](161, "ReadAccess", rpc.RoleMeta, rpc.RoleStorage)
 	RefreshMetaAccess    = rpc.NewMethod[Empty, Empty](162, "RefreshMetaAccess", rpc.RoleMeta, rpc.RoleMeta)
+	RecordAdministrator  = rpc.NewMethod[RecordAdministratorRequest, Empty](166, "RecordAdministrator", rpc.RoleMeta, rpc.RoleMeta)
+	FindSessionRecords   = rpc.NewMethod[SessionRecordQuery, SessionRecordQuery](167, "FindSessionRecords", rpc.RoleMeta, rpc.RoleMeta)
 	RefreshStorageAccess = rpc.NewMethod[Empty, Empty](163, "RefreshStorageAccess", rpc.RoleStorage, rpc.RoleMeta)
 )
 

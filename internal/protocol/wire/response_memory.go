@@ -130,3 +130,9 @@ func (*RenewReadLeasesRequest) EstimateResponseMemory() int64 { return 0 }
 
 // EstimateResponseMemory implements rpc.ResponseEstimator.
 func (*ListChangedKeysRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*RevokeAdministratorRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*FindDevicesRequest) EstimateResponseMemory() int64 { return pageMemory }

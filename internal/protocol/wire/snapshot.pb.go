@@ -188,8 +188,13 @@ type LegalHold struct {
 	PlacedBy string `protobuf:"bytes,4,opt,name=placed_by,json=placedBy,proto3" json:"placed_by,omitempty"`
 	// The first of the two administrators who release the hold, if there is one yet.
 	ReleaseApprovedBy string `protobuf:"bytes,5,opt,name=release_approved_by,json=releaseApprovedBy,proto3" json:"release_approved_by,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From feature level 2 on: the name in that administrator's certificate, and all names that stand for the same person.
+	ApproverPrincipal string `protobuf:"bytes,90,opt,name=approver_principal,json=approverPrincipal,proto3" json:"approver_principal,omitempty"`
+	// Each ends with a line feed, which no name contains.
+	ApproverNames    string `protobuf:"bytes,91,opt,name=approver_names,json=approverNames,proto3" json:"approver_names,omitempty"`
+	IsApproverMember bool   `protobuf:"varint,92,opt,name=is_approver_member,json=isApproverMember,proto3" json:"is_approver_member,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LegalHold) Reset() {
@@ -255,6 +260,27 @@ func (x *LegalHold) GetReleaseApprovedBy() string {
 		return x.ReleaseApprovedBy
 	}
 	return ""
+}
+
+func (x *LegalHold) GetApproverPrincipal() string {
+	if x != nil {
+		return x.ApproverPrincipal
+	}
+	return ""
+}
+
+func (x *LegalHold) GetApproverNames() string {
+	if x != nil {
+		return x.ApproverNames
+	}
+	return ""
+}
+
+func (x *LegalHold) GetIsApproverMember() bool {
+	if x != nil {
+		return x.IsApproverMember
+	}
+	return false
 }
 
 // SnapshotSchedule creates a snapshot in each interval, and deletes all but the newest of those without a hold.
@@ -518,7 +544,10 @@ type ReleaseHoldRequest struct {
 	Snapshot *SnapshotReference     `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	HoldId   uint64                 `protobuf:"varint,2,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	// Set by the server: the caller is not an administrator of the cluster.
-	IsMember      bool `protobuf:"varint,3,opt,name=is_member,json=isMember,proto3" json:"is_member,omitempty"`
+	IsMember bool `protobuf:"varint,3,opt,name=is_member,json=isMember,proto3" json:"is_member,omitempty"`
+	// The identity of an administrator of the cluster. It can only add to the caller's names, so it needs no proof.
+	// It needs feature level 2.
+	DeviceKey     []byte `protobuf:"bytes,90,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +601,13 @@ func (x *ReleaseHoldRequest) GetIsMember() bool {
 		return x.IsMember
 	}
 	return false
+}
+
+func (x *ReleaseHoldRequest) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
 }
 
 type ListSnapshotsRequest struct {
@@ -1333,13 +1369,16 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x05token\x18\x04 \x01(\x06R\x05token\x12)\n" +
 	"\x10interval_seconds\x18\x05 \x01(\rR\x0fintervalSeconds\x12&\n" +
 	"\x04hold\x18\x06 \x01(\v2\x12.blindfs.LegalHoldR\x04hold\x12&\n" +
-	"\x0fservice_time_ns\x18F \x01(\x03R\rserviceTimeNs\"\x99\x01\n" +
+	"\x0fservice_time_ns\x18F \x01(\x03R\rserviceTimeNs\"\x9d\x02\n" +
 	"\tLegalHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
 	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs\x12\x1b\n" +
 	"\tplaced_by\x18\x04 \x01(\tR\bplacedBy\x12.\n" +
-	"\x13release_approved_by\x18\x05 \x01(\tR\x11releaseApprovedBy\"\x8f\x01\n" +
+	"\x13release_approved_by\x18\x05 \x01(\tR\x11releaseApprovedBy\x12-\n" +
+	"\x12approver_principal\x18Z \x01(\tR\x11approverPrincipal\x12%\n" +
+	"\x0eapprover_names\x18[ \x01(\tR\rapproverNames\x12,\n" +
+	"\x12is_approver_member\x18\\ \x01(\bR\x10isApproverMember\"\x8f\x01\n" +
 	"\x10SnapshotSchedule\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12)\n" +
 	"\x10interval_seconds\x18\x02 \x01(\rR\x0fintervalSeconds\x12\x1d\n" +
@@ -1357,11 +1396,13 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\"b\n" +
 	"\x10PlaceHoldRequest\x126\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x1a.blindfs.SnapshotReferenceR\bsnapshot\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x82\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa1\x01\n" +
 	"\x12ReleaseHoldRequest\x126\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x1a.blindfs.SnapshotReferenceR\bsnapshot\x12\x17\n" +
 	"\ahold_id\x18\x02 \x01(\x04R\x06holdId\x12\x1b\n" +
-	"\tis_member\x18\x03 \x01(\bR\bisMember\"B\n" +
+	"\tis_member\x18\x03 \x01(\bR\bisMember\x12\x1d\n" +
+	"\n" +
+	"device_key\x18Z \x01(\fR\tdeviceKey\"B\n" +
 	"\x14ListSnapshotsRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\xae\x01\n" +

@@ -17,8 +17,8 @@ import (
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
-// A purge takes many commands, and deletes the inodes before the entries that name them. A cluster
-// administrator passes the gate throughout.
+// A purge takes many commands, and deletes the inodes before the entries that name them. A read that
+// has passed the gate can meet any of them.
 func TestTrapReadDuringPurgeStopsNoServer(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		administrator := cluster.Dial("first", nil)
@@ -35,7 +35,7 @@ func TestTrapReadDuringPurgeStopsNoServer(t *testing.T) {
 		deletion.Go(func() { assert.NoError(t, administrator.DeleteVolume(t.Context(), volumeName)) })
 		for deadline := time.Now().Add(2 * time.Second); time.Now().Before(deadline); {
 			if _, err := volume.Resolve(t.Context(), []string{"directory", "0"}); err != nil {
-				require.Contains(t, []errcode.Code{errcode.NotFound, errcode.FileDeleted}, errcode.GetCode(err), "%v", err)
+				require.Contains(t, []errcode.Code{errcode.NotFound, errcode.FileDeleted, errcode.PermissionDenied}, errcode.GetCode(err), "%v", err)
 			}
 		}
 		for _, node := range cluster.GetNodes() {

@@ -155,6 +155,10 @@ func runWorkload(t *testing.T, cluster *simcluster.Cluster) {
 	require.NoError(t, administrator.CreateVolume(ctx, "scratch"))
 	cluster.AddMember(administrator, "scratch", "member", wire.Role_WRITER)
 	require.NoError(t, administrator.RotateKey(ctx, "scratch"))
+	cluster.AddMember(administrator, "scratch", "leaver", wire.Role_READER)
+	require.NoError(t, administrator.Revoke(ctx, "scratch", "leaver", ""))
+	_, err := metaclient.Call(ctx, administrator.Meta(), format.ClusterGroup, wire.FindDevices, &wire.FindDevicesRequest{DeviceKeys: [][]byte{make([]byte, 32)}})
+	require.NoError(t, err)
 	volume, err := administrator.OpenVolume(ctx, "scratch")
 	require.NoError(t, err)
 	mustSucceed := func(_ any, err error) { require.NoError(t, err) }

@@ -181,6 +181,8 @@ func (g *Gate) checkRequirement(caller rpc.Peer, r Requirement, answer *wire.Rea
 		return true, newRevokedError(caller.Name)
 	case r.Scope == ScopeRescue:
 		return true, nil
+	case r.FollowsVolumeCheck && !caller.IsMember:
+		r.Volume, r.AllowsDeletedVolume = 0, true
 	}
 	if answer == nil {
 		var cached wire.ReadAccessResponse
@@ -212,19 +214,22 @@ func (g *Gate) loadCached(caller rpc.Peer, r Requirement, facts *wire.ReadAccess
 	if g.leaseEnd.Load() == 0 || (needsRole || r.HasCiphertext) && g.hasLeaseEnded() {
 		return false
 	}
+	// Only a volume that is not deleted has a cached role or key epoch.
+	needsVolume := r.HasCiphertext || !needsRole && r.Volume != 0
 	facts.Enrolled = true
 	return (!needsRole || loadFact(&g.roles, membership{caller.Name, r.Volume}, &facts.Role)) &&
-		(!r.HasCiphertext || loadFact(&g.keyEpochs, r.Volume, &facts.KeyEpoch)) &&
+		(!needsVolume || loadFact(&g.keyEpochs, r.Volume, &facts.KeyEpoch)) &&
 		(r.Session == 0 || loadFact(&g.sessionOwners, r.Session, facts.SessionOwner))
 }
 
 func decideRequest(caller rpc.Peer, r Requirement, facts *wire.ReadAccessResponse) error {
+	role := max(facts.Role, facts.RoleInDeletedVolume)
 	switch {
 	case caller.IsMember && r.Scope == ScopeEnrolled && !facts.Enrolled:
 		return errcode.New(errcode.PermissionDenied, "this device is a member of no volume: it is not approved yet, or it was revoked")
-	case caller.IsMember && r.Scope == ScopeVolume && (r.Volume == 0 || facts.Role < max(r.Role, wire.Role_READER)):
-		return NewRoleError(fmt.Sprintf("%016x", r.Volume), facts.Role, r.Role)
-	case r.HasCiphertext && facts.VolumeDeleted:
+	case caller.IsMember && r.Scope == ScopeVolume && (r.Volume == 0 || role < max(r.Role, wire.Role_READER)):
+		return NewRoleError(fmt.Sprintf("%016x", r.Volume), role, r.Role)
+	case facts.VolumeDeleted && !r.AllowsDeletedVolume:
 		return errcode.New(errcode.PermissionDenied, "volume %016x was deleted", r.Volume)
 	case r.Session != 0 && (facts.SessionOwner == nil || *facts.SessionOwner != "" && *facts.SessionOwner != caller.Name):
 		return errcode.New(errcode.PermissionDenied, "session %d does not belong to client %q", r.Session, caller.Name)

@@ -26,6 +26,10 @@ type Requirement struct {
 	Scope  Scope
 	Role   wire.Role
 	Volume uint64
+	// AllowsDeletedVolume admits the request while Volume is deleted, for members until it is purged.
+	AllowsDeletedVolume bool
+	// FollowsVolumeCheck spares a cluster administrator the check that Volume is not deleted, because an earlier request has made it.
+	FollowsVolumeCheck bool
 	// Session, unless it is 0, must belong to the caller.
 	Session uint64
 	// AllowsEndedSession admits a Session that has ended, whose owner is forgotten.
@@ -84,6 +88,16 @@ func newRoleRule[Request, Response any, Pointer interface {
 	return newRule(method, func(request *Request) Requirement { return RequireRole(role, Pointer(request).GetVolume()) })
 }
 
+// newRevocationRule is newRoleRule for a step of a revocation, which must reach a volume that can be undeleted.
+func newRevocationRule[Request, Response any, Pointer interface {
+	*Request
+	GetVolume() uint64
+}](method *rpc.Method[Request, Response]) rule {
+	return newRule(method, func(request *Request) Requirement {
+		return Requirement{Scope: ScopeVolume, Role: wire.Role_ADMIN, Volume: Pointer(request).GetVolume(), AllowsDeletedVolume: true}
+	})
+}
+
 // listRules is the policy. A method without a rule is denied to every client.
 func listRules() []rule {
 	const reader, writer, admin = wire.Role_READER, wire.Role_WRITER, wire.Role_ADMIN
@@ -130,6 +144,7 @@ func listRules() []rule {
 		newScopeRule(wire.RenewSession, ScopeEnrolled),
 		newScopeRule(wire.GetVolume, ScopeEnrolled),
 		newScopeRule(wire.ListVolumes, ScopeEnrolled),
+		newScopeRule(wire.FindDevices, ScopeEnrolled),
 		newScopeRule(wire.CloseSession, ScopeAny),
 		newScopeRule(wire.GetReceiptKey, ScopeAny),
 		newScopeRule(wire.RedeemInvitation, ScopeAny),
@@ -159,7 +174,9 @@ func listRules() []rule {
 		newRoleRule(wire.ResolveNames, reader),
 		newRoleRule(wire.ListNameEpochs, reader),
 		newRoleRule(wire.ListDirectory, reader),
-		newRoleRule(wire.ListInodes, reader),
+		newRule(wire.ListInodes, func(r *wire.ListInodesRequest) Requirement {
+			return Requirement{Scope: ScopeVolume, Role: reader, Volume: r.Volume, FollowsVolumeCheck: true}
+		}),
 		newRule(wire.Get, getReadRequirement),
 		newRule(wire.ReportDamage, func(r *wire.ReportDamageRequest) Requirement {
 			return RequireRole(reader, r.Range.GetVolume())
@@ -189,12 +206,12 @@ func listRules() []rule {
 		}),
 
 		newRoleRule(wire.CreateInvitation, admin),
-		newRoleRule(wire.ListInvitations, admin),
-		newRoleRule(wire.CancelInvitations, admin),
-		newRoleRule(wire.AddMembers, admin),
-		newRoleRule(wire.ListMembers, admin),
-		newRoleRule(wire.StageGrants, admin),
-		newRoleRule(wire.StartEpoch, admin),
+		newRevocationRule(wire.ListInvitations),
+		newRevocationRule(wire.CancelInvitations),
+		newRevocationRule(wire.AddMembers),
+		newRevocationRule(wire.ListMembers),
+		newRevocationRule(wire.StageGrants),
+		newRevocationRule(wire.StartEpoch),
 		newRule(wire.CreateSnapshot, func(r *wire.CreateSnapshotRequest) Requirement {
 			if r.Session != 0 {
 				return Requirement{Scope: ScopeCluster}.WithSession(r.Session)
@@ -221,6 +238,7 @@ func getReadRequirement(request *wire.GetRequest) Requirement {
 		}
 		requirement = RequireRole(wire.Role_READER, blocks.GetVolume())
 	}
+	requirement.FollowsVolumeCheck = true
 	return requirement
 }
 

@@ -184,6 +184,7 @@ func listProbes(volume uint64) []probe {
 		newProbe(wire.SyncMetaCredentials, outsider, &wire.ServerCredentials{}),
 		newProbe(wire.RenewMemberCertificate, outsider, empty),
 		newProbe(wire.GetCapacity, outsider, empty),
+		newProbe(wire.FindDevices, outsider, &wire.FindDevicesRequest{DeviceKeys: [][]byte{{}}}),
 		newProbe(wire.OpenSession, outsider, empty),
 		newProbe(wire.ListVolumes, outsider, &wire.ListVolumesRequest{}),
 		newSessionProbe(wire.RenewSession, outsider, func(id operation) *wire.SessionRequest { return &wire.SessionRequest{Id: id.Session} }),

@@ -32,6 +32,7 @@ func (s *Server) registerHandlers() {
 	wire.ListChangedKeys.Handle(s.rpcServer, s.handleListChangedKeys)
 	wire.StepSnapshot.Handle(s.rpcServer, s.handleStepSnapshot)
 	wire.QueryShard.Handle(s.rpcServer, s.handleQueryShard)
+	wire.FindSessionRecords.Handle(s.rpcServer, s.handleFindSessionRecords)
 	wire.DeliverTombstones.Handle(s.rpcServer, s.handleDeliverTombstones)
 	wire.GetQuota.Handle(s.rpcServer, s.handleGetQuota)
 	wire.SyncMetaCredentials.Handle(s.rpcServer, s.config.Credentials.HandleSync)

@@ -207,6 +207,7 @@ func (s *Server) registerServices() {
 		Router:              s.router,
 		Logger:              config.Logger,
 		IssueCertificate:    config.Credentials.IssueMember,
+		FindSessionRecords:  s.findSessionRecords,
 		IsAccessApplied:     s.isAccessApplied,
 		CountSnapshotBlocks: s.countSnapshotBlocks,
 		WallClock:           config.WallClock,

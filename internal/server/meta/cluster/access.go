@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"sync"
 	"time"
 
@@ -59,12 +60,15 @@ func readAccess(reader kv.Reader, query *wire.ReadAccessRequest) *wire.ReadAcces
 	answer := &wire.ReadAccessResponse{Version: accessVersion.get(reader), Changes: ListAccessChanges(reader, query.AfterVersion, maxChanges)}
 	deviceKey := decodePrincipal(query.Principal)
 	if volume := findVolume(reader, query.Volume); volume != nil && getPurgeTime(reader, volume.Name) == 0 {
-		answer.KeyEpoch = volume.KeyEpoch
+		answer.KeyEpoch = getLowestKeyEpoch(reader, volume)
 		if len(deviceKey) > 0 {
 			answer.Role = getEffectiveRole(reader, deviceKey, volume.Name)
 		}
 	} else {
 		answer.VolumeDeleted = reader.Get(encodeIDKey(prefixVolumeName, query.Volume)) != nil
+		if volume != nil && len(deviceKey) > 0 {
+			answer.RoleInDeletedVolume = getEffectiveRole(reader, deviceKey, volume.Name)
+		}
 	}
 	if len(deviceKey) > 0 && query.Volume == 0 {
 		scanPrefix(reader, encodeRoleKey(deviceKey, ""), nil, func(_, _ []byte) bool {
@@ -98,19 +102,17 @@ func (s *service) handleReadAccess(ctx context.Context, peer rpc.Peer, query *wi
 	return answer, err
 }
 
-func (s *service) handleRevokeAdministrator(ctx context.Context, peer rpc.Peer, request *wire.RevokeAdministratorRequest) (*wire.Empty, error) {
-	if err := validateName("administrator name", request.Name); err != nil {
-		return nil, err
-	}
-	if request.Name == peer.Name {
-		return nil, errcode.New(errcode.InvalidArgument, "administrator %q cannot revoke its own certificate", peer.Name)
-	}
-	return s.proposeAndEnforce(ctx, peer, &wire.MemberCommand{RevokeAdministrator: request})
-}
-
 // proposeAndEnforce applies a command that adds to the access log. It returns once every shard has
 // applied the entry, and every server's gate has either done so or lost its lease.
 func (s *service) proposeAndEnforce(ctx context.Context, peer rpc.Peer, command *wire.MemberCommand) (*wire.Empty, error) {
+	if err := s.proposeAccessChange(ctx, peer, command); err != nil {
+		return nil, err
+	}
+	return &wire.Empty{}, s.enforceAccessLog(ctx)
+}
+
+// proposeAccessChange applies and logs a command that adds to the access log.
+func (s *service) proposeAccessChange(ctx context.Context, peer rpc.Peer, command *wire.MemberCommand) error {
 	var before, version uint64
 	readVersion := func(target *uint64) error {
 		return s.group.ReadLocal(func(reader kv.Reader) error {
@@ -119,24 +121,32 @@ func (s *service) proposeAndEnforce(ctx context.Context, peer rpc.Peer, command 
 		})
 	}
 	if err := readVersion(&before); err != nil {
-		return nil, err
+		return err
 	}
 	if err := s.proposeMemberCommand(ctx, peer, command); err != nil {
-		return nil, err
+		return err
 	}
 	if err := readVersion(&version); err != nil {
-		return nil, err
+		return err
 	}
 	if version > before {
 		s.config.Logger.Info("access changed", "caller", peer.Name, "access_version", version, "deleted_volume_id", command.DeleteVolume.GetVolume(),
 			"rotated_volume_id", command.StartEpoch.GetVolume(), "removed_device_count", len(command.StartEpoch.GetRemovedDevices()),
 			"revoked_administrator", command.RevokeAdministrator.GetName())
 	}
-	return &wire.Empty{}, s.enforceAccessLog(ctx)
+	return nil
 }
 
 // enforceAccessLog returns once the entries that this server has applied are in force everywhere.
 func (s *service) enforceAccessLog(ctx context.Context) error {
+	if _, err := s.refreshGates(ctx); err != nil {
+		return err
+	}
+	return s.awaitShardFences(ctx)
+}
+
+// awaitShardFences returns once every shard has applied the entries that this server has.
+func (s *service) awaitShardFences(ctx context.Context) error {
 	var version uint64
 	err := s.group.ReadLocal(func(reader kv.Reader) error {
 		version = accessVersion.get(reader)
@@ -145,25 +155,24 @@ func (s *service) enforceAccessLog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.refreshGates(ctx); err != nil {
-		return err
-	}
 	for s.config.IsAccessApplied != nil && !s.config.IsAccessApplied(ctx, version) && ctx.Err() == nil {
 		time.Sleep(enforcementPollInterval)
 	}
 	return ctx.Err()
 }
 
-// refreshGates returns when every server has refreshed its gate, or when all earlier leases have ended.
-func (s *service) refreshGates(ctx context.Context) error {
+// refreshGates returns when every server has refreshed its gate, or when all earlier leases have ended. It
+// names the servers that have not answered.
+func (s *service) refreshGates(ctx context.Context) (unconfirmed []string, err error) {
 	placementMap, err := s.readPlacement(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	leaseContext, cancel := context.WithTimeout(ctx, access.LeaseTimeout+leaseMargin)
 	defer cancel()
 	var calls sync.WaitGroup
-	refresh := func(method *rpc.Method[wire.Empty, wire.Empty], address string) {
+	var mutex sync.Mutex
+	refresh := func(method *rpc.Method[wire.Empty, wire.Empty], name, address string) {
 		calls.Go(func() {
 			for leaseContext.Err() == nil {
 				if _, err := method.Call(leaseContext, s.config.Pool, address, &wire.Empty{}); err == nil {
@@ -171,17 +180,21 @@ func (s *service) refreshGates(ctx context.Context) error {
 				}
 				time.Sleep(enforcementPollInterval)
 			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			unconfirmed = append(unconfirmed, name)
 		})
 	}
 	for _, member := range s.node.GetMembers() {
-		refresh(wire.RefreshMetaAccess, member.Address)
+		refresh(wire.RefreshMetaAccess, member.Name, member.Address)
 	}
 	for index, server := range placementMap.Servers {
 		// A server without an address is gone, and another listens there.
 		if server.Address != "" && mayHoldLease(placementMap, uint32(index)) {
-			refresh(wire.RefreshStorageAccess, server.Address)
+			refresh(wire.RefreshStorageAccess, server.Name, server.Address)
 		}
 	}
 	calls.Wait()
-	return ctx.Err()
+	slices.Sort(unconfirmed)
+	return unconfirmed, ctx.Err()
 }

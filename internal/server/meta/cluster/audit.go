@@ -26,6 +26,9 @@ type auditWriter struct {
 	callerMember string
 }
 
+// hasFeatureLevel2 reports whether the command was proposed at that level.
+func (w *auditWriter) hasFeatureLevel2() bool { return w.serviceTime != 0 }
+
 // Set implements kv.Writer.
 func (w *auditWriter) Set(key, value []byte) {
 	w.recordChange(key, value)

@@ -10,11 +10,10 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
-func applyStageGrants(tx kv.Writer, request *wire.StageGrantsRequest) error {
-	volume, err := loadVolumeAt(tx, request.Volume, request.KeyEpoch)
+func applyStageGrants(tx *auditWriter, request *wire.StageGrantsRequest) error {
+	volume, err := loadVolumeAt(tx, request.Volume, request.KeyEpoch, tx.hasFeatureLevel2())
 	if err != nil {
 		return err
 	}
@@ -74,7 +73,7 @@ func parseEpochChange(request *wire.StartEpochRequest) (*epochChange, error) {
 }
 
 // applyStartEpoch takes time in proportion to the volume's devices.
-func applyStartEpoch(tx kv.Writer, request *wire.StartEpochRequest) error {
+func applyStartEpoch(tx *auditWriter, request *wire.StartEpochRequest) error {
 	change, err := parseEpochChange(request)
 	if err != nil {
 		return err
@@ -83,7 +82,7 @@ func applyStartEpoch(tx kv.Writer, request *wire.StartEpochRequest) error {
 	if bytes.Equal(tx.Get(encodeRecordKey(request.Volume, record.Epoch)), request.Record) {
 		return nil
 	}
-	volume, err := loadVolumeAt(tx, request.Volume, record.Epoch-1)
+	volume, err := loadVolumeAt(tx, request.Volume, record.Epoch-1, tx.hasFeatureLevel2())
 	if err != nil {
 		return err
 	}
@@ -148,5 +147,17 @@ func (s *service) handleStartEpoch(ctx context.Context, peer rpc.Peer, request *
 	if !chain.IsSignedBy(chain.KindRecord, request.Record, change.record.Signer) {
 		return nil, errcode.New(errcode.InvalidArgument, "the signature on keyring record %d is invalid", change.record.Epoch)
 	}
-	return s.proposeAndEnforce(ctx, peer, &wire.MemberCommand{StartEpoch: request})
+	if err := s.proposeAccessChange(ctx, peer, &wire.MemberCommand{StartEpoch: request}); err != nil {
+		return nil, err
+	}
+	// This outlasts the request, whose client may not repeat it.
+	detached, cancel := context.WithTimeout(context.WithoutCancel(ctx), removalTimeout)
+	defer cancel()
+	if _, err := s.refreshGates(detached); err != nil {
+		return nil, err
+	}
+	if err := s.endRemovedSessions(detached, request.Volume, change.record.Epoch); err != nil {
+		return nil, err
+	}
+	return &wire.Empty{}, s.awaitShardFences(ctx)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -89,11 +90,11 @@ func applyRedeemInvitation(tx kv.Writer, now time.Time, request *wire.RedeemInvi
 	return nil
 }
 
-// closeInvitations closes the invitations of a member that deviceKey redeemed, or all if it is nil.
+// closeInvitations closes the invitations of a member that deviceKey redeemed, or all if it is empty.
 // They stay until they expire, so that a delayed CreateInvitation cannot reopen one.
 func closeInvitations(tx kv.Writer, volume uint64, memberName string, deviceKey []byte) {
 	for _, key := range listKeys(tx, encodeInvitationKey(volume, memberName, nil)) {
-		if invitation := wire.DecodeStored[wire.Invitation](tx.Get(key)); deviceKey == nil || bytes.Equal(invitation.Device.GetKey(), deviceKey) {
+		if invitation := wire.DecodeStored[wire.Invitation](tx.Get(key)); len(deviceKey) == 0 || bytes.Equal(invitation.Device.GetKey(), deviceKey) {
 			invitation.Closed, invitation.Device = true, nil
 			tx.Set(key, wire.MustMarshal(invitation))
 		}
@@ -156,7 +157,13 @@ func (s *service) handleCancelInvitations(ctx context.Context, peer rpc.Peer, qu
 	if err := chain.ValidateName("member name", query.MemberName); err != nil {
 		return nil, err
 	}
-	return &wire.Empty{}, s.proposeMemberCommand(ctx, peer, &wire.MemberCommand{CancelInvitations: &wire.InvitationQuery{Volume: query.Volume, MemberName: query.MemberName}})
+	if len(query.DeviceKey) > 0 {
+		if err := cmp.Or(validateToken("device_key", query.DeviceKey), s.features.RequireLevel(ctx, format.FeatureLevel2)); err != nil {
+			return nil, err
+		}
+	}
+	cancellation := &wire.InvitationQuery{Volume: query.Volume, MemberName: query.MemberName, DeviceKey: query.DeviceKey}
+	return &wire.Empty{}, s.proposeMemberCommand(ctx, peer, &wire.MemberCommand{CancelInvitations: cancellation})
 }
 
 func (s *service) handleListInvitations(ctx context.Context, _ rpc.Peer, query *wire.InvitationQuery) (*wire.ListInvitationsResponse, error) {

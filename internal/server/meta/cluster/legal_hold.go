@@ -1,13 +1,17 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
 func checkNotHeld(infos ...*wire.SnapshotInfo) error {
@@ -53,6 +57,40 @@ func getApproverName(tx *auditWriter, hold *wire.LegalHold) (name string, isReco
 	return tx.caller, false
 }
 
+// listApproverNames returns name, and for an administrator of the cluster also the recorded members that are the
+// same person: those with its identity, or with a device that has its certificate name in any volume.
+func listApproverNames(reader kv.Reader, hold *wire.LegalHold, name string, request *wire.ReleaseHoldRequest) []string {
+	names := []string{name}
+	if request.IsMember {
+		return names
+	}
+	for _, key := range listKeys(reader, encodeHoldApproverKey(hold.Id, nil)) {
+		deviceKey, member := key[len(encodeHoldApproverKey(hold.Id, nil)):], string(reader.Get(key))
+		if !slices.Contains(names, member) && (bytes.Equal(deviceKey, request.DeviceKey) || hasMemberName(reader, deviceKey, name)) {
+			names = append(names, member)
+		}
+	}
+	return names
+}
+
+// hasMemberName reports whether a device belongs to a member called name in some volume.
+func hasMemberName(reader kv.Reader, deviceKey []byte, name string) bool {
+	return slices.ContainsFunc(listDeviceVolumes(reader, deviceKey), func(volumeName string) bool {
+		volume := wire.DecodeStored[wire.Volume](reader.Get(encodeVolumeKey(volumeName)))
+		approval, _ := chain.DecodeApproval(reader.Get(encodeApprovalKey(volume.GetId(), deviceKey)))
+		return approval.GetMemberName() == name
+	})
+}
+
+// isApprovalValid reports whether a hold has a first approval whose author is still an administrator. An approval
+// from below feature level 2 does not name its author's certificate, and must be repeated.
+func isApprovalValid(reader kv.Reader, volume uint64, hold *wire.LegalHold) bool {
+	if hold.IsApproverMember {
+		return getRole(reader, decodePrincipal(hold.ApproverPrincipal), findVolume(reader, volume).GetName()) == wire.Role_ADMIN
+	}
+	return hold.ApproverPrincipal != "" && !slices.Contains(readRevokedAdministrators(reader), hold.ApproverPrincipal)
+}
+
 // applyReleaseHold ignores a hold that does not exist, because the request may be a duplicate.
 func applyReleaseHold(tx *auditWriter, request *wire.ReleaseHoldRequest) (*wire.SnapshotInfo, error) {
 	info, err := loadSnapshot(tx, request.Snapshot)
@@ -60,13 +98,24 @@ func applyReleaseHold(tx *auditWriter, request *wire.ReleaseHoldRequest) (*wire.
 		return info, err
 	}
 	volume, hold := request.Snapshot.Volume, info.Hold
-	switch name, isRecorded := getApproverName(tx, hold); {
-	case request.IsMember && !isRecorded:
+	name, isRecorded := getApproverName(tx, hold)
+	if request.IsMember && !isRecorded {
 		return nil, errcode.New(errcode.PermissionDenied, "this device did not administer the volume when the legal hold %q was placed", hold.Reason)
-	case hold.ReleaseApprovedBy == "":
-		hold.ReleaseApprovedBy = name
+	}
+	isFirst, isSecond := hold.ReleaseApprovedBy == "", hold.ReleaseApprovedBy != name
+	var names []string
+	if tx.hasFeatureLevel2() {
+		names = listApproverNames(tx, hold, name, request)
+		isFirst = !isApprovalValid(tx, volume, hold)
+		isSecond = !slices.ContainsFunc(names, func(name string) bool { return strings.Contains("\n"+hold.ApproverNames, "\n"+name+"\n") })
+	}
+	switch {
+	case isFirst:
+		if hold.ReleaseApprovedBy = name; tx.hasFeatureLevel2() {
+			hold.ApproverPrincipal, hold.ApproverNames, hold.IsApproverMember = tx.caller, strings.Join(names, "\n")+"\n", request.IsMember
+		}
 		tx.recordSnapshot(wire.AuditEntry_APPROVE_RELEASE, volume, info)
-	case hold.ReleaseApprovedBy != name:
+	case isSecond:
 		tx.recordSnapshot(wire.AuditEntry_RELEASE_HOLD, volume, info)
 		for _, key := range listKeys(tx, encodeHoldApproverKey(hold.Id, nil)) {
 			tx.Delete(key)
@@ -86,5 +135,10 @@ func (s *service) handlePlaceHold(ctx context.Context, peer rpc.Peer, request *w
 
 func (s *service) handleReleaseHold(ctx context.Context, peer rpc.Peer, request *wire.ReleaseHoldRequest) (*wire.SnapshotInfo, error) {
 	request.IsMember = peer.IsMember
+	if len(request.DeviceKey) > 0 {
+		if err := s.features.RequireLevel(ctx, format.FeatureLevel2); err != nil {
+			return nil, err
+		}
+	}
 	return s.proposeSnapshotCommand(ctx, peer.Name, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_ReleaseHold{ReleaseHold: request}})
 }

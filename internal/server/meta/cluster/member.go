@@ -127,8 +127,8 @@ func storeApproval(tx kv.Writer, volume *wire.Volume, approval *wire.Approval, s
 }
 
 // applyAddMembers needs no entry in the access log, because it withdraws nothing.
-func applyAddMembers(tx kv.Writer, request *wire.AddMembersRequest) error {
-	volume, err := loadVolume(tx, request.Volume)
+func applyAddMembers(tx *auditWriter, request *wire.AddMembersRequest) error {
+	volume, err := loadStoredVolume(tx, request.Volume, tx.hasFeatureLevel2())
 	if err != nil {
 		return err
 	}
@@ -173,7 +173,7 @@ func applyMemberCommand(tx *auditWriter, now time.Time, command *wire.MemberComm
 	case command.RedeemInvitation != nil:
 		return applyRedeemInvitation(tx, now, command.RedeemInvitation)
 	case command.CancelInvitations != nil:
-		closeInvitations(tx, command.CancelInvitations.Volume, command.CancelInvitations.MemberName, nil)
+		closeInvitations(tx, command.CancelInvitations.Volume, command.CancelInvitations.MemberName, command.CancelInvitations.DeviceKey)
 	case command.AddMembers != nil:
 		return applyAddMembers(tx, command.AddMembers)
 	case command.StageGrants != nil:
@@ -218,7 +218,7 @@ func (s *service) handleListMembers(ctx context.Context, _ rpc.Peer, request *wi
 	}
 	response := &wire.ListMembersResponse{}
 	return response, s.group.Read(ctx, func(reader kv.Reader) error {
-		volume, err := loadVolumeAt(reader, request.Volume, request.KeyEpoch)
+		volume, err := loadVolumeAt(reader, request.Volume, request.KeyEpoch, true)
 		if err != nil {
 			return err
 		}

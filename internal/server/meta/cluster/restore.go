@@ -40,11 +40,11 @@ func CheckRestoring(reader kv.Reader, id *wire.RestoreID) error {
 
 func (s *service) handleRestoreVolume(ctx context.Context, peer rpc.Peer, request *wire.RestoreRequest) (*wire.RestoreResponse, error) {
 	if request.Begin != "" || request.Publish != nil || request.Confirm {
-		if err := NewFeatureGate(s.node).RequireLevel(ctx, format.FeatureLevel1); err != nil {
+		if err := NewFeatureGate(s.node).RequireLevel(ctx, format.FeatureLevel2); err != nil {
 			return nil, err
 		}
 	}
-	request.Caller, request.SuspendMembers = peer.Name, request.Publish != nil
+	request.Caller, request.SuspendMembers, request.RetireKey = peer.Name, request.Publish != nil, request.Publish != nil || request.Confirm
 	encoded, err := request.MarshalVT()
 	if err != nil {
 		return nil, err
@@ -57,10 +57,10 @@ func (s *service) handleRestoreVolume(ctx context.Context, peer rpc.Peer, reques
 	if request.Begin != "" && errors.Is(result.err, errcode.Exists) {
 		return s.checkFinishedRestore(ctx, request, result.err)
 	}
-	if result.err != nil || request.Publish == nil && !request.Abandon {
+	if result.err != nil || request.Publish == nil && !request.Abandon && !request.Confirm {
 		return &wire.RestoreResponse{Resumed: result.isResumed}, result.err
 	}
-	s.config.Logger.Info("restore ended", "caller", peer.Name, "volume_id", request.Id.Volume, "abandoned", request.Abandon)
+	s.config.Logger.Info("restore ended", "caller", peer.Name, "volume_id", request.Id.Volume, "abandoned", request.Abandon, "confirmed", request.Confirm)
 	return &wire.RestoreResponse{}, s.enforceAccessLog(ctx)
 }
 
@@ -91,7 +91,7 @@ func applyRestore(tx kv.Writer, now time.Time, encoded []byte) (result commandRe
 	hasEnded := name != nil && getRestoredBackup(tx, id.Volume) == id.Backup
 	switch {
 	case request.Confirm:
-		result.err = confirmMembers(tx, id.Volume)
+		result.err = confirmMembers(tx, id.Volume, request.RetireKey)
 	case request.Begin != "":
 		if result.isResumed = inProgress == nil; !result.isResumed {
 			result.err = beginRestore(tx, id, request.Begin)
@@ -105,6 +105,9 @@ func applyRestore(tx kv.Writer, now time.Time, encoded []byte) (result commandRe
 	case request.Publish != nil:
 		if result.err = publishVolume(tx, id.Volume, request.Publish); result.err == nil && request.SuspendMembers {
 			suspendMembers(tx, request.Publish.Volume)
+			if request.RetireKey {
+				retireEpochs(tx, id.Volume, allEpochs)
+			}
 		}
 	case request.Abandon:
 		retireVolumeID(tx, id.Volume)

@@ -17,13 +17,18 @@ func ListRevokedAdministrators(group *consensus.Group) (names []string, err erro
 		}
 	}
 	err = group.ReadLocal(func(reader kv.Reader) error {
-		scanPrefix(reader, []byte{prefixAccessChange}, nil, func(_, value []byte) bool {
-			if change := wire.DecodeStored[wire.AccessChange](value); change.Volume == 0 {
-				names = append(names, change.Principals...)
-			}
-			return true
-		})
+		names = append(names, readRevokedAdministrators(reader)...)
 		return nil
 	})
 	return names, err
+}
+
+func readRevokedAdministrators(reader kv.Reader) (names []string) {
+	scanPrefix(reader, []byte{prefixAccessChange}, nil, func(_, value []byte) bool {
+		if change := wire.DecodeStored[wire.AccessChange](value); change.Volume == 0 {
+			names = append(names, change.Principals...)
+		}
+		return true
+	})
+	return names
 }

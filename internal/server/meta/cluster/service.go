@@ -65,6 +65,8 @@ type Config struct {
 	// IsAccessApplied reports whether every shard enforces the access log through version. It is nil
 	// if there are no shards.
 	IsAccessApplied func(ctx context.Context, version uint64) bool
+	// FindSessionRecords returns those of sessions that have a lock, pin or hold in volume. It is nil if there are no shards.
+	FindSessionRecords func(ctx context.Context, volume uint64, sessions []uint64) ([]uint64, error)
 	// CountSnapshotBlocks returns the number of blocks that the snapshots of a volume retain, or of all for 0.
 	CountSnapshotBlocks func(ctx context.Context, volume uint64) (uint64, error)
 	// WallClock is the clock of the entries that this server proposes. The default is time.Now.
@@ -128,6 +130,8 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.StageGrants.Handle(server, s.handleStageGrants)
 	wire.StartEpoch.Handle(server, s.handleStartEpoch)
 	wire.RevokeAdministrator.Handle(server, s.handleRevokeAdministrator)
+	wire.RecordAdministrator.Handle(server, s.handleRecordAdministrator)
+	wire.FindDevices.Handle(server, s.handleFindDevices)
 	wire.ReportShardRecovery.Handle(server, s.handleReportShardRecovery)
 	wire.ReadAccess.Handle(server, s.handleReadAccess)
 	wire.Heartbeat.Handle(server, s.handleHeartbeat)
@@ -156,7 +160,7 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	s.group.RunAsLeader(s.raiseMetaFeatureLevel)
 }
 
-func (s *service) handleGetCluster(ctx context.Context, _ rpc.Peer, request *wire.GetClusterRequest) (*wire.ClusterInfo, error) {
+func (s *service) handleGetCluster(ctx context.Context, peer rpc.Peer, request *wire.GetClusterRequest) (*wire.ClusterInfo, error) {
 	placementMap, err := s.readPlacement(ctx)
 	if err != nil {
 		return nil, err
@@ -164,6 +168,7 @@ func (s *service) handleGetCluster(ctx context.Context, _ rpc.Peer, request *wir
 	if placementMap.AddedShardCount > 0 && !request.SupportsAddedShards {
 		return nil, NewOutdatedClientError()
 	}
+	s.noteAdministrator(ctx, peer)
 	info := s.config.Router.DescribeServers()
 	info.IsRelayDisabled, info.ShardCount = s.config.IsRelayDisabled, s.config.ShardCount
 	if placementMap.Epoch != request.KnownEpoch {

@@ -44,6 +44,9 @@ const (
 	prefixRepairVersion = 85 // -> the version of the newest wire.AccessChange for a recovery
 	prefixShardRecovery = 86 // shard -> wire.ShardRecovery
 
+	prefixRetiredEpoch  = 90 // volume ID -> the newest key epoch that a revoked device may hold after a restore or recovery
+	prefixAdministrator = 91 // the certificate name of an administrator of the cluster that has connected -> empty
+
 	prefixServiceTime         = 70 // -> the replicated service time
 	prefixDeletionServiceTime = 71 // volume ID -> the service time of its deletion
 )
@@ -129,6 +132,8 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result c
 		result.err = applySetPlacement(tx, command.SetPlacement)
 	case command.SetDowntimes != nil:
 		tx.Set([]byte{prefixDowntimes}, wire.MustMarshal(command.SetDowntimes))
+	case command.RecordAdministrator != "":
+		tx.Set(encodeAdministratorKey(command.RecordAdministrator), nil)
 	case command.RecordServiceTime:
 	default:
 		result.err = errcode.New(errcode.UnsupportedVersion, "cluster command of %d bytes has no known field", len(encoded))

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -35,11 +36,34 @@ func getEffectiveRole(reader kv.Reader, deviceKey []byte, volumeName string) wir
 	return getRole(reader, deviceKey, volumeName)
 }
 
-// confirmMembers needs no entry in the access log, because it withdraws nothing.
-func confirmMembers(tx kv.Writer, id uint64) error {
+// confirmMembers with retiresKey also requires a new key epoch, which only the confirmed devices get.
+func confirmMembers(tx kv.Writer, id uint64, retiresKey bool) error {
 	volume, err := loadVolume(tx, id)
-	if err == nil {
-		tx.Delete(encodeSuspensionKey(volume.Name))
+	if err != nil {
+		return err
 	}
-	return err
+	if retiresKey && checkMembersConfirmed(tx, volume.Name) != nil {
+		retireEpochs(tx, id, volume.KeyEpoch)
+		appendAccessChange(tx, &wire.AccessChange{Volume: id})
+	}
+	tx.Delete(encodeSuspensionKey(volume.Name))
+	return nil
+}
+
+// allEpochs is retired between a restore and its confirmation, because every new key would be wrapped to devices that
+// may be revoked.
+const allEpochs = math.MaxUint32 - 1
+
+// retireEpochs makes the gates refuse ciphertext of the epochs through newest. A device that joined after the backup
+// and was revoked since holds the restored key, although no list shows it.
+func retireEpochs(tx kv.Writer, volume uint64, newest uint32) {
+	tx.Set(encodeIDKey(prefixRetiredEpoch, volume), binary.BigEndian.AppendUint32(nil, newest))
+}
+
+// getLowestKeyEpoch returns the lowest epoch of new ciphertext, which can be one that has not started yet.
+func getLowestKeyEpoch(reader kv.Reader, volume *wire.Volume) uint32 {
+	if retired := reader.Get(encodeIDKey(prefixRetiredEpoch, volume.Id)); retired != nil {
+		return max(volume.KeyEpoch, binary.BigEndian.Uint32(retired)+1)
+	}
+	return volume.KeyEpoch
 }

@@ -78,16 +78,24 @@ func findVolume(reader kv.Reader, id uint64) *wire.Volume {
 }
 
 func loadVolume(reader kv.Reader, id uint64) (*wire.Volume, error) {
+	return loadStoredVolume(reader, id, false)
+}
+
+// loadStoredVolume is loadVolume, but with includeDeleted it also finds a volume that is deleted and not yet purged.
+func loadStoredVolume(reader kv.Reader, id uint64, includeDeleted bool) (*wire.Volume, error) {
 	volume := findVolume(reader, id)
-	if volume == nil {
+	switch {
+	case volume == nil:
 		return nil, errcode.New(errcode.NotFound, "volume %016x", id)
+	case includeDeleted:
+		return volume, nil
 	}
 	return volume, checkNotDeleted(reader, volume.Name, errcode.NotFound)
 }
 
 // loadVolumeAt fails with Conflict unless the volume is in the given key epoch.
-func loadVolumeAt(reader kv.Reader, id uint64, epoch uint32) (*wire.Volume, error) {
-	volume, err := loadVolume(reader, id)
+func loadVolumeAt(reader kv.Reader, id uint64, epoch uint32, includeDeleted bool) (*wire.Volume, error) {
+	volume, err := loadStoredVolume(reader, id, includeDeleted)
 	if err == nil && volume.KeyEpoch != epoch {
 		return nil, newEpochConflict(volume, epoch)
 	}
@@ -149,7 +157,7 @@ func purgeVolume(tx kv.Writer, volume *wire.Volume) {
 }
 
 func retireVolumeID(tx kv.Writer, id uint64) {
-	for _, prefix := range []byte{prefixKeyringRecord, prefixApproval, prefixGrant, prefixQuota} {
+	for _, prefix := range []byte{prefixKeyringRecord, prefixApproval, prefixGrant, prefixQuota, prefixRetiredEpoch} {
 		for _, key := range listKeys(tx, encodeIDKey(prefix, id)) {
 			tx.Delete(key)
 		}
@@ -197,13 +205,14 @@ func (s *service) handleGetVolume(ctx context.Context, peer rpc.Peer, request *w
 		if err := checkMembersConfirmed(reader, request.Name); peer.IsMember && err != nil {
 			return err
 		}
-		if err := checkNotDeleted(reader, request.Name, errcode.NotFound); err != nil {
+		if err := checkNotDeleted(reader, request.Name, errcode.NotFound); err != nil && !request.IncludeDeleted {
 			return err
 		}
 		if volume = wire.DecodeStored[wire.Volume](reader.Get(encodeVolumeKey(request.Name))); volume == nil {
 			return errcode.New(errcode.NotFound, "volume %q", request.Name)
 		}
 		volume.Grant = reader.Get(encodeGrantKey(volume.Id, volume.KeyCommitment, request.DeviceKey))
+		volume.IsKeyRetired = getLowestKeyEpoch(reader, volume) > volume.KeyEpoch
 		volume.IsReadOnly = peer.IsMember && getRole(reader, decodePrincipal(peer.Name), request.Name) == wire.Role_READER
 		for epoch, size := request.AfterEpoch, 0; epoch < volume.KeyEpoch && size < maxPageSize; epoch++ {
 			record := reader.Get(encodeRecordKey(volume.Id, epoch+1))
@@ -228,7 +237,7 @@ func (s *service) handleListVolumes(ctx context.Context, peer rpc.Peer, request 
 	return response, s.group.Read(ctx, func(reader kv.Reader) error {
 		scanPrefix(reader, prefix, []byte(request.After+"\x00"), func(name, _ []byte) bool {
 			volume := wire.DecodeStored[wire.Volume](reader.Get(encodeVolumeKey(string(name))))
-			if volume.Delegations, volume.PurgeTime = nil, getPurgeTime(reader, volume.Name); request.Deleted == (volume.PurgeTime != 0) {
+			if volume.Delegations, volume.PurgeTime = nil, getPurgeTime(reader, volume.Name); request.IncludeDeleted || request.Deleted == (volume.PurgeTime != 0) {
 				response.Volumes = append(response.Volumes, volume)
 			}
 			return len(response.Volumes) < maxPageVolumes

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/session"
@@ -106,6 +107,11 @@ func ListPins(reader kv.Reader, sessionID uint64, limit int) (pins []*wire.Unpin
 		return len(pins) < limit
 	})
 	return pins
+}
+
+// GetPinPrefix returns the prefix of the keys of a session's pins in volume.
+func GetPinPrefix(sessionID uint64, volume format.VolumeID) []byte {
+	return binary.BigEndian.AppendUint64(makeIntegerKey(prefixPin, sessionID), uint64(volume))
 }
 
 // loadPin returns the pinned state, or nil if there is no such pin.

@@ -22,6 +22,7 @@ import (
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
@@ -209,6 +210,11 @@ func ListFiles(reader kv.Reader, sessionID uint64, limit int) (files [][]byte) {
 		return len(files) < limit
 	})
 	return files
+}
+
+// GetSessionPrefix returns the prefix of the keys that list a session's locked files in volume.
+func GetSessionPrefix(sessionID uint64, volume format.VolumeID) []byte {
+	return makeSessionKey(sessionID, binary.BigEndian.AppendUint64(nil, uint64(volume)))
 }
 
 // Drop deletes records of an expired session.

@@ -21,6 +21,11 @@ func encodeHoldPrefix(sessionID uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{prefixHold}, sessionID)
 }
 
+// GetHoldPrefix returns the prefix of the keys of a session's holds in volume.
+func GetHoldPrefix(sessionID uint64, volume format.VolumeID) []byte {
+	return binary.BigEndian.AppendUint64(encodeHoldPrefix(sessionID), uint64(volume))
+}
+
 func (h hold) encodeKey() []byte {
 	return binary.BigEndian.AppendUint64(h.target.appendTo(encodeHoldPrefix(h.session)), h.token)
 }

@@ -1,0 +1,192 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// maxConcurrentRevocations bounds the revocations that overlap. Each waits out the lease of any server that is down.
+const maxConcurrentRevocations = 16
+
+// revocation is the state of a revocation in one volume.
+type revocation struct {
+	selection
+	// hasInvitations is set once invitations were cancelled.
+	hasInvitations bool
+	// isAbsent is set if the volume has neither a selected device nor an invitation.
+	isAbsent bool
+	// deviceKeys has the keys of the selected devices, whether approved or not.
+	deviceKeys [][]byte
+}
+
+// Revoke ends the access of a member's device, which is given by name or fingerprint, cancels the invitations that
+// it has redeemed, and starts a key epoch. An empty device selects all of the member's devices and open invitations.
+func (m *Manager) Revoke(ctx context.Context, volume, memberName, device string) error {
+	return m.runRevocation(ctx, volume, &revocation{selection: selection{memberName, device}})
+}
+
+// runRevocation starts an epoch even if it finds only invitations. A concurrent approval then either commits first,
+// and its device is removed, or conflicts with the epoch and finds its invitation cancelled. A server can also show
+// an approved device, which holds the key, as an open invitation.
+func (m *Manager) runRevocation(ctx context.Context, volume string, r *revocation) error {
+	if r.memberName == "" {
+		return errcode.New(errcode.InvalidArgument, "the member name is empty")
+	}
+	if err := m.changeKeyring(ctx, volume, func(current *keyring.Keyring) error { return m.cancelInvitations(ctx, current, r) }); err != nil {
+		return err
+	}
+	return m.startEpoch(ctx, volume, func(devices []keyring.Device) error {
+		for _, d := range devices {
+			if r.matches(d) {
+				r.deviceKeys = append(r.deviceKeys, d.Key[:])
+			}
+		}
+		err := r.check(volume, devices)
+		if r.hasInvitations && errors.Is(err, errcode.NotFound) {
+			return nil
+		}
+		r.isAbsent = errors.Is(err, errcode.NotFound)
+		return err
+	}, r.assignRole(wire.Role_NONE))
+}
+
+// cancelInvitations includes invitations that do not verify now, because their signer can become an administrator again.
+func (m *Manager) cancelInvitations(ctx context.Context, current *keyring.Keyring, r *revocation) error {
+	invitations, err := m.listInvitations(ctx, current, r.memberName)
+	if err != nil {
+		return err
+	}
+	// Below feature level 2, only all of a member's invitations can be cancelled.
+	canSelectDevice, err := m.hasFeatureLevel2(ctx)
+	if err != nil {
+		return err
+	}
+	cancelledKeys := map[string]bool{}
+	for _, invitation := range invitations {
+		joined, hasJoined := keyring.DescribeJoinedDevice(r.memberName, invitation)
+		isSelected := hasJoined && r.matches(joined)
+		if isSelected {
+			r.deviceKeys = append(r.deviceKeys, joined.Key[:])
+		}
+		if isSelected && r.device != "" && canSelectDevice {
+			cancelledKeys[string(joined.Key[:])] = true
+		} else if isSelected || r.device == "" {
+			cancelledKeys[""] = true
+		}
+	}
+	for key := range cancelledKeys {
+		r.hasInvitations = true
+		query := &wire.InvitationQuery{Volume: current.VolumeID(), MemberName: r.memberName, DeviceKey: []byte(key)}
+		if _, err := session.CallCluster(ctx, m.client, wire.CancelInvitations, query); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RevokeInAllVolumes is Revoke in each volume that the client can list, deleted ones included. It calls report, one
+// call at a time, with each volume that had the member. It fails if a revoked device is left in any volume.
+func (m *Manager) RevokeInAllVolumes(ctx context.Context, memberName, device string, report func(volume string)) error {
+	includesDeleted, err := m.hasFeatureLevel2(ctx)
+	if err != nil {
+		return err
+	}
+	var (
+		calls        errgroup.Group
+		mutex        sync.Mutex
+		failures     []error
+		revokedCount int
+		deviceKeys   = map[string]bool{}
+	)
+	calls.SetLimit(maxConcurrentRevocations)
+	err = m.VisitStoredVolumes(ctx, func(volume *wire.Volume) error {
+		calls.Go(func() error {
+			r := &revocation{selection: selection{memberName, device}}
+			err := m.runRevocation(ctx, volume.Name, r)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, key := range r.deviceKeys {
+				deviceKeys[string(key)] = true
+			}
+			switch isPurged := includesDeleted && errors.Is(err, errcode.NotFound); {
+			case err == nil:
+				revokedCount++
+				report(volume.Name)
+			case !r.isAbsent && !isPurged:
+				failures = append(failures, fmt.Errorf("revoke in volume %q: %w", volume.Name, err))
+			}
+			return nil
+		})
+		return ctx.Err()
+	})
+	_ = calls.Wait() // The calls report through failures, so that each is printed.
+	switch err = errors.Join(append(failures, err)...); {
+	case err == nil && revokedCount == 0:
+		return errcode.New(errcode.NotFound, "no volume has such a device of member %q", memberName)
+	case err == nil && includesDeleted:
+		return m.checkDevicesAbsent(ctx, slices.Collect(maps.Keys(deviceKeys)))
+	}
+	return err
+}
+
+// checkDevicesAbsent finds a device that has another member name in some volume, is in a volume that the client
+// cannot list, or was approved meanwhile.
+func (m *Manager) checkDevicesAbsent(ctx context.Context, deviceKeys []string) error {
+	for batch := range slices.Chunk(deviceKeys, wire.MaxMembersPerRequest) {
+		request := &wire.FindDevicesRequest{}
+		for _, key := range batch {
+			request.DeviceKeys = append(request.DeviceKeys, []byte(key))
+		}
+		found, err := session.CallCluster(ctx, m.client, wire.FindDevices, request)
+		if err != nil {
+			return fmt.Errorf("check that no volume is left: %w", err)
+		}
+		if found.VolumeCount > 0 {
+			return errcode.New(errcode.PermissionDenied, "a revoked device is still approved or has joined in %d volumes, of which this device can list %q; "+
+				"it has another member name there, or their administrators must revoke it", found.VolumeCount, found.VolumeNames)
+		}
+	}
+	return nil
+}
+
+// VisitStoredVolumes calls visit for each volume that the client can list, including those that are deleted and not
+// yet purged.
+func (m *Manager) VisitStoredVolumes(ctx context.Context, visit func(*wire.Volume) error) error {
+	requests := []*wire.ListVolumesRequest{{IncludeDeleted: true}}
+	if hasLevel, err := m.hasFeatureLevel2(ctx); err != nil {
+		return err
+	} else if !hasLevel {
+		requests = []*wire.ListVolumesRequest{{}}
+		if m.client.Meta().GetCachedCluster().GetPlacement().GetMetaFeatureLevel() >= format.FeatureLevel1 {
+			requests = append(requests, &wire.ListVolumesRequest{Deleted: true})
+		}
+	}
+	for len(requests) > 0 {
+		page, err := session.CallCluster(ctx, m.client, wire.ListVolumes, requests[0])
+		if err != nil {
+			return err
+		}
+		if len(page.Volumes) == 0 {
+			requests = requests[1:]
+		}
+		for _, volume := range page.Volumes {
+			if err := visit(volume); err != nil {
+				return err
+			}
+			requests[0].After = volume.Name
+		}
+	}
+	return nil
+}

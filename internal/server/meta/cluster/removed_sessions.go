@@ -1,0 +1,73 @@
+package cluster
+
+// A removed device cannot release its locks, pins and holds, and it can renew its sessions for as long as it belongs
+// to another volume. So the sessions with such records end. Its other sessions go on.
+
+import (
+	"context"
+	"encoding/binary"
+
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/access"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+const (
+	// recordQueryTimeout bounds the wait for the shards. After it, all sessions of a removed device end.
+	recordQueryTimeout = access.LeaseTimeout
+	// removalTimeout covers a refresh of the gates, that wait and a command.
+	removalTimeout = 2*access.LeaseTimeout + recordQueryTimeout
+)
+
+// endRemovedSessions ends the sessions with records in volume of the devices that left it with epoch. The gates must
+// refuse those devices already.
+func (s *service) endRemovedSessions(ctx context.Context, volume uint64, epoch uint32) error {
+	var ids []uint64
+	err := s.group.Read(ctx, func(reader kv.Reader) error {
+		ids = listRemovedSessions(reader, volume, epoch)
+		return nil
+	})
+	if err != nil || len(ids) == 0 {
+		return err
+	}
+	queryContext, cancel := context.WithTimeout(ctx, recordQueryTimeout)
+	defer cancel()
+	// A fence follows, in each shard's log, the requests that its gate admitted earlier.
+	if s.config.FindSessionRecords != nil && s.awaitShardFences(queryContext) == nil {
+		if found, err := s.config.FindSessionRecords(queryContext, volume, ids); err == nil {
+			ids = found
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	return s.endSessions(ctx, ids)
+}
+
+func listRemovedSessions(reader kv.Reader, volume uint64, epoch uint32) (ids []uint64) {
+	isRemoved := map[string]bool{}
+	for _, principal := range findEpochChange(reader, volume, epoch).GetPrincipals() {
+		if reader.Get(encodeApprovalKey(volume, decodePrincipal(principal))) == nil {
+			isRemoved[principal] = true
+		}
+	}
+	if len(isRemoved) > 0 {
+		scanPrefix(reader, []byte{prefixSession}, nil, func(id, owner []byte) bool {
+			if isRemoved[string(owner)] {
+				ids = append(ids, binary.BigEndian.Uint64(id))
+			}
+			return true
+		})
+	}
+	return ids
+}
+
+// findEpochChange returns the entry of the access log that started epoch, or nil.
+func findEpochChange(reader kv.Reader, volume uint64, epoch uint32) *wire.AccessChange {
+	for version := accessVersion.get(reader); ; version-- {
+		change := wire.DecodeStored[wire.AccessChange](reader.Get(encodeIDKey(prefixAccessChange, version)))
+		if change == nil || change.Volume == volume && change.KeyEpoch == epoch {
+			return change
+		}
+	}
+}

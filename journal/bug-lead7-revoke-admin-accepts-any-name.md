@@ -1,0 +1,15 @@
+# lead7: `revoke-admin` of a mistyped name looked like a success
+
+**Found by** a model following other testers' leads.
+
+**Symptom.** `revoke-admin Bob` printed nothing, and `bob` kept his access.
+
+**Cause.** Certificates are issued offline, so the servers knew no names.
+
+**Fix.** The cluster records a name at its first connection. For any other, the command warns and lists the administrators that remain. It still revokes, since
+a stolen certificate may be unused. It also fails if a server has not confirmed: administrators need no lease, so a server that is cut off goes on serving one.
+Requiring a lease instead would stop administrators' reads in every outage of the cluster group.
+
+**Cost.** One command per name. `revoke-admin` exits with 5 while a server is down.
+
+**Test.** `recover.txtar`, `TestAdministratorRevocationNamesSilentServers`.
