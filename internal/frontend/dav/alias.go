@@ -125,6 +125,7 @@ func (e *exchange) adoptTarget(target mutationTarget) error {
 		}
 	}
 	e.path, e.destination, e.copySource = target.path, target.destination, cmp.Or(target.copySource, target.path)
+	e.hasHardLinks = target.linkedFile != nil
 	if err := e.loadLocksForMutation(); err != nil || target.linkedFile == nil {
 		return err
 	}

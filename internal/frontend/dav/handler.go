@@ -7,6 +7,7 @@
 //   - A GET reads one generation, which its ETag names.
 //   - Mutations of overlapping paths run one at a time, each together with its preconditions, across all
 //     servers of the volume. Locks bind all of those servers too, and every path of a locked file.
+//   - The holder of a lock on a file never overwrites or removes a write that another kind of client made during the lock.
 //   - A failure of the cluster is never reported as a missing file or as a shorter listing.
 //   - Plaintext stays in memory.
 package dav
@@ -69,6 +70,12 @@ type exchange struct {
 	modifyTime time.Time
 	// observed has the files on which the last checkPreconditions depended.
 	observed blindfs.Preconditions
+	// replaced has the scopes whose files the request may overwrite, move or remove.
+	replaced []scope
+	// hasHardLinks is set if the request changes a file that has several.
+	hasHardLinks bool
+	// serviceTime is set by updateLocks.
+	serviceTime time.Duration
 	// capacity is set by loadCapacity.
 	capacity *capacityReport
 	// locks is set by loadLocks and updateLocks.

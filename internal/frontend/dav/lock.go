@@ -49,28 +49,36 @@ func (e *exchange) serveLock() error {
 	}
 	defer end()
 	added.root = e.path
-	status, err := e.prepareLock(added)
+	status, err := e.prepareLock(&added)
 	if err != nil {
 		return err
 	}
-	added.expiry = time.Now().Add(timeout)
-	if err := e.updateLocks(func(table *lockTable) error { return table.add(added) }); err != nil {
+	err = e.updateLocks(func(table *lockTable) error {
+		added.lockExpiry = e.computeExpiry(timeout)
+		return table.add(added)
+	})
+	if err != nil {
 		return err
 	}
 	e.response.Header().Set("Lock-Token", "<"+added.token+">")
 	return e.writeLock(status, added)
 }
 
-// prepareLock checks that added can be granted, and creates its file if that is missing. It precedes
+// prepareLock checks that added can be granted, creates its file if that is missing, and sets its tag. It precedes
 // the storing of the lock, so that a failure leaves no lock whose token nobody has.
-func (e *exchange) prepareLock(added lock) (status int, err error) {
-	if err := cmp.Or(e.checkPreconditions(), e.locks.checkCompatible(added)); err != nil {
+func (e *exchange) prepareLock(added *lock) (status int, err error) {
+	if err := cmp.Or(e.checkPreconditions(), e.locks.checkCompatible(*added)); err != nil {
 		return 0, err
 	}
-	if _, err = e.volume.Stat(e.ctx, e.path); isMissing(err) {
-		return http.StatusCreated, e.createEmptyFile()
+	status = http.StatusOK
+	info, err := e.volume.Stat(e.ctx, e.path)
+	if isMissing(err) {
+		if status, err = http.StatusCreated, e.createEmptyFile(); err == nil {
+			info, err = e.volume.Stat(e.ctx, e.path)
+		}
 	}
-	return http.StatusOK, err
+	added.tag = formatFileTag(info)
+	return status, err
 }
 
 func (e *exchange) refreshLock(timeout time.Duration) error {
@@ -80,7 +88,7 @@ func (e *exchange) refreshLock(timeout time.Duration) error {
 	}
 	var refreshed lock
 	err = e.updateLocks(func(table *lockTable) (err error) {
-		refreshed, err = table.refresh(e.path, resolved, e.listTokens(), time.Now().Add(timeout))
+		refreshed, err = table.refresh(e.path, resolved, e.listTokens(), e.computeExpiry(timeout))
 		return err
 	})
 	if err != nil {

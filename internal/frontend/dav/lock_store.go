@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
 )
 
 // Each lock is an extended attribute of the volume's root, named by this prefix and its token. So it is
@@ -23,6 +24,9 @@ type storedLock struct {
 	IsShared    bool   `json:"shared,omitempty"`
 	OwnerXML    []byte `json:"owner,omitempty"`
 	ExpiryMs    int64  `json:"expiry"`
+	// ServiceExpiryNs overrides ExpiryMs.
+	ServiceExpiryNs int64  `json:"service_expiry,omitempty"`
+	Tag             string `json:"tag,omitempty"`
 	// RequestPath is omitted if it equals Root.
 	RequestPath []byte `json:"path,omitempty"`
 }
@@ -35,7 +39,8 @@ func decodeLocks(attributes map[string][]byte) (table lockTable) {
 		if token, isLock := strings.CutPrefix(name, lockAttributePrefix); isLock && json.Unmarshal(attributes[name], &stored) == nil {
 			table = append(table, lock{
 				scope: scope{string(stored.Root), stored.IsRecursive}, requestPath: cmp.Or(string(stored.RequestPath), string(stored.Root)),
-				token: token, isShared: stored.IsShared, ownerXML: string(stored.OwnerXML), expiry: time.UnixMilli(stored.ExpiryMs),
+				token: token, isShared: stored.IsShared, ownerXML: string(stored.OwnerXML), tag: stored.Tag,
+				lockExpiry: lockExpiry{time.Duration(stored.ServiceExpiryNs), time.UnixMilli(stored.ExpiryMs)},
 			})
 		}
 	}
@@ -47,6 +52,7 @@ func encodeLocks(attributes map[string][]byte, table lockTable) error {
 	maps.DeleteFunc(attributes, namespace.IsWebDAVLock)
 	for _, l := range table {
 		stored := storedLock{Root: []byte(l.root), IsRecursive: l.isRecursive, IsShared: l.isShared, OwnerXML: []byte(l.ownerXML), ExpiryMs: l.expiry.UnixMilli()}
+		stored.ServiceExpiryNs, stored.Tag = int64(l.serviceExpiry), l.tag
 		if l.requestPath != l.root {
 			stored.RequestPath = []byte(l.requestPath)
 		}
@@ -59,15 +65,49 @@ func encodeLocks(attributes map[string][]byte, table lockTable) error {
 	return nil
 }
 
+// loadServiceTime sets e.serviceTime.
+func (e *exchange) loadServiceTime() (err error) {
+	e.serviceTime, err = sdkextension.ExtendVolume(e.volume.Volume).GetServiceTime(e.ctx)
+	return err
+}
+
+// computeExpiry returns the end of a lock that lasts for timeout from now on.
+func (e *exchange) computeExpiry(timeout time.Duration) lockExpiry {
+	computed := lockExpiry{expiry: time.Now().Add(timeout)}
+	if e.serviceTime > 0 {
+		computed.serviceExpiry = e.serviceTime + timeout
+	}
+	return computed
+}
+
+// removeExpired returns the locks of table that have not expired at e.serviceTime, with their expiry by this server's clock.
+func (e *exchange) removeExpired(table lockTable) lockTable {
+	for index, l := range table {
+		if l.serviceExpiry == 0 || e.serviceTime == 0 {
+			continue
+		}
+		table[index].expiry = time.Now().Add(l.serviceExpiry - e.serviceTime)
+		if l.serviceExpiry-e.serviceTime > 2*maxLockTimeout { // The volume was restored from another cluster's backup.
+			table[index].expiry = time.Time{}
+		}
+	}
+	return slices.DeleteFunc(table, lock.isExpired)
+}
+
 // loadLocks sets e.locks to the volume's unexpired locks, and reports whether it has left any out.
 func (e *exchange) loadLocks() (hasExpired bool, err error) {
 	attributes, err := e.volume.ExtendedAttributes(e.ctx, "/")
 	stored := decodeLocks(attributes)
-	e.locks = slices.DeleteFunc(stored, lock.isExpired)
+	if len(stored) > 0 {
+		if err := e.loadServiceTime(); err != nil {
+			return false, err
+		}
+	}
+	e.locks = e.removeExpired(stored)
 	return len(e.locks) < len(stored), err
 }
 
-// loadLocksForMutation is loadLocks, but deletes the expired locks. Clocks differ, and no server may
+// loadLocksForMutation is loadLocks, but deletes the expired locks. The service time can step back, and no server may
 // refresh or accept a lock that another one has ignored.
 func (e *exchange) loadLocksForMutation() error {
 	if hasExpired, err := e.loadLocks(); !hasExpired {
@@ -79,8 +119,11 @@ func (e *exchange) loadLocksForMutation() error {
 // updateLocks atomically applies update to the volume's unexpired locks, and sets e.locks. It may call
 // update several times.
 func (e *exchange) updateLocks(update func(*lockTable) error) error {
+	if err := e.loadServiceTime(); err != nil {
+		return err
+	}
 	return e.volume.UpdateExtendedAttributes(e.ctx, "/", func(attributes map[string][]byte) error {
-		e.locks = slices.DeleteFunc(decodeLocks(attributes), lock.isExpired)
+		e.locks = e.removeExpired(decodeLocks(attributes))
 		if err := update(&e.locks); err != nil {
 			return err
 		}

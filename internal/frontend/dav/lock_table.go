@@ -16,7 +16,17 @@ type lock struct {
 	token    string
 	isShared bool
 	ownerXML string
-	expiry   time.Time
+	// tag is the ETag of a locked file as of the LOCK or the last WebDAV mutation, and otherwise empty.
+	tag string
+	lockExpiry
+}
+
+// lockExpiry is the end of a lock.
+type lockExpiry struct {
+	// serviceExpiry is in the cluster's service time. It is 0 if the cluster or the lock's last writer had none.
+	serviceExpiry time.Duration
+	// expiry is by this server's clock. It follows from serviceExpiry, unless that is 0.
+	expiry time.Time
 }
 
 func (l lock) contains(name string) bool { return l.overlaps(scope{root: name}) }
@@ -48,12 +58,12 @@ func (t *lockTable) add(added lock) error {
 }
 
 // refresh sets the expiry of a lock on name that has one of tokens.
-func (t lockTable) refresh(name, resolved string, tokens []string, expiry time.Time) (lock, error) {
+func (t lockTable) refresh(name, resolved string, tokens []string, expiry lockExpiry) (lock, error) {
 	index := t.findToken(name, resolved, tokens...)
 	if index < 0 {
 		return lock{}, newStatusError(http.StatusPreconditionFailed, "If has no token of a lock on %q", name)
 	}
-	t[index].expiry = expiry
+	t[index].lockExpiry = expiry
 	return t[index], nil
 }
 

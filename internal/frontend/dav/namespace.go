@@ -130,7 +130,7 @@ func (e *exchange) serveCopyOrMove() error {
 			return err
 		}
 		defer e.transfers.Release(1)
-		err = e.copyTree(e.path, e.destination, source, isRecursive, mayOverwrite)
+		err = e.copyTree(e.copySource, e.destination, source, isRecursive, mayOverwrite)
 	default:
 		err = e.changeIfUnchanged(func() error { return e.moveResource(mayOverwrite) })
 	}
@@ -143,6 +143,9 @@ func (e *exchange) serveCopyOrMove() error {
 		return translateCreationError(err)
 	}
 	if isMove {
+		if err := e.recordLockedVersion(e.destination, source); err != nil {
+			return err
+		}
 		if err := e.removeLocksBelow(e.path, true); err != nil {
 			return err
 		}
@@ -296,8 +299,7 @@ func (e *exchange) copyFile(source, destination string, options blindfs.PutOptio
 		return err
 	}
 	defer snapshot.Close()
-	_, err = e.volume.Put(e.ctx, destination, newCopySource(e.volume.Volume, snapshot), options)
-	return err
+	return e.putFile(destination, newCopySource(e.volume.Volume, snapshot), options)
 }
 
 func (e *exchange) readDirectory(name string) ([]fs.FileInfo, error) {

@@ -58,6 +58,9 @@ func (e *exchange) beginMutation() (end func(), err error) {
 	if err != nil {
 		return nil, err
 	}
+	if e.request.Method != "PROPPATCH" {
+		e.replaced = changed
+	}
 	err = e.checkPreconditions()
 	for _, s := range changed {
 		err = cmp.Or(err, e.locks.checkTokens(s, e.listTokens()))
@@ -95,9 +98,12 @@ func (e *exchange) hasVersionCondition() bool {
 	return slices.ContainsFunc([]string{"If-Match", "If-None-Match", "If-Unmodified-Since"}, hasHeader) || slices.ContainsFunc(e.conditionLists, hasTag)
 }
 
-// checkPreconditions evaluates If, If-Match, If-None-Match and If-Unmodified-Since.
+// checkPreconditions evaluates the ETags of locks, If, If-Match, If-None-Match and If-Unmodified-Since.
 func (e *exchange) checkPreconditions() error {
 	e.observed = blindfs.Preconditions{}
+	if err := e.checkLockedVersions(); err != nil {
+		return err
+	}
 	if err := e.checkIfHeader(); err != nil {
 		return err
 	}

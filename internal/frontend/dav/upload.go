@@ -13,6 +13,9 @@ import (
 const (
 	// maxConditionalBodyBytes is the most that one atomic write can hold.
 	maxConditionalBodyBytes = blindfs.MaxWriteSize - 1
+	// maxLockedBodyBytes is the most that the holder of a file's lock writes in place without a condition, so that
+	// programs that have the file open keep writing to it. A streamed upload buffers as much.
+	maxLockedBodyBytes = 32 << 20
 	// maxConditionalAttempts bounds the writes to a file that keeps changing while its conditions hold.
 	maxConditionalAttempts = 8
 )
@@ -38,7 +41,8 @@ func (e *exchange) servePut() error {
 	if err != nil {
 		return err
 	}
-	if isConditional := e.hasVersionCondition(); isConditional && !isCreated {
+	isSmall := e.request.ContentLength >= 0 && e.request.ContentLength <= maxLockedBodyBytes
+	if isConditional := e.hasVersionCondition(); !isCreated && (isConditional || e.hasHardLinks || isSmall && e.observed[e.path] != nil) {
 		if err = e.overwriteIfUnchanged(); err == nil {
 			err = e.applyModifyTime(e.path)
 		}
@@ -57,12 +61,11 @@ func (e *exchange) putNewFile(options blindfs.PutOptions) error {
 		return err
 	}
 	defer e.transfers.Release(1)
-	_, err := e.volume.Put(e.ctx, e.path, &bodyReader{exchange: e}, options)
-	return translateCreationError(err)
+	return translateCreationError(e.putFile(e.path, &bodyReader{exchange: e}, options))
 }
 
 // overwriteIfUnchanged writes the body in place, in one commit that follows the generation for which the
-// preconditions held. A link could not be conditional on that generation, which another shard holds.
+// preconditions held. So the file keeps its other hard links.
 func (e *exchange) overwriteIfUnchanged() error {
 	reservedBytes := e.request.ContentLength
 	if reservedBytes < 0 {
@@ -92,8 +95,13 @@ func (e *exchange) overwriteIfUnchanged() error {
 		if err == nil {
 			err = e.checkPreconditions()
 		}
-		if err == nil {
+		if err == nil && len(e.observed) == 0 && !e.hasVersionCondition() {
+			err = e.volume.WriteFile(e.ctx, e.path, body.Bytes(), info.Mode().Perm())
+		} else if err == nil {
 			err = e.volume.WriteFileIfUnchanged(e.ctx, e.path, body.Bytes(), info)
+		}
+		if err == nil {
+			return e.recordOverwrite(body.Bytes())
 		}
 		if !errors.Is(err, blindfs.ErrModified) || attemptCount == maxConditionalAttempts {
 			return err
@@ -103,7 +111,7 @@ func (e *exchange) overwriteIfUnchanged() error {
 
 func checkConditionalSize(size int64) error {
 	if size > maxConditionalBodyBytes {
-		return newStatusError(http.StatusRequestEntityTooLarge, "the body has at least %d bytes, expected at most %d for a conditional overwrite", size, maxConditionalBodyBytes)
+		return newStatusError(http.StatusRequestEntityTooLarge, "the body has at least %d bytes, expected at most %d for a conditional overwrite or a file with hard links", size, maxConditionalBodyBytes)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"io"
 	"io/fs"
+	"time"
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client/sdkclient"
@@ -21,6 +22,11 @@ type Volume interface {
 	ReplaceWithSymlink(ctx context.Context, linkTarget, path string) error
 	// FindData returns the next run of stored blocks from offset on. The last run ends after the size of snapshot.
 	FindData(snapshot *blindfs.Snapshot, offset int64) (start, end int64, err error)
+	// PutIfUnchanged is Put, but fails unless path has the generation of expected, or does not exist if that is nil.
+	// It describes the new file as of before any other client could change it.
+	PutIfUnchanged(ctx context.Context, path string, reader io.Reader, options blindfs.PutOptions, expected fs.FileInfo) (fs.FileInfo, error)
+	// GetServiceTime is client.Volume.GetServiceTime.
+	GetServiceTime(ctx context.Context) (time.Duration, error)
 }
 
 // ExtendVolume returns the extension of volume.

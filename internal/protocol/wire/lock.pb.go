@@ -416,6 +416,52 @@ func (x *ReadLocksRequest) GetWaitSequence() uint64 {
 	return 0
 }
 
+// ServiceTime is the clock by which WebDAV locks expire. A new leader can set it back by a few seconds.
+type ServiceTime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 below feature level 2.
+	Nanoseconds   int64 `protobuf:"varint,1,opt,name=nanoseconds,proto3" json:"nanoseconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceTime) Reset() {
+	*x = ServiceTime{}
+	mi := &file_lock_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceTime) ProtoMessage() {}
+
+func (x *ServiceTime) ProtoReflect() protoreflect.Message {
+	mi := &file_lock_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceTime.ProtoReflect.Descriptor instead.
+func (*ServiceTime) Descriptor() ([]byte, []int) {
+	return file_lock_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ServiceTime) GetNanoseconds() int64 {
+	if x != nil {
+		return x.Nanoseconds
+	}
+	return 0
+}
+
 // DropLocksCommand deletes records of an expired session. It never leaves the metadata service.
 type DropLocksCommand struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -429,7 +475,7 @@ type DropLocksCommand struct {
 
 func (x *DropLocksCommand) Reset() {
 	*x = DropLocksCommand{}
-	mi := &file_lock_proto_msgTypes[5]
+	mi := &file_lock_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +487,7 @@ func (x *DropLocksCommand) String() string {
 func (*DropLocksCommand) ProtoMessage() {}
 
 func (x *DropLocksCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_lock_proto_msgTypes[5]
+	mi := &file_lock_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +500,7 @@ func (x *DropLocksCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropLocksCommand.ProtoReflect.Descriptor instead.
 func (*DropLocksCommand) Descriptor() ([]byte, []int) {
-	return file_lock_proto_rawDescGZIP(), []int{5}
+	return file_lock_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DropLocksCommand) GetSession() uint64 {
@@ -513,7 +559,9 @@ const file_lock_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12!\n" +
 	"\fwait_session\x18\x03 \x01(\x04R\vwaitSession\x12#\n" +
-	"\rwait_sequence\x18\x04 \x01(\x06R\fwaitSequence\"p\n" +
+	"\rwait_sequence\x18\x04 \x01(\x06R\fwaitSequence\"/\n" +
+	"\vServiceTime\x12 \n" +
+	"\vnanoseconds\x18\x01 \x01(\x03R\vnanoseconds\"p\n" +
 	"\x10DropLocksCommand\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1b\n" +
 	"\tfile_keys\x18\x02 \x03(\fR\bfileKeys\x12%\n" +
@@ -531,19 +579,20 @@ func file_lock_proto_rawDescGZIP() []byte {
 	return file_lock_proto_rawDescData
 }
 
-var file_lock_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_lock_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_lock_proto_goTypes = []any{
 	(*LockRecord)(nil),          // 0: blindfs.LockRecord
 	(*LockTable)(nil),           // 1: blindfs.LockTable
 	(*UpdateLocksRequest)(nil),  // 2: blindfs.UpdateLocksRequest
 	(*UpdateLocksResponse)(nil), // 3: blindfs.UpdateLocksResponse
 	(*ReadLocksRequest)(nil),    // 4: blindfs.ReadLocksRequest
-	(*DropLocksCommand)(nil),    // 5: blindfs.DropLocksCommand
-	(*OperationID)(nil),         // 6: blindfs.OperationID
+	(*ServiceTime)(nil),         // 5: blindfs.ServiceTime
+	(*DropLocksCommand)(nil),    // 6: blindfs.DropLocksCommand
+	(*OperationID)(nil),         // 7: blindfs.OperationID
 }
 var file_lock_proto_depIdxs = []int32{
 	0, // 0: blindfs.LockTable.records:type_name -> blindfs.LockRecord
-	6, // 1: blindfs.UpdateLocksRequest.operation:type_name -> blindfs.OperationID
+	7, // 1: blindfs.UpdateLocksRequest.operation:type_name -> blindfs.OperationID
 	1, // 2: blindfs.UpdateLocksResponse.table:type_name -> blindfs.LockTable
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
@@ -564,7 +613,7 @@ func file_lock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lock_proto_rawDesc), len(file_lock_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

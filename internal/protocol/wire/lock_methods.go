@@ -8,5 +8,8 @@ var (
 	ReadLocks   = rpc.NewMethod[ReadLocksRequest, LockTable](141, "ReadLocks", rpc.RoleMeta, rpc.RoleClient)
 )
 
+// GetServiceTime is served by the leader of the cluster group. It needs feature level 2.
+var GetServiceTime = rpc.NewMethod[Empty, ServiceTime](149, "GetServiceTime", rpc.RoleMeta, rpc.RoleClient)
+
 // MaxLockRecordBytes limits LockRecord.sealed_locks.
 const MaxLockRecordBytes = 256 << 10

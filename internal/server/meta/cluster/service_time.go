@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
@@ -55,6 +56,23 @@ func (s *service) getProposedServiceTime() time.Duration {
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
 	return max(1, current.inheritedServiceTime+current.serviceTime)
+}
+
+// handleGetServiceTime answers from the leader's memory, because the replicated time lags. The time of a deposed
+// leader stands still, so a quorum confirms the leadership first.
+func (s *service) handleGetServiceTime(ctx context.Context, _ rpc.Peer, _ *wire.Empty) (*wire.ServiceTime, error) {
+	if err := s.group.AwaitLeader(ctx); err != nil {
+		return nil, err
+	}
+	var stored time.Duration
+	err := s.group.Read(ctx, func(reader kv.Reader) error {
+		stored = GetServiceTime(reader)
+		return nil
+	})
+	if err == nil {
+		_, err = s.getLeader()
+	}
+	return &wire.ServiceTime{Nanoseconds: int64(max(stored, s.getProposedServiceTime()))}, err
 }
 
 // recordServiceTime proposes an empty command if no other has carried the service time for ServiceTimeResolution.

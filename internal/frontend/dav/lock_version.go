@@ -1,0 +1,118 @@
+package dav
+
+// Mounts and the SDK ignore WebDAV locks, but a holder saves its file as if nobody else could have written. So a lock on
+// a file records the file's ETag, and its token does not replace or remove any other generation.
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"io"
+	"io/fs"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
+)
+
+// formatFileTag returns the ETag of a regular file, and otherwise "".
+func formatFileTag(info fs.FileInfo) string {
+	if info == nil || !info.Mode().IsRegular() {
+		return ""
+	}
+	return formatTag(getAttributes(info).ID, getAttributes(info).Generation)
+}
+
+// checkLockedVersions fails if a file in e.replaced has changed behind a lock whose token the request submits.
+// A request that names the current ETag has seen that change.
+func (e *exchange) checkLockedVersions() error {
+	for _, l := range e.locks {
+		name := l.root
+		if l.hardLink != "" && e.request.Method == http.MethodPut {
+			name = l.hardLink
+		}
+		if l.tag == "" || !slices.Contains(e.listTokens(), l.token) || !slices.ContainsFunc(e.replaced, func(s scope) bool { return s.contains(name) }) {
+			continue
+		}
+		info, err := e.observeFile(name)
+		if err != nil && !isMissing(err) {
+			return err
+		}
+		namedTags := strings.Join(slices.Concat(e.request.Header.Values("If-Match"), e.request.Header.Values("If")), ",")
+		if tag := formatFileTag(info); tag != "" && tag != l.tag && !strings.Contains(namedTags, tag) {
+			return newStatusError(http.StatusPreconditionFailed, "%q has ETag %s, expected %s: a client outside WebDAV has changed it during the lock; lock and read it again", name, tag, l.tag)
+		}
+	}
+	return nil
+}
+
+// listFileTokens returns the tokens of the locks on the file name itself, under that path or another hard link.
+func (e *exchange) listFileTokens(name string) (tokens []string) {
+	for _, l := range e.locks {
+		if l.root == name || l.hardLink == name && l.tag != "" {
+			tokens = append(tokens, l.token)
+		}
+	}
+	return tokens
+}
+
+// recordLockedVersion sets the ETag in the locks on name. written describes what the request has put there. A
+// later Stat would not do, because it could include another client's write.
+func (e *exchange) recordLockedVersion(name string, written fs.FileInfo) error {
+	tokens := e.listFileTokens(name)
+	if len(tokens) == 0 {
+		return nil
+	}
+	return e.updateLocks(func(table *lockTable) error {
+		for index, l := range *table {
+			if slices.Contains(tokens, l.token) {
+				(*table)[index].tag = formatFileTag(written)
+			}
+		}
+		return nil
+	})
+}
+
+// recordOverwrite is recordLockedVersion after body was written in place. It records nothing if the file has changed again.
+func (e *exchange) recordOverwrite(body []byte) error {
+	if len(e.listFileTokens(e.path)) == 0 {
+		return nil
+	}
+	info, err := e.volume.Stat(e.ctx, e.path)
+	digest, expected := sha256.New(), sha256.Sum256(body)
+	if err == nil {
+		_, err = e.volume.Get(e.ctx, e.path, digest)
+	}
+	if err == nil && bytes.Equal(digest.Sum(nil), expected[:]) {
+		return e.recordLockedVersion(e.path, info)
+	}
+	if isMissing(err) {
+		return nil
+	}
+	return err
+}
+
+// putFile is Volume.Put. It replaces a locked file only in the generation that checkPreconditions has seen.
+func (e *exchange) putFile(name string, reader io.Reader, options blindfs.PutOptions) (err error) {
+	if len(e.locks) > 0 && !options.NoReplace {
+		if name, err = e.resolvePath(name); err != nil {
+			return err
+		}
+	}
+	if len(e.listFileTokens(name)) == 0 {
+		_, err = e.volume.Put(e.ctx, name, reader, options)
+		return err
+	}
+	expected, isObserved := e.observed[name]
+	if !isObserved {
+		if expected, err = e.volume.Stat(e.ctx, name); err != nil && !isMissing(err) {
+			return err
+		}
+	}
+	written, err := sdkextension.ExtendVolume(e.volume.Volume).PutIfUnchanged(e.ctx, name, reader, options, expected)
+	if err != nil {
+		return err
+	}
+	return e.recordLockedVersion(name, written)
+}
