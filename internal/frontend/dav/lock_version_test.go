@@ -123,7 +123,7 @@ func (s *testServer) editStoredLocks(field string, offset int64) {
 
 // The servers of a test share one clock, so it stores the expiry that a server with another clock would have stored.
 func TestLocksExpireByNoServersClock(t *testing.T) {
-	runWithTwoServers(t, func(t *testing.T, _ *simcluster.Cluster, _, s *testServer) {
+	runWithTwoServers(t, func(_ *testing.T, _ *simcluster.Cluster, _, s *testServer) {
 		for _, clockOffset := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
 			s.requireStatus(http.StatusCreated, "PUT", "/a", "")
 			s.acquireLock(http.StatusOK, "/a", lockInfo, "Timeout", "Second-60")

@@ -63,8 +63,8 @@ func newLockLossFixture(t *testing.T) lockLossFixture {
 	return lockLossFixture{&fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}, paused}
 }
 
-func (f lockLossFixture) takeLockOnB(name string) {
-	file := f.openFile(f.onB(name), os.O_RDWR)
+func (f lockLossFixture) takeLockOnB() {
+	file := f.openFile(f.onB("lock"), os.O_RDWR)
 	require.NoError(f, f.paused.command.Process.Signal(syscall.SIGSTOP))
 	err := unix.Flock(int(file.Fd()), unix.LOCK_EX)
 	require.NoError(f, errors.Join(err, f.paused.command.Process.Signal(syscall.SIGCONT)))
@@ -101,7 +101,7 @@ func TestLostLockFencesTheJobOfAnExitedHolder(t *testing.T) {
 	holder, write := f.startWriter(`exec 9>>"$0/lock" 8<&0; flock 9; (` + writerScript + `) <&8 &`)
 	require.NoError(t, holder.Wait())
 	require.Equal(t, "allowed", write())
-	f.takeLockOnB("lock")
+	f.takeLockOnB()
 	require.Equal(t, "fenced", write())
 }
 
@@ -112,7 +112,7 @@ func TestLostLockFencesAnOrphanButNoUnrelatedProcess(t *testing.T) {
 	time.Sleep(20 * time.Millisecond) // Start times are in ticks of 10 ms.
 	// The orphan lacks the descriptor. The holder lives until the orphan closes the pipe to cat.
 	_, writeAsOrphan := f.startWriter(`exec 9>>"$0/lock" 8<&0; flock 9; (parent=$BASHPID; setsid bash -c 'while [ -e /proc/$1 ]; do sleep 0.01; done; ` + writerScript + `' "$0" "$parent" <&8 9>&- &) | cat`)
-	f.takeLockOnB("lock")
+	f.takeLockOnB()
 	require.Equal(t, "fenced", writeAsOrphan())
 	require.Equal(t, "allowed", writeAsOlderProcess())
 	_, writeAsNewProcess := f.startWriter(writerScript)
@@ -129,7 +129,7 @@ func TestLostLockFencesEveryWriteback(t *testing.T) {
 	f.writeFile(f.onA("data"), "kept")
 	f.startWriter(`exec 9>>"$0/lock"; flock 9; ` + writerScript)
 	mapping := f.mapShared(f.openFile(f.onA("data"), os.O_RDWR), 4)
-	f.takeLockOnB("lock")
+	f.takeLockOnB()
 	copy(mapping, "lost")
 	require.Error(t, unix.Msync(mapping, unix.MS_SYNC))
 	f.requireContents("data", "kept")
@@ -142,7 +142,7 @@ func TestStoresUnderALostLockDoNotFollowItsRelease(t *testing.T) {
 	lock := f.openFile(f.onA("lock"), os.O_RDWR|os.O_CREATE)
 	require.NoError(t, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
 	mapping := f.mapShared(f.openFile(f.onA("data"), os.O_RDWR), 4)
-	f.takeLockOnB("lock")
+	f.takeLockOnB()
 	copy(mapping, "lost")
 	require.NoError(t, unix.Flock(int(lock.Fd()), unix.LOCK_UN))
 	_ = unix.Msync(mapping, unix.MS_SYNC) // The close of a forked process can have received the error.

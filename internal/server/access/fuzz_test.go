@@ -230,6 +230,7 @@ func runFeatureLevel1Workload(t *testing.T, cluster *simcluster.Cluster, adminis
 	require.NoError(t, err)
 	mustSucceed(volume.CreateSnapshot(ctx, "latest"))
 	mustSucceed(volume.ListSnapshots(ctx))
+	mustSucceed(volume.GetServiceTime(ctx))
 	mustSucceed(backup.Write(ctx, administrator, backup.Source{VolumeName: "scratch", SnapshotName: "latest", BaseName: "base"}, io.Discard))
 	mustSucceed(client.CallSnapshotMethod(ctx, administrator, wire.SetSnapshotSchedule, &wire.SnapshotSchedule{Volume: stored.Id, IntervalSeconds: 60, KeepCount: 1}))
 	mustSucceed(metaclient.Call(ctx, operator, format.ClusterGroup, wire.SetQuota, &wire.Quota{Volume: stored.Id, LimitBlocks: 1 << 40}))

@@ -139,6 +139,7 @@ func listRules() []rule {
 		// The handlers restrict these to the caller's own sessions, volumes, key and invitation.
 		newScopeRule(wire.GetCluster, ScopeEnrolled),
 		newScopeRule(wire.GetCapacity, ScopeEnrolled),
+		newScopeRule(wire.GetServiceTime, ScopeEnrolled),
 		newScopeRule(wire.RenewMemberCertificate, ScopeEnrolled),
 		newScopeRule(wire.OpenSession, ScopeEnrolled),
 		newScopeRule(wire.RenewSession, ScopeEnrolled),

@@ -184,6 +184,7 @@ func listProbes(volume uint64) []probe {
 		newProbe(wire.SyncMetaCredentials, outsider, &wire.ServerCredentials{}),
 		newProbe(wire.RenewMemberCertificate, outsider, empty),
 		newProbe(wire.GetCapacity, outsider, empty),
+		newProbe(wire.GetServiceTime, outsider, empty),
 		newProbe(wire.FindDevices, outsider, &wire.FindDevicesRequest{DeviceKeys: [][]byte{{}}}),
 		newProbe(wire.OpenSession, outsider, empty),
 		newProbe(wire.ListVolumes, outsider, &wire.ListVolumesRequest{}),

@@ -144,6 +144,7 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.DrainServer.Handle(server, s.handleDrainServer)
 	wire.RemoveServer.Handle(server, s.handleRemoveServer)
 	wire.GetCapacity.Handle(server, s.handleGetCapacity)
+	wire.GetServiceTime.Handle(server, s.handleGetServiceTime)
 	wire.GetStatus.Handle(server, s.handleGetStatus)
 	wire.CreateSnapshot.Handle(server, s.handleCreateSnapshot)
 	wire.ListSnapshots.Handle(server, s.handleListSnapshots)
