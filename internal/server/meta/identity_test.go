@@ -205,11 +205,12 @@ func (t *identityTest) listMisfits(foreignDisks []*vfs.MemFS, singleServerDisk *
 		{name: "damaged identity file", cause: "identity is damaged", apply: flipBit(identityPath)},
 		{name: "other founders", cause: "the cluster was created with the metadata servers", apply: configure(func(config *meta.Config) {
 			config.Members = slices.Clone(config.Members)
-			if len(config.Members) == 3 {
+			switch {
+			case len(config.Members) == 3:
 				config.Members = append(config.Members, consensus.Member{Name: "a", Address: "a:1"}, consensus.Member{Name: "b", Address: "b:1"})
-			} else if config.Name <= "meta3" {
+			case config.Name <= "meta3":
 				config.Members = config.Members[:3]
-			} else {
+			default:
 				config.Members = config.Members[2:]
 			}
 		})},
