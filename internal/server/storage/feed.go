@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,8 @@ type follower struct {
 	lock      *semaphore.Weighted // guards isStarted
 	isStarted bool
 	cursor    uint64 // written with lock and Server.feedLock held
+	// isFailing is set while the last request for changes has failed.
+	isFailing atomic.Bool
 }
 
 const (
@@ -96,7 +99,7 @@ func (s *Server) followFeed(ctx context.Context, f *follower) error {
 	for endIndex := uint64(noCursor); ; {
 		current := s.assignment.Load()
 		response, err := callMeta(ctx, s, f.shard, wire.ReadChanges, &wire.ReadChangesRequest{Shard: f.shard, Cursor: f.cursor, Groups: current.heldGroups})
-		if err != nil {
+		if f.isFailing.Store(err != nil); err != nil {
 			return err
 		}
 		// The response omits a group that was assigned meanwhile, and may reach past that group's listing.

@@ -173,6 +173,7 @@ func (s *Server) startConvergence() {
 	s.startTask("save feed cursors", cursorSaveInterval, s.newCursorSaver())
 	s.startTask("apply deletions", s.config.PollInterval, s.applyDueDeletions)
 	s.startTask("fetch missing blocks", s.config.PollInterval, s.repairMissing)
+	s.startTask("fetch without a shard", s.config.MaintenanceInterval, s.newPartialRepairer())
 	s.startTask("repair damaged blocks", s.config.MaintenanceInterval, s.repairDamaged)
 	s.startTask("resolve orphans", s.config.MaintenanceInterval, s.resolveOrphans)
 	s.startTask("clean leaving groups", s.config.MaintenanceInterval, s.cleanLeavingGroups)
