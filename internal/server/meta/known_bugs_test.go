@@ -1,0 +1,99 @@
+package meta_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/server/storage"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+func TestConcurrentExtensionsStayWithinQuota(t *testing.T) {
+	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.ShardCount = 4 }}
+	runSnapshotTest(t, options, func(t *testing.T, f snapshotFixture) {
+		const limitBlocks, fileCount = 1000, 32
+		_, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.SetQuota, &wire.Quota{Volume: f.volumeID, LimitBlocks: limitBlocks})
+		require.NoError(t, err)
+		for _, node := range f.Meta {
+			node.SetSyncDelay(10 * time.Millisecond)
+		}
+		var extendedCount atomic.Int64
+		var writers sync.WaitGroup
+		startTime := time.Now().Add(10 * time.Second)
+		for index := range fileCount {
+			file, err := f.volume.Create(t.Context(), format.RootID, fmt.Sprint(index), namespace.NewInode{})
+			require.NoError(t, err)
+			writers.Go(func() {
+				time.Sleep(time.Until(startTime))
+				if err := f.volume.Truncate(t.Context(), file.ID, 900*format.BlockSize); err == nil {
+					extendedCount.Add(1)
+				} else {
+					assert.ErrorIs(t, err, errcode.NoSpace)
+				}
+			})
+		}
+		writers.Wait()
+		knownbug.ExpectFailure(t, "known41", func(t require.TestingT) { require.EqualValues(t, 1, extendedCount.Load()) })
+	})
+}
+
+func TestServerThatFailsAsShardIsAddedBlocksNoSnapshot(t *testing.T) {
+	runSnapshotTest(t, simcluster.Options{MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ShardCount = 2 }}, func(t *testing.T, f snapshotFixture) {
+		time.Sleep(5 * time.Second)
+		_, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.ResizeMetadata, &wire.ResizeMetadataRequest{ShardCount: 3})
+		require.NoError(t, err)
+		f.Meta[4].Crash()
+		time.Sleep(5 * time.Second)
+		_, err = f.volume.CreateSnapshot(t.Context(), "monday")
+		knownbug.ExpectIntermittentFailure(t, "meta9", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
+func TestHungDriveLeavesItsServerUp(t *testing.T) {
+	var isHung atomic.Bool
+	hangDrive := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		for isHung.Load() && operation.Kind == errorfs.OpFileSyncData && strings.HasPrefix(operation.Path, simcluster.GetDriveDirectory(1)) && strings.Contains(operation.Path, "/log/") {
+			time.Sleep(time.Second)
+		}
+		return nil
+	})
+	options := simcluster.Options{DriveCount: 2, ConfigureStorage: func(config *storage.Config) {
+		if config.Name == "storage1" {
+			config.FS = errorfs.Wrap(config.FS, hangDrive)
+		}
+	}}
+	runSnapshotTest(t, options, func(t *testing.T, f snapshotFixture) {
+		isHung.Store(true)
+		defer isHung.Store(false)
+		for index := range 40 {
+			_, err := f.volume.Create(t.Context(), format.RootID, fmt.Sprint(index), namespace.NewInode{Data: []byte("contents")})
+			require.NoError(t, err)
+		}
+		time.Sleep(30 * time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		info, err := f.administrator.RefreshCluster(ctx)
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, "known30", func(t require.TestingT) {
+			for _, server := range info.Placement.Servers {
+				require.False(t, server.Down, server.Name)
+			}
+		})
+	})
+}
