@@ -46,7 +46,7 @@ prints the URL, the user name and a password that is generated at each start.`,
 				return err
 			}
 			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-			return httpserver.Serve(command.Context(), listener, dav.NewHandler(volume, password, logger))
+			return httpserver.Serve(command.Context(), listener, httpserver.CrashOnPanic(dav.NewHandler(volume, password, logger)))
 		}),
 	}
 	command.Flags().StringVar(&address, "listen", "127.0.0.1:7090", "loopback `address:port` to listen on")

@@ -4,11 +4,13 @@ package httpserver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
 	"net/url"
+	"runtime/debug"
 	"strings"
 	"time"
 )
@@ -27,6 +29,25 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 		return err
 	}
 	return nil
+}
+
+// CrashOnPanic makes a panic of handler end the process. Package http would recover it, and serve further requests
+// from state that is locked or half changed.
+func CrashOnPanic(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		defer func() {
+			switch value := recover(); value {
+			case nil:
+			case http.ErrAbortHandler:
+				panic(value)
+			default:
+				stack := debug.Stack()
+				go panic(fmt.Sprintf("%v\n\n%s", value, stack))
+				select {}
+			}
+		}()
+		handler.ServeHTTP(response, request)
+	})
 }
 
 // NewProfileMux returns a handler that serves Go's profiles under /debug/pprof.

@@ -210,6 +210,8 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 		MaxBackground: maxBackgroundRequests,
 		EnableLocks:   true,
 		DisableSplice: true,
+		// The library would recover, and leave the inode locked or half changed. The unit restarts a crashed mount.
+		PanicHandler: func(value any) fuse.Status { panic(value) },
 		// READDIRPLUS saves no request if its attributes expire on arrival.
 		DisableReadDirPlus: true,
 		// CAP_ASYNC_DIO must stay off: it would send the parts of a large append concurrently.

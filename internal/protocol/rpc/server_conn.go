@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -243,9 +244,11 @@ func (call *serverCall) newContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(call.conn.ctx, time.Duration(call.header.timeoutMillis)*time.Millisecond)
 }
 
-// recoverPanic must be deferred. It turns a panic into an Internal error for this call alone.
+// recoverPanic must be deferred. It turns a panic into an Internal error for this call alone. If the handler held a
+// failstop.Mutex, the process ends later.
 func (call *serverCall) recoverPanic() {
 	if value := recover(); value != nil {
+		failstop.RecordPanic()
 		call.conn.server.logger.Error("handler panicked", "method", call.handler.name, "caller", call.caller.Name,
 			"panic", value, "stack", string(debug.Stack()))
 		call.reply(nil, errcode.New(errcode.Internal, "%s handler panicked; see the server's log", call.handler.name))

@@ -22,6 +22,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -65,7 +66,7 @@ type Gate struct {
 	revokedAdministrators sync.Map // of certificate names
 
 	// mutex serializes all changes to the fields above.
-	mutex     sync.Mutex
+	mutex     failstop.Mutex
 	factCount int
 }
 

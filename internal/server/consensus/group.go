@@ -4,12 +4,12 @@ import (
 	"log/slog"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
@@ -34,7 +34,7 @@ type Group struct {
 	// leadership is written with mutex held.
 	leadership atomic.Pointer[leadership]
 
-	mutex        sync.Mutex
+	mutex        failstop.Mutex
 	isStopped    bool
 	raft         *raft.RawNode
 	log          memoryLog
@@ -103,6 +103,9 @@ func (g *Group) lock() bool {
 
 // unlock handles Raft's output, unlocks the group and sends the resulting messages.
 func (g *Group) unlock() {
+	if value := recover(); value != nil { //nolint:revive // Callers defer unlock itself.
+		failstop.ResumePanic(value)
+	}
 	g.unlockWithoutFlush()
 	g.node.flushPeers()
 }

@@ -2,9 +2,9 @@ package consensus
 
 import (
 	"cmp"
-	"sync"
 	"sync/atomic"
 
+	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -13,7 +13,7 @@ type groupTable struct {
 	// list is replaced with mutex held, and only grows.
 	list atomic.Pointer[[]*Group]
 
-	mutex sync.Mutex
+	mutex failstop.Mutex
 	// initializers are called for each new group.
 	initializers []func(*Group)
 }

@@ -7,12 +7,12 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -41,7 +41,7 @@ type membership struct {
 	lacksChecksum bool
 
 	// mutex serializes the changes of view.
-	mutex sync.Mutex
+	mutex failstop.Mutex
 	view  atomic.Pointer[membershipView]
 }
 

@@ -31,6 +31,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -62,7 +63,7 @@ type voterState struct {
 type rejoinState struct {
 	wake signal
 
-	mutex       sync.Mutex
+	mutex       failstop.Mutex
 	lostMembers []string
 	blocker     error
 }

@@ -1,9 +1,9 @@
 package consensus
 
 import (
-	"sync"
 	"sync/atomic"
 
+	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -23,7 +23,7 @@ type peer struct {
 	pendingChunkCount atomic.Int32
 
 	hasMessages atomic.Bool
-	mutex       sync.Mutex
+	mutex       failstop.Mutex
 	messages    []*wire.RaftMessage
 }
 

@@ -36,7 +36,7 @@ func (s *Server) addShard(group *consensus.Group) {
 	}
 	layout := s.getShardLayout(group.Index())
 	added := &shard{
-		Shard: layout, node: s.node, group: group, usage: s.usage, queues: combine.NewCoordinator(layout, group),
+		Shard: layout, node: s.node, group: group, usage: s.usage, queues: combine.NewCoordinator(layout, group, s.config.Logger),
 		feedCache: layout.NewFeedCache(maxCachedChanges / int(min(s.router.GetShardCount(), typicalReplicaCount))),
 	}
 	added.leases = added.newLeaseKeeper()

@@ -4,9 +4,9 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -23,7 +23,7 @@ type usageCache struct {
 	// volumeAdded starts a poll before it is due.
 	volumeAdded chan struct{}
 
-	mutex    sync.Mutex
+	mutex    failstop.Mutex
 	byVolume map[uint64]*volumeUsage
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/server/disk"
 )
@@ -99,7 +100,7 @@ type Log struct {
 	// renewalPosition is where the writer goroutine preallocates again.
 	renewalPosition Position
 
-	mutex       sync.Mutex // never held during I/O
+	mutex       failstop.Mutex // never held during I/O
 	batchQueued sync.Cond
 	batchDone   sync.Cond
 	queue       []*batch

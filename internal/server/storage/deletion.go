@@ -3,12 +3,12 @@ package storage
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/server/storage/fragment"
 )
@@ -16,7 +16,7 @@ import (
 // deletionQueue delays deletions, so that a reader that has just looked up a version can still
 // fetch it. What a crash loses from the queue, the reconciliation after the restart finds again.
 type deletionQueue struct {
-	mutex       sync.Mutex
+	mutex       failstop.Mutex
 	batches     []deletionBatch
 	changeCount int
 	byteCount   atomic.Int64 // includes the batch that is being applied

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/base/progress"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -31,7 +32,7 @@ const (
 
 // peerHistory records when each peer last failed to answer.
 type peerHistory struct {
-	mutex        sync.Mutex
+	mutex        failstop.Mutex
 	failureTimes map[uint32]time.Time
 }
 

@@ -5,8 +5,8 @@ import (
 	"crypto/hmac"
 	"slices"
 	"strings"
-	"sync"
 
+	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/receipt"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -77,7 +77,7 @@ func (a *assignment) resolveForwards(request *wire.PutRequest) (addresses []stri
 type copyCollector struct {
 	sendReply func()
 
-	mutex                      sync.Mutex
+	mutex                      failstop.Mutex
 	pendingCount, durableCount int
 }
 

@@ -2,9 +2,9 @@ package storage
 
 import (
 	"math/rand/v2"
-	"sync"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -22,7 +22,7 @@ type groupTable struct {
 	reconcileInterval time.Duration
 	retryInterval     time.Duration
 
-	mutex  sync.Mutex
+	mutex  failstop.Mutex
 	states map[uint32]*groupState
 	// leaving has the groups that are moving away. The value is set if one may hold garbage that no feed will name.
 	leaving map[uint32]bool

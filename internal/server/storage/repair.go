@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/server/storage/fragment"
 )
@@ -15,7 +15,7 @@ import (
 // missingQueue holds, oldest first, the added blocks that were absent when the feed named them. It
 // has one consumer, and an entry stays until it has been handled, so that status counts it.
 type missingQueue struct {
-	mutex   sync.Mutex
+	mutex   failstop.Mutex
 	entries []missingEntry
 }
 

@@ -22,12 +22,15 @@ package combine
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/retry"
@@ -50,6 +53,8 @@ const (
 	entryOverheadBytes = 512
 )
 
+var errQueuePanicked = errcode.New(errcode.Internal, "the queue of the file panicked; see the server's log")
+
 // Replica reads a shard's applied state.
 type Replica interface {
 	ReadLocal(read func(kv.Reader) error) error
@@ -59,6 +64,7 @@ type Replica interface {
 type Coordinator struct {
 	shard   content.Shard
 	replica Replica
+	logger  *slog.Logger
 
 	queuedBytes atomic.Int64
 	// mutex guards queues. It is taken after a queue's mutex.
@@ -67,32 +73,51 @@ type Coordinator struct {
 }
 
 // NewCoordinator returns a Coordinator without queues.
-func NewCoordinator(shard content.Shard, replica Replica) *Coordinator {
-	return &Coordinator{shard: shard, replica: replica, queues: map[content.FileKey]*queue{}}
+func NewCoordinator(shard content.Shard, replica Replica, logger *slog.Logger) *Coordinator {
+	return &Coordinator{shard: shard, replica: replica, logger: logger, queues: map[content.FileKey]*queue{}}
 }
 
 // updateQueue runs change on the queue of a file, under the queue's mutex. Unless create is set, it does
 // nothing if the file has no queue. A queue exists for as long as it is not idle.
 func (c *Coordinator) updateQueue(key content.FileKey, create bool, change func(*queue)) {
 	for {
-		q := c.getQueue(key, create)
-		if q == nil {
+		if q := c.getQueue(key, create); q == nil || q.tryUpdate(change) {
 			return
 		}
-		q.mutex.Lock()
-		if q.isRemoved {
-			q.mutex.Unlock()
-			continue
-		}
-		change(q)
-		if q.isRemoved = q.isIdle(); q.isRemoved {
-			c.mutex.Lock()
-			delete(c.queues, key)
-			c.mutex.Unlock()
-		}
-		q.mutex.Unlock()
-		return
 	}
+}
+
+// tryUpdate reports false if the queue has been removed. A panic discards the queue and fails its operations. Ending the
+// process would not help, because the operation that caused it would be submitted to the next leader.
+func (q *queue) tryUpdate(change func(*queue)) (isCurrent bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isRemoved {
+		return false
+	}
+	defer func() {
+		if value := recover(); value != nil {
+			failstop.RecordPanic()
+			q.coordinator.logger.Error("queue panicked", "file", q.key.File, "panic", value, "stack", string(debug.Stack()))
+			for _, e := range q.entries {
+				e.answer(nil, errQueuePanicked)
+				q.coordinator.queuedBytes.Add(-e.getSize())
+			}
+			q.remove()
+			isCurrent = true
+		}
+	}()
+	if change(q); q.isIdle() {
+		q.remove()
+	}
+	return true
+}
+
+func (q *queue) remove() {
+	q.isRemoved = true
+	q.coordinator.mutex.Lock()
+	defer q.coordinator.mutex.Unlock()
+	delete(q.coordinator.queues, q.key)
 }
 
 func (c *Coordinator) getQueue(key content.FileKey, create bool) *queue {
@@ -115,6 +140,7 @@ func (c *Coordinator) Submit(ctx context.Context, request *wire.SubmitRequest) (
 	}
 	var e *entry
 	var recall chan struct{}
+	err = errQueuePanicked // unless addEntry returns
 	c.updateQueue(key, true, func(q *queue) {
 		e, err = q.addEntry(request)
 		recall = q.recall
@@ -189,7 +215,7 @@ func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest, re
 		case isDirectEdge:
 			q.directCommitCount++
 			finish = func(response *wire.CommitResponse, err error) {
-				c.updateQueue(key, false, func(q *queue) {
+				q.tryUpdate(func(q *queue) { // A queue that has replaced q does not count this commit.
 					q.directCommitCount--
 					q.dispatchBatch()
 				})

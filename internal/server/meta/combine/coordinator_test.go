@@ -24,7 +24,7 @@ func TestLeaseOutlastsACommitThatItsHolderRepeats(t *testing.T) {
 		"conflict":        {&wire.CommitResponse{Status: wire.CommitResponse_CONFLICT}, nil, false},
 		"deleted file":    {nil, errcode.FileDeleted, false},
 	} {
-		c, key, request := NewCoordinator(content.Shard{}, nil), content.FileKey{}, &wire.CommitRequest{}
+		c, key, request := NewCoordinator(content.Shard{}, nil, nil), content.FileKey{}, &wire.CommitRequest{}
 		c.updateQueue(key, true, func(q *queue) { request.Lease = q.startLease(nil).grant.Lease })
 		replied := make(chan struct{})
 		finish, admitted := c.Admit(key, request, func(*wire.CommitResponse, error) { close(replied) })
@@ -36,7 +36,7 @@ func TestLeaseOutlastsACommitThatItsHolderRepeats(t *testing.T) {
 }
 
 func TestRepeatedCommitGetsTheNextBatch(t *testing.T) {
-	c, key, next := NewCoordinator(content.Shard{}, nil), content.FileKey{}, &wire.Grant{}
+	c, key, next := NewCoordinator(content.Shard{}, nil, nil), content.FileKey{}, &wire.Grant{}
 	queued := newEntry(newSubmission(1, nil))
 	request := &wire.CommitRequest{Combined: []*wire.CombinedOperation{{Operation: queued.request.Queued.Operation}}}
 	c.updateQueue(key, true, func(q *queue) {
@@ -57,7 +57,7 @@ func TestRepeatedCommitGetsTheNextBatch(t *testing.T) {
 }
 
 func TestRepeatedCommitIsAdmittedAfterItsBatchHasLeftTheQueue(t *testing.T) {
-	c, key, queued := NewCoordinator(content.Shard{}, nil), content.FileKey{}, newEntry(newSubmission(1, nil))
+	c, key, queued := NewCoordinator(content.Shard{}, nil, nil), content.FileKey{}, newEntry(newSubmission(1, nil))
 	request := &wire.CommitRequest{Combined: []*wire.CombinedOperation{{Operation: queued.request.Queued.Operation}}}
 	c.updateQueue(key, true, func(q *queue) {
 		q.directCommitCount = 1 // The test takes the batches itself.

@@ -3,8 +3,8 @@ package content
 import (
 	"cmp"
 	"slices"
-	"sync"
 
+	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
@@ -19,7 +19,7 @@ type FeedCache struct {
 	shard    Shard
 	capacity int // in changes
 
-	mutex sync.Mutex
+	mutex failstop.Mutex
 	// changes holds every change of the records in (startCursor, endCursor], in feed order.
 	changes                []cachedChange
 	startCursor, endCursor uint64

@@ -1,10 +1,12 @@
 package lock
 
-import "sync"
+import (
+	"github.com/blindfs/blindfs/internal/base/failstop"
+)
 
 // Watchers wakes the requests that wait for a change to a table. The zero value is empty.
 type Watchers struct {
-	mutex sync.Mutex
+	mutex failstop.Mutex
 	// byFile is keyed by an encoded content.FileKey.
 	byFile map[string]map[chan struct{}]bool
 }

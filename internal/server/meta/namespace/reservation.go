@@ -3,9 +3,9 @@ package namespace
 import (
 	"cmp"
 	"context"
-	"sync"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -22,7 +22,7 @@ const (
 // the leader delays other sessions' changes meanwhile. A reservation affects only the order of proposals,
 // so it is not replicated, and losing one is safe. See journal/contended-inodes.md.
 type reservationTable struct {
-	mutex   sync.Mutex
+	mutex   failstop.Mutex
 	byInode map[address]*reservation
 }
 

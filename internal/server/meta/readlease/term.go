@@ -4,11 +4,11 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -34,7 +34,7 @@ type termState struct {
 	// recallTimes has the last recall of each object.
 	recallTimes *lru.Cache[volumeObject, time.Time]
 
-	mutex            sync.Mutex
+	mutex            failstop.Mutex
 	holders          map[holderKey]*holderState
 	suspendedVolumes []format.VolumeID
 }

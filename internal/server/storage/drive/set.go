@@ -23,6 +23,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/server/disk"
 	"github.com/blindfs/blindfs/internal/server/storage/fragment"
@@ -49,7 +50,7 @@ type Set struct {
 	// moveLock is shared by changes, and exclusive while fragments are copied, so that no change misses a copy.
 	moveLock *semaphore.Weighted
 
-	mutex      sync.Mutex // never held during I/O
+	mutex      failstop.Mutex // never held during I/O
 	drives     []drive
 	clusterID  uint64
 	heldGroups []uint32

@@ -2,8 +2,9 @@ package fragment
 
 import (
 	"runtime"
-	"sync"
 	"sync/atomic"
+
+	"github.com/blindfs/blindfs/internal/base/failstop"
 )
 
 // maxYieldCount bounds the time for which background work defers to each waiter.
@@ -13,7 +14,7 @@ const maxYieldCount = 4
 // sync.Mutex lets the running goroutine overtake a waiter for up to 1 ms, which a group commit would
 // suffer once per put.
 type priorityMutex struct {
-	sync.Mutex
+	failstop.Mutex
 	waiterCount atomic.Int32
 }
 
