@@ -53,7 +53,7 @@ func (f *changeFilter) addInode(ctx context.Context, trees [2]*client.Volume, id
 		}
 	}
 	before, after := infos[0], infos[1]
-	if !after.Mode.IsDir() && before.LinkCount > 0 && after.LinkCount > 0 && (before.PlaintextGeneration != after.PlaintextGeneration || !hasEqualPermissions(before, after)) {
+	if !after.Mode.IsDir() && before.LinkCount > 0 && after.LinkCount > 0 && (before.Generation != after.Generation || !hasEqualPermissions(before, after)) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		f.unseenLinks[id] = after.LinkCount

@@ -112,6 +112,13 @@ the same command resumes it. FILE contains plaintext paths, and is deleted when 
 				return err
 			}
 			checkErr := c.checkCluster(command.Context(), state, checkpointPath)
+			if checkErr == nil {
+				var deleted []*wire.Volume
+				deleted, checkErr = c.listDeletedVolumes(command.Context())
+				for _, volume := range deleted {
+					fmt.Fprintf(command.ErrOrStderr(), "Volume %q is deleted, so only the presence of its blocks was checked. Undelete it for a full check.\n", volume.Name)
+				}
+			}
 			report := state.newReport(checkErr == nil)
 			err = errors.Join(report.getError(), checkErr, state.updateCheckpointFile(checkpointPath, report.IsComplete))
 			if asJSON {

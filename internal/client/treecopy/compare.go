@@ -18,7 +18,8 @@ func HasEqualContents(ctx context.Context, first, second *Node) (bool, error) {
 		return false, nil
 	case !first.Mode.IsRegular():
 		return first.Target == second.Target && first.Device == second.Device, nil
-	case first.sharesHistory(second) && first.PlaintextGeneration == second.PlaintextGeneration:
+	case first.sharesHistory(second) && first.Generation == second.Generation:
+		// Equal plaintext generations prove nothing, because servers cannot check that a commit only reseals.
 		return true, nil
 	}
 	var pins [2]content.Version

@@ -16,7 +16,11 @@ func (mode LeaseMode) isEnabled(ctx context.Context, logger *slog.Logger) bool {
 	if mode == LeasesOn || mode == LeasesOff {
 		return mode == LeasesOn
 	}
-	output, _ := exec.CommandContext(ctx, "systemd-detect-virt", "--vm").Output() // Its status is 1 for "none".
+	var output []byte
+	_ = runWithoutAmbientCapabilities(func() (err error) { // Its status is 1 for "none".
+		output, err = exec.CommandContext(ctx, "systemd-detect-virt", "--vm").Output()
+		return err
+	})
 	hypervisor := cmp.Or(strings.TrimSpace(string(output)), "unknown")
 	if hypervisor != "none" {
 		logger.Info("read leases are off, because this machine may be virtual; see --leases", "hypervisor", hypervisor)

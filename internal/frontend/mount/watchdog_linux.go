@@ -34,7 +34,7 @@ func runWatchdog(connectionID uint32, stopped <-chan struct{}) error {
 	watchdog.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGUSR1}
 	input, err := watchdog.StdinPipe()
 	if err == nil {
-		err = watchdog.Start()
+		err = runWithoutAmbientCapabilities(watchdog.Start)
 	}
 	if err != nil {
 		return err

@@ -1444,8 +1444,10 @@ type UpdateHoldsRequest struct {
 	Retain bool `protobuf:"varint,4,opt,name=retain,proto3" json:"retain,omitempty"`
 	// Ends the retention of a session whose holds this one has taken over.
 	PreviousSession uint64 `protobuf:"varint,5,opt,name=previous_session,json=previousSession,proto3" json:"previous_session,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by the server from feature level 2 on: a hash of the caller's certificate name. Only the same caller can end a retention.
+	OwnerTag      uint64 `protobuf:"fixed64,90,opt,name=owner_tag,json=ownerTag,proto3" json:"owner_tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateHoldsRequest) Reset() {
@@ -1509,6 +1511,13 @@ func (x *UpdateHoldsRequest) GetRetain() bool {
 func (x *UpdateHoldsRequest) GetPreviousSession() uint64 {
 	if x != nil {
 		return x.PreviousSession
+	}
+	return 0
+}
+
+func (x *UpdateHoldsRequest) GetOwnerTag() uint64 {
+	if x != nil {
+		return x.OwnerTag
 	}
 	return 0
 }
@@ -2380,13 +2389,14 @@ const file_namespace_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\x01 \x01(\rR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x02 \x01(\tR\ferrorMessage\x12&\n" +
-	"\x04view\x18\x03 \x01(\v2\x12.blindfs.InodeViewR\x04view\"\x8d\x02\n" +
+	"\x04view\x18\x03 \x01(\v2\x12.blindfs.InodeViewR\x04view\"\xaa\x02\n" +
 	"\x12UpdateHoldsRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x126\n" +
 	"\x05holds\x18\x03 \x03(\v2 .blindfs.UpdateHoldsRequest.HoldR\x05holds\x12\x16\n" +
 	"\x06retain\x18\x04 \x01(\bR\x06retain\x12)\n" +
-	"\x10previous_session\x18\x05 \x01(\x04R\x0fpreviousSession\x1aJ\n" +
+	"\x10previous_session\x18\x05 \x01(\x04R\x0fpreviousSession\x12\x1b\n" +
+	"\towner_tag\x18Z \x01(\x06R\bownerTag\x1aJ\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +

@@ -1760,6 +1760,14 @@ func (m *UpdateHoldsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OwnerTag != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OwnerTag))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd1
+	}
 	if m.PreviousSession != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousSession))
 		i--
@@ -2756,6 +2764,9 @@ func (m *UpdateHoldsRequest) SizeVT() (n int) {
 	}
 	if m.PreviousSession != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousSession))
+	}
+	if m.OwnerTag != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7052,6 +7063,16 @@ func (m *UpdateHoldsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnerTag", wireType)
+			}
+			m.OwnerTag = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwnerTag = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,11 +1,12 @@
 package namespace
 
 // A session can ask that its holds outlast it by wire.HoldRetention. Its retention record has the key of
-// a hold on no inode, so that the cleaner finds it. The value is the session's volume. Once the cleaner has
+// a hold on no inode, so that the cleaner finds it. The value is the session's volume, XOR its owner's tag. Once the cleaner has
 // found the session expired, a deadline in Unix seconds follows, and from feature level 2 on one in the
 // cluster's service time, which overrides it.
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -28,15 +29,23 @@ type cleanupTime struct {
 
 func encodeRetentionKey(sessionID uint64) []byte { return hold{session: sessionID}.encodeKey() }
 
+// computeOwnerTag identifies a client after the cluster group has forgotten the owner of its session.
+func computeOwnerTag(certificateName string) uint64 {
+	hash := sha256.Sum256([]byte(certificateName))
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+// updateRetention ends only a retention of the same owner, or one from below feature level 2, which has no tag.
 func updateRetention(tx kv.Writer, request *wire.UpdateHoldsRequest) {
+	tagged := request.Volume ^ request.OwnerTag
 	for _, sessionID := range []uint64{request.PreviousSession, request.Session} {
 		key := encodeRetentionKey(sessionID)
-		if record := tx.Get(key); record != nil && binary.BigEndian.Uint64(record) == request.Volume {
+		if record := tx.Get(key); record != nil && slices.Contains([]uint64{tagged, request.Volume}, binary.BigEndian.Uint64(record)) {
 			tx.Delete(key)
 		}
 	}
 	if request.Retain {
-		tx.Set(encodeRetentionKey(request.Session), binary.BigEndian.AppendUint64(nil, request.Volume))
+		tx.Set(encodeRetentionKey(request.Session), binary.BigEndian.AppendUint64(nil, tagged))
 	}
 }
 

@@ -27,3 +27,17 @@ func TestRetentionCountsServiceTime(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyItsOwnerEndsARetention(t *testing.T) {
+	for _, caller := range []string{"owner", "other"} {
+		s := newTestShard()
+		require.NoError(t, s.applyChange(makeCreate(2, wire.Inode_FILE, nil)))
+		require.NoError(t, updateHolds(s, &wire.UpdateHoldsRequest{Volume: testVolume, Session: 1, Retain: true, OwnerTag: computeOwnerTag("owner")}))
+		require.NoError(t, session.SetLiveSessions(s, &wire.LiveSessions{Version: 1, HighestId: 1}))
+		require.NoError(t, updateHolds(s, &wire.UpdateHoldsRequest{Volume: testVolume, Session: 2, PreviousSession: 1, OwnerTag: computeOwnerTag(caller)}))
+		s.applyCommand(encodeSessionRelease())
+		s.index += uint64(time.Hour.Seconds())
+		s.applyCommand(encodeReclaim(100))
+		require.Equal(t, caller != "owner", s.hasInode(2), caller)
+	}
+}

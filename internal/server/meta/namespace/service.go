@@ -116,12 +116,15 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 	return view, nil
 }
 
-func (s *service) updateHolds(ctx context.Context, _ rpc.Peer, request *wire.UpdateHoldsRequest) (*wire.Empty, error) {
+func (s *service) updateHolds(ctx context.Context, peer rpc.Peer, request *wire.UpdateHoldsRequest) (*wire.Empty, error) {
 	if err := validateHolds(request); err != nil {
 		return nil, err
 	}
 	if !s.features.HasLevel(format.FeatureLevel1) {
 		request.Retain, request.PreviousSession = false, 0
+	}
+	if request.OwnerTag = 0; s.features.HasLevel(format.FeatureLevel2) {
+		request.OwnerTag = computeOwnerTag(peer.Name)
 	}
 	command := &wire.NamespaceCommand{Command: &wire.NamespaceCommand_UpdateHolds{UpdateHolds: request}}
 	_, err := s.proposeCommand(ctx, s.getVolumeShard(request.Volume), command)
