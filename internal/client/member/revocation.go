@@ -120,11 +120,15 @@ func (m *Manager) RevokeInAllVolumes(ctx context.Context, memberName, device str
 			for _, key := range r.deviceKeys {
 				deviceKeys[string(key)] = true
 			}
-			switch isPurged := includesDeleted && errors.Is(err, errcode.NotFound); {
+			switch isNotFound := errors.Is(err, errcode.NotFound); {
 			case err == nil:
 				revokedCount++
 				report(volume.Name)
-			case !r.isAbsent && !isPurged:
+			case r.isAbsent || isNotFound && includesDeleted: // The latter volume was purged.
+			case isNotFound:
+				failures = append(failures, errcode.New(errcode.UnsupportedVersion,
+					"volume %q is deleted, and would readmit the member if it is undeleted; upgrade every metadata server and repeat the command", volume.Name))
+			default:
 				failures = append(failures, fmt.Errorf("revoke in volume %q: %w", volume.Name, err))
 			}
 			return nil
