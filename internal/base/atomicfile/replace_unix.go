@@ -34,8 +34,11 @@ func replaceFile(path string, content []byte, permissions fs.FileMode) error {
 // copyOwner gives file the owner of path if this process is root's, or that owner would lose access to its own key.
 func copyOwner(path string, file *os.File) error {
 	info, err := os.Stat(path)
-	if err != nil || os.Geteuid() != 0 {
+	if os.Geteuid() != 0 || errors.Is(err, fs.ErrNotExist) {
 		return nil
+	}
+	if err != nil {
+		return err
 	}
 	if owner := info.Sys().(*syscall.Stat_t); owner.Uid != 0 {
 		return file.Chown(int(owner.Uid), int(owner.Gid))

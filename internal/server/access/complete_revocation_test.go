@@ -177,7 +177,7 @@ func TestNewFileIsNotUnderRetiredKey(t *testing.T) {
 			var progress namespace.RekeyProgress
 			_, err := openVolume(t, administrator).Rekey(t.Context(), &progress)
 			require.NoError(t, err)
-			return int64(progress.BlockCount.Load())
+			return progress.BlockCount.Load()
 		}
 		require.NoError(t, administrator.RotateKey(t.Context(), volumeName))
 		require.EqualValues(t, 1, countResealedBlocks())
