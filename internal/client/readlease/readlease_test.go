@@ -300,6 +300,7 @@ func TestLateCopyOfOwnCommitIsRecalled(t *testing.T) {
 		var lateCopy wire.CommitRequest
 		require.NoError(f, lateCopy.UnmarshalVTUnsafe(*f.lastCommit.Load()))
 		require.NotEmpty(f, lateCopy.OwnLeases.Tokens)
+		require.NoError(f, f.holder.Truncate(f.Context(), id, 1)) // A shard refuses a write ID that it still references.
 		// The next commit names the same lease, and its outcome stays unknown.
 		f.cluster.Net.Isolate("holder")
 		f.cluster.Net.ResetConnections("holder")
@@ -318,8 +319,8 @@ func TestLateCopyOfOwnCommitIsRecalled(t *testing.T) {
 		require.Equal(f, wire.CommitResponse_COMMITTED, reply.Status)
 		info, err := f.holder.StatContent(f.Context(), id)
 		require.NoError(f, err)
-		require.EqualValues(f, 3, reply.State.Generation)
-		require.EqualValues(f, 3, info.Generation)
+		require.EqualValues(f, 4, reply.State.Generation)
+		require.EqualValues(f, 4, info.Generation)
 	})
 }
 
