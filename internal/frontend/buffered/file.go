@@ -75,7 +75,7 @@ func (f *File) Apply(ctx context.Context, change content.Change) error {
 		return f.volume.Commit(ctx, f.id, content.Batch{change})
 	}
 	if !f.volume.HasLostLocks() && change.GetBlockCount() <= maxBatchBlocks {
-		return f.buffer.reportError(f.buffer.add(ctx, change))
+		return f.reportError(f.buffer.add(ctx, f.number, change))
 	}
 	// No batch has room for the change, or its commit would depend on every lock. This one depends on those in the scope of ctx.
 	if err := f.Sync(ctx); err != nil {
@@ -86,7 +86,7 @@ func (f *File) Apply(ctx context.Context, change content.Change) error {
 
 // TryJoinBatch buffers a change only if it will be committed together with the previous one, and reports whether it did.
 func (f *File) TryJoinBatch(change content.Change) bool {
-	return f.buffer != nil && !f.volume.HasLostLocks() && f.buffer.tryJoin(change)
+	return f.buffer != nil && !f.volume.HasLostLocks() && f.buffer.tryJoin(f.number, change)
 }
 
 // GetPendingSize is content.Batch.GetFinalSize for the batch that is being filled.
@@ -104,7 +104,7 @@ func (f *File) Sync(ctx context.Context) error {
 	if f.buffer == nil {
 		return nil
 	}
-	return f.buffer.reportError(f.buffer.sync(ctx))
+	return f.reportError(f.buffer.sync(ctx))
 }
 
 // Flush is Sync for a caller that may ignore the error, as most callers of close(2) do.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/blindfs/blindfs/internal/client/content"
@@ -13,9 +14,14 @@ import (
 // MaxIncompleteFiles bounds Volume.incompleteFiles.
 const MaxIncompleteFiles = 1 << 16
 
+// maxUninformedFiles bounds commitFailure.uninformedFiles.
+const maxUninformedFiles = 1024
+
 // commitFailure is a failed commit of which its writer may not know.
 type commitFailure struct {
 	cause error
+	// uninformedFiles has the number of each File that lost changes and has not returned an error. Volume.mutex guards it.
+	uninformedFiles []uint64
 	// lastAffectedFile is the last File.number at the first ReportEarlierFailure, or 0 before it.
 	lastAffectedFile atomic.Uint64
 }
@@ -78,13 +84,31 @@ func (b *writeBuffer) isCommitted() bool {
 	return len(b.pending.batch) == 0
 }
 
-// reportError returns err, and records whether the writer thereby learns of a failed commit.
-func (b *writeBuffer) reportError(err error) error {
-	if err == nil {
-		return nil
+// recordFailure marks a file as incomplete until each of writers has returned an error. The caller holds v.mutex.
+func (v *Volume) recordFailure(id format.FileID, cause error, writers []uint64) {
+	if earlier, isIncomplete := v.incompleteFiles.Peek(id); isIncomplete {
+		writers = slices.Concat(earlier.uninformedFiles, writers)
 	}
-	if failure, ok := b.volume.incompleteFiles.Peek(b.id); ok && errors.Is(err, failure.cause) {
-		b.volume.incompleteFiles.Remove(b.id)
+	slices.Sort(writers)
+	writers = slices.Compact(writers)
+	if len(writers) > maxUninformedFiles {
+		writers = []uint64{0} // No File has this number, so the mark stays until the file is rewritten.
+	}
+	v.incompleteFiles.Add(id, &commitFailure{cause: cause, uninformedFiles: writers})
+}
+
+// reportError returns err, and records whether f's writer thereby learns of a failed commit.
+func (f *File) reportError(err error) error {
+	if err == nil || !errors.Is(err, f.buffer.getError()) {
+		return err
+	}
+	f.volume.mutex.Lock()
+	defer f.volume.mutex.Unlock()
+	if failure, isIncomplete := f.volume.incompleteFiles.Peek(f.id); isIncomplete {
+		failure.uninformedFiles = slices.DeleteFunc(failure.uninformedFiles, func(number uint64) bool { return number == f.number })
+		if len(failure.uninformedFiles) == 0 {
+			f.volume.incompleteFiles.Remove(f.id)
+		}
 	}
 	return err
 }

@@ -47,7 +47,7 @@ type Volume struct {
 	prefetchedChunks *semaphore.Weighted
 	bufferedBlocks   *semaphore.Weighted
 
-	// incompleteFiles has the error of each failed commit that no change or File.Sync has returned.
+	// incompleteFiles has each failed commit whose error one of its writers has not got from a change or File.Sync.
 	incompleteFiles *lru.Cache[format.FileID, *commitFailure]
 	// openCount numbers the Files.
 	openCount atomic.Uint64

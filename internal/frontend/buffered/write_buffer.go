@@ -3,6 +3,7 @@ package buffered
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,6 +30,8 @@ type pendingChanges struct {
 	batch      content.Batch
 	blockCount int64
 	changeTime time.Time
+	// writers has the File.number of each change.
+	writers []uint64
 }
 
 // writeBuffer holds the uncommitted changes of one inode.
@@ -89,7 +92,7 @@ func (v *Volume) holdPending(ctx context.Context, id format.FileID) (pending pen
 }
 
 // add waits for memory, and for room in the batch. change has at most maxBatchBlocks.
-func (b *writeBuffer) add(ctx context.Context, change content.Change) error {
+func (b *writeBuffer) add(ctx context.Context, writer uint64, change content.Change) error {
 	if err := change.Validate(); err != nil {
 		return err
 	}
@@ -102,7 +105,7 @@ func (b *writeBuffer) add(ctx context.Context, change content.Change) error {
 	}
 	change = change.Clone()
 	for {
-		isAdded, err := b.tryAdd(change, blockCount, true)
+		isAdded, err := b.tryAdd(writer, change, blockCount, true)
 		if isAdded {
 			return nil
 		}
@@ -117,19 +120,19 @@ func (b *writeBuffer) add(ctx context.Context, change content.Change) error {
 }
 
 // tryJoin is add, if the batch has changes and there is room without waiting.
-func (b *writeBuffer) tryJoin(change content.Change) bool {
+func (b *writeBuffer) tryJoin(writer uint64, change content.Change) bool {
 	blockCount := change.GetBlockCount()
 	if change.Validate() != nil || !b.volume.bufferedBlocks.TryAcquire(blockCount) {
 		return false
 	}
-	isAdded, _ := b.tryAdd(change.Clone(), blockCount, false)
+	isAdded, _ := b.tryAdd(writer, change.Clone(), blockCount, false)
 	if !isAdded {
 		b.volume.bufferedBlocks.Release(blockCount)
 	}
 	return isAdded
 }
 
-func (b *writeBuffer) tryAdd(change content.Change, blockCount int64, mayStartBatch bool) (isAdded bool, err error) {
+func (b *writeBuffer) tryAdd(writer uint64, change content.Change, blockCount int64, mayStartBatch bool) (isAdded bool, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.err != nil || len(b.pending.batch) == content.MaxBatchLength || b.pending.blockCount+blockCount > maxBatchBlocks {
@@ -141,7 +144,7 @@ func (b *writeBuffer) tryAdd(change content.Change, blockCount int64, mayStartBa
 		}
 		b.timer.Reset(maxBatchAge)
 	}
-	b.pending = pendingChanges{append(b.pending.batch, change), b.pending.blockCount + blockCount, time.Now()}
+	b.pending = pendingChanges{append(b.pending.batch, change), b.pending.blockCount + blockCount, time.Now(), append(b.pending.writers, writer)}
 	return true, nil
 }
 
@@ -166,12 +169,12 @@ func (b *writeBuffer) startCommit(ctx context.Context) error {
 	go func() {
 		defer b.access.Release(exclusive)
 		defer b.volume.bufferedBlocks.Release(pending.blockCount)
-		b.finishCommit(b.volume.commitBatch(b.volume.lifetime, b.id, pending.batch, b.volume.Commit))
+		b.finishCommit(pending.writers, b.volume.commitBatch(b.volume.lifetime, b.id, pending.batch, b.volume.Commit))
 	}()
 	return nil
 }
 
-func (b *writeBuffer) finishCommit(err error) {
+func (b *writeBuffer) finishCommit(writers []uint64, err error) {
 	v := b.volume
 	v.mutex.Lock()
 	v.lastCommits[b.id[0]] = v.commitCount.Add(1)
@@ -179,11 +182,15 @@ func (b *writeBuffer) finishCommit(err error) {
 	if err == nil {
 		return
 	}
-	v.incompleteFiles.Add(b.id, &commitFailure{cause: err})
+	// Under v.mutex, no File reports the error before the failure is recorded.
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
 	b.mutex.Lock()
 	b.err = err
 	b.mutex.Unlock()
-	v.bufferedBlocks.Release(b.takePending().blockCount)
+	discarded := b.takePending()
+	v.recordFailure(b.id, err, slices.Concat(writers, discarded.writers))
+	v.bufferedBlocks.Release(discarded.blockCount)
 }
 
 func (b *writeBuffer) sync(ctx context.Context) error {

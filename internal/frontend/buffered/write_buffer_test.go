@@ -215,3 +215,26 @@ func TestChangeAboveBatchLimitIsNotBuffered(t *testing.T) {
 		f.requireWindow(append([]byte("earlier"), data...), 0, format.BlockSize)
 	})
 }
+
+func TestPublicationFailsUntilEveryWriterKnowsOfTheLoss(t *testing.T) {
+	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+		secondWriter, bystander := f.volume.OpenFile(f.id, true), f.volume.OpenFile(f.id, true)
+		f.apply(content.NewTruncate(format.MaxFileSize))
+		require.NoError(f, secondWriter.Apply(f.Context(), content.NewAppend([]byte("past the largest size"))))
+		require.ErrorIs(f, bystander.Sync(f.Context()), errcode.TooLarge)
+		require.ErrorIs(f, f.volume.SyncForPublication(f.Context(), f.id), errcode.TooLarge)
+
+		// A later failure that its own writer learns of does not hide the first.
+		laterWriter := f.volume.OpenFile(f.id, true)
+		require.NoError(f, laterWriter.Apply(f.Context(), content.NewTruncate(format.MaxFileSize)))
+		require.NoError(f, laterWriter.Apply(f.Context(), content.NewAppend([]byte("past the largest size"))))
+		for _, file := range []*File{laterWriter, secondWriter, f.file} {
+			require.ErrorIs(f, f.volume.SyncForPublication(f.Context(), f.id), errcode.TooLarge)
+			require.ErrorIs(f, file.Sync(f.Context()), errcode.TooLarge)
+		}
+		require.NoError(f, f.volume.SyncForPublication(f.Context(), f.id))
+		for _, file := range []*File{laterWriter, secondWriter, bystander} {
+			require.ErrorIs(f, file.Close(), errcode.TooLarge)
+		}
+	})
+}
