@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bytes"
+	"flag"
 	"log"
 	"os"
 	"os/exec"
@@ -22,6 +23,8 @@ import (
 
 // hangTimeout only keeps a broken test from hanging. No assertion depends on it.
 const hangTimeout = 2 * time.Minute
+
+var leaseMode = flag.String("leases", "on", "the --leases of each mount whose test does not set it; CI runs on and off")
 
 func TestMain(m *testing.M) {
 	if path := os.Getenv(writerPathVariable); path != "" {
@@ -74,7 +77,7 @@ func startMountWithWrapper(t *testing.T, cluster *devcluster.Cluster, cloneFlags
 	require.NoError(t, err)
 	m := &mountProcess{path: path, exited: make(chan struct{})}
 	var output bytes.Buffer
-	arguments := slices.Concat(wrapper, []string{devclustertest.GetExecutable(t), "mount", "--config", cluster.ConfigPath(), "--leases", "on", path}, flags)
+	arguments := slices.Concat(wrapper, []string{devclustertest.GetExecutable(t), "mount", "--config", cluster.ConfigPath(), "--leases", *leaseMode, path}, flags)
 	m.command = exec.Command(arguments[0], arguments[1:]...)
 	m.command.Stderr = &output
 	m.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM, Cloneflags: cloneFlags}
