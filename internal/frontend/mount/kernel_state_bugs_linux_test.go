@@ -1,0 +1,93 @@
+package mount_test
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+)
+
+func TestKernelStateFollowsOtherMounts(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.runCase("OffsetAfterAppend", testOffsetAfterAppend)
+	f.runCase("ParentOfMovedDirectory", testParentOfMovedDirectory)
+	f.runCase("CreationRacesWithSymlink", testCreationRacesWithSymlink)
+	f.runCase("SeekOnMovedMount", testSeekOnMovedMount)
+}
+
+func testOffsetAfterAppend(f *fixture) {
+	log := f.openFile(f.onA("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	f.writeString(f.openFile(f.onB("log"), os.O_WRONLY|os.O_APPEND), "other\n")
+	f.writeString(log, "own\n")
+	offset, err := log.Seek(0, io.SeekCurrent)
+	require.NoError(f, err)
+	f.requireContents("log", "other\nown\n")
+	knownbug.ExpectFailure(f, "known39-offset", func(t require.TestingT) { require.EqualValues(t, 10, offset) })
+}
+
+func testParentOfMovedDirectory(f *fixture) {
+	require.NoError(f, errors.Join(os.MkdirAll(f.onA("old/work"), 0o755), os.Mkdir(f.onA("new"), 0o755)))
+	directory := f.openFile(f.onA("old/work"), os.O_RDONLY)
+	require.NoError(f, os.Rename(f.onB("old/work"), f.onB("new/work")))
+	_, err := directory.ReadDir(0)
+	require.NoError(f, err)
+	var own, parent unix.Stat_t
+	require.NoError(f, errors.Join(unix.Fstat(int(directory.Fd()), &own), unix.Fstatat(int(directory.Fd()), "..", &parent, 0)))
+	expected := f.statPath(f.onA("new")).Ino
+	knownbug.ExpectFailure(f, "mnt9", func(t require.TestingT) { require.Equal(t, expected, parent.Ino) })
+}
+
+func testCreationRacesWithSymlink(f *fixture) {
+	for _, root := range []string{f.rootB, startMount(f.T, f.cluster).path} {
+		path := filepath.Join(root, f.directory, "name")
+		f.repeatCalls(func() error {
+			if err := os.Symlink("target", path); err != nil && !errors.Is(err, fs.ErrExist) {
+				return err
+			}
+			if err := unix.Unlink(path); !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			return nil
+		})
+	}
+	knownbug.ExpectIntermittentFailure(f, "known39-creation", func(t require.TestingT) {
+		for range 1000 {
+			descriptor, err := unix.Open(f.onA("name"), unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o644)
+			require.NoError(t, err)
+			require.NoError(t, unix.Close(descriptor))
+		}
+	})
+}
+
+func testSeekOnMovedMount(f *fixture) {
+	if os.Geteuid() != 0 {
+		f.Skip("a bind mount needs root")
+	}
+	oldPath, newPath := f.rootA, f.TempDir()
+	moveMount := func(source, target string) {
+		require.NoError(f, unix.Mount(source, target, "", unix.MS_BIND, ""))
+		require.NoError(f, unix.Unmount(source, unix.MNT_DETACH))
+	}
+	seekAfterTruncate := func(root, name string) func(require.TestingT) {
+		f.writeFile(f.onB(name), "first record\n")
+		log := f.openFile(filepath.Join(root, f.directory, name), os.O_RDONLY)
+		require.NoError(f, os.Truncate(f.onB(name), 5))
+		offset, err := log.Seek(0, io.SeekEnd)
+		return func(t require.TestingT) {
+			require.NoError(t, err)
+			require.EqualValues(t, 5, offset)
+		}
+	}
+	seekAfterTruncate(oldPath, "before")(f)
+	moveMount(oldPath, newPath)
+	f.Cleanup(func() { moveMount(newPath, oldPath) })
+	knownbug.ExpectFailure(f, "known40-moved", seekAfterTruncate(newPath, "after"))
+}

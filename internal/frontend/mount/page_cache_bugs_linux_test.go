@@ -1,0 +1,259 @@
+package mount_test
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+)
+
+// The test is not parallel, because the child processes of other tests would close its descriptors, which writes pages back.
+func TestCachedPagesAndSizeAreCoherent(t *testing.T) {
+	f := newFixture(t)
+	f.runCase("MappingAfterTruncate", testMappingAfterTruncate)
+	f.runCase("MappingAfterOverwrite", testMappingAfterOverwrite)
+	f.runCase("MappingAfterRestoredTime", testMappingAfterRestoredTime)
+	f.runCase("MappingAfterChmod", testMappingAfterChmod)
+	f.runCase("StoreOfCachedValue", testStoreOfCachedValue)
+	f.runCase("StoreAfterOverwrite", testStoreAfterOverwrite)
+	f.runCase("MutexInSharedMapping", testMutexInSharedMapping)
+	f.runCase("CopyAfterAppend", testCopyAfterAppend)
+	f.runCase("CopyOfLargeGrowingLog", testCopyOfLargeGrowingLog)
+	// The bugs of these cases do not show on a kernel whose sendfile bypasses the page cache, such as 6.12.124.
+	f.runCase("SendfileOfUnchangedFile", testSendfileOfUnchangedFile)
+	f.runCase("SendfileOfMappedFileAfterOverwrite", testSendfileOfMappedFileAfterOverwrite)
+	f.runCase("SendfileOfMappedFileBeforeTruncate", testSendfileOfMappedFileBeforeTruncate)
+}
+
+// mapResidentOnB is mapOnB for the whole file. It loads the pages, and keeps memory pressure from evicting them.
+func (f *fixture) mapResidentOnB(contents string) (*os.File, []byte) {
+	file, mapping := f.mapOnB(contents, len(contents))
+	require.NoError(f, unix.Mlock(mapping))
+	require.Equal(f, contents, string(mapping))
+	return file, mapping
+}
+
+func (f *fixture) overwriteOnA(data string) {
+	f.writeAt(f.openFile(f.onA("file"), os.O_WRONLY), data, 0)
+}
+
+func testMappingAfterTruncate(f *fixture) {
+	_, mapping := f.mapResidentOnB("secret")
+	require.NoError(f, errors.Join(os.Truncate(f.onA("file"), 0), os.Truncate(f.onA("file"), 6)))
+	knownbug.ExpectFailure(f, "known18", func(t require.TestingT) { require.Equal(t, repeatByte(0, 6), string(mapping)) })
+}
+
+func testMappingAfterOverwrite(f *fixture) {
+	_, mapping := f.mapResidentOnB("old")
+	f.overwriteOnA("new")
+	knownbug.ExpectFailure(f, "known18", func(t require.TestingT) { require.Equal(t, "new", string(mapping)) })
+}
+
+func testMappingAfterRestoredTime(f *fixture) {
+	_, mapping := f.mapResidentOnB("old")
+	before := f.statPath(f.onA("file"))
+	f.overwriteOnA("new")
+	require.NoError(f, os.Chtimes(f.onA("file"), time.Time{}, time.Unix(before.Mtim.Unix())))
+	f.statPath(f.onB("file"))
+	knownbug.ExpectFailure(f, "mnt10", func(t require.TestingT) { require.Equal(t, "new", string(mapping)) })
+}
+
+func testMappingAfterChmod(f *fixture) {
+	file, mapping := f.mapResidentOnB("old")
+	f.overwriteOnA("new")
+	require.NoError(f, file.Chmod(0o640))
+	f.statPath(f.onB("file"))
+	knownbug.ExpectFailure(f, "mnt10", func(t require.TestingT) { require.Equal(t, "new", string(mapping)) })
+}
+
+func testStoreOfCachedValue(f *fixture) {
+	_, mapping := f.mapResidentOnB("0")
+	f.overwriteOnA("1")
+	mapping[0] = '0'
+	err, stored := unix.Msync(mapping, unix.MS_SYNC), readFile(f.T, f.onA("file"))
+	knownbug.ExpectFailure(f, "known7", func(t require.TestingT) {
+		require.True(t, err != nil || stored == "0", "the file holds %q after a successful msync of \"0\"", stored)
+	})
+}
+
+func testStoreAfterOverwrite(f *fixture) {
+	_, mapping := f.mapResidentOnB("..")
+	otherDescriptor := f.openFile(f.onB("file"), os.O_RDONLY)
+	require.Equal(f, "..", string(mapping)) // The open has dropped the page.
+	f.overwriteOnA("1")
+	copy(mapping, "23")
+	msyncErr, fsyncErr, stored := unix.Msync(mapping, unix.MS_SYNC), otherDescriptor.Sync(), readFile(f.T, f.onA("file"))
+	knownbug.ExpectFailure(f, "known40-refused", func(t require.TestingT) {
+		assert.NoError(t, msyncErr)
+		assert.NoError(t, fsyncErr)
+		assert.Equal(t, "23", stored)
+	})
+}
+
+// LMDB keeps its writers' mutex in a shared mapping. A mount may refuse the mapping or its page.
+func testMutexInSharedMapping(f *fixture) {
+	f.writeFile(f.onA("lock"), repeatByte(0, 4))
+	var mutexes []*atomic.Uint32
+	for _, path := range []string{f.onA("lock"), f.onB("lock")} {
+		mapping, err := unix.Mmap(int(f.openFile(path, os.O_RDWR).Fd()), 0, 4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		if err != nil {
+			continue
+		}
+		defer func() { require.NoError(f, unix.Munmap(mapping)) }()
+		if unix.Mlock(mapping) == nil {
+			mutexes = append(mutexes, (*atomic.Uint32)(unsafe.Pointer(&mapping[0])))
+		}
+	}
+	holderCount := 0
+	for _, mutex := range mutexes {
+		if mutex.CompareAndSwap(0, 1) {
+			holderCount++
+		}
+	}
+	require.Positive(f, holderCount)
+	knownbug.ExpectFailure(f, "known33-shared", func(t require.TestingT) { require.Equal(t, 1, holderCount) })
+}
+
+func testCopyAfterAppend(f *fixture) {
+	destination := int(f.openFile(f.onB("copy"), os.O_WRONLY|os.O_CREATE).Fd())
+	checkCopy := func(name string, copyRecord func(source int) (int, error)) func(require.TestingT) {
+		f.writeFile(f.onA(name), "first\n")
+		source := f.openFile(f.onB(name), os.O_RDONLY)
+		_, err := io.ReadFull(source, make([]byte, 6))
+		require.NoError(f, err)
+		f.writeString(f.openFile(f.onA(name), os.O_WRONLY|os.O_APPEND), "second\n")
+		byteCount, err := copyRecord(int(source.Fd()))
+		return func(t require.TestingT) {
+			require.True(t, err != nil || byteCount == 7, "%s returned %d, expected 7 or an error", name, byteCount)
+		}
+	}
+	knownbug.ExpectFailure(f, "known5", checkCopy("copy_file_range", func(source int) (int, error) {
+		return unix.CopyFileRange(source, nil, destination, nil, 100, 0)
+	}))
+	knownbug.ExpectIntermittentFailure(f, "known5", checkCopy("sendfile", func(source int) (int, error) {
+		return unix.Sendfile(destination, source, nil, 100)
+	}))
+}
+
+// The log is larger than what one call copies. Programs fall back to read only before the first byte.
+func testCopyOfLargeGrowingLog(f *fixture) {
+	const initialSize, maxCallCount = 17 << 20, 50
+	require.NoError(f, f.openFile(f.onA("log"), os.O_WRONLY|os.O_CREATE).Truncate(initialSize))
+	for range 4 {
+		log := f.openFile(f.onA("log"), os.O_WRONLY|os.O_APPEND)
+		f.repeatCalls(func() error { return writeWithFlags(log, "record\n", 0, 0) })
+	}
+	source, destination := f.openFile(f.onA("log"), os.O_RDONLY), f.openFile(f.onA("copy"), os.O_WRONLY|os.O_CREATE)
+	knownbug.ExpectIntermittentFailure(f, "known40-copy", func(t require.TestingT) {
+		for byteCount, callCount := -1, 0; byteCount != 0; callCount++ {
+			require.Less(t, callCount, maxCallCount)
+			var err error
+			if byteCount, err = unix.CopyFileRange(int(source.Fd()), nil, int(destination.Fd()), nil, 1<<30, 0); callCount == 0 && errors.Is(err, unix.EINVAL) {
+				return
+			}
+			require.NoError(t, err, "call %d", callCount)
+		}
+	})
+}
+
+func testSendfileOfUnchangedFile(f *fixture) {
+	f.writeFile(f.onA("file"), "contents")
+	source, destination := f.openFile(f.onA("file"), os.O_RDONLY), f.openFile(filepath.Join(f.TempDir(), "copy"), os.O_WRONLY|os.O_CREATE)
+	_, err := unix.Sendfile(int(destination.Fd()), int(source.Fd()), nil, 100)
+	copied := readFile(f.T, destination.Name())
+	knownbug.ExpectIntermittentFailure(f, "known40-sendfile", func(t require.TestingT) {
+		require.NoError(t, err)
+		require.Equal(t, "contents", copied)
+	})
+}
+
+// sendToPipe queues source in a pipe with sendfile, or with read if that is refused. receive empties the pipe.
+func (f *fixture) sendToPipe(source *os.File) (receive func() string) {
+	reader, writer, err := os.Pipe()
+	require.NoError(f, err)
+	f.Cleanup(func() { reader.Close() })
+	if _, err = unix.Sendfile(int(writer.Fd()), int(source.Fd()), nil, 100); errors.Is(err, unix.EINVAL) {
+		_, err = io.Copy(writer, io.NewSectionReader(source, 0, 100))
+	}
+	require.NoError(f, errors.Join(err, writer.Close()))
+	return func() string {
+		received, err := io.ReadAll(reader)
+		require.NoError(f, err)
+		return string(received)
+	}
+}
+
+func testSendfileOfMappedFileAfterOverwrite(f *fixture) {
+	file, _ := f.mapResidentOnB("old")
+	f.overwriteOnA("new")
+	received := f.sendToPipe(file)()
+	knownbug.ExpectIntermittentFailure(f, "known4", func(t require.TestingT) { require.Equal(t, "new", received) })
+}
+
+func testSendfileOfMappedFileBeforeTruncate(f *fixture) {
+	file, _ := f.mapResidentOnB("header,record")
+	receive := f.sendToPipe(file)
+	require.NoError(f, file.Truncate(3))
+	received := receive()
+	knownbug.ExpectIntermittentFailure(f, "known4", func(t require.TestingT) { require.Equal(t, "header,record", received) })
+}
+
+// A mount in its own PID namespace cannot read the caller's mappings, so it does not refuse sendfile.
+func TestUnrefusedSendfileReturnsNoZerosDuringTruncates(t *testing.T) {
+	t.Parallel()
+	const readerCount, copyCount = 8, 300
+	cluster := startCluster(t)
+	f := &fixture{T: t, cluster: cluster, rootA: startMountWithCloneFlags(t, cluster, getUntraceableCloneFlags()).path, rootB: startMount(t, cluster).path}
+	f.writeFile(f.onB("log"), "header")
+	log := f.openFile(f.onB("log"), os.O_WRONLY|os.O_APPEND)
+	f.repeatCalls(func() error { return errors.Join(writeWithFlags(log, repeatByte('x', 9000), 0, 0), log.Truncate(6)) })
+	var hasZeros atomic.Bool
+	var readers errgroup.Group
+	for range readerCount {
+		copyPath := filepath.Join(t.TempDir(), "copy")
+		readers.Go(func() error {
+			for index := 0; index < copyCount && !hasZeros.Load(); index++ {
+				copied, err := copyWithSendfile(f.onA("log"), copyPath)
+				if err != nil && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EIO) {
+					return err
+				}
+				if slices.Contains(copied, 0) {
+					hasZeros.Store(true)
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, readers.Wait())
+	knownbug.ExpectIntermittentFailure(t, "strict3", func(t require.TestingT) { require.False(t, hasZeros.Load()) })
+}
+
+// copyWithSendfile returns what one sendfile copies.
+func copyWithSendfile(sourcePath, destinationPath string) ([]byte, error) {
+	source, err := os.Open(sourcePath)
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	destination, err := os.Create(destinationPath)
+	if err != nil {
+		return nil, err
+	}
+	defer destination.Close()
+	if _, err := unix.Sendfile(int(destination.Fd()), int(source.Fd()), nil, 1<<20); err != nil {
+		return nil, err
+	}
+	return os.ReadFile(destinationPath)
+}
