@@ -75,7 +75,7 @@ func Check(ctx context.Context, options CheckOptions) (*Report, error) {
 	if err := sleep(ctx, options.ClockSkew); err != nil {
 		return nil, err
 	}
-	trimZeroedPageTails(operations)
+	operations = report.checkZeroedPageTails(operations)
 	reads, err := readBack(ctx, volume, operations)
 	report.addViolation("read-back", err)
 	report.addViolation("linearizability", history.Check(append(operations, reads...), history.Options{ClockSkew: options.ClockSkew}))

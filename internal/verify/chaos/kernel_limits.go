@@ -4,43 +4,76 @@ package chaos
 
 import (
 	"bytes"
+	"fmt"
 	"os"
+	"regexp"
 	"slices"
+	"strings"
+	"syscall"
 
 	"github.com/blindfs/blindfs/internal/verify/history"
 )
 
-// trimZeroedPageTails ends the data of a sendfile at the length of an overlapping truncate, if the rest of that
-// page is zeros. The kernel zeroes the page while sendfile holds it, on local file systems too.
-func trimZeroedPageTails(operations []history.Operation) {
-	truncatesByFile := map[string][]*history.Operation{}
-	for index, operation := range operations {
+// ZeroedPageTailCheck is the prefix of the violations of checkZeroedPageTails.
+const ZeroedPageTailCheck = "zeroed page tail"
+
+// checkZeroedPageTails accepts the zeros of a truncate on the reader's own mount, which local file systems return too.
+// It reports those of another mount's truncate. It returns operations without either, so that all other bytes are checked.
+func (r *Report) checkZeroedPageTails(operations []history.Operation) []history.Operation {
+	return maskZeroedPageTails(maskZeroedPageTails(operations, isOnSameMount), func(read, truncate *history.Operation) bool {
+		r.addViolation(ZeroedPageTailCheck, fmt.Errorf("%v has zeros from %v", read, truncate))
+		return true
+	})
+}
+
+// maskZeroedPageTails finds each sendfile that has zeros from the length of an overlapping truncate to the end of that
+// page. If shouldMask accepts the two, it removes the zeros, and the bytes after them become another read.
+func maskZeroedPageTails(operations []history.Operation, shouldMask func(read, truncate *history.Operation) bool) []history.Operation {
+	truncatesByFile := map[string][]history.Operation{}
+	for _, operation := range operations {
 		if operation.Kind == history.Truncate {
-			truncatesByFile[operation.File] = append(truncatesByFile[operation.File], &operations[index])
+			truncatesByFile[operation.File] = append(truncatesByFile[operation.File], operation)
 		}
 	}
 	pageSize := int64(os.Getpagesize())
-	for index := range operations {
-		read := &operations[index]
-		if read.Method != "sendfile" {
+	for index := 0; index < len(operations); index++ { // The loop also visits the reads that it appends.
+		if operations[index].Method != "sendfile" {
 			continue
 		}
-		for _, truncate := range truncatesByFile[read.File] {
+		for _, truncate := range truncatesByFile[operations[index].File] {
+			read := operations[index]
 			start := truncate.Length - read.Offset
-			end := min(int64(len(read.Data)), start+pageSize-truncate.Length%pageSize)
-			if 0 <= start && start < end && isOverlapping(read, truncate) && len(bytes.Trim(read.Data[start:end], "\x00")) == 0 {
-				read.Data, read.Length = read.Data[:start], start
+			end := min(int64(len(read.Data)), start+(pageSize-truncate.Length%pageSize)%pageSize)
+			if start < 0 || start >= end || !isOverlapping(&read, &truncate) || len(bytes.Trim(read.Data[start:end], "\x00")) > 0 || !shouldMask(&read, &truncate) {
+				continue
+			}
+			operations[index].Data, operations[index].Length = read.Data[:start], start
+			if read.Offset, read.Data, read.Length = read.Offset+end, read.Data[end:], int64(len(read.Data))-end; read.Length > 0 {
+				operations = append(operations, read)
 			}
 		}
 	}
+	return operations
 }
 
-// isReadDuringRefusedStore reports whether a read may have failed because the kernel first wrote back a store
-// that was refused.
+// isReadDuringRefusedStore reports whether a read may have got EIO because the kernel first wrote back a store
+// that its mount refused.
 func isReadDuringRefusedStore(read *history.Operation, operations []history.Operation) bool {
-	return read.Method == "pread" && slices.ContainsFunc(operations, func(store history.Operation) bool {
-		return store.Kind == history.Store && store.Outcome == history.Refused && store.File == read.File && isOverlapping(read, &store)
+	return read.Method == "pread" && hasIOError(read) && slices.ContainsFunc(operations, func(store history.Operation) bool {
+		return store.Kind == history.Store && store.Outcome == history.Refused && hasIOError(&store) &&
+			store.File == read.File && isOnSameMount(read, &store) && isOverlapping(read, &store)
 	})
+}
+
+func hasIOError(operation *history.Operation) bool {
+	return strings.HasSuffix(operation.Error, syscall.EIO.Error())
+}
+
+// clientSuffix matches the index and the start time that RunLoad appends to LoadOptions.ClientName.
+var clientSuffix = regexp.MustCompile(`-\d+-\d+$`)
+
+func isOnSameMount(first, second *history.Operation) bool {
+	return clientSuffix.ReplaceAllString(first.Client, "") == clientSuffix.ReplaceAllString(second.Client, "")
 }
 
 func isOverlapping(read, mutation *history.Operation) bool {

@@ -141,7 +141,7 @@ func (c *mountClient) mutateFile(name string) {
 func (c *mountClient) writeFile(operation history.Operation, openFlags, writeFlags int) error {
 	return c.recordOnDescriptor(operation, openFlags, func(descriptor int, _ *history.Operation) error {
 		switch byteCount, err := unix.Pwritev2(descriptor, [][]byte{operation.Data}, operation.Offset, writeFlags); {
-		case errors.Is(err, unix.EINTR):
+		case errors.Is(err, unix.EINTR) && c.isUntraced():
 			return fmt.Errorf("%w: %w", history.ErrRefused, err)
 		case err != nil:
 			return err
@@ -150,6 +150,12 @@ func (c *mountClient) writeFile(operation history.Operation, openFlags, writeFla
 		}
 		return os.NewSyscallError("fsync", unix.Fsync(descriptor))
 	})
+}
+
+// isUntraced reports whether the mount may not read this process's system calls.
+func (c *mountClient) isUntraced() bool {
+	scope, _ := os.ReadFile("/proc/sys/kernel/yama/ptrace_scope") // Without Yama it is missing.
+	return c.options.IsUntraceable || os.Geteuid() != 0 && len(scope) > 0 && scope[0] != '0'
 }
 
 func (c *mountClient) truncateFile(name string, length int64) error {
@@ -167,12 +173,15 @@ func (c *mountClient) observeFile(name string) {
 		return
 	}
 	operation := history.Operation{File: name, Kind: history.Read, Method: "pread", Offset: c.getEdgePosition() / 2, Length: 2 * format.BlockSize}
-	_ = c.recordOnDescriptor(operation, 0, func(descriptor int, operation *history.Operation) error {
-		buffer := make([]byte, operation.Length)
-		byteCount, err := unix.Pread(descriptor, buffer, operation.Offset)
-		operation.Data = buffer[:max(0, byteCount)]
-		return err
-	})
+	_ = c.recordOnDescriptor(operation, 0, readIntoOperation)
+}
+
+// readIntoOperation makes the pread that operation describes.
+func readIntoOperation(descriptor int, operation *history.Operation) error {
+	buffer := make([]byte, operation.Length)
+	byteCount, err := unix.Pread(descriptor, buffer, operation.Offset)
+	operation.Data = buffer[:max(0, byteCount)]
+	return err
 }
 
 // getSize records a call of method, which is "stat" or "fstat".

@@ -20,6 +20,9 @@ import (
 // logTailSize is how much of the log's end a client reads.
 const logTailSize = format.BlockSize + 1000
 
+// fallbackReadSize is the size of the read that follows a refused sendfile. It fits one request, so it is atomic.
+const fallbackReadSize = 512 << 10
+
 // readLog reads the end of the log that the SDK's clients append to.
 func (c *mountClient) readLog(name string) {
 	size, err := c.getSize(name, "fstat")
@@ -97,6 +100,8 @@ func (c *mountClient) copyToMemory(name string, offset int64) ([]byte, error) {
 	for startOffset := offset; ; {
 		switch byteCount, err := unix.Sendfile(target, source, &offset, 1<<20); {
 		case errors.Is(err, unix.EINVAL) && offset == startOffset: // Programs fall back to read only before the first byte.
+			fallback := history.Operation{File: name, Kind: history.Read, Method: "sendfile fallback", Offset: offset, Length: fallbackReadSize}
+			_ = c.recordFrontEndCall(fallback, func(operation *history.Operation) error { return readIntoOperation(source, operation) })
 			return nil, fmt.Errorf("%w: %w", history.ErrRefused, err)
 		case err != nil:
 			return nil, err
