@@ -32,6 +32,9 @@ func (f faultyFS) Unwrap() vfs.FS { return f.FS }
 
 func (f faultyFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(name, category)
+	if err != nil {
+		delayFlushRetry(name) // The drive was emptied before its failed store had closed.
+	}
 	return f.wrapFile(name, file), err
 }
 

@@ -41,8 +41,16 @@ func (n *Node) injectDriveError(operation errorfs.Op) error {
 	if fault == nil || fault.err == nil || !strings.HasPrefix(operation.Path+"/", fault.directory+"/") {
 		return nil
 	}
-	if strings.HasSuffix(operation.Path, ".sst") && operation.Kind != errorfs.OpRemove {
-		time.Sleep(time.Millisecond) // Pebble repeats a failed flush at once, which would stop the virtual clock.
+	if operation.Kind != errorfs.OpRemove {
+		delayFlushRetry(operation.Path)
 	}
 	return fault.err
+}
+
+// delayFlushRetry follows a failed operation on path. Pebble repeats a failed flush at once, which would stop
+// the virtual clock.
+func delayFlushRetry(path string) {
+	if strings.HasSuffix(path, ".sst") {
+		time.Sleep(time.Millisecond)
+	}
 }
