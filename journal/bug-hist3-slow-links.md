@@ -27,6 +27,11 @@ the receiver's link behind the sender's, and gave each small frame a whole turn.
 
 **Cost.** A client starts with 1 MiB in flight, and again after 10 idle seconds, which costs a large transfer about two round trips. A slow link carries one redundant
 copy now and then. After a fall from 100 to 2 Mbit/s, what was in flight is copied too: 32 MiB took 223 s to put and 192 s to get in the simulation.
+Fast links kept their speed. In three alternating runs on a noisy VM with 32 vCPUs, `put` of 1 GiB took 2.6-3.3 s against 2.9-4.5 s before, `cat` 0.7-0.8 s
+against 0.7-0.9 s, and `mixed` with 256 clients ran 5,000-6,300 per second against 4,100-6,200.
+
+**Measured.** With real processes behind a link of 2, 20 or 100 Mbit/s and 50 ms, `put`, `cat`, `put -r`, `get -r`, the mount, WebDAV, `backup create`, `backup restore`
+and `fsck` all completed. The link carried 1.06 to 1.62 times the data, headers and acknowledgements included.
 
 **Tests.** `slow_link_test.go` in the root package, `internal/admin/backup` and `internal/server/storage`. The first also checks that a dead link, unreachable
 servers and hung disks still time out, and that a slow storage server is still avoided.

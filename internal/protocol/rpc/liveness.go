@@ -247,10 +247,10 @@ func (c *clientConn) sendProbe() {
 // recordPong updates the round-trip estimate. Samples are clamped, so one stall changes it little.
 func (c *clientConn) recordPong(timestamp uint64) {
 	now := c.getTimestamp()
-	if timestamp == 0 || timestamp > now {
+	if timestamp > now || int64(timestamp) <= c.acknowledgedAge.Load() { // It is unsolicited, or says nothing new.
 		return
 	}
-	c.acknowledgedAge.Store(max(c.acknowledgedAge.Load(), int64(timestamp)))
+	c.acknowledgedAge.Store(int64(timestamp))
 	sample := int64(now - timestamp)
 	c.recordDistance(sample)
 	if estimate := c.roundTrip.Load(); estimate != 0 {
