@@ -161,7 +161,7 @@ func TestTransfersWithoutProgressTimeOut(t *testing.T) {
 			t.Parallel()
 			simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
 				data := make([]byte, 512<<10)
-				l := openLaptop(t, cluster, 100, 50*time.Millisecond)
+				l := openLaptop(t, cluster, 10_000, 50*time.Millisecond) // Time on the link would not count.
 				volume, err := l.client.OpenVolume(t.Context(), simcluster.VolumeName)
 				require.NoError(t, err)
 				file := clienttest.CreateFile(t, volume, data)

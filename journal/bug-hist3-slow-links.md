@@ -23,7 +23,8 @@ fails when the rate falls, since what was admitted at 100 Mbit/s takes 50 s at 2
 that frees every silent transfer floods the link after a short outage, so it frees them only while some server answers.
 
 **Wrong guess.** The first tests blamed the client for a slow storage server and an expired session. Both were faults of the new shared link in `simnet`: it reserved
-the receiver's link behind the sender's, and gave each small frame a whole turn.
+the receiver's link behind the sender's, and gave each small frame a whole turn. The test of hung disks first had a link of 100 Mbit/s, where its calls failed after 37-42 s
+against a limit of 40: their 80 MiB of copies need 7 s, which do not count. It keeps the limit on a link of 10 Gbit/s.
 
 **Cost.** A client starts with 1 MiB in flight, and again after 10 idle seconds, which costs a large transfer about two round trips. A slow link carries one redundant
 copy now and then. After a fall from 100 to 2 Mbit/s, what was in flight is copied too: 32 MiB took 223 s to put and 192 s to get in the simulation.

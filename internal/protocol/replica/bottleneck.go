@@ -10,6 +10,8 @@ const (
 	// slowLinkFactor is for how many times the latency of a large transfer its client trusts that its own link is the
 	// bottleneck. It bounds the share of a slow link that redundant copies take.
 	slowLinkFactor = 16
+	// minSlowLinkLatency is the latency below which a copy has more probably lost because its own server is slow.
+	minSlowLinkLatency = 500 * time.Millisecond
 	// maxTransferPause is how long a connection on a slow link may move nothing, for example to resend a lost packet.
 	maxTransferPause = 2 * time.Second
 )
@@ -19,7 +21,9 @@ const (
 
 // recordRedundantCopy takes the latency of a large transfer that finished before its later copies.
 func (c *Client) recordRedundantCopy(latency time.Duration) {
-	c.slowLinkUntil.Store(new(time.Now().Add(slowLinkFactor * latency)))
+	if latency >= minSlowLinkLatency {
+		c.slowLinkUntil.Store(new(time.Now().Add(slowLinkFactor * latency)))
+	}
 }
 
 // isLinkSlow reports whether a copy of a transfer whose bytes move would probably be redundant.
