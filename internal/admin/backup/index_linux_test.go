@@ -18,7 +18,7 @@ func TestIndexFailsWhenItsDirectoryIsFull(t *testing.T) {
 	} else {
 		require.NoError(t, err)
 	}
-	defer syscall.Unmount(directory, syscall.MNT_DETACH)
+	defer func() { require.NoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) }()
 	t.Setenv("TMPDIR", directory)
 	x, err := newIndex()
 	require.NoError(t, err)

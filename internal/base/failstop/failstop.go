@@ -54,7 +54,7 @@ func (m *Mutex) TryLock() bool { return m.mutex.TryLock() }
 
 // Unlock leaves m locked if it is the deferred call of a function that panics.
 func (m *Mutex) Unlock() {
-	if value := recover(); value != nil { //nolint:revive // Callers defer Unlock itself.
+	if value := recover(); value != nil {
 		ResumePanic(value)
 	}
 	m.mutex.Unlock()

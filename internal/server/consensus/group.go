@@ -103,7 +103,7 @@ func (g *Group) lock() bool {
 
 // unlock handles Raft's output, unlocks the group and sends the resulting messages.
 func (g *Group) unlock() {
-	if value := recover(); value != nil { //nolint:revive // Callers defer unlock itself.
+	if value := recover(); value != nil {
 		failstop.ResumePanic(value)
 	}
 	g.unlockWithoutFlush()
