@@ -18,3 +18,6 @@ fail with `ErrModified`.
 **Cost.** A `Diff` between two clients reads the files. A small sparse file takes three more commits. A target on servers that are down costs one timeout per file.
 
 **Tests.** `TestRestoreSeparatesFilesThatWereLinkedLater`, `TestRestoredCopySharesNoHistory`, `TestRestoreKeepsHolesOfSmallFile`, `TestExtractReplacesDamagedFile`, `TestRestoreSparesDirectoryMovedOutOfTree`.
+
+The finder's script for bak4 writes to a restored volume, which now needs a new key first. A first copy that rotated one volume's key also passed on the old code, as a tester
+noticed. A copy that rotates both fails there and passes now.

@@ -11,6 +11,8 @@
 | ops8 | Deleting a volume during the check gave exit 7 or 4 | Failed reads were not checked against the volume's existence | They are |
 | adm2 | JSON changed names that are not UTF-8 | They were strings | `damaged_files_base64` |
 
+ops8 came back once, through the new check for lost snapshots, whose refusal by a deleted volume ended the run with exit 4.
+
 Reading the lost blocks would also decide bak7, but takes a timeout per file while servers are gone.
 
 **Cost.** Memory and the checkpoint grow with the damage. If most storage servers are lost, none is evicted, so they must be drained before `fsck` names files.

@@ -191,6 +191,9 @@ func (c *connection) checkCluster(ctx context.Context, state *fsckState, checkpo
 			volumes[volume.Id] = fsckVolume{volume.Name, opened}
 			roots = append(roots, fsckDirectoryPage{Volume: volume.Id, Directory: format.RootID, Path: volume.Name + ":/"})
 			names, err := opened.ListIncompleteSnapshots(ctx)
+			if err != nil && c.isVolumeDeleted(ctx, volume.Name, volume.Id) {
+				return nil
+			}
 			for _, name := range names {
 				volumeProblems = append(volumeProblems, fmt.Sprintf("%s@%s: a shard has lost this snapshot", volume.Name, name))
 			}

@@ -61,6 +61,8 @@ func TestFsckFollowsRenamedDirectory(t *testing.T) {
 func TestFsckIgnoresVolumeThatIsDeletedMeanwhile(t *testing.T) {
 	for delay := time.Millisecond; delay < 100*time.Millisecond; delay *= 3 {
 		checkDeletionDuringFsck[*wire.ListVolumesRequest](t, delay)
+		checkDeletionDuringFsck[*wire.GetVolumeRequest](t, delay)
+		checkDeletionDuringFsck[*wire.ListSnapshotsRequest](t, delay)
 		checkDeletionDuringFsck[*wire.ListDirectoryRequest](t, delay)
 	}
 }
