@@ -831,13 +831,15 @@ func (x *MetaMember) GetFailureDomain() string {
 // than an address, which needs feature level 1, it has no groups and lists only the members with a new address.
 type Topology struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The index in group 0 of the last change.
+	// The index in group 0 of the last change. A recovery of that group moves it to a higher range.
 	Version uint64        `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Members []*MetaMember `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// Indexed by group.
 	Groups []*Assignment `protobuf:"bytes,20,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The number of servers that a group has if the cluster has as many.
-	ReplicaCount  uint32 `protobuf:"varint,21,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	ReplicaCount uint32 `protobuf:"varint,21,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// One for each recovery of group 0, the oldest first.
+	Forks         []*TopologyFork `protobuf:"bytes,30,rep,name=forks,proto3" json:"forks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +902,76 @@ func (x *Topology) GetReplicaCount() uint32 {
 	return 0
 }
 
+func (x *Topology) GetForks() []*TopologyFork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
+// TopologyFork says what a recovery of group 0 has continued from.
+type TopologyFork struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Later versions without this fork were discarded.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The end of the log.
+	LastTerm      uint64 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopologyFork) Reset() {
+	*x = TopologyFork{}
+	mi := &file_consensus_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopologyFork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopologyFork) ProtoMessage() {}
+
+func (x *TopologyFork) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopologyFork.ProtoReflect.Descriptor instead.
+func (*TopologyFork) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TopologyFork) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *TopologyFork) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *TopologyFork) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 // Assignment names the servers of one Raft group.
 type Assignment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -918,7 +990,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_consensus_proto_msgTypes[11]
+	mi := &file_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1002,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[11]
+	mi := &file_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1015,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{11}
+	return file_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Assignment) GetVersion() uint64 {
@@ -994,7 +1066,7 @@ type MembershipFile struct {
 
 func (x *MembershipFile) Reset() {
 	*x = MembershipFile{}
-	mi := &file_consensus_proto_msgTypes[12]
+	mi := &file_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1078,7 @@ func (x *MembershipFile) String() string {
 func (*MembershipFile) ProtoMessage() {}
 
 func (x *MembershipFile) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[12]
+	mi := &file_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1091,7 @@ func (x *MembershipFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipFile.ProtoReflect.Descriptor instead.
 func (*MembershipFile) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{12}
+	return file_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MembershipFile) GetFormatVersion() uint32 {
@@ -1065,7 +1137,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_consensus_proto_msgTypes[13]
+	mi := &file_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1149,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[13]
+	mi := &file_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1162,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{13}
+	return file_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotChunk) GetSender() *RaftSender {
@@ -1173,7 +1245,7 @@ type SnapshotChunkResponse struct {
 
 func (x *SnapshotChunkResponse) Reset() {
 	*x = SnapshotChunkResponse{}
-	mi := &file_consensus_proto_msgTypes[14]
+	mi := &file_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1257,7 @@ func (x *SnapshotChunkResponse) String() string {
 func (*SnapshotChunkResponse) ProtoMessage() {}
 
 func (x *SnapshotChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[14]
+	mi := &file_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1270,7 @@ func (x *SnapshotChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunkResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotChunkResponse) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{14}
+	return file_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotChunkResponse) GetKeepsOrder() bool {
@@ -1218,7 +1290,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_consensus_proto_msgTypes[15]
+	mi := &file_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1302,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[15]
+	mi := &file_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1315,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{15}
+	return file_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SurveyRequest) GetSender() *RaftSender {
@@ -1272,13 +1344,15 @@ type SurveyResponse struct {
 	// As in RaftSender.
 	ClusterId      uint64 `protobuf:"fixed64,31,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	SettingsDigest uint64 `protobuf:"fixed64,32,opt,name=settings_digest,json=settingsDigest,proto3" json:"settings_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// After a restart, the server either knows the topology of this version or counts as empty.
+	RecordedVersion uint64 `protobuf:"varint,33,opt,name=recorded_version,json=recordedVersion,proto3" json:"recorded_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_consensus_proto_msgTypes[16]
+	mi := &file_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1364,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[16]
+	mi := &file_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1377,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{16}
+	return file_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SurveyResponse) GetIncarnation() uint64 {
@@ -1362,6 +1436,13 @@ func (x *SurveyResponse) GetSettingsDigest() uint64 {
 	return 0
 }
 
+func (x *SurveyResponse) GetRecordedVersion() uint64 {
+	if x != nil {
+		return x.RecordedVersion
+	}
+	return 0
+}
+
 // GroupReport is what a restarted server needs to know about a peer's replica.
 type GroupReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1380,7 +1461,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_consensus_proto_msgTypes[17]
+	mi := &file_consensus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1473,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[17]
+	mi := &file_consensus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1486,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{17}
+	return file_consensus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GroupReport) GetTerm() uint64 {
@@ -1469,7 +1550,7 @@ type AddLearnerRequest struct {
 
 func (x *AddLearnerRequest) Reset() {
 	*x = AddLearnerRequest{}
-	mi := &file_consensus_proto_msgTypes[18]
+	mi := &file_consensus_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1562,7 @@ func (x *AddLearnerRequest) String() string {
 func (*AddLearnerRequest) ProtoMessage() {}
 
 func (x *AddLearnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[18]
+	mi := &file_consensus_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1575,7 @@ func (x *AddLearnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLearnerRequest.ProtoReflect.Descriptor instead.
 func (*AddLearnerRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{18}
+	return file_consensus_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AddLearnerRequest) GetSender() *RaftSender {
@@ -1528,7 +1609,7 @@ type AddLearnerResponse struct {
 
 func (x *AddLearnerResponse) Reset() {
 	*x = AddLearnerResponse{}
-	mi := &file_consensus_proto_msgTypes[19]
+	mi := &file_consensus_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1621,7 @@ func (x *AddLearnerResponse) String() string {
 func (*AddLearnerResponse) ProtoMessage() {}
 
 func (x *AddLearnerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[19]
+	mi := &file_consensus_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1634,7 @@ func (x *AddLearnerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLearnerResponse.ProtoReflect.Descriptor instead.
 func (*AddLearnerResponse) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{19}
+	return file_consensus_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AddLearnerResponse) GetBarrierIndex() uint64 {
@@ -1573,7 +1654,7 @@ type ForceRejoinRequest struct {
 
 func (x *ForceRejoinRequest) Reset() {
 	*x = ForceRejoinRequest{}
-	mi := &file_consensus_proto_msgTypes[20]
+	mi := &file_consensus_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1666,7 @@ func (x *ForceRejoinRequest) String() string {
 func (*ForceRejoinRequest) ProtoMessage() {}
 
 func (x *ForceRejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[20]
+	mi := &file_consensus_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1679,7 @@ func (x *ForceRejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRejoinRequest.ProtoReflect.Descriptor instead.
 func (*ForceRejoinRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{20}
+	return file_consensus_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ForceRejoinRequest) GetLostMembers() []string {
@@ -1633,7 +1714,7 @@ type ConsensusStatus struct {
 
 func (x *ConsensusStatus) Reset() {
 	*x = ConsensusStatus{}
-	mi := &file_consensus_proto_msgTypes[21]
+	mi := &file_consensus_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1726,7 @@ func (x *ConsensusStatus) String() string {
 func (*ConsensusStatus) ProtoMessage() {}
 
 func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[21]
+	mi := &file_consensus_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1739,7 @@ func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusStatus.ProtoReflect.Descriptor instead.
 func (*ConsensusStatus) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{21}
+	return file_consensus_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ConsensusStatus) GetName() string {
@@ -1753,7 +1834,7 @@ type RaftGroupStatus struct {
 
 func (x *RaftGroupStatus) Reset() {
 	*x = RaftGroupStatus{}
-	mi := &file_consensus_proto_msgTypes[22]
+	mi := &file_consensus_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1846,7 @@ func (x *RaftGroupStatus) String() string {
 func (*RaftGroupStatus) ProtoMessage() {}
 
 func (x *RaftGroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[22]
+	mi := &file_consensus_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1859,7 @@ func (x *RaftGroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftGroupStatus.ProtoReflect.Descriptor instead.
 func (*RaftGroupStatus) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{22}
+	return file_consensus_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RaftGroupStatus) GetLeader() string {
@@ -1916,12 +1997,18 @@ const file_consensus_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bdraining\x18\x14 \x01(\bR\bdraining\x12\x18\n" +
 	"\aremoved\x18\x15 \x01(\bR\aremoved\x12%\n" +
-	"\x0efailure_domain\x18\x16 \x01(\tR\rfailureDomain\"\xa5\x01\n" +
+	"\x0efailure_domain\x18\x16 \x01(\tR\rfailureDomain\"\xd2\x01\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.blindfs.MetaMemberR\amembers\x12+\n" +
 	"\x06groups\x18\x14 \x03(\v2\x13.blindfs.AssignmentR\x06groups\x12#\n" +
-	"\rreplica_count\x18\x15 \x01(\rR\freplicaCount\"\x9f\x01\n" +
+	"\rreplica_count\x18\x15 \x01(\rR\freplicaCount\x12+\n" +
+	"\x05forks\x18\x1e \x03(\v2\x15.blindfs.TopologyForkR\x05forks\"d\n" +
+	"\fTopologyFork\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
+	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\x9f\x01\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
@@ -1951,7 +2038,7 @@ const file_consensus_proto_rawDesc = "" +
 	"keepsOrder\"k\n" +
 	"\rSurveyRequest\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x12-\n" +
-	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\"\xa8\x02\n" +
+	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\"\xd3\x02\n" +
 	"\x0eSurveyResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\x12,\n" +
@@ -1961,7 +2048,8 @@ const file_consensus_proto_rawDesc = "" +
 	"\rfeature_level\x18\x1e \x01(\rR\ffeatureLevel\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x1f \x01(\x06R\tclusterId\x12'\n" +
-	"\x0fsettings_digest\x18  \x01(\x06R\x0esettingsDigest\"\xc1\x01\n" +
+	"\x0fsettings_digest\x18  \x01(\x06R\x0esettingsDigest\x12)\n" +
+	"\x10recorded_version\x18! \x01(\x04R\x0frecordedVersion\"\xc1\x01\n" +
 	"\vGroupReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -2015,7 +2103,7 @@ func file_consensus_proto_rawDescGZIP() []byte {
 	return file_consensus_proto_rawDescData
 }
 
-var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_consensus_proto_goTypes = []any{
 	(*RaftSender)(nil),            // 0: blindfs.RaftSender
 	(*MetaIdentity)(nil),          // 1: blindfs.MetaIdentity
@@ -2028,18 +2116,19 @@ var file_consensus_proto_goTypes = []any{
 	(*RaftLogRecord)(nil),         // 8: blindfs.RaftLogRecord
 	(*MetaMember)(nil),            // 9: blindfs.MetaMember
 	(*Topology)(nil),              // 10: blindfs.Topology
-	(*Assignment)(nil),            // 11: blindfs.Assignment
-	(*MembershipFile)(nil),        // 12: blindfs.MembershipFile
-	(*SnapshotChunk)(nil),         // 13: blindfs.SnapshotChunk
-	(*SnapshotChunkResponse)(nil), // 14: blindfs.SnapshotChunkResponse
-	(*SurveyRequest)(nil),         // 15: blindfs.SurveyRequest
-	(*SurveyResponse)(nil),        // 16: blindfs.SurveyResponse
-	(*GroupReport)(nil),           // 17: blindfs.GroupReport
-	(*AddLearnerRequest)(nil),     // 18: blindfs.AddLearnerRequest
-	(*AddLearnerResponse)(nil),    // 19: blindfs.AddLearnerResponse
-	(*ForceRejoinRequest)(nil),    // 20: blindfs.ForceRejoinRequest
-	(*ConsensusStatus)(nil),       // 21: blindfs.ConsensusStatus
-	(*RaftGroupStatus)(nil),       // 22: blindfs.RaftGroupStatus
+	(*TopologyFork)(nil),          // 11: blindfs.TopologyFork
+	(*Assignment)(nil),            // 12: blindfs.Assignment
+	(*MembershipFile)(nil),        // 13: blindfs.MembershipFile
+	(*SnapshotChunk)(nil),         // 14: blindfs.SnapshotChunk
+	(*SnapshotChunkResponse)(nil), // 15: blindfs.SnapshotChunkResponse
+	(*SurveyRequest)(nil),         // 16: blindfs.SurveyRequest
+	(*SurveyResponse)(nil),        // 17: blindfs.SurveyResponse
+	(*GroupReport)(nil),           // 18: blindfs.GroupReport
+	(*AddLearnerRequest)(nil),     // 19: blindfs.AddLearnerRequest
+	(*AddLearnerResponse)(nil),    // 20: blindfs.AddLearnerResponse
+	(*ForceRejoinRequest)(nil),    // 21: blindfs.ForceRejoinRequest
+	(*ConsensusStatus)(nil),       // 22: blindfs.ConsensusStatus
+	(*RaftGroupStatus)(nil),       // 23: blindfs.RaftGroupStatus
 }
 var file_consensus_proto_depIdxs = []int32{
 	1,  // 0: blindfs.MetaIdentityReport.identity:type_name -> blindfs.MetaIdentity
@@ -2053,21 +2142,22 @@ var file_consensus_proto_depIdxs = []int32{
 	10, // 8: blindfs.GroupConfiguration.topology:type_name -> blindfs.Topology
 	5,  // 9: blindfs.RaftLogRecord.entry:type_name -> blindfs.RaftEntry
 	9,  // 10: blindfs.Topology.members:type_name -> blindfs.MetaMember
-	11, // 11: blindfs.Topology.groups:type_name -> blindfs.Assignment
-	10, // 12: blindfs.MembershipFile.topology:type_name -> blindfs.Topology
-	0,  // 13: blindfs.SnapshotChunk.sender:type_name -> blindfs.RaftSender
-	0,  // 14: blindfs.SurveyRequest.sender:type_name -> blindfs.RaftSender
-	10, // 15: blindfs.SurveyRequest.topology:type_name -> blindfs.Topology
-	10, // 16: blindfs.SurveyResponse.topology:type_name -> blindfs.Topology
-	17, // 17: blindfs.SurveyResponse.groups:type_name -> blindfs.GroupReport
-	0,  // 18: blindfs.AddLearnerRequest.sender:type_name -> blindfs.RaftSender
-	9,  // 19: blindfs.ConsensusStatus.members:type_name -> blindfs.MetaMember
-	22, // 20: blindfs.ConsensusStatus.groups:type_name -> blindfs.RaftGroupStatus
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	12, // 11: blindfs.Topology.groups:type_name -> blindfs.Assignment
+	11, // 12: blindfs.Topology.forks:type_name -> blindfs.TopologyFork
+	10, // 13: blindfs.MembershipFile.topology:type_name -> blindfs.Topology
+	0,  // 14: blindfs.SnapshotChunk.sender:type_name -> blindfs.RaftSender
+	0,  // 15: blindfs.SurveyRequest.sender:type_name -> blindfs.RaftSender
+	10, // 16: blindfs.SurveyRequest.topology:type_name -> blindfs.Topology
+	10, // 17: blindfs.SurveyResponse.topology:type_name -> blindfs.Topology
+	18, // 18: blindfs.SurveyResponse.groups:type_name -> blindfs.GroupReport
+	0,  // 19: blindfs.AddLearnerRequest.sender:type_name -> blindfs.RaftSender
+	9,  // 20: blindfs.ConsensusStatus.members:type_name -> blindfs.MetaMember
+	23, // 21: blindfs.ConsensusStatus.groups:type_name -> blindfs.RaftGroupStatus
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_consensus_proto_init() }
@@ -2081,7 +2171,7 @@ func file_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensus_proto_rawDesc), len(file_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,8 +28,8 @@ const (
 	livenessTimeout = 500 * time.Millisecond
 )
 
-// membership holds the newest topology that this server has heard of. Every topology is committed, so it is adopted
-// from any source: group 0, the membership file, a survey or another group's log.
+// membership holds the newest topology that this server has heard of. Every topology is committed, or forked by a
+// recovery (lineage.go), so it is adopted from any source: group 0, the membership file, a survey or another group's log.
 type membership struct {
 	// founders has the sorted names of Config.Members.
 	founders []string
@@ -37,6 +37,8 @@ type membership struct {
 	isInitialized   atomic.Bool
 	recordedVersion atomic.Uint64
 	changed         signal
+	// replicaRetired wakes runReplicaRelease.
+	replicaRetired signal
 	// lacksChecksum is set while the file is that of an older release. runMembershipWriter owns it.
 	lacksChecksum bool
 
@@ -96,6 +98,7 @@ func (n *Node) loadMembership() error {
 		return err
 	}
 	n.membership.founders, n.membership.changed = listNames(founders), newSignal()
+	n.membership.replicaRetired = newSignal()
 	configured := map[string]*peer{}
 	for _, member := range slices.Concat(n.config.AddedMembers, founders) {
 		configured[member.Name] = n.newPeer(member)
@@ -129,7 +132,7 @@ func (n *Node) newView(stored *wire.Topology, knownPeers map[string]*peer) *memb
 	view := &membershipView{Topology: stored, stored: stored, peers: maps.Clone(knownPeers), selfName: n.self.name}
 	if len(stored.GetGroups()) == 0 {
 		view.Topology = topology.New(n.membership.founders, n.config.GroupCount, n.config.ReplicaCount)
-		view.Version = stored.GetVersion()
+		view.Version, view.Forks = stored.GetVersion(), stored.GetForks()
 		for _, member := range view.Members {
 			member.Address = topology.FindMember(stored, member.Name).GetAddress()
 		}
@@ -276,11 +279,19 @@ func loadTopology(reader kv.Reader) *wire.Topology {
 // storeTopology reports whether next was derived from the stored topology, or from a later one that a recovery has
 // lost, and so replaced it.
 func storeTopology(tx kv.Writer, index uint64, next *wire.Topology) bool {
-	if next.Version < loadTopology(tx).Version {
+	if !advanceVersion(loadTopology(tx), index, next) {
+		return false
+	}
+	tx.Set([]byte(topologyKey), wire.MustMarshal(next))
+	return true
+}
+
+// advanceVersion gives next, which the entry at index has, its version, unless it was derived from one before current.
+func advanceVersion(current *wire.Topology, index uint64, next *wire.Topology) bool {
+	if next.Version < current.Version {
 		return false
 	}
 	next.Version = max(index, next.Version+1)
-	tx.Set([]byte(topologyKey), wire.MustMarshal(next))
 	return true
 }
 
@@ -292,11 +303,16 @@ func storeReplacement(tx kv.Writer, index uint64, replacement *wire.MetaMember) 
 	storeTopology(tx, index, next)
 }
 
-// adoptTopology ignores a topology that is old or malformed. It may be called with a group locked.
+// adoptTopology ignores a topology that is old, malformed or of an independent recovery. It stops the node if stored
+// shows that the current one was discarded. It may be called with a group locked.
 func (n *Node) adoptTopology(stored *wire.Topology) {
 	n.membership.mutex.Lock()
 	defer n.membership.mutex.Unlock()
-	if view := n.getView(); stored.GetVersion() > view.Version && topology.Validate(stored) == nil {
+	switch view := n.getView(); {
+	case stored.GetVersion() <= view.Version || topology.Validate(stored) != nil || !startsWithForks(stored, view.stored):
+	case isDiscardedBy(view.stored, stored):
+		n.fail(n.newDiscardedCommitsError(0, "among them a change of the metadata servers or their shards"))
+	default:
 		n.membership.view.Store(n.newView(stored, view.peers))
 		n.membership.changed.notify()
 	}

@@ -2,8 +2,8 @@ package consensus
 
 // A recovery is the survey of a group in which at least half of the voters are lost or empty. It needs ForceRejoin.
 //
-// The remaining voters may lack committed entries that a replica without a vote has. So every server that has a
-// replica must report, and each rejoining holder copies the best log before it votes.
+// The remaining voters may lack committed entries that a replica without a vote, or a former holder, has. So every
+// server must report, and each rejoining holder copies the best log before it votes.
 //
 // The lost voters may have used terms that no survivor knows. So a recovery skips to a new range of terms. The
 // number of that range tells the state machine that entries may have been lost, and exposes a replica that returns
@@ -21,7 +21,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
-	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
 const (
@@ -58,14 +57,55 @@ func (e *longerLogError) Error() string {
 	return fmt.Sprintf("metadata server %s has a longer log, which ends at index %d of term %d", e.source.name, e.last.index, e.last.term)
 }
 
-// checkRecoverable returns nil if this replica's log reaches that of every other server. s must be complete.
-func (g *Group) checkRecoverable(s survey) error {
-	names := topology.ListHolders(s.view.Groups[g.index])
-	if g.index == 0 {
-		names = listNames(s.view.members)
+// prepareRecovery takes the next step of a recovery, and returns nil once the replica may vote. isObsolete says that
+// the best log among the holders names a voter that is none.
+func (g *Group) prepareRecovery(s survey, isObsolete bool) error {
+	if !s.isOfAllPeers || s.view != g.node.getView() {
+		return fmt.Errorf("the recovery of group %d waits for another survey", g.index)
 	}
+	if err := g.checkRecoverable(s); err != nil {
+		return err
+	}
+	hasLog := g.log.getLastIndex() > 0
+	if g.index == 0 && !hasLog {
+		return errors.New("no metadata server that this one knows has a log of group 0: start one that has, or restore the backups")
+	}
+	if g.index == 0 {
+		if err := g.forkTopology(s); err != nil {
+			return err
+		}
+	}
+	if !hasLog {
+		g.logger.Warn("no server has a log of the group, so it restarts empty")
+	}
+	if isObsolete {
+		g.appendVoters(s.view.Groups[g.index].Servers)
+		return fmt.Errorf("the recovery of group %d has replaced its voters", g.index)
+	}
+	return nil
+}
+
+// appendVoters appends a configuration without a leader. Its term is the first of a recovery, which no leader has, and
+// each holder that gets here with the same log and assignment writes the same entry.
+func (g *Group) appendVoters(voters []string) {
+	last := g.log.getLastPosition()
+	batch := &wire.CommandBatch{Configuration: &wire.GroupConfiguration{Voters: slices.Sorted(slices.Values(voters))}}
+	g.putEntry(position{term: getRecoveryTerm(last.term), index: last.index + 1}, wire.MustMarshal(batch))
+	g.restartRaft()
+	g.logger.Warn("replaced the voters of a log that predates a move", "voters", voters)
+}
+
+// putEntry bypasses Raft, so the caller then calls restartRaft.
+func (g *Group) putEntry(at position, data []byte) {
+	g.raiseTerm(at.term)
+	g.log.put(newEntry(at, data))
+	g.writeRecord(g.log.getSlot(at.index).entry)
+}
+
+// checkRecoverable returns nil if this replica's log reaches that of every other server.
+func (g *Group) checkRecoverable(s survey) error {
 	best := &longerLogError{last: g.log.getLastPosition()}
-	for _, name := range names {
+	for _, name := range listNames(s.view.members) {
 		response := s.responses[name]
 		switch {
 		case s.failures[name] != nil:
@@ -137,9 +177,7 @@ func (g *Group) storeCopiedEntries(previous position, entries []*wire.RaftEntry,
 	for offset, entry := range entries {
 		at := position{term: entry.Term, index: previous.index + 1 + uint64(offset)}
 		if at.index > g.commitIndex && !g.log.contains(at) {
-			g.raiseTerm(at.term)
-			g.log.put(newEntry(at, slices.Clone(entry.Data)))
-			g.writeRecord(g.log.getSlot(at.index).entry)
+			g.putEntry(at, slices.Clone(entry.Data))
 		}
 	}
 	g.restartRaft()
@@ -193,8 +231,6 @@ func (g *Group) refuseDivergedLog(m *wire.RaftMessage) bool {
 	if !conflicts(m.Index, m.LogTerm) && !slices.ContainsFunc(m.Entries, func(e *wire.RaftEntry) bool { return conflicts(e.Index, e.Term) }) {
 		return false
 	}
-	g.node.fail(errcode.New(errcode.InvalidArgument,
-		"directory %s has commits of group %d, up to index %d, that 'blindfs cluster force-rejoin' has discarded; move it away and start this server on an empty one",
-		g.node.config.Directory, g.index, committed.index))
+	g.node.fail(g.node.newDiscardedCommitsError(g.index, fmt.Sprintf("up to index %d", committed.index)))
 	return true
 }

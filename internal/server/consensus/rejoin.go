@@ -136,7 +136,7 @@ func (n *Node) handleAddLearner(ctx context.Context, caller rpc.Peer, request *w
 // requestBarrier asks leader to replicate to this learner. A failure is retried in the next round.
 func (g *Group) requestBarrier(ctx context.Context, leader *peer) {
 	g.mutex.Lock()
-	learnerID, isDue := g.learnerID, g.isHeld.Load() && !g.isVoter
+	learnerID, isDue := g.learnerID, g.isHeld.Load() && !g.isRetired && !g.isVoter
 	g.mutex.Unlock()
 	if !isDue {
 		return
@@ -155,16 +155,23 @@ func (g *Group) requestBarrier(ctx context.Context, leader *peer) {
 }
 
 func (n *Node) handleSurvey(_ context.Context, caller rpc.Peer, request *wire.SurveyRequest) (*wire.SurveyResponse, error) {
-	if n.findMember(caller.Name) != nil && n.checkPeerIdentity(caller.Name, request.Sender.GetClusterId(), request.Sender.GetSettingsDigest()) == nil {
+	response := &wire.SurveyResponse{Name: n.self.name, Layout: n.config.Layout, Incarnation: n.sender.Incarnation}
+	response.FeatureLevel = n.sender.FeatureLevel
+	if err := n.checkPeerIdentity(caller.Name, request.Sender.GetClusterId(), request.Sender.GetSettingsDigest()); err != nil {
+		return nil, err
+	}
+	response.ClusterId, response.SettingsDigest = n.sender.ClusterId, n.sender.SettingsDigest
+	if stored := n.getView().stored; isDiscardedBy(request.Topology, stored) {
+		response.Topology = stored // It stops the caller, whose admission may be lost too.
+		return response, nil
+	}
+	if n.findMember(caller.Name) != nil {
 		n.adoptTopology(request.Topology)
 	}
 	from, err := n.identifySender(caller, request.Sender)
-	if err != nil {
+	if err = cmp.Or(err, n.checkLineage(caller.Name, request.Topology)); err != nil {
 		return nil, err
 	}
-	response := &wire.SurveyResponse{Name: n.self.name, Layout: n.config.Layout, Incarnation: n.sender.Incarnation}
-	response.FeatureLevel = n.sender.FeatureLevel
-	response.ClusterId, response.SettingsDigest = n.sender.ClusterId, n.sender.SettingsDigest
 	for index := range n.GetTopology().Groups {
 		g := n.Group(uint32(index))
 		g.mutex.Lock()
@@ -172,7 +179,7 @@ func (n *Node) handleSurvey(_ context.Context, caller rpc.Peer, request *wire.Su
 		g.mutex.Unlock()
 	}
 	// The topology is read last, so that it explains any replica that was deleted before its report.
-	response.Topology = n.getView().stored
+	response.Topology, response.RecordedVersion = n.getView().stored, n.membership.recordedVersion.Load()
 	// The sender may be the server that this one's own survey waits for.
 	if from.surveyingIncarnation.Swap(request.Sender.Incarnation) != request.Sender.Incarnation {
 		n.rejoin.wake.notify()
@@ -203,6 +210,7 @@ func (n *Node) listRejoiningGroups(view *membershipView) (groups []*Group) {
 
 // runRejoin rejoins the replicas that exist at the start, and those that are created later.
 func (n *Node) runRejoin() {
+	n.goroutines.Go(n.runReplicaRelease)
 	for n.rejoinGroups(); n.waitForSurvey(idleSurveyInterval); n.rejoinGroups() {
 		// The leader may be a server that was added while this one was partitioned.
 		if n.Group(0).leadership.Load().leader == nil {
@@ -280,6 +288,8 @@ func (n *Node) setRejoinBlocker(blocker error) {
 type survey struct {
 	// view is what this server knew before it sent them.
 	view *membershipView
+	// isOfAllPeers is set if an operator had declared servers lost, so that every peer was asked.
+	isOfAllPeers bool
 	// responses and failures are by name. A lost member that gave no response is in neither.
 	responses map[string]*wire.SurveyResponse
 	failures  map[string]error
@@ -310,15 +320,16 @@ func (s survey) hasAssignment(view *membershipView, g *Group) bool {
 }
 
 // surveyPeers asks the holders of groups for their reports, and each leader among them for a barrier. For group 0 it
-// asks every peer, because the holders that this server knows may be gone.
+// asks every peer, because the holders that this server knows may be gone. So it does for a recovery.
 func (n *Node) surveyPeers(view *membershipView, groups []*Group) survey {
 	ctx, cancel := context.WithTimeout(n.ctx, surveyTimeout)
 	defer cancel()
 	result := survey{view: view, responses: map[string]*wire.SurveyResponse{}, failures: map[string]error{}}
+	result.isOfAllPeers = len(n.listLostMembers()) > 0
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, p := range view.peerList {
-		if !slices.ContainsFunc(groups, func(g *Group) bool { return g.index == 0 || topology.IsHolder(view.Groups[g.index], p.name) }) {
+		if !result.isOfAllPeers && !slices.ContainsFunc(groups, func(g *Group) bool { return g.index == 0 || topology.IsHolder(view.Groups[g.index], p.name) }) {
 			continue
 		}
 		calls.Go(func() {
@@ -350,6 +361,10 @@ func (n *Node) surveyPeer(ctx context.Context, view *membershipView, p *peer) (*
 	if err := n.checkPeerIdentity(p.name, response.ClusterId, response.SettingsDigest); err != nil {
 		return nil, err
 	}
+	if isDiscardedBy(view.stored, response.Topology) {
+		n.adoptTopology(response.Topology)
+		return nil, n.newStoppedError()
+	}
 	if response.Name != p.name || len(response.Groups) < len(view.Groups) || len(response.Groups) > max(len(view.Groups), len(response.Topology.GetGroups())) {
 		return nil, errcode.New(errcode.InvalidArgument, "the server at %s is %q with %d groups, expected %q with %d",
 			p.getAddress(), response.Name, len(response.Groups), p.name, len(view.Groups))
@@ -358,13 +373,13 @@ func (n *Node) surveyPeer(ctx context.Context, view *membershipView, p *peer) (*
 		return nil, errcode.New(errcode.InvalidArgument, "its layout is %q, but this server's is %q", response.Layout, n.config.Layout)
 	}
 	n.adoptTopology(response.Topology)
-	return response, nil
+	return response, n.checkLineage(p.name, response.Topology)
 }
 
 // finishSurvey applies the second of two consistent surveys, or returns why the group cannot use it.
 func (g *Group) finishSurvey(s survey) error {
 	n, holders := g.node, topology.ListHolders(s.view.Groups[g.index])
-	if g.hasRejoined() || !g.isHeld.Load() || !s.hasAssignment(n.getView(), g) {
+	if g.hasRejoined() || !g.isHeld.Load() || g.isRetired || !s.hasAssignment(n.getView(), g) {
 		return nil
 	}
 	if !slices.Contains(holders, n.self.name) {
@@ -393,13 +408,18 @@ func (g *Group) finishSurvey(s survey) error {
 		reports[name], highestTerm = report, max(highestTerm, report.Term)
 	}
 	voters := g.resolveVoters(best.Voters)
-	emptyMembers := slices.DeleteFunc(slices.Sorted(slices.Values(voters)), func(name string) bool { return reports[name] != nil && !reports[name].Empty })
+	// If even the best log has a voter that is no holder, all holders have lost the end of a move.
+	isObsolete := len(topology.Exclude(voters, holders...)) > 0
+	if isObsolete {
+		voters = s.view.Groups[g.index].Servers
+	}
+	emptyMembers := slices.DeleteFunc(slices.Sorted(slices.Values(voters)), func(name string) bool { return !isObsolete && reports[name] != nil && !reports[name].Empty })
 	isRecovery := 2*len(emptyMembers) >= len(voters)
 	if emptyMembers = slices.DeleteFunc(emptyMembers, n.isLost); 2*len(emptyMembers) >= len(voters) {
 		return newEmptyMajorityError(emptyMembers)
 	}
 	if isRecovery && !g.isVoter {
-		if err := g.checkRecoverable(s); err != nil {
+		if err := g.prepareRecovery(s, isObsolete); err != nil {
 			return err
 		}
 		highestTerm = max(highestTerm, getRecoveryTerm(g.log.getLastPosition().term))
@@ -438,8 +458,10 @@ func (n *Node) handleForceRejoin(_ context.Context, _ rpc.Peer, request *wire.Fo
 	return &wire.Empty{}, n.ForceRejoin(request.LostMembers)
 }
 
-func (n *Node) isLost(name string) bool {
+func (n *Node) listLostMembers() []string {
 	n.rejoin.mutex.Lock()
 	defer n.rejoin.mutex.Unlock()
-	return slices.Contains(n.rejoin.lostMembers, name)
+	return n.rejoin.lostMembers
 }
+
+func (n *Node) isLost(name string) bool { return slices.Contains(n.listLostMembers(), name) }

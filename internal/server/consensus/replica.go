@@ -2,12 +2,20 @@ package consensus
 
 // A server has a replica of group 0, and of each group of which the topology makes it a holder. Any other Group is
 // an empty learner that no leader knows. So a new replica joins as a restarted one does (rejoin.go).
+//
+// A replica that is no longer assigned is retired: it neither votes nor answers. It is deleted only once a leader of the
+// group reports a log that reaches its own, because the new holders may have lost theirs since the move.
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
 // replicaState is written with the group locked.
@@ -17,6 +25,8 @@ type replicaState struct {
 	// isReadable is cleared when the replica is deleted, until a new one has caught up. So the state that local reads
 	// see never goes back while the server runs.
 	isReadable atomic.Bool
+	// isRetired is set while the replica exists but is not assigned, and isSuperseded once it may be deleted.
+	isRetired, isSuperseded bool
 	// deletedIndex is the highest applied index at which the replica was deleted.
 	deletedIndex uint64
 	// learnerID is the replica's Raft ID until it has rejoined. Each replica has its own, because a leader
@@ -50,20 +60,26 @@ func (g *Group) openReplica() {
 	g.isHeld.Store(g.isAssigned() || g.log.getLastIndex() > 0)
 }
 
-// followTopology creates or deletes the replica. It runs on the apply goroutine.
+// followTopology creates, retires or deletes the replica. It runs on the apply goroutine.
 func (g *Group) followTopology() error {
 	if !g.lock() {
 		return nil
 	}
 	view, isDeleted := g.node.getView(), false
 	switch isAssigned := view.isAssigned(g.index); {
+	case isAssigned && g.isRetired:
+		g.isRetired, g.isSuperseded = false, false
+		g.node.rejoin.wake.notify()
 	case isAssigned == g.isHeld.Load():
 	case isAssigned:
 		g.isHeld.Store(true)
 		g.isEmpty = !g.node.membership.isInitialized.Load()
 		g.node.rejoin.wake.notify()
 		g.logger.Info("created a replica")
-	case g.node.isRecorded(view):
+	case !g.isRetired:
+		g.retireReplica()
+		g.node.membership.replicaRetired.notify()
+	case g.isSuperseded && g.node.isRecorded(view):
 		// A server that forgot both its log and why would be stale, and nobody could tell.
 		g.resetReplica()
 		isDeleted = true
@@ -76,18 +92,69 @@ func (g *Group) followTopology() error {
 	return g.store.Clear()
 }
 
-// resetReplica forgets all but the term and the vote.
+// retireReplica makes the replica a learner that no leader knows.
+func (g *Group) retireReplica() {
+	g.isReadable.Store(false)
+	g.isRetired, g.learnerID, g.voterState = true, newLearnerID(), voterState{isEmpty: g.isEmpty}
+	g.restartRaft()
+	g.rejectProposals(0, g.newNotLeaderError())
+	g.rejectReads(math.MaxUint64, g.newNotLeaderError())
+}
+
+// resetReplica makes a retired replica forget all but the term and the vote.
 func (g *Group) resetReplica() {
 	g.isHeld.Store(false)
-	g.isReadable.Store(false)
 	g.isLagging.Store(false)
-	g.deletedIndex, g.learnerID = max(g.deletedIndex, g.appliedIndex), newLearnerID()
+	g.isRetired, g.isSuperseded, g.deletedIndex = false, false, max(g.deletedIndex, g.appliedIndex)
 	g.voterState, g.lagState, g.appliedConfiguration = voterState{}, lagState{}, configuration{}
 	g.log.reset(position{})
 	g.adoptStorePosition(0, 0)
 	g.restartRaft()
 	g.rejectProposals(0, g.newNotLeaderError())
 	g.rejectReads(math.MaxUint64, g.newNotLeaderError())
+}
+
+// runReplicaRelease asks the holders of each retired replica's group for their reports, until it is deleted.
+func (n *Node) runReplicaRelease() {
+	for {
+		var retry <-chan time.Time
+		groups := slices.DeleteFunc(slices.Clone(n.getGroups()), func(g *Group) bool {
+			return !g.checkLocked(func() bool { return g.isRetired && !g.isSuperseded })
+		})
+		if len(groups) > 0 {
+			n.releaseReplicas(groups)
+			retry = time.After(maxSurveyInterval)
+		}
+		select {
+		case <-retry:
+		case <-n.membership.replicaRetired:
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *Node) releaseReplicas(groups []*Group) {
+	ctx, cancel := context.WithTimeout(n.ctx, surveyTimeout)
+	defer cancel()
+	view := n.getView()
+	var calls sync.WaitGroup
+	for _, p := range view.peerList {
+		if !slices.ContainsFunc(groups, func(g *Group) bool { return topology.IsHolder(view.Groups[g.index], p.name) }) {
+			continue
+		}
+		calls.Go(func() {
+			response, err := n.surveyPeer(ctx, view, p)
+			for _, g := range groups {
+				if err == nil && response.Groups[g.index].Leader && g.lock() {
+					g.isSuperseded = g.isRetired && getLastPosition(response.Groups[g.index]).reaches(g.log.getLastPosition())
+					g.mutex.Unlock()
+					g.topologyChanged.notify()
+				}
+			}
+		})
+	}
+	calls.Wait()
 }
 
 // admitReads makes a new replica readable once it has caught up.
