@@ -94,6 +94,18 @@ func (t *nodeTable) listPathDentries(nodes ...*node) (dentries []*dentry) {
 	return dentries
 }
 
+// getDirectoryPath returns the path of a directory below the root. The kernel keeps only the last name of each directory.
+func (t *nodeTable) getDirectoryPath(n *node) (path string) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for isVisited := map[*node]bool{}; len(n.dentries) > 0 && !isVisited[n]; {
+		newest := n.dentries[len(n.dentries)-1]
+		isVisited[n] = true
+		n, path = newest.parent, "/"+newest.name+path
+	}
+	return path
+}
+
 // isWithin reports whether the kernel has a path to file that passes through directory.
 func (t *nodeTable) isWithin(file, directory format.FileID) bool {
 	n := t.find(file)

@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
-	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -60,10 +59,11 @@ func (f *fileSystem) startPermissionProbe(n *node) <-chan error {
 		f.prober.permissionThreads.Store(threadID, nil)
 		defer f.prober.permissionThreads.Delete(threadID)
 		if n.lastSeen.Load().mode.IsDir() {
-			path = filepath.Dir(f.prober.directoryPath)
-			for _, d := range slices.Backward(f.nodes.listPathDentries(n)) {
-				path += "/" + d.name
+			// Unlike the directory's path, this one exists only in the mount.
+			if err := statCached(filepath.Dir(path), new(unix.Statx_t)); err != nil {
+				return err
 			}
+			path = filepath.Dir(filepath.Dir(path)) + f.nodes.getDirectoryPath(n)
 		}
 		for range maxProbeAttempts {
 			var stat unix.Statx_t

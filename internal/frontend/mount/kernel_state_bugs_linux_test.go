@@ -89,5 +89,5 @@ func testSeekOnMovedMount(f *fixture) {
 	seekAfterTruncate(oldPath, "before")(f)
 	moveMount(oldPath, newPath)
 	f.Cleanup(func() { moveMount(newPath, oldPath) })
-	knownbug.ExpectFailure(f, "known40-moved", seekAfterTruncate(newPath, "after"))
+	seekAfterTruncate(newPath, "after")(f)
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -162,7 +161,27 @@ func TestInodeNumbersFitSignedIntegers(t *testing.T) {
 }
 
 // The kernel drops a reply if an older one is applied first. A pause of the mount keeps such older replies pending.
-func TestAccessUsesNewMode(t *testing.T) {
+func TestAccessUsesNewMode(t *testing.T) { testAccessUsesNewMode(t, func(*fixture) {}) }
+
+func TestAccessUsesNewModeAfterRename(t *testing.T) {
+	testAccessUsesNewMode(t, func(f *fixture) {
+		require.NoError(f, errors.Join(os.Mkdir(f.onA("draft"), 0o755), os.Rename(f.onB("draft"), f.onB("parent"))))
+	})
+}
+
+func TestAccessUsesNewModeOnMovedMount(t *testing.T) {
+	testAccessUsesNewMode(t, func(f *fixture) {
+		newPath := filepath.Join(f.TempDir(), "new mountpoint")
+		require.NoError(f, errors.Join(os.Mkdir(newPath, 0o755), unix.Mount(f.rootA, newPath, "", unix.MS_BIND, "")))
+		f.Cleanup(func() { require.NoError(f, unix.Unmount(newPath, unix.MNT_DETACH)) })
+		oldPath := f.rootA
+		require.NoError(f, unix.Unmount(oldPath, unix.MNT_DETACH))
+		f.Cleanup(func() { require.NoError(f, unix.Mount(newPath, oldPath, "", unix.MS_BIND, "")) })
+		f.rootA = newPath
+	})
+}
+
+func testAccessUsesNewMode(t *testing.T, prepare func(*fixture)) {
 	if os.Geteuid() != 0 {
 		t.Skip("acting as other users needs root")
 	}
@@ -170,24 +189,33 @@ func TestAccessUsesNewMode(t *testing.T) {
 	cluster := startCluster(t)
 	paused := startMount(t, cluster, "--allow-other")
 	root := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}
+	prepare(root)
 	require.NoError(t, errors.Join(os.MkdirAll(root.onB("parent/directory"), 0o755), os.WriteFile(root.onB("file"), nil, 0o755), unix.Mkfifo(root.onB("fifo"), 0o755)))
 	for _, name := range []string{"parent/directory", "file", "fifo", "."} {
 		t.Run(name, func(t *testing.T) {
 			f := &fixture{T: t}
 			descriptor := int(f.openFile(root.onA(name), unix.O_PATH).Fd())
-			f.repeatCalls(slices.Repeat([]func() error{func() error { return unix.Fstat(descriptor, new(unix.Stat_t)) }}, 8)...)
-			for round := range 40 {
-				mode, expected := os.FileMode(0o700), error(unix.EACCES)
-				if round%2 == 1 {
-					mode, expected = 0o755, nil
-				}
-				var user errgroup.Group
-				err := errors.Join(paused.command.Process.Signal(unix.SIGSTOP), os.Chmod(root.onB(name), mode))
-				startAsUser(&user, 1001, func() error { return unix.Faccessat2(descriptor, "", unix.R_OK, unix.AT_EMPTY_PATH|unix.AT_EACCESS) })
-				time.Sleep(10 * time.Millisecond) // The kernel builds the request.
-				require.NoError(t, errors.Join(err, paused.command.Process.Signal(unix.SIGCONT)))
-				assert.ErrorIs(t, user.Wait(), expected, "mode %v in round %d", mode, round)
-			}
+			require.Empty(t, listWrongAccessResults(f, paused, descriptor, root.onB(name)))
 		})
 	}
+}
+
+// listWrongAccessResults checks access to descriptor after each of several changes to the mode of otherPath, which is the same inode.
+func listWrongAccessResults(f *fixture, paused *mountProcess, descriptor int, otherPath string) (wrongResults []string) {
+	f.repeatCalls(slices.Repeat([]func() error{func() error { return unix.Fstat(descriptor, new(unix.Stat_t)) }}, 8)...)
+	for round := range 40 {
+		mode, expected := os.FileMode(0o700), error(unix.EACCES)
+		if round%2 == 1 {
+			mode, expected = 0o755, nil
+		}
+		var user errgroup.Group
+		err := errors.Join(paused.command.Process.Signal(unix.SIGSTOP), os.Chmod(otherPath, mode))
+		startAsUser(&user, 1001, func() error { return unix.Faccessat2(descriptor, "", unix.R_OK, unix.AT_EMPTY_PATH|unix.AT_EACCESS) })
+		time.Sleep(10 * time.Millisecond) // The kernel builds the request.
+		require.NoError(f, errors.Join(err, paused.command.Process.Signal(unix.SIGCONT)))
+		if err := user.Wait(); !errors.Is(err, expected) {
+			wrongResults = append(wrongResults, fmt.Sprintf("%v for mode %v in round %d", err, mode, round))
+		}
+	}
+	return wrongResults
 }

@@ -34,8 +34,10 @@ const (
 type prober struct {
 	device *fuseDevice
 	// parent is the directory of the mountpoint. A descriptor within the mount would prevent an unmount.
-	parent                       *os.File
-	directoryName, directoryPath string
+	parent        *os.File
+	directoryName string
+	directoryPath atomic.Pointer[string]
+	connectionID  atomic.Uint32
 	// lookups maps the name of each probe in progress to its probeLookup.
 	lookups sync.Map
 	// resettingThreads has the ID of each thread of resetKernelSize as a key.
@@ -60,7 +62,7 @@ func newProber(mountpoint string) (*prober, error) {
 	if p.parent, err = os.OpenFile(filepath.Dir(path), unix.O_PATH, 0); err != nil {
 		return nil, err
 	}
-	p.directoryPath = fmt.Sprintf("/proc/self/fd/%d/%s/%s", p.parent.Fd(), filepath.Base(path), p.directoryName)
+	p.directoryPath.Store(new(fmt.Sprintf("/proc/self/fd/%d/%s/%s", p.parent.Fd(), filepath.Base(path), p.directoryName)))
 	return p, nil
 }
 
@@ -69,7 +71,8 @@ func (p *prober) close() { p.parent.Close() }
 // cacheDirectory makes the kernel look up the probes' directory. It returns the ID of the connection, which is its device number.
 func (p *prober) cacheDirectory() (connectionID uint32, err error) {
 	var stat unix.Statx_t
-	err = <-p.device.startDetached(func() error { return statCached(p.directoryPath, &stat) })
+	err = <-p.device.startDetached(func() error { return statCached(*p.directoryPath.Load(), &stat) })
+	p.connectionID.Store(stat.Dev_minor)
 	return stat.Dev_minor, err
 }
 
@@ -85,10 +88,14 @@ func (p *prober) startProbe(lookup probeLookup, call func(path string) error) <-
 			if _, isTaken := p.lookups.LoadOrStore(name, lookup); isTaken {
 				continue
 			}
-			err := call(p.directoryPath + "/" + name)
+			directoryPath := *p.directoryPath.Load()
+			err := call(directoryPath + "/" + name)
+			if err != nil && p.relocateDirectory(directoryPath) {
+				err = call(*p.directoryPath.Load() + "/" + name)
+			}
 			p.lookups.Delete(name)
 			if err != nil {
-				return fmt.Errorf("probe the kernel's inode through the mountpoint, which may have been moved or detached: %w", err)
+				return fmt.Errorf("probe the kernel's inode through the mountpoint, which may have been detached: %w", err)
 			}
 			return nil
 		}
