@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -134,7 +135,14 @@ func (c *copier) copyUnlessFinished(ctx context.Context, file *item) error {
 			return nil
 		}
 	}
-	isVersionReliable := c.source == fileSystem(c.volume) || writeBackPages(file.source) == nil
+	isVersionReliable := true
+	if c.source != fileSystem(c.volume) {
+		err := writeBackPages(file.source)
+		if errors.Is(err, errSourceIncomplete) {
+			return err
+		}
+		isVersionReliable = err == nil
+	}
 	if err := c.copyContent(ctx, file); err != nil || !isVersionReliable || file.info.Mode() != source.info.Mode() {
 		return err
 	}
@@ -145,3 +153,7 @@ func (c *copier) copyUnlessFinished(ctx context.Context, file *item) error {
 	}
 	return nil
 }
+
+// errSourceIncomplete means that fsync has reported lost writes to a local file. A descriptor that is opened later
+// does not get that error, so it must reach the user.
+var errSourceIncomplete = errors.New("the file has lost earlier writes; check it, and repeat the command to copy it")

@@ -41,9 +41,13 @@ func writeBackPages(path string) error {
 	if !hasWriteBack(file) {
 		return errors.ErrUnsupported
 	}
-	// File.Sync would also flush the drive's cache on macOS. These errors come from read-only file systems.
-	if err := unix.Fsync(int(file.Fd())); !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EROFS) {
+	// File.Sync would also flush the drive's cache on macOS.
+	switch err := unix.Fsync(int(file.Fd())); {
+	case err == nil, errors.Is(err, unix.EINVAL), errors.Is(err, unix.EROFS): // These errors come from read-only file systems.
+		return nil
+	case errors.Is(err, errors.ErrUnsupported), errors.Is(err, fs.ErrPermission), errors.Is(err, unix.EBADF), errors.Is(err, unix.EINTR):
 		return err
+	default:
+		return &fs.PathError{Op: "fsync", Path: path, Err: fmt.Errorf("%w: %w", errSourceIncomplete, err)}
 	}
-	return nil
 }
