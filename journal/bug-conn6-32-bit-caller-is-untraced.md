@@ -9,6 +9,6 @@
 **Fix.** For a direct read, a write or a truncate, it translates the i386 numbers, offsets and iovecs. `/proc` does not name the table, but no native
 call with one of those numbers sends such a request.
 
-**Limits.** 32-bit ARM programs stay untraced, since no machine could test them. Calls with paths stay untraced too, so an i386 `O_TRUNC` is committed at once.
+**Limits.** 32-bit ARM programs stay untraced, since no machine could test them. Calls with paths stay untraced too, except to [recognize `O_TRUNC`](bug-file2-reader-commits-o-trunc.md).
 
 **Test.** `TestWritesOf32BitProgramAreTraced`. Reads and `ftruncate` use the same table, and have no test of their own.

@@ -23,7 +23,7 @@ whole buffer was then written at that request's offset. The first request goes u
 | After `EINTR`, give the kernel a size that no program can guess | `pwritev2` at offset -1 would leave the descriptor there, and a concurrent `stat` undoes it. |
 
 **Cost.** One read of `/proc/PID/fdinfo` per request of a split `write` or `writev`. An untraced `RWF_APPEND` used to succeed at its first retry. It now gets
-`EINTR` again each time another client has changed the size, so a busy log can starve it. `O_APPEND` and traced calls are not affected.
+`EINTR` again each time another client has changed the size, so a busy log can starve it. `O_APPEND` and traced calls are not affected. [A lease](bug-file1-untraced-append-starves.md) has since ended the starvation and restored the test.
 
 **Tests.** `TestWriteChangesOnlyItsRange` compares seeded calls with a local file on 12 kinds of mount. `TestCallThatIsTracedFromItsSecondRequest`,
 `TestWaitForSystemCallOutlastsARunningThread`. `testContendedAppendFlag` required the first retry to succeed, which only the checksum could do. An untraced writer may now

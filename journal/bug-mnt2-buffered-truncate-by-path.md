@@ -8,6 +8,6 @@
 
 **Fix.** It buffers the truncate only if the thread is in a call that opens a file, and commits it otherwise. A read-only open forgets the earlier handle.
 
-**Cost.** One trace per `O_TRUNC`. An untraced `O_TRUNC` is a commit of its own, so other clients can see the empty file.
+**Cost.** One trace per `O_TRUNC`. An untraced `O_TRUNC` is a commit of its own, so other clients can see the empty file. [A later fix](bug-file2-reader-commits-o-trunc.md) buffers it again within the mount's PID namespace.
 
 **Test.** `testTruncateByPathAfterOpen`.

@@ -2,6 +2,7 @@ package buffered
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -17,6 +18,8 @@ type File struct {
 	buffer    *writeBuffer
 	readAhead readAhead
 	endReads  content.EndReads
+	// reportedFailure is the last one that ReportEarlierFailure has returned.
+	reportedFailure atomic.Pointer[commitFailure]
 }
 
 // OpenFile sends no request. The caller closes the File.
@@ -115,7 +118,8 @@ func (f *File) Flush(ctx context.Context) error {
 	return f.buffer.sync(ctx)
 }
 
-// Close is Flush, and releases the File.
+// Close is Flush if f has buffered changes, and releases the File. The kernel sends RELEASE after close(2) has returned,
+// when the batch can be the unfinished one of a later File.
 func (f *File) Close() error {
 	isPadding := f.volume.PadEndReads(&f.endReads, func(ctx context.Context, destination []byte, offset int64) {
 		_, _, _ = f.readAhead.readAt(ctx, destination, offset)
@@ -128,5 +132,5 @@ func (f *File) Close() error {
 		return nil
 	}
 	defer f.volume.releaseBuffer(f.buffer)
-	return f.buffer.sync(f.volume.lifetime)
+	return f.buffer.syncWriter(f.volume.lifetime, f.number)
 }

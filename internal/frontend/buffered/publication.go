@@ -27,14 +27,14 @@ type commitFailure struct {
 }
 
 // ReportEarlierFailure returns the error of a commit that only Flush has reported, whichever File made its changes.
-// As with fsync(2) on Linux, a File that is opened after that report does not get it.
+// As with fsync(2) on Linux, each File gets it once, and one that is opened after the first report does not.
 func (f *File) ReportEarlierFailure() error {
 	failure, isIncomplete := f.volume.incompleteFiles.Peek(f.id)
 	if !isIncomplete {
 		return nil
 	}
 	failure.lastAffectedFile.CompareAndSwap(0, f.volume.openCount.Load())
-	if f.number > failure.lastAffectedFile.Load() {
+	if f.number > failure.lastAffectedFile.Load() || f.reportedFailure.Swap(failure) == failure {
 		return nil
 	}
 	return fmt.Errorf("file %v has lost buffered writes: %w", f.id, failure.cause)
@@ -60,6 +60,12 @@ func (v *Volume) ListUncommitted() (files []format.FileID) {
 		}
 	}
 	return append(files, v.incompleteFiles.Keys()...)
+}
+
+// IsCommitted reports whether a file has no buffered changes and no commit of them in progress.
+func (v *Volume) IsCommitted(id format.FileID) bool {
+	buffer := v.findBuffer(id)
+	return buffer == nil || buffer.isCommitted()
 }
 
 // IsIncomplete reports whether SyncForPublication fails for a file because of an earlier commit.

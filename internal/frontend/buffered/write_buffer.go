@@ -200,6 +200,21 @@ func (b *writeBuffer) sync(ctx context.Context) error {
 	return b.getError()
 }
 
+// syncWriter is sync, but starts no commit of a batch without a change of writer.
+func (b *writeBuffer) syncWriter(ctx context.Context, writer uint64) error {
+	b.mutex.Lock()
+	hasChanges := slices.Contains(b.pending.writers, writer)
+	b.mutex.Unlock()
+	if hasChanges {
+		return b.sync(ctx)
+	}
+	if err := b.access.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	b.access.Release(1)
+	return b.getError()
+}
+
 // waitForCommit returns once each buffered change is committed or discarded. It fails only if ctx ends.
 func (b *writeBuffer) waitForCommit(ctx context.Context) error {
 	if err := b.startCommit(ctx); err != nil {

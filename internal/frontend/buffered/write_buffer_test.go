@@ -238,3 +238,19 @@ func TestPublicationFailsUntilEveryWriterKnowsOfTheLoss(t *testing.T) {
 		}
 	})
 }
+
+func TestCloseLeavesTheBatchOfALaterFile(t *testing.T) {
+	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+		earlier := f.volume.OpenFile(f.id, true)
+		require.NoError(f, earlier.Apply(f.Context(), content.NewAppend([]byte("old"))))
+		require.NoError(f, earlier.Flush(f.Context()))
+		f.apply(content.NewTruncate(0))
+		require.NoError(f, earlier.Close())
+		f.requireCommitted([]byte("old"))
+
+		writer := f.volume.OpenFile(f.id, true)
+		require.NoError(f, writer.Apply(f.Context(), content.NewAppend([]byte("new"))))
+		require.NoError(f, writer.Close())
+		f.requireCommitted([]byte("new"))
+	})
+}

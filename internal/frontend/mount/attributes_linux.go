@@ -85,6 +85,8 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		hasHandle := in.Flags()&fuse.FUSE_GETATTR_FH != 0 // This is SEEK_END, or precedes a SETATTR.
 		if hasHandle {
 			n.kernel.recordExclusiveLock()
+		} else {
+			n.newHandles.Delete(in.Pid)
 		}
 		// No raise waits for this request, so it can outlast them all.
 		return retryOutdatedSize(math.MaxInt, func() error {
@@ -153,20 +155,16 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	})
 }
 
-// truncate buffers only ftruncate(2) and O_TRUNC, because no fsync or close follows a truncate(2). The kernel sends
-// the same request for that as for O_TRUNC, so it commits an O_TRUNC that it cannot trace.
+// truncate buffers only ftruncate(2) and O_TRUNC, because no fsync or close follows a truncate(2).
 func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, isAnnounced bool) error {
 	if isRollback, err := f.isWriteRollback(ctx, n, in, isAnnounced); isRollback {
 		return err
 	}
+	releaseEndLease(n.endLease.Swap(nil))
 	if handle, ok := in.GetFh(); ok {
 		return f.handles.get(handle).file.Apply(ctx, content.NewTruncate(int64(in.Size)))
 	}
-	if opened := n.newHandle.Load(); opened != nil && opened.openerID == in.Pid && in.Size == 0 && f.options.WriteBack && isOpening(ctx, in.Pid) {
-		err := opened.file.Apply(ctx, content.NewTruncate(0))
-		if !n.newHandle.CompareAndSwap(opened, nil) && err == nil {
-			err = opened.file.Sync(ctx) // The handle may have been closed.
-		}
+	if isOpenTruncate, err := f.bufferOpenTruncate(ctx, n, in); isOpenTruncate {
 		return err
 	}
 	if err := f.recheckPermission(n, in.Caller, fuse.W_OK); err != nil {

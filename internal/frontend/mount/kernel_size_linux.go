@@ -171,7 +171,6 @@ func (f *fileSystem) finishExtension(file *node, end uint64) {
 
 // finishDirectWrite is finishWrite for a WRITE that is no writeback.
 func (f *fileSystem) finishDirectWrite(file *node, threadID uint32, end uint64, mayBeAppend bool) {
-	file.newHandle.Store(nil)
 	file.kernel.recordWriter(threadID)
 	if threadID != 0 || end == 0 { // Otherwise the announcement can be another thread's, and no rollback follows.
 		file.kernel.takeAnnouncement(threadID)

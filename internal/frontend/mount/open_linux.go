@@ -44,11 +44,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 			return err
 		}
 		*out = f.openFile(file.id, f.volume.Open(file.id), in.Flags, in.Pid)
-		if isOpenForWriting(in.Flags) {
-			file.newHandle.Store(f.handles.get(out.Fh))
-		} else {
-			file.newHandle.Store(nil) // An earlier handle must not buffer the O_TRUNC of this call.
-		}
+		f.recordOpen(file, in, f.handles.get(out.Fh))
 		return nil
 	})
 }
@@ -114,7 +110,6 @@ func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *
 func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	defer f.releaseProcessLocks(in)
 	file := f.nodes.get(in.NodeId)
-	file.newHandle.Store(nil)
 	file.kernel.recordClose(in.Pid)
 	if !f.options.WriteBack {
 		return fuse.OK
@@ -125,7 +120,11 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 }
 
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	f.nodes.get(in.NodeId).newHandle.CompareAndSwap(f.handles.get(in.Fh), nil)
+	file, opened := f.nodes.get(in.NodeId), f.handles.get(in.Fh)
+	file.newHandles.CompareAndDelete(opened.openerID, opened)
+	if opened.displacedSize.Load() != 0 { // A write through this handle has got EINTR.
+		releaseEndLease(file.endLease.Swap(nil))
+	}
 	if err := f.handles.get(in.Fh).file.Close(); err != nil {
 		f.logger.Error("buffered writes were lost", "error", err)
 	}

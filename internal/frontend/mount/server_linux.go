@@ -224,8 +224,11 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 	return mountOptions
 }
 
-// needsPermissionChecks is false if the only user is root, who would pass the kernel's checks anyway.
-func needsPermissionChecks(options Options) bool { return options.AllowOther || os.Geteuid() != 0 }
+// needsPermissionChecks is false if the only user is root, who would pass the kernel's checks anyway. Write-back
+// without the right to trace needs their requests to recognize O_TRUNC.
+func needsPermissionChecks(options Options) bool {
+	return options.AllowOther || os.Geteuid() != 0 || options.WriteBack && !hasTraceCapability()
+}
 
 // Serve blocks until the volume is unmounted from outside, or until ctx ends and it has unmounted the
 // volume. If files are still open then, it detaches the mount, and requests on them fail.

@@ -17,7 +17,7 @@ import (
 // write of RWF_APPEND, and a truncate after a failed asynchronous write. FUSE marks neither. A request that may
 // be one of them is applied only if that size is right. Otherwise the mount changes the kernel's size and fails
 // with EINTR. The retry of any other request keeps its offset, and so is not ambiguous. A derived one moves to the
-// new size, where it is checked again (journal/kernel-inode.md).
+// new size, which a lease keeps right, and is checked again (journal/kernel-inode.md).
 
 // capabilityAttribute is what the kernel asks the size of before a program's truncate, unless fallocate or
 // copy_file_range has done so since the last stat. It does not ask before a truncate of its own.
@@ -60,6 +60,7 @@ func (f *fileSystem) applyAmbiguousWrite(ctx context.Context, file *node, opened
 		if position.previous != nil {
 			file.kernel.recordPossibleEnd(in.Offset)
 		}
+		f.acquireEndLease(ctx, file)
 		fetchTime := advanceClock()
 		size, err := f.refreshKernelSize(ctx, file, 0)
 		if err != nil {
@@ -100,6 +101,11 @@ var errNotAtEnd = errors.New("the offset is not the size of the file")
 // applyExtension applies a write if offset is the size of the file. Under write-back, only the first extension of
 // a batch is checked against other clients at once. The commit checks it again, and then fails as a whole.
 func (f *fileSystem) applyExtension(ctx context.Context, file *node, opened *openHandle, data []byte, offset int64) error {
+	lease := file.endLease.Swap(nil)
+	if lease != nil && f.volume.IsCommitted(file.id) {
+		return extendUnderLease(ctx, opened, lease, data, offset)
+	}
+	releaseEndLease(lease)
 	if f.options.WriteBack {
 		size, isKnown := opened.file.GetPendingSize()
 		if !isKnown {

@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 func TestStaleKernelSize(t *testing.T) {
@@ -22,6 +24,9 @@ func TestStaleKernelSize(t *testing.T) {
 	runWithAndWithoutTracing(t, nil, map[string]func(*fixture){
 		"AppendFlag":                         testAppendFlag,
 		"ContendedAppendFlag":                testContendedAppendFlag,
+		"AppendFlagBesideBusyLog":            testAppendFlagBesideBusyLog,
+		"LateRetryOfAppendFlag":              testLateRetryOfAppendFlag,
+		"AppendFlagAfterStatAndTruncate":     testAppendFlagAfterStatAndTruncate,
 		"AsynchronousAppendFlag":             testAsynchronousAppendFlag,
 		"NoAppendFlag":                       testNoAppendFlag,
 		"OverwriteAtStaleSize":               testOverwriteAtStaleSize,
@@ -45,6 +50,7 @@ func TestStaleKernelSizeWithWriteBack(t *testing.T) {
 		"OverwriteAtStaleSize":           testOverwriteAtStaleSize,
 		"DisjointRegions":                testDisjointRegions,
 		"BufferedAppendFlag":             testBufferedAppendFlag,
+		"RetriedAppendFlagIsCommitted":   testRetriedAppendFlagIsCommitted,
 		"BufferedOverwrites":             testBufferedOverwrites,
 		"BufferedWritesIntoHole":         testBufferedWritesIntoHole,
 		"AppendsRaceWithStatAndTruncate": testAppendsRaceWithStatAndTruncate,
@@ -149,22 +155,71 @@ func testContendedAppendFlag(f *fixture) {
 	const recordCount = 30
 	a, b := f.openOnBothMounts("log")
 	var writers errgroup.Group
-	var refusalCount int
 	for writer, file := range []*os.File{a, b} {
 		writers.Go(func() (err error) {
 			for index := 0; index < recordCount && err == nil; index++ {
-				err = writeWithFlags(file, formatRecord(writer, index), 0, unix.RWF_APPEND)
-				// Each refusal of an untraced append takes a new record of B.
-				for f.isUntraceable && file == a && errors.Is(err, syscall.EINTR) && refusalCount < recordCount {
-					refusalCount++
-					err = writeWithFlags(file, formatRecord(writer, index), 0, unix.RWF_APPEND)
-				}
+				err = retryOnce(func() error { return writeWithFlags(file, formatRecord(writer, index), 0, unix.RWF_APPEND) })
 			}
 			return err
 		})
 	}
 	require.NoError(f, writers.Wait())
 	f.requireRecords("log", []int{recordCount, recordCount})
+}
+
+// testAppendFlagBesideBusyLog uses io_submit, which no mount can trace.
+func testAppendFlagBesideBusyLog(f *fixture) {
+	const recordCount = 10
+	f.openContendedLog()
+	log := f.openFile(f.onA("log"), os.O_WRONLY)
+	for range recordCount {
+		require.NoError(f, retryOnce(func() error { return f.submitWrite(log, unsafe.StringData("x"), 0, unix.RWF_APPEND) }))
+	}
+	contents := make([]byte, f.statPath(log.Name()).Size)
+	_, err := f.openFile(log.Name(), os.O_RDONLY).ReadAt(contents, 0)
+	require.NoError(f, err)
+	require.Equal(f, repeatByte('x', recordCount), strings.ReplaceAll(string(contents), ".", ""))
+}
+
+// testLateRetryOfAppendFlag retries only after B's append, which waits until A's lease has expired.
+func testLateRetryOfAppendFlag(f *fixture) {
+	a, b := f.openOnBothMounts("log")
+	f.writeString(b, "b")
+	require.ErrorIs(f, f.submitWrite(a, unsafe.StringData("a"), 0, unix.RWF_APPEND), syscall.EINTR)
+	f.writeString(b, "b")
+	err := f.submitWrite(a, unsafe.StringData("a"), 0, unix.RWF_APPEND)
+	knownbug.ExpectFailure(f, "file1", func(t require.TestingT) { require.NoError(t, err) })
+	require.ErrorIs(f, err, syscall.EINTR)
+	f.requireContents("log", "bb")
+}
+
+// The stat hides whether the first call has returned, so the second may be a later part of it.
+func testAppendFlagAfterStatAndTruncate(f *fixture) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	a, b := f.openOnBothMounts("log")
+	appendRecord := func() error { return writeWithFlags(a, repeatByte('a', 1000), 0, unix.RWF_APPEND) }
+	require.NoError(f, appendRecord())
+	f.statPath(a.Name())
+	require.NoError(f, b.Truncate(0))
+	err := retryOnce(appendRecord)
+	if f.isUntraceable {
+		knownbug.ExpectFailure(f, "file1", func(t require.TestingT) { require.NoError(t, err) })
+		require.ErrorIs(f, err, syscall.EINTR)
+		err = appendRecord()
+	}
+	require.NoError(f, err)
+	f.requireContents("log", repeatByte('a', 1000))
+}
+
+// A buffered retry would fail at its commit if B appended first.
+func testRetriedAppendFlagIsCommitted(f *fixture) {
+	a, b := f.openOnBothMounts("log")
+	f.writeString(b, "b")
+	require.NoError(f, retryOnce(func() error { return f.submitWrite(a, unsafe.StringData("a"), 0, unix.RWF_APPEND) }))
+	require.NoError(f, writeWithFlags(b, "b", 0, unix.RWF_APPEND))
+	require.NoError(f, a.Sync())
+	f.requireContents("log", "bab")
 }
 
 func testAsynchronousAppendFlag(f *fixture) {

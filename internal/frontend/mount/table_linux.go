@@ -8,6 +8,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/frontend/buffered"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -40,9 +41,11 @@ type node struct {
 	// permissionMutex guards probedChangeCount, the permissionRecord.changeCount of the last probe.
 	permissionMutex   sync.Mutex
 	probedChangeCount uint64
-	// newHandle is the last handle that was opened for writing, until the next write or close.
-	newHandle atomic.Pointer[openHandle]
-	lockUses  lockUses
+	// newHandles maps a thread to the *openHandle that its next SETATTR may truncate: see open_truncate_linux.go.
+	newHandles sync.Map
+	// endLease is set from a write's EINTR until the next change or close.
+	endLease atomic.Pointer[content.EndLease]
+	lockUses lockUses
 	// pageReadTime is the logical time at which the last READ into the page cache ended.
 	pageReadTime atomic.Uint64
 	// isSharedMemory is set once the node has had a name with sharedMemorySuffix.

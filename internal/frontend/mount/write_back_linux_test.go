@@ -2,14 +2,22 @@ package mount_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 func TestWriteBackCommits(t *testing.T) {
@@ -21,6 +29,10 @@ func TestWriteBackCommits(t *testing.T) {
 		"RenameOfForgottenFile":         testRenameOfForgottenFile,
 		"SyncOfNewDescriptor":           testSyncOfNewDescriptorReportsLostWrites,
 		"RewriteCompletesFile":          testRewriteCompletesFile,
+		"PutReportsLostWrites":          testPutReportsLostWrites,
+		"SyncReportsEachLossOnce":       testSyncReportsEachLossOnce,
+		"TruncateOfDescriptorPath":      testTruncateOfDescriptorPathAfterOpen,
+		"RewriteIsOneGeneration":        testRewriteIsOneGeneration,
 	})
 }
 
@@ -101,4 +113,77 @@ func testRenameOfForgottenFile(f *fixture) {
 	require.ErrorIs(f, unix.Renameat2(unix.AT_FDCWD, f.onA("renamed"), unix.AT_FDCWD, f.onA("staging"), unix.RENAME_EXCHANGE), unix.EFBIG)
 	require.NoError(f, os.Remove(f.onB("staging/draft/part/report")))
 	require.NoError(f, os.Rename(f.onA("staging"), f.onA("current")))
+}
+
+func testSyncReportsEachLossOnce(f *fixture) {
+	require.ErrorIs(f, f.openWithFailingWrite("log").Close(), unix.EFBIG)
+	log := f.openFile(f.onA("log"), os.O_WRONLY)
+	for range 2 {
+		require.ErrorIs(f, log.Sync(), unix.EFBIG)
+		require.NoError(f, log.Sync())
+		require.NoError(f, log.Sync())
+		reader := f.openFile(f.onA("log"), os.O_RDONLY)
+		require.NoError(f, reader.Sync())
+		require.NoError(f, log.Close())
+		require.ErrorIs(f, f.openWithFailingWrite("log").Close(), unix.EFBIG)
+		log = reader
+	}
+}
+
+// put -r calls fsync on each source, which takes the only report of the loss.
+func testPutReportsLostWrites(f *fixture) {
+	require.NoError(f, os.Mkdir(f.onA("source"), 0o755))
+	require.ErrorIs(f, f.openWithFailingWrite("source/report").Close(), unix.EFBIG)
+	require.NoError(f, os.Truncate(f.onB("source/report"), 1))
+	time.Sleep(2500 * time.Millisecond) // put does not record, and so does not sync, a file that has just changed.
+	command := exec.Command(devclustertest.GetExecutable(f), "put", "-r", "--config", f.cluster.ConfigPath(), f.onA("source"), "/"+f.directory+"/copy")
+	command.Env = append(os.Environ(), "XDG_CACHE_HOME="+f.TempDir(), "XDG_STATE_HOME="+f.TempDir())
+	output, err := command.CombinedOutput()
+	require.Error(f, err)
+	require.Contains(f, string(output), "has lost earlier writes")
+	require.NoFileExists(f, f.onB("copy/report"))
+}
+
+func testTruncateOfDescriptorPathAfterOpen(f *fixture) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	defer blockForks()()
+	f.writeFile(f.onB("log"), "old")
+	descriptor, err := unix.Open(f.onA("log"), unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	require.NoError(f, err)
+	defer unix.Close(descriptor)
+	require.NoError(f, unix.Truncate(fmt.Sprint("/proc/self/fd/", descriptor), 0)) // This path needs no LOOKUP.
+	require.Empty(f, readFile(f.T, f.onB("log")))
+}
+
+func testRewriteIsOneGeneration(f *fixture) {
+	f.writeFile(f.onB("settings"), "version")
+	f.repeatCalls(slices.Repeat([]func() error{func() error {
+		descriptor, err := unix.Open(f.onA("settings"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		return unix.Close(descriptor)
+	}}, 2)...)
+	rewrite := func() (visibleContents string) {
+		defer blockForks()()
+		file := f.openFile(f.onA("settings"), os.O_WRONLY|os.O_TRUNC)
+		visibleContents = readFile(f.T, f.onB("settings"))
+		f.writeString(file, "version")
+		require.NoError(f, file.Close())
+		return visibleContents
+	}
+	check := func(t require.TestingT) {
+		for range 30 {
+			// A buffered change is committed after 5 s, which a paused machine can take.
+			if startTime := time.Now(); rewrite() == "" {
+				require.GreaterOrEqual(t, time.Since(startTime), 5*time.Second, "mount B read an empty file before close")
+			}
+		}
+	}
+	if strings.HasPrefix(f.directory, "OwnNamespace") {
+		knownbug.ExpectFailure(f, "file2", check)
+	} else {
+		check(f)
+	}
 }

@@ -47,6 +47,9 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 // applyWrite applies a write at its offset or at the end of the file, as its caller asked.
 func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteIn, data []byte, position *requestPosition) (err error) {
 	opened := f.handles.get(in.Fh)
+	if !position.mayBeAtEnd || position.remainder != nil || in.Flags&syscall.O_APPEND != 0 {
+		releaseEndLease(file.endLease.Swap(nil))
+	}
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		return f.writeMappedPages(ctx, file, opened, in.Offset, data)
 	}
@@ -60,6 +63,7 @@ func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteI
 	if !f.options.WriteBack || mayBeAppend || len(data) >= minSplitSize && in.Flags&syscall.O_DSYNC != 0 {
 		call, isTraced := waitForDataCall(ctx, in.Pid)
 		if isTraced && writeCall(call).isSynchronous() {
+			releaseEndLease(file.endLease.Swap(nil))
 			return f.applyTracedWrite(ctx, opened, in, writeCall(call), data, position.previous)
 		}
 		mayBeAppend = mayBeAppend && !isTraced // No synchronous call continues an asynchronous one.
