@@ -149,8 +149,8 @@ func newForceRejoinCommand(app *application) *cobra.Command {
 		Long: `After all metadata servers have restarted, each waits for all the others before it votes. Force-rejoin
 makes the servers at the given addresses go on without the lost ones. Changes that only the lost
 servers had stored are lost. Give the address of every metadata server that runs. If a majority is
-lost, first start its replacements on empty data directories, and give their addresses too. Afterwards,
-run 'blindfs fsck', and 'blindfs backup confirm' for each volume.`,
+lost, first start its replacements on empty data directories, and give their addresses too. A majority
+of the storage servers must run. Afterwards, run 'blindfs fsck', and 'blindfs backup confirm' for each volume.`,
 		Example: `  blindfs cluster force-rejoin --lost meta-3 a:7000 b:7000
   blindfs cluster force-rejoin --lost meta-2,meta-3 a:7000 b:7000 c:7000`,
 		Args: cobra.MinimumNArgs(1),
@@ -166,15 +166,11 @@ run 'blindfs fsck', and 'blindfs backup confirm' for each volume.`,
 			defer pool.Close()
 			ctx, cancel := context.WithTimeout(command.Context(), defaultTimeout)
 			defer cancel()
-			for _, address := range addresses {
-				if _, err := wire.ForceRejoin.Call(ctx, pool, address, &request); err != nil {
-					return fmt.Errorf("server %s: %w", address, err)
-				}
-			}
-			return nil
+			return deployment.ForceRejoin(ctx, pool, addresses, request.LostMembers, request.LostStorageServers)
 		},
 	}
 	command.Flags().StringSliceVar(&request.LostMembers, "lost", nil, "`names` of the lost metadata servers")
+	command.Flags().StringSliceVar(&request.LostStorageServers, "lost-storage", nil, "`names` of storage servers that cannot run, if they are half or more")
 	addConfirmationFlag(command)
 	requireFlags(command, "lost")
 	return command

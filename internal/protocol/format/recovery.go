@@ -3,3 +3,6 @@ package format
 // GetRecoveryBase returns the value from which a Raft group's counters continue after its recovery with the given
 // number. It exceeds every value that the lost commits can have issued.
 func GetRecoveryBase(recoveryNumber uint32) uint64 { return uint64(recoveryNumber) << 40 }
+
+// MaxRecoveryNumber keeps GetRecoveryBase within an int64.
+const MaxRecoveryNumber = 1 << 22

@@ -1647,9 +1647,17 @@ func (x *AddLearnerResponse) GetBarrierIndex() uint64 {
 type ForceRejoinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The members whose data is lost for good.
-	LostMembers   []string `protobuf:"bytes,1,rep,name=lost_members,json=lostMembers,proto3" json:"lost_members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostMembers []string `protobuf:"bytes,1,rep,name=lost_members,json=lostMembers,proto3" json:"lost_members,omitempty"`
+	// The other fields need feature level 2. These are the servers that the operator has reached.
+	RunningMembers []*MetaMember `protobuf:"bytes,40,rep,name=running_members,json=runningMembers,proto3" json:"running_members,omitempty"`
+	// Only check the request, and reserve a recovery number.
+	PrepareOnly bool `protobuf:"varint,41,opt,name=prepare_only,json=prepareOnly,proto3" json:"prepare_only,omitempty"`
+	// The storage servers that need not record that number.
+	LostStorageServers []string `protobuf:"bytes,42,rep,name=lost_storage_servers,json=lostStorageServers,proto3" json:"lost_storage_servers,omitempty"`
+	// The highest number that the servers have reserved.
+	RecoveryNumber uint32 `protobuf:"varint,43,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ForceRejoinRequest) Reset() {
@@ -1687,6 +1695,34 @@ func (x *ForceRejoinRequest) GetLostMembers() []string {
 		return x.LostMembers
 	}
 	return nil
+}
+
+func (x *ForceRejoinRequest) GetRunningMembers() []*MetaMember {
+	if x != nil {
+		return x.RunningMembers
+	}
+	return nil
+}
+
+func (x *ForceRejoinRequest) GetPrepareOnly() bool {
+	if x != nil {
+		return x.PrepareOnly
+	}
+	return false
+}
+
+func (x *ForceRejoinRequest) GetLostStorageServers() []string {
+	if x != nil {
+		return x.LostStorageServers
+	}
+	return nil
+}
+
+func (x *ForceRejoinRequest) GetRecoveryNumber() uint32 {
+	if x != nil {
+		return x.RecoveryNumber
+	}
+	return 0
 }
 
 // ConsensusStatus is one metadata server's view of its Raft groups.
@@ -2065,9 +2101,13 @@ const file_consensus_proto_rawDesc = "" +
 	"\n" +
 	"learner_id\x18\x14 \x01(\x06R\tlearnerId\"9\n" +
 	"\x12AddLearnerResponse\x12#\n" +
-	"\rbarrier_index\x18\x01 \x01(\x04R\fbarrierIndex\"7\n" +
+	"\rbarrier_index\x18\x01 \x01(\x04R\fbarrierIndex\"\xf3\x01\n" +
 	"\x12ForceRejoinRequest\x12!\n" +
-	"\flost_members\x18\x01 \x03(\tR\vlostMembers\"\x82\x03\n" +
+	"\flost_members\x18\x01 \x03(\tR\vlostMembers\x12<\n" +
+	"\x0frunning_members\x18( \x03(\v2\x13.blindfs.MetaMemberR\x0erunningMembers\x12!\n" +
+	"\fprepare_only\x18) \x01(\bR\vprepareOnly\x120\n" +
+	"\x14lost_storage_servers\x18* \x03(\tR\x12lostStorageServers\x12'\n" +
+	"\x0frecovery_number\x18+ \x01(\rR\x0erecoveryNumber\"\x82\x03\n" +
 	"\x0fConsensusStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.blindfs.MetaMemberR\amembers\x120\n" +
@@ -2151,13 +2191,14 @@ var file_consensus_proto_depIdxs = []int32{
 	10, // 17: blindfs.SurveyResponse.topology:type_name -> blindfs.Topology
 	18, // 18: blindfs.SurveyResponse.groups:type_name -> blindfs.GroupReport
 	0,  // 19: blindfs.AddLearnerRequest.sender:type_name -> blindfs.RaftSender
-	9,  // 20: blindfs.ConsensusStatus.members:type_name -> blindfs.MetaMember
-	23, // 21: blindfs.ConsensusStatus.groups:type_name -> blindfs.RaftGroupStatus
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	9,  // 20: blindfs.ForceRejoinRequest.running_members:type_name -> blindfs.MetaMember
+	9,  // 21: blindfs.ConsensusStatus.members:type_name -> blindfs.MetaMember
+	23, // 22: blindfs.ConsensusStatus.groups:type_name -> blindfs.RaftGroupStatus
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_consensus_proto_init() }

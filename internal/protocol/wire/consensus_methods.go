@@ -15,7 +15,7 @@ var (
 var (
 	GetConsensusStatus = rpc.NewMethod[Empty, ConsensusStatus](100, "GetConsensusStatus", rpc.RoleMeta, rpc.RoleMeta, rpc.RoleClient)
 	ReplaceMember      = rpc.NewMethod[MetaMember, Empty](101, "ReplaceMember", rpc.RoleMeta, rpc.RoleClient).AsMutation()
-	ForceRejoin        = rpc.NewMethod[ForceRejoinRequest, Empty](102, "ForceRejoin", rpc.RoleMeta, rpc.RoleClient)
+	ForceRejoin        = rpc.NewMethod[ForceRejoinRequest, ForceRejoinResponse](102, "ForceRejoin", rpc.RoleMeta, rpc.RoleClient)
 )
 
 // Methods that change the topology. The leader of group 0 serves them, from feature level 1 on.

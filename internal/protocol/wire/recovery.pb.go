@@ -315,6 +315,96 @@ func (x *RevokedAdministrators) GetNames() []string {
 	return nil
 }
 
+// RecoveryNumber is the highest that a storage server has recorded. A request makes it at least its own.
+type RecoveryNumber struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryNumber) Reset() {
+	*x = RecoveryNumber{}
+	mi := &file_recovery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryNumber) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryNumber) ProtoMessage() {}
+
+func (x *RecoveryNumber) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryNumber.ProtoReflect.Descriptor instead.
+func (*RecoveryNumber) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RecoveryNumber) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+type ForceRejoinResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For prepare_only: no earlier recovery has used it.
+	RecoveryNumber uint32 `protobuf:"varint,1,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ForceRejoinResponse) Reset() {
+	*x = ForceRejoinResponse{}
+	mi := &file_recovery_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForceRejoinResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForceRejoinResponse) ProtoMessage() {}
+
+func (x *ForceRejoinResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForceRejoinResponse.ProtoReflect.Descriptor instead.
+func (*ForceRejoinResponse) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ForceRejoinResponse) GetRecoveryNumber() uint32 {
+	if x != nil {
+		return x.RecoveryNumber
+	}
+	return 0
+}
+
 var File_recovery_proto protoreflect.FileDescriptor
 
 const file_recovery_proto_rawDesc = "" +
@@ -338,7 +428,11 @@ const file_recovery_proto_rawDesc = "" +
 	"\tkey_epoch\x18\x04 \x01(\rR\bkeyEpoch\x12+\n" +
 	"\x11completed_version\x18\x05 \x01(\x04R\x10completedVersion\"-\n" +
 	"\x15RevokedAdministrators\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05namesB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\x05names\x18\x01 \x03(\tR\x05names\"(\n" +
+	"\x0eRecoveryNumber\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\">\n" +
+	"\x13ForceRejoinResponse\x12'\n" +
+	"\x0frecovery_number\x18\x01 \x01(\rR\x0erecoveryNumberB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_recovery_proto_rawDescOnce sync.Once
@@ -352,19 +446,21 @@ func file_recovery_proto_rawDescGZIP() []byte {
 	return file_recovery_proto_rawDescData
 }
 
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_recovery_proto_goTypes = []any{
 	(*CopyLogRequest)(nil),        // 0: blindfs.CopyLogRequest
 	(*CopyLogResponse)(nil),       // 1: blindfs.CopyLogResponse
 	(*ShardRecovery)(nil),         // 2: blindfs.ShardRecovery
 	(*RepairCommand)(nil),         // 3: blindfs.RepairCommand
 	(*RevokedAdministrators)(nil), // 4: blindfs.RevokedAdministrators
-	(*RaftSender)(nil),            // 5: blindfs.RaftSender
-	(*RaftEntry)(nil),             // 6: blindfs.RaftEntry
+	(*RecoveryNumber)(nil),        // 5: blindfs.RecoveryNumber
+	(*ForceRejoinResponse)(nil),   // 6: blindfs.ForceRejoinResponse
+	(*RaftSender)(nil),            // 7: blindfs.RaftSender
+	(*RaftEntry)(nil),             // 8: blindfs.RaftEntry
 }
 var file_recovery_proto_depIdxs = []int32{
-	5, // 0: blindfs.CopyLogRequest.sender:type_name -> blindfs.RaftSender
-	6, // 1: blindfs.CopyLogResponse.entries:type_name -> blindfs.RaftEntry
+	7, // 0: blindfs.CopyLogRequest.sender:type_name -> blindfs.RaftSender
+	8, // 1: blindfs.CopyLogResponse.entries:type_name -> blindfs.RaftEntry
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -384,7 +480,7 @@ func file_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

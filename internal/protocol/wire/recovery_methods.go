@@ -8,3 +8,6 @@ var (
 	ReportShardRecovery       = rpc.NewMethod[ShardRecovery, Empty](231, "ReportShardRecovery", rpc.RoleMeta, rpc.RoleMeta)
 	ListRevokedAdministrators = rpc.NewMethod[Empty, RevokedAdministrators](232, "ListRevokedAdministrators", rpc.RoleMeta, rpc.RoleMeta)
 )
+
+// RaiseRecoveryNumber needs no quorum of the metadata servers.
+var RaiseRecoveryNumber = rpc.NewMethod[RecoveryNumber, RecoveryNumber](239, "RaiseRecoveryNumber", rpc.RoleStorage, rpc.RoleMeta)

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"slices"
 	"time"
@@ -72,6 +73,8 @@ type Config struct {
 	MinFeatureLevel uint32
 	// OnClusterID, if set, is called once, before the node first exchanges a Raft message.
 	OnClusterID func(clusterID uint64)
+	// ReserveRecoveryNumber, if set, returns a number of at least minimum that it has never returned on any server.
+	ReserveRecoveryNumber func(ctx context.Context, minimum uint32, lostStorageServers []string) (uint32, error)
 
 	// Database configures the store of the state machines.
 	Database kv.Options

@@ -38,6 +38,8 @@ type identityState struct {
 	current atomic.Pointer[wire.MetaIdentity]
 	// foreignCallers maps each other cluster ID to the first metadata server that has called with it.
 	foreignCallers sync.Map
+	// hasOlderPeer is set once a peer has proved to run a release without identities.
+	hasOlderPeer atomic.Bool
 }
 
 // identityReports has the answers of the other servers, by name.
@@ -96,6 +98,19 @@ func (n *Node) checkPeerIdentity(name string, clusterID, settingsDigest uint64) 
 	return nil
 }
 
+// getUnboundSurveyResponse returns nil unless this server is unbound and has a peer of an older release. That tells its
+// cluster ID only while group 0 has a leader, whose election may need this report. An unbound directory has no log and no vote.
+func (n *Node) getUnboundSurveyResponse(request *wire.SurveyRequest) *wire.SurveyResponse {
+	if !n.identity.hasOlderPeer.Load() || n.GetClusterID() != 0 {
+		return nil
+	}
+	response := &wire.SurveyResponse{Name: n.self.name, Layout: n.config.Layout, Incarnation: n.sender.Incarnation, FeatureLevel: n.sender.FeatureLevel}
+	for range cmp.Or(len(request.Topology.GetGroups()), n.config.GroupCount) {
+		response.Groups = append(response.Groups, &wire.GroupReport{Empty: true})
+	}
+	return response
+}
+
 func (n *Node) getIdentityReport() *wire.MetaIdentityReport {
 	return &wire.MetaIdentityReport{
 		Identity: n.identity.current.Load(), Topology: n.GetTopology(), Empty: !n.membership.isInitialized.Load(), MinFeatureLevel: n.minFeatureLevel.Load(),
@@ -142,6 +157,9 @@ func (n *Node) queryIdentities(ctx context.Context) identityReports {
 	for _, p := range n.getView().peerList {
 		startQuery(Member{Name: p.name, Address: p.getAddress()})
 	}
+	for _, server := range n.listRunningServers() {
+		startQuery(server.Member)
+	}
 	mutex.Unlock()
 	calls.Wait()
 	return reports
@@ -153,6 +171,7 @@ func (n *Node) queryIdentity(ctx context.Context, member Member) (*wire.MetaIden
 	if !errors.Is(err, errcode.UnsupportedVersion) {
 		return report, err
 	}
+	n.identity.hasOlderPeer.Store(true)
 	info, err := wire.GetCluster.Call(ctx, n.config.Pool, member.Address, &wire.GetClusterRequest{SupportsAddedShards: true})
 	identity := n.newIdentity()
 	identity.Name, identity.ClusterId = member.Name, info.GetPlacement().GetClusterId()
@@ -271,8 +290,12 @@ func (n *Node) checkFounders(reports identityReports) error {
 			return fmt.Errorf("according to metadata server %s, %w", name, err)
 		}
 	}
-	emptyMembers := slices.DeleteFunc(slices.Clone(founders), func(name string) bool { return n.isLost(name) || !reports[name].Empty })
+	// Only a majority that Initialize has prepared creates a cluster. Any other has lost one, even if an operator accepts that.
+	emptyMembers := slices.DeleteFunc(slices.Clone(founders), func(name string) bool { return reports[name] != nil && !reports[name].Empty })
 	if 2*len(emptyMembers) >= len(founders) {
+		if slices.ContainsFunc(emptyMembers, n.isLost) {
+			return errNoClusterData
+		}
 		return newEmptyMajorityError(emptyMembers)
 	}
 	// One server draws the ID, so that two cannot draw different ones.
@@ -290,6 +313,7 @@ func newEmptyMajorityError(emptyMembers []string) error {
 // runIdentity binds the directory and starts the rejoin. It then checks the binding whenever group 0 has no leader.
 func (n *Node) runIdentity() {
 	if n.GetClusterID() != 0 || n.awaitBinding() {
+		n.adoptRunningTopologies()
 		n.goroutines.Go(n.runRejoin)
 	}
 	for range periodic.Ticks(n.ctx, idleSurveyInterval) {

@@ -47,7 +47,7 @@ func (n *Node) newDiscardedCommitsError(group uint32, detail string) error {
 // group 0. Holders that have the same log and topology make the same fork.
 func (g *Group) forkTopology(s survey) error {
 	last := g.log.getLastPosition()
-	base := format.GetRecoveryBase(getRecoveryNumber(getRecoveryTerm(last.term)))
+	base := format.GetRecoveryBase(getRecoveryNumber(g.node.selectRecoveryTerm(last.term)))
 	if stored := g.node.getView().stored; stored.GetVersion() < base {
 		next := g.findLastTopology(stored)
 		next.Forks = append(next.Forks, &wire.TopologyFork{Version: next.Version, LastTerm: last.term, LastIndex: last.index})

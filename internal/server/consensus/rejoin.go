@@ -65,7 +65,10 @@ type rejoinState struct {
 
 	mutex       failstop.Mutex
 	lostMembers []string
-	blocker     error
+	// runningServers and recoveryNumber are from the last forced rejoin.
+	runningServers []runningServer
+	recoveryNumber uint32
+	blocker        error
 }
 
 func (g *Group) getRaftID() uint64 {
@@ -155,6 +158,9 @@ func (g *Group) requestBarrier(ctx context.Context, leader *peer) {
 }
 
 func (n *Node) handleSurvey(_ context.Context, caller rpc.Peer, request *wire.SurveyRequest) (*wire.SurveyResponse, error) {
+	if response := n.getUnboundSurveyResponse(request); response != nil {
+		return response, nil
+	}
 	response := &wire.SurveyResponse{Name: n.self.name, Layout: n.config.Layout, Incarnation: n.sender.Incarnation}
 	response.FeatureLevel = n.sender.FeatureLevel
 	if err := n.checkPeerIdentity(caller.Name, request.Sender.GetClusterId(), request.Sender.GetSettingsDigest()); err != nil {
@@ -422,7 +428,7 @@ func (g *Group) finishSurvey(s survey) error {
 		if err := g.prepareRecovery(s, isObsolete); err != nil {
 			return err
 		}
-		highestTerm = max(highestTerm, getRecoveryTerm(g.log.getLastPosition().term))
+		highestTerm = max(highestTerm, n.selectRecoveryTerm(g.log.getLastPosition().term))
 	}
 	// A voter repeats the survey in case the only holder of its floor has lost that entry.
 	g.voteFloor = floor
@@ -435,27 +441,6 @@ func (g *Group) finishSurvey(s survey) error {
 		g.logger.Info("rejoined after a survey", "term", g.term, "floor_term", floor.term, "floor_index", floor.index)
 	}
 	return nil
-}
-
-// ForceRejoin makes this server rejoin without the data of lostMembers, which may be down for good
-// or run on empty disks. A command that no other server has is lost. It lasts until the server
-// restarts, and is needed on each server that waits.
-func (n *Node) ForceRejoin(lostMembers []string) error {
-	for _, name := range lostMembers {
-		if topology.FindMember(n.GetTopology(), name) == nil {
-			return newUnknownMemberError(name)
-		}
-	}
-	n.logger.Warn("an operator declared metadata servers lost", "members", lostMembers)
-	n.rejoin.mutex.Lock()
-	defer n.rejoin.mutex.Unlock()
-	n.rejoin.lostMembers = slices.Clone(lostMembers)
-	n.rejoin.wake.notify()
-	return nil
-}
-
-func (n *Node) handleForceRejoin(_ context.Context, _ rpc.Peer, request *wire.ForceRejoinRequest) (*wire.Empty, error) {
-	return &wire.Empty{}, n.ForceRejoin(request.LostMembers)
 }
 
 func (n *Node) listLostMembers() []string {

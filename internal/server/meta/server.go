@@ -150,6 +150,7 @@ func (s *Server) newNodeConfig(featureLevel uint32) consensus.Config {
 			s.proxyPool.SetClusterID(clusterID)
 			s.rpcServer.SetClusterID(clusterID)
 		},
+		ReserveRecoveryNumber: s.reserveRecoveryNumber,
 	}
 }
 

@@ -90,6 +90,8 @@ type Server struct {
 	fetchBytes    *semaphore.Weighted
 	fetchRate     *rate.Limiter
 	damageLock    *semaphore.Weighted
+
+	recoveryNumberLock *semaphore.Weighted
 }
 
 // Start opens the directory and begins to serve. It does not wait for the metadata servers. A
@@ -128,6 +130,8 @@ func Start(config Config) (*Server, error) {
 		fetchBytes:     semaphore.NewWeighted(maxFetchBytes),
 		fetchRate:      rate.NewLimiter(rate.Limit(config.RepairBytesPerSecond), maxFragmentSize),
 		damageLock:     semaphore.NewWeighted(1),
+
+		recoveryNumberLock: semaphore.NewWeighted(1),
 	}
 	s.publishClusterID()
 	s.meta = metaclient.New(s.pool, config.MetaAddresses)
@@ -145,6 +149,7 @@ func Start(config Config) (*Server, error) {
 	wire.ReportDamage.Handle(s.rpcServer, s.handleReportDamage)
 	wire.OfferBlocks.Handle(s.rpcServer, s.handleOfferBlocks)
 	wire.GetStorageStatus.Handle(s.rpcServer, s.handleGetStatus)
+	wire.RaiseRecoveryNumber.Handle(s.rpcServer, s.handleRaiseRecoveryNumber)
 	wire.SyncStorageCredentials.Handle(s.rpcServer, config.Credentials.HandleSync)
 	wire.GetStorageStats.Handle(s.rpcServer, s.handleGetStats)
 	s.tasks.Go(func() {

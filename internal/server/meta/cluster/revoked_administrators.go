@@ -32,3 +32,20 @@ func readRevokedAdministrators(reader kv.Reader) (names []string) {
 	})
 	return names
 }
+
+// FindLastPlacement needs no quorum. The map may be old, or only in the replica's log and never committed.
+func FindLastPlacement(group *consensus.Group) (last *wire.PlacementMap, err error) {
+	for _, encoded := range group.ListUnappliedCommands() {
+		var command wire.ClusterCommand
+		if command.UnmarshalVTUnsafe(encoded) == nil && command.SetPlacement.GetEpoch() > last.GetEpoch() {
+			last = command.SetPlacement
+		}
+	}
+	err = group.ReadLocal(func(reader kv.Reader) error {
+		if stored := GetPlacement(reader); stored.Epoch >= last.GetEpoch() {
+			last = stored
+		}
+		return nil
+	})
+	return last, err
+}

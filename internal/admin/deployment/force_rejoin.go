@@ -1,0 +1,54 @@
+package deployment
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// ForceRejoin makes the metadata servers at addresses continue without lostMembers. It first lets each of them check the
+// request and reserve a recovery number, which lostStorageServers need not record.
+func ForceRejoin(ctx context.Context, pool *rpc.Pool, addresses, lostMembers, lostStorageServers []string) error {
+	request := &wire.ForceRejoinRequest{LostMembers: lostMembers, LostStorageServers: lostStorageServers, PrepareOnly: true}
+	hasOlderServer := false
+	for _, address := range addresses {
+		status, err := wire.GetConsensusStatus.Call(ctx, pool, address, &wire.Empty{})
+		if err != nil {
+			return fmt.Errorf("server %s: %w", address, err)
+		}
+		hasOlderServer = hasOlderServer || status.FeatureLevel < format.FeatureLevel2
+		// The operator may reach a server at another address than its peers do.
+		member := &wire.MetaMember{Name: status.Name, Address: address}
+		if index := slices.IndexFunc(status.Members, func(other *wire.MetaMember) bool { return other.Name == status.Name }); index >= 0 {
+			member = status.Members[index]
+		}
+		request.RunningMembers = append(request.RunningMembers, member)
+	}
+	if hasOlderServer { // It would refuse the other fields, and it prevents the recovery of a group.
+		_, err := sendForceRejoin(ctx, pool, addresses, &wire.ForceRejoinRequest{LostMembers: lostMembers})
+		return err
+	}
+	number, err := sendForceRejoin(ctx, pool, addresses, request)
+	if err != nil {
+		return err
+	}
+	request.PrepareOnly, request.RecoveryNumber = false, number
+	_, err = sendForceRejoin(ctx, pool, addresses, request)
+	return err
+}
+
+// sendForceRejoin returns the highest recovery number among the responses.
+func sendForceRejoin(ctx context.Context, pool *rpc.Pool, addresses []string, request *wire.ForceRejoinRequest) (number uint32, err error) {
+	for _, address := range addresses {
+		response, err := wire.ForceRejoin.Call(ctx, pool, address, request)
+		if err != nil {
+			return 0, fmt.Errorf("server %s: %w", address, err)
+		}
+		number = max(number, response.RecoveryNumber)
+	}
+	return number, nil
+}

@@ -1,0 +1,147 @@
+package consensus
+
+// An empty or old disk may know neither the servers that were added later, which have the longest logs, nor an earlier
+// recovery. So the operator's request names the servers that run, whose topologies are adopted before a recovery can
+// begin, and has a recovery number that was reserved outside the metadata servers.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/topology"
+)
+
+// runningServerTimeout bounds the call to one of the servers that the operator has reached.
+const runningServerTimeout = 5 * time.Second
+
+var errNoClusterData = errcode.New(errcode.NotFound,
+	"no metadata server that 'blindfs cluster force-rejoin' was given has the cluster's data: add the address of one whose disk is intact, or restore the backups")
+
+// runningServer is another server that an operator has reached.
+type runningServer struct {
+	Member
+	report *wire.MetaIdentityReport
+}
+
+func (n *Node) handleForceRejoin(ctx context.Context, _ rpc.Peer, request *wire.ForceRejoinRequest) (*wire.ForceRejoinResponse, error) {
+	servers, err := n.queryRunningServers(ctx, request.RunningMembers)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range request.LostMembers {
+		isReported := func(server runningServer) bool { return topology.FindMember(server.report.Topology, name) != nil }
+		if topology.FindMember(n.GetTopology(), name) == nil && !slices.ContainsFunc(servers, isReported) {
+			return nil, newUnknownMemberError(name)
+		}
+	}
+	if request.PrepareOnly {
+		return n.prepareForceRejoin(ctx, request, servers)
+	}
+	if request.RecoveryNumber > format.MaxRecoveryNumber {
+		return nil, errcode.New(errcode.InvalidArgument, "recovery_number is %d, limit %d", request.RecoveryNumber, format.MaxRecoveryNumber)
+	}
+	n.logger.Warn("an operator declared metadata servers lost", "members", request.LostMembers, "recovery_number", request.RecoveryNumber)
+	n.rejoin.mutex.Lock()
+	n.rejoin.runningServers, n.rejoin.recoveryNumber = servers, max(n.rejoin.recoveryNumber, request.RecoveryNumber)
+	n.rejoin.mutex.Unlock()
+	n.adoptRunningTopologies()
+	n.rejoin.mutex.Lock()
+	defer n.rejoin.mutex.Unlock()
+	n.rejoin.lostMembers = slices.Clone(request.LostMembers)
+	n.rejoin.wake.notify()
+	return &wire.ForceRejoinResponse{}, nil
+}
+
+// ForceRejoin makes this server rejoin without the data of lostMembers, which may be down for good
+// or run on empty disks. A command that no other server has is lost. It lasts until the server
+// restarts, and is needed on each server that waits.
+func (n *Node) ForceRejoin(lostMembers []string) error {
+	_, err := n.handleForceRejoin(n.ctx, rpc.Peer{}, &wire.ForceRejoinRequest{LostMembers: lostMembers})
+	return err
+}
+
+func (n *Node) queryRunningServers(ctx context.Context, members []*wire.MetaMember) (servers []runningServer, err error) {
+	for _, member := range members {
+		if member.Name == n.self.name {
+			continue
+		}
+		report, err := n.awaitIdentityReport(ctx, member.Address)
+		if err != nil {
+			return nil, fmt.Errorf("no report from metadata server %s at %s, which may have the newest commits: %w", member.Name, member.Address, err)
+		}
+		if name := report.Identity.GetName(); name != member.Name {
+			return nil, errcode.New(errcode.InvalidArgument, "the server at %s is %q, expected %q", member.Address, name, member.Name)
+		}
+		servers = append(servers, runningServer{Member{Name: member.Name, Address: member.Address}, report})
+	}
+	return servers, nil
+}
+
+// awaitIdentityReport retries, because the pool may still remember that the server was down.
+func (n *Node) awaitIdentityReport(ctx context.Context, address string) (*wire.MetaIdentityReport, error) {
+	ctx, cancel := context.WithTimeout(ctx, runningServerTimeout)
+	defer cancel()
+	for {
+		report, err := wire.GetMetaIdentity.Call(ctx, n.config.Pool, address, &wire.Empty{})
+		if !errors.Is(err, errcode.Unavailable) {
+			return report, err
+		}
+		select {
+		case <-time.After(maxSurveyInterval):
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
+}
+
+// prepareForceRejoin reserves a recovery number, and changes nothing on this server.
+func (n *Node) prepareForceRejoin(ctx context.Context, request *wire.ForceRejoinRequest, servers []runningServer) (*wire.ForceRejoinResponse, error) {
+	hasData := func(report *wire.MetaIdentityReport) bool { return !report.Empty || report.Identity.ClusterId != 0 }
+	if !hasData(n.getIdentityReport()) && !slices.ContainsFunc(servers, func(server runningServer) bool { return hasData(server.report) }) {
+		return nil, errNoClusterData
+	}
+	knownNumber := uint32(n.GetTopology().Version / format.GetRecoveryBase(1))
+	for _, g := range n.getGroups() {
+		g.mutex.Lock()
+		knownNumber = max(knownNumber, getRecoveryNumber(g.term))
+		g.mutex.Unlock()
+	}
+	// appendVoters may use the next number.
+	number, err := knownNumber+2, error(nil)
+	if n.config.ReserveRecoveryNumber != nil {
+		number, err = n.config.ReserveRecoveryNumber(ctx, number, request.LostStorageServers)
+	}
+	return &wire.ForceRejoinResponse{RecoveryNumber: number}, err
+}
+
+// adoptRunningTopologies learns from the running servers that a survey would not reach. It does nothing until the
+// directory is bound.
+func (n *Node) adoptRunningTopologies() {
+	own := n.identity.current.Load()
+	for _, server := range n.listRunningServers() {
+		known := n.findMember(server.Name)
+		if (known == nil || known.getAddress() != server.Address) && own.ClusterId != 0 && isSameCluster(own, server.report.Identity) {
+			n.adoptTopology(server.report.Topology)
+		}
+	}
+}
+
+func (n *Node) listRunningServers() []runningServer {
+	n.rejoin.mutex.Lock()
+	defer n.rejoin.mutex.Unlock()
+	return n.rejoin.runningServers
+}
+
+// selectRecoveryTerm returns the first term of the recovery that continues a log whose last entry has lastTerm.
+func (n *Node) selectRecoveryTerm(lastTerm uint64) uint64 {
+	n.rejoin.mutex.Lock()
+	defer n.rejoin.mutex.Unlock()
+	return max(getRecoveryTerm(lastTerm), uint64(n.rejoin.recoveryNumber)<<recoveryTermShift)
+}

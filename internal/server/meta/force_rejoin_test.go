@@ -1,0 +1,153 @@
+package meta_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/admin/deployment"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+func listNodeNames(nodes []*simcluster.Node) (names []string) {
+	for _, node := range nodes {
+		names = append(names, node.Name)
+	}
+	return names
+}
+
+func restartOnEmptyDisks(nodes ...*simcluster.Node) {
+	for _, node := range nodes {
+		node.Crash()
+		node.Disk = vfs.NewCrashableMem()
+	}
+	for _, node := range nodes {
+		node.Start()
+	}
+}
+
+// runForceRejoinCommand does what 'cluster force-rejoin' does, and gives the servers time to recover.
+func (s *recoveryScenario) runForceRejoinCommand(running, lost []*simcluster.Node, lostStorage ...*simcluster.Node) error {
+	pool := rpc.NewPool(s.cluster.NewClientConfig(s.newName("operator")).Network)
+	defer pool.Close()
+	var addresses []string
+	for _, node := range running {
+		addresses = append(addresses, node.GetAddress())
+	}
+	defer time.Sleep(30 * time.Second)
+	return deployment.ForceRejoin(s.Context(), pool, addresses, listNodeNames(lost), listNodeNames(lostStorage))
+}
+
+func getConsensusStatus(node *simcluster.Node) *wire.ConsensusStatus {
+	return node.GetServer().(*meta.Server).GetConsensusStatus()
+}
+
+// The founders' configurations list only the founders, and so does the disk of one that was down during the growth.
+func TestForceRejoinFindsAddedServers(t *testing.T) {
+	for _, hasStaleFounder := range []bool{false, true} {
+		t.Run(fmt.Sprint("stale founder=", hasStaleFounder), func(t *testing.T) {
+			options := simcluster.Options{ConfigureMeta: func(config *meta.Config) {
+				if config.Name <= "meta3" {
+					config.AddedMembers = nil
+				}
+			}}
+			simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+				s, o := newRecoveryScenario(t, cluster, 0), newOperator(t, cluster)
+				s.connect()
+				o.waitForStatus((*wire.ClusterStatus).GetHealthy)
+				staleDisk := cluster.Meta[0].CopyDisk()
+				for range 2 {
+					added := cluster.AddMeta()
+					callCluster(o, wire.AddMetaServer, &wire.MetaMember{Name: added.Name, Address: added.GetAddress()})
+					o.waitForStatus((*wire.ClusterStatus).GetHealthy)
+				}
+				require.NoError(t, s.admin.CreateVolume(t.Context(), "later"))
+				time.Sleep(time.Second)
+
+				founders := cluster.Meta[:3]
+				lost := founders
+				restartOnEmptyDisks(founders...)
+				if hasStaleFounder {
+					lost = founders[1:]
+					founders[0].Crash()
+					founders[0].Disk = staleDisk
+					founders[0].Start()
+				}
+				require.NoError(t, s.runForceRejoinCommand(cluster.Meta, lost))
+				s.connect()
+				s.openVolume("later")
+				s.waitForStatus("the cluster is healthy", (*wire.ClusterStatus).GetHealthy)
+			})
+		})
+	}
+}
+
+func TestForceRejoinCreatesNoCluster(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		const expected = "has the cluster's data"
+		s := newRecoveryScenario(t, cluster, 0)
+		s.connect()
+		restartOnEmptyDisks(cluster.Meta...)
+		require.ErrorContains(t, s.runForceRejoinCommand(cluster.Meta, cluster.Meta), expected)
+
+		for _, node := range cluster.Meta { // As the command of an older release does.
+			_, err := wire.ForceRejoin.Call(t.Context(), s.admin.Pool(), node.GetAddress(), &wire.ForceRejoinRequest{LostMembers: listNodeNames(cluster.Meta)})
+			require.NoError(t, err)
+		}
+		time.Sleep(30 * time.Second)
+		for _, node := range cluster.Meta {
+			require.Contains(t, getConsensusStatus(node).RejoinBlocker, expected)
+		}
+	})
+}
+
+// connect, writeFile and createSnapshot require a new session ID, generation and snapshot ID.
+func TestSecondRecoveryFromServerThatMissedTheFirst(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+		s, nodes := newRecoveryScenario(t, cluster, 0), cluster.Meta
+		useCounters := func() {
+			s.connect()
+			s.writeFile("file")
+			s.createSnapshot(s.volume, s.newName("snapshot"))
+		}
+		useCounters()
+		time.Sleep(time.Second)
+		nodes[2].Crash()
+		restartOnEmptyDisks(nodes[1])
+		require.NoError(t, s.runForceRejoinCommand(nodes[:2], nodes[1:]))
+		useCounters()
+
+		cluster.CrashAll()
+		restartOnEmptyDisks(nodes[0], nodes[1], cluster.Storage[0])
+		nodes[2].Start()
+		require.ErrorContains(t, s.runForceRejoinCommand(nodes, nodes[:2]), "--lost-storage")
+		for _, node := range nodes {
+			require.False(t, getConsensusStatus(node).Groups[0].Voter, node.Name)
+		}
+		cluster.Storage[1].Start()
+		time.Sleep(10 * time.Second)
+		require.NoError(t, s.runForceRejoinCommand(nodes, nodes[:2]))
+		cluster.Storage[2].Start()
+		time.Sleep(10 * time.Second)
+		useCounters()
+	})
+}
+
+func TestForceRejoinWithoutStorageMajority(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+		s := newRecoveryScenario(t, cluster, 0)
+		s.connect()
+		s.waitForStatus("the cluster is healthy", (*wire.ClusterStatus).GetHealthy)
+		cluster.CrashAll()
+		cluster.Meta[0].Start()
+		restartOnEmptyDisks(cluster.Meta[1:]...)
+		require.NoError(t, s.runForceRejoinCommand(cluster.Meta, cluster.Meta[1:], cluster.Storage...))
+		s.connect()
+	})
+}

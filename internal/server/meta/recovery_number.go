@@ -1,0 +1,66 @@
+package meta
+
+// The counters of a recovered group continue from its recovery number, so no two recoveries may have the same. The
+// surviving metadata servers may have missed the last one, so a majority of the storage servers record each number.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+)
+
+// recoveryNumberTimeout bounds one round of calls to the storage servers.
+const recoveryNumberTimeout = 2 * time.Second
+
+// reserveRecoveryNumber is consensus.Config.ReserveRecoveryNumber.
+func (s *Server) reserveRecoveryNumber(ctx context.Context, minimum uint32, lostNames []string) (uint32, error) {
+	placementMap, err := cluster.FindLastPlacement(s.node.Group(format.ClusterGroup))
+	if err != nil {
+		return 0, err
+	}
+	servers := slices.DeleteFunc(slices.Clone(placementMap.GetServers()), func(server *wire.StorageServer) bool {
+		return server.Removed || server.Address == "" || slices.Contains(lostNames, server.Name)
+	})
+	recorded, err := s.raiseRecoveryNumber(ctx, servers, 0)
+	if err != nil {
+		return 0, err
+	}
+	number := max(minimum, recorded+1)
+	_, err = s.raiseRecoveryNumber(ctx, servers, number)
+	return number, err
+}
+
+// raiseRecoveryNumber returns the highest number that the servers have afterwards. It needs a majority of them.
+func (s *Server) raiseRecoveryNumber(ctx context.Context, servers []*wire.StorageServer, minimum uint32) (highest uint32, err error) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryNumberTimeout)
+	defer cancel()
+	responses, failures := make([]*wire.RecoveryNumber, len(servers)), make([]error, len(servers))
+	var calls sync.WaitGroup
+	for index, server := range servers {
+		calls.Go(func() {
+			responses[index], failures[index] = wire.RaiseRecoveryNumber.Call(ctx, s.pool, server.Address, &wire.RecoveryNumber{Number: minimum})
+		})
+	}
+	calls.Wait()
+	var failedNames []string
+	for index, server := range servers {
+		// A server of an older release has not run in a recovered cluster.
+		if failure := failures[index]; failure != nil && !errors.Is(failure, errcode.UnsupportedVersion) {
+			failedNames, err = append(failedNames, server.Name), fmt.Errorf("%s: %w", server.Name, failure)
+		}
+		highest = max(highest, responses[index].GetNumber())
+	}
+	if len(failedNames) > 0 && 2*len(failedNames) >= len(servers) {
+		return 0, errcode.New(errcode.Unavailable, "a majority of the %d storage servers must record the number of this recovery, but %v failed (%v): start them, or name them in --lost-storage",
+			len(servers), failedNames, err)
+	}
+	return highest, nil
+}

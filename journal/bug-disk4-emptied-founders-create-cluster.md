@@ -1,0 +1,21 @@
+# disk4: force-rejoin created a new cluster beside the intact servers
+
+**Found by** a model testing the recovery fixes.
+
+**Symptom.** Three founders had grown to five servers, and then lost their disks. After `force-rejoin` they formed an empty cluster with a new ID, and every storage
+server exited, although the two added servers had every commit.
+
+**Cause.** An emptied founder knows only the servers of its configuration. All of those were declared lost, so it took the cluster for a new one. A founder on a
+disk from before the growth had the same gap, and recovered from its own old log.
+
+**Fix.** Only a majority that `meta init` has prepared draws a cluster ID. The command sends the names and addresses of the servers that it has reached. Each server asks those for
+their identities, and adopts the topologies of the ones that it did not know before a recovery can begin (`consensus/force_rejoin.go`). A first round checks the request on all
+servers, and refuses if none has data.
+
+The first version asked each server once, and failed right after a start, because the pool still remembered the refused connection. It now retries for 5 s.
+
+**Cost.** Three calls per server instead of one. The metadata servers must reach each other when the command runs.
+
+**Limit.** If the operator omits the address of every added server, a founder on a disk from before the growth still recovers without them.
+
+**Tests.** `TestForceRejoinFindsAddedServers`, `TestForceRejoinCreatesNoCluster`.
