@@ -16,6 +16,6 @@ starts over. `WriteFile`, `WriteFileIfUnchanged`, `Truncate`, `O_TRUNC`, and the
 - A new generation at the end of the freeze. It changes the ETag of a moved file, and an unconditional write would not notice.
 
 **Cost.** Feature level 2; below it, and for clients of earlier releases, the race remains. A file that was ever frozen costs each such write a refused commit, a lookup and a
-second upload. These writes wait for their turn in a contended file's queue, and are not handed to its combiner.
+second upload. In such a file's queue, these writes are not handed to its combiner.
 
 **Tests.** `TestWriteByPathSurvivesConditionalRemoval` starts the removal at each instant of a distant client's write. `TestAppendSurvivesConditionalRemovalAfterOpen` covers the commands.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -36,8 +37,16 @@ func (f *file) startCombiner(held *lease, op *session.Operation, first *wire.Gra
 		// Close waits for the batch and the release, because an abandoned lease stalls the file until it expires.
 		ctx, cancel := context.WithCancel(context.WithoutCancel(lifetime))
 		defer cancel()
-		defer context.AfterFunc(lifetime, func() { time.AfterFunc(session.CleanupTimeout, cancel) })()
-		isRetired := c.serveTerm(ctx, lifetime, first)
+		termContext, endTerm := context.WithCancel(ctx)
+		defer endTerm()
+		defer context.AfterFunc(lifetime, func() {
+			time.AfterFunc(session.CleanupTimeout, cancel)
+			time.AfterFunc(session.CleanupTimeout/2, endTerm)
+			if !c.requestDrain(termContext) {
+				endTerm()
+			}
+		})()
+		isRetired := c.serveTerm(ctx, termContext, first)
 		if held.stop(false); !isRetired {
 			held.sendUpdate(ctx, true)
 		}
@@ -53,9 +62,15 @@ func (f *file) startCombiner(held *lease, op *session.Operation, first *wire.Gra
 	}
 }
 
+// requestDrain asks the leader to end the term of a closing client. A release would waste the copies that are sealed for it.
+func (c *combiner) requestDrain(ctx context.Context) (isAccepted bool) {
+	level := c.file.Volume.Client.Meta().GetCachedCluster().GetPlacement().GetMetaFeatureLevel()
+	return level >= format.FeatureLevel2 && c.lease.sendRequest(ctx, &wire.LeaseRequest{Drain: true})
+}
+
 // serveTerm reports whether the leader ended the term. It returns no error: the operations go back to their
 // own clients, which see any error that lasts.
-func (c *combiner) serveTerm(ctx, lifetime context.Context, grant *wire.Grant) (isRetired bool) {
+func (c *combiner) serveTerm(ctx, termContext context.Context, grant *wire.Grant) (isRetired bool) {
 	f, client := c.file, c.file.Volume.Client
 	isOverLimit := f.engine.combinerCount.Add(1) > maxCombinerCount
 	defer f.engine.combinerCount.Add(-1)
@@ -64,13 +79,13 @@ func (c *combiner) serveTerm(ctx, lifetime context.Context, grant *wire.Grant) (
 			grant = c.commitBatch(ctx, grant)
 		}
 		f.isShared.Store(true)
-		if grant == nil || lifetime.Err() != nil || isOverLimit || len(c.replays) > maxFilteredSlotCount {
+		if grant == nil || termContext.Err() != nil || isOverLimit || len(c.replays) > maxFilteredSlotCount {
 			return false
 		}
 		f.combinerID.Store(c.lease.combinerID)
 		if grant.Lease == 0 {
 			request := &wire.AwaitBatchRequest{Volume: uint64(f.Volume.ID), File: f.ID[:], CombinerId: c.lease.combinerID, LastLease: c.lease.getID()}
-			reply, err := session.Call(lifetime, client, f.Shard, wire.AwaitBatch, request)
+			reply, err := session.Call(termContext, client, f.Shard, wire.AwaitBatch, request)
 			if grant = reply.GetNext(); grant == nil {
 				return err == nil
 			}

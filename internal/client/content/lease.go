@@ -34,6 +34,8 @@ type lease struct {
 	combinerID uint64
 	// transfer is nil while the holder waits for metadata servers.
 	transfer atomic.Pointer[blockTransfer]
+	// yield is called when the leader asks the holder to give up the lease.
+	yield context.CancelCauseFunc
 
 	mutex      sync.Mutex
 	id         uint64
@@ -55,8 +57,8 @@ type blockTransfer struct {
 	hasEnded    atomic.Bool
 }
 
-func (f *file) newLease(combinerID uint64) *lease {
-	l := &lease{file: f, combinerID: combinerID}
+func (f *file) newLease(combinerID uint64, yield context.CancelCauseFunc) *lease {
+	l := &lease{file: f, combinerID: combinerID, yield: yield}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.timer = time.AfterFunc(leaseRenewalInterval, l.renewPeriodically)
@@ -187,10 +189,18 @@ func (l *lease) stop(release bool) {
 }
 
 func (l *lease) sendUpdate(ctx context.Context, release bool) (isAnswered bool) {
+	return l.sendRequest(ctx, &wire.LeaseRequest{Release: release})
+}
+
+// sendRequest fills in the request's file, lease and combiner.
+func (l *lease) sendRequest(ctx context.Context, request *wire.LeaseRequest) (isAnswered bool) {
 	ctx, cancel := context.WithTimeout(ctx, session.CleanupTimeout)
 	defer cancel()
 	f := l.file
-	request := &wire.LeaseRequest{Volume: uint64(f.Volume.ID), File: f.ID[:], Lease: l.getID(), CombinerId: l.combinerID, Release: release}
-	_, err := metaclient.Call(ctx, f.Volume.Client.Meta(), f.Shard, wire.UpdateLease, request)
+	request.Volume, request.File, request.Lease, request.CombinerId = uint64(f.Volume.ID), f.ID[:], l.getID(), l.combinerID
+	reply, err := metaclient.Call(ctx, f.Volume.Client.Meta(), f.Shard, wire.UpdateLease, request)
+	if reply.GetShouldYield() {
+		l.yield(errYielded)
+	}
 	return err == nil
 }

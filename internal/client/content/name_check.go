@@ -36,7 +36,7 @@ func (t *transaction) enableNameCheck(ctx context.Context) error {
 	}
 	isSupported, err := t.file.Volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel2)
 	if isSupported {
-		t.expectedFreezes, t.isSolo = &wire.FreezeCount{}, true // A combiner would not check it.
+		t.expectedFreezes = &wire.FreezeCount{}
 	}
 	return err
 }
@@ -51,7 +51,7 @@ func (t *transaction) checkName(ctx context.Context, actual *wire.FreezeCount) e
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errcode.NotDirectory), errors.Is(err, errcode.FileDeleted), err == nil && id != t.file.ID:
 		return ErrNameChanged
 	case err == nil:
-		t.expectedFreezes = actual
+		t.expectedFreezes, t.isSolo = actual, true // The leader checks only a count of 0 for a combiner.
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package content
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -67,6 +68,10 @@ func (t *transaction) newSubmission(ctx context.Context, combinerID uint64) *wir
 		Relay:       f.engine.getRelayMode(),
 		RoundTripUs: uint32(min(client.Meta().GetShortestRoundTrip().Microseconds(), math.MaxUint32)),
 	}
+	request.ExpectsNoFreeze = t.expectedFreezes != nil && t.expectedFreezes.Count == 0
+	if t.canYield() {
+		request.MayYield, _ = client.HasMetaFeatureLevel(ctx, format.FeatureLevel2)
+	}
 	isSupported, _ := client.HasMetaFeatureLevel(ctx, format.FeatureLevel1)
 	if isSupported && len(t.mutations) == 1 && t.mutations[0].isQueueable() && !t.isSolo && t.disclosures.canSealCopy() {
 		if request.CandidateId = session.NewNonce() | 1; combinerID != 0 {
@@ -79,8 +84,13 @@ func (t *transaction) newSubmission(ctx context.Context, combinerID uint64) *wir
 // applyUnderLease commits the client's own mutations. If the leader then makes it the combiner, it continues
 // under candidateID in the background.
 func (t *transaction) applyUnderLease(ctx context.Context, grant *wire.Grant, candidateID uint64) (outcome, error) {
-	held := t.file.newLease(candidateID)
-	result, err := t.commitGrant(ctx, held, grant, nil)
+	attemptContext, yield := context.WithCancelCause(ctx)
+	defer yield(nil)
+	held := t.file.newLease(candidateID, yield)
+	result, err := t.commitGrant(attemptContext, held, grant, nil)
+	if err != nil && errors.Is(context.Cause(attemptContext), errYielded) {
+		return outcome{}, t.yieldLease(ctx, held)
+	}
 	if result.isApplied && result.next != nil {
 		t.file.startCombiner(held, t.operation.NewSuccessor(), result.next)
 	} else {

@@ -40,6 +40,8 @@ type transaction struct {
 	isSolo bool
 	// hasRelayFailed keeps later attempts from using the relay.
 	hasRelayFailed bool
+	// hasYielded is set once an attempt has given up its lease for other writers.
+	hasYielded bool
 	// lease is set while this client holds the file's lease.
 	lease *lease
 }

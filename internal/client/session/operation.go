@@ -60,11 +60,12 @@ func NewNonce() uint64 {
 }
 
 // NewSuccessor starts an operation in the slot of o, which has applied. Unlike BeginOperation, it never waits for
-// a free slot. Finish on o then leaves the slot with the successor.
+// a free slot. Finish on o then leaves the slot with the successor. It cannot restart under another session, so it counts
+// as sent, and MarkSent lets it complete while the client closes.
 func (o *Operation) NewSuccessor() *Operation {
 	o.hasSuccessor = true
 	id := &wire.OperationID{Session: o.ID.Session, Slot: o.ID.Slot, Sequence: o.client.slots.issueSequence(), Nonce: NewNonce()}
-	return &Operation{client: o.client, shard: o.shard, ID: id}
+	return &Operation{client: o.client, shard: o.shard, ID: id, isSent: true}
 }
 
 // MarkSent precedes each request that can apply the operation. A client that was paused past its

@@ -1329,9 +1329,13 @@ type SubmitRequest struct {
 	Relay RelayMode `protobuf:"varint,6,opt,name=relay,proto3,enum=blindfs.RelayMode" json:"relay,omitempty"`
 	// A random ID under which the client offers to become the combiner. If it is 0, the client only asks for a
 	// lease to apply the operation itself.
-	CandidateId   uint64 `protobuf:"fixed64,8,opt,name=candidate_id,json=candidateId,proto3" json:"candidate_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CandidateId uint64 `protobuf:"fixed64,8,opt,name=candidate_id,json=candidateId,proto3" json:"candidate_id,omitempty"`
+	// The operation is a large append that honours LeaseResponse.should_yield. This field and the next need feature level 2.
+	MayYield bool `protobuf:"varint,9,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
+	// The combiner's commit of the operation must have CommitRequest.expected_freezes with a count of 0.
+	ExpectsNoFreeze bool `protobuf:"varint,10,opt,name=expects_no_freeze,json=expectsNoFreeze,proto3" json:"expects_no_freeze,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -1411,6 +1415,20 @@ func (x *SubmitRequest) GetCandidateId() uint64 {
 		return x.CandidateId
 	}
 	return 0
+}
+
+func (x *SubmitRequest) GetMayYield() bool {
+	if x != nil {
+		return x.MayYield
+	}
+	return false
+}
+
+func (x *SubmitRequest) GetExpectsNoFreeze() bool {
+	if x != nil {
+		return x.ExpectsNoFreeze
+	}
+	return false
 }
 
 type QueuedOperation struct {
@@ -1752,7 +1770,9 @@ type LeaseRequest struct {
 	// Releases the lease without a commit. The batch returns to the queue.
 	Release bool `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
 	// If not 0, the request applies to any lease of this combiner, and a release also ends its term.
-	CombinerId    uint64 `protobuf:"fixed64,5,opt,name=combiner_id,json=combinerId,proto3" json:"combiner_id,omitempty"`
+	CombinerId uint64 `protobuf:"fixed64,5,opt,name=combiner_id,json=combinerId,proto3" json:"combiner_id,omitempty"`
+	// Ends the term once the combiner has applied the operations that are sealed for it. It needs feature level 2.
+	Drain         bool `protobuf:"varint,6,opt,name=drain,proto3" json:"drain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1820,6 +1840,58 @@ func (x *LeaseRequest) GetCombinerId() uint64 {
 		return x.CombinerId
 	}
 	return 0
+}
+
+func (x *LeaseRequest) GetDrain() bool {
+	if x != nil {
+		return x.Drain
+	}
+	return false
+}
+
+type LeaseResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Operations without may_yield have waited too long for this lease.
+	ShouldYield   bool `protobuf:"varint,1,opt,name=should_yield,json=shouldYield,proto3" json:"should_yield,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseResponse) Reset() {
+	*x = LeaseResponse{}
+	mi := &file_file_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseResponse) ProtoMessage() {}
+
+func (x *LeaseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_file_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseResponse.ProtoReflect.Descriptor instead.
+func (*LeaseResponse) Descriptor() ([]byte, []int) {
+	return file_file_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *LeaseResponse) GetShouldYield() bool {
+	if x != nil {
+		return x.ShouldYield
+	}
+	return false
 }
 
 var File_file_proto protoreflect.FileDescriptor
@@ -1940,7 +2012,7 @@ const file_file_proto_rawDesc = "" +
 	"\bCONFLICT\x10\x03\x12\x0e\n" +
 	"\n" +
 	"REDIRECTED\x10\x04\x12\x0f\n" +
-	"\vNOT_RELAYED\x10\x05J\x04\b\x03\x10\x04\"\x8f\x02\n" +
+	"\vNOT_RELAYED\x10\x05J\x04\b\x03\x10\x04\"\xd8\x02\n" +
 	"\rSubmitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x120\n" +
@@ -1948,7 +2020,10 @@ const file_file_proto_rawDesc = "" +
 	"\x05range\x18\x04 \x01(\v2\x13.blindfs.BlockRangeR\x05range\x12\"\n" +
 	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\x12(\n" +
 	"\x05relay\x18\x06 \x01(\x0e2\x12.blindfs.RelayModeR\x05relay\x12!\n" +
-	"\fcandidate_id\x18\b \x01(\x06R\vcandidateIdJ\x04\b\a\x10\b\"\xb2\x01\n" +
+	"\fcandidate_id\x18\b \x01(\x06R\vcandidateId\x12\x1b\n" +
+	"\tmay_yield\x18\t \x01(\bR\bmayYield\x12*\n" +
+	"\x11expects_no_freeze\x18\n" +
+	" \x01(\bR\x0fexpectsNoFreezeJ\x04\b\a\x10\b\"\xb2\x01\n" +
 	"\x0fQueuedOperation\x122\n" +
 	"\toperation\x18\x01 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12)\n" +
 	"\x10sealed_operation\x18\x02 \x01(\fR\x0fsealedOperation\x12\x1f\n" +
@@ -1976,14 +2051,17 @@ const file_file_proto_rawDesc = "" +
 	"\n" +
 	"last_lease\x18\x04 \x01(\x06R\tlastLease\"8\n" +
 	"\x12AwaitBatchResponse\x12\"\n" +
-	"\x04next\x18\x01 \x01(\v2\x0e.blindfs.GrantR\x04next\"\x8b\x01\n" +
+	"\x04next\x18\x01 \x01(\v2\x0e.blindfs.GrantR\x04next\"\xa1\x01\n" +
 	"\fLeaseRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x14\n" +
 	"\x05lease\x18\x03 \x01(\x06R\x05lease\x12\x18\n" +
 	"\arelease\x18\x04 \x01(\bR\arelease\x12\x1f\n" +
 	"\vcombiner_id\x18\x05 \x01(\x06R\n" +
-	"combinerId*A\n" +
+	"combinerId\x12\x14\n" +
+	"\x05drain\x18\x06 \x01(\bR\x05drain\"2\n" +
+	"\rLeaseResponse\x12!\n" +
+	"\fshould_yield\x18\x01 \x01(\bR\vshouldYield*A\n" +
 	"\tRelayMode\x12\x0e\n" +
 	"\n" +
 	"RELAY_NONE\x10\x00\x12\x12\n" +
@@ -2003,7 +2081,7 @@ func file_file_proto_rawDescGZIP() []byte {
 }
 
 var file_file_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_file_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_file_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_file_proto_goTypes = []any{
 	(RelayMode)(0),             // 0: blindfs.RelayMode
 	(CommitResponse_Status)(0), // 1: blindfs.CommitResponse.Status
@@ -2029,8 +2107,9 @@ var file_file_proto_goTypes = []any{
 	(*AwaitBatchRequest)(nil),  // 21: blindfs.AwaitBatchRequest
 	(*AwaitBatchResponse)(nil), // 22: blindfs.AwaitBatchResponse
 	(*LeaseRequest)(nil),       // 23: blindfs.LeaseRequest
-	(*OperationID)(nil),        // 24: blindfs.OperationID
-	(*OwnReadLeases)(nil),      // 25: blindfs.OwnReadLeases
+	(*LeaseResponse)(nil),      // 24: blindfs.LeaseResponse
+	(*OperationID)(nil),        // 25: blindfs.OperationID
+	(*OwnReadLeases)(nil),      // 26: blindfs.OwnReadLeases
 }
 var file_file_proto_depIdxs = []int32{
 	4,  // 0: blindfs.LookupRequest.ranges:type_name -> blindfs.BlockRange
@@ -2040,9 +2119,9 @@ var file_file_proto_depIdxs = []int32{
 	2,  // 4: blindfs.LookupResponse.state:type_name -> blindfs.FileState
 	3,  // 5: blindfs.LookupResponse.extents:type_name -> blindfs.Extent
 	7,  // 6: blindfs.LookupResponse.blocks:type_name -> blindfs.SealedBlock
-	24, // 7: blindfs.PinRequest.operation:type_name -> blindfs.OperationID
+	25, // 7: blindfs.PinRequest.operation:type_name -> blindfs.OperationID
 	9,  // 8: blindfs.UnpinRequest.pin:type_name -> blindfs.PinID
-	24, // 9: blindfs.CommitRequest.operation:type_name -> blindfs.OperationID
+	25, // 9: blindfs.CommitRequest.operation:type_name -> blindfs.OperationID
 	5,  // 10: blindfs.CommitRequest.read_set:type_name -> blindfs.BlockVersion
 	3,  // 11: blindfs.CommitRequest.extents:type_name -> blindfs.Extent
 	14, // 12: blindfs.CommitRequest.edge:type_name -> blindfs.EdgeChange
@@ -2050,8 +2129,8 @@ var file_file_proto_depIdxs = []int32{
 	0,  // 14: blindfs.CommitRequest.relay:type_name -> blindfs.RelayMode
 	4,  // 15: blindfs.CommitRequest.hole:type_name -> blindfs.BlockRange
 	13, // 16: blindfs.CommitRequest.expected_freezes:type_name -> blindfs.FreezeCount
-	25, // 17: blindfs.CommitRequest.own_leases:type_name -> blindfs.OwnReadLeases
-	24, // 18: blindfs.CombinedOperation.operation:type_name -> blindfs.OperationID
+	26, // 17: blindfs.CommitRequest.own_leases:type_name -> blindfs.OwnReadLeases
+	25, // 18: blindfs.CombinedOperation.operation:type_name -> blindfs.OperationID
 	1,  // 19: blindfs.CommitResponse.status:type_name -> blindfs.CommitResponse.Status
 	2,  // 20: blindfs.CommitResponse.state:type_name -> blindfs.FileState
 	4,  // 21: blindfs.CommitResponse.fragmented_pages:type_name -> blindfs.BlockRange
@@ -2060,7 +2139,7 @@ var file_file_proto_depIdxs = []int32{
 	18, // 24: blindfs.SubmitRequest.queued:type_name -> blindfs.QueuedOperation
 	4,  // 25: blindfs.SubmitRequest.range:type_name -> blindfs.BlockRange
 	0,  // 26: blindfs.SubmitRequest.relay:type_name -> blindfs.RelayMode
-	24, // 27: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
+	25, // 27: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
 	20, // 28: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
 	18, // 29: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
 	8,  // 30: blindfs.Grant.current:type_name -> blindfs.LookupResponse
@@ -2085,7 +2164,7 @@ func file_file_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_file_proto_rawDesc), len(file_file_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,6 +10,6 @@ var (
 	Unpin       = rpc.NewMethod[UnpinRequest, Empty](23, "Unpin", rpc.RoleMeta, rpc.RoleClient)
 	Abort       = rpc.NewMethod[AbortRequest, AbortResponse](24, "Abort", rpc.RoleMeta, rpc.RoleClient)
 	Submit      = rpc.NewMethod[SubmitRequest, SubmitResponse](25, "Submit", rpc.RoleMeta, rpc.RoleClient)
-	UpdateLease = rpc.NewMethod[LeaseRequest, Empty](26, "UpdateLease", rpc.RoleMeta, rpc.RoleClient)
+	UpdateLease = rpc.NewMethod[LeaseRequest, LeaseResponse](26, "UpdateLease", rpc.RoleMeta, rpc.RoleClient)
 	AwaitBatch  = rpc.NewMethod[AwaitBatchRequest, AwaitBatchResponse](27, "AwaitBatch", rpc.RoleMeta, rpc.RoleClient)
 )

@@ -46,7 +46,7 @@ func (s *Server) handleAwaitBatch(ctx context.Context, _ rpc.Peer, request *wire
 	return target.queues.AwaitBatch(ctx, request)
 }
 
-func (s *Server) handleUpdateLease(_ context.Context, _ rpc.Peer, request *wire.LeaseRequest) (*wire.Empty, error) {
+func (s *Server) handleUpdateLease(_ context.Context, _ rpc.Peer, request *wire.LeaseRequest) (*wire.LeaseResponse, error) {
 	target, err := s.parseFileShard(request.Volume, request.File)
 	if err != nil {
 		return nil, err
@@ -54,5 +54,5 @@ func (s *Server) handleUpdateLease(_ context.Context, _ rpc.Peer, request *wire.
 	if err := target.group.CheckLeader(); err != nil {
 		return nil, err
 	}
-	return &wire.Empty{}, target.queues.UpdateLease(request)
+	return target.queues.UpdateLease(request)
 }

@@ -1,6 +1,7 @@
 package combine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -15,7 +16,7 @@ const (
 	// singleWriterTimeout is how long all operations must come from one slot before it returns to direct commits.
 	singleWriterTimeout = 500 * time.Millisecond
 	// A client replaces a combiner whose round trip exceeds twice its own plus preemptionMargin. That happens
-	// at most once per preemptionInterval, because all waiting clients must then seal their operations again.
+	// at most once per preemptionInterval, because the waiting clients must then seal their operations again.
 	preemptionMargin   = 5 * time.Millisecond
 	preemptionInterval = time.Second
 
@@ -27,15 +28,14 @@ const (
 	maxBatchOperations  = 2048
 )
 
-// combiner is the client that the queued operations are sealed for. Its term starts with a lease for its
-// own operation, and continues with one lease per batch.
+// combiner is the client that the queued operations are sealed for. Its term starts once it has committed
+// its own operation as the candidate, and continues with one lease per batch.
 type combiner struct {
 	id, session uint64
 	roundTrip   time.Duration
-	// firstEntry is the combiner's own operation until that has been committed.
-	firstEntry *entry
-	// isAnnounced is set once another client has been told the ID.
-	isAnnounced    bool
+	announcements
+	// isDraining is set once the term is to end. The combiner then applies only what it was already announced to.
+	isDraining     bool
 	termEnd        time.Time
 	batchByteLimit int64
 	// changed is closed and replaced when the combiner gets a batch or is retired.
@@ -49,39 +49,75 @@ func (c *combiner) notifyWaiters() {
 	c.changed = make(chan struct{})
 }
 
-// electCombiner makes the client of a new entry the combiner, if there is none or that one is much farther.
-func (q *queue) electCombiner(candidate *entry) {
-	if candidate.isSolo {
+func isMuchNearer(roundTrip, otherRoundTrip time.Duration) bool {
+	return otherRoundTrip > 2*roundTrip+preemptionMargin
+}
+
+// electCandidate gives a new entry a lease of its own, if there is no combiner or that one is much farther.
+func (q *queue) electCandidate(e *entry) {
+	if e.isSolo || q.candidate != nil {
 		return
 	}
-	if current := q.combiner; current != nil {
-		if current.roundTrip <= 2*candidate.getRoundTrip()+preemptionMargin || time.Since(q.preemptedAt) < preemptionInterval {
-			return
-		}
-		q.preemptedAt = time.Now()
-		q.retireCombiner()
+	if c := q.combiner; c != nil && (c.isDraining || !isMuchNearer(e.getRoundTrip(), c.roundTrip) || time.Since(q.preemptedAt) < preemptionInterval) {
+		return
 	}
+	q.candidate, e.isSolo = e, true
+}
+
+// electSuccessor makes a waiting client the candidate, so that the others need not submit again.
+func (q *queue) electSuccessor() {
+	var successor *entry
+	for _, e := range q.unsealed {
+		if !e.isAnswered && e.waiterCount > 0 && (successor == nil || isMuchNearer(e.getRoundTrip(), successor.getRoundTrip())) {
+			successor = e
+		}
+	}
+	if successor != nil && q.candidate == nil {
+		q.electCandidate(successor)
+		q.unsealed = slices.DeleteFunc(q.unsealed, func(e *entry) bool { return e == successor })
+		q.waiting = append(q.waiting, successor)
+		q.dispatchBatch()
+	}
+}
+
+// endCandidacy starts the term of a candidate that has committed, unless it is the only writer.
+func (q *queue) endCandidacy(hasCommitted bool) {
+	candidate := q.candidate
+	if q.candidate = nil; q.combiner != nil {
+		q.preemptedAt = time.Now()
+	}
+	if !hasCommitted || q.combiner == nil && len(q.entries) == 1 {
+		return
+	}
+	q.retireCombiner()
 	elected := &combiner{
 		id: candidate.request.CandidateId, session: candidate.getSlot().session, roundTrip: candidate.getRoundTrip(),
-		firstEntry: candidate, termEnd: time.Now().Add(termDuration), batchByteLimit: minBatchBytes, changed: make(chan struct{}),
+		announcements: announcements{credit: initialAnnouncementCredit, expectedSlots: map[slotKey]bool{}},
+		termEnd:       time.Now().Add(termDuration), batchByteLimit: minBatchBytes, changed: make(chan struct{}),
 	}
 	elected.idleTimer = time.AfterFunc(progressInterval, func() {
-		q.coordinator.updateQueue(q.key, false, func(q *queue) {
-			if q.combiner == elected && len(q.entries) == 0 {
-				q.retireCombiner()
-			} else if q.combiner == elected {
+		q.tryUpdate(func(q *queue) {
+			switch {
+			case q.combiner != elected:
+			case len(q.entries) > 0:
 				elected.idleTimer.Reset(progressInterval)
+			case len(elected.expectedSlots) > 0:
+				elected.idleTimer.Reset(idleTimeout)
+			default:
+				q.retireCombiner()
 			}
 		})
 	})
-	q.combiner, candidate.isSolo = elected, true
+	q.combiner = elected
 }
 
-// retireCombiner ends the term, if any. A lease in progress continues, and takeBatch returns the waiting
-// operations to their clients.
+// retireCombiner ends the term, if any. A lease in progress continues, and takeBatch moves the waiting
+// operations to q.unsealed.
 func (q *queue) retireCombiner() {
 	if c := q.combiner; c != nil {
-		c.idleTimer.Stop()
+		if c.idleTimer.Stop(); c.timer != nil {
+			c.timer.Stop()
+		}
 		c.notifyWaiters()
 		q.combiner = nil
 	}
@@ -90,18 +126,21 @@ func (q *queue) retireCombiner() {
 // hasCombiner reports whether id is the current combiner's.
 func (q *queue) hasCombiner(id uint64) bool { return q.combiner != nil && q.combiner.id == id }
 
-// announceCombiner returns the response that makes a client submit again, sealed for the current combiner.
-func (q *queue) announceCombiner() *wire.SubmitResponse {
-	if q.combiner == nil {
-		return &wire.SubmitResponse{}
-	}
-	q.combiner.isAnnounced = true
-	return &wire.SubmitResponse{CombinerId: q.combiner.id}
+// isCombinable reports whether the current combiner can apply e.
+func (q *queue) isCombinable(e *entry) bool {
+	return !e.isSolo && !e.isConsumed && q.hasCombiner(e.request.Queued.CombinerId)
+}
+
+// isCombinerDrained reports whether a draining combiner has no more operations to expect.
+func (q *queue) isCombinerDrained() bool {
+	c := q.combiner
+	return c != nil && c.isDraining && len(c.expectedSlots) == 0 && (q.lease == nil || q.lease.owner != nil) &&
+		!slices.ContainsFunc(q.waiting, func(e *entry) bool { return !e.isAnswered && q.isCombinable(e) })
 }
 
 // recordCommit adapts the term and the batch size to a lease that the combiner has committed.
 func (c *combiner) recordCommit(committed *lease) {
-	c.firstEntry = nil
+	c.credit = min(c.credit+announcementCreditFactor*len(committed.batch), maxAnnouncementCredit)
 	c.idleTimer.Reset(progressInterval)
 	var batchBytes int64
 	for _, e := range committed.batch {
@@ -119,8 +158,7 @@ func (c *combiner) recordCommit(committed *lease) {
 
 // isTermOver reports whether the combiner, which has just committed, is no longer needed or due to leave.
 func (q *queue) isTermOver() bool {
-	c := q.combiner
-	return !c.isAnnounced || time.Now().After(c.termEnd) || q.hasSingleWriter
+	return time.Now().After(q.combiner.termEnd) || q.hasSingleWriter
 }
 
 // getNextGrant returns the batch that follows lastLease for the combiner with the given ID. The grant is

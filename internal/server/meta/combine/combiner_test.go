@@ -9,11 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// offerCandidate reports whether a client with the given round trip becomes the combiner.
+// offerCandidate reports whether a client with the given round trip becomes the combiner, if it commits while another waits.
 func offerCandidate(q *queue, roundTrip time.Duration) bool {
 	request := newSubmission(1, nil)
 	request.CandidateId, request.RoundTripUs = uint64(roundTrip), uint32(roundTrip.Microseconds())
-	q.electCombiner(newEntry(request))
+	q.entries = map[slotKey]*entry{{slot: 1}: newEntry(request), {slot: 2}: newEntry(request)}
+	if q.electCandidate(newEntry(request)); q.candidate != nil {
+		q.endCandidacy(true)
+	}
 	return q.hasCombiner(request.CandidateId)
 }
 

@@ -2,8 +2,8 @@
 //
 // A keyless server cannot merge two changes to one block, and clients that race for the block commit
 // one change per round trip and starve the slowest. So they submit their operations to a queue
-// (queue.go), whose head gets a short lease for one commit (lease.go). The first client becomes the
-// combiner (combiner.go), and the others seal their operations for it. The reply to each of its commits
+// (queue.go), whose head gets a short lease for one commit (lease.go). The first client that commits becomes the
+// combiner (combiner.go), and the others seal their operations for it (announcement.go). The reply to each of its commits
 // carries the next batch of those, which it applies as one generation.
 //
 // # Invariants
@@ -107,7 +107,8 @@ func (q *queue) tryUpdate(change func(*queue)) (isCurrent bool) {
 			isCurrent = true
 		}
 	}()
-	if change(q); q.isIdle() {
+	change(q)
+	if q.updateUnsealed(); q.isIdle() {
 		q.remove()
 	}
 	return true
@@ -204,13 +205,16 @@ func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest, re
 		case committed.allowsCommit(request):
 			// A client repeats a commit whose reply is slow. The slot table answers it, where a redirection would end the term.
 			admitted = true
+			committed.addConditions(request)
 			finish = func(response *wire.CommitResponse, err error) { go c.finishLease(key, committed, response, err, reply) }
 		case held.allowsCommit(request):
 			admitted, held.isCommitting, held.duration = true, true, time.Since(held.grantedAt)
+			held.addConditions(request)
 			q.clearOverdue()
 			// Waking a batch of waiters would delay the shard's apply loop.
 			finish = func(response *wire.CommitResponse, err error) { go c.finishLease(key, held, response, err, reply) }
 		case !admitted || q.conflictsWith(request):
+			q.observeLateRenewal(&wire.LeaseRequest{Lease: request.Lease})
 			admitted = false
 		case isDirectEdge:
 			q.directCommitCount++
@@ -277,26 +281,31 @@ func (c *Coordinator) AwaitBatch(ctx context.Context, request *wire.AwaitBatchRe
 	return &wire.AwaitBatchResponse{Next: next}, nil
 }
 
-// UpdateLease renews or releases a lease, and releases a combiner's term. It ignores those that have ended.
-func (c *Coordinator) UpdateLease(request *wire.LeaseRequest) error {
+// UpdateLease renews or releases a lease, and releases or drains a combiner's term. It ignores those that have ended.
+func (c *Coordinator) UpdateLease(request *wire.LeaseRequest) (*wire.LeaseResponse, error) {
 	key, err := content.NewFileKey(request.Volume, request.File)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	response := &wire.LeaseResponse{}
 	c.updateQueue(key, false, func(q *queue) {
-		if request.Release && q.hasCombiner(request.CombinerId) {
-			q.retireCombiner()
+		if q.hasCombiner(request.CombinerId) {
+			if q.combiner.isDraining = q.combiner.isDraining || request.Drain; request.Release {
+				q.retireCombiner()
+			}
 		}
 		switch held := q.lease; {
 		case held == nil || !held.isNamedBy(request):
+			q.observeLateRenewal(request)
 		case request.Release:
 			q.endLease(held, leaseFailed)
 		default:
 			held.timer.Reset(q.getLeaseTimeout())
 			q.clearOverdue()
+			response.ShouldYield = q.shouldYield(held)
 		}
 	})
-	return nil
+	return response, nil
 }
 
 // Reset ends every lease and tells every waiting client to submit again. The server calls it when it

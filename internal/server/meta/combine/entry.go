@@ -15,10 +15,12 @@ type slotKey struct {
 // entry is a submitted operation. It is answered once: with its outcome, a grant, an error, or a
 // response that asks for a resubmission.
 type entry struct {
-	request *wire.SubmitRequest
+	request    *wire.SubmitRequest
+	submitTime time.Time
 	// isSolo is set if only the operation's own client can apply it.
 	isSolo bool
-	// isConsumed is set once the sealed operation was in a batch. A combiner accepts it only once.
+	// isConsumed is set once the sealed operation was in a batch, because a combiner accepts it only once, or if it
+	// came too late for a draining combiner.
 	isConsumed bool
 	// waiterCount is the number of Submit calls that wait for the answer.
 	waiterCount int
@@ -36,7 +38,7 @@ func (e *entry) getSlot() slotKey {
 }
 
 func newEntry(request *wire.SubmitRequest) *entry {
-	return &entry{request: request, isSolo: request.CandidateId == 0, waiterCount: 1, answered: make(chan struct{})}
+	return &entry{request: request, submitTime: time.Now(), isSolo: request.CandidateId == 0, waiterCount: 1, answered: make(chan struct{})}
 }
 
 func (e *entry) hasOperation(id *wire.OperationID) bool {

@@ -9,6 +9,9 @@ import (
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
+// maxBlockingDuration leaves the waiting operations a third of their 30 s.
+const maxBlockingDuration = 20 * time.Second
+
 // lease is the right of one client to make one commit without competition.
 type lease struct {
 	grant     *wire.Grant
@@ -17,8 +20,10 @@ type lease struct {
 	// A lease is either for the holder's own operation, owner, or for a batch of other clients' operations.
 	owner *entry
 	batch []*entry
-	// combinerID is 0 unless the holder is, or was, the combiner.
+	// combinerID is 0 unless the holder is, or was, the combiner or the candidate.
 	combinerID uint64
+	// expectsNoFreeze is set if an entry of batch has that condition.
+	expectsNoFreeze bool
 	// isCommitting is set once the commit is proposed. The proposal's end then ends the lease.
 	isCommitting bool
 	// duration is the time from the grant to the arrival of its commit.
@@ -45,6 +50,13 @@ func (l *lease) isNamedBy(request *wire.LeaseRequest) bool {
 // allowsCommit reports whether request is a commit under l, which may be nil.
 func (l *lease) allowsCommit(request *wire.CommitRequest) bool {
 	return l != nil && l.grant.Lease == request.Lease && l.covers(request.Combined)
+}
+
+// addConditions adds the conditions of the batch's operations to the combiner's commit.
+func (l *lease) addConditions(request *wire.CommitRequest) {
+	if l.expectsNoFreeze {
+		request.ExpectedFreezes = &wire.FreezeCount{}
+	}
 }
 
 // covers reports whether the combined operations are a subsequence of the lease's batch.
@@ -78,8 +90,8 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 	}
 	granted := q.startLease(current)
 	if first.isSolo {
-		if granted.owner = first; q.combiner != nil && q.combiner.firstEntry == first {
-			granted.combinerID = q.combiner.id
+		if granted.owner = first; q.candidate == first {
+			granted.combinerID = first.request.CandidateId
 		}
 		first.answer(&wire.SubmitResponse{Grant: granted.grant}, nil)
 		return nil
@@ -87,6 +99,7 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 	granted.batch, granted.combinerID = batch, q.combiner.id
 	for _, e := range batch {
 		granted.grant.Batch = append(granted.grant.Batch, e.request.Queued)
+		granted.expectsNoFreeze = granted.expectsNoFreeze || e.request.ExpectsNoFreeze
 	}
 	q.combiner.notifyWaiters()
 	return nil
@@ -132,14 +145,19 @@ func (q *queue) endLease(ended *lease, result leaseResult) {
 	q.clearOverdue()
 	if result == leaseCommitted {
 		q.committedLease, q.committedAt = ended, time.Now()
-		if q.hasCombiner(ended.combinerID) {
+		if ended.owner != nil && ended.owner == q.candidate {
+			q.endCandidacy(true)
+		} else if q.hasCombiner(ended.combinerID) {
 			if q.combiner.recordCommit(ended); q.isTermOver() {
-				q.retireCombiner()
+				q.combiner.isDraining = true
 			}
 		}
 	}
 	if ended.owner != nil {
 		q.removeEntry(ended.owner, nil, nil)
+		if ended.owner.request.MayYield && time.Since(ended.grantedAt) > LeaseTimeout {
+			q.prioritizeSmallEntries()
+		}
 	}
 	for _, e := range ended.batch {
 		e.isConsumed, e.isSolo = true, result != leaseFailed
@@ -147,4 +165,32 @@ func (q *queue) endLease(ended *lease, result leaseResult) {
 	// takeBatch clears the elements of waiting, so it must not share the array of committedLease.
 	q.waiting = slices.Concat(ended.batch, q.waiting)
 	q.dispatchBatch()
+	q.updateUnsealed()
+}
+
+// prioritizeSmallEntries keeps the small operations that have waited for one long upload from waiting for the next too.
+func (q *queue) prioritizeSmallEntries() {
+	var small, others []*entry
+	for _, e := range q.waiting {
+		if !e.request.MayYield {
+			small = append(small, e)
+		} else {
+			others = append(others, e)
+		}
+	}
+	q.waiting = slices.Concat(small, others)
+}
+
+// shouldYield reports whether a small operation has waited for l for maxBlockingDuration. A large one does not
+// count, because two would yield to each other for ever.
+func (q *queue) shouldYield(l *lease) bool {
+	if l.owner == nil || !l.owner.request.MayYield || l.isCommitting || time.Since(l.grantedAt) < maxBlockingDuration {
+		return false
+	}
+	for _, e := range q.entries {
+		if !e.request.MayYield && e.waiterCount > 0 && time.Since(e.submitTime) >= maxBlockingDuration {
+			return true
+		}
+	}
+	return false
 }

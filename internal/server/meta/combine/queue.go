@@ -23,12 +23,16 @@ type queue struct {
 	entries map[slotKey]*entry
 	// waiting is in FIFO order. It can hold answered entries, which dispatchBatch skips.
 	waiting []*entry
-	lease   *lease
+	// unsealed holds the entries that have no copy for the combiner, until it is announced to them.
+	unsealed []*entry
+	lease    *lease
 	// committedLease is the last lease that ended with a commit.
 	committedLease *lease
 	// combiner is nil while no queued operation can be combined.
 	combiner *combiner
-	// preemptedAt is when a nearer client last replaced a combiner.
+	// candidate is the entry whose client becomes the combiner if it commits, or nil.
+	candidate *entry
+	// preemptedAt is when a nearer client last tried to replace a combiner.
 	preemptedAt time.Time
 	// All operations since lastSlotStart have come from lastSlot.
 	lastSlot        slotKey
@@ -45,8 +49,11 @@ type queue struct {
 	isLeaseOverdue bool
 	// recallTimer is not nil from a recall until a client has submitted again.
 	recallTimer *time.Timer
-	// longQueueExpiredAt is when a lease last expired with at least longQueueLength entries.
-	longQueueExpiredAt time.Time
+	// expiredLease is the last lease that expired with at least longQueueLength entries, at expiredAt.
+	expiredLease *lease
+	expiredAt    time.Time
+	// extendedAt is when the holder of such a lease last proved to be alive.
+	extendedAt time.Time
 }
 
 func (q *queue) isIdle() bool {
@@ -58,11 +65,14 @@ func (q *queue) isProgressing() bool {
 	return time.Since(q.committedAt) < progressInterval || q.lease != nil && time.Since(q.lease.grantedAt) > progressInterval-LeaseTimeout
 }
 
-// addEntry returns the entry of an operation, which it queues unless an earlier request has. An operation
-// that must be sealed for the combiner first is answered at once.
+// addEntry returns the entry of an operation, which it queues unless an earlier request has.
 func (q *queue) addEntry(request *wire.SubmitRequest) (*entry, error) {
 	e := newEntry(request)
 	q.observeSubmission(e)
+	if c := q.combiner; c != nil {
+		e.isConsumed = c.isDraining && !c.expectedSlots[e.getSlot()]
+		delete(c.expectedSlots, e.getSlot())
+	}
 	if old := q.entries[e.getSlot()]; old != nil {
 		oldID, newID := old.request.Queued.Operation, request.Queued.Operation
 		switch {
@@ -74,7 +84,8 @@ func (q *queue) addEntry(request *wire.SubmitRequest) (*entry, error) {
 			return nil, errcode.New(errcode.SessionExpired, "slot %d holds sequence %d, above %d", newID.Slot, oldID.Sequence, newID.Sequence)
 		}
 		q.removeEntry(old, &wire.SubmitResponse{}, nil)
-		q.waiting = slices.DeleteFunc(q.waiting, func(waiting *entry) bool { return waiting == old })
+		isOld := func(other *entry) bool { return other == old }
+		q.waiting, q.unsealed = slices.DeleteFunc(q.waiting, isOld), slices.DeleteFunc(q.unsealed, isOld)
 	}
 	if total := q.coordinator.queuedBytes.Add(e.getSize()); total > maxQueuedBytes {
 		q.coordinator.queuedBytes.Add(-e.getSize())
@@ -88,27 +99,27 @@ func (q *queue) addEntry(request *wire.SubmitRequest) (*entry, error) {
 		q.lastSlot, q.lastSlotStart = e.getSlot(), time.Now()
 	}
 	q.hasSingleWriter = time.Since(q.lastSlotStart) > singleWriterTimeout
-	if q.electCombiner(e); !q.removeIfUnusable(e) {
+	if q.electCandidate(e); !q.deferIfUnsealed(e) {
 		q.waiting = append(q.waiting, e)
 	}
 	q.dispatchBatch()
 	return e, nil
 }
 
-// removeIfUnusable returns an entry to its client unless the combiner or that client can apply it.
-func (q *queue) removeIfUnusable(e *entry) bool {
-	if e.isSolo || !e.isConsumed && q.hasCombiner(e.request.Queued.CombinerId) {
+// deferIfUnsealed adds an entry to q.unsealed unless the combiner or its own client can apply it.
+func (q *queue) deferIfUnsealed(e *entry) bool {
+	if e.isSolo || q.isCombinable(e) {
 		return false
 	}
-	q.removeEntry(e, q.announceCombiner(), nil)
+	q.unsealed = append(q.unsealed, e)
 	return true
 }
 
 // removeEntry answers an entry, unless it has its answer, and forgets it.
 func (q *queue) removeEntry(e *entry, response *wire.SubmitResponse, err error) {
 	e.answer(response, err)
-	if q.combiner != nil && q.combiner.firstEntry == e {
-		q.retireCombiner()
+	if q.candidate == e {
+		q.endCandidacy(false)
 	}
 	if q.entries[e.getSlot()] == e {
 		delete(q.entries, e.getSlot())
@@ -163,7 +174,10 @@ func (q *queue) takeBatch(reader kv.Reader) (batch []*entry) {
 	var size int64
 	for ; len(q.waiting) > 0; q.waiting[0], q.waiting = nil, q.waiting[1:] {
 		e := q.waiting[0]
-		if e.isAnswered || q.removeIfFinished(reader, e) || q.removeIfUnusable(e) {
+		if e.request.ExpectsNoFreeze && q.coordinator.shard.GetFreezeCount(reader, q.key) != 0 {
+			e.isSolo = true // Only its client can check the path again.
+		}
+		if e.isAnswered || q.removeIfFinished(reader, e) || q.deferIfUnsealed(e) {
 			continue
 		}
 		size += e.getSize()
@@ -190,14 +204,22 @@ func (q *queue) removeIfFinished(reader kv.Reader, e *entry) bool {
 
 // answerAll ends the lease and the term, and answers every entry: with err, or else with a request to submit again.
 func (q *queue) answerAll(err error) {
+	q.retireCombiner()
+	q.dropEntries(err)
+}
+
+// dropEntries is answerAll without the end of the term.
+func (q *queue) dropEntries(err error) {
 	if q.lease != nil {
 		q.lease.timer.Stop()
 	}
-	q.lease, q.waiting = nil, nil
+	q.lease, q.waiting, q.unsealed = nil, nil, nil
 	q.clearOverdue()
 	q.stopRecallTimer()
-	q.retireCombiner()
 	for _, e := range q.entries {
+		if q.combiner != nil {
+			q.expectResubmission(e)
+		}
 		q.removeEntry(e, &wire.SubmitResponse{}, err)
 	}
 }

@@ -53,10 +53,13 @@ func TestExpiryExtendsOnlyTheLeasesOfALongQueue(t *testing.T) {
 				require.NoError(t, err)
 			}
 			q.recall = make(chan struct{})
+			expired := q.startLease(nil)
 			q.recallWaiters()
 			last.recall = q.recall
 			q.observeSubmission(last)
 			require.Empty(t, q.entries)
+			require.Equal(t, LeaseTimeout, q.getLeaseTimeout(), "the holder may have crashed")
+			q.observeLateRenewal(&wire.LeaseRequest{Lease: expired.grant.Lease})
 			require.Equal(t, expected, q.getLeaseTimeout())
 			time.Sleep(extensionPeriod)
 			require.Equal(t, LeaseTimeout, q.getLeaseTimeout())

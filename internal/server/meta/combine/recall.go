@@ -1,14 +1,18 @@
 package combine
 
-import "time"
+import (
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
 
 const (
 	// recallTimeout is how long a queue keeps its entries if no client answers a recall.
 	recallTimeout = 8 * time.Second
 
 	// When the lease of a long queue expires, all its clients submit again at once, which can delay the next
-	// combiner as much. After a few expiries they have no sealed copies left, and must commit one at a time.
-	// So leases then last for extendedLeaseTimeout, during extensionPeriod (journal/scale.md).
+	// combiner as much. So if the holder proves to have been only late, leases last for extendedLeaseTimeout
+	// during extensionPeriod (journal/scale.md). A crash does not extend them.
 	longQueueLength      = 256
 	extendedLeaseTimeout = 5 * time.Second
 	extensionPeriod      = 30 * time.Second
@@ -16,7 +20,7 @@ const (
 
 // getLeaseTimeout returns how long a lease lasts without a renewal.
 func (q *queue) getLeaseTimeout() time.Duration {
-	if time.Since(q.longQueueExpiredAt) < extensionPeriod {
+	if time.Since(q.extendedAt) < extensionPeriod {
 		return extendedLeaseTimeout
 	}
 	return LeaseTimeout
@@ -55,9 +59,20 @@ func (q *queue) observeSubmission(submitted *entry) {
 		q.stopRecallTimer()
 	} else if old := q.entries[submitted.getSlot()]; old != nil && old.recall == q.recall {
 		if len(q.entries) >= longQueueLength {
-			q.longQueueExpiredAt = time.Now()
+			q.expiredLease, q.expiredAt = q.lease, time.Now()
 		}
-		q.answerAll(nil)
+		// The copies stay valid if another client than the combiner has stopped.
+		if c, owner := q.combiner, q.lease.owner; c != nil && (owner == nil || owner.getSlot().session == c.session) {
+			q.retireCombiner()
+		}
+		q.dropEntries(nil)
+	}
+}
+
+// observeLateRenewal extends the next leases if that would have saved the expired lease that request names.
+func (q *queue) observeLateRenewal(request *wire.LeaseRequest) {
+	if l := q.expiredLease; l != nil && !request.Release && l.isNamedBy(request) && time.Since(q.expiredAt) < extendedLeaseTimeout-LeaseTimeout {
+		q.extendedAt = time.Now()
 	}
 }
 

@@ -1,6 +1,9 @@
 package content
 
-import "github.com/blindfs/blindfs/internal/protocol/errcode"
+import (
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
 
 // SetFrozen sets whether a file refuses commits, and with isCounted adds 1 to its freeze count. It ignores a file that
 // does not exist.
@@ -11,6 +14,11 @@ func (b *Batch) SetFrozen(encodedKey []byte, isFrozen, isCounted bool) {
 		}
 		e.save()
 	}
+}
+
+// GetFreezeCount returns how often a file has been frozen.
+func (s Shard) GetFreezeCount(reader kv.Reader, key FileKey) uint64 {
+	return s.loadFile(reader, key).record.GetFreezeCount()
 }
 
 // checkNotFrozen returns an error on which the client sends its request again.

@@ -1,0 +1,75 @@
+package content_test
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/clienttest"
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+func withRemovedPath(ctx context.Context) context.Context {
+	return content.WithNameCheck(ctx, func(context.Context) (format.FileID, error) { return format.FileID{}, fs.ErrNotExist })
+}
+
+func TestAppendsByPathAreCombined(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		file := clienttest.CreateFile(t, cluster.OpenVolume("creator"), nil)
+		setAppenderRoundTrip(cluster, 50*time.Millisecond)
+		volumes, start := openAppenders(cluster, 200), time.Now()
+		var appending sync.WaitGroup
+		for _, volume := range volumes {
+			appending.Go(func() {
+				_, err := volume.Append(withRemovedPath(t.Context()), file, []byte("record\n"))
+				assert.NoError(t, err)
+			})
+		}
+		appending.Wait()
+		require.Less(t, time.Since(start), 2*time.Second)
+	})
+}
+
+// The combiner is slow, so that some freezes fall between the grant of a batch and its commit.
+func TestCombinedAppendByPathDoesNotFollowAFreeze(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		remover := cluster.OpenVolume("remover")
+		var volumes []*client.Volume
+		for index := range 3 {
+			_, volume := openDistantVolume(t, cluster, fmt.Sprint("laptop", index), newRoundTrip(100*time.Millisecond))
+			volumes = append(volumes, volume)
+		}
+		for delay := time.Duration(0); delay < 400*time.Millisecond; delay += 25 * time.Millisecond {
+			file := clienttest.CreateFile(t, remover, nil)
+			a := startAppendersOn(t, volumes[1:], file)
+			time.Sleep(time.Second)
+			result := make(chan error)
+			go func() {
+				_, err := volumes[0].Append(withRemovedPath(t.Context()), file, []byte("by path\n"))
+				result <- err
+			}()
+			time.Sleep(delay)
+			unfreeze, err := remover.Freeze(t.Context(), file)
+			require.NoError(t, err)
+			wasApplied := strings.Contains(string(clienttest.ReadFile(t, remover, file)), "by path")
+			unfreeze()
+			if wasApplied {
+				require.NoError(t, <-result)
+			} else {
+				require.ErrorIs(t, <-result, content.ErrNameChanged, "freeze after %v", delay)
+			}
+			a.stop()
+			require.Equal(t, wasApplied, strings.Contains(string(clienttest.ReadFile(t, remover, file)), "by path"))
+		}
+	})
+}
