@@ -3,7 +3,6 @@ package content
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/client/session"
@@ -66,7 +65,7 @@ func (t *transaction) newSubmission(ctx context.Context, combinerID uint64) *wir
 		Queued:      &wire.QueuedOperation{Operation: t.operation.ID},
 		Range:       getCoveringRange(t.mutations),
 		Relay:       f.engine.getRelayMode(),
-		RoundTripUs: uint32(min(client.Meta().GetShortestRoundTrip().Microseconds(), math.MaxUint32)),
+		RoundTripUs: client.GetRoundTripMicroseconds(),
 	}
 	request.ExpectsNoFreeze = t.expectedFreezes != nil && t.expectedFreezes.Count == 0
 	if t.canYield() {

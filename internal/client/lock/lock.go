@@ -15,8 +15,9 @@ import (
 
 // Manager locks the files of one volume.
 type Manager struct {
-	table  *Table
-	volume *session.Volume
+	table    *Table
+	volume   *session.Volume
+	refusals refusalCounts
 }
 
 // NewManager returns the Manager of volume, which must belong to the client of table.
@@ -31,6 +32,8 @@ type Conflict struct {
 	// record is set for the lock of another session, and changed for one of this client.
 	record  *wire.LockRecord
 	changed <-chan struct{}
+	// shouldReserve makes Wait reserve the file for the next SetLock.
+	shouldReserve bool
 }
 
 // SetLock acquires, converts or releases the bytes of each change for its owner, in order and in one step.
@@ -53,7 +56,7 @@ func (m *Manager) SetLock(ctx context.Context, id format.FileID, changes ...Lock
 	}
 	queue, key, call := &m.table.queue, lockKey{m.volume.ID, id}, &lockCall{ctx: ctx, changes: changes}
 	queue.addCall(key, call)
-	return m.runUntilDefinite(ctx, id, func(lifetime context.Context, locked *lockedFile) (*Conflict, error) {
+	conflict, err := m.runUntilDefinite(ctx, id, func(lifetime context.Context, locked *lockedFile) (*Conflict, error) {
 		if locked.applyBatch(lifetime, call, queue.removeCall(key, call)); call.isApplied {
 			return nil, nil
 		}
@@ -65,6 +68,10 @@ func (m *Manager) SetLock(ctx context.Context, id format.FileID, changes ...Lock
 		}
 		return nil, errcode.New(errcode.Unavailable, "lock file %v: %v", id, ctx.Err())
 	})
+	if err == nil && getStrongestMode(changes) != Unlocked {
+		m.refusals.recordResult(id, conflict)
+	}
+	return conflict, err
 }
 
 // TestLock returns a lock that prevents query, or nil.
@@ -90,7 +97,7 @@ func (m *Manager) TestLock(ctx context.Context, id format.FileID, query Lock) (*
 	})
 }
 
-// Wait blocks until the conflicting lock may have been released, or ctx ends. It changes nothing.
+// Wait blocks until the conflicting lock may have been released, or ctx ends. It changes no lock.
 func (c *Conflict) Wait(ctx context.Context) error {
 	client := c.file.Volume.Client
 	waitContext, cancel := context.WithCancel(ctx)
@@ -104,6 +111,7 @@ func (c *Conflict) Wait(ctx context.Context) error {
 		return ctx.Err()
 	}
 	request := &wire.ReadLocksRequest{Volume: uint64(c.file.Volume.ID), File: c.file.ID[:], WaitSession: c.record.Session, WaitSequence: c.record.Sequence}
+	c.addReservation(waitContext, request)
 	// The next SetLock reports a failure that persists.
 	_, _ = session.Call(waitContext, client, c.file.Shard, wire.ReadLocks, request)
 	return ctx.Err()

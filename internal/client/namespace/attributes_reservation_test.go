@@ -24,11 +24,17 @@ func addRootAttribute(t *testing.T, volume *client.Volume, name string) error {
 	})
 }
 
-func TestDistantClientChangesBusyInode(t *testing.T) {
+func TestDistantClientChangesBusyInode(t *testing.T) { changeBusyInode(t, 50*time.Millisecond) }
+
+func TestClientOnSatelliteLinkChangesBusyInode(t *testing.T) {
+	changeBusyInode(t, 350*time.Millisecond)
+}
+
+func changeBusyInode(t *testing.T, delay time.Duration) {
 	simcluster.Run(t, simcluster.Options{MetaCount: 3, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
-		ctx, distant := t.Context(), cluster.OpenVolume("distant")
 		cluster.Net.SetFaults(simnet.Faults{MinDelay: 2 * time.Millisecond, MaxDelay: 3 * time.Millisecond})
-		cluster.Net.SetHostFaults("distant", simnet.Faults{MinDelay: 50 * time.Millisecond, MaxDelay: 50 * time.Millisecond})
+		cluster.Net.SetHostFaults("distant", simnet.Faults{MinDelay: delay, MaxDelay: delay})
+		ctx, distant := t.Context(), cluster.OpenVolume("distant")
 		var isDone atomic.Bool
 		var loops errgroup.Group
 		for index := range 4 {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -196,6 +197,11 @@ func CallWithBlocks[Request, Response any](ctx context.Context, c *Client, direc
 // CallCluster is Call for the cluster group.
 func CallCluster[Request, Response any](ctx context.Context, c *Client, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
 	return Call(ctx, c, format.ClusterGroup, method, request)
+}
+
+// GetRoundTripMicroseconds returns the shortest round trip to a metadata server, for a request's round_trip_us.
+func (c *Client) GetRoundTripMicroseconds() uint32 {
+	return uint32(min(c.meta.GetShortestRoundTrip().Microseconds(), math.MaxUint32))
 }
 
 // HasMetaFeatureLevel reports whether every metadata server supports level. It can turn true late.

@@ -352,8 +352,14 @@ type ReadLocksRequest struct {
 	File   []byte                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	// Delays the reply, by a few seconds at most, while the record of this session has wait_sequence.
 	// The reply is then empty.
-	WaitSession   uint64 `protobuf:"varint,3,opt,name=wait_session,json=waitSession,proto3" json:"wait_session,omitempty"`
-	WaitSequence  uint64 `protobuf:"fixed64,4,opt,name=wait_sequence,json=waitSequence,proto3" json:"wait_sequence,omitempty"`
+	WaitSession  uint64 `protobuf:"varint,3,opt,name=wait_session,json=waitSession,proto3" json:"wait_session,omitempty"`
+	WaitSequence uint64 `protobuf:"fixed64,4,opt,name=wait_sequence,json=waitSequence,proto3" json:"wait_sequence,omitempty"`
+	// The session that waits, which ends its reservation of the file. This field and the next two need feature level 2.
+	WaiterSession uint64 `protobuf:"varint,5,opt,name=waiter_session,json=waiterSession,proto3" json:"waiter_session,omitempty"`
+	// Once the record has changed, delays other sessions' acquisitions until that of waiter_session, for a time that
+	// depends on round_trip_us.
+	Reserve       bool   `protobuf:"varint,6,opt,name=reserve,proto3" json:"reserve,omitempty"`
+	RoundTripUs   uint32 `protobuf:"varint,7,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +418,27 @@ func (x *ReadLocksRequest) GetWaitSession() uint64 {
 func (x *ReadLocksRequest) GetWaitSequence() uint64 {
 	if x != nil {
 		return x.WaitSequence
+	}
+	return 0
+}
+
+func (x *ReadLocksRequest) GetWaiterSession() uint64 {
+	if x != nil {
+		return x.WaiterSession
+	}
+	return 0
+}
+
+func (x *ReadLocksRequest) GetReserve() bool {
+	if x != nil {
+		return x.Reserve
+	}
+	return false
+}
+
+func (x *ReadLocksRequest) GetRoundTripUs() uint32 {
+	if x != nil {
+		return x.RoundTripUs
 	}
 	return 0
 }
@@ -554,12 +581,15 @@ const file_lock_proto_rawDesc = "" +
 	"\x13UpdateLocksResponse\x12\x16\n" +
 	"\x06stored\x18\x01 \x01(\bR\x06stored\x12(\n" +
 	"\x05table\x18\x02 \x01(\v2\x12.blindfs.LockTableR\x05table\x12\x1c\n" +
-	"\ttentative\x18\x03 \x01(\bR\ttentative\"\x86\x01\n" +
+	"\ttentative\x18\x03 \x01(\bR\ttentative\"\xeb\x01\n" +
 	"\x10ReadLocksRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12!\n" +
 	"\fwait_session\x18\x03 \x01(\x04R\vwaitSession\x12#\n" +
-	"\rwait_sequence\x18\x04 \x01(\x06R\fwaitSequence\"/\n" +
+	"\rwait_sequence\x18\x04 \x01(\x06R\fwaitSequence\x12%\n" +
+	"\x0ewaiter_session\x18\x05 \x01(\x04R\rwaiterSession\x12\x18\n" +
+	"\areserve\x18\x06 \x01(\bR\areserve\x12\"\n" +
+	"\rround_trip_us\x18\a \x01(\rR\vroundTripUs\"/\n" +
 	"\vServiceTime\x12 \n" +
 	"\vnanoseconds\x18\x01 \x01(\x03R\vnanoseconds\"p\n" +
 	"\x10DropLocksCommand\x12\x18\n" +

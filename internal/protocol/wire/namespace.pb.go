@@ -1305,7 +1305,9 @@ type ReserveInodeRequest struct {
 	Session uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
 	File    []byte                 `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
 	// Ends the session's reservation instead.
-	Release       bool `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
+	Release bool `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
+	// Lengthens the reservation. It needs feature level 2.
+	RoundTripUs   uint32 `protobuf:"varint,5,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1366,6 +1368,13 @@ func (x *ReserveInodeRequest) GetRelease() bool {
 		return x.Release
 	}
 	return false
+}
+
+func (x *ReserveInodeRequest) GetRoundTripUs() uint32 {
+	if x != nil {
+		return x.RoundTripUs
+	}
+	return 0
 }
 
 // NamespaceOutcome is the result of a ChangeNamespaceRequest in the slot table. Failures are stored
@@ -2379,12 +2388,13 @@ const file_namespace_proto_rawDesc = "" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.blindfs.VersionedValueR\x05value\x12\x1a\n" +
 	"\bextended\x18\x03 \x01(\bR\bextendedB\b\n" +
-	"\x06change\"u\n" +
+	"\x06change\"\x99\x01\n" +
 	"\x13ReserveInodeRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x12\n" +
 	"\x04file\x18\x03 \x01(\fR\x04file\x12\x18\n" +
-	"\arelease\x18\x04 \x01(\bR\arelease\"~\n" +
+	"\arelease\x18\x04 \x01(\bR\arelease\x12\"\n" +
+	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\"~\n" +
 	"\x10NamespaceOutcome\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x01 \x01(\rR\terrorCode\x12#\n" +

@@ -36,14 +36,23 @@ func (s *Server) handleUpdateLocks(_ rpc.Peer, request *wire.UpdateLocksRequest,
 		reply(nil, err)
 		return
 	}
-	target := s.getFileShard(key.File)
-	target.group.ProposeAsync(command, func(result any, err error) {
+	target, sessionID := s.getFileShard(key.File), request.Operation.GetSession()
+	finish := func(result any, err error) {
 		response, err := convertResult[wire.UpdateLocksResponse](result, err)
 		if response.GetStored() {
+			target.lockReservations.Release(key, sessionID)
 			target.lockWatchers.Notify(key.Encode())
 		}
 		reply(response, err)
-	})
+	}
+	if ended := target.lockReservations.FindConflict(key, sessionID); ended != nil && !request.Release {
+		s.commitTasks.Go(func() {
+			<-ended
+			target.group.ProposeAsync(command, finish)
+		})
+		return
+	}
+	target.group.ProposeAsync(command, finish)
 }
 
 func (s *Server) handleReadLocks(ctx context.Context, _ rpc.Peer, request *wire.ReadLocksRequest) (table *wire.LockTable, err error) {
@@ -53,7 +62,7 @@ func (s *Server) handleReadLocks(ctx context.Context, _ rpc.Peer, request *wire.
 	}
 	target, file := s.getFileShard(key.File), key.Encode()
 	if request.WaitSession != 0 {
-		return &wire.LockTable{}, target.waitForLockChange(ctx, file, request)
+		return &wire.LockTable{}, target.waitForLockChange(ctx, key, request)
 	}
 	err = target.group.Read(ctx, func(reader kv.Reader) (err error) {
 		table, err = lock.GetTable(reader, file)
@@ -63,7 +72,9 @@ func (s *Server) handleReadLocks(ctx context.Context, _ rpc.Peer, request *wire.
 }
 
 // waitForLockChange returns once the record that request names has changed, or after maxLockWait.
-func (s *shard) waitForLockChange(ctx context.Context, file []byte, request *wire.ReadLocksRequest) error {
+func (s *shard) waitForLockChange(ctx context.Context, key content.FileKey, request *wire.ReadLocksRequest) error {
+	s.lockReservations.Release(key, request.WaiterSession)
+	file := key.Encode()
 	var isUnchanged bool
 	checkRecord := func(reader kv.Reader) error {
 		isUnchanged = lock.HasRecord(reader, file, request.WaitSession, request.WaitSequence)
@@ -85,6 +96,9 @@ func (s *shard) waitForLockChange(ctx context.Context, file []byte, request *wir
 			err = s.group.ReadLocal(checkRecord)
 		case <-ctx.Done():
 		}
+	}
+	if err == nil && !isUnchanged && request.Reserve {
+		s.lockReservations.TryReserve(key, request.WaiterSession, request.RoundTripUs)
 	}
 	return err
 }

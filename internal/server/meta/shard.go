@@ -11,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 	"github.com/blindfs/blindfs/internal/server/meta/lock"
 	"github.com/blindfs/blindfs/internal/server/meta/readlease"
+	"github.com/blindfs/blindfs/internal/server/meta/reservation"
 )
 
 // shard is this server's part in a shard. If it has no replica, its group answers every request with a redirect.
@@ -21,9 +22,10 @@ type shard struct {
 	queues *combine.Coordinator
 	leases *readlease.Keeper
 
-	usage        *usageCache
-	feedCache    *content.FeedCache
-	lockWatchers lock.Watchers
+	usage            *usageCache
+	feedCache        *content.FeedCache
+	lockWatchers     lock.Watchers
+	lockReservations reservation.Table[content.FileKey]
 }
 
 func (s *Server) getShardLayout(index uint32) content.Shard {

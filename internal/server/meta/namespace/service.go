@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/meta/readlease"
+	"github.com/blindfs/blindfs/internal/server/meta/reservation"
 	"github.com/blindfs/blindfs/internal/server/meta/routing"
 )
 
@@ -34,14 +35,14 @@ type service struct {
 	node     *consensus.Node
 	features *cluster.FeatureGate
 
-	reservations reservationTable
+	reservations reservation.Table[address]
 }
 
 // Register installs the namespace handlers, and the cleanup task of each shard's leader.
 func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	config.GracePeriod = cmp.Or(config.GracePeriod, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &service{Config: config, node: node, features: cluster.NewFeatureGate(node), reservations: reservationTable{byInode: map[address]*reservation{}}}
+	s := &service{Config: config, node: node, features: cluster.NewFeatureGate(node)}
 	wire.GetInode.Handle(server, s.getInode)
 	wire.ResolveNames.Handle(server, s.resolveNames)
 	wire.ListNameEpochs.Handle(server, s.listNameEpochs)
@@ -90,7 +91,7 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 	}
 	set := request.GetSetAttributes()
 	if set != nil {
-		s.reservations.awaitRelease(ctx, address{format.VolumeID(request.Volume), format.FileID(set.File)}, request.Operation.GetSession())
+		s.reservations.AwaitRelease(ctx, address{format.VolumeID(request.Volume), format.FileID(set.File)}, request.Operation.GetSession())
 	}
 	command := &wire.NamespaceCommand{Command: &wire.NamespaceCommand_Change{Change: request}}
 	shard := s.getVolumeShard(request.Volume)
@@ -103,7 +104,7 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 		return nil, err
 	}
 	if set != nil {
-		s.reservations.release(address{format.VolumeID(request.Volume), format.FileID(set.File)}, request.Operation.GetSession())
+		s.reservations.Release(address{format.VolumeID(request.Volume), format.FileID(set.File)}, request.Operation.GetSession())
 	}
 	view := cmp.Or(applied.view, &wire.InodeView{})
 	view.ChangedInodes = applied.changedInodes

@@ -1,0 +1,48 @@
+package lock
+
+// All waiters race for a released lock, and a distant one would lose every time. So one that has been refused
+// repeatedly asks the leader to delay other acquisitions on the file from the end of its wait until its own arrives.
+
+import (
+	"context"
+	"sync"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+const (
+	// refusalsPerReservation bounds the delay for a holder that keeps changing its locks.
+	refusalsPerReservation = 4
+	maxRefusedFileCount    = 1024
+)
+
+// refusalCounts counts, for each file, the acquisitions that other sessions have prevented since the last that succeeded.
+type refusalCounts struct {
+	mutex  sync.Mutex
+	byFile map[format.FileID]int
+}
+
+// recordResult follows an acquisition, and marks its conflict if the wait for that is to reserve the file.
+func (r *refusalCounts) recordResult(file format.FileID, conflict *Conflict) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if conflict == nil {
+		delete(r.byFile, file)
+	} else if conflict.record != nil {
+		if r.byFile == nil || len(r.byFile) == maxRefusedFileCount {
+			r.byFile = map[format.FileID]int{}
+		}
+		r.byFile[file]++
+		conflict.shouldReserve = r.byFile[file]%refusalsPerReservation == 0
+	}
+}
+
+// addReservation ignores errors, because no result depends on a reservation.
+func (c *Conflict) addReservation(ctx context.Context, request *wire.ReadLocksRequest) {
+	client := c.file.Volume.Client
+	if isSupported, _ := client.HasMetaFeatureLevel(ctx, format.FeatureLevel2); isSupported {
+		request.WaiterSession, _ = client.GetSessionID(ctx)
+		request.Reserve, request.RoundTripUs = c.shouldReserve, client.GetRoundTripMicroseconds()
+	}
+}
