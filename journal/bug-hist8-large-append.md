@@ -14,12 +14,12 @@
 | Split the append | It would no longer be atomic. |
 | **Yield** | Chosen. |
 
-**Fix.** Once an operation that is not a large append has waited 20 s for one lease, the reply to a renewal asks the holder to yield. It cancels its upload and tries once more, in case the others have
+**Fix.** Once an operation that is not a large append has waited 26 s for one lease, the reply to a renewal asks the holder to yield. It cancels its upload and tries once more, in case the others have
 finished. The second time it fails with `TooLarge`, without effect. After a lease of over 1 s, the small operations go before the large ones, so they do not wait for several uploads in a row. It needs feature level 2.
 
 The first version took an operation for small if its client offered to combine. The script still failed: the `append` command did not offer that, because it [checks its path](bug-cli5-write-lost-beside-conditional-change.md).
 
-**Cost.** An append that needs over 20 s to upload now fails if others keep appending. It used to succeed at their expense.
+**Cost.** An append that needs over 26 s to upload now fails if others keep appending. It used to succeed at their expense.
 
 **Left.** A mount does not yield, because it has already accepted the data; its commits have up to 32 MiB. Nor does an earlier client. Large appends do not yield to each other, because neither
 would finish. Several small operations that find no combiner can wait for two uploads.

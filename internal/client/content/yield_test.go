@@ -50,7 +50,7 @@ func TestLargeAppendDelaysSmallOnesLessThan30Seconds(t *testing.T) {
 					a.addRecord(offset, []byte("line\n"), time.Since(start))
 				}
 				laptops.Wait()
-				require.Less(t, a.longestWait, 22*time.Second)
+				require.Less(t, a.longestWait, 28*time.Second)
 				a.requireExactly(t, clienttest.ReadFile(t, near, file))
 			})
 		})

@@ -202,16 +202,16 @@ func interruptTruncate(t *testing.T, role string, isRelayed bool, fault interrup
 			readFile(victim)
 			readFile(victim) // The second read finds no other writer.
 		case "combiner":
-			// The others queue behind a slow lease holder. The victim is the nearest client, so its append makes it
-			// the combiner, and its truncate is part of its first batch.
+			// Two concurrent appends make the victim the combiner. The others then queue behind a slow lease holder, whose
+			// record is too large to be combined, and the victim's truncate is part of their batch.
 			readFile(blocker)
 			readFile(victim)
-			startWrite(func() error { return getError(blocker.Append(ctx, []byte("slow record"))) })
+			for range 2 {
+				startWrite(func() error { return getError(victim.Append(ctx, []byte("first records of the term"))) })
+			}
+			writing.Wait()
+			startWrite(func() error { return getError(blocker.Append(ctx, make([]byte, 64<<10))) })
 			time.Sleep(51 * time.Millisecond)
-			truncating.Go(func() {
-				err := getError(victim.Append(ctx, []byte("first record of the term")))
-				assert.True(t, err == nil || limit.disarm() && isTolerated(err), "append: %v", err)
-			})
 			startOtherWriters()
 			time.Sleep(20 * time.Millisecond)
 		}

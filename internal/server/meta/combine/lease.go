@@ -9,8 +9,8 @@ import (
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
-// maxBlockingDuration leaves the waiting operations a third of their 30 s.
-const maxBlockingDuration = 20 * time.Second
+// maxBlockingDuration is as long as still lets the waiting operations finish within 30 s.
+const maxBlockingDuration = 26 * time.Second
 
 // lease is the right of one client to make one commit without competition.
 type lease struct {
