@@ -35,4 +35,5 @@ a client that then crashes or exits costs as much as before.
 holder still costs about 1 s. `TestAppendOutlastsSixLostLeases` shows the first as a known bug.
 
 **Tests.** `TestLogOutlastsFailingCombiners` and `TestClosingCombinersWasteNoCopies`. Of the former's cases, the failover and the busy combiner also passed before.
-`TestExpiryExtendsOnlyTheLeasesOfALongQueue` now also requires that a crash extends nothing.
+`TestExpiryExtendsOnlyTheLeasesOfALongQueue` now also requires that a crash extends nothing. Two tests no longer reached their case, and got a new setup with the same limits:
+`TestTruncateInterruptedAtEveryStep` makes its victim the combiner first, and `TestStalledCombinerDelaysOthersBriefly` aims its delayed frames at a grant.

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -40,19 +42,30 @@ func TestStalledCombinerDelaysOthersBriefly(t *testing.T) {
 	}
 	for name, test := range map[string]struct {
 		recordSize int
-		inject     func(*simnet.Net)
+		// followsWait makes the fault hit the grant that the combiner waits for. A delayed put or commit is only repeated.
+		followsWait bool
+		inject      func(*simnet.Net)
 	}{
-		"a frame is delayed": {10, delayFrames},
-		"replies are blocked": {10, func(net *simnet.Net) {
+		"a frame is delayed": {10, true, delayFrames},
+		"replies are blocked": {10, false, func(net *simnet.Net) {
 			net.PartitionOneWay([]string{"meta1", "meta2", "meta3"}, []string{"combiner"})
 		}},
-		"storage is unreachable": {60 << 10, func(net *simnet.Net) {
+		"storage is unreachable": {60 << 10, false, func(net *simnet.Net) {
 			net.Partition([]string{"combiner"}, []string{"storage1", "storage2", "storage3", "storage4"})
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+			var nextWait atomic.Pointer[chan struct{}]
+			observe := func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+				if _, isWait := request.(*wire.AwaitBatchRequest); isWait {
+					if arrived := nextWait.Swap(nil); arrived != nil {
+						close(*arrived)
+						time.Sleep(time.Microsecond) // The fault precedes the reply.
+					}
+				}
+			}
+			simcluster.Run(t, simcluster.Options{Observe: observe}, func(t *testing.T, cluster *simcluster.Cluster) {
 				cluster.Net.SetFaults(simnet.Faults{MinDelay: time.Millisecond})
 				ctx, combiner := t.Context(), cluster.OpenVolume("combiner")
 				log := createFile(t, combiner, "log", nil)
@@ -75,6 +88,10 @@ func TestStalledCombinerDelaysOthersBriefly(t *testing.T) {
 					combining.Go(func() { assert.NoError(t, getError(combiner.Append(ctx, log, []byte{0}))) })
 				}
 				time.Sleep(100 * time.Millisecond)
+				if arrived := make(chan struct{}); test.followsWait {
+					nextWait.Store(&arrived)
+					<-arrived
+				}
 				test.inject(cluster.Net)
 				writers.Wait()
 				cluster.Net.Heal()
