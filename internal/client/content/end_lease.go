@@ -34,7 +34,7 @@ func (s *Store) AcquireEndLease(ctx context.Context, id format.FileID) (_ *EndLe
 		}
 		l.grant = reply.Grant
 	}
-	l.held = t.file.newLease(0)
+	l.held = t.file.newLease(0, func(error) {})
 	l.held.setID(l.grant.Lease)
 	return l, nil
 }
