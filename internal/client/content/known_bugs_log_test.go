@@ -21,13 +21,8 @@ func TestAppendOutlastsSixLostLeases(t *testing.T) {
 	var isUploading chan struct{}
 	var isObserving atomic.Bool
 	observe := func(_ *simcluster.Node, caller rpc.Peer, request rpc.Message) {
-		if submit, ok := request.(*wire.SubmitRequest); ok && submit.MayYield {
-			}
 		if _, isPut := request.(*wire.PutRequest); isPut && caller.Role == rpc.RoleClient && isObserving.CompareAndSwap(true, false) {
-			select {
-			case isUploading <- struct{}{}:
-			default:
-			}
+			isUploading <- struct{}{}
 		}
 	}
 	simcluster.Run(t, simcluster.Options{Observe: observe}, func(t *testing.T, cluster *simcluster.Cluster) {
@@ -40,18 +35,20 @@ func TestAppendOutlastsSixLostLeases(t *testing.T) {
 			_, err := paused.Append(t.Context(), file, make([]byte, 512<<10))
 			result <- err
 		}()
-		for {
+		for range 6 {
 			select {
 			case <-isUploading:
-				cluster.Net.Pause("paused")
-				_, err := other.Append(t.Context(), file, []byte("record"))
-				require.NoError(t, err)
-				cluster.Net.Resume("paused")
-			case err := <-result:
-				knownbug.ExpectIntermittentFailure(t, "known16", func(t require.TestingT) { require.NoError(t, err) })
-				return
+			case <-time.After(5 * time.Second): // An attempt has escaped its pause.
 			}
+			cluster.Net.Pause("paused")
+			_, err := other.Append(t.Context(), file, []byte("record"))
+			require.NoError(t, err)
+			cluster.Net.Resume("paused")
+			time.Sleep(25 * time.Millisecond) // The rest of the upload arrives, and the next has not begun.
+			isObserving.Store(true)
 		}
+		err := <-result
+		knownbug.ExpectIntermittentFailure(t, "known16", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
 
