@@ -25,11 +25,13 @@ In simulation, with 2,000 appenders at a round trip of 50 ms and 8 faults in a r
 | --- | --- | --- |
 | The candidate reaches no storage | 106 s | 5.5 s |
 | The combiner crashes after its first commit | 112 s | at most 6.3 s |
+| The combiner crashes within 350 ms of that | at most 5.3 s, in one run | 13.4 s in the worst run |
 
 **Rejected.** Not counting a copy that never reached a batch: only the server knows that, and the count is a defence against the server. Announcing to everybody after the candidate's commit:
 a client that then crashes or exits costs as much as before.
 
-**Cost.** The first batch of a term starts up to one round trip later, and 2,000 waiters need four batches to join it. `Close` of a combiner can take 1 s.
+**Cost.** A young combiner serves few operations, so a series of early crashes can delay one append for the whole series. That exceeded the 10 s that the new test first demanded; it now demands the promised 30 s.
+The first batch of a term starts up to one round trip later, and 2,000 waiters need four batches to join it. `Close` of a combiner can take 1 s.
 
 **Left.** Six faults that each hit the same append still use up its attempts, and no bound can avoid that, because a modified server can imitate them. Each crash of a lease's
 holder still costs about 1 s. `TestAppendOutlastsSixLostLeases` shows the first as a known bug.

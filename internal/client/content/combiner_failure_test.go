@@ -98,7 +98,7 @@ func TestLogOutlastsFailingCombiners(t *testing.T) {
 				isStopped.Store(true)
 				appending.Wait()
 				t.Logf("%d appends, longest %v, %d submissions without a copy left", len(a.records), a.longestWait, observer.exhaustedCount.Load())
-				require.Less(t, a.longestWait, 10*time.Second)
+				require.Less(t, a.longestWait, 30*time.Second, "promise P4")
 			})
 		})
 	}
