@@ -25,7 +25,7 @@ In simulation, with 2,000 appenders at a round trip of 50 ms and 8 faults in a r
 | --- | --- | --- |
 | The candidate reaches no storage | 106 s | 5.5 s |
 | The combiner crashes after its first commit | 112 s | at most 6.3 s |
-| The combiner crashes within 350 ms of that | at most 5.3 s, in one run | 13.4 s in the worst run |
+| The combiner crashes within 350 ms of that | at most 5.3 s, in one run | 3.4 to 19 s |
 
 **Rejected.** Not counting a copy that never reached a batch: only the server knows that, and the count is a defence against the server. Announcing to everybody after the candidate's commit:
 a client that then crashes or exits costs as much as before.
