@@ -9,6 +9,7 @@
 **Fix.** Before the `EINTR`, the mount takes the file's write lease, so other clients' changes to the size wait. It commits the retry under that lease, still on the condition that its offset is the
 size. Any other write, a truncate or the close releases the lease, and otherwise it expires after about 1.5 s. The timeout decides only whether there is another `EINTR`, never where data lands.
 With `--write-back` the retry is committed at once, because a buffered one would fail at `close` after the next append of another client.
+The same load then gave 1,359 appends in 2,702 attempts.
 
 A freeze was rejected by reasoning: it stops the holder's own commit too, and that of a killed mount lasts 15 s.
 
