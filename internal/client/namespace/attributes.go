@@ -38,6 +38,8 @@ type Info struct {
 	// ChangeIndex increases with every change to the inode, apart from a file's contents. For a directory,
 	// that includes its entries and the attributes that are set on its subdirectories.
 	ChangeIndex uint64
+	// AttributeVersion increases with every change to the mode, owner or times, even within one ChangeIndex.
+	AttributeVersion uint64
 	// AccessTime is the creation time unless it was set. Reads do not change it.
 	AccessTime time.Time
 	ModifyTime time.Time
@@ -165,6 +167,13 @@ func (t *Tree) openChangedInfo(ctx context.Context, id format.FileID, view *wire
 	var contents content.Info
 	if err == nil && (view.Inode.Type != wire.Inode_FILE || view.State != nil) {
 		contents, err = t.openContents(ctx, opened)
+	} else if err == nil { // An outcome that the shard has recorded has no state either.
+		contents, err = t.contents.StatContent(ctx, id)
+		if errors.Is(err, errcode.FileDeleted) || errors.Is(err, errcode.NotFound) || errcode.IsDamage(err) {
+			err = nil
+		} else if err != nil {
+			err = errcode.NewOutcomeUnknown(err) // Any other code would say that the mutation has not applied.
+		}
 	}
 	if err != nil {
 		return Info{}, err
@@ -186,6 +195,7 @@ func (o openedInode) buildInfo(contents content.Info) Info {
 		BlockCount:          contents.BlockCount,
 		StoredBlockCount:    contents.StoredBlockCount,
 		ChangeIndex:         inode.ChangeIndex,
+		AttributeVersion:    inode.Attributes.GetVersion(),
 		AccessTime:          time.Unix(0, inode.CreateTimeNs),
 		ModifyTime:          contents.CommitTime,
 		ChangeTime:          time.Unix(0, inode.ChangeTimeNs),

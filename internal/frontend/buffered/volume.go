@@ -171,6 +171,17 @@ func (v *Volume) overlayInfo(ctx context.Context, fetch func() (namespace.Info, 
 	return info, nil
 }
 
+// HasPendingBatch reports whether a file has buffered changes whose commit has not started.
+func (v *Volume) HasPendingBatch(id format.FileID) bool {
+	buffer := v.findBuffer(id)
+	if buffer == nil {
+		return false
+	}
+	buffer.mutex.Lock()
+	defer buffer.mutex.Unlock()
+	return len(buffer.pending.batch) > 0
+}
+
 func (v *Volume) findBuffer(id format.FileID) *writeBuffer {
 	if !v.isWriteBack {
 		return nil

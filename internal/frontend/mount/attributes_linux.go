@@ -92,7 +92,9 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		return retryOutdatedSize(math.MaxInt, func() error {
 			origin := newOrigin(in.Pid)
 			info, err := f.volume.Stat(ctx, n.id)
-			if err != nil {
+			if n.describeReclaimed(err, &out.Attr) {
+				return nil
+			} else if err != nil {
 				return err
 			}
 			n.recordAttributes(info, &out.Attr)
@@ -202,8 +204,8 @@ func decodeChange(in *fuse.SetAttrIn) (change namespace.AttributeChange) {
 // clearSetID removes the setuid and setgid bits, as a write, truncate or chown must. Doing so here
 // saves the kernel a GETATTR and a GETXATTR before each of them.
 func (f *fileSystem) clearSetID(ctx context.Context, n *node) error {
-	if mode := n.lastSeen.Load().mode; mode == namespace.RemoveSetID(mode) {
-		return nil
+	if mode, err := f.fetchMode(ctx, n); err != nil || mode == namespace.RemoveSetID(mode) {
+		return err
 	}
 	info, err := f.volume.ClearSetID(ctx, n.id)
 	if err == nil {

@@ -24,18 +24,19 @@ const modifyDirectoryAccess = unix.W_OK | unix.X_OK
 // permissionRecord has the newest mode and owner in any reply for a node.
 type permissionRecord struct {
 	permissions
-	changeIndex uint64
+	// attributeVersion orders the changes of one Raft entry, which share a changeIndex.
+	changeIndex, attributeVersion uint64
 	// changeCount counts the changes of the permissions that the mount has seen.
 	changeCount uint64
 }
 
-func (n *node) recordPermissions(reported permissions, changeIndex uint64) {
+func (n *node) recordPermissions(reported permissions, changeIndex, attributeVersion uint64) {
 	for {
 		old := n.newestPermissions.Load()
-		if old != nil && old.changeIndex >= changeIndex {
+		if old != nil && (old.changeIndex > changeIndex || old.changeIndex == changeIndex && old.attributeVersion >= attributeVersion) {
 			return
 		}
-		next := &permissionRecord{permissions: reported, changeIndex: changeIndex}
+		next := &permissionRecord{permissions: reported, changeIndex: changeIndex, attributeVersion: attributeVersion}
 		if old != nil {
 			if next.changeCount = old.changeCount; old.permissions != reported {
 				next.changeCount++

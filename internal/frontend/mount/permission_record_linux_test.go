@@ -28,6 +28,16 @@ func TestOlderReplyRestoresNoPermission(t *testing.T) {
 	require.NoError(t, f.recheckPermission(n, fuse.Caller{}, getOpenAccess(syscall.O_RDWR)))
 }
 
+// The reply to a link can precede a chmod in the same Raft entry.
+func TestLaterChangeOfOneEntrySetsPermissions(t *testing.T) {
+	n := new(node)
+	linkReply := namespace.Info{Mode: 0o600, ChangeIndex: 7, AttributeVersion: 1}
+	for _, reply := range []namespace.Info{linkReply, {Mode: 0o644, ChangeIndex: 7, AttributeVersion: 2}, linkReply} {
+		n.recordAttributes(reply, new(fuse.Attr))
+	}
+	require.EqualValues(t, 0o644, n.newestPermissions.Load().mode&0o777)
+}
+
 func TestFormerOwnerChangesNoAttribute(t *testing.T) {
 	f, n := &fileSystem{options: Options{AllowOther: true}}, new(node)
 	n.recordAttributes(namespace.Info{Mode: 0o644, UID: 1001, ChangeIndex: 1}, new(fuse.Attr))

@@ -66,7 +66,7 @@ type nodeAttributes struct {
 func (n *node) recordAttributes(info namespace.Info, out *fuse.Attr) {
 	*out = encodeAttributes(n.owner.applyTo(info))
 	n.lastSeen.Store(&nodeAttributes{mode: info.Mode, gid: info.GID, parent: info.Parent, encoded: *out})
-	n.recordPermissions(getPermissions(out), info.ChangeIndex)
+	n.recordPermissions(getPermissions(out), info.ChangeIndex, info.AttributeVersion)
 	n.changes.raiseIndex(info.ChangeIndex)
 }
 
