@@ -602,7 +602,9 @@ type LiveSessions struct {
 	Version   uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	HighestId uint64 `protobuf:"varint,2,opt,name=highest_id,json=highestId,proto3" json:"highest_id,omitempty"`
 	// Ascending.
-	Ids           []uint64 `protobuf:"varint,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Ids []uint64 `protobuf:"varint,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// Positive from feature level 2 on. A shard then retains the outcomes of the sessions that this version ends.
+	ServiceTimeNs int64 `protobuf:"varint,4,opt,name=service_time_ns,json=serviceTimeNs,proto3" json:"service_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,6 +658,13 @@ func (x *LiveSessions) GetIds() []uint64 {
 		return x.Ids
 	}
 	return nil
+}
+
+func (x *LiveSessions) GetServiceTimeNs() int64 {
+	if x != nil {
+		return x.ServiceTimeNs
+	}
+	return 0
 }
 
 // Volume is a directory tree with its own keys.
@@ -1114,12 +1123,13 @@ const file_cluster_proto_rawDesc = "" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12'\n" +
 	"\x0fplacement_epoch\x18\x03 \x01(\x04R\x0eplacementEpoch\" \n" +
 	"\x0eSessionRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"Y\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\x81\x01\n" +
 	"\fLiveSessions\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"highest_id\x18\x02 \x01(\x04R\thighestId\x12\x10\n" +
-	"\x03ids\x18\x03 \x03(\x04R\x03ids\"\xf3\x02\n" +
+	"\x03ids\x18\x03 \x03(\x04R\x03ids\x12&\n" +
+	"\x0fservice_time_ns\x18\x04 \x01(\x03R\rserviceTimeNs\"\xf3\x02\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

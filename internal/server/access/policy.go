@@ -151,7 +151,8 @@ func listRules() []rule {
 		newScopeRule(wire.RedeemInvitation, ScopeAny),
 		// A device that was just revoked can still learn the outcome of its last operation.
 		newRule(wire.Abort, func(r *wire.AbortRequest) Requirement {
-			return Requirement{Scope: ScopeAny}.WithSession(r.Operation.GetSession())
+			// The outcome of an ended session goes only to a caller that knows the operation's nonce.
+			return Requirement{Scope: ScopeAny, AllowsEndedSession: true}.WithSession(r.Operation.GetSession())
 		}),
 
 		newRule(wire.Lookup, func(r *wire.LookupRequest) Requirement {

@@ -286,8 +286,8 @@ func TestCloneEndsSessionEverywhere(t *testing.T) {
 		_, err := call(c, contentShard, wire.Commit, request)
 		require.ErrorIs(c, err, errcode.SessionExpired)
 		c.waitUntil("the other shard has ended the session", func() bool {
-			_, err := call(c, volumeShard, wire.Abort, &wire.AbortRequest{Shard: volumeShard, Operation: c.newOperation(id)})
-			return errcode.GetCode(err) == errcode.SessionExpired
+			isExpired, err := readLocal(c.servers[0].node.Group(volumeShard), func(reader kv.Reader) bool { return session.IsExpired(reader, id) })
+			return err == nil && isExpired
 		})
 	})
 }

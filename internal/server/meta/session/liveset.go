@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -130,10 +131,11 @@ func SetLiveSessions(tx kv.Writer, sessions *wire.LiveSessions) error {
 		candidates = append(candidates, id)
 		return id < next.highestID
 	})
-	for _, id := range candidates {
-		if !next.isClosed(id) {
-			continue
-		}
+	ended := slices.DeleteFunc(candidates, func(id uint64) bool { return !next.isClosed(id) })
+	if sessions.ServiceTimeNs > 0 {
+		retainSessions(tx, ended, time.Duration(sessions.ServiceTimeNs))
+	}
+	for _, id := range ended {
 		if key := makeSessionKey(prefixActive, id); tx.Get(key) != nil {
 			tx.Delete(key)
 			tx.Set(makeSessionKey(prefixExpired, id), []byte{})

@@ -13,6 +13,9 @@
 //	0x03 session      the session has slots
 //	0x04 session      the session has expired and awaits Forget
 //	0x05 volume       the size of its pins, holds and lock records; without a volume, their sum
+//	0x06 session      the session has ended and its slots are retained; their size, once Forget has counted it
+//	0x07 number       a retained session and the end of its retention, in the order of their ends
+//	0x08              the range of those numbers, and the sum of the sizes
 package session
 
 import (
@@ -30,6 +33,9 @@ const (
 	prefixActive
 	prefixExpired
 	prefixUsage
+	prefixRetained
+	prefixRetentionOrder
+	prefixRetentionQueue
 )
 
 // State is what a shard knows about an operation. Every state but Pending is finished.
@@ -42,7 +48,7 @@ const (
 	Aborted                 // it has not applied and never will
 	Superseded              // its slot holds a higher sequence; the outcome is forgotten
 	Cloned                  // its slot holds the same sequence with another nonce
-	Expired                 // its session is over; the outcome is forgotten
+	Expired                 // its session is over; only Abort may still know the outcome
 )
 
 // Offsets within a slot's value, which starts with the sequence.
@@ -76,6 +82,10 @@ func GetOutcome(reader kv.Reader, operation *wire.OperationID) (State, []byte) {
 	if IsExpired(reader, operation.Session) {
 		return Expired, nil
 	}
+	return readSlot(reader, operation)
+}
+
+func readSlot(reader kv.Reader, operation *wire.OperationID) (State, []byte) {
 	value := reader.Get(makeSlotKey(operation.Session, operation.Slot))
 	if value == nil {
 		return Pending, nil
@@ -110,6 +120,11 @@ func Record(tx kv.Writer, operation *wire.OperationID, result []byte) {
 // Abort finishes an operation unless it has applied. It fails with SessionExpired if the outcome
 // is forgotten.
 func Abort(tx kv.Writer, operation *wire.OperationID) (*wire.AbortResponse, error) {
+	if Validate(operation) == nil && isRetained(tx, operation.Session) {
+		if state, result := readSlot(tx, operation); state != Superseded && state != Cloned {
+			return &wire.AbortResponse{Applied: state == Applied, SealedResult: result}, nil
+		}
+	}
 	state, result, err := admitOperation(tx, operation)
 	if err != nil {
 		return nil, err
@@ -158,19 +173,30 @@ func setSlot(tx kv.Writer, operation *wire.OperationID, state State, result []by
 	tx.Set(key, value)
 }
 
-// Forget deletes the slots of an expired session, at most format.MaxSlots, and removes it from
-// ListExpired.
+// Forget removes an expired session from ListExpired. It deletes the slots, at most format.MaxSlots, unless they are retained.
 func Forget(tx kv.Writer, id uint64) {
 	if !IsExpired(tx, id) {
 		return
 	}
-	var slots []uint32
-	tx.Scan(makeSlotKey(id, 0), makeSlotKey(id, format.MaxSlots), func(key, _ []byte) bool {
-		slots = append(slots, uint32(binary.BigEndian.Uint16(key[len(key)-2:])))
+	if isRetained(tx, id) {
+		countRetainedSlots(tx, id)
+	} else {
+		deleteSlots(tx, id)
+	}
+	tx.Delete(makeSessionKey(prefixExpired, id))
+}
+
+func scanSlots(reader kv.Reader, id uint64, visit func(slot uint32, value []byte)) {
+	reader.Scan(makeSlotKey(id, 0), makeSlotKey(id, format.MaxSlots), func(key, value []byte) bool {
+		visit(uint32(binary.BigEndian.Uint16(key[len(key)-2:])), value)
 		return true
 	})
+}
+
+func deleteSlots(tx kv.Writer, id uint64) {
+	var slots []uint32
+	scanSlots(tx, id, func(slot uint32, _ []byte) { slots = append(slots, slot) })
 	for _, slot := range slots {
 		tx.Delete(makeSlotKey(id, slot))
 	}
-	tx.Delete(makeSessionKey(prefixExpired, id))
 }
