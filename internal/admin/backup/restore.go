@@ -141,7 +141,7 @@ func (r *importer) restoreWindow(ctx context.Context, window *wire.BackupWindow)
 		return err
 	}
 	shard := r.getShard(window)
-	err := r.client.RunOperation(ctx, shard, func(ctx context.Context, operation *wire.OperationID) error {
+	_, err := r.client.RunOperation(ctx, shard, func(ctx context.Context, operation *wire.OperationID) error {
 		for {
 			extents, err := r.putWindow(ctx, window, operation)
 			if err != nil {

@@ -65,7 +65,7 @@ func (t *Tree) changeNamespace(ctx context.Context, build func(context.Context, 
 	if err := t.volume.CheckLive(); err != nil {
 		return nil, err
 	}
-	err = t.volume.Client.RunOperation(ctx, t.volume.Shard, func(ctx context.Context, operation *wire.OperationID) error {
+	recorded, err := t.volume.Client.RunOperation(ctx, t.volume.Shard, func(ctx context.Context, operation *wire.OperationID) error {
 		var refusal error
 		err := t.volume.Retry(ctx, func() error {
 			keys := t.volume.Keys()
@@ -85,5 +85,20 @@ func (t *Tree) changeNamespace(ctx context.Context, build func(context.Context, 
 		}
 		return err
 	})
+	if len(recorded) > 0 {
+		return decodeOutcome(recorded)
+	}
 	return reply, err
+}
+
+// decodeOutcome returns the reply to a change, from what the shard has recorded of it.
+func decodeOutcome(recorded []byte) (*wire.InodeView, error) {
+	var outcome wire.NamespaceOutcome
+	if err := outcome.UnmarshalVTUnsafe(recorded); err != nil {
+		return nil, errcode.NewOutcomeUnknown(err)
+	}
+	if outcome.ErrorCode != 0 {
+		return nil, &errcode.Error{Code: errcode.Code(outcome.ErrorCode), Message: outcome.ErrorMessage}
+	}
+	return outcome.View, nil
 }

@@ -28,8 +28,8 @@ type Operation struct {
 	hasSuccessor bool
 }
 
-// ErrReplaced means that an operation's session ended before the operation was sent.
-var ErrReplaced = errcode.New(errcode.SessionExpired, "the session was replaced before the operation was sent")
+// ErrReplaced means that an operation's session has ended, and that the operation has not applied and never will.
+var ErrReplaced = errcode.New(errcode.SessionExpired, "the session was replaced before the operation applied")
 
 // ErrAttemptLimit marks an Unavailable error that comes from the client's own limit on attempts, so the shard
 // is probably reachable.
@@ -95,20 +95,26 @@ func (o *Operation) Finish() {
 // Abandon ends an operation that failed with cause. An earlier request may still be in the network
 // or in a queue, so the failure is definite only once the shard has recorded an abort. Abandon
 // returns cause if it is, OutcomeUnknown if the shard cannot be asked, and the sealed result if the
-// operation turns out to have applied.
+// operation turns out to have applied. A definite failure because of the session is ErrReplaced.
 func (o *Operation) Abandon(ctx context.Context, cause error) (sealedResult []byte, err error) {
 	isShardReachable := !errors.Is(cause, errcode.Unavailable) || errors.Is(cause, ErrAttemptLimit)
-	if o.isSent && isShardReachable && !errors.Is(cause, errcode.SessionExpired) {
+	isExpired := errors.Is(cause, errcode.SessionExpired)
+	if isExpired {
+		o.client.DiscardSession(o.ID.Session)
+	}
+	if o.isSent && isShardReachable {
 		if reply, err := Call(ctx, o.client, o.shard, wire.Abort, o.newAbort()); err == nil {
 			o.Finish()
 			if reply.Applied {
 				return reply.SealedResult, nil
 			}
+			if isExpired {
+				return nil, ErrReplaced
+			}
 			return nil, cause
 		}
 	}
-	if errors.Is(cause, errcode.SessionExpired) {
-		o.client.DiscardSession(o.ID.Session)
+	if isExpired {
 		o.Finish()
 	} else {
 		o.AbortInBackground()
@@ -147,19 +153,27 @@ func (o *Operation) AbortInBackground() {
 }
 
 // RunOperation runs a mutation that consists of one request, and whose refusal the shard records as
-// its outcome.
-func (c *Client) RunOperation(ctx context.Context, shard uint32, send func(context.Context, *wire.OperationID) error) error {
+// its outcome. If the session ends before the request applies, it calls send again under a new one. If the session
+// ends before the reply arrives, it returns the recorded outcome.
+func (c *Client) RunOperation(ctx context.Context, shard uint32, send func(context.Context, *wire.OperationID) error) (recorded []byte, err error) {
+	for {
+		if recorded, err = c.attemptOperation(ctx, shard, send); !errors.Is(err, ErrReplaced) {
+			return recorded, err
+		}
+	}
+}
+
+func (c *Client) attemptOperation(ctx context.Context, shard uint32, send func(context.Context, *wire.OperationID) error) (recorded []byte, err error) {
 	ctx, cancel := c.WithTimeout(ctx)
 	defer cancel()
 	op, err := c.BeginOperation(ctx, shard)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	op.isSent = true
 	err = send(ctx, op.ID)
 	if errors.Is(err, errcode.Unavailable) || errors.Is(err, errcode.SessionExpired) {
-		_, err = op.Abandon(ctx, err)
-		return err
+		return op.Abandon(ctx, err)
 	}
 	if errors.Is(err, errcode.PermissionDenied) || errors.Is(err, errcode.StaleKeyEpoch) || errors.Is(err, rpc.ErrRefused) ||
 		errors.Is(err, errcode.NoSpace) || errors.Is(err, errcode.Closed) || errcode.GetCode(err) == errcode.Internal {
@@ -168,12 +182,12 @@ func (c *Client) RunOperation(ctx context.Context, shard uint32, send func(conte
 		result, abortErr := op.Abandon(ctx, err)
 		var outcome wire.NamespaceOutcome
 		if abortErr == nil && (outcome.UnmarshalVTUnsafe(result) != nil || outcome.ErrorCode == 0) {
-			return errcode.NewOutcomeUnknown(err)
+			return nil, errcode.NewOutcomeUnknown(err)
 		}
-		return cmp.Or(abortErr, err)
+		return nil, cmp.Or(abortErr, err)
 	}
 	op.Finish()
-	return err
+	return nil, err
 }
 
 // GetSealContext returns the associated data that binds a message to an operation.

@@ -111,10 +111,11 @@ func loadExtents(b *testing.B, connection *client.Client, file format.FileID) {
 				FirstBlock: index * stride, BlockCount: 1, WriteId: writeID[:], KeyEpoch: volume.KeyEpoch, PlacementEpoch: cluster.Placement.Epoch,
 			})
 		}
-		require.NoError(b, connection.RunOperation(b.Context(), shard, func(ctx context.Context, operation *wire.OperationID) error {
+		_, err := connection.RunOperation(b.Context(), shard, func(ctx context.Context, operation *wire.OperationID) error {
 			request.Operation = operation
 			_, err := metaclient.Call(ctx, connection.Meta(), shard, wire.Commit, request)
 			return err
-		}))
+		})
+		require.NoError(b, err)
 	}
 }
