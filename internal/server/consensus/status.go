@@ -36,12 +36,14 @@ func (g *Group) isCaughtUp() bool {
 
 // GetStatus returns this server's view of its groups. It involves no other server.
 func (n *Node) GetStatus() *wire.ConsensusStatus {
-	status := &wire.ConsensusStatus{Name: n.self.name, CaughtUp: true, LowOnSpace: n.space.isLow.Load(), FeatureLevel: format.CurrentFeatureLevel}
+	status := &wire.ConsensusStatus{Name: n.self.name, LowOnSpace: n.space.isLow.Load(), FeatureLevel: format.CurrentFeatureLevel}
 	status.FailureDomain = n.config.FailureDomain
 	status.Empty, status.ClusterGroupHolders = !n.membership.isInitialized.Load(), topology.ListHolders(n.GetTopology().Groups[0])
 	for _, member := range n.GetMembers() {
 		status.Members = append(status.Members, &wire.MetaMember{Name: member.Name, Address: member.Address})
 	}
+	// Until the membership file exists, a restart would make the disk count as empty again.
+	status.CaughtUp = !status.Empty
 	allVote := true
 	for index := range n.GetTopology().Groups {
 		group := n.Group(uint32(index)).getStatus()

@@ -294,6 +294,10 @@ func TestNoSingleServerDamagesTheOthers(t *testing.T) {
 					test.runMisfit(m, true)
 					test.runMisfit(m, false)
 				}
+				m := test.discardTopology()
+				for _, isClusterHealthy := range []bool{true, false, false} {
+					test.runMisfit(m, isClusterHealthy)
+				}
 			})
 		})
 	}

@@ -164,17 +164,21 @@ func (s *recoveryScenario) replaceStorage() {
 	time.Sleep(30 * time.Second)
 }
 
-func (s *recoveryScenario) forceRejoin(lost []*simcluster.Node) {
+// forceRejoin erases the servers in lost, except those in absent, which stay down.
+func (s *recoveryScenario) forceRejoin(lost []*simcluster.Node, absent ...*simcluster.Node) {
 	request := &wire.ForceRejoinRequest{}
 	for _, node := range lost {
-		node.Disk, request.LostMembers = vfs.NewCrashableMem(), append(request.LostMembers, node.Name)
+		if request.LostMembers = append(request.LostMembers, node.Name); !slices.Contains(absent, node) {
+			node.Disk = vfs.NewCrashableMem()
+		}
 	}
-	for _, node := range s.cluster.Meta {
+	running := slices.DeleteFunc(slices.Clone(s.cluster.Meta), func(node *simcluster.Node) bool { return slices.Contains(absent, node) })
+	for _, node := range running {
 		node.Start()
 	}
-	for _, index := range s.random.Perm(len(s.cluster.Meta)) {
+	for _, index := range s.random.Perm(len(running)) {
 		time.Sleep(time.Duration(s.random.IntN(1000)) * time.Millisecond)
-		_, err := wire.ForceRejoin.Call(s.Context(), s.admin.Pool(), s.cluster.Meta[index].GetAddress(), request)
+		_, err := wire.ForceRejoin.Call(s.Context(), s.admin.Pool(), running[index].GetAddress(), request)
 		require.NoError(s, err)
 	}
 	time.Sleep(30 * time.Second)
@@ -381,6 +385,12 @@ func newRecoveryScenario(t *testing.T, cluster *simcluster.Cluster, seed uint64)
 // TestForceRejoin searches for a history in which force-rejoin loses more than the commits that only the lost servers
 // had, in which fsck misses a lost file, or after which something does not work.
 func TestForceRejoin(t *testing.T) {
+	for seed := range *recoverySeedCount / 2 {
+		t.Run(fmt.Sprint("drain", seed), func(t *testing.T) {
+			t.Parallel()
+			runRecoveryAfterDrain(t, seed)
+		})
+	}
 	for seed := range *recoverySeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
