@@ -131,7 +131,7 @@ func TestRecoveryContinuesFromReplicaThatMissedMove(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			options := sevenServers
 			options.seed, options.retentionBytes = seed, int(seed%2)<<10
-			runCluster(t, options, func(t *testing.T, c *testCluster) {
+			runCluster(t, options, func(_ *testing.T, c *testCluster) {
 				expected := makeCommands(10, 500)
 				for _, command := range expected {
 					c.commitToShard(command)
