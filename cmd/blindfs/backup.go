@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -196,14 +197,18 @@ volume. Otherwise the volume is read-only until 'volume rekey --rotate'.`,
 				}
 				return errcode.New(errcode.InvalidArgument, "nothing was confirmed; repeat each 'member revoke' that is newer than the backup, then pass --yes")
 			})
-			if err != nil {
+			if errors.Is(err, backup.ErrEpochNotStarted) {
+				fmt.Fprintln(command.ErrOrStderr(), "warning:", escapeText(err.Error()))
+			} else if err != nil {
 				return err
 			}
-			volume, err := c.FetchVolume(command.Context(), arguments[0])
-			if volume.GetIsKeyRetired() {
+			// The confirmation has applied, so nothing fails the command from here on.
+			if volume, err := c.FetchVolume(command.Context(), arguments[0]); err != nil {
+				fmt.Fprintf(command.ErrOrStderr(), "warning: the members are confirmed; if the volume is read-only, run 'blindfs volume rekey --rotate': %s\n", escapeText(err.Error()))
+			} else if volume.IsKeyRetired {
 				fmt.Fprintf(command.ErrOrStderr(), "The members can read volume %q. It accepts changes after one of its administrators runs 'blindfs volume rekey --rotate'.\n", arguments[0])
 			}
-			return err
+			return nil
 		}),
 	}
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "admit the listed devices")

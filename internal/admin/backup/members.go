@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
@@ -10,6 +11,9 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
+
+// ErrEpochNotStarted marks an error of ConfirmMembers that followed the confirmation, which stays in effect.
+var ErrEpochNotStarted = errors.New("the members are confirmed, but the start of a key epoch failed")
 
 // ConfirmMembers admits the devices of a restored volume, unless review returns an error. Without keys
 // the approvals cannot be authenticated, but they are the ones by which the servers grant access. The volume then
@@ -41,7 +45,16 @@ func ConfirmMembers(ctx context.Context, c *client.Client, name string, review f
 	if _, err = call(ctx, c, format.ClusterGroup, wire.RestoreVolume, &wire.RestoreRequest{Id: &wire.RestoreID{Volume: volume.Id}, Confirm: true}); err != nil {
 		return err
 	}
-	if volume, err = c.FetchVolume(ctx, name); err != nil || !volume.IsKeyRetired || len(volume.Grant) == 0 {
+	if err := replaceRetiredKey(ctx, c, name); err != nil {
+		return fmt.Errorf("%w: %w", ErrEpochNotStarted, err)
+	}
+	return nil
+}
+
+// replaceRetiredKey starts a key epoch if the volume needs one and c administers it.
+func replaceRetiredKey(ctx context.Context, c *client.Client, name string) error {
+	volume, err := c.FetchVolume(ctx, name)
+	if err != nil || !volume.IsKeyRetired || len(volume.Grant) == 0 {
 		return err
 	}
 	if err = c.RotateKey(ctx, name); errors.Is(err, errcode.PermissionDenied) {
