@@ -22,7 +22,7 @@ func AllowReservedName(ctx context.Context) context.Context {
 // validateNewName is validateNames for an entry that a change would add to parent.
 func validateNewName(ctx context.Context, parent format.FileID, name string) error {
 	if parent == format.RootID && name == SnapshotsDirectoryName && ctx.Value(reservedNameKey{}) == nil {
-		return errcode.New(errcode.PermissionDenied, "the name %q in the root directory is reserved for snapshots", name)
+		return errcode.New(errcode.InvalidArgument, "the name %q in the root directory is reserved for snapshots", name)
 	}
 	return validateNames(name)
 }
