@@ -1365,8 +1365,10 @@ type MemberCommand struct {
 	StartEpoch          *StartEpochRequest          `protobuf:"bytes,6,opt,name=start_epoch,json=startEpoch,proto3" json:"start_epoch,omitempty"`
 	DeleteVolume        *DeleteVolumeRequest        `protobuf:"bytes,7,opt,name=delete_volume,json=deleteVolume,proto3" json:"delete_volume,omitempty"`
 	RevokeAdministrator *RevokeAdministratorRequest `protobuf:"bytes,8,opt,name=revoke_administrator,json=revokeAdministrator,proto3" json:"revoke_administrator,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From feature level 2 on: the sessions of the devices that this volume and key epoch removed have ended.
+	FinishRemoval *AccessChange `protobuf:"bytes,90,opt,name=finish_removal,json=finishRemoval,proto3" json:"finish_removal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberCommand) Reset() {
@@ -1451,6 +1453,13 @@ func (x *MemberCommand) GetDeleteVolume() *DeleteVolumeRequest {
 func (x *MemberCommand) GetRevokeAdministrator() *RevokeAdministratorRequest {
 	if x != nil {
 		return x.RevokeAdministrator
+	}
+	return nil
+}
+
+func (x *MemberCommand) GetFinishRemoval() *AccessChange {
+	if x != nil {
+		return x.FinishRemoval
 	}
 	return nil
 }
@@ -1836,7 +1845,7 @@ const file_members_proto_rawDesc = "" +
 	"\x18NearbySessionOwnersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x10\n" +
-	"\x0e_session_owner\"\xbe\x04\n" +
+	"\x0e_session_owner\"\xfc\x04\n" +
 	"\rMemberCommand\x12@\n" +
 	"\x11create_invitation\x18\x01 \x01(\v2\x13.blindfs.InvitationR\x10createInvitation\x12M\n" +
 	"\x11redeem_invitation\x18\x02 \x01(\v2 .blindfs.RedeemInvitationRequestR\x10redeemInvitation\x12G\n" +
@@ -1847,7 +1856,8 @@ const file_members_proto_rawDesc = "" +
 	"\vstart_epoch\x18\x06 \x01(\v2\x1a.blindfs.StartEpochRequestR\n" +
 	"startEpoch\x12A\n" +
 	"\rdelete_volume\x18\a \x01(\v2\x1c.blindfs.DeleteVolumeRequestR\fdeleteVolume\x12V\n" +
-	"\x14revoke_administrator\x18\b \x01(\v2#.blindfs.RevokeAdministratorRequestR\x13revokeAdministrator\"F\n" +
+	"\x14revoke_administrator\x18\b \x01(\v2#.blindfs.RevokeAdministratorRequestR\x13revokeAdministrator\x12<\n" +
+	"\x0efinish_removal\x18Z \x01(\v2\x15.blindfs.AccessChangeR\rfinishRemoval\"F\n" +
 	"\x13FollowAccessCommand\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.blindfs.AccessChangeR\achanges\"^\n" +
 	"\x12PurgeVolumeCommand\x12\x18\n" +
@@ -1925,12 +1935,13 @@ var file_members_proto_depIdxs = []int32{
 	10, // 15: blindfs.MemberCommand.start_epoch:type_name -> blindfs.StartEpochRequest
 	11, // 16: blindfs.MemberCommand.delete_volume:type_name -> blindfs.DeleteVolumeRequest
 	12, // 17: blindfs.MemberCommand.revoke_administrator:type_name -> blindfs.RevokeAdministratorRequest
-	18, // 18: blindfs.FollowAccessCommand.changes:type_name -> blindfs.AccessChange
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // 18: blindfs.MemberCommand.finish_removal:type_name -> blindfs.AccessChange
+	18, // 19: blindfs.FollowAccessCommand.changes:type_name -> blindfs.AccessChange
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_members_proto_init() }

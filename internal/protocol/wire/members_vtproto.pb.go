@@ -1317,6 +1317,18 @@ func (m *MemberCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FinishRemoval != nil {
+		size, err := m.FinishRemoval.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.RevokeAdministrator != nil {
 		size, err := m.RevokeAdministrator.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2122,6 +2134,10 @@ func (m *MemberCommand) SizeVT() (n int) {
 	if m.RevokeAdministrator != nil {
 		l = m.RevokeAdministrator.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FinishRemoval != nil {
+		l = m.FinishRemoval.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5497,6 +5513,42 @@ func (m *MemberCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.RevokeAdministrator = &RevokeAdministratorRequest{}
 			}
 			if err := m.RevokeAdministrator.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishRemoval", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FinishRemoval == nil {
+				m.FinishRemoval = &AccessChange{}
+			}
+			if err := m.FinishRemoval.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

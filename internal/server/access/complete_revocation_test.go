@@ -2,6 +2,7 @@ package access_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -163,6 +164,31 @@ func TestRevocationEndsOnlySessionsWithRecordsInTheVolume(t *testing.T) {
 			require.Equal(t, c != bystander, errors.Is(err, errcode.SessionExpired), "session %d: %v", id, err)
 		}
 		time.Sleep(3 * time.Second)
+		require.True(t, clienttest.TryLock(t, volume, file, exclusive))
+	})
+}
+
+func TestNextLeaderEndsSessionsOfInterruptedRevocation(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, administrator := t.Context(), cluster.Dial("first", nil)
+		volume := openVolume(t, administrator)
+		file, exclusive := createFile(t, volume, "file", []byte("data")), clienttest.NewByteLock(lock.Exclusive, 0)
+		locker, config := cluster.AddMember(administrator, volumeName, "leaver", wire.Role_WRITER)
+		addToNewVolume(t, administrator, "other", "leaver", config.Identity)
+		require.True(t, clienttest.TryLock(t, openVolume(t, locker), file, exclusive))
+
+		// After its commit, the revocation waits for the lease of the stopped server.
+		cluster.Storage[0].Stop()
+		interrupted, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		require.Error(t, administrator.Revoke(interrupted, volumeName, "leaver", ""))
+		require.False(t, clienttest.TryLock(t, volume, file, exclusive))
+		cluster.CrashAll()
+		for _, node := range cluster.GetNodes() {
+			node.Start()
+		}
+		time.Sleep(30 * time.Second)
+		require.ErrorIs(t, administrator.Revoke(ctx, volumeName, "leaver", ""), errcode.NotFound)
 		require.True(t, clienttest.TryLock(t, volume, file, exclusive))
 	})
 }

@@ -74,3 +74,40 @@ func TestApprovalEndsWithItsAuthorsRevocation(t *testing.T) {
 		require.True(t, approve(administrator))
 	})
 }
+
+func TestLapsedApprovalNeverCountsAgain(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, administrator, operator := t.Context(), cluster.Dial("first", nil), dialWithCertificate(cluster, "operator", nil)
+		ann, config := cluster.AddMember(administrator, volumeName, "ann", wire.Role_ADMIN)
+		bob, _ := cluster.AddMember(administrator, volumeName, "bob", wire.Role_ADMIN)
+		approveDemoted, approveRevoked := placeHold(t, administrator, "demoted"), placeHold(t, administrator, "revoked")
+		approveByOperator, approveKept := placeHold(t, administrator, "operator"), placeHold(t, administrator, "kept")
+		requireApprovers := func(expected ...string) {
+			infos, err := openVolume(t, administrator).ListSnapshots(ctx)
+			require.NoError(t, err)
+			var actual []string
+			for _, info := range infos {
+				actual = append(actual, info.Hold.ReleaseApprovedBy)
+			}
+			require.Equal(t, expected, actual)
+		}
+		require.False(t, approveKept(bob))
+		require.False(t, approveByOperator(operator))
+
+		require.False(t, approveDemoted(ann))
+		require.NoError(t, bob.SetRole(ctx, volumeName, "ann", "", wire.Role_READER))
+		require.NoError(t, bob.SetRole(ctx, volumeName, "ann", "", wire.Role_ADMIN))
+		require.False(t, approveDemoted(bob))
+
+		require.False(t, approveRevoked(ann))
+		require.NoError(t, bob.Revoke(ctx, volumeName, "ann", ""))
+		require.NoError(t, bob.AddDevices(ctx, volumeName, keyring.NewDevice("ann", wire.Role_ADMIN, config.Identity)))
+		requireApprovers("bob", "", "operator", "bob")
+		require.False(t, approveRevoked(bob))
+
+		_, err := session.CallCluster(ctx, administrator.Client, wire.RevokeAdministrator, &wire.RevokeAdministratorRequest{Name: "operator"})
+		require.NoError(t, err)
+		requireApprovers("bob", "bob", "", "bob")
+		require.True(t, approveKept(ann))
+	})
+}

@@ -136,6 +136,12 @@ func applyStartEpoch(tx *auditWriter, request *wire.StartEpochRequest) error {
 		}
 	}
 	appendAccessChange(tx, entry)
+	if tx.hasFeatureLevel2() && len(affectedKeys) > 0 {
+		deleteLapsedApprovals(tx, volume.Id)
+		if len(request.RemovedDevices) > 0 {
+			tx.Set(encodePendingRemovalKey(volume.Id, record.Epoch), wire.MustMarshal(entry))
+		}
+	}
 	return nil
 }
 
@@ -151,12 +157,7 @@ func (s *service) handleStartEpoch(ctx context.Context, peer rpc.Peer, request *
 		return nil, err
 	}
 	// This outlasts the request, whose client may not repeat it.
-	detached, cancel := context.WithTimeout(context.WithoutCancel(ctx), removalTimeout)
-	defer cancel()
-	if _, err := s.refreshGates(detached); err != nil {
-		return nil, err
-	}
-	if err := s.endRemovedSessions(detached, request.Volume, change.record.Epoch); err != nil {
+	if err := s.finishRemoval(context.WithoutCancel(ctx), request.Volume, change.record.Epoch); err != nil {
 		return nil, err
 	}
 	return &wire.Empty{}, s.awaitShardFences(ctx)

@@ -91,6 +91,24 @@ func isApprovalValid(reader kv.Reader, volume uint64, hold *wire.LegalHold) bool
 	return hold.ApproverPrincipal != "" && !slices.Contains(readRevokedAdministrators(reader), hold.ApproverPrincipal)
 }
 
+// clearLapsedApproval removes an invalid first approval from hold, which may be nil, and reports whether it had one.
+func clearLapsedApproval(reader kv.Reader, volume uint64, hold *wire.LegalHold) bool {
+	if hold.GetReleaseApprovedBy() == "" || isApprovalValid(reader, volume, hold) {
+		return false
+	}
+	hold.ReleaseApprovedBy, hold.ApproverPrincipal, hold.ApproverNames, hold.IsApproverMember = "", "", "", false
+	return true
+}
+
+// deleteLapsedApprovals follows a change of a volume's roles, so that no later promotion revives an approval.
+func deleteLapsedApprovals(tx kv.Writer, volume uint64) {
+	for _, info := range listSnapshots(tx, volume) {
+		if clearLapsedApproval(tx, volume, info.Hold) {
+			storeSnapshot(tx, volume, info)
+		}
+	}
+}
+
 // applyReleaseHold ignores a hold that does not exist, because the request may be a duplicate.
 func applyReleaseHold(tx *auditWriter, request *wire.ReleaseHoldRequest) (*wire.SnapshotInfo, error) {
 	info, err := loadSnapshot(tx, request.Snapshot)

@@ -184,6 +184,8 @@ func applyMemberCommand(tx *auditWriter, now time.Time, command *wire.MemberComm
 		return applyDeleteVolume(tx, command.DeleteVolume.Volume)
 	case command.RevokeAdministrator != nil:
 		appendAccessChange(tx, &wire.AccessChange{Principals: []string{command.RevokeAdministrator.Name}})
+	case command.FinishRemoval != nil:
+		tx.Delete(encodePendingRemovalKey(command.FinishRemoval.Volume, command.FinishRemoval.KeyEpoch))
 	default:
 		return errcode.New(errcode.UnsupportedVersion, "member command has no known field")
 	}

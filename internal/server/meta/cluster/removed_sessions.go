@@ -2,11 +2,15 @@ package cluster
 
 // A removed device cannot release its locks, pins and holds, and it can renew its sessions for as long as it belongs
 // to another volume. So the sessions with such records end. Its other sessions go on.
+//
+// From feature level 2 on, an epoch that removes devices stays pending until those sessions have ended, so a later
+// leader finishes what the request's handler did not. Both may run at once.
 
 import (
 	"context"
 	"encoding/binary"
 
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/access"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -15,9 +19,48 @@ import (
 const (
 	// recordQueryTimeout bounds the wait for the shards. After it, all sessions of a removed device end.
 	recordQueryTimeout = access.LeaseTimeout
-	// removalTimeout covers a refresh of the gates, that wait and a command.
+	// removalTimeout covers a refresh of the gates, that wait and the commands.
 	removalTimeout = 2*access.LeaseTimeout + recordQueryTimeout
 )
+
+// listRemovalJobs returns a job for each of the next pending removals.
+func (s *service) listRemovalJobs(reader kv.Reader) (jobs []snapshotJob) {
+	scanPrefix(reader, []byte{prefixPendingRemoval}, nil, func(_, value []byte) bool {
+		change := wire.DecodeStored[wire.AccessChange](value)
+		jobs = append(jobs, func(ctx context.Context) error { return s.finishRemoval(ctx, change.Volume, change.KeyEpoch) })
+		return len(jobs) < maxSnapshotJobs
+	})
+	return jobs
+}
+
+// finishRemoval puts epoch in force at the gates, and ends the sessions of the devices that it removed.
+func (s *service) finishRemoval(ctx context.Context, volume uint64, epoch uint32) error {
+	ctx, cancel := context.WithTimeout(ctx, removalTimeout)
+	defer cancel()
+	if _, err := s.refreshGates(ctx); err != nil {
+		return err
+	}
+	if err := s.endRemovedSessions(ctx, volume, epoch); err != nil {
+		return err
+	}
+	var pending *wire.AccessChange
+	err := s.group.ReadLocal(func(reader kv.Reader) error {
+		pending = findPendingRemoval(reader, volume, epoch)
+		return nil
+	})
+	if err != nil || pending == nil { // Only feature level 2 has the record and the command.
+		return err
+	}
+	return s.proposeMemberCommand(ctx, rpc.Peer{}, &wire.MemberCommand{FinishRemoval: &wire.AccessChange{Volume: volume, KeyEpoch: epoch}})
+}
+
+func encodePendingRemovalKey(volume uint64, epoch uint32) []byte {
+	return binary.BigEndian.AppendUint32(encodeIDKey(prefixPendingRemoval, volume), epoch)
+}
+
+func findPendingRemoval(reader kv.Reader, volume uint64, epoch uint32) *wire.AccessChange {
+	return wire.DecodeStored[wire.AccessChange](reader.Get(encodePendingRemovalKey(volume, epoch)))
+}
 
 // endRemovedSessions ends the sessions with records in volume of the devices that left it with epoch. The gates must
 // refuse those devices already.
@@ -64,6 +107,10 @@ func listRemovedSessions(reader kv.Reader, volume uint64, epoch uint32) (ids []u
 
 // findEpochChange returns the entry of the access log that started epoch, or nil.
 func findEpochChange(reader kv.Reader, volume uint64, epoch uint32) *wire.AccessChange {
+	// A recovery leaves a gap in the log, at which the search ends.
+	if pending := findPendingRemoval(reader, volume, epoch); pending != nil {
+		return pending
+	}
 	for version := accessVersion.get(reader); ; version-- {
 		change := wire.DecodeStored[wire.AccessChange](reader.Get(encodeIDKey(prefixAccessChange, version)))
 		if change == nil || change.Volume == volume && change.KeyEpoch == epoch {

@@ -157,6 +157,7 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	s.group.RunAsLeader(func(ctx context.Context) { s.runSnapshotJobs(ctx, (&purger{service: s}).listJobs) })
 	s.group.RunAsLeader(func(ctx context.Context) { s.runSnapshotJobs(ctx, (&scheduler{service: s}).listJobs) })
 	s.group.RunAsLeader(func(ctx context.Context) { s.runSnapshotJobs(ctx, s.listDueDrops) })
+	s.group.RunAsLeader(func(ctx context.Context) { s.runSnapshotJobs(ctx, s.listRemovalJobs) })
 	s.group.RunAsLeader(s.maintainTopology)
 	s.group.RunAsLeader(s.raiseMetaFeatureLevel)
 }

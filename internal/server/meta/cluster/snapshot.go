@@ -240,6 +240,12 @@ func (s *service) handleListSnapshots(ctx context.Context, _ rpc.Peer, request *
 		} else {
 			return errcode.New(errcode.NotFound, "snapshot %q", request.Name)
 		}
+		// An approval stays stored after the revocation of a certificate, which is permanent.
+		if s.features.HasLevel(format.FeatureLevel2) {
+			for _, info := range response.Snapshots {
+				clearLapsedApproval(reader, request.Volume, info.Hold)
+			}
+		}
 		return nil
 	})
 }

@@ -130,7 +130,7 @@ func (s *service) runSnapshotJobs(ctx context.Context, list func(kv.Reader) []sn
 			}
 			err := batch.Wait()
 			if err != nil && ctx.Err() == nil {
-				s.config.Logger.Warn("snapshot job failed", "error", err)
+				s.config.Logger.Warn("cluster leader job failed", "error", err)
 			}
 			more = err == nil && len(jobs) > 0
 		}

@@ -47,6 +47,8 @@ const (
 	prefixRetiredEpoch  = 90 // volume ID -> the newest key epoch that a revoked device may hold after a restore or recovery
 	prefixAdministrator = 91 // the certificate name of an administrator of the cluster that has connected -> empty
 
+	prefixPendingRemoval = 92 // volume ID, epoch -> its wire.AccessChange, until the sessions of the removed devices have ended
+
 	prefixServiceTime         = 70 // -> the replicated service time
 	prefixDeletionServiceTime = 71 // volume ID -> the service time of its deletion
 )
