@@ -92,8 +92,9 @@ func isApprovalValid(reader kv.Reader, volume uint64, hold *wire.LegalHold) bool
 }
 
 // clearLapsedApproval removes an invalid first approval from hold, which may be nil, and reports whether it had one.
+// An approval from below feature level 2 stays until the next replaces it.
 func clearLapsedApproval(reader kv.Reader, volume uint64, hold *wire.LegalHold) bool {
-	if hold.GetReleaseApprovedBy() == "" || isApprovalValid(reader, volume, hold) {
+	if hold.GetApproverPrincipal() == "" || isApprovalValid(reader, volume, hold) {
 		return false
 	}
 	hold.ReleaseApprovedBy, hold.ApproverPrincipal, hold.ApproverNames, hold.IsApproverMember = "", "", "", false

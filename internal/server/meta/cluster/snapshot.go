@@ -241,10 +241,8 @@ func (s *service) handleListSnapshots(ctx context.Context, _ rpc.Peer, request *
 			return errcode.New(errcode.NotFound, "snapshot %q", request.Name)
 		}
 		// An approval stays stored after the revocation of a certificate, which is permanent.
-		if s.features.HasLevel(format.FeatureLevel2) {
-			for _, info := range response.Snapshots {
-				clearLapsedApproval(reader, request.Volume, info.Hold)
-			}
+		for _, info := range response.Snapshots {
+			clearLapsedApproval(reader, request.Volume, info.Hold)
 		}
 		return nil
 	})
