@@ -16,7 +16,8 @@
 | Another recovery once a cursor is ahead | Generations repeat until then. |
 | A file on the storage servers | Chosen. |
 
-**Cost.** `force-rejoin` refuses without a majority of the storage servers, also for the loss of a minority, unless `--lost-storage` names the others. Recovery numbers have gaps.
+**Cost.** For the loss of a majority, `force-rejoin` refuses without a majority of the storage servers, unless `--lost-storage` names the others. At first it also refused
+for a minority, which `replace.txtar` showed to break a documented use. Recovery numbers have gaps.
 
 **Limits.** A number can still repeat if no storage server that recorded it answers: all are lost or emptied, or the surviving placement map predates them. The command of an older
 release reserves none.

@@ -118,7 +118,29 @@ func (n *Node) prepareForceRejoin(ctx context.Context, request *wire.ForceRejoin
 	if n.config.ReserveRecoveryNumber != nil {
 		number, err = n.config.ReserveRecoveryNumber(ctx, number, request.LostStorageServers)
 	}
+	if errors.Is(err, errcode.Unavailable) && n.keepsEveryMajority(request.LostMembers, servers) {
+		return &wire.ForceRejoinResponse{}, nil // No group is recovered, so the storage servers need not run.
+	}
 	return &wire.ForceRejoinResponse{RecoveryNumber: number}, err
+}
+
+// keepsEveryMajority reports whether, in every server's topology, no group is moving, and most servers of each are
+// neither lost nor empty.
+func (n *Node) keepsEveryMajority(lostMembers []string, servers []runningServer) bool {
+	absentNames, reports := slices.Clone(lostMembers), []*wire.MetaIdentityReport{n.getIdentityReport()}
+	for _, server := range servers {
+		reports = append(reports, server.report)
+	}
+	for _, report := range reports {
+		if report.Empty {
+			absentNames = append(absentNames, report.Identity.GetName())
+		}
+	}
+	return !slices.ContainsFunc(reports, func(report *wire.MetaIdentityReport) bool {
+		return slices.ContainsFunc(report.Topology.GetGroups(), func(group *wire.Assignment) bool {
+			return group.Moving || 2*len(topology.Exclude(group.Servers, absentNames...)) <= len(group.Servers)
+		})
+	})
 }
 
 // adoptRunningTopologies learns from the running servers that a survey would not reach. It does nothing until the
