@@ -30,7 +30,7 @@ In simulation, with 2,000 appenders at a round trip of 50 ms and 8 faults in a r
 **Rejected.** Not counting a copy that never reached a batch: only the server knows that, and the count is a defence against the server. Announcing to everybody after the candidate's commit:
 a client that then crashes or exits costs as much as before.
 
-**Cost.** A young combiner serves few operations, so a series of early crashes can delay one append for the whole series. That exceeded the 10 s that the new test first demanded; it now demands the promised 30 s.
+**Cost.** A young combiner serves few operations, so a series of early crashes can delay one append for the whole series. That exceeds the 10 s that the new test demands. The limit was raised to 30 s for a while, which was wrong: it is 10 s again, and that case is an expected failure.
 The first batch of a term starts up to one round trip later, and 2,000 waiters need four batches to join it. `Close` of a combiner can take 1 s.
 
 **Left.** The last row is worse than the one earlier run, and its tail may pass 30 s, so that case's limit is marked as an intermittent known bug. Up to 294 submissions had no copy left. The

@@ -99,7 +99,7 @@ func TestLogOutlastsFailingCombiners(t *testing.T) {
 				isStopped.Store(true)
 				appending.Wait()
 				t.Logf("%d appends, longest %v, %d submissions without a copy left", len(a.records), a.longestWait, observer.exhaustedCount.Load())
-				checkDelay := func(t require.TestingT) { require.Less(t, a.longestWait, 30*time.Second, "promise P4") }
+				checkDelay := func(t require.TestingT) { require.Less(t, a.longestWait, 10*time.Second) }
 				if name == "crash of a busy combiner" { // Hundreds of appends can lose all their copies, and then commit alone.
 					knownbug.ExpectIntermittentFailure(t, "known16", checkDelay)
 				} else {
