@@ -2,65 +2,90 @@ package meta_test
 
 import (
 	"fmt"
-	"slices"
-	"sync/atomic"
+	"maps"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/client"
-	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/admin/backup"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
-func TestEmptiedServerRefillsWhileShardHasNoQuorum(t *testing.T) {
-	const fileCount = 40
-	var fetchCount atomic.Int64
-	options := simcluster.Options{MetaCount: 7, StorageCount: 3,
-		ConfigureMeta: func(config *meta.Config) { config.ShardCount, config.ReplicaCount = 4, 3 },
-		Observe: func(_ *simcluster.Node, caller rpc.Peer, request rpc.Message) {
-			if get, isGet := request.(*wire.GetRequest); isGet && caller.Name == "storage1" {
-				fetchCount.Add(int64(len(get.Ranges)))
-			}
-		},
-	}
-	runSnapshotTest(t, options, func(t *testing.T, f snapshotFixture) {
-		for index := range fileCount {
-			_, err := f.volume.Create(t.Context(), format.RootID, fmt.Sprint(index), namespace.NewInode{Data: []byte("contents")})
-			require.NoError(t, err)
-		}
-		status, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.GetStatus, &wire.Empty{})
-		require.NoError(t, err)
-		first, second := findHoldersOfOneShard(t, status)
-		for _, node := range f.GetNodes() {
-			if node.Name == first || node.Name == second || node.Name == "storage1" {
-				node.Crash()
-			}
-		}
-		f.Storage[0].Disk = vfs.NewCrashableMem()
-		fetchCount.Store(0)
-		f.Storage[0].Start()
-		time.Sleep(45 * time.Second)
-		require.GreaterOrEqual(t, fetchCount.Load(), int64(fileCount/4))
-	})
+func (s *recoveryScenario) addShards() {
+	_, err := metaclient.Call(s.Context(), s.admin.Meta(), format.ClusterGroup, wire.ResizeMetadata, &wire.ResizeMetadataRequest{ShardCount: 4})
+	require.NoError(s, err)
+	time.Sleep(30 * time.Second)
 }
 
-// findHoldersOfOneShard returns two metadata servers whose only common group is a shard.
-func findHoldersOfOneShard(t *testing.T, status *wire.ClusterStatus) (first, second string) {
-	for _, a := range status.Nodes {
-		for _, b := range status.Nodes {
-			common := slices.DeleteFunc(slices.Clone(a.HeldGroups), func(group uint32) bool { return !slices.Contains(b.HeldGroups, group) })
-			if a != b && len(common) == 1 && common[0] != format.ClusterGroup {
-				return a.Name, b.Name
-			}
-		}
+// addShardsAndFiles writes files of which about half are in the added shards.
+func (s *recoveryScenario) addShardsAndFiles() {
+	s.addShards()
+	s.connect()
+	for range 40 {
+		s.writeFile(s.newName("file"))
 	}
-	require.Fail(t, "no two servers share exactly one shard")
-	return "", ""
+}
+
+// In the missed case, the storage servers see no map between the lost shards and the new ones of the same numbers.
+func TestRecoveryLosesAddedShards(t *testing.T) {
+	for _, isRecoveryMissed := range []bool{false, true} {
+		t.Run(fmt.Sprint("missed=", isRecoveryMissed), func(t *testing.T) {
+			t.Parallel()
+			simcluster.Run(t, simcluster.Options{MetaCount: 3, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+				s := newRecoveryScenario(t, cluster, 0)
+				requireOnlyFilesStored := func() {
+					expectedBytes := uint64(len(s.files)) * 3 * 4 * format.SealedBlockSize
+					s.waitForStatus("only the files are stored", func(status *wire.ClusterStatus) bool {
+						return status.Healthy && status.StoredBytes == expectedBytes
+					})
+					s.requireFiles(s.volume, s.files)
+				}
+				s.connect()
+				s.writeFile("old")
+				requireOnlyFilesStored()
+				oldFiles := maps.Clone(s.files)
+				// A shard is added only while three servers are ready, so meta1 later returns on this copy.
+				time.Sleep(10 * time.Second)
+				cluster.Meta[0].Crash()
+				oldDisk := cluster.Meta[0].Disk.CrashClone(vfs.CrashCloneCfg{})
+				cluster.Meta[0].Start()
+				s.waitForStatus("the cluster is healthy", (*wire.ClusterStatus).GetHealthy)
+				s.addShardsAndFiles()
+				requireOnlyFilesStored()
+
+				var metaNames, storageNames []string
+				for _, node := range cluster.Meta {
+					node.Crash()
+					metaNames = append(metaNames, node.Name)
+				}
+				for _, node := range cluster.Storage {
+					storageNames = append(storageNames, node.Name)
+				}
+				cluster.Meta[0].Disk, s.files = oldDisk, oldFiles
+				if isRecoveryMissed {
+					cluster.Net.Partition(metaNames, storageNames)
+				}
+				s.forceRejoin(cluster.Meta[1:])
+				require.NoError(t, backup.ConfirmMembers(t.Context(), s.admin, simcluster.VolumeName, func([]*wire.Approval) error { return nil }))
+				if isRecoveryMissed {
+					s.addShards()
+					cluster.Net.Heal()
+				}
+				requireOnlyFilesStored()
+
+				s.addShardsAndFiles()
+				for name := range maps.Clone(s.files) {
+					if name != "old" {
+						s.removeFile(name)
+					}
+				}
+				requireOnlyFilesStored()
+			})
+		})
+	}
 }

@@ -75,6 +75,9 @@ func (a *assignment) parseRange(encoded *wire.FragmentRange) (fragment.Range, er
 	return parsed, parsed.Validate()
 }
 
+// getRecoveryNumber returns the number of the cluster group's last recovery before this map, or 0.
+func (a *assignment) getRecoveryNumber() uint64 { return a.Epoch / format.GetRecoveryBase(1) }
+
 // findShard fails for a file ID that names a shard which is not open.
 func (a *assignment) findShard(file format.FileID) (uint32, error) {
 	shard := format.GetFileShard(file, a.shardCount)
@@ -95,9 +98,14 @@ func (s *Server) installAssignment(ctx context.Context, next *assignment) error 
 	defer s.assignmentLock.Release(1)
 	previous := s.assignment.Load()
 	var saved feedCursors
-	if previous == nil {
+	var stale []*follower
+	isRecovered := previous != nil && previous.getRecoveryNumber() != next.getRecoveryNumber()
+	switch {
+	case previous == nil:
 		saved = s.loadCursors()
-	} else {
+	case isRecovered: // An added shard may be lost, and its number may belong to a new one.
+		next.followers, stale = slices.Clone(previous.followers[:next.shardCount]), previous.followers[next.shardCount:]
+	default:
 		next.followers = slices.Clone(previous.followers)
 	}
 	runningCount := len(next.followers)
@@ -115,6 +123,12 @@ func (s *Server) installAssignment(ctx context.Context, next *assignment) error 
 	// The followers must see a new group before its reconciliation can start.
 	s.assignment.Store(next)
 	s.groups.applyAssignment(next)
+	for _, f := range stale {
+		close(f.stopped)
+	}
+	if isRecovered {
+		s.groups.markUnreconciled(next.heldGroups...)
+	}
 	s.startFollowers(next.followers[runningCount:])
 	if previous == nil {
 		s.startConvergence()

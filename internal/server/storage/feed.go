@@ -21,7 +21,9 @@ type follower struct {
 	shard uint32
 	// started is closed once the cursor has first reached the end of the feed. A reconciliation that begins
 	// later covers every change before the cursor.
-	started   chan struct{}
+	started chan struct{}
+	// stopped is closed once the assignment no longer has this follower.
+	stopped   chan struct{}
 	lock      *semaphore.Weighted // guards isStarted
 	isStarted bool
 	cursor    uint64 // written with lock and Server.feedLock held
@@ -41,7 +43,7 @@ func newFollower(shard uint32, saved feedCursors) *follower {
 	if !isSaved {
 		cursor = noCursor
 	}
-	return &follower{shard: shard, started: make(chan struct{}), lock: semaphore.NewWeighted(1), cursor: cursor}
+	return &follower{shard: shard, started: make(chan struct{}), stopped: make(chan struct{}), lock: semaphore.NewWeighted(1), cursor: cursor}
 }
 
 func (f *follower) markStarted() {
@@ -56,6 +58,7 @@ func (s *Server) waitForFeeds(ctx context.Context) error {
 	for _, follower := range s.assignment.Load().followers {
 		select {
 		case <-follower.started:
+		case <-follower.stopped: // A follower that replaces it has started.
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -98,6 +101,9 @@ func (s *Server) followFeed(ctx context.Context, f *follower) error {
 	defer f.lock.Release(1)
 	for endIndex := uint64(noCursor); ; {
 		current := s.assignment.Load()
+		if !slices.Contains(current.followers, f) {
+			return nil
+		}
 		response, err := callMeta(ctx, s, f.shard, wire.ReadChanges, &wire.ReadChangesRequest{Shard: f.shard, Cursor: f.cursor, Groups: current.heldGroups})
 		if f.isFailing.Store(err != nil); err != nil {
 			return err

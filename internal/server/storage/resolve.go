@@ -43,13 +43,19 @@ type resolution struct {
 func (s *Server) resolveBlocks(ctx context.Context, sets []blockSet) ([]resolution, error) {
 	current := s.assignment.Load()
 	indicesByShard := make([][]int, len(current.followers)+1)
+	var indicesWithoutShard []int
 	for index, set := range sets {
-		if shard, err := current.findShard(set.key.File); err == nil { // Otherwise the set stays pending.
+		if shard, err := current.findShard(set.key.File); err == nil {
 			indicesByShard[shard] = append(indicesByShard[shard], index)
+		} else {
+			indicesWithoutShard = append(indicesWithoutShard, index)
 		}
 	}
 	resolutions := make([]resolution, len(sets))
 	var calls errgroup.Group
+	if len(indicesWithoutShard) > 0 && current.getRecoveryNumber() > 0 { // Otherwise those sets stay pending.
+		calls.Go(func() error { return s.resolveInLostShards(ctx, sets, indicesWithoutShard, resolutions) })
+	}
 	for shard, indices := range indicesByShard {
 		if len(indices) > 0 {
 			calls.Go(func() error { return s.resolveInShard(ctx, uint32(shard), sets, indices, resolutions) })
@@ -59,6 +65,23 @@ func (s *Server) resolveBlocks(ctx context.Context, sets []blockSet) ([]resoluti
 		return nil, err
 	}
 	return resolutions, nil
+}
+
+// resolveInLostShards is resolveInShard for sets whose shards are not open. They were open at the puts, so a recovery
+// has lost that. The map proves nothing more: a shard that the topology still has keeps its files, and opens again.
+func (s *Server) resolveInLostShards(ctx context.Context, sets []blockSet, indices []int, resolutions []resolution) error {
+	request := &wire.GetClusterRequest{KnownEpoch: s.assignment.Load().Epoch, SupportsAddedShards: true}
+	info, err := callMeta(ctx, s, format.ClusterGroup, wire.GetCluster, request) // The read is linearizable.
+	if err != nil {
+		return err
+	}
+	for _, index := range indices {
+		if shard := format.GetFileShard(sets[index].key.File, info.ShardCount); int(shard) < len(info.Groups) {
+			return errcode.New(errcode.Unavailable, "shard %d of file %s is not open yet", shard, sets[index].key.File)
+		}
+		resolutions[index].unreferenced = sets[index].blocks
+	}
+	return nil
 }
 
 // resolveInShard resolves the sets at indices, and stores the results at the same indices of resolutions.
