@@ -19,7 +19,8 @@ func newDrainCommand(app *application) *cobra.Command {
 		Use:   "drain NODE_ID",
 		Short: "Move all data off a storage or metadata server",
 		Long: `Drain moves all data off a storage or metadata server while the cluster serves clients, and waits until the
-server can be switched off. Interrupting the command does not stop the move.`,
+server can be switched off. Interrupting the command does not stop the move. The exit code is 7 if the
+server is down, and all that remains are blocks that no running server has.`,
 		Example: "  blindfs drain storage-4\n  blindfs drain --cancel storage-4",
 		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
@@ -44,16 +45,22 @@ server can be switched off. Interrupting the command does not stop the move.`,
 
 func (c *connection) waitUntilDrained(ctx context.Context, name string) error {
 	for ; ; time.Sleep(500 * time.Millisecond) {
-		report, err := c.getStatus(ctx)
+		status, err := callCluster(ctx, c, wire.GetStatus, &wire.Empty{})
 		if err != nil {
 			return err
 		}
-		index := slices.IndexFunc(report.Nodes, func(node nodeReport) bool { return node.ID == name })
-		if index < 0 || report.Nodes[index].GroupCount == 0 {
+		index := slices.IndexFunc(status.Nodes, func(node *wire.NodeStatus) bool { return node.Name == name })
+		if index < 0 {
 			return nil
 		}
-		if !report.Nodes[index].Draining {
+		switch node := status.Nodes[index]; {
+		case node.GroupCount == 0:
+			return nil
+		case !node.Draining:
 			return errcode.New(errcode.Conflict, "the drain of %s was cancelled", name)
+		case node.GroupCount == node.BlockedGroupCount:
+			return errcode.New(errcode.DataMissing, "%s is down, and no running server has some blocks of %d of its groups; "+
+				"the drain ends once a server with them returns, or the files that 'blindfs fsck' names are replaced", name, node.GroupCount)
 		}
 	}
 }

@@ -767,9 +767,11 @@ type NodeStatus struct {
 	// Absent if unknown.
 	Usage *StorageUsage `protobuf:"bytes,11,opt,name=usage,proto3" json:"usage,omitempty"`
 	// Empty if unknown.
-	Drives        []*DriveStatus `protobuf:"bytes,60,rep,name=drives,proto3" json:"drives,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Drives []*DriveStatus `protobuf:"bytes,60,rep,name=drives,proto3" json:"drives,omitempty"`
+	// The groups that cannot finish moving off this server, because no running server has some of their blocks.
+	BlockedGroupCount uint32 `protobuf:"varint,61,opt,name=blocked_group_count,json=blockedGroupCount,proto3" json:"blocked_group_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -898,6 +900,13 @@ func (x *NodeStatus) GetDrives() []*DriveStatus {
 		return x.Drives
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetBlockedGroupCount() uint32 {
+	if x != nil {
+		return x.BlockedGroupCount
+	}
+	return 0
 }
 
 // DrainServerRequest moves all groups off a server. It returns before they have moved.
@@ -1297,7 +1306,7 @@ const file_admin_proto_rawDesc = "" +
 	" \x01(\x04R\vvolumeCount\x12\x1a\n" +
 	"\bwarnings\x18\v \x03(\tR\bwarnings\x12%\n" +
 	"\x0esnapshot_count\x18\x1e \x01(\x04R\rsnapshotCount\x12'\n" +
-	"\x0fsnapshot_blocks\x18\x1f \x01(\x04R\x0esnapshotBlocks\"\xdb\x03\n" +
+	"\x0fsnapshot_blocks\x18\x1f \x01(\x04R\x0esnapshotBlocks\"\x8b\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1317,7 +1326,8 @@ const file_admin_proto_rawDesc = "" +
 	"groupCount\x12%\n" +
 	"\x0efailure_domain\x18\b \x01(\tR\rfailureDomain\x12+\n" +
 	"\x05usage\x18\v \x01(\v2\x15.blindfs.StorageUsageR\x05usage\x12,\n" +
-	"\x06drives\x18< \x03(\v2\x14.blindfs.DriveStatusR\x06drives\"@\n" +
+	"\x06drives\x18< \x03(\v2\x14.blindfs.DriveStatusR\x06drives\x12.\n" +
+	"\x13blocked_group_count\x18= \x01(\rR\x11blockedGroupCount\"@\n" +
 	"\x12DrainServerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\")\n" +

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -66,6 +67,7 @@ func (s *service) handleGetStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty
 		status.Problems = append(status.Problems, fmt.Sprintf("%d of %d storage servers have registered", len(placementMap.Servers), s.config.StorageServerCount))
 	}
 	summarizeGroups(status, placementMap, storageNodes, reports)
+	countBlockedGroups(placementMap, storageNodes, reports, heartbeats)
 	summarizeTopology(status, s.node.GetTopology())
 	if openCount, count := s.countOpenShards(placementMap), s.config.Router.GetShardCount(); openCount < count {
 		status.Problems = append(status.Problems, fmt.Sprintf("%d added shards do not take files yet", count-openCount))
@@ -217,6 +219,27 @@ func summarizeGroups(status *wire.ClusterStatus, placementMap *wire.PlacementMap
 	}
 }
 
+// countBlockedGroups finds the moves whose previous servers are all down, and whose servers have all finished
+// copying and still lack blocks. nodes and reports are indexed like the map's servers.
+func countBlockedGroups(placementMap *wire.PlacementMap, nodes []*wire.NodeStatus, reports []*wire.StorageStatus, heartbeats map[string]heartbeat) {
+	for index, group := range placementMap.Groups {
+		isUp := func(server uint32) bool { return nodes[server].Up || !placementMap.Servers[server].Down }
+		mayAdvance := func(server uint32) bool {
+			move := heartbeats[nodes[server].Name].moves[uint32(index)]
+			lacksBlocks := func(state *wire.GroupStatus) bool {
+				return state.Group == uint32(index) && state.Reconciled && state.MissingCount > 0
+			}
+			return move.GetGroupEpoch() != group.Epoch || !move.GetBlocked() || !slices.ContainsFunc(reports[server].GetGroups(), lacksBlocks)
+		}
+		if !placement.IsMoving(group) || slices.ContainsFunc(group.PreviousServers, isUp) || slices.ContainsFunc(group.Servers, mayAdvance) {
+			continue
+		}
+		for _, server := range group.PreviousServers {
+			nodes[server].BlockedGroupCount++
+		}
+	}
+}
+
 func summarizeTopology(status *wire.ClusterStatus, current *wire.Topology) {
 	var movingGroups []int
 	for group, assignment := range current.Groups {
@@ -248,6 +271,8 @@ func summarizeNodes(status *wire.ClusterStatus) {
 		status.StoredBytes += node.Usage.GetStoredBytes()
 		status.GarbageBytes += node.Usage.GetGarbageBytes()
 		switch {
+		case node.BlockedGroupCount > 0:
+			status.Problems = append(status.Problems, fmt.Sprintf("storage server %s is down, and no running server has some blocks of %d of its groups; 'blindfs fsck' names the files", node.Name, node.BlockedGroupCount))
 		case !node.Up:
 			status.Problems = append(status.Problems, fmt.Sprintf("%s server %s is down: %s", node.Role, node.Name, node.Problem))
 		case !node.Draining && placement.IsFull(node.Usage):
