@@ -136,6 +136,24 @@ func (s *Server) installAssignment(ctx context.Context, next *assignment) error 
 	return nil
 }
 
+// readTopology is linearizable. Groups has the cluster group and every shard, open or not.
+func (s *Server) readTopology(ctx context.Context) (*wire.ClusterInfo, error) {
+	request := &wire.GetClusterRequest{KnownEpoch: s.assignment.Load().Epoch, SupportsAddedShards: true}
+	return callMeta(ctx, s, format.ClusterGroup, wire.GetCluster, request)
+}
+
+// checkShardsOpen fails if a shard that current does not open may have files, because a recovery may have lost its opening.
+func (s *Server) checkShardsOpen(ctx context.Context, current *assignment) error {
+	if current.getRecoveryNumber() == 0 {
+		return nil
+	}
+	info, err := s.readTopology(ctx)
+	if count := len(info.GetGroups()) - 1; err == nil && count > len(current.followers) {
+		return errcode.New(errcode.Unavailable, "the cluster has %d shards, but placement map %d opens %d", count, current.Epoch, len(current.followers))
+	}
+	return err
+}
+
 // getAssignment returns the current assignment, after fetching the first if necessary.
 func (s *Server) getAssignment(ctx context.Context) (*assignment, error) {
 	if s.assignment.Load() == nil {

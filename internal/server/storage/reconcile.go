@@ -54,11 +54,17 @@ func (s *Server) reconcileGroup(ctx context.Context, current pass) (passOutcome,
 			return passOutcome{}, err
 		}
 	}
+	assigned := s.assignment.Load()
+	if current.fenceEpoch != 0 { // A move must copy the blocks of every shard.
+		if err := s.checkShardsOpen(ctx, assigned); err != nil {
+			return passOutcome{}, err
+		}
+	}
 	s.listedGroupCount.Add(1)
 	c := comparison{server: s, outcome: passOutcome{fenceEpoch: current.fenceEpoch}}
 	// Most listings have one page, and each request waits for a Raft round.
 	var firstPages errgroup.Group
-	for _, follower := range s.assignment.Load().followers {
+	for _, follower := range assigned.followers {
 		added := &listing{request: &wire.ListGroupRequest{Shard: follower.shard, Group: current.group}, fenceEpoch: current.fenceEpoch}
 		c.listings = append(c.listings, added)
 		firstPages.Go(func() error { return s.loadPage(ctx, added) })

@@ -70,8 +70,7 @@ func (s *Server) resolveBlocks(ctx context.Context, sets []blockSet) ([]resoluti
 // resolveInLostShards is resolveInShard for sets whose shards are not open. They were open at the puts, so a recovery
 // has lost that. The map proves nothing more: a shard that the topology still has keeps its files, and opens again.
 func (s *Server) resolveInLostShards(ctx context.Context, sets []blockSet, indices []int, resolutions []resolution) error {
-	request := &wire.GetClusterRequest{KnownEpoch: s.assignment.Load().Epoch, SupportsAddedShards: true}
-	info, err := callMeta(ctx, s, format.ClusterGroup, wire.GetCluster, request) // The read is linearizable.
+	info, err := s.readTopology(ctx)
 	if err != nil {
 		return err
 	}

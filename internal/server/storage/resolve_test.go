@@ -7,6 +7,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // A recovery can lose the map that opened a shard, and keep the shard.
@@ -27,5 +28,26 @@ func TestOnlyShardOutsideTopologyCountsAsLost(t *testing.T) {
 				require.Equal(c, resolution{unreferenced: sets[0].blocks}, resolutions[0])
 			}
 		}
+	})
+}
+
+func TestMoveAfterRecoveryWaitsForEveryShard(t *testing.T) {
+	runCluster(t, 3, nil, func(c *testCluster) {
+		server := c.servers["s0"]
+		// The lock keeps heartbeats from replacing the assignments below.
+		require.NoError(c, server.heartbeats.lock.Acquire(c.newContext(), 1))
+		defer server.heartbeats.lock.Release(1)
+		original := server.assignment.Load()
+		defer server.assignment.Store(original)
+		reconcileMove := func(openShardCount int) error {
+			recovered := *original
+			recovered.PlacementMap = &wire.PlacementMap{Epoch: format.GetRecoveryBase(1), Servers: original.Servers, Groups: original.Groups}
+			recovered.followers = original.followers[:openShardCount]
+			server.assignment.Store(&recovered)
+			_, err := server.reconcileGroup(c.newContext(), pass{fenceEpoch: original.Groups[0].Epoch})
+			return err
+		}
+		require.NoError(c, reconcileMove(testShardCount))
+		require.ErrorContains(c, reconcileMove(testShardCount-1), "the cluster has 2 shards")
 	})
 }
