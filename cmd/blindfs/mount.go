@@ -55,7 +55,7 @@ func runMount(ctx context.Context, app *application, mountpoint string, options 
 	if err != nil {
 		return err
 	}
-	config.Logger = options.Logger
+	config.Logger, config.IsYieldDisabled = options.Logger, true
 	startupContext := ctx
 	if config.Timeout == 0 {
 		// Programs do not expect a file system to time out, but a mount that cannot start must fail.

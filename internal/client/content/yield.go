@@ -12,11 +12,10 @@ import (
 
 var errYielded = errors.New("the lease was given up for other writers")
 
-// canYield reports whether the transaction is a large append. A client without a timeout is a mount, which has already
-// accepted the data.
+// canYield reports whether the transaction is a large append of a client that may yield.
 func (t *transaction) canYield() bool {
 	m := &t.mutations[0]
-	return len(t.mutations) == 1 && m.kind == kindAppend && !m.isQueueable() && t.file.Volume.Client.Config().Timeout >= 0
+	return len(t.mutations) == 1 && m.kind == kindAppend && !m.isQueueable() && !t.file.Volume.Client.Config().IsYieldDisabled
 }
 
 // yieldLease releases held. It returns nil the first time, because the other writers may have finished by the next attempt.

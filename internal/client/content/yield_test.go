@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
@@ -52,6 +53,39 @@ func TestLargeAppendDelaysSmallOnesLessThan30Seconds(t *testing.T) {
 				laptops.Wait()
 				require.Less(t, a.longestWait, 28*time.Second)
 				a.requireExactly(t, clienttest.ReadFile(t, near, file))
+			})
+		})
+	}
+}
+
+func TestYieldingDoesNotDependOnTheTimeout(t *testing.T) {
+	for name, test := range map[string]struct {
+		timeout         time.Duration
+		isYieldDisabled bool
+		expected        error
+	}{
+		"mount with a timeout":     {10 * time.Minute, true, nil},
+		"client without a timeout": {-1, false, errcode.TooLarge},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+				near := cluster.OpenVolume("near")
+				file := clienttest.CreateFile(t, near, nil)
+				cluster.Net.SetHostFaults("laptop", simnet.Faults{MinDelay: 15 * time.Millisecond, SharedBytesPerSecond: 200 << 10})
+				laptop, err := cluster.Dial("laptop", func(config *client.Config) {
+					config.Timeout, config.IsYieldDisabled = test.timeout, test.isYieldDisabled
+				}).OpenVolume(t.Context(), simcluster.VolumeName)
+				require.NoError(t, err)
+				done := make(chan error, 1)
+				go func() {
+					_, err := laptop.Append(t.Context(), file, make([]byte, 8<<20))
+					done <- err
+				}()
+				for ; len(done) == 0; time.Sleep(time.Second) {
+					_, _ = near.Append(t.Context(), file, []byte("line\n")) // It times out behind an append that does not yield.
+				}
+				require.ErrorIs(t, <-done, test.expected)
 			})
 		})
 	}

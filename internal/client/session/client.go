@@ -39,6 +39,9 @@ type Config struct {
 	// Timeout bounds how long a call may go without progress. Zero selects 30 s, and a negative
 	// value disables the bound.
 	Timeout time.Duration
+	// IsYieldDisabled keeps a large append from yielding to other writers. A mount sets it, because it has
+	// already accepted the data.
+	IsYieldDisabled bool
 	// CacheBytes bounds the cache of decrypted blocks. Zero selects 32 MiB. Block maps take a quarter more.
 	CacheBytes int64
 	// DefragmentDelay is how long a fragmented page must go unwritten before the client merges its
