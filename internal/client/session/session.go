@@ -38,9 +38,11 @@ func (s *session) isFresh(wallTime time.Time) bool {
 type sessionKeeper struct {
 	client  *Client
 	current atomic.Pointer[session]
-	// renewal admits one opening or renewal at a time, and guards isRenewing.
+	// renewal admits one opening or renewal at a time, and guards isRenewing and connection.
 	renewal    *semaphore.Weighted
 	isRenewing bool
+	// connection is nil unless the last renewal waited behind blocks.
+	connection *renewalConnection
 }
 
 func newSessionKeeper(client *Client) *sessionKeeper {
@@ -85,7 +87,7 @@ func (k *sessionKeeper) renew(ctx context.Context, observed *session) error {
 	var err error
 	start, wallStart := time.Now(), k.client.config.WallClock().Round(0)
 	if observed != nil {
-		reply, err = metaclient.Call(ctx, k.client.meta, format.ClusterGroup, wire.RenewSession, &wire.SessionRequest{Id: observed.id})
+		reply, err = k.sendRenewal(ctx, observed)
 	}
 	if observed == nil || errors.Is(err, errcode.SessionExpired) {
 		reply, err = metaclient.Call(ctx, k.client.meta, format.ClusterGroup, wire.OpenSession, &wire.Empty{})

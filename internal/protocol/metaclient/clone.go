@@ -1,0 +1,16 @@
+package metaclient
+
+import (
+	"maps"
+
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+)
+
+// Clone returns a Client that calls through pool, and starts with the servers and leaders that c knows.
+func (c *Client) Clone(pool *rpc.Pool) *Client {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	clone := New(pool, c.addresses)
+	clone.groupAddresses, clone.leaders = c.groupAddresses, maps.Clone(c.leaders)
+	return clone
+}
