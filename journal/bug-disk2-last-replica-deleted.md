@@ -18,3 +18,6 @@ Rejected: moving the group back to the log's voters fails if one was removed. Ov
 **Limits.** If no server has a log of a shard, the shard restarts empty and its blocks are erased, as the operator has accepted; its servers log a warning. A removed server is not asked.
 
 **Tests.** `TestRecoveryContinuesFromReplicaThatMissedMove`, `TestShardRecoveryWaitsForFormerHolder`, and the odd `drain` seeds of `TestForceRejoin`. `model/rejoin.pml` does not have the appended configuration.
+
+`TestOldDisksDoNotResurrectMovedGroup` then failed in 5 of 160 runs. It expected former holders to have deleted their replicas while they were cut off from every leader,
+which is disk2. It now waits for that deletion after the partition has ended.

@@ -136,6 +136,8 @@ func TestOldDisksDoNotResurrectMovedGroup(t *testing.T) {
 			time.Sleep(tickInterval)
 		}
 		c.network.Heal()
+		// A former holder keeps its replica until it has heard from a leader.
+		c.waitUntil("the former holders have deleted their replicas", func() bool { return len(c.listHolders(1)) == len(current) })
 		c.requireShard(current, "a", "b")
 	})
 }
