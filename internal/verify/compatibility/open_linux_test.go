@@ -24,13 +24,14 @@ const permissionDeniedExitCode = 4
 const (
 	format1Archive       = "format-1"
 	featureLevel1Archive = "format-1-level-1"
+	featureLevel2Archive = "format-1-level-2"
 )
 
 func getArchivePath(name string) string { return "testdata/" + name + ".tar.gz" }
 
 // forEachArchive runs test on a new copy of each stored cluster.
 func forEachArchive(t *testing.T, test func(t *testing.T, directory string)) {
-	for _, name := range []string{format1Archive, featureLevel1Archive} {
+	for _, name := range []string{format1Archive, featureLevel1Archive, featureLevel2Archive} {
 		t.Run(name, func(t *testing.T) { test(t, extractArchive(t, name)) })
 	}
 }

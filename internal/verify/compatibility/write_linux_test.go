@@ -50,6 +50,7 @@ func TestWriteArchive(t *testing.T) {
 	cluster.withVolume(administrator, func(volume *blindfs.Volume) { writeWebDAVLock(t, volume) })
 	overwritePage()
 	writeLatestSnapshot(cluster)
+	writeDeletedVolume(t, cluster)
 	cluster.run(administrator, "", "backup", "create", volumeName, backupName)
 	require.NoError(t, cluster.KillAll())
 	require.NoError(t, cluster.Down())
