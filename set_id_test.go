@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 func TestMutationsClearSetID(t *testing.T) {
@@ -44,4 +45,17 @@ func TestMutationsClearSetID(t *testing.T) {
 		require.NoError(t, mutate(), name)
 		assert.Equal(t, fs.FileMode(0o755), getInfo().Mode(), name)
 	}
+}
+
+func TestWriteClearsSetIDThatWasSetAfterOpen(t *testing.T) {
+	ctx, volume := createVolume(t)
+	file, err := volume.Create(ctx, "/program")
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, volume.Chmod(ctx, "/program", fs.ModeSetuid|0o755))
+	_, err = file.Write([]byte("new"))
+	require.NoError(t, err)
+	info, err := volume.Stat(ctx, "/program")
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "mnt8-sdk", func(t require.TestingT) { require.Equal(t, fs.FileMode(0o755), info.Mode()) })
 }
