@@ -46,6 +46,22 @@ func (queue *deletionQueue) pop(maxChanges int) (batch deletionBatch, found bool
 	return batch, true
 }
 
+// discardBatches empties the queue without applying it.
+func (queue *deletionQueue) discardBatches(ctx context.Context) error {
+	if err := queue.applyLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer queue.applyLock.Release(1)
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	for _, batch := range queue.batches {
+		queue.byteCount.Add(-batch.byteCount)
+		queue.appliedCount++
+	}
+	queue.batches, queue.changeCount = nil, 0
+	return nil
+}
+
 func (queue *deletionQueue) visitChanges(visit func(*fragment.Change)) {
 	queue.mutex.Lock()
 	batches := slices.Clone(queue.batches)

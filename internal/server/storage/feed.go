@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/storage/fragment"
 )
@@ -118,6 +119,12 @@ func (s *Server) followFeed(ctx context.Context, f *follower) error {
 			}
 		} else if response.Trimmed {
 			s.config.Logger.Warn("change feed was trimmed; reconciling all groups", "shard", f.shard, "cursor", f.cursor, "next_cursor", response.Cursor)
+			// A recovery may have lost the commits behind the queued deletions. The reconciliation finds the real garbage again.
+			if base := format.GetRecoveryBase(1); response.Cursor/base != f.cursor/base {
+				if err := s.deletions.discardBatches(ctx); err != nil {
+					return err
+				}
+			}
 			s.groups.markUnreconciled(current.heldGroups...)
 		}
 		if err := s.advanceCursor(ctx, f, current, response); err != nil {
