@@ -137,11 +137,23 @@ func (r *importer) settleWindow(ctx context.Context, window *wire.BackupWindow) 
 }
 
 func (r *importer) restoreWindow(ctx context.Context, window *wire.BackupWindow) error {
+	for {
+		if err := r.attemptWindow(ctx, window); !errors.Is(err, session.ErrReplaced) {
+			return err
+		}
+		// The next operation repeats the write IDs, which storage refuses while it has the old operation's blocks.
+		if isMapped, err := r.settleWindow(ctx, window); err != nil || isMapped {
+			return err
+		}
+	}
+}
+
+func (r *importer) attemptWindow(ctx context.Context, window *wire.BackupWindow) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	shard := r.getShard(window)
-	_, err := r.client.RunOperation(ctx, shard, func(ctx context.Context, operation *wire.OperationID) error {
+	_, err := r.client.RunOperationOnce(ctx, shard, func(ctx context.Context, operation *wire.OperationID) error {
 		for {
 			extents, err := r.putWindow(ctx, window, operation)
 			if err != nil {

@@ -163,6 +163,11 @@ func (c *Client) RunOperation(ctx context.Context, shard uint32, send func(conte
 	}
 }
 
+// RunOperationOnce is RunOperation, but returns ErrReplaced instead of calling send again.
+func (c *Client) RunOperationOnce(ctx context.Context, shard uint32, send func(context.Context, *wire.OperationID) error) (recorded []byte, err error) {
+	return c.attemptOperation(ctx, shard, send)
+}
+
 func (c *Client) attemptOperation(ctx context.Context, shard uint32, send func(context.Context, *wire.OperationID) error) (recorded []byte, err error) {
 	ctx, cancel := c.WithTimeout(ctx)
 	defer cancel()
