@@ -8,6 +8,6 @@
 
 **Fix.** A change by a caller without `CAP_FSETID` fetches the mode. A creation on a mount without permission checks fetches its directory; with them the kernel has just done so. Replies are ordered by the change index and then by the attributes' version.
 
-**Cost.** One round trip for each such call, unless the inode is leased. With `--write-back` only the first change of a batch pays it, and blocks during an outage. A batch can commit after another client's `chmod` in any case.
+**Cost.** One round trip for each such call, unless the inode is leased. With `--write-back` only the first change of a batch pays it (two since [out2](bug-out2-setuid-in-batch-of-root.md)), and blocks during an outage. A batch can commit after another client's `chmod` in any case.
 
 **Tests.** `TestSetIDRulesUseNewMode`, `TestLaterChangeOfOneEntrySetsPermissions`.

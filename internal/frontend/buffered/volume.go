@@ -171,15 +171,24 @@ func (v *Volume) overlayInfo(ctx context.Context, fetch func() (namespace.Info, 
 	return info, nil
 }
 
-// HasPendingBatch reports whether a file has buffered changes whose commit has not started.
-func (v *Volume) HasPendingBatch(id format.FileID) bool {
+// MarkModeChecked marks a file's buffered changes whose commit has not started, if there are any.
+func (v *Volume) MarkModeChecked(id format.FileID) {
+	if buffer := v.findBuffer(id); buffer != nil {
+		buffer.mutex.Lock()
+		defer buffer.mutex.Unlock()
+		buffer.pending.isModeChecked = len(buffer.pending.batch) > 0
+	}
+}
+
+// IsModeChecked reports whether MarkModeChecked has marked the pending batch of a file.
+func (v *Volume) IsModeChecked(id format.FileID) bool {
 	buffer := v.findBuffer(id)
 	if buffer == nil {
 		return false
 	}
 	buffer.mutex.Lock()
 	defer buffer.mutex.Unlock()
-	return len(buffer.pending.batch) > 0
+	return buffer.pending.isModeChecked
 }
 
 func (v *Volume) findBuffer(id format.FileID) *writeBuffer {

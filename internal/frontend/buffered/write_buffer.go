@@ -32,6 +32,8 @@ type pendingChanges struct {
 	changeTime time.Time
 	// writers has the File.number of each change.
 	writers []uint64
+	// isModeChecked is set by MarkModeChecked.
+	isModeChecked bool
 }
 
 // writeBuffer holds the uncommitted changes of one inode.
@@ -144,7 +146,7 @@ func (b *writeBuffer) tryAdd(writer uint64, change content.Change, blockCount in
 		}
 		b.timer.Reset(maxBatchAge)
 	}
-	b.pending = pendingChanges{append(b.pending.batch, change), b.pending.blockCount + blockCount, time.Now(), append(b.pending.writers, writer)}
+	b.pending = pendingChanges{append(b.pending.batch, change), b.pending.blockCount + blockCount, time.Now(), append(b.pending.writers, writer), b.pending.isModeChecked}
 	return true, nil
 }
 

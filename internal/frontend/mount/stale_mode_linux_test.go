@@ -43,6 +43,27 @@ func TestSetIDRulesUseNewMode(t *testing.T) {
 	})
 }
 
+func TestUserWriteClearsSetIDInBatchOfRoot(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("acting as other users needs root")
+	}
+	t.Parallel()
+	cluster := startCluster(t)
+	f := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: startMount(t, cluster, "--allow-other", "--write-back").path}
+	f.writeFile(f.onA("program"), "old contents")
+	program := f.openFile(f.onB("program"), os.O_WRONLY)
+	require.NoError(f, unix.Chmod(f.onA("program"), 0o4755))
+	_, err := program.WriteString("root")
+	require.NoError(f, err)
+	var user errgroup.Group
+	startAsUser(&user, 1001, func() error {
+		_, err := program.WriteString("user")
+		return err
+	})
+	require.NoError(f, errors.Join(user.Wait(), program.Sync()))
+	require.EqualValues(f, 0o755, f.statPath(f.onA("program")).Mode&0o7777)
+}
+
 // No probe reaches a mount that another one covers.
 func TestAccessUsesNewModeOnCoveredMount(t *testing.T) {
 	if os.Geteuid() != 0 {
