@@ -1,9 +1,7 @@
 package blindfs_test
 
 import (
-	"context"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,7 +10,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
-	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -47,51 +44,25 @@ func TestSessionSurvivesQueuedBlocks(t *testing.T) {
 	}
 }
 
-// countingNetwork counts the open connections to one address.
-type countingNetwork struct {
-	rpc.Network
-	address   string
-	openCount atomic.Int64
-}
-
-type countedConn struct {
-	rpc.Conn
-	recordClose func()
-}
-
-func (n *countingNetwork) Dial(ctx context.Context, address string) (rpc.Conn, error) {
-	conn, err := n.Network.Dial(ctx, address)
-	if err != nil || address != n.address {
-		return conn, err
-	}
-	n.openCount.Add(1)
-	return countedConn{conn, sync.OnceFunc(func() { n.openCount.Add(-1) })}, nil
-}
-
-func (c countedConn) Close() error {
-	c.recordClose()
-	return c.Conn.Close()
-}
-
 func TestRenewalConnectionExistsOnlyWhileBlocksAreQueued(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{MetaCount: 1}, func(t *testing.T, cluster *simcluster.Cluster) {
-		network := &countingNetwork{address: cluster.GetMetaAddresses()[0]}
+		network := &clienttest.CountingNetwork{Address: cluster.GetMetaAddresses()[0]}
 		laptop{cluster: cluster}.setLink(1, 30*time.Millisecond)
 		volume, err := cluster.Dial("laptop", func(config *client.Config) { network.Network, config.Network = config.Network, network }).
 			OpenVolume(t.Context(), simcluster.VolumeName)
 		require.NoError(t, err)
 		clienttest.CreateFile(t, volume, nil)
 		time.Sleep(10 * time.Second)
-		assert.EqualValues(t, 1, network.openCount.Load(), "while idle")
+		assert.EqualValues(t, 1, network.OpenCount.Load(), "while idle")
 
 		var writes sync.WaitGroup
 		for range 16 {
 			writes.Go(func() { clienttest.CreateFile(t, volume, make([]byte, 200_000)) })
 		}
 		time.Sleep(7 * time.Second)
-		assert.EqualValues(t, 2, network.openCount.Load(), "during the writes")
+		assert.EqualValues(t, 2, network.OpenCount.Load(), "during the writes")
 		writes.Wait()
 		time.Sleep(10 * time.Second)
-		assert.EqualValues(t, 1, network.openCount.Load(), "after the writes")
+		assert.EqualValues(t, 1, network.OpenCount.Load(), "after the writes")
 	})
 }
