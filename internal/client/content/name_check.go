@@ -41,7 +41,7 @@ func (t *transaction) enableNameCheck(ctx context.Context) error {
 	return err
 }
 
-// checkName resolves the path again if a commit has conflicted with actual freezes, all of which have ended.
+// checkName resolves the path again after the shard has reported actual freezes, all of which have ended.
 func (t *transaction) checkName(ctx context.Context, actual *wire.FreezeCount) error {
 	if actual == nil || t.expectedFreezes == nil {
 		return nil

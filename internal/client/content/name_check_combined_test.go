@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -72,4 +74,48 @@ func TestCombinedAppendByPathDoesNotFollowAFreeze(t *testing.T) {
 			require.Equal(t, wasApplied, strings.Contains(string(clienttest.ReadFile(t, remover, file)), "by path"))
 		}
 	})
+}
+
+func TestAppendsByPathFinishBesideFreezes(t *testing.T) {
+	require.Zero(t, countAppendsThatOutlastFreezes(t, 100, 150*time.Millisecond))
+}
+
+func TestAppendsByPathFinishBesideFrequentFreezes(t *testing.T) {
+	unfinishedCount := countAppendsThatOutlastFreezes(t, 1000, 10*time.Millisecond)
+	knownbug.ExpectIntermittentFailure(t, "out4", func(t require.TestingT) { require.Zero(t, unfinishedCount) })
+}
+
+func countAppendsThatOutlastFreezes(t *testing.T, freezeCount int, interval time.Duration) (unfinishedCount int64) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		freezer := cluster.OpenVolume("freezer")
+		file := clienttest.CreateFile(t, freezer, nil)
+		setAppenderRoundTrip(cluster, 20*time.Millisecond)
+		volumes := openAppenders(cluster, 20)
+		var appending sync.WaitGroup
+		var remainingCount atomic.Int64
+		remainingCount.Store(int64(len(volumes)))
+		for index := range freezeCount {
+			unfreeze, err := freezer.Freeze(t.Context(), file)
+			require.NoError(t, err)
+			unfreeze()
+			if index == 0 {
+				for _, volume := range volumes {
+					appending.Go(func() {
+						defer remainingCount.Add(-1)
+						resolve := func(ctx context.Context) (format.FileID, error) {
+							_, err := volume.Stat(ctx, format.RootID)
+							return file, err
+						}
+						_, err := volume.Append(content.WithNameCheck(t.Context(), resolve), file, []byte("record\n"))
+						assert.NoError(t, err)
+					})
+				}
+			}
+			time.Sleep(interval)
+		}
+		unfinishedCount = remainingCount.Load()
+		appending.Wait()
+		require.Equal(t, strings.Repeat("record\n", len(volumes)), string(clienttest.ReadFile(t, freezer, file)))
+	})
+	return unfinishedCount
 }

@@ -107,6 +107,12 @@ func (t *transaction) commitGrant(ctx context.Context, held *lease, grant *wire.
 	defer stopObserving()
 	t.lease = held
 	defer func() { t.lease = nil }()
+	// The count from before the wait in the queue would conflict again and again.
+	if grant.EndedFreezes.GetCount() > t.expectedFreezes.GetCount() {
+		if err := t.checkName(ctx, grant.EndedFreezes); err != nil {
+			return outcome{}, err
+		}
+	}
 	current, err := t.file.openMap(ctx, grant.Current)
 	if err != nil {
 		return outcome{}, err

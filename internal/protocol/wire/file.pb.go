@@ -1589,7 +1589,9 @@ type Grant struct {
 	// The operations that a combiner is to apply, in queue order.
 	Batch []*QueuedOperation `protobuf:"bytes,2,rep,name=batch,proto3" json:"batch,omitempty"`
 	// The state, and the map entries of the first and last block of each operation's range.
-	Current       *LookupResponse `protobuf:"bytes,3,opt,name=current,proto3" json:"current,omitempty"`
+	Current *LookupResponse `protobuf:"bytes,3,opt,name=current,proto3" json:"current,omitempty"`
+	// In the grant of a client's own operation: the file's freezes, if it has had any and all have ended.
+	EndedFreezes  *FreezeCount `protobuf:"bytes,25,opt,name=ended_freezes,json=endedFreezes,proto3" json:"ended_freezes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1641,6 +1643,13 @@ func (x *Grant) GetBatch() []*QueuedOperation {
 func (x *Grant) GetCurrent() *LookupResponse {
 	if x != nil {
 		return x.Current
+	}
+	return nil
+}
+
+func (x *Grant) GetEndedFreezes() *FreezeCount {
+	if x != nil {
+		return x.EndedFreezes
 	}
 	return nil
 }
@@ -2038,11 +2047,12 @@ const file_file_proto_rawDesc = "" +
 	"\vin_progress\x18\x04 \x01(\bR\n" +
 	"inProgress\x12\x1f\n" +
 	"\vcombiner_id\x18\x05 \x01(\x06R\n" +
-	"combinerId\"\x80\x01\n" +
+	"combinerId\"\xbb\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12.\n" +
 	"\x05batch\x18\x02 \x03(\v2\x18.blindfs.QueuedOperationR\x05batch\x121\n" +
-	"\acurrent\x18\x03 \x01(\v2\x17.blindfs.LookupResponseR\acurrent\"\x7f\n" +
+	"\acurrent\x18\x03 \x01(\v2\x17.blindfs.LookupResponseR\acurrent\x129\n" +
+	"\rended_freezes\x18\x19 \x01(\v2\x14.blindfs.FreezeCountR\fendedFreezes\"\x7f\n" +
 	"\x11AwaitBatchRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x1f\n" +
@@ -2143,12 +2153,13 @@ var file_file_proto_depIdxs = []int32{
 	20, // 28: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
 	18, // 29: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
 	8,  // 30: blindfs.Grant.current:type_name -> blindfs.LookupResponse
-	20, // 31: blindfs.AwaitBatchResponse.next:type_name -> blindfs.Grant
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	13, // 31: blindfs.Grant.ended_freezes:type_name -> blindfs.FreezeCount
+	20, // 32: blindfs.AwaitBatchResponse.next:type_name -> blindfs.Grant
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_file_proto_init() }

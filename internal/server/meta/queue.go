@@ -30,7 +30,7 @@ func (s *Server) handleSubmit(ctx context.Context, _ rpc.Peer, request *wire.Sub
 		ctx, cancel := context.WithTimeout(ctx, combine.LeaseTimeout/2)
 		defer cancel()
 		current := s.addBlocks(ctx, lookup, grant.Current, true)
-		return &wire.SubmitResponse{Grant: &wire.Grant{Lease: grant.Lease, Current: current}}, nil
+		return &wire.SubmitResponse{Grant: &wire.Grant{Lease: grant.Lease, Current: current, EndedFreezes: grant.EndedFreezes}}, nil
 	}
 	return response, err
 }

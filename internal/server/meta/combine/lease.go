@@ -93,6 +93,7 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 		if granted.owner = first; q.candidate == first {
 			granted.combinerID = first.request.CandidateId
 		}
+		granted.grant.EndedFreezes = q.coordinator.shard.FindEndedFreezes(reader, q.key)
 		first.answer(&wire.SubmitResponse{Grant: granted.grant}, nil)
 		return nil
 	}

@@ -2,6 +2,7 @@ package content
 
 import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
@@ -19,6 +20,14 @@ func (b *Batch) SetFrozen(encodedKey []byte, isFrozen, isCounted bool) {
 // GetFreezeCount returns how often a file has been frozen.
 func (s Shard) GetFreezeCount(reader kv.Reader, key FileKey) uint64 {
 	return s.loadFile(reader, key).record.GetFreezeCount()
+}
+
+// FindEndedFreezes returns the freeze count of a file, or nil if that is 0 or the file is frozen.
+func (s Shard) FindEndedFreezes(reader kv.Reader, key FileKey) *wire.FreezeCount {
+	if record := s.loadFile(reader, key).record; record.GetFreezeCount() > 0 && !record.Frozen {
+		return &wire.FreezeCount{Count: record.FreezeCount}
+	}
+	return nil
 }
 
 // checkNotFrozen returns an error on which the client sends its request again.
