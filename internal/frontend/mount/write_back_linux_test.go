@@ -126,6 +126,8 @@ func testSyncReportsEachLossOnce(f *fixture) {
 		require.NoError(f, reader.Sync())
 		require.NoError(f, log.Close())
 		require.ErrorIs(f, f.openWithFailingWrite("log").Close(), unix.EFBIG)
+		// Every fsync fails until the writer's RELEASE, which is asynchronous, or until another writer opens the file.
+		require.NoError(f, f.openFile(f.onA("log"), os.O_WRONLY).Close())
 		log = reader
 	}
 }
