@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -43,12 +45,21 @@ func ForceRejoin(ctx context.Context, pool *rpc.Pool, addresses, lostMembers, lo
 
 // sendForceRejoin returns the highest recovery number among the responses.
 func sendForceRejoin(ctx context.Context, pool *rpc.Pool, addresses []string, request *wire.ForceRejoinRequest) (number uint32, err error) {
-	for _, address := range addresses {
-		response, err := wire.ForceRejoin.Call(ctx, pool, address, request)
-		if err != nil {
-			return 0, fmt.Errorf("server %s: %w", address, err)
-		}
-		number = max(number, response.RecoveryNumber)
+	calls, ctx := errgroup.WithContext(ctx)
+	if !request.PrepareOnly { // Each preparation can wait 4 s for a silent storage server.
+		calls.SetLimit(1)
 	}
-	return number, nil
+	numbers := make([]uint32, len(addresses))
+	for index, address := range addresses {
+		calls.Go(func() error {
+			response, err := wire.ForceRejoin.Call(ctx, pool, address, request)
+			if err != nil {
+				return fmt.Errorf("server %s: %w", address, err)
+			}
+			numbers[index] = response.RecoveryNumber
+			return nil
+		})
+	}
+	err = calls.Wait()
+	return slices.Max(numbers), err
 }

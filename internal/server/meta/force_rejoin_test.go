@@ -1,6 +1,7 @@
 package meta_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -149,5 +151,42 @@ func TestForceRejoinWithoutStorageMajority(t *testing.T) {
 		restartOnEmptyDisks(cluster.Meta[1:]...)
 		require.NoError(t, s.runForceRejoinCommand(cluster.Meta, cluster.Meta[1:], cluster.Storage...))
 		s.connect()
+	})
+}
+
+func TestForceRejoinOfManyServersWithSilentStorageServer(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 9, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+		s := newRecoveryScenario(t, cluster, 0)
+		s.connect()
+		s.waitForStatus("the cluster is healthy", (*wire.ClusterStatus).GetHealthy)
+		cluster.Net.Isolate(cluster.Storage[0].Name)
+		cluster.Meta[8].Crash()
+		pool := rpc.NewPool(cluster.NewClientConfig("operator").Network)
+		defer pool.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		require.NoError(t, deployment.ForceRejoin(ctx, pool, cluster.GetMetaAddresses()[:8], []string{cluster.Meta[8].Name}, nil))
+	})
+}
+
+func TestForceRejoinAcceptsLostServerThatTheSurvivorMissed(t *testing.T) {
+	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) {
+		if config.Name <= "meta3" {
+			config.AddedMembers = nil
+		}
+	}}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		s := newRecoveryScenario(t, cluster, 0)
+		s.connect()
+		s.waitForStatus("the cluster is healthy", (*wire.ClusterStatus).GetHealthy)
+		cluster.Meta[0].Crash()
+		cluster.AddMeta()
+		cluster.CrashAll()
+		for _, node := range append([]*simcluster.Node{cluster.Meta[0]}, cluster.Storage...) {
+			node.Start()
+		}
+		restartOnEmptyDisks(cluster.Meta[1:]...)
+		err := s.runForceRejoinCommand(cluster.Meta, cluster.Meta[1:])
+		knownbug.ExpectFailure(t, "last2", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }

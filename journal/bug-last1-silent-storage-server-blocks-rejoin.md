@@ -1,0 +1,12 @@
+# last1: one silent storage server makes `force-rejoin` time out; last2: it refuses a missed server
+
+**Found by** a model testing the recovery fixes. The fix of disk3 introduced last1.
+
+**Symptom and cause.** Each metadata server waited 4 s for the silent server while it reserved a recovery number, and the command asked them in turn. With eight, its 30 s were over.
+
+**Fix.** The reservations run concurrently. The command takes the highest number, which a majority has recorded.
+
+**Test.** `TestForceRejoinOfManyServersWithSilentStorageServer`.
+
+**last2 is open.** `--lost` accepts only names that a running server's topology has, so not an added server that the survivor missed. No fix was tried.
+`TestForceRejoinAcceptsLostServerThatTheSurvivorMissed` shows it.
