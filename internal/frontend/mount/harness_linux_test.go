@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"log"
 	"os"
@@ -87,6 +88,7 @@ func startMountWithWrapper(t *testing.T, cluster *devcluster.Cluster, cloneFlags
 		m.exitError = m.command.Wait()
 	}()
 	t.Cleanup(func() {
+		m.waitUntilUnused()
 		err := m.stop()
 		if err != nil || t.Failed() {
 			t.Logf("output of the mount:\n%s", &output)
@@ -107,6 +109,17 @@ func startMountWithWrapper(t *testing.T, cluster *devcluster.Cluster, cloneFlags
 
 func (m *mountProcess) isMounted(t *testing.T) bool {
 	return strings.Contains(readFile(t, "/proc/self/mounts"), " "+m.path+" fuse.blindfs ")
+}
+
+// waitUntilUnused lets the children of parallel tests close the descriptors that they inherit until their exec. A mount
+// that stops with an open file whose commit has failed reports that loss. MNT_EXPIRE only marks an unused mount.
+func (m *mountProcess) waitUntilUnused() {
+	for deadline := time.Now().Add(20 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if !errors.Is(syscall.Unmount(m.path, syscall.MNT_EXPIRE), syscall.EBUSY) {
+			break
+		}
+	}
+	time.Sleep(50 * time.Millisecond) // RELEASE is asynchronous.
 }
 
 func (m *mountProcess) stop() error {
