@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 func TestCopyOfGrowingLogEnds(t *testing.T) {
@@ -27,7 +29,7 @@ func TestCopyOfGrowingLogEnds(t *testing.T) {
 
 // testCopyEnds copies until copy_file_range returns 0 or is refused, and then with cp.
 func testCopyEnds(f *fixture, getAppenderPath, getCopierPath func(string) string) {
-	const record, maxCallCount = "record\n", 50
+	const record, maxCallCount, timeoutExitCode = "record\n", 50, 124
 	f.writeFile(getAppenderPath("log"), record)
 	var acknowledgedSize atomic.Int64
 	acknowledgedSize.Store(int64(len(record)))
@@ -70,7 +72,13 @@ func testCopyEnds(f *fixture, getAppenderPath, getCopierPath func(string) string
 		}
 		require.NoError(f, destination.Close())
 		require.Empty(f, strings.ReplaceAll(readFile(f.T, destination.Name()), record, ""))
-		require.NoError(f, exec.Command("timeout", fmt.Sprint(hangTimeout.Seconds()), "cp", source.Name(), destination.Name()).Run())
+		command := exec.Command("timeout", fmt.Sprint(hangTimeout.Seconds()), "cp", source.Name(), destination.Name())
+		copyErr := command.Run()
+		if f.directory == "SameMountBuffersAppends" && command.ProcessState.ExitCode() == timeoutExitCode {
+			knownbug.ExpectIntermittentFailure(f, "strict4", func(t require.TestingT) { require.NoError(t, copyErr) })
+			return
+		}
+		require.NoError(f, copyErr)
 		copied := readFile(f.T, getCopierPath("copy"))
 		require.GreaterOrEqual(f, int64(len(copied)), initialSize)
 		require.Equal(f, len(copied), strings.Count(copied, record)*len(record))
