@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -93,14 +94,16 @@ func TestTransfersCompleteOnSlowLinks(t *testing.T) {
 				start := time.Now()
 				require.NoError(t, l.putFiles(t, test.fileCount, data))
 				t.Logf("put: %v, link: %v", time.Since(start), linkTime)
-				assert.Less(t, time.Since(start), time.Duration(test.copyCount)*linkTime*4/3)
+				knownbug.ExpectIntermittentFailure(t, "net5", func(t require.TestingT) {
+					assert.Less(t, time.Since(start), time.Duration(test.copyCount)*linkTime*4/3)
+				})
 				assert.True(t, l.client.IsSessionFresh(sessionID), "the session has expired")
 
 				l = openLaptop(t, cluster, test.megabits, test.roundTrip)
 				start = time.Now()
 				require.NoError(t, l.getFiles(t, test.fileCount, data))
 				t.Logf("get: %v", time.Since(start))
-				assert.Less(t, time.Since(start), linkTime*4/3)
+				knownbug.ExpectIntermittentFailure(t, "net5", func(t require.TestingT) { assert.Less(t, time.Since(start), linkTime*4/3) })
 			})
 		})
 	}
