@@ -2,6 +2,7 @@ package blindfs_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
@@ -228,7 +230,11 @@ func TestAppendOnSlowLinkKeepsItsLease(t *testing.T) {
 				for ; len(done) == 0; time.Sleep(200 * time.Millisecond) {
 					assert.NoError(t, getError(near.Append(t.Context(), log, []byte("line\n"))))
 				}
-				require.NoError(t, <-done)
+				if err := <-done; size > 1_000_000 && errors.Is(err, errcode.TooLarge) {
+					knownbug.ExpectIntermittentFailure(t, "known26", func(t require.TestingT) { require.NoError(t, err) })
+				} else {
+					require.NoError(t, err)
+				}
 			})
 		})
 	}

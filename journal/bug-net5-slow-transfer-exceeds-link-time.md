@@ -7,3 +7,6 @@
 **Cause.** Unknown; the first may have sent redundant copies.
 
 **Fix.** None was tried. The limits are unchanged, and missing them is an expected failure. Completion, contents and the session are still required.
+
+About 75 repeats of the other slow-link tests showed one timed-out `put` at 500 kbit/s (the rest of net1, whose session survived), and one append of 16 s that was
+refused (known26). Both are expected failures now.
