@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -82,11 +83,16 @@ func startMountWithWrapper(t *testing.T, cluster *devcluster.Cluster, cloneFlags
 	m.command = exec.Command(arguments[0], arguments[1:]...)
 	m.command.Stderr = &output
 	m.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM, Cloneflags: cloneFlags}
-	require.NoError(t, m.command.Start())
+	started := make(chan error)
 	go func() {
 		defer close(m.exited)
+		// Pdeathsig follows the starting thread, which another test could otherwise lock and end.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		started <- m.command.Start()
 		m.exitError = m.command.Wait()
 	}()
+	require.NoError(t, <-started)
 	t.Cleanup(func() {
 		m.waitUntilUnused()
 		err := m.stop()
