@@ -143,7 +143,7 @@ func checkPublishable(reader kv.Reader, pending *wire.PendingSnapshot) (duplicat
 		return existing, nil
 	case existing != nil:
 		return nil, errcode.New(errcode.Exists, "snapshot %q", existing.Name)
-	case len(listKeys(reader, encodeSnapshotKey(pending.Volume, ""))) >= MaxSnapshots:
+	case isAtSnapshotLimit(reader, pending.Volume):
 		return nil, errcode.New(errcode.TooLarge, "volume %q has %d snapshots, which is the limit", volume.Name, MaxSnapshots)
 	}
 	return nil, nil

@@ -35,6 +35,7 @@ func (s *service) handleGetStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty
 	err = s.group.ReadLocal(func(reader kv.Reader) error {
 		status.SessionCount, status.VolumeCount = sessionCount.get(reader), volumeCount.get(reader)
 		status.SnapshotCount = snapshotCount.get(reader)
+		status.Problems = append(status.Problems, s.describeStalledSchedules(reader)...)
 		return nil
 	})
 	if err != nil {
