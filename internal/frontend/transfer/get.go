@@ -62,7 +62,7 @@ func (c *copier) getFile(ctx context.Context, file *item) (err error) {
 }
 
 func (c *copier) attemptGet(ctx context.Context, file *item) (err error) {
-	temporary, err := os.CreateTemp(filepath.Dir(file.destination), temporaryPattern)
+	temporary, err := createPendingFile(file.destination)
 	if pathError, ok := errors.AsType[*fs.PathError](err); ok {
 		return &fs.PathError{Op: "create", Path: file.destination, Err: pathError.Err}
 	} else if err != nil {
@@ -70,25 +70,25 @@ func (c *copier) attemptGet(ctx context.Context, file *item) (err error) {
 	}
 	defer func() {
 		if err != nil {
-			os.Remove(temporary.Name())
+			temporary.discardFile()
 		}
 	}()
-	writer := &sparseWriter{file: temporary, progress: c.Progress}
+	writer := &sparseWriter{file: temporary.File, progress: c.Progress}
 	if file.info, err = c.extension.GetFile(ctx, file.source, writer); err == nil {
 		err = writer.extendOverLastHole()
 	}
 	// The contents are kept even if their attributes cannot be.
 	var attributeErr error
 	if err == nil {
-		attributeErr = errors.Join(c.copyOptionalAttributes(ctx, *file, temporary.Name()),
-			c.copyTime(ctx, *file, temporary.Name()), c.setMode(ctx, *file, temporary.Name(), c.getFileMode(*file)))
+		attributeErr = errors.Join(c.copyOptionalAttributes(ctx, *file, temporary.path),
+			c.copyTime(ctx, *file, temporary.path), c.setMode(ctx, *file, temporary.path, c.getFileMode(*file)))
 		// Without Sync, a power loss could leave zeros that a rerun skips as finished.
-		err = atomicfile.SyncFile(temporary)
+		err = atomicfile.SyncFile(temporary.File)
 	}
-	if err := errors.Join(err, temporary.Close()); err != nil {
+	if err != nil {
 		return err
 	}
-	return errors.Join(renameOver(temporary.Name(), file.destination), attributeErr)
+	return errors.Join(temporary.publishAt(file.destination), attributeErr)
 }
 
 func renameOver(temporaryPath, path string) error {

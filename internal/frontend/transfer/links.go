@@ -80,6 +80,11 @@ func (c *copier) createOrReplace(ctx context.Context, destination string, create
 	if c.destination == fileSystem(c.volume) {
 		return replaceInVolume()
 	}
+	return replaceLocalEntry(destination, create)
+}
+
+// replaceLocalEntry renames the entry that create makes under a temporary name to destination.
+func replaceLocalEntry(destination string, create func(path string) error) error {
 	directory, _ := filepath.Split(destination)
 	temporary := directory + strings.Replace(temporaryPattern, "*", rand.Text(), 1)
 	if err := create(temporary); err != nil {

@@ -1,0 +1,30 @@
+package transfer
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// createAnonymousFile needs /proc, and a file system with O_TMPFILE.
+func createAnonymousFile(destination string) (*pendingFile, error) {
+	descriptor, err := unix.Open(filepath.Dir(destination), unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	file := &pendingFile{File: os.NewFile(uintptr(descriptor), destination), path: fmt.Sprint("/proc/self/fd/", descriptor)}
+	if _, err := os.Stat(file.path); err != nil {
+		_ = file.Close()
+		return nil, err
+	}
+	file.link = func(path string) error {
+		if err := unix.Linkat(unix.AT_FDCWD, file.path, unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW); err != nil {
+			return &fs.PathError{Op: "link", Path: path, Err: err}
+		}
+		return nil
+	}
+	return file, nil
+}
