@@ -205,7 +205,7 @@ func (v *Volume) upload(ctx context.Context, id format.FileID, source *sparse.Re
 		offset, data := chunk.Offset, chunk.Data
 		size = offset + int64(len(data))
 		if chunk.IsLast {
-			data = append(data, make([]byte, content.GetPaddedSize(size)-size)...)
+			data = append(data, make([]byte, max(0, min(content.GetPaddedSize(size), MaxFileSize)-size))...)
 		}
 		if end := offset + int64(len(data)); end > extendedSize {
 			if extendedSize, err = v.extendPast(writersContext, id, end, extension); err != nil {

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"io/fs"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/base/sparse"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -87,4 +89,31 @@ func TestRestoreSparesDirectoryMovedOutOfTree(t *testing.T) {
 		}
 		require.Greater(t, savedCount, 5)
 	})
+}
+
+func TestLargestFileIsRestoredAndUploaded(t *testing.T) {
+	runWithSimulatedVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *blindfs.Volume) {
+		ctx := t.Context()
+		_, err := volume.Put(ctx, "/largest", &largestStream{Reader: bytes.NewReader([]byte("end"))}, blindfs.PutOptions{})
+		require.NoError(t, err)
+		require.NoError(t, volume.Restore(ctx, createSnapshot(t, volume, "monday"), "/largest", "/copy"))
+		require.EqualValues(t, blindfs.MaxFileSize, requireStat(t, volume, "/copy").Size())
+		file, err := volume.Open(ctx, "/copy")
+		require.NoError(t, err)
+		defer file.Close()
+		actual := make([]byte, 3)
+		_, err = file.ReadAt(actual, blindfs.MaxFileSize-3)
+		require.NoError(t, err)
+		require.Equal(t, "end", string(actual))
+	})
+}
+
+// largestStream has MaxFileSize bytes: a hole, and then those of Reader.
+type largestStream struct{ *bytes.Reader }
+
+func (s *largestStream) SkipHole() (sparse.Run, error) {
+	if s.Len() == 0 {
+		return sparse.Run{DataSize: math.MaxInt64}, nil
+	}
+	return sparse.Run{HoleSize: blindfs.MaxFileSize - s.Size(), DataSize: math.MaxInt64}, nil
 }

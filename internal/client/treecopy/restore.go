@@ -224,7 +224,7 @@ func (r *restorer) copyContents(ctx context.Context, source *Node, id format.Fil
 		return err
 	}
 	defer pin.Close()
-	end := content.GetPaddedSize(source.Size)
+	end := min(content.GetPaddedSize(source.Size), format.MaxFileSize)
 	writers, writersContext := errgroup.WithContext(ctx)
 	writers.SetLimit(content.TransferConcurrency)
 	err = r.tree.Truncate(ctx, id, end)
