@@ -94,7 +94,7 @@ drain servers, set quotas, and back up, restore and delete volumes, but cannot d
 		Example: "  blindfs cluster add-operator --dir cluster olga olga",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := deployment.AddOperator(directory, arguments[0], arguments[1]); err != nil {
+			if err := deployment.AddOperator(command.Context(), directory, arguments[0], arguments[1], newWarningPrinter(command)); err != nil {
 				return err
 			}
 			_, err := fmt.Fprintln(command.OutOrStdout(), deployment.GetClientConfigPath(arguments[1]))

@@ -11,6 +11,7 @@ import (
 	"unicode/utf16"
 	"unicode/utf8"
 
+	"github.com/spf13/cobra"
 	"golang.org/x/term"
 )
 
@@ -92,4 +93,8 @@ func formatBytes[Number int64 | uint64 | float64](byteCount Number) string {
 		return fmt.Sprintf("%.0f B", value)
 	}
 	return fmt.Sprintf("%.1f %ciB", value, "KMGTPEZ"[exponent-1])
+}
+
+func newWarningPrinter(command *cobra.Command) func(error) {
+	return func(err error) { fmt.Fprintln(command.ErrOrStderr(), "warning:", escapeText(err.Error())) }
 }

@@ -26,7 +26,7 @@ func addTransferFlags(command *cobra.Command, options *transfer.Options) {
 	command.Flags().BoolVar(&options.KeepExtendedAttributes, "xattrs", false, "keep extended attributes that start with user. (Linux)")
 	command.Flags().Bool("verify", false, "then read both sides again, and compare types, contents and link targets")
 	command.Flags().Bool("dry-run", false, "only print the destination of each entry that is not excluded")
-	options.Warn = func(err error) { fmt.Fprintln(command.ErrOrStderr(), "warning:", escapeText(err.Error())) }
+	options.Warn = newWarningPrinter(command)
 	if directory, err := os.UserCacheDir(); err == nil {
 		options.CheckpointDirectory = filepath.Join(directory, "blindfs", "checkpoints")
 	}

@@ -34,7 +34,7 @@ interrupted, run it again.`,
 			if err != nil {
 				return err
 			}
-			file, err := deployment.AddAdministrator(directory, app.configPath, arguments[0], recovery)
+			file, err := deployment.AddAdministrator(command.Context(), directory, app.configPath, arguments[0], recovery, newWarningPrinter(command))
 			if err != nil {
 				return err
 			}

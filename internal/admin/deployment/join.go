@@ -32,6 +32,8 @@ type bundle struct {
 	// Revocations lets a new server refuse revoked ones from its start.
 	Revocations string         `toml:"revocations,omitempty"`
 	Server      process.Config `toml:"server"`
+	// authorityDER is the certificate in Authority. readBundle sets it.
+	authorityDER []byte
 }
 
 type bundleFile struct {
@@ -120,13 +122,13 @@ func Join(directory string, input io.Reader, overrides process.Config) (*process
 		return nil, err
 	}
 
-	authority, err := os.ReadFile(existing.TLS.Authority)
+	authority, err := pki.ReadAuthority(existing.TLS.Authority)
 	switch {
 	case err != nil:
 		return nil, err
 	case existing.GetPeer() != b.Server.GetPeer():
 		return nil, errcode.New(errcode.Exists, "%s belongs to server %q, but the input is for %q", directory, existing.Name, b.Server.Name)
-	case !bytes.Equal(bytes.Join(bytes.Fields(authority), nil), bytes.Join(bytes.Fields([]byte(b.Authority)), nil)):
+	case !bytes.Equal(authority, b.authorityDER):
 		return nil, errcode.New(errcode.Exists, "%s belongs to another cluster than the input", directory)
 	case !matchesOverrides(existing, overrides):
 		return nil, errcode.New(errcode.Exists, "%s has other settings than the flags; edit it instead", path)
@@ -160,6 +162,9 @@ func readBundle(directory string, input io.Reader) (*bundle, error) {
 		return nil, errcode.New(errcode.InvalidArgument, "%v", err)
 	}
 	if err := b.writeFiles(b.Server.TLS); err != nil {
+		return nil, err
+	}
+	if b.authorityDER, err = pki.ReadAuthority(b.Server.TLS.Authority); err != nil {
 		return nil, err
 	}
 	_, err = b.Server.OpenCredentials()

@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -10,17 +11,12 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
-	"github.com/blindfs/blindfs/internal/server/process"
 )
 
 // AddOperator writes a client.toml and a certificate to a new outputDirectory. The operator administers
 // the cluster, and has no identity and so no volume's keys.
-func AddOperator(directory, name, outputDirectory string) error {
+func AddOperator(ctx context.Context, directory, name, outputDirectory string, warn func(error)) error {
 	authority, err := pki.LoadAuthority(getAuthorityPaths(directory))
-	if err != nil {
-		return err
-	}
-	server, err := process.LoadConfig(filepath.Join(GetNodeDirectory(directory, formatName(process.RoleMeta, 0)), ServerConfigName))
 	if err != nil {
 		return err
 	}
@@ -35,8 +31,8 @@ func AddOperator(directory, name, outputDirectory string) error {
 		return err
 	}
 	file := config.File{TLS: getTLSPaths(outputDirectory)}
-	for _, member := range server.MetaServers {
-		file.MetaAddresses = append(file.MetaAddresses, member.Address)
+	if file.MetaAddresses, err = listMetaAddresses(ctx, directory, file.TLS, warn); err != nil {
+		return err
 	}
 	return file.Write(path)
 }

@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -13,12 +14,11 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
-	"github.com/blindfs/blindfs/internal/server/process"
 )
 
 // AddAdministrator writes, at path, the configuration of a new administrator of the cluster who may
 // create volumes. If path exists, it returns that configuration.
-func AddAdministrator(directory, path, name string, recovery *keyring.Identity) (*config.File, error) {
+func AddAdministrator(ctx context.Context, directory, path, name string, recovery *keyring.Identity, warn func(error)) (*config.File, error) {
 	if name == administratorName || name == keyring.RecoveryName {
 		return nil, errcode.New(errcode.InvalidArgument, "administrator name %q is taken; a new name allows the old keys to be revoked", name)
 	}
@@ -29,16 +29,9 @@ func AddAdministrator(directory, path, name string, recovery *keyring.Identity) 
 	if err != nil {
 		return nil, err
 	}
-	server, err := process.LoadConfig(filepath.Join(GetNodeDirectory(directory, formatName(process.RoleMeta, 0)), ServerConfigName))
-	if err != nil {
-		return nil, err
-	}
 	file, err := config.NewFile(path, nil, recovery.VerifyingKey())
 	if err != nil {
 		return nil, err
-	}
-	for _, member := range server.MetaServers {
-		file.MetaAddresses = append(file.MetaAddresses, member.Address)
 	}
 	identity, err := config.CreateIdentity(file.Keys.Identity, "")
 	if err != nil {
@@ -56,6 +49,9 @@ func AddAdministrator(directory, path, name string, recovery *keyring.Identity) 
 		return nil, err
 	}
 	if err := os.WriteFile(file.Keys.RecoveryRecipient, fmt.Appendln(nil, trust.Recovery), 0o600); err != nil {
+		return nil, err
+	}
+	if file.MetaAddresses, err = listMetaAddresses(ctx, directory, file.TLS, warn); err != nil {
 		return nil, err
 	}
 	return file, file.Write(path)
