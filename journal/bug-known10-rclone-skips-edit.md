@@ -9,9 +9,14 @@ file again, in either direction.
 
 **Rejected.**
 - Refusing the `PUT`, with 403 for no vendor or 503 for a fresh file. From memory of its source, rclone deletes the target after a failed upload. A sync that uploads nothing, or downloads, would also pass.
-- Serving `oc:checksums`, which a proxy showed to work. rclone asks for them in every listing, with or without `--checksum`, and servers cannot hash plaintext. Every `rclone ls`, and every
-  directory opened in `rclone mount`, would download all its files. This was not built, and **`--checksum` remains open**.
+- Serving no checksums, which was the first decision. rclone asks for them in every listing, with or without `--checksum`, and servers cannot hash plaintext. That left `--checksum` skipping edits.
+- A made-up checksum that matches nothing. rclone compares it after each transfer.
+- Storing the checksum in an extended attribute. A listing would then change files, and need the writer role.
 
-**Cost.** rclone needs `--webdav-vendor owncloud` even to list. A fresh file is copied twice, and its copy is a second too old in between.
+**Fix of `--checksum`.** A `PROPFIND` that names `oc:checksums` reads each file from one generation, and caches its SHA-1 and MD5 by ETag. The response has white space every 20 s meanwhile.
+A stored property of that name is hidden, because it would outlast an edit. With rclone 1.60.1 on real processes, `sync --checksum` copies an edit in both directions; on 3236469 it skipped both.
 
-**Tests.** `TestRcloneWithoutVendorIsRefused`, `TestRcloneNeverGetsTheCurrentSecond`, and `TestRcloneGetsChecksum` as an expected failure.
+**Cost.** rclone needs `--webdav-vendor owncloud` even to list. A fresh file is copied twice, and its copy is a second too old in between. The first `rclone ls` of 128 MiB
+took 0.51 s instead of 0.12 s, and the second 0.13 s, in one run on one machine. Over a slow link it takes as long as a download. The header `X-Omit-Checksums` avoids that.
+
+**Tests.** `TestRcloneWithoutVendorIsRefused`, `TestRcloneNeverGetsTheCurrentSecond`, `TestRcloneGetsChecksum`, `TestSlowListingSendsKeepalives`.

@@ -20,6 +20,10 @@ or if it is locked and the body has at most 32 MiB. The expiry is in the cluster
 **Cost.** A round trip for each mutation or `PROPFIND` while the volume has a lock, and several more for a change of a locked file. If the server fails between a change and its record,
 the holder gets 412 until it locks again. A file with hard links takes no `PUT` of 2 GiB or more. An outage lengthens locks. An older WebDAV server drops both new fields when it changes any lock.
 
-**Remains.** A lock on a directory records nothing about its files (known32-directory). A `COPY`, a `MOVE` or a streamed `PUT` links a new file, so a program that has the old one open keeps writing to that.
+**Locks on directories (known32-directory).** The first fix recorded nothing for them. A lock of depth infinity now records a digest of each file's path and ETag. A mutation with its token
+traverses what it would replace, and gets 412 at a file that is not on record. Comparing change times with the lock's would need no record, but they come from the clocks of different
+leaders, and a rename changes none of the files below it. The record is limited to 1,024 files, so that a lock takes at most 16 KiB; a further file needs `If-Match`.
 
-**Tests.** `internal/frontend/dav/lock_version_test.go`.
+**Remains.** A write that arrives while a directory is being removed goes with it. A `COPY`, a `MOVE` or a streamed `PUT` links a new file, so a program that has the old one open keeps writing to that.
+
+**Tests.** `internal/frontend/dav/lock_version_test.go` and `lock_directory_test.go`.

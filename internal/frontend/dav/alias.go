@@ -5,6 +5,7 @@ package dav
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -149,19 +150,16 @@ func (e *exchange) adoptTarget(target mutationTarget) error {
 
 // containsFile reports whether file has a hard link in searched, whose root has the attributes root.
 func (e *exchange) containsFile(searched scope, root, file fs.FileInfo) (bool, error) {
-	if !root.IsDir() || !searched.isRecursive {
-		return blindfs.SameFile(root, file), nil
-	}
-	children, err := e.readDirectory(searched.root)
-	if err != nil {
-		return false, err
-	}
-	for _, child := range children {
-		if isFound, err := e.containsFile(scope{path.Join(searched.root, child.Name()), true}, child, file); isFound || err != nil && !isMissing(err) {
-			return isFound, err
+	err := e.visitTree(searched, root, func(_ string, info fs.FileInfo) error {
+		if blindfs.SameFile(info, file) {
+			return fs.SkipAll
 		}
+		return nil
+	})
+	if errors.Is(err, fs.SkipAll) {
+		return true, nil
 	}
-	return false, nil
+	return false, err
 }
 
 // listLocks returns the loaded locks on name and on the path that it resolves to.

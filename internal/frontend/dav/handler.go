@@ -7,7 +7,8 @@
 //   - A GET reads one generation, which its ETag names.
 //   - Mutations of overlapping paths run one at a time, each together with its preconditions, across all
 //     servers of the volume. Locks bind all of those servers too, and every path of a locked file.
-//   - The holder of a lock on a file never overwrites or removes a write that another kind of client made during the lock.
+//   - The holder of a lock on a file or tree never overwrites or removes a write that another kind of client made
+//     during the lock, unless that write arrives while a directory is being removed.
 //   - A failure of the cluster is never reported as a missing file or as a shorter listing.
 //   - Plaintext stays in memory.
 package dav
@@ -15,12 +16,14 @@ package dav
 import (
 	"context"
 	"crypto/subtle"
+	"io/fs"
 	"log/slog"
 	"net/http"
 	"path"
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs"
@@ -50,6 +53,8 @@ type handler struct {
 	// bufferedBytes bounds the bodies of conditional PUTs, which are held in memory.
 	bufferedBytes  *semaphore.Weighted
 	cachedCapacity atomic.Pointer[capacityReport]
+	// cachedChecksums is by ETag.
+	cachedChecksums *lru.Cache[string, checksums]
 }
 
 // exchange is one authenticated request and its response.
@@ -72,6 +77,8 @@ type exchange struct {
 	observed blindfs.Preconditions
 	// replaced has the scopes whose files the request may overwrite, move or remove.
 	replaced []scope
+	// replacedFiles has, by path, the files in replaced that concern a lock on a directory.
+	replacedFiles map[string]fs.FileInfo
 	// hasHardLinks is set if the request changes a file that has several.
 	hasHardLinks bool
 	// serviceTime is set by updateLocks.
@@ -87,10 +94,11 @@ type exchange struct {
 // NewHandler returns a handler that serves volume to UserName with password, by Basic authentication.
 // Serve it with httpserver.Serve on a loopback address, which refuses DNS rebinding.
 func NewHandler(volume *blindfs.Volume, password string, logger *slog.Logger) http.Handler {
+	cachedChecksums, _ := lru.New[string, checksums](maxCachedChecksums) // It fails only for a size below 1.
 	return &handler{
 		volume: volume, password: password, logger: logger,
 		transfers: semaphore.NewWeighted(maxTransferCount), bufferedBytes: semaphore.NewWeighted(blindfs.MaxWriteSize),
-		readAheadSlots: semaphore.NewWeighted(maxReadAheadCount),
+		readAheadSlots: semaphore.NewWeighted(maxReadAheadCount), cachedChecksums: cachedChecksums,
 	}
 }
 

@@ -64,7 +64,7 @@ func (e *exchange) serveLock() error {
 	return e.writeLock(status, added)
 }
 
-// prepareLock checks that added can be granted, creates its file if that is missing, and sets its tag. It precedes
+// prepareLock checks that added can be granted, creates its file if that is missing, and sets its ETags. It precedes
 // the storing of the lock, so that a failure leaves no lock whose token nobody has.
 func (e *exchange) prepareLock(added *lock) (status int, err error) {
 	if err := cmp.Or(e.checkPreconditions(), e.locks.checkCompatible(*added)); err != nil {
@@ -77,7 +77,9 @@ func (e *exchange) prepareLock(added *lock) (status int, err error) {
 			info, err = e.volume.Stat(e.ctx, e.path)
 		}
 	}
-	added.tag = formatFileTag(info)
+	if added.tag = formatFileTag(info); err == nil && info.IsDir() && added.isRecursive {
+		added.versions, err = e.loadFileVersions()
+	}
 	return status, err
 }
 

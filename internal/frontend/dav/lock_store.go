@@ -27,6 +27,7 @@ type storedLock struct {
 	// ServiceExpiryNs overrides ExpiryMs.
 	ServiceExpiryNs int64  `json:"service_expiry,omitempty"`
 	Tag             string `json:"tag,omitempty"`
+	Versions        []byte `json:"versions,omitzero"`
 	// RequestPath is omitted if it equals Root.
 	RequestPath []byte `json:"path,omitempty"`
 }
@@ -39,7 +40,7 @@ func decodeLocks(attributes map[string][]byte) (table lockTable) {
 		if token, isLock := strings.CutPrefix(name, lockAttributePrefix); isLock && json.Unmarshal(attributes[name], &stored) == nil {
 			table = append(table, lock{
 				scope: scope{string(stored.Root), stored.IsRecursive}, requestPath: cmp.Or(string(stored.RequestPath), string(stored.Root)),
-				token: token, isShared: stored.IsShared, ownerXML: string(stored.OwnerXML), tag: stored.Tag,
+				token: token, isShared: stored.IsShared, ownerXML: string(stored.OwnerXML), tag: stored.Tag, versions: decodeFileVersions(stored.Versions),
 				lockExpiry: lockExpiry{time.Duration(stored.ServiceExpiryNs), time.UnixMilli(stored.ExpiryMs)},
 			})
 		}
@@ -52,7 +53,7 @@ func encodeLocks(attributes map[string][]byte, table lockTable) error {
 	maps.DeleteFunc(attributes, namespace.IsWebDAVLock)
 	for _, l := range table {
 		stored := storedLock{Root: []byte(l.root), IsRecursive: l.isRecursive, IsShared: l.isShared, OwnerXML: []byte(l.ownerXML), ExpiryMs: l.expiry.UnixMilli()}
-		stored.ServiceExpiryNs, stored.Tag = int64(l.serviceExpiry), l.tag
+		stored.ServiceExpiryNs, stored.Tag, stored.Versions = int64(l.serviceExpiry), l.tag, encodeFileVersions(l.versions)
 		if l.requestPath != l.root {
 			stored.RequestPath = []byte(l.requestPath)
 		}
@@ -138,11 +139,12 @@ func (e *exchange) removeLocksBelow(name string, includesName bool) error {
 		return scope{name, true}.contains(locked) && (includesName || locked != name)
 	}
 	isRemoved := func(l lock) bool { return isPathRemoved(l.root) || isPathRemoved(l.requestPath) }
-	if !slices.ContainsFunc(e.locks, isRemoved) {
+	if !slices.ContainsFunc(e.locks, isRemoved) && len(e.replacedFiles) == 0 {
 		return nil
 	}
 	return e.updateLocks(func(table *lockTable) error {
 		*table = slices.DeleteFunc(*table, isRemoved)
+		e.deleteFileVersions(*table, name)
 		return nil
 	})
 }

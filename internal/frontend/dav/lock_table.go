@@ -18,6 +18,8 @@ type lock struct {
 	ownerXML string
 	// tag is the ETag of a locked file as of the LOCK or the last WebDAV mutation, and otherwise empty.
 	tag string
+	// versions is nil unless the lock is on a directory and has depth infinity.
+	versions fileVersions
 	lockExpiry
 }
 

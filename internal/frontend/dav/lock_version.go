@@ -6,6 +6,7 @@ package dav
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"io"
 	"io/fs"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 // formatFileTag returns the ETag of a regular file, and otherwise "".
@@ -39,42 +41,59 @@ func (e *exchange) checkLockedVersions() error {
 		if err != nil && !isMissing(err) {
 			return err
 		}
-		namedTags := strings.Join(slices.Concat(e.request.Header.Values("If-Match"), e.request.Header.Values("If")), ",")
-		if tag := formatFileTag(info); tag != "" && tag != l.tag && !strings.Contains(namedTags, tag) {
+		if tag := formatFileTag(info); tag != "" && tag != l.tag && !e.namesTag(tag) {
 			return newStatusError(http.StatusPreconditionFailed, "%q has ETag %s, expected %s: a client outside WebDAV has changed it during the lock; lock and read it again", name, tag, l.tag)
 		}
 	}
-	return nil
+	return e.checkDirectoryVersions()
 }
 
-// listFileTokens returns the tokens of the locks on the file name itself, under that path or another hard link.
+// namesTag reports whether a condition of the request has tag.
+func (e *exchange) namesTag(tag string) bool {
+	return strings.Contains(strings.Join(slices.Concat(e.request.Header.Values("If-Match"), e.request.Header.Values("If")), ","), tag)
+}
+
+// listFileTokens returns the tokens of the locks that record the ETag of name, under that path or another hard link.
 func (e *exchange) listFileTokens(name string) (tokens []string) {
 	for _, l := range e.locks {
-		if l.root == name || l.hardLink == name && l.tag != "" {
+		if l.root == name || l.hardLink == name && l.tag != "" || l.recordsPath(name) {
 			tokens = append(tokens, l.token)
 		}
 	}
 	return tokens
 }
 
-// recordLockedVersion sets the ETag in the locks on name. written describes what the request has put there. A
-// later Stat would not do, because it could include another client's write.
-func (e *exchange) recordLockedVersion(name string, written fs.FileInfo) error {
+// recordLockedVersions sets the ETags in the locks on name. written has, by path, what the request has put there and
+// below. A later Stat would not do, because it could include another client's write.
+func (e *exchange) recordLockedVersions(name string, written map[string]fs.FileInfo) error {
 	tokens := e.listFileTokens(name)
 	if len(tokens) == 0 {
 		return nil
 	}
-	return e.updateLocks(func(table *lockTable) error {
+	err := e.updateLocks(func(table *lockTable) error {
 		for index, l := range *table {
-			if slices.Contains(tokens, l.token) {
-				(*table)[index].tag = formatFileTag(written)
+			switch {
+			case !slices.Contains(tokens, l.token):
+			case l.versions == nil:
+				(*table)[index].tag = formatFileTag(written[name])
+			default:
+				if blindfs.SameFile(e.observed[name], written[name]) {
+					l.versions.advanceHardLinks(e.observed[name], written[name])
+				}
+				for writtenPath, info := range written {
+					l.versions.recordFile(writtenPath, info)
+				}
 			}
 		}
 		return nil
 	})
+	if errors.Is(err, errcode.TooLarge) {
+		return nil // The change has applied. A missing record only fails the next one.
+	}
+	return err
 }
 
-// recordOverwrite is recordLockedVersion after body was written in place. It records nothing if the file has changed again.
+// recordOverwrite is recordLockedVersions after body was written in place. It records nothing if the file has changed again.
 func (e *exchange) recordOverwrite(body []byte) error {
 	if len(e.listFileTokens(e.path)) == 0 {
 		return nil
@@ -85,7 +104,7 @@ func (e *exchange) recordOverwrite(body []byte) error {
 		_, err = e.volume.Get(e.ctx, e.path, digest)
 	}
 	if err == nil && bytes.Equal(digest.Sum(nil), expected[:]) {
-		return e.recordLockedVersion(e.path, info)
+		return e.recordLockedVersions(e.path, map[string]fs.FileInfo{e.path: info})
 	}
 	if isMissing(err) {
 		return nil
@@ -114,5 +133,5 @@ func (e *exchange) putFile(name string, reader io.Reader, options blindfs.PutOpt
 	if err != nil {
 		return err
 	}
-	return e.recordLockedVersion(name, written)
+	return e.recordLockedVersions(name, map[string]fs.FileInfo{name: written})
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -59,10 +58,11 @@ func TestLockHolderKeepsWritesFromOutsideWebDAV(t *testing.T) {
 func TestLockHolderErasesNoConcurrentAppend(t *testing.T) {
 	runWithTwoServers(t, func(t *testing.T, _ *simcluster.Cluster, distant, near *testServer) {
 		near.requireStatus(http.StatusCreated, "PUT", "/saved", "edit")
-		for _, mutation := range [][2]string{{"PUT", "/brief"}, {"COPY", "/saved"}} {
+		for _, mutation := range [][3]string{{"PUT", "/brief", "/brief"}, {"COPY", "/saved", "/brief"}, {"PUT", "/brief", "/"}, {"COPY", "/saved", "/"}} {
+			lockedPath := mutation[2]
 			for delay, isFinished := distantDelay/2, false; !isFinished; delay += 2 * distantDelay {
 				require.NoError(t, near.volume.WriteFile(t.Context(), "/brief", []byte("draft"), 0o644))
-				token := near.acquireLock(http.StatusOK, "/brief", lockInfo)
+				token := near.acquireLock(http.StatusOK, lockedPath, lockInfo)
 				status := distant.startRequest(mutation[0], mutation[1], strings.NewReader("edit"), "Destination", "/brief", "If", token)
 				time.Sleep(delay)
 				isFinished = len(status) > 0
@@ -80,19 +80,9 @@ func TestLockHolderErasesNoConcurrentAppend(t *testing.T) {
 					require.NoError(t, err)
 					require.Contains(t, []string{"draft comment", "edit comment"}, string(contents), "%s after %v", mutation[0], delay)
 				}
-				near.requireStatus(http.StatusNoContent, "UNLOCK", "/brief", "", "Lock-Token", strings.Trim(token, "()"))
+				near.requireStatus(http.StatusNoContent, "UNLOCK", lockedPath, "", "Lock-Token", strings.Trim(token, "()"))
 			}
 		}
-	})
-}
-
-func TestHolderOfADirectoryLockKeepsWritesFromOutsideWebDAV(t *testing.T) {
-	runWithTwoServers(t, func(t *testing.T, _ *simcluster.Cluster, _, s *testServer) {
-		s.requireStatus(http.StatusCreated, "PUT", "/brief", "draft")
-		token := s.acquireLock(http.StatusOK, "/", lockInfo)
-		s.appendOutsideWebDAV("/brief", " comment")
-		status := <-s.startRequest("PUT", "/brief", strings.NewReader("edit"), "If", token)
-		knownbug.ExpectFailure(t, "known32-directory", func(t require.TestingT) { require.Equal(t, http.StatusPreconditionFailed, status) })
 	})
 }
 

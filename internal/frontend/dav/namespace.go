@@ -143,10 +143,10 @@ func (e *exchange) serveCopyOrMove() error {
 		return translateCreationError(err)
 	}
 	if isMove {
-		if err := e.recordLockedVersion(e.destination, source); err != nil {
+		if err := e.removeLocksBelow(e.path, true); err != nil {
 			return err
 		}
-		if err := e.removeLocksBelow(e.path, true); err != nil {
+		if err := e.recordLockedVersions(e.destination, e.listMovedFiles(source)); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -18,6 +20,7 @@ import (
 const (
 	// listingConcurrency is the number of entries whose dead properties are fetched at once.
 	listingConcurrency = 64
+	keepaliveInterval  = 20 * time.Second
 
 	multistatusStart, multistatusEnd = `<D:multistatus xmlns:D="DAV:">`, `</D:multistatus>`
 )
@@ -91,11 +94,15 @@ func (e *exchange) servePropfind() error {
 	if err := e.loadCapacity(query); err != nil {
 		return err
 	}
-	own, err := e.describeResource(e.path, info, query)
+	var own string
+	err = e.runWithKeepalive(func() (err error) {
+		own, err = e.describeResource(e.path, info, query)
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	if err := e.writeXML(http.StatusMultiStatus, multistatusStart+own); err != nil {
+	if err := e.appendMultistatus(own); err != nil {
 		return err
 	}
 	if info.IsDir() && depth == "1" {
@@ -104,6 +111,34 @@ func (e *exchange) servePropfind() error {
 		}
 	}
 	return e.writeXML(http.StatusMultiStatus, multistatusEnd)
+}
+
+// appendMultistatus starts the response if necessary.
+func (e *exchange) appendMultistatus(text string) error {
+	if !e.hasStartedBody {
+		text = multistatusStart + text
+	}
+	return e.writeXML(http.StatusMultiStatus, text)
+}
+
+// runWithKeepalive sends white space until run returns, because checksums can take longer than a client's idle timeout.
+func (e *exchange) runWithKeepalive(run func() error) error {
+	done := make(chan struct{})
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		for {
+			select {
+			case <-done:
+				return
+			case <-time.After(keepaliveInterval):
+				_ = e.appendMultistatus("\n") // A failure cancels e.ctx.
+				_ = http.NewResponseController(e.response).Flush()
+			}
+		}
+	})
+	defer sender.Wait()
+	defer close(done)
+	return run()
 }
 
 // listResources returns the files and directories in e.path. WebDAV cannot represent other types.
@@ -129,7 +164,7 @@ func (e *exchange) writeEntries(query propertyQuery) error {
 				return err
 			})
 		}
-		if err := group.Wait(); err != nil {
+		if err := e.runWithKeepalive(group.Wait); err != nil {
 			return err
 		}
 		if err := e.writeXML(http.StatusMultiStatus, strings.Join(responses, "")); err != nil {
@@ -139,7 +174,7 @@ func (e *exchange) writeEntries(query propertyQuery) error {
 	return nil
 }
 
-// describeResource returns a DAV:response. It makes a request only if query needs dead properties.
+// describeResource returns a DAV:response. It makes a request only if query needs dead properties or checksums.
 func (e *exchange) describeResource(name string, info fs.FileInfo, query propertyQuery) (string, error) {
 	properties := e.listLiveProperties(name, info)
 	if query.includesAll || slices.ContainsFunc(query.names, func(name xml.Name) bool { return !isProtected(name) }) {
@@ -151,7 +186,8 @@ func (e *exchange) describeResource(name string, info fs.FileInfo, query propert
 			properties = append(properties, property{value.name, value.formatXML()})
 		}
 	}
-	return formatProperties(name, info, query, properties), nil
+	properties, err := e.addChecksums(properties, name, info, query)
+	return formatProperties(name, info, query, properties), err
 }
 
 func (e *exchange) listLiveProperties(name string, info fs.FileInfo) (properties []property) {

@@ -1,16 +1,21 @@
 package dav
 
 import (
+	"crypto/md5"
+	"crypto/sha1"
+	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strconv"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client/sdkclient"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -70,8 +75,32 @@ func (s *testServer) describeForRclone(path string) string {
 // Without a checksum, rclone --checksum compares only sizes.
 func TestRcloneGetsChecksum(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
-		require.NoError(t, s.volume.WriteFile(s.Context(), "/file", []byte("100"), 0o644))
-		body := s.describeForRclone("/file")
-		knownbug.ExpectFailure(t, "known10", func(t require.TestingT) { require.Contains(t, body, "SHA1:") })
+		const storedChecksum = `<propertyupdate xmlns="DAV:"><set><prop><checksums xmlns="http://owncloud.org/ns">stale</checksums></prop></set></propertyupdate>`
+		for _, contents := range []string{"100", "900", "", strings.Repeat("long", minReadAheadBytes)} {
+			require.NoError(t, s.volume.WriteFile(s.Context(), "/file", []byte(contents), 0o644))
+			s.requireStatus(http.StatusMultiStatus, "PROPPATCH", "/file", storedChecksum)
+			expected := fmt.Sprintf("<checksum>SHA1:%x MD5:%x</checksum>", sha1.Sum([]byte(contents)), md5.Sum([]byte(contents)))
+			require.Contains(t, s.describeForRclone("/file"), expected)
+			listing := s.listForRclone(http.StatusMultiStatus, owncloudQuery)
+			require.Contains(t, listing, expected)
+			require.NotContains(t, listing, "stale")
+		}
+		body, _ := s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/file", owncloudQuery, omitChecksumsHeader, "1")
+		require.NotContains(t, body, "SHA1:")
+	})
+}
+
+func TestSlowListingSendsKeepalives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder := httptest.NewRecorder()
+		e := &exchange{response: recorder}
+		require.NoError(t, e.runWithKeepalive(func() error {
+			time.Sleep(2*keepaliveInterval + time.Second)
+			return nil
+		}))
+		require.NoError(t, e.appendMultistatus(multistatusEnd))
+		require.True(t, recorder.Flushed)
+		require.Equal(t, http.StatusMultiStatus, recorder.Code)
+		require.Contains(t, recorder.Body.String(), multistatusStart+"\n\n"+multistatusEnd)
 	})
 }

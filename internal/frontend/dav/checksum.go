@@ -1,0 +1,76 @@
+package dav
+
+// rclone --checksum takes two files of one size for equal unless the listing has a checksum. Its requests are the same
+// without that flag, and servers cannot hash plaintext. So each listing that asks for checksums reads the files.
+
+import (
+	"crypto/md5"
+	"crypto/sha1"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+const (
+	// maxCachedChecksums bounds the cache to about 64 MiB.
+	maxCachedChecksums = 1 << 18
+	// omitChecksumsHeader, with any value, spares a client that compares no checksums the reads.
+	omitChecksumsHeader = "X-Omit-Checksums"
+)
+
+// checksums has both algorithms, because rclone chooses one by the other side of its transfer.
+type checksums struct {
+	sha1Digest [sha1.Size]byte
+	md5Digest  [md5.Size]byte
+}
+
+// addChecksums replaces a stored property of that name, which can be stale. A file that is removed or damaged gets none.
+func (e *exchange) addChecksums(properties []property, name string, info fs.FileInfo, query propertyQuery) ([]property, error) {
+	if !info.Mode().IsRegular() || !slices.Contains(query.names, checksumsName) {
+		return properties, nil
+	}
+	properties = slices.DeleteFunc(properties, func(p property) bool { return p.name == checksumsName })
+	if e.request.Header.Get(omitChecksumsHeader) != "" {
+		return properties, nil
+	}
+	sums, err := e.loadChecksums(name, info)
+	if isMissing(err) || errcode.IsDamage(err) {
+		return properties, nil
+	}
+	const template = `<checksums xmlns="%s"><checksum>SHA1:%x MD5:%x</checksum></checksums>`
+	return append(properties, property{checksumsName, fmt.Sprintf(template, checksumsName.Space, sums.sha1Digest, sums.md5Digest)}), err
+}
+
+// loadChecksums returns the cached checksums of listed, or else those of the file that name has now.
+func (e *exchange) loadChecksums(name string, listed fs.FileInfo) (sums checksums, err error) {
+	if cached, isCached := e.cachedChecksums.Get(formatFileTag(listed)); isCached {
+		return cached, nil
+	}
+	file, err := e.volume.Open(e.ctx, name)
+	if err != nil {
+		return sums, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return sums, err
+	}
+	snapshot, err := file.Pin()
+	if err != nil {
+		return sums, err
+	}
+	defer snapshot.Close()
+	tryAcquireSlot, releaseSlot := newOptionalSlot(e.readAheadSlots)
+	defer releaseSlot()
+	sha1Hash, md5Hash := sha1.New(), md5.New()
+	contents := io.NewSectionReader(&download{snapshot: snapshot, mayGrow: tryAcquireSlot}, 0, snapshot.Size())
+	if _, err := io.Copy(io.MultiWriter(sha1Hash, md5Hash), contents); err != nil {
+		return sums, err
+	}
+	sums = checksums{[sha1.Size]byte(sha1Hash.Sum(nil)), [md5.Size]byte(md5Hash.Sum(nil))}
+	e.cachedChecksums.Add(formatTag(getAttributes(info).ID, snapshot.Generation()), sums)
+	return sums, nil
+}
