@@ -8,6 +8,10 @@
 
 **Fix.** The path has the last name of each directory. A probe that cannot reach its directory finds the mount again in `/proc/self/mountinfo`. There is no cost while probes succeed.
 
-**Remains.** A mount that is attached nowhere, or a path that its user cannot walk, gets no probe. Failing `GETATTR` there was rejected, because `fstat` of a removed directory would get `EIO`.
+**Second fix (known23).** A covered or detached mount, or a path that the mount's user cannot walk, got no probe. But the caller has reached the directory, so the probe now
+starts from the caller's `cwd`, `root` or a descriptor in `/proc`. It also checks the inode number at the end of its path: a directory without a name had been probed as the root.
+If no probe succeeds, as for a regular file on such a mount, `access` and `chdir` get `ESTALE`. Failing every `GETATTR` was rejected, because `fstat` would fail too.
 
-**Tests.** `TestAccessUsesNewModeAfterRename`, `TestAccessUsesNewModeOnMovedMount`, `TestKernelStateFollowsOtherMounts/SeekOnMovedMount`.
+**Remains.** The mount recognizes those calls in `/proc`, so a caller that it may not trace keeps the race where no probe succeeds.
+
+**Tests.** `TestAccessUsesNewModeAfterRename`, `TestAccessUsesNewModeOnMovedMount`, `TestAccessUsesNewModeOnCoveredMount`, `TestKernelStateFollowsOtherMounts/SeekOnMovedMount`.

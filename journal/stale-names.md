@@ -55,7 +55,7 @@ The repeated check stays for a directory that the probe cannot reach. A daemon c
 
 `fuse_create_open` accepts only a regular file in the reply to `CREATE`. If another client has just made something else under the name, `ESTALE` restarts the call,
 but only once. Against a busy `mkdir` that reached 5 of 278 callers, and 6 of 245 against `mkfifo`. A directory now gives `EISDIR`, and a setuid file is opened. A FIFO, device or
-symbolic link needs the kernel's own open, and keeps the limit. Holding that inode for the retry's lookup might remove it, and was not built.
+symbolic link needs the kernel's own open, so `CREATE` first [waits for its removal](bug-known39-creation.md).
 
 ## A write goes to a replaced file
 

@@ -102,7 +102,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 			if isCapped && !hasHandle {
 				return errOutdatedSize // stat must not exceed the kernel's size, which limits copies and stores.
 			}
-			if err = f.applyPermissions(ctx, n, isDropped); err == nil && hasHandle {
+			if err = f.applyPermissions(ctx, n, in.Pid, isDropped); err == nil && hasHandle {
 				err = f.prepareSeekToEnd(ctx, n, origin, out.Size)
 			}
 			return err

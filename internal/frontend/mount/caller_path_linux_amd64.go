@@ -24,3 +24,5 @@ func isArchitectureOpen(number uint64) bool {
 	const compatOpen, compatCreat, compatOpenAt = 5, 8, 295
 	return number == unix.SYS_OPEN || number == unix.SYS_CREAT || number == compatOpen || number == compatCreat || number == compatOpenAt
 }
+
+func isArchitectureAccess(number uint64) bool { return number == unix.SYS_ACCESS }

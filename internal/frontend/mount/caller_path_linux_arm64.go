@@ -14,3 +14,5 @@ func getArchitecturePathArguments(number uint64) []int {
 }
 
 func isArchitectureOpen(uint64) bool { return false }
+
+func isArchitectureAccess(uint64) bool { return false }

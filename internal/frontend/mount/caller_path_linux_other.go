@@ -5,3 +5,5 @@ package mount
 func getArchitecturePathArguments(uint64) []int { return nil }
 
 func isArchitectureOpen(uint64) bool { return false }
+
+func isArchitectureAccess(uint64) bool { return false }

@@ -7,6 +7,8 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -15,25 +17,40 @@ import (
 var errDroppedPermissions = fmt.Errorf("the kernel dropped the permissions of the inode %d times", maxProbeAttempts)
 
 // applyPermissions gives the kernel the newest permissions of n. If it cannot reach the inode, it relies on the
-// reply, unless isDropped says that the kernel will not apply that.
-func (f *fileSystem) applyPermissions(ctx context.Context, n *node, isDropped bool) error {
+// reply, unless isDropped says that the kernel will not apply that, or the call of threadID is only a check.
+func (f *fileSystem) applyPermissions(ctx context.Context, n *node, threadID uint32, isDropped bool) error {
 	isRegular := n.lastSeen.Load().mode.IsRegular() // The kernel always checks its execute bits.
 	if !isDropped && (n.newestPermissions.Load().changeCount == 0 || !isRegular && !needsPermissionChecks(f.options)) {
 		return nil
 	}
 	n.permissionMutex.Lock() // Concurrent probes would make the kernel drop each other's replies.
 	defer n.permissionMutex.Unlock()
+	var err error
 	if isRegular {
-		if err := f.applyFilePermissions(ctx, n); isDropped {
+		if err = f.applyFilePermissions(ctx, n); isDropped {
 			return err
 		}
 	} else if changeCount := n.newestPermissions.Load().changeCount; changeCount > n.probedChangeCount {
-		n.probedChangeCount = changeCount
 		ctx, cancel := context.WithTimeout(f.lifetime, probeTimeout) // Other callers rely on this probe too.
 		defer cancel()
-		_ = waitForProbe(ctx, f.startPermissionProbe(n))
+		if err = waitForProbe(ctx, f.startPermissionProbe(n, threadID)); err == nil || ctx.Err() != nil {
+			n.probedChangeCount = changeCount
+		}
+	}
+	if err != nil && isCheckingPermission(threadID) {
+		return errnoError(unix.ESTALE)
 	}
 	return nil
+}
+
+// isCheckingPermission reports whether a thread is in a call whose check no later request lets the mount repeat.
+func isCheckingPermission(threadID uint32) bool {
+	call, ok := readSystemCall(threadID)
+	switch call.number {
+	case unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_CHDIR, unix.SYS_FCHDIR:
+		return ok
+	}
+	return ok && isArchitectureAccess(call.number)
 }
 
 // applyFilePermissions leaves the kernel's size as it is.
@@ -52,30 +69,63 @@ func (f *fileSystem) applyFilePermissions(ctx context.Context, file *node) error
 
 // startPermissionProbe is for a node that is no regular file. It reaches a directory by its own path, because the
 // kernel moves one that it finds under another name.
-func (f *fileSystem) startPermissionProbe(n *node) <-chan error {
+func (f *fileSystem) startPermissionProbe(n *node, callerID uint32) <-chan error {
 	lookup := func(out *fuse.EntryOut) bool { return f.nodes.addReference(n, out) }
 	return f.prober.startProbe(lookup, func(path string) error {
 		threadID := uint32(unix.Gettid())
 		f.prober.permissionThreads.Store(threadID, nil)
 		defer f.prober.permissionThreads.Delete(threadID)
-		if n.lastSeen.Load().mode.IsDir() {
-			// Unlike the directory's path, this one exists only in the mount.
-			if err := statCached(filepath.Dir(path), new(unix.Statx_t)); err != nil {
-				return err
-			}
-			path = filepath.Dir(filepath.Dir(path)) + f.nodes.getDirectoryPath(n)
+		if !n.lastSeen.Load().mode.IsDir() {
+			return n.refreshPermissions(path)
 		}
-		for range maxProbeAttempts {
-			var stat unix.Statx_t
-			if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_MODE, &stat); err != nil {
-				return err
-			}
-			if err := statCached(path, &stat); err != nil || n.decodeProbedPermissions(&stat) == n.newestPermissions.Load().permissions {
-				return err
-			}
+		// Unlike the directory's path, this one exists only in the mount.
+		err := statCached(filepath.Dir(path), new(unix.Statx_t))
+		if err == nil {
+			err = n.refreshPermissions(filepath.Dir(filepath.Dir(path)) + f.nodes.getDirectoryPath(n))
 		}
-		return errDroppedPermissions
+		if err != nil && slices.ContainsFunc(f.listCallerPaths(n, callerID), func(path string) bool { return n.refreshPermissions(path) == nil }) {
+			return nil
+		}
+		return err
 	})
+}
+
+// refreshPermissions makes the kernel fetch the attributes of n, which path must lead to, until it has the newest permissions.
+func (n *node) refreshPermissions(path string) error {
+	for range maxProbeAttempts {
+		var stat unix.Statx_t
+		if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_MODE, &stat); err != nil {
+			return err
+		}
+		if expected := getInodeNumber(n.id); stat.Ino != expected {
+			return fmt.Errorf("the path leads to inode %d, expected %d", stat.Ino, expected)
+		}
+		if err := statCached(path, &stat); err != nil || n.decodeProbedPermissions(&stat) == n.newestPermissions.Load().permissions {
+			return err
+		}
+	}
+	return errDroppedPermissions
+}
+
+// listCallerPaths returns the paths to directory from the working directory, root and descriptors of a thread.
+func (f *fileSystem) listCallerPaths(directory *node, threadID uint32) (paths []string) {
+	relativePaths := map[uint64]string{getInodeNumber(directory.id): ""}
+	for _, d := range f.nodes.listPathDentries(directory) {
+		if path, isAncestor := strings.CutPrefix(f.nodes.getDirectoryPath(directory), f.nodes.getDirectoryPath(d.parent)+"/"); isAncestor {
+			relativePaths[getInodeNumber(d.parent.id)] = "/" + path
+		}
+	}
+	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", threadID))
+	for _, link := range append(links, fmt.Sprintf("/proc/%d/cwd", threadID), fmt.Sprintf("/proc/%d/root", threadID)) {
+		var stat unix.Statx_t
+		if statCached(link, &stat) != nil || stat.Dev_major != 0 || stat.Dev_minor != f.prober.connectionID.Load() {
+			continue
+		}
+		if path, ok := relativePaths[stat.Ino]; ok {
+			paths = append(paths, link+path)
+		}
+	}
+	return paths
 }
 
 // decodeProbedPermissions assumes that an owner outside the user namespace is the newest one of n.

@@ -58,13 +58,11 @@ func testCreationRacesWithSymlink(f *fixture) {
 			return nil
 		})
 	}
-	knownbug.ExpectIntermittentFailure(f, "known39-creation", func(t require.TestingT) {
-		for range 1000 {
-			descriptor, err := unix.Open(f.onA("name"), unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o644)
-			require.NoError(t, err)
-			require.NoError(t, unix.Close(descriptor))
-		}
-	})
+	for range 1000 {
+		descriptor, err := unix.Open(f.onA("name"), unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o644)
+		require.NoError(f, err)
+		require.NoError(f, unix.Close(descriptor))
+	}
 }
 
 func testSeekOnMovedMount(f *fixture) {

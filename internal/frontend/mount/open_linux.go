@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -51,10 +52,14 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 
 func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	return f.handleEntry(interrupt, &in.InHeader, name, &out.EntryOut, func(ctx context.Context, parent *node) (namespace.Info, error) {
+		var occupant nameOccupant
 		for {
 			info, err := f.volume.Create(ctx, parent.id, name, describeInode(parent, in.Caller, in.Mode))
 			if errors.Is(err, errcode.Exists) && in.Flags&syscall.O_EXCL == 0 {
 				if info, err = f.openExisting(ctx, parent, name, in); errors.Is(err, errcode.NotFound) {
+					continue
+				}
+				if errors.Is(err, errStaleName) && occupant.waitForRemoval(info.ID) {
 					continue
 				}
 			}
@@ -64,6 +69,30 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 			return info, err
 		}
 	})
+}
+
+const (
+	// stableOccupantAge is how long an inode that CREATE cannot open must keep its name before the kernel is sent to look it up.
+	stableOccupantAge = time.Second
+	// maxOccupantCount ends the wait if the name is replaced continually, and so is never missing for that lookup.
+	maxOccupantCount = 64
+)
+
+// nameOccupant is the inode that keeps a CREATE from creating its name. The zero value is none.
+type nameOccupant struct {
+	id            format.FileID
+	firstSeenTime time.Time
+	count         int
+}
+
+// waitForRemoval backs off, and reports whether CREATE should try again. If the kernel's only retry finds the name missing, the race repeats.
+func (o *nameOccupant) waitForRemoval(id format.FileID) bool {
+	if id != o.id {
+		*o = nameOccupant{id, time.Now(), o.count + 1}
+	}
+	age := time.Since(o.firstSeenTime)
+	time.Sleep(min(age, stableOccupantAge) / 8)
+	return age < stableOccupantAge && o.count < maxOccupantCount
 }
 
 // openExisting serves O_CREAT for a name that another client created after the kernel's lookup.

@@ -8,8 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
-
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 func TestSetIDRulesUseNewMode(t *testing.T) {
@@ -64,7 +62,7 @@ func TestUserWriteClearsSetIDInBatchOfRoot(t *testing.T) {
 	require.EqualValues(f, 0o755, f.statPath(f.onA("program")).Mode&0o7777)
 }
 
-// No probe reaches a mount that another one covers.
+// No path leads to a mount that another one covers.
 func TestAccessUsesNewModeOnCoveredMount(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("acting as other users needs root")
@@ -74,8 +72,16 @@ func TestAccessUsesNewModeOnCoveredMount(t *testing.T) {
 	paused := startMount(t, cluster, "--allow-other")
 	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}
 	descriptor := int(f.openFile(f.rootA, unix.O_PATH).Fd())
+	f.writeFile(f.onB("file"), "")
+	file := int(f.openFile(f.onA("file"), os.O_RDONLY).Fd())
 	require.NoError(t, unix.Mount(t.TempDir(), f.rootA, "", unix.MS_BIND, ""))
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(f.rootA, unix.MNT_DETACH)) })
-	wrongResults := listWrongAccessResults(f, paused, descriptor, f.rootB)
-	knownbug.ExpectIntermittentFailure(t, "known23", func(t require.TestingT) { require.Empty(t, wrongResults) })
+	require.Empty(t, listWrongAccessResults(f, paused, descriptor, f.rootB))
+
+	require.NoError(t, unix.Faccessat2(file, "", unix.R_OK, unix.AT_EMPTY_PATH))
+	require.NoError(t, os.Chmod(f.onB("file"), 0o600))
+	require.ErrorIs(t, unix.Faccessat2(file, "", unix.R_OK, unix.AT_EMPTY_PATH), unix.ESTALE)
+	var stat unix.Stat_t
+	require.NoError(t, unix.Fstat(file, &stat))
+	require.EqualValues(t, 0o600, stat.Mode&0o777)
 }
