@@ -38,13 +38,20 @@ type Table struct {
 	// bySession has the files whose held locks are not empty.
 	bySession map[uint64]map[*lockedFile]bool
 	queue     lockQueue
+	// auxiliary has the locks of NewAuxiliaryManager.
+	auxiliary *Table
 }
 
 // NewTable returns an empty Table, and installs it as the guard of client.
 func NewTable(client *session.Client) *Table {
-	t := &Table{client: client, files: map[lockKey]*lockedFile{}, bySession: map[uint64]map[*lockedFile]bool{}}
+	t := newUnguardedTable(client)
+	t.auxiliary = newUnguardedTable(client)
 	client.SetGuard(t)
 	return t
+}
+
+func newUnguardedTable(client *session.Client) *Table {
+	return &Table{client: client, files: map[lockKey]*lockedFile{}, bySession: map[uint64]map[*lockedFile]bool{}}
 }
 
 // lockedFile is a client's view of the locks on one file. Only steps change it: functions that runStep runs one at

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -86,7 +87,15 @@ func (u *lockUses) mayBeReleased(owner uint64) bool {
 	return owner != 0
 }
 
-func decodeLock(file *node, in *fuse.LkIn) lock.Lock {
+// isLMDBLock reports whether in is the lock of byte 0 that each user of an LMDB database keeps. LMDB waits for a futex
+// in that file, which no other mount could wake. So this lock excludes other mounts too.
+func (f *fileSystem) isLMDBLock(file *node, in *fuse.LkIn) bool {
+	return in.Lk.End == 0 && slices.ContainsFunc(f.nodes.listDentries(file), func(d *dentry) bool {
+		return d.name == "lock.mdb" || strings.HasSuffix(d.name, "-lock")
+	})
+}
+
+func (f *fileSystem) decodeLock(file *node, in *fuse.LkIn) lock.Lock {
 	change := lock.Lock{
 		Mode:      lock.Mode(slices.Index(lockTypes, in.Lk.Typ)),
 		IsFlock:   in.LkFlags&fuse.LK_FLOCK != 0,
@@ -95,7 +104,7 @@ func decodeLock(file *node, in *fuse.LkIn) lock.Lock {
 		Owner:     in.Owner,
 		ProcessID: in.Lk.Pid,
 
-		ExcludesOtherClients: file.isSharedMemory.Load(),
+		ExcludesOtherClients: file.isSharedMemory.Load() || f.isLMDBLock(file, in),
 	}
 	if change.IsFlock {
 		change.Owner = in.Fh
@@ -108,7 +117,7 @@ func decodeLock(file *node, in *fuse.LkIn) lock.Lock {
 
 func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
-		conflict, err := f.volume.TestLock(ctx, file.id, decodeLock(file, in))
+		conflict, err := f.volume.TestLock(ctx, file.id, f.decodeLock(file, in))
 		out.Lk = fuse.FileLock{Typ: syscall.F_UNLCK}
 		if conflict != nil {
 			out.Lk = fuse.FileLock{Start: uint64(conflict.First), End: uint64(conflict.Last), Typ: lockTypes[conflict.Mode], Pid: conflict.ProcessID}
@@ -170,7 +179,7 @@ func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*l
 	if err := f.waitForExitRelease(ctx, lockOwnerKey{file.id, in.Owner}); err != nil {
 		return nil, err
 	}
-	change := decodeLock(file, in)
+	change := f.decodeLock(file, in)
 	if change.IsFlock && change.Mode != lock.Unlocked {
 		change.ProcessID = f.findFlockHolder(in)
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -59,6 +60,9 @@ type mappedPages struct {
 	baselines map[uint64]baseline
 	// expiring holds the older baselines while the kernel drops their pages, and is nil otherwise.
 	expiring map[uint64]baseline
+	// ownership is nil while no page is cached or requested.
+	ownership       *ownership
+	cancelOwnership func()
 }
 
 // getBaseline returns nil contents if only the digest has been kept.
@@ -113,6 +117,8 @@ func (p *mappedPages) limitBaselines(maxCount int, dropPages func()) {
 // until it ends. Pages that were read earlier need no baseline, because each open empties the page cache.
 type mappingTable struct {
 	copies *lru.Cache[baselineKey, *blockContents]
+	// waitingReadCount counts the READs in acquirePages.
+	waitingReadCount atomic.Int32
 
 	mutex sync.Mutex
 	files map[format.FileID]*mappedPages
@@ -158,6 +164,9 @@ func (t *mappingTable) removeHandle(id format.FileID) {
 	delete(t.files, id)
 	pages.mutex.Lock()
 	defer pages.mutex.Unlock()
+	if pages.ownership != nil {
+		pages.cancelOwnership()
+	}
 	for index := range pages.baselines {
 		t.copies.Remove(baselineKey{pages, index})
 	}

@@ -123,7 +123,7 @@ func testMutexInSharedMapping(f *fixture) {
 		}
 	}
 	require.Positive(f, holderCount)
-	knownbug.ExpectFailure(f, "known33-shared", func(t require.TestingT) { require.Equal(t, 1, holderCount) })
+	require.Equal(f, 1, holderCount)
 }
 
 func testCopyAfterAppend(f *fixture) {

@@ -61,6 +61,11 @@ func (f *fileSystem) readPages(ctx context.Context, file *node, in *fuse.ReadIn,
 	if err := checkCachedRead(file, f.handles.get(in.Fh), in.Pid); err != nil {
 		return 0, err
 	}
+	endRead, err := f.acquirePages(ctx, file, in)
+	if err != nil {
+		return 0, err
+	}
+	defer endRead()
 	file.kernel.hasCachedPages.Store(true)
 	defer func() { file.pageReadTime.Store(uint64(advanceClock())) }()
 	err = retryOutdatedSize(maxProbeAttempts, func() (err error) {
