@@ -97,6 +97,9 @@ func (m *Manager) TestLock(ctx context.Context, id format.FileID, query Lock) (*
 	})
 }
 
+// IsRemote reports whether the lock belongs to another session.
+func (c *Conflict) IsRemote() bool { return c.record != nil }
+
 // Wait blocks until the conflicting lock may have been released, or ctx ends. It changes no lock.
 func (c *Conflict) Wait(ctx context.Context) error {
 	client := c.file.Volume.Client

@@ -168,6 +168,15 @@ func (m *Manager) HasLostLocks() bool {
 	return false
 }
 
+// HasLocksOfHandle reports whether the client holds a lock on a file that has handle as its Handle. It sends no request.
+func (m *Manager) HasLocksOfHandle(id format.FileID, handle uint64) bool {
+	t := m.table
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	locked := t.files[lockKey{m.volume.ID, id}]
+	return locked != nil && slices.ContainsFunc(locked.held, func(held Lock) bool { return held.Handle == handle })
+}
+
 func (l *lockedFile) newLostError() error {
 	var holder string
 	if len(l.held) > 0 && l.held[0].ProcessID != 0 {

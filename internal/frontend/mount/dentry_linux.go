@@ -52,6 +52,7 @@ func (t *nodeTable) moveDentry(oldParent *node, oldName string, newParent *node,
 func (t *nodeTable) insertDentry(d *dentry) {
 	t.deleteDentry(t.dentries[d.getKey()])
 	t.dentries[d.getKey()] = d
+	d.child.parentNodeID.Store(d.parent.nodeID)
 	d.child.dentries = append(d.child.dentries, d)
 }
 

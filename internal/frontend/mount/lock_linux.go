@@ -117,7 +117,7 @@ func (f *fileSystem) decodeLock(file *node, in *fuse.LkIn) lock.Lock {
 
 func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
-		conflict, err := f.volume.TestLock(ctx, file.id, f.decodeLock(file, in))
+		conflict, err := f.retryAfterCloses(ctx, file, func() (*lock.Conflict, error) { return f.volume.TestLock(ctx, file.id, f.decodeLock(file, in)) })
 		out.Lk = fuse.FileLock{Typ: syscall.F_UNLCK}
 		if conflict != nil {
 			out.Lk = fuse.FileLock{Start: uint64(conflict.First), End: uint64(conflict.Last), Typ: lockTypes[conflict.Mode], Pid: conflict.ProcessID}
@@ -128,7 +128,7 @@ func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.L
 
 func (f *fileSystem) SetLk(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
-		conflict, err := f.tryLock(ctx, file, in)
+		conflict, err := f.retryAfterCloses(ctx, file, func() (*lock.Conflict, error) { return f.tryLock(ctx, file, in) })
 		if conflict != nil && file.lockUses.mayBeReleased(conflict.Owner) {
 			time.Sleep(releaseDelay)
 			conflict, err = f.tryLock(ctx, file, in)
@@ -246,17 +246,19 @@ func (f *fileSystem) releaseLocks(file *node, uses ...lockUse) {
 	}
 }
 
-// releaseProcessLocks ends the fcntl(2) locks of the process that closes a descriptor.
+// releaseProcessLocks ends the fcntl(2) locks of the process that closes a descriptor, and announces that the others may end.
 func (f *fileSystem) releaseProcessLocks(in *fuse.FlushIn) {
 	file := f.nodes.get(in.NodeId)
 	if uses := file.lockUses.remove(in.Fh, func(use lockUse) bool { return use.owner == in.LockOwner && !use.isFlock }); len(uses) > 0 {
 		f.releaseUnlessKilled(lockOwnerKey{file.id, in.LockOwner}, in.Pid, func() { f.releaseLocks(file, uses...) })
 	}
+	f.announceClose(in)
 }
 
 // releaseHandleLocks ends the flock(2) and OFD locks of an open file description.
 func (f *fileSystem) releaseHandleLocks(in *fuse.ReleaseIn) {
 	file := f.nodes.get(in.NodeId)
+	defer f.handles.get(in.Fh).closeAnnouncement.beginRelease()()
 	f.releaseLocks(file, file.lockUses.remove(in.Fh, func(use lockUse) bool { return use.handle == in.Fh })...)
 }
 

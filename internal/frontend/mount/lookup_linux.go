@@ -89,6 +89,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 			return foundEntry{}, err
 		}
 		needsAlias, err := f.recordLookup(header.Pid, key, info)
+		if info.Mode.IsDir() && !needsAlias && err == nil {
+			f.prepareDirectoryMove(header.Pid, parent, info.ID)
+		}
 		return foundEntry{Info: info, needsAlias: needsAlias && !isRetriedOpen, isLookup: true}, err
 	})
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 // The test is not parallel, because a goroutine that waits in a page fault delays every other at a garbage collection.
@@ -101,13 +102,15 @@ func TestMappingPassesOnFromPausedMount(t *testing.T) {
 	cluster := startClusterWithOptions(t, devcluster.Options{StorageCount: 3, Layout: deployment.Layout{SessionTimeout: 6 * time.Second}})
 	paused := startMount(t, cluster)
 	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}
-	a, b := f.mapOnBothMounts(4)
-	require.NoError(t, unix.Mlock(a))
+	a, b := f.mapOnBothMounts(8)
+	require.True(t, getWord(a, 4).CompareAndSwap(0, 1))
 
 	require.NoError(t, paused.command.Process.Signal(syscall.SIGSTOP))
 	err := unix.Mlock(b) // Unlike a load, this waits in a system call.
 	require.NoError(t, paused.command.Process.Signal(syscall.SIGCONT))
 	require.NoError(t, err)
+	hasSecondHolder := getWord(b, 4).CompareAndSwap(0, 1) // A forked process can have written the first store back.
+	knownbug.ExpectIntermittentFailure(t, "known33-shared", func(t require.TestingT) { require.False(t, hasSecondHolder) })
 	getWord(b, 0).Store(1)
 	waitUntil(t, "the first mount shows the store", func() bool { return getWord(a, 0).Load() == 1 })
 	f.writeFile(f.onA("unrelated"), "contents")

@@ -64,6 +64,11 @@ func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, ha
 		cancel()
 	})
 	defer watchdog.Stop()
+	if !isFlush {
+		if err := f.waitForDirectoryLocks(ctx, callerID); err != nil {
+			return fuse.Status(getErrno(err))
+		}
+	}
 	if header.Opcode == opcodeRead || header.Opcode == opcodeWrite {
 		if f.transferSlots.Acquire(ctx, 1) != nil {
 			return fuse.EIO
@@ -75,6 +80,7 @@ func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, ha
 	if header.Opcode != opcodeLookup {
 		f.lookups.Remove(callerID)
 	}
+	f.confirmDirectoryMove(callerID, header.Opcode, target)
 	defer f.activity.recordRequest(header.Opcode, target)
 	err := handler(lock.WithScope(ctx, newLockScope(target, callerID)), target)
 	if err == nil {

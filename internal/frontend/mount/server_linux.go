@@ -58,6 +58,7 @@ type fileSystem struct {
 
 	lookups    *lookupTable
 	refusals   *refusalTable
+	moves      *moveTable
 	readParts  *lru.Cache[uint32, readPart]
 	writeParts *lru.Cache[writerKey, writePart]
 
@@ -74,7 +75,8 @@ type fileSystem struct {
 	capacity        capacityCache
 	activity        activityMonitor
 	// transferSlots enforces maxRequestMemory.
-	transferSlots *semaphore.Weighted
+	transferSlots    *semaphore.Weighted
+	directoryWatches directoryWatches
 	// lockWaitSlots bounds the waits for a lock.
 	lockWaitSlots *semaphore.Weighted
 	// exitReleases maps the lockOwnerKey of a killed process to a channel, which is closed once its locks are released.
@@ -123,6 +125,7 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	f.readParts, _ = lru.New[uint32, readPart](maxTrackedCallers)
 	f.writeParts, _ = lru.New[writerKey, writePart](maxTrackedCallers)
 	f.incompleteNames, _ = lru.New[format.FileID, []entryKey](buffered.MaxIncompleteFiles)
+	f.moves, _ = lru.New[uint32, moveAttempt](maxTrackedCallers)
 	f.refusals, _ = lru.New[uint32, []entryKey](maxTrackedCallers)
 	if needsPermissionChecks(options) {
 		f.entries, _ = lru.New[entryKey, cachedEntry](maxCachedEntries)

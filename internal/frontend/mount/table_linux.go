@@ -24,6 +24,9 @@ type node struct {
 	owner *Owner
 	// isAlias marks a second node of a file: see rename_linux.go.
 	isAlias bool
+	// parentNodeID is the parent in the newest dentry. isMoveUnconfirmed is set while the kernel may have a directory in another.
+	parentNodeID      atomic.Uint64
+	isMoveUnconfirmed atomic.Bool
 	// anonymousEntry is the name of an alias that an anonymous thread has looked up.
 	anonymousEntry atomic.Pointer[dentry]
 	names          nameHistory
@@ -192,6 +195,8 @@ type openHandle struct {
 	isReadWrite bool
 	// isSynchronous is set for O_SYNC and O_DSYNC, which fcntl cannot change.
 	isSynchronous bool
+
+	closeAnnouncement closeAnnouncement
 
 	hold *namespace.Handle
 	// file is nil for a directory.
