@@ -13,7 +13,7 @@ The same load then gave 1,359 appends in 2,702 attempts.
 
 A freeze was rejected by reasoning: it stops the holder's own commit too, and that of a killed mount lasts 15 s.
 
-**Still open.** These cases get another `EINTR`, and change nothing.
+**Still open.** These cases get another `EINTR`, and change nothing. `io_submit` [is now traced](bug-known11-untraced-callers.md), and gets none.
 
 - The retry comes after the lease has expired, and the size has changed again. The script that showed the bug does that: it waits for the other mount's append before each retry, so it still fails.
   A `pwrite` at that offset sends the same requests and must not be appended, so only a lease without an end would pass. That would deadlock the script.

@@ -21,7 +21,9 @@ The trace now also knows the calls with which i386 programs open a file. No test
 | `FUSE_ATOMIC_O_TRUNC` | It would cover every caller. But the kernel then [sets its size to 0 without a request](kernel-inode.md), twice, which the set of possible sizes cannot follow. |
 
 **Still open.** Threads outside the mount's PID namespace all have the ID 0, so one's GETATTR cannot be told from another's. Their `O_TRUNC` is committed at once, because a buffered
-`truncate(2)` loses data. By reading, so is that of an `io_uring` open on root's mount without `--allow-other`.
+`truncate(2)` loses data. They can now open files [only with `--allow-untraced`](bug-known11-untraced-callers.md).
+
+The `O_TRUNC` of an `io_uring` open on root's mount was committed at once too. `io_uring` has no truncate by path, so the trace now takes it for an open (`testRingTruncateIsBuffered`).
 
 **Cost.** Root's `--write-back` mount without `CAP_SYS_PTRACE` now uses `default_permissions`, as every other user's mount does, and pays its GETATTR for each directory of a path.
 

@@ -82,6 +82,9 @@ Reads and overwrites that are asynchronous, or come from a process that the moun
 If the file changes between the requests, the first row needs the old generation and the second the new one. Only a refusal is right for
 both, and by the last row it breaks ordinary readers. Unlike an append, these calls leave the kernel's size alone, so a probe shows nothing.
 
+That proof was wrong. The thread's call counters and inotify both show where a call ends, and the new generation is right for both rows if the received
+bytes are unchanged. [A default mount](bug-known11-untraced-callers.md) now uses the last two, and traces `io_submit`.
+
 ## The right to trace
 
 | Option | Verdict |

@@ -23,7 +23,8 @@ request found the inode under another name, or the kernel has cached such a name
 
 `RENAME_NOREPLACE` fails in the kernel with `EEXIST` if the target exists, even as an alias. A traced call gets `ESTALE` for that lookup, and
 its retry finds no source. An untraced call keeps `EEXIST` and changes nothing: a minimal daemon got the same two lookups, and no other
-request, for it and for two opens with `O_PATH`. `ESTALE` would use up the one retry that the open of an alias needs.
+request, for it and for two opens with `O_PATH`. `ESTALE` seemed to use up the one retry that the open of an alias needs.
+[It does not](bug-known11-untraced-callers.md), so only callers outside the PID namespace still get `EEXIST`.
 
 ### Callers outside the PID namespace
 

@@ -26,7 +26,12 @@ type systemCall struct {
 	arguments [6]uint64
 	// isCompat is set if the call's iovecs have fields of 32 bits.
 	isCompat bool
+	// isSubmitted is set for an operation of io_submit, whose last argument has its RWF_ flags.
+	isSubmitted bool
 }
+
+// ringWorkerCall stands for the call of a worker of io_uring.
+var ringWorkerCall = systemCall{number: unix.SYS_IO_URING_ENTER}
 
 // readSystemCall is waitForSystemCall for at most callerPollTimeout.
 func readSystemCall(threadID uint32) (call systemCall, ok bool) {
@@ -75,8 +80,11 @@ func waitForDataCall(ctx context.Context, threadID uint32) (call systemCall, ok 
 // shows the registers of the thread that started it, with a program counter of 0.
 func parseSystemCall(line string) (call systemCall, ok bool) {
 	fields := strings.Fields(line)
-	if len(fields) <= len(call.arguments) || fields[len(fields)-1] == "0x0" {
+	if len(fields) <= len(call.arguments) {
 		return call, false
+	}
+	if fields[len(fields)-1] == "0x0" {
+		return ringWorkerCall, true
 	}
 	call.number, _ = strconv.ParseUint(fields[0], 0, 64)
 	for index := range call.arguments {
@@ -132,9 +140,14 @@ func (c systemCall) readOffset(threadID uint32) (offset uint64, ok bool) {
 		}
 	}
 	// The kernel advances the descriptor's offset only when the call returns.
-	info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", threadID, uint32(c.arguments[0])))
-	_, err := fmt.Sscanf(string(info), "pos: %d", &offset)
+	_, err := fmt.Sscanf(readDescriptorInfo(threadID, uint32(c.arguments[0])), "pos: %d", &offset)
 	return offset, err == nil
+}
+
+// readDescriptorInfo returns /proc/THREAD/fdinfo/DESCRIPTOR, or the empty string.
+func readDescriptorInfo(threadID, descriptor uint32) string {
+	info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", threadID, descriptor))
+	return string(info)
 }
 
 // readMemory fills destination, which is not empty, from consecutive buffers of a thread.
@@ -143,6 +156,12 @@ func readMemory(threadID uint32, buffers []unix.RemoteIovec, destination []byte)
 	local.SetLen(len(destination))
 	byteCount, err := unix.ProcessVMReadv(int(threadID), []unix.Iovec{local}, buffers, 0)
 	return err == nil && byteCount == len(destination)
+}
+
+// isKernelThread reports whether a thread is known to have no address space.
+func isKernelThread(threadID uint32) bool {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
+	return err == nil && !strings.Contains(string(status), "\nVmSize:")
 }
 
 // hasExited reports whether a thread is known to have exited.

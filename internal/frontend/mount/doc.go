@@ -40,6 +40,10 @@ type Options struct {
 	// off because a crash loses the buffered writes and other mounts do not see them. It is meant for
 	// distant clients and bulk copies (journal/mount-speed.md).
 	WriteBack bool
+	// AllowUntraced serves every call that the mount cannot trace, although large ones are then not atomic. It is off
+	// because a shell can then lose a record. It is meant for machines that cannot grant CAP_SYS_PTRACE
+	// (journal/bug-known11-untraced-callers.md).
+	AllowUntraced bool
 	// Leases is LeasesAuto if empty.
 	Leases LeaseMode
 	// Debug logs every request, with file names and some data, to standard error.

@@ -21,6 +21,7 @@ import (
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/frontend/mount"
 )
 
 // hangTimeout only keeps a broken test from hanging. No assertion depends on it.
@@ -73,8 +74,12 @@ func startMountWithCloneFlags(t *testing.T, cluster *devcluster.Cluster, cloneFl
 	return startMountWithWrapper(t, cluster, cloneFlags, nil, flags...)
 }
 
-// startMountWithWrapper appends the mount's command to wrapper, which must execute it in its own process.
+// startMountWithWrapper appends the mount's command to wrapper, which must execute it in its own process. A mount
+// that cannot trace this process gets --allow-untraced.
 func startMountWithWrapper(t *testing.T, cluster *devcluster.Cluster, cloneFlags uintptr, wrapper []string, flags ...string) *mountProcess {
+	if cloneFlags&syscall.CLONE_NEWPID != 0 || slices.Contains(wrapper, "--bounding-set=-sys_ptrace") || mount.CheckTraceRight(mount.Options{AllowOther: slices.Contains(flags, "--allow-other")}) != nil {
+		flags = append([]string{"--allow-untraced"}, flags...)
+	}
 	path, err := os.MkdirTemp("", "blindfs-mount-") //nolint:usetesting // Other users cannot traverse t.TempDir.
 	require.NoError(t, err)
 	m := &mountProcess{path: path, exited: make(chan struct{})}

@@ -180,6 +180,7 @@ func (f *fileSystem) finishDirectWrite(file *node, threadID uint32, end uint64, 
 
 // finishWrite precedes the reply to a request that has written up to end, or has failed if that is 0.
 func (f *fileSystem) finishWrite(file *node, end uint64, mayBeAppend bool) {
+	file.changeCount.Add(1)
 	for isRecorded := false; !isRecorded; {
 		isRecorded = file.kernel.recordWrite(f.dropLastPage(file, end), mayBeAppend)
 	}
@@ -189,6 +190,7 @@ func (f *fileSystem) finishWrite(file *node, end uint64, mayBeAppend bool) {
 // finishSetAttr precedes the reply to SETATTR, whose size it may raise. It gives the kernel that size first, because
 // a reply that changes it also zeroes the rest of the last page, which sendfile may be using.
 func (f *fileSystem) finishSetAttr(file *node, origin requestOrigin, out *fuse.Attr, isTruncate bool) {
+	file.changeCount.Add(1)
 	for isRecorded := false; !isRecorded; {
 		size := out.Size
 		if !isTruncate { // The kernel suspends writeback during a truncate, so a dirty page would block this.

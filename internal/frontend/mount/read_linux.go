@@ -32,6 +32,12 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 
 func (f *fileSystem) readDirect(ctx context.Context, _ *node, in *fuse.ReadIn, buffer []byte) (int, error) {
 	opened := f.handles.get(in.Fh)
+	if err := f.checkAnonymousCaller(&in.InHeader); err != nil {
+		return 0, err
+	}
+	if opened.endedReads.takeContinuation(ctx, in.Pid, in.Offset) {
+		return 0, errEndOfCall
+	}
 	if joined := f.takeJoinedRead(ctx, opened, in); joined != nil {
 		return f.serveJoinedRead(opened, in, joined, buffer), nil
 	}
@@ -39,19 +45,25 @@ func (f *fileSystem) readDirect(ctx context.Context, _ *node, in *fuse.ReadIn, b
 		f.prefetcher.RecordRead(f.lifetime, opened.fileID)
 		f.prefetcher.WaitForPrefetch(ctx, opened.fileID)
 	}
-	previous, _ := f.readParts.Peek(in.Pid)
+	previous := f.findPreviousRead(opened, in)
 	byteCount, generation, err := opened.file.ReadWithGeneration(ctx, buffer, int64(in.Offset))
 	if err != nil {
 		return 0, err
 	}
-	if previous.precedes(in) && byteCount > 0 && (generation == 0 || generation != previous.generation) {
-		if call, ok := traceContinuedRead(ctx, in); ok {
+	if previous != nil && byteCount > 0 && (generation == 0 || generation != previous.generation) {
+		call, isTraced := traceRead(ctx, opened, in)
+		if isTraced && call.offset < in.Offset {
 			return f.restartRead(ctx, opened, in, call, buffer)
 		}
+		if !isTraced && previous.mayContinue(call.systemCall) && f.mayEndCall(in.Pid) {
+			var isUnchanged bool
+			if byteCount, generation, isUnchanged = f.readAfterDigests(ctx, opened, in, previous.digests, buffer); !isUnchanged {
+				f.recordReadPart(opened, in, previous, nil, 0)
+				return 0, opened.endedReads.endCall(call.systemCall, in.Offset)
+			}
+		}
 	}
-	if byteCount == len(buffer) && byteCount >= minSplitSize && in.Pid != 0 {
-		f.readParts.Add(in.Pid, readPart{in.Fh, in.Offset + uint64(byteCount), generation})
-	}
+	f.recordReadPart(opened, in, previous, buffer[:byteCount], generation)
 	return byteCount, nil
 }
 

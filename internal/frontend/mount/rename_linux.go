@@ -92,7 +92,9 @@ func (f *fileSystem) recordLookup(threadID uint32, key entryKey, info namespace.
 		return false, nil
 	}
 	call, isTraced := readPathCall(threadID)
-	if isTraced && call.isExclusiveRename(pair.previous.key.name, key.name) {
+	// The kernel repeats any other call too, and its retry needs no alias. No call with the number 0 has a path.
+	isUnknown := call.number == 0 || call.number == unix.SYS_IO_URING_ENTER
+	if isUnknown || isTraced && call.isExclusiveRename(pair.previous.key.name, key.name) {
 		f.lookups.Remove(threadID)
 		return false, errStaleName
 	}

@@ -53,6 +53,11 @@ func getErrno(err error) syscall.Errno {
 
 // handle runs the handler of a request, on the node that the request names.
 func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, handler func(context.Context, *node) error) fuse.Status {
+	if header.Opcode == opcodeOpen || header.Opcode == opcodeCreate || header.Opcode == opcodeTmpfile {
+		if err := f.checkAnonymousCaller(header); err != nil {
+			return fuse.Status(getErrno(err))
+		}
+	}
 	ctx, cancel := context.WithCancel(f.lifetime)
 	defer cancel()
 	// The timer saves a fast request the cost of a goroutine.

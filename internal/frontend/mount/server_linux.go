@@ -59,7 +59,7 @@ type fileSystem struct {
 	lookups    *lookupTable
 	refusals   *refusalTable
 	moves      *moveTable
-	readParts  *lru.Cache[uint32, readPart]
+	readParts  *lru.Cache[uint32, *readPart]
 	writeParts *lru.Cache[writerKey, writePart]
 
 	// incompleteNames has the names of the files that lost buffered writes before the kernel forgot them.
@@ -81,6 +81,9 @@ type fileSystem struct {
 	lockWaitSlots *semaphore.Weighted
 	// exitReleases maps the lockOwnerKey of a killed process to a channel, which is closed once its locks are released.
 	exitReleases sync.Map
+	// requestSize is the size of the largest READ or WRITE.
+	requestSize      int
+	anonymousWarning sync.Once
 }
 
 // Server is a mounted volume.
@@ -112,6 +115,7 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		volume:          buffered.New(volume, options.WriteBack),
 		prefetcher:      prefetch.New(volume),
 		options:         options,
+		requestSize:     getRequestSize(),
 		logger:          cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		nodes:           newNodeTable(root, options.Owner),
 		copySlots:       semaphore.NewWeighted(maxConcurrentCopies),
@@ -122,7 +126,7 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		lockWaitSlots:   semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize() / 2)),
 	}
 	f.lookups, _ = lru.New[uint32, lookupPair](maxTrackedCallers)
-	f.readParts, _ = lru.New[uint32, readPart](maxTrackedCallers)
+	f.readParts, _ = lru.New[uint32, *readPart](maxTrackedCallers)
 	f.writeParts, _ = lru.New[writerKey, writePart](maxTrackedCallers)
 	f.incompleteNames, _ = lru.New[format.FileID, []entryKey](buffered.MaxIncompleteFiles)
 	f.moves, _ = lru.New[uint32, moveAttempt](maxTrackedCallers)

@@ -19,5 +19,8 @@ func Mount(context.Context, *client.Volume, string, Options) (*Server, error) {
 	return nil, fmt.Errorf("mount on %s: %w", runtime.GOOS, errors.ErrUnsupported)
 }
 
+// CheckTraceRight does nothing, because Mount fails.
+func CheckTraceRight(Options) error { return nil }
+
 // Serve fails, because only Linux is supported.
 func (*Server) Serve(context.Context) error { return errors.ErrUnsupported }

@@ -12,14 +12,46 @@ import (
 // reads the call's whole range from one generation. It serves the rest of the call from that if the caller has received
 // a prefix of it. Otherwise it refuses the request, and the kernel returns a short count (journal/split-writes.md).
 
-// errEndOfCall refuses a request that is not the first of its call, so no program sees it.
+// errEndOfCall ends a call with a short count. A program sees it only if the request was the first of its call.
 const errEndOfCall = errnoError(syscall.EINTR)
 
 // readPart is a thread's last read request that its next one may continue.
-type readPart struct{ handleID, end, generation uint64 }
+type readPart struct {
+	handleID, end, generation uint64
+	// isShort is set if the request reached the end of the file. Only io_uring continues such a call.
+	isShort, mayBeFull bool
+	// digests covers every reply up to end that can belong to the same call. It is empty if there are too many.
+	digests []readDigest
+}
 
-func (p readPart) precedes(in *fuse.ReadIn) bool {
-	return p.handleID == in.Fh && p.end == in.Offset && p.end > 0
+// findPreviousRead returns the readPart that ends where a request starts, or nil.
+func (f *fileSystem) findPreviousRead(opened *openHandle, in *fuse.ReadIn) *readPart {
+	threadPart, _ := f.readParts.Peek(in.Pid)
+	for _, part := range []*readPart{threadPart, opened.shortRead.Load()} {
+		if part != nil && part.handleID == in.Fh && part.end == in.Offset {
+			return part
+		}
+	}
+	return nil
+}
+
+// recordReadPart precedes a reply with data from generation, or a refusal if data is empty.
+func (f *fileSystem) recordReadPart(opened *openHandle, in *fuse.ReadIn, previous *readPart, data []byte, generation uint64) {
+	isShort := len(data) < int(in.Size)
+	f.readParts.Remove(in.Pid)
+	opened.shortRead.CompareAndSwap(previous, nil)
+	if in.Pid == 0 || len(data) == 0 || !isShort && len(data) < minSplitSize {
+		return
+	}
+	part := &readPart{in.Fh, in.Offset + uint64(len(data)), generation, isShort, f.mayBeFull(in.Size), nil}
+	if !f.options.AllowUntraced {
+		part.digests = f.appendDigest(previous, data)
+	}
+	if isShort {
+		opened.shortRead.Store(part)
+	} else {
+		f.readParts.Add(in.Pid, part)
+	}
 }
 
 // joinedRead is the data of a whole call. It holds cap(data) of fileSystem.joinedReadBytes.
@@ -65,7 +97,7 @@ func (f *fileSystem) takeJoinedRead(ctx context.Context, opened *openHandle, in 
 	}
 	// The kernel abandons a call at an unwritable address, or if its thread is killed.
 	joined := value.(*joinedRead)
-	if call, ok := traceContinuedRead(ctx, in); ok && call == joined.call && in.Offset-call.offset <= uint64(len(joined.data)) {
+	if call, ok := traceRead(ctx, opened, in); ok && call == joined.call && call.offset < in.Offset && in.Offset-call.offset <= uint64(len(joined.data)) {
 		return joined
 	}
 	f.releaseJoinedRead(joined)

@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 // The kernel splits a write into requests of a limited number of memory pages, and marks none of them. At the
@@ -40,14 +41,17 @@ func (s *splitWrites) recordRemainder(threadID uint32, remainder callRemainder) 
 }
 
 // takeRemainder returns the remainder that starts with a request, or nil.
-func (s *splitWrites) takeRemainder(ctx context.Context, in *fuse.WriteIn) *callRemainder {
+func (s *splitWrites) takeRemainder(ctx context.Context, opened *openHandle, in *fuse.WriteIn) *callRemainder {
 	value, _ := s.remainders.LoadAndDelete(in.Pid)
 	remainder, ok := value.(callRemainder)
 	if !ok || in.Offset != remainder.offset || in.Offset+uint64(in.Size) > remainder.end {
 		return nil
 	}
 	// The kernel abandons a call at an unreadable address, or if it runs out of memory.
-	call, isTraced := waitForDataCall(ctx, in.Pid)
+	call, isTraced := traceWrite(ctx, opened, in)
+	if remainder.call.isSubmitted && call.number == unix.SYS_IO_SUBMIT { // Another thread has reused a completed control block.
+		isTraced = false
+	}
 	if isTraced && (writeCall(call) != remainder.call || !remainder.call.isAppend(in.Flags) && remainder.call.startsAt(in.Pid, in.Offset)) {
 		return nil
 	}
@@ -65,6 +69,9 @@ type writePart struct {
 	end uint64
 	// mayBeAppend is set if a trace of the next request could find that the same call appends.
 	mayBeAppend bool
+	mayBeFull   bool
+	// watch is nil unless checkUntracedWrite can need it.
+	watch *returnWatch
 }
 
 // requestPosition is what the mount knows of a direct WRITE before it traces the call.
@@ -88,9 +95,9 @@ func (f *fileSystem) takePreviousPart(in *fuse.WriteIn) *writePart {
 }
 
 // recordPart follows a request that was applied without a callRemainder.
-func (f *fileSystem) recordPart(in *fuse.WriteIn, mayBeAppend bool) {
+func (f *fileSystem) recordPart(in *fuse.WriteIn, mayBeAppend bool, watch *returnWatch) {
 	if in.Size >= minSplitSize {
-		f.writeParts.Add(writerKey{in.Fh, in.Pid}, writePart{in.Offset + uint64(in.Size), mayBeAppend})
+		f.writeParts.Add(writerKey{in.Fh, in.Pid}, writePart{in.Offset + uint64(in.Size), mayBeAppend, f.mayBeFull(in.Size), watch})
 	}
 }
 
@@ -124,7 +131,7 @@ func (f *fileSystem) applyTracedWrite(ctx context.Context, opened *openHandle, i
 		return err
 	}
 	if size < uint64(in.Size) {
-		f.recordPart(in, isAppend)
+		f.recordPart(in, isAppend, nil)
 	}
 	opened.splitWrites.recordRemainder(in.Pid, callRemainder{call, in.Offset + uint64(in.Size), in.Offset + size, in.Offset + joinedSize, uint64(len(data)) == joinedSize})
 	return nil

@@ -98,15 +98,15 @@ func (f *fileSystem) displaceKernelSize(file *node, staleSize uint64) {
 // errNotAtEnd is the refusal of applyExtension.
 var errNotAtEnd = errors.New("the offset is not the size of the file")
 
-// applyExtension applies a write if offset is the size of the file. Under write-back, only the first extension of
-// a batch is checked against other clients at once. The commit checks it again, and then fails as a whole.
+// applyExtension applies a write if offset is the size of the file. Write-back buffers it only with Options.AllowUntraced.
+// Only the first extension of a batch is then checked against other clients at once. The commit checks it again, and then fails as a whole.
 func (f *fileSystem) applyExtension(ctx context.Context, file *node, opened *openHandle, data []byte, offset int64) error {
 	lease := file.endLease.Swap(nil)
 	if lease != nil && f.volume.IsCommitted(file.id) {
 		return extendUnderLease(ctx, opened, lease, data, offset)
 	}
 	releaseEndLease(lease)
-	if f.options.WriteBack {
+	if f.options.WriteBack && f.options.AllowUntraced {
 		size, isKnown := opened.file.GetPendingSize()
 		if !isKnown {
 			info, err := f.volume.Stat(ctx, file.id)
@@ -118,9 +118,13 @@ func (f *fileSystem) applyExtension(ctx context.Context, file *node, opened *ope
 		if size != offset {
 			return errNotAtEnd
 		}
+		return opened.file.Apply(ctx, content.NewExtension(data, offset))
 	}
-	err := opened.file.Apply(ctx, content.NewExtension(data, offset))
-	if !f.options.WriteBack && errors.Is(err, errcode.Conflict) { // Under write-back, this is an earlier batch's error.
+	if err := opened.file.Sync(ctx); err != nil {
+		return err
+	}
+	err := f.volume.Commit(ctx, file.id, content.Batch{content.NewExtension(data, offset)})
+	if errors.Is(err, errcode.Conflict) {
 		return errNotAtEnd
 	}
 	return err

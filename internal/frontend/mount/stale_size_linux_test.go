@@ -167,7 +167,6 @@ func testContendedAppendFlag(f *fixture) {
 	f.requireRecords("log", []int{recordCount, recordCount})
 }
 
-// testAppendFlagBesideBusyLog uses io_submit, which no mount can trace.
 func testAppendFlagBesideBusyLog(f *fixture) {
 	const recordCount = 10
 	f.openContendedLog()
@@ -185,6 +184,12 @@ func testAppendFlagBesideBusyLog(f *fixture) {
 func testLateRetryOfAppendFlag(f *fixture) {
 	a, b := f.openOnBothMounts("log")
 	f.writeString(b, "b")
+	if !f.isUntraceable {
+		skipUnlessMountsMayTrace(f.T)
+		require.NoError(f, f.submitWrite(a, unsafe.StringData("a"), 0, unix.RWF_APPEND))
+		f.requireContents("log", "ba")
+		return
+	}
 	require.ErrorIs(f, f.submitWrite(a, unsafe.StringData("a"), 0, unix.RWF_APPEND), syscall.EINTR)
 	f.writeString(b, "b")
 	err := f.submitWrite(a, unsafe.StringData("a"), 0, unix.RWF_APPEND)
@@ -219,7 +224,11 @@ func testRetriedAppendFlagIsCommitted(f *fixture) {
 	require.NoError(f, retryOnce(func() error { return f.submitWrite(a, unsafe.StringData("a"), 0, unix.RWF_APPEND) }))
 	require.NoError(f, writeWithFlags(b, "b", 0, unix.RWF_APPEND))
 	require.NoError(f, a.Sync())
-	f.requireContents("log", "bab")
+	if f.isUntraceable {
+		f.requireContents("log", "bab")
+	} else { // A traced append needs no retry, and gets its offset at its commit.
+		require.Contains(f, []string{"bab", "bba"}, readFile(f.T, b.Name()))
+	}
 }
 
 func testAsynchronousAppendFlag(f *fixture) {

@@ -31,6 +31,8 @@ type node struct {
 	anonymousEntry atomic.Pointer[dentry]
 	names          nameHistory
 	lastAppend     atomic.Pointer[appendPart]
+	// changeCount counts the replies whose calls can report IN_MODIFY: see returnWatch.
+	changeCount atomic.Uint64
 	// hasLostCapability is set from the kernel's removal of capabilityAttribute until the SETATTR of the same call.
 	hasLostCapability atomic.Bool
 	// dentries, lookupCount and wasProbed are guarded by nodeTable.mutex.
@@ -191,6 +193,9 @@ type openHandle struct {
 	copyProgress  atomic.Pointer[copyProgress]
 	// joinedReads maps a thread to the *joinedRead of its call in progress.
 	joinedReads sync.Map
+	// shortRead is the last direct read that reached the end of the file.
+	shortRead               atomic.Pointer[readPart]
+	endedReads, endedWrites endedRingCalls
 	// isReadWrite is set if mappingTable counts the handle.
 	isReadWrite bool
 	// isSynchronous is set for O_SYNC and O_DSYNC, which fcntl cannot change.

@@ -2,7 +2,6 @@ package mount_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -24,6 +23,7 @@ const (
 	partialWriteTimeout = 30 * time.Second
 )
 
+// The mounts have --allow-untraced.
 // The test is not parallel, because the child processes of other tests would close its descriptors, which commits their writes.
 func TestUntracedCallsMatchTracedOnes(t *testing.T) {
 	if os.Geteuid() != 0 {
@@ -37,14 +37,13 @@ func TestUntracedCallsMatchTracedOnes(t *testing.T) {
 	pager := startMount(t, cluster)
 	f.runCase("WriteAfterTruncate", testWriteAfterTruncate)
 	f.runCase("NoAppendFlagAtStaleSize", testNoAppendFlagAtStaleSize)
-	f.runCase("EqualRenames", testEqualRenamesWithoutReplacement)
 	f.runCase("LargeOverwrite", func(f *fixture) { testBlockedOverwriteIsInvisible(f, pager) })
 	f.runCase("LargeAppend", func(f *fixture) { testBlockedAppendIsWhole(f, pager) })
-	f.runCase("LargeRead", func(f *fixture) { testBlockedReadHasOneGeneration(f, pager, unix.Read) })
+	f.runCase("LargeRead", func(f *fixture) { testBlockedReadHasOneGeneration(f, pager) })
 	f.rootA = startUntracedMount("--write-back")
 	f.runCase("BufferedWriteBeforeTruncate", testBufferedWriteBeforeTruncate)
-	f.rootA, f.isUntraceable = startMount(t, cluster).path, false
-	f.runCase("LargeAsynchronousRead", func(f *fixture) { testBlockedReadHasOneGeneration(f, pager, submitRead) })
+	f.rootA = startMountWithCloneFlags(t, cluster, unix.CLONE_NEWPID).path
+	f.runCase("EqualRenames", testEqualRenamesWithoutReplacement)
 }
 
 // A shell does not repeat a write after EINTR.
@@ -164,11 +163,11 @@ func testBlockedAppendIsWhole(f *fixture, pager *mountProcess) {
 	knownbug.ExpectFailure(f, "known12", func(t require.TestingT) { require.Equal(t, expectedSize, recordSize) })
 }
 
-func testBlockedReadHasOneGeneration(f *fixture, pager *mountProcess, read func(descriptor int, buffer []byte) (int, error)) {
+func testBlockedReadHasOneGeneration(f *fixture, pager *mountProcess) {
 	other := f.openFile(f.onB("file"), os.O_WRONLY|os.O_CREATE)
 	require.NoError(f, other.Truncate(splitCallSize))
 	descriptor := int(f.openFile(f.onA("file"), os.O_RDONLY).Fd())
-	buffer, finish := f.startBlockedCall(pager, '.', func(buffer []byte) (int, error) { return read(descriptor, buffer) })
+	buffer, finish := f.startBlockedCall(pager, '.', func(buffer []byte) (int, error) { return unix.Read(descriptor, buffer) })
 	waitUntil(f.T, "the first part has been read", func() bool { return buffer[0] == 0 })
 	f.writeAt(other, repeatByte('b', splitCallSize), 0)
 	byteCount, err := finish()
@@ -176,32 +175,4 @@ func testBlockedReadHasOneGeneration(f *fixture, pager *mountProcess, read func(
 	knownbug.ExpectFailure(f, "known3", func(t require.TestingT) {
 		require.Equal(t, byteCount, bytes.Count(buffer[:byteCount], buffer[:1]), "bytes of the first generation")
 	})
-}
-
-// submitRead reads from offset 0 through io_submit(2).
-func submitRead(descriptor int, buffer []byte) (int, error) {
-	var aioContext uintptr
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&aioContext)), 0); errno != 0 {
-		return 0, errno
-	}
-	defer unix.Syscall(unix.SYS_IO_DESTROY, aioContext, 0, 0) //nolint:errcheck // It fails only for an invalid context.
-	// A struct iocb with IOCB_CMD_PREAD, on a little-endian machine.
-	request := &struct {
-		_, _          uint64
-		_, descriptor uint32
-		buffer        *byte
-		size, _, _, _ uint64
-	}{descriptor: uint32(descriptor), buffer: &buffer[0], size: uint64(len(buffer))}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, aioContext, 1, uintptr(unsafe.Pointer(&request))); errno != 0 {
-		return 0, errno
-	}
-	// The read is complete by now, because the mount does not negotiate asynchronous requests.
-	var event struct{ _, _, result, _ int64 }
-	if eventCount, _, _ := unix.Syscall6(unix.SYS_IO_GETEVENTS, aioContext, 0, 1, uintptr(unsafe.Pointer(&event)), 0, 0); eventCount != 1 {
-		return 0, errors.New("io_getevents returned no event")
-	}
-	if event.result < 0 {
-		return 0, unix.Errno(-event.result)
-	}
-	return int(event.result), nil
 }

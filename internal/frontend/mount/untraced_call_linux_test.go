@@ -98,7 +98,7 @@ func testRenameWithoutReplacement(f *fixture) {
 		job := fmt.Sprint("job", index)
 		f.writeFile(f.onA(job), "")
 		results := f.raceRenames(job, job+".claimed", unix.RENAME_NOREPLACE)
-		if f.isUntraceable && errors.Is(results[0], unix.EEXIST) {
+		if strings.HasPrefix(f.directory, "OwnNamespace") && errors.Is(results[0], unix.EEXIST) {
 			results[0] = unix.ENOENT
 		}
 		require.ElementsMatch(f, []error{nil, unix.ENOENT}, results)

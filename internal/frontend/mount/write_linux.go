@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/client/content"
 )
@@ -14,9 +15,13 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		var end uint64
 		var position requestPosition
 		if in.WriteFlags&fuse.WRITE_CACHE == 0 {
+			if err := f.checkAnonymousCaller(&in.InHeader); err != nil {
+				return err
+			}
+			f.readParts.Remove(in.Pid) // The thread's last read has returned.
 			opened := f.handles.get(in.Fh)
 			position.previous = f.takePreviousPart(in)
-			if position.remainder = opened.splitWrites.takeRemainder(ctx, in); position.remainder != nil {
+			if position.remainder = opened.splitWrites.takeRemainder(ctx, opened, in); position.remainder != nil {
 				data = data[:min(uint64(len(data)), position.remainder.limit-in.Offset)] // A short count ends the call.
 			}
 			position.mayBeAtEnd = file.kernel.beginWrite(opened.getOrigin(in.Pid), in.Offset, in.Offset+uint64(len(data)))
@@ -58,15 +63,20 @@ func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteI
 	}
 	isAppend := in.Flags&syscall.O_APPEND != 0 // in.Flags follows fcntl(F_SETFL).
 	mayBeAppend := isAppend || position.mayBeAtEnd
+	changeCount, needsWatch := uint64(0), false
 	// Tracing slows a buffered write, so write-back skips it for one that cannot be an append, unless it is
 	// synchronous and the kernel may have split it.
 	if !f.options.WriteBack || mayBeAppend || len(data) >= minSplitSize && in.Flags&syscall.O_DSYNC != 0 {
-		call, isTraced := waitForDataCall(ctx, in.Pid)
+		call, isTraced := traceWrite(ctx, opened, in)
 		if isTraced && writeCall(call).isSynchronous() {
 			releaseEndLease(file.endLease.Swap(nil))
 			return f.applyTracedWrite(ctx, opened, in, writeCall(call), data, position.previous)
 		}
-		mayBeAppend = mayBeAppend && !isTraced // No synchronous call continues an asynchronous one.
+		mayBeAppend = mayBeAppend && (!isTraced || call.number == unix.SYS_IO_SUBMIT) // No traced call continues one of io_uring.
+		if err := f.checkUntracedWrite(ctx, file, in, call, position.previous); err != nil {
+			return err
+		}
+		changeCount, needsWatch = file.changeCount.Load(), f.mayBeFull(in.Size) && f.mayEndCall(in.Pid)
 	}
 	switch {
 	case ctx.Err() != nil:
@@ -81,7 +91,11 @@ func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteI
 		err = opened.file.Apply(ctx, content.NewWrite(data, int64(in.Offset)))
 	}
 	if err == nil {
-		f.recordPart(in, mayBeAppend)
+		var watch *returnWatch
+		if needsWatch {
+			watch = f.addReturnWatch(ctx, file, changeCount)
+		}
+		f.recordPart(in, mayBeAppend, watch)
 	}
 	return err
 }

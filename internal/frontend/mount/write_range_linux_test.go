@@ -207,7 +207,7 @@ func TestCallThatIsTracedFromItsSecondRequest(t *testing.T) {
 	t.Parallel()
 	skipUnlessMountsMayTrace(t)
 	cluster := startCluster(t)
-	mounted := startMount(t, cluster)
+	mounted := startMount(t, cluster, "--allow-untraced") // A default mount refuses the first request of the append.
 	root := &fixture{T: t, cluster: cluster, rootA: mounted.path, rootB: startMount(t, cluster).path}
 	for _, method := range writeMethods {
 		root.runCase(method.name, func(f *fixture) {

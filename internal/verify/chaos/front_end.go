@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
+	"github.com/blindfs/blindfs/internal/frontend/mount"
 )
 
 // WebDAVVariable is the environment variable that gives 'chaos load' the URL, which contains a password.
@@ -69,7 +71,14 @@ func (r *runner) startMount(ctx context.Context, f *frontEnd) error {
 	if err := os.MkdirAll(mountpoint, 0o700); err != nil {
 		return err
 	}
-	return r.runDaemon(ctx, f, append([]string{"mount", mountpoint}, f.mountFlags...), func([]byte) bool { return isMounted(mountpoint) })
+	arguments := append([]string{"mount", mountpoint}, f.mountFlags...)
+	if f.isUntraceable || mount.CheckTraceRight(mount.Options{}) != nil {
+		const flag = "--allow-untraced" // FrontEndExecutable may be older than it.
+		if help, _ := exec.CommandContext(ctx, cmp.Or(r.FrontEndExecutable, r.Executable), "mount", "--help").Output(); bytes.Contains(help, []byte(flag)) {
+			arguments = append(arguments, flag)
+		}
+	}
+	return r.runDaemon(ctx, f, arguments, func([]byte) bool { return isMounted(mountpoint) })
 }
 
 // startWebDAV returns the server's URL, with the user name and the password.

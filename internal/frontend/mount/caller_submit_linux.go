@@ -1,0 +1,110 @@
+package mount
+
+// The mount does not negotiate asynchronous requests, so the thread in io_submit(2) sends those of each control block
+// itself, as the equivalent synchronous call would.
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"strings"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// controlBlock is struct iocb on a little-endian machine.
+type controlBlock struct {
+	_                     uint64
+	_, flags              uint32
+	opcode, _             uint16
+	descriptor            uint32
+	buffer, count, offset uint64
+	_, _                  uint64
+}
+
+// These map the opcode of a controlBlock to the call that has the same arguments.
+var (
+	submittedReads  = map[uint16]uint64{0: unix.SYS_PREAD64, 7: unix.SYS_PREADV}
+	submittedWrites = map[uint16]uint64{1: unix.SYS_PWRITE64, 8: unix.SYS_PWRITEV}
+)
+
+// dataRequest describes a direct READ or WRITE.
+type dataRequest struct {
+	file           format.FileID
+	threadID, size uint32
+	offset         uint64
+	// openFlags is 0 for a READ.
+	openFlags uint32
+	// submittedCalls is submittedReads or submittedWrites.
+	submittedCalls map[uint16]uint64
+}
+
+// waitForCall is waitForDataCall, but returns the request's own operation of an io_submit, if that is certain.
+func (r dataRequest) waitForCall(ctx context.Context) (systemCall, bool) {
+	call, ok := waitForDataCall(ctx, r.threadID)
+	if !ok || call.number != unix.SYS_IO_SUBMIT {
+		return call, ok
+	}
+	operations := r.readOperations(call)
+	if slices.ContainsFunc(operations, func(c systemCall) bool { return writeCall(c).isAppend(r.openFlags) }) {
+		if len(operations) == 1 { // An append can have any offset.
+			call = operations[0]
+		}
+		return call, true
+	}
+	ends := make([]uint64, len(operations))
+	for index, operation := range operations {
+		_, size := operation.readBuffers(r.threadID)
+		ends[index] = operation.arguments[3] + size
+	}
+	findOverlaps := func(start, end uint64) (indexes []int) {
+		for index, operation := range operations {
+			if operation.arguments[3] < end && start < ends[index] {
+				indexes = append(indexes, index)
+			}
+		}
+		return indexes
+	}
+	// The second condition gives all requests of one operation the same result.
+	if found := findOverlaps(r.offset, r.offset+uint64(r.size)); len(found) == 1 && len(findOverlaps(operations[found[0]].arguments[3], ends[found[0]])) == 1 {
+		call = operations[found[0]]
+	}
+	return call, true
+}
+
+// readOperations returns the operations of an io_submit that can have the request's direction and file, or nil if any is unreadable.
+func (r dataRequest) readOperations(submit systemCall) (operations []systemCall) {
+	blockCount := submit.arguments[1]
+	if blockCount == 0 || blockCount > maxBufferCount {
+		return nil
+	}
+	const blockSize = int(unsafe.Sizeof(controlBlock{}))
+	var sources []unix.RemoteIovec
+	for _, address := range readArray[uintptr](r.threadID, uintptr(submit.arguments[2]), blockCount) {
+		sources = append(sources, unix.RemoteIovec{Base: address, Len: blockSize})
+	}
+	blocks := make([]controlBlock, blockCount)
+	if !readMemory(r.threadID, sources, unsafe.Slice((*byte)(unsafe.Pointer(&blocks[0])), len(blocks)*blockSize)) {
+		return nil
+	}
+	isOtherFile := map[uint32]bool{}
+	for _, block := range blocks {
+		if _, isKnown := isOtherFile[block.descriptor]; !isKnown && blockCount > 1 {
+			isOtherFile[block.descriptor] = r.isOtherFile(block.descriptor)
+		}
+		if number, ok := r.submittedCalls[block.opcode]; ok && !isOtherFile[block.descriptor] {
+			arguments := [6]uint64{uint64(block.descriptor), block.buffer, block.count, block.offset, 0, uint64(block.flags)}
+			operations = append(operations, systemCall{number: number, arguments: arguments, isSubmitted: true})
+		}
+	}
+	return operations
+}
+
+// isOtherFile reports whether a descriptor of the thread is known to have another inode number than the request's file.
+func (r dataRequest) isOtherFile(descriptor uint32) bool {
+	_, rest, isKnown := strings.Cut(readDescriptorInfo(r.threadID, descriptor), "\nino:\t")
+	return isKnown && !strings.HasPrefix(rest, strconv.FormatUint(getInodeNumber(r.file), 10)+"\n")
+}

@@ -1,0 +1,30 @@
+package mount
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTraceEnvironmentDecidesWhetherAMountStarts(t *testing.T) {
+	for _, test := range []struct {
+		environment   traceEnvironment
+		allowOther    bool
+		expectedCause string
+	}{
+		{traceEnvironment{}, false, ""},
+		{traceEnvironment{yamaScope: 2, hasCapability: true, hasCapableRootParent: true}, true, ""},
+		{traceEnvironment{yamaScope: 1}, false, "ptrace_scope is not 0"},
+		{traceEnvironment{yamaScope: 3, hasCapability: true}, false, "ptrace_scope is 3"},
+		{traceEnvironment{}, true, "--allow-other"},
+		{traceEnvironment{hasCapableRootParent: true}, false, "root's other processes"},
+	} {
+		err := test.environment.checkOptions(Options{AllowOther: test.allowOther})
+		if test.expectedCause == "" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, test.expectedCause)
+		}
+		require.NoError(t, test.environment.checkOptions(Options{AllowOther: test.allowOther, AllowUntraced: true}))
+	}
+}
