@@ -4,14 +4,13 @@ import (
 	"bytes"
 	"fmt"
 	"io/fs"
-	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/base/sparse"
+	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -94,7 +93,7 @@ func TestRestoreSparesDirectoryMovedOutOfTree(t *testing.T) {
 func TestLargestFileIsRestoredAndUploaded(t *testing.T) {
 	runWithSimulatedVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *blindfs.Volume) {
 		ctx := t.Context()
-		_, err := volume.Put(ctx, "/largest", &largestStream{Reader: bytes.NewReader([]byte("end"))}, blindfs.PutOptions{})
+		_, err := volume.Put(ctx, "/largest", &clienttest.SparseReader{HoleSize: blindfs.MaxFileSize - 3, Reader: bytes.NewReader([]byte("end"))}, blindfs.PutOptions{})
 		require.NoError(t, err)
 		require.NoError(t, volume.Restore(ctx, createSnapshot(t, volume, "monday"), "/largest", "/copy"))
 		require.EqualValues(t, blindfs.MaxFileSize, requireStat(t, volume, "/copy").Size())
@@ -106,14 +105,4 @@ func TestLargestFileIsRestoredAndUploaded(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "end", string(actual))
 	})
-}
-
-// largestStream has MaxFileSize bytes: a hole, and then those of Reader.
-type largestStream struct{ *bytes.Reader }
-
-func (s *largestStream) SkipHole() (sparse.Run, error) {
-	if s.Len() == 0 {
-		return sparse.Run{DataSize: math.MaxInt64}, nil
-	}
-	return sparse.Run{HoleSize: blindfs.MaxFileSize - s.Size(), DataSize: math.MaxInt64}, nil
 }
