@@ -10,7 +10,7 @@ import (
 )
 
 // clearSetID precedes each change to a file's contents, so that no new contents run with the privileges of
-// the file's owner or group. mode is that of the lookup that found the file.
+// the file's owner or group. mode is from a lookup during the call.
 func clearSetID(ctx context.Context, tree *client.Volume, id format.FileID, mode fs.FileMode) error {
 	if mode == namespace.RemoveSetID(mode) {
 		return nil
@@ -23,5 +23,10 @@ func (f *File) prepareMutation() error {
 	if err := f.checkWritable(); err != nil {
 		return err
 	}
-	return clearSetID(f.ctx, f.tree, f.id, f.mode)
+	// Another client can have changed the mode since the open.
+	mode, err := f.tree.GetMode(f.ctx, f.id)
+	if err != nil {
+		return err
+	}
+	return clearSetID(f.ctx, f.tree, f.id, mode)
 }

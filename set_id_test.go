@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 func TestMutationsClearSetID(t *testing.T) {
@@ -57,5 +56,5 @@ func TestWriteClearsSetIDThatWasSetAfterOpen(t *testing.T) {
 	require.NoError(t, err)
 	info, err := volume.Stat(ctx, "/program")
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "mnt8-sdk", func(t require.TestingT) { require.Equal(t, fs.FileMode(0o755), info.Mode()) })
+	require.Equal(t, fs.FileMode(0o755), info.Mode())
 }
