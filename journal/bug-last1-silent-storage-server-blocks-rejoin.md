@@ -8,5 +8,6 @@
 
 **Test.** `TestForceRejoinOfManyServersWithSilentStorageServer`.
 
-**last2 is open.** `--lost` accepts only names that a running server's topology has, so not an added server that the survivor missed. No fix was tried.
-`TestForceRejoinAcceptsLostServerThatTheSurvivorMissed` shows it.
+**last2.** `--lost` accepted only names that a running server's topology has, so not an added server that the survivor missed. It now also accepts the name of a server whose address
+the command was given. Any other unknown name cannot be told from a typing error and stays refused; the error says that no server waits for it, and to leave it out.
+There is no cost. The test is `TestForceRejoinAcceptsLostServerThatTheSurvivorMissed`.

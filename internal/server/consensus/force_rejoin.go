@@ -36,9 +36,11 @@ func (n *Node) handleForceRejoin(ctx context.Context, _ rpc.Peer, request *wire.
 		return nil, err
 	}
 	for _, name := range request.LostMembers {
-		isReported := func(server runningServer) bool { return topology.FindMember(server.report.Topology, name) != nil }
-		if topology.FindMember(n.GetTopology(), name) == nil && !slices.ContainsFunc(servers, isReported) {
-			return nil, newUnknownMemberError(name)
+		isReported := func(server runningServer) bool {
+			return server.Name == name || topology.FindMember(server.report.Topology, name) != nil
+		}
+		if name != n.self.name && topology.FindMember(n.GetTopology(), name) == nil && !slices.ContainsFunc(servers, isReported) {
+			return nil, fmt.Errorf("%w; no running server knows it, so none waits for it: correct the name, or leave it out of --lost", newUnknownMemberError(name))
 		}
 	}
 	if request.PrepareOnly {

@@ -13,7 +13,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -186,7 +185,8 @@ func TestForceRejoinAcceptsLostServerThatTheSurvivorMissed(t *testing.T) {
 			node.Start()
 		}
 		restartOnEmptyDisks(cluster.Meta[1:]...)
-		err := s.runForceRejoinCommand(cluster.Meta, cluster.Meta[1:])
-		knownbug.ExpectFailure(t, "last2", func(t require.TestingT) { require.NoError(t, err) })
+		require.ErrorContains(t, s.runForceRejoinCommand(cluster.Meta[:3], cluster.Meta[1:]), "leave it out")
+		require.NoError(t, s.runForceRejoinCommand(cluster.Meta, cluster.Meta[1:]))
+		s.waitForStatus("the cluster is healthy", (*wire.ClusterStatus).GetHealthy)
 	})
 }
