@@ -18,3 +18,6 @@ A new signed record was rejected: released servers refuse unknown fields, so not
 **Cost.** `revoke-server` asks the metadata servers once more, which takes 5 s if one hangs.
 
 **Tests.** `TestRevocationIgnoresClocks`, `TestRevocationCoversCertificateOfEarlierRelease`, `TestRenewalWithFutureClockKeepsOwnCertificate`.
+
+**Refuted.** A certificate's dates come from its issuer's clock (`createCertificate`), which was suspected of letting one wrong clock end another node's access. A node installs
+a renewal only if it is valid by its own clock and expires later than its present certificate. `TestCertificateOfIssuerWithWrongClockReplacesNoValidOne`.

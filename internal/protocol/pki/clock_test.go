@@ -77,3 +77,25 @@ func TestVerificationClockIgnoresJumps(t *testing.T) {
 		require.Equal(t, start.Add(test.expected), clock.correctTime(start.Add(test.wallOffset), test.uptime), "%+v", test)
 	}
 }
+
+func TestCertificateOfIssuerWithWrongClockReplacesNoValidOne(t *testing.T) {
+	var authority *Authority
+	var store *Store
+	peer := rpc.Peer{Role: rpc.RoleMeta, Name: "m1"}
+	const currentOffset = 30 * 24 * time.Hour
+	runAtOffset(t, 0, func(t *testing.T) { authority = createAuthority(t) })
+	runAtOffset(t, currentOffset, func(*testing.T) { store = createStore(t, authority, peer) })
+	original := store.GetCredentials()
+	for _, issuerOffset := range []time.Duration{0, 2 * currentOffset} {
+		var renewed []byte
+		runAtOffset(t, issuerOffset, func(t *testing.T) {
+			var err error
+			renewed, err = authority.Renew(original.certificate.Raw, peer, store.CheckRevocation)
+			require.NoError(t, err)
+		})
+		runAtOffset(t, currentOffset, func(t *testing.T) {
+			require.Equal(t, issuerOffset > currentOffset, store.InstallCertificate([][]byte{renewed}) != nil)
+			require.Same(t, original, store.GetCredentials())
+		})
+	}
+}

@@ -1,0 +1,151 @@
+package access_test
+
+// These tests repeat the table of policy_test.go for deleted and restored volumes, and for a revoked administrator.
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/admin/backup"
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+// noCaller is above every level.
+const noCaller = clusterAdministrator + 1
+
+// tableMembers are the callers of the table that are members of its volume, by level.
+var tableMembers = map[level]struct {
+	name string
+	role wire.Role
+}{revoked: {"revoked", wire.Role_ADMIN}, reader: {"reader", wire.Role_READER}, writer: {"writer", wire.Role_WRITER}, volumeAdministrator: {"owner", wire.Role_ADMIN}}
+
+// addTableMembers returns the identities of tableMembers in volume.
+func addTableMembers(cluster *simcluster.Cluster, administrator *client.Client, volume string) map[level]rpc.Peer {
+	peers := map[level]rpc.Peer{}
+	for index, member := range tableMembers {
+		_, config := cluster.AddMember(administrator, volume, member.name, member.role)
+		key := config.Identity.VerifyingKey()
+		peers[index] = rpc.NewMemberPeer(key[:])
+	}
+	return peers
+}
+
+// connectCallers returns a caller for each level, and revokes the first.
+func connectCallers(t *testing.T, cluster *simcluster.Cluster, administrator *client.Client, volume string, peers map[level]rpc.Peer) []*caller {
+	require.NoError(t, administrator.CreateVolume(t.Context(), "other"))
+	_, config := cluster.AddMember(administrator, "other", "outsider", wire.Role_ADMIN)
+	callers := []*caller{outsider: newCaller(t, cluster, config), clusterAdministrator: newCaller(t, cluster, cluster.NewClientConfig("operator"))}
+	for index, peer := range peers {
+		config.Network = cluster.Net.NewHost("caller-"+tableMembers[index].name, peer)
+		callers[index] = newCaller(t, cluster, config)
+	}
+	require.NoError(t, administrator.Revoke(t.Context(), volume, tableMembers[revoked].name, ""))
+	time.Sleep(time.Second) // The revoked client notices that its connections are closed.
+	return callers
+}
+
+// listVolumeProbes is listProbes for the volume called name.
+func listVolumeProbes(t *testing.T, administrator *client.Client, name string) []probe {
+	volume, err := administrator.FetchVolume(t.Context(), name)
+	require.NoError(t, err)
+	probes := listProbes(volume.Id)
+	index := slices.IndexFunc(probes, func(p probe) bool { return p.methodName == wire.GetVolume.Name() })
+	probes[index] = newProbe(wire.GetVolume, reader, &wire.GetVolumeRequest{Name: name})
+	return probes
+}
+
+func (p probe) needsRole() bool { return reader <= p.lowest && p.lowest <= volumeAdministrator }
+
+func (p probe) assertLowestLevel(t *testing.T, callers []*caller, expected level) {
+	for index, c := range callers {
+		err := p.send(c, c.session)
+		assert.Equal(t, level(index) < expected, errors.Is(err, errcode.PermissionDenied), "%s at level %d: %v", p.methodName, index, err)
+		assert.NotErrorIs(t, err, errcode.Unavailable, p.methodName)
+	}
+}
+
+func TestEveryMethodEnforcesRoleInDeletedVolume(t *testing.T) {
+	exceptions := map[string]level{
+		wire.GetVolume.Name(): reader,
+		// A running fsck or backup may finish.
+		wire.Get.Name(): clusterAdministrator, wire.ListInodes.Name(): clusterAdministrator,
+		wire.DeleteVolume.Name(): volumeAdministrator, wire.EndDeletion.Name(): volumeAdministrator,
+		// These are the steps of a revocation.
+		wire.ListInvitations.Name(): volumeAdministrator, wire.CancelInvitations.Name(): volumeAdministrator, wire.AddMembers.Name(): volumeAdministrator,
+		wire.ListMembers.Name(): volumeAdministrator, wire.StageGrants.Name(): volumeAdministrator, wire.StartEpoch.Name(): volumeAdministrator,
+	}
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		administrator := cluster.Dial("first", nil)
+		callers := connectCallers(t, cluster, administrator, volumeName, addTableMembers(cluster, administrator, volumeName))
+		probes := listVolumeProbes(t, administrator, volumeName)
+		for _, p := range probes[:len(probes)-2] {
+			p.assertLowestLevel(t, callers, p.lowest) // This fills the servers' caches.
+		}
+		_, err := openVolume(t, administrator).CreateSnapshot(t.Context(), "kept") // A volume without one is purged at once.
+		require.NoError(t, err)
+		require.NoError(t, administrator.DeleteVolume(t.Context(), volumeName))
+		for _, p := range probes {
+			expected, isException := exceptions[p.methodName]
+			if !p.needsRole() {
+				expected = p.lowest
+			} else if !isException {
+				expected = noCaller
+			}
+			p.assertLowestLevel(t, callers, expected)
+		}
+	})
+}
+
+func TestEveryMethodEnforcesRoleInRestoredVolume(t *testing.T) {
+	const name = "restored"
+	for _, isConfirmed := range []bool{false, true} {
+		simcluster.Run(t, simcluster.Options{}, func(t *testing.T, target *simcluster.Cluster) {
+			source := simcluster.Start(t, simcluster.Options{MetaCount: 1})
+			creator, keys := source.Dial("creator", nil), source.NewClientConfig("keys")
+			require.NoError(t, creator.CreateVolume(t.Context(), name))
+			peers := addTableMembers(source, creator, name)
+			var stream bytes.Buffer
+			_, err := backup.Write(t.Context(), creator, backup.Source{VolumeName: name}, &stream)
+			require.NoError(t, err)
+			administrator := target.Dial("first", func(config *client.Config) { config.Identity, config.Trust = keys.Identity, keys.Trust })
+			_, err = backup.Restore(t.Context(), administrator, &stream)
+			require.NoError(t, err)
+			callers := connectCallers(t, target, administrator, name, peers)
+			if isConfirmed {
+				require.NoError(t, backup.ConfirmMembers(t.Context(), administrator, name, func([]*wire.Approval) error { return nil }))
+			}
+			for _, p := range listVolumeProbes(t, administrator, name) {
+				if p.needsRole() && !isConfirmed {
+					p.lowest = clusterAdministrator
+				}
+				p.assertLowestLevel(t, callers, p.lowest)
+			}
+		})
+	}
+}
+
+func TestEveryMethodRefusesRevokedAdministrator(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		administrator, config := cluster.Dial("first", nil), cluster.NewClientConfig("unused")
+		config.Network = cluster.Net.NewHost("operator", rpc.Peer{Role: rpc.RoleClient, Name: "operator"})
+		operator := newCaller(t, cluster, config)
+		_, err := metaclient.Call(t.Context(), administrator.Meta(), format.ClusterGroup, wire.RevokeAdministrator, &wire.RevokeAdministratorRequest{Name: "operator"})
+		require.NoError(t, err)
+		time.Sleep(time.Second) // The revoked client notices that its connections are closed.
+		for _, p := range listVolumeProbes(t, administrator, volumeName) {
+			assert.ErrorIs(t, p.send(operator, operator.session), errcode.PermissionDenied, p.methodName)
+		}
+	})
+}
