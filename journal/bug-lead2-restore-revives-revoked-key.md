@@ -10,7 +10,7 @@
 to unconfirmed devices. `backup confirm` starts the epoch if it can. A confirmation after a recovery of the cluster group retires the key in the same way.
 
 **Cost.** A restored volume is read-only until then, and a restore needs feature level 2. The original script confirms in a cluster that lacks the keys and then
-writes there, so it ends without a verdict; a copy that first starts an epoch there passes. Still open, as lead2b: between a recovery and its confirmation, an administrator of the
-cluster can write under the recovered key.
+writes there, so it ends without a verdict; a copy that first starts an epoch there passes. The time between a recovery and its confirmation
+was left open, as [lead2b](bug-lead2b-recovered-key-seals-new-data.md).
 
 **Test.** `TestRestoredKeySealsNoNewData`, `backup.txtar`.

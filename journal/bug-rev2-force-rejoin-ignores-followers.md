@@ -18,9 +18,8 @@ Letting a follower campaign needs a configuration that no log has.
 
 **Cost.** A recovery waits for every metadata server that `--lost` does not name, and needs feature level 2 on all servers. `model/check.sh` took 26 s more, of 362 s.
 
-**Limits.** An entry that was committed only through a later, lost entry can be missing from the best log; no survivor can tell. If a shard has data under a key epoch that no
-server's log of the cluster group has, that data is lost and its directory cannot be listed (raft10-no-copy). Storing the epoch in every shard was considered and not built: its
-grants depend on approvals that may be lost too. The blocks of a volume whose creation is lost in that way stay, without a key.
+**Limits.** An entry that was committed only through a later, lost entry can be missing from the best log; no survivor can tell. Data under a key epoch that no survivor had was lost too,
+until the fix of [raft10-no-copy](bug-raft10-no-copy-data-outlives-its-key.md). The blocks of a volume whose creation is lost in that way stay, without a key.
 
 **Tests.** `TestRecoveryKeepsLongestLog`, `TestRecoveryWaitsForEveryFollower`, `TestReplicaWithDiscardedCommitsStops`, `TestTopologyChangesAfterRecoveryLostItsEntry`, and the `LOST`
 configurations of `model/rejoin.pml`. The script of raft3 expects a member to have access right after the recovery, and so is inconclusive. It passes with `backup confirm` added at that point.

@@ -206,7 +206,8 @@ volume. Otherwise the volume is read-only until 'volume rekey --rotate'.`,
 			if volume, err := c.FetchVolume(command.Context(), arguments[0]); err != nil {
 				fmt.Fprintf(command.ErrOrStderr(), "warning: the members are confirmed; if the volume is read-only, run 'blindfs volume rekey --rotate': %s\n", escapeText(err.Error()))
 			} else if volume.IsKeyRetired {
-				fmt.Fprintf(command.ErrOrStderr(), "The members can read volume %q. It accepts changes after one of its administrators runs 'blindfs volume rekey --rotate'.\n", arguments[0])
+				fmt.Fprintf(command.ErrOrStderr(), "The members of volume %q are confirmed. It accepts changes after one of its administrators runs 'blindfs volume rekey --rotate'.\n"+
+					"If an administrator has changed it since a force-rejoin, that one must do so, and until then no other device can read it.\n", arguments[0])
 			}
 			return nil
 		}),

@@ -37,7 +37,9 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{Client: connected, Manager: member.NewManager(connected), engine: content.NewEngine(connected), locks: lock.NewTable(connected)}, nil
+	manager := member.NewManager(connected)
+	connected.SetPrivateEpochStarter(manager.StartPrivateEpoch)
+	return &Client{Client: connected, Manager: manager, engine: content.NewEngine(connected), locks: lock.NewTable(connected)}, nil
 }
 
 // RefreshCluster fetches the current description of the cluster, under the client's timeout.

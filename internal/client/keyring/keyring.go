@@ -156,6 +156,10 @@ func (k *Keyring) open(name string, trust Trust) error {
 	}
 	k.newest, k.administrators, k.epochKeys = records[len(records)-1], signers, make([]seal.Key, len(records))
 	for index, record := range slices.Backward(records) {
+		if record == k.newest && string(k.volume.Grant) == withheldGrant {
+			return errcode.New(errcode.PermissionDenied, "the key of epoch %d was started after force-rejoin, and only that administrator's device and the recovery identity have it; "+
+				"run 'blindfs backup confirm' on that device", record.Epoch)
+		}
 		if record == k.newest {
 			k.epochKeys[index], err = unwrapKey(k.volume.Grant, record.Epoch, k.identity)
 		} else {
@@ -179,6 +183,10 @@ func (k *Keyring) IsReadOnly() bool { return k.volume.IsReadOnly }
 
 // IsKeyRetired reports whether the servers refuse ciphertext until another epoch starts. It is not authenticated.
 func (k *Keyring) IsKeyRetired() bool { return k.volume.IsKeyRetired }
+
+// NeedsPrivateEpochs reports whether a recovery may have lost revocations, so that a new key goes only to the identity
+// that chooses it and to the recovery identity. It is not authenticated.
+func (k *Keyring) NeedsPrivateEpochs() bool { return k.volume.NeedsPrivateEpochs }
 
 // Epoch returns the newest key epoch.
 func (k *Keyring) Epoch() uint32 { return k.volume.KeyEpoch }

@@ -30,13 +30,21 @@ func (r Rotation) Wrap(device Device) ([]byte, error) {
 	return wrapKey(r.key, recipient)
 }
 
+// BuildGrant is rotation.Wrap, but withholds the key of a private epoch from the other devices.
+func (k *Keyring) BuildGrant(rotation Rotation, device Device) ([]byte, error) {
+	if k.NeedsPrivateEpochs() && device.Key != k.root && device.Key != k.identity.VerifyingKey() {
+		return []byte(withheldGrant), nil
+	}
+	return rotation.Wrap(device)
+}
+
 // Rotate returns the request that starts the next epoch, and the devices that need a grant in it.
 // devices is a result of VerifyMembers. getRole returns each one's new role, or NONE to revoke it.
 func (k *Keyring) Rotate(rotation Rotation, devices []Device, getRole func(Device) wire.Role) (*wire.StartEpochRequest, []Device, error) {
 	if err := k.CheckAdministrator(); err != nil {
 		return nil, nil, err
 	}
-	request := &wire.StartEpochRequest{Volume: k.volume.Id}
+	request := &wire.StartEpochRequest{Volume: k.volume.Id, IsPrivate: k.NeedsPrivateEpochs()}
 	delegations, removed := slices.Clone(k.volume.Delegations), maps.Clone(k.administrators)
 	var remaining []Device
 	for _, device := range devices {

@@ -250,51 +250,68 @@ func (m *Manager) SetRole(ctx context.Context, volume, memberName, device string
 
 // RotateKey starts a key epoch with the same members.
 func (m *Manager) RotateKey(ctx context.Context, volume string) error {
-	return m.startEpoch(ctx, volume, func([]keyring.Device) error { return nil }, func(d keyring.Device) wire.Role { return d.Role })
+	return m.startEpoch(ctx, volume, acceptDevices, keepRole)
 }
+
+// StartPrivateEpoch replaces a key that a recovery has retired, unless a concurrent call has.
+func (m *Manager) StartPrivateEpoch(ctx context.Context, volume string) error {
+	return m.changeKeyring(ctx, volume, func(known *keyring.Keyring) error {
+		if !known.IsKeyRetired() {
+			return nil
+		}
+		return m.startNextEpoch(ctx, volume, known, acceptDevices, keepRole)
+	})
+}
+
+func acceptDevices([]keyring.Device) error { return nil }
+
+func keepRole(d keyring.Device) wire.Role { return d.Role }
 
 // startEpoch wraps a new key to the devices that keep a role. When it returns, no server accepts data
 // under an older key. Each attempt has its own key; see keyring.Rotation.
 func (m *Manager) startEpoch(ctx context.Context, volume string, check func([]keyring.Device) error, getRole func(keyring.Device) wire.Role) error {
-	return m.changeKeyring(ctx, volume, func(known *keyring.Keyring) error {
-		current, devices, err := m.listDevices(ctx, volume, known, true)
-		if err != nil {
-			return err
-		}
-		if err := check(devices); err != nil {
-			return err
-		}
-		rotation := keyring.NewRotation()
-		request, remaining, err := current.Rotate(rotation, devices, getRole)
-		if err != nil {
-			return err
-		}
-		if err := m.stageGrants(ctx, current, rotation, remaining); err != nil {
-			return err
-		}
-		if _, err = session.CallCluster(ctx, m.client, wire.StartEpoch, request); err != nil {
-			return err
-		}
-		// This stores the new head, so that this client never accepts a keyring without the change.
-		next, err := m.openKeyring(ctx, volume)
-		if err == nil && !next.HasRecord(request.Record) {
-			err = errcode.New(errcode.Corrupt, "the server confirmed the change, but its keyring of %d records does not contain it", next.Epoch())
-		}
-		if err != nil && !errors.Is(err, errcode.Corrupt) {
-			err = errcode.NewOutcomeUnknown(err)
-		}
-		if err != nil {
-			return fmt.Errorf("read the keyring after starting key epoch %d: %w", current.Epoch()+1, err)
-		}
-		return nil
-	})
+	return m.changeKeyring(ctx, volume, func(known *keyring.Keyring) error { return m.startNextEpoch(ctx, volume, known, check, getRole) })
+}
+
+// startNextEpoch is one attempt of startEpoch. It fails with Conflict unless known is current.
+func (m *Manager) startNextEpoch(ctx context.Context, volume string, known *keyring.Keyring, check func([]keyring.Device) error, getRole func(keyring.Device) wire.Role) error {
+	current, devices, err := m.listDevices(ctx, volume, known, true)
+	if err != nil {
+		return err
+	}
+	if err := check(devices); err != nil {
+		return err
+	}
+	rotation := keyring.NewRotation()
+	request, remaining, err := current.Rotate(rotation, devices, getRole)
+	if err != nil {
+		return err
+	}
+	if err := m.stageGrants(ctx, current, rotation, remaining); err != nil {
+		return err
+	}
+	if _, err = session.CallCluster(ctx, m.client, wire.StartEpoch, request); err != nil {
+		return err
+	}
+	// This stores the new head, so that this client never accepts a keyring without the change.
+	next, err := m.openKeyring(ctx, volume)
+	if err == nil && !next.HasRecord(request.Record) {
+		err = errcode.New(errcode.Corrupt, "the server confirmed the change, but its keyring of %d records does not contain it", next.Epoch())
+	}
+	if err != nil && !errors.Is(err, errcode.Corrupt) {
+		err = errcode.NewOutcomeUnknown(err)
+	}
+	if err != nil {
+		return fmt.Errorf("read the keyring after starting key epoch %d: %w", current.Epoch()+1, err)
+	}
+	return nil
 }
 
 func (m *Manager) stageGrants(ctx context.Context, current *keyring.Keyring, rotation keyring.Rotation, devices []keyring.Device) error {
 	return sendInBatches(ctx, devices, func(ctx context.Context, batch []keyring.Device) error {
 		request := &wire.StageGrantsRequest{Volume: current.VolumeID(), KeyEpoch: current.Epoch(), KeyCommitment: rotation.Commitment()}
 		for _, device := range batch {
-			grant, err := rotation.Wrap(device)
+			grant, err := current.BuildGrant(rotation, device)
 			if err != nil {
 				return err
 			}

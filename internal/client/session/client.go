@@ -68,6 +68,8 @@ type Client struct {
 	aborts     abortSet
 	// guard is nil until SetGuard.
 	guard Guard
+	// startPrivateEpoch is nil until SetPrivateEpochStarter.
+	startPrivateEpoch func(ctx context.Context, volumeName string) error
 
 	// lifetime ends when the client is closed. The mutex orders its end with tasks.Go.
 	mutex       sync.Mutex

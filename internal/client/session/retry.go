@@ -37,7 +37,7 @@ func (v *Volume) NewRetrier() Retrier {
 func (r *Retrier) PrepareRetry(ctx context.Context, cause error) error {
 	switch {
 	case errors.Is(cause, errcode.StaleKeyEpoch) && r.volume != nil:
-		err := r.volume.LoadKeys(ctx, r.keyEpoch+1)
+		err := r.volume.loadOrStartEpoch(ctx, r.keyEpoch+1)
 		r.keyEpoch = r.volume.Keys().Epoch()
 		return err
 	case errors.Is(cause, replica.ErrReplicaUnreachable) && r.waitForReplica(ctx):

@@ -111,6 +111,8 @@ func (v *Volume) reloadKeyring(ctx context.Context, epoch uint32) error {
 		return err
 	case format.VolumeID(opened.VolumeID()) != v.ID:
 		return errcode.New(errcode.FileDeleted, "volume %q was deleted and created again", v.name)
+	case opened.Epoch() < epoch && opened.IsKeyRetired() && opened.NeedsPrivateEpochs() && opened.CheckAdministrator() == nil:
+		return errPrivateEpochNeeded
 	case opened.Epoch() < epoch && opened.IsKeyRetired():
 		return errcode.New(errcode.PermissionDenied, "volume %q was restored or recovered, so a revoked device may hold its key; it accepts no change "+
 			"until 'blindfs backup confirm' and then an administrator's 'blindfs volume rekey --rotate'", v.name)

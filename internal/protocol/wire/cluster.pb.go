@@ -689,9 +689,11 @@ type Volume struct {
 	// Set only in a listing of deleted volumes, in Unix seconds.
 	PurgeTime int64 `protobuf:"varint,30,opt,name=purge_time,json=purgeTime,proto3" json:"purge_time,omitempty"`
 	// In the reply to GetVolume: a revoked device may hold the newest key, so servers accept no ciphertext under it.
-	IsKeyRetired  bool `protobuf:"varint,90,opt,name=is_key_retired,json=isKeyRetired,proto3" json:"is_key_retired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsKeyRetired bool `protobuf:"varint,90,opt,name=is_key_retired,json=isKeyRetired,proto3" json:"is_key_retired,omitempty"`
+	// In the reply to GetVolume: a recovery may have lost revocations, and the members are not confirmed yet.
+	NeedsPrivateEpochs bool `protobuf:"varint,91,opt,name=needs_private_epochs,json=needsPrivateEpochs,proto3" json:"needs_private_epochs,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -804,6 +806,13 @@ func (x *Volume) GetPurgeTime() int64 {
 func (x *Volume) GetIsKeyRetired() bool {
 	if x != nil {
 		return x.IsKeyRetired
+	}
+	return false
+}
+
+func (x *Volume) GetNeedsPrivateEpochs() bool {
+	if x != nil {
+		return x.NeedsPrivateEpochs
 	}
 	return false
 }
@@ -1129,7 +1138,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"highest_id\x18\x02 \x01(\x04R\thighestId\x12\x10\n" +
 	"\x03ids\x18\x03 \x03(\x04R\x03ids\x12&\n" +
-	"\x0fservice_time_ns\x18\x04 \x01(\x03R\rserviceTimeNs\"\xf3\x02\n" +
+	"\x0fservice_time_ns\x18\x04 \x01(\x03R\rserviceTimeNs\"\xa5\x03\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1145,7 +1154,8 @@ const file_cluster_proto_rawDesc = "" +
 	"isReadOnly\x12\x1d\n" +
 	"\n" +
 	"purge_time\x18\x1e \x01(\x03R\tpurgeTime\x12$\n" +
-	"\x0eis_key_retired\x18Z \x01(\bR\fisKeyRetired\"\x8f\x01\n" +
+	"\x0eis_key_retired\x18Z \x01(\bR\fisKeyRetired\x120\n" +
+	"\x14needs_private_epochs\x18[ \x01(\bR\x12needsPrivateEpochs\"\x8f\x01\n" +
 	"\x10GetVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

@@ -678,6 +678,18 @@ func (m *Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsPrivateEpochs {
+		i--
+		if m.NeedsPrivateEpochs {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.IsKeyRetired {
 		i--
 		if m.IsKeyRetired {
@@ -1352,6 +1364,9 @@ func (m *Volume) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgeTime))
 	}
 	if m.IsKeyRetired {
+		n += 3
+	}
+	if m.NeedsPrivateEpochs {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3309,6 +3324,26 @@ func (m *Volume) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsKeyRetired = bool(v != 0)
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsPrivateEpochs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsPrivateEpochs = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -545,6 +545,8 @@ type CommandBatch struct {
 	Topology *Topology `protobuf:"bytes,20,opt,name=topology,proto3" json:"topology,omitempty"`
 	// An entry that has a configuration has no other field but the time.
 	Configuration *GroupConfiguration `protobuf:"bytes,21,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// The entry of group 0 that a server applies before it stores this one: its index plus its recovery base.
+	Prerequisite  uint64 `protobuf:"varint,90,opt,name=prerequisite,proto3" json:"prerequisite,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,6 +614,13 @@ func (x *CommandBatch) GetConfiguration() *GroupConfiguration {
 		return x.Configuration
 	}
 	return nil
+}
+
+func (x *CommandBatch) GetPrerequisite() uint64 {
+	if x != nil {
+		return x.Prerequisite
+	}
+	return 0
 }
 
 // GroupConfiguration takes effect on a replica as soon as it is in its log.
@@ -1128,9 +1137,11 @@ type SnapshotChunk struct {
 	Index   uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	LogTerm uint64 `protobuf:"varint,7,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
 	// The sender's term, read after it took the snapshot.
-	Term          uint64   `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
-	Keys          [][]byte `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
-	Values        [][]byte `protobuf:"bytes,10,rep,name=values,proto3" json:"values,omitempty"`
+	Term   uint64   `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
+	Keys   [][]byte `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
+	Values [][]byte `protobuf:"bytes,10,rep,name=values,proto3" json:"values,omitempty"`
+	// As in CommandBatch.
+	Prerequisite  uint64 `protobuf:"varint,90,opt,name=prerequisite,proto3" json:"prerequisite,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1233,6 +1244,13 @@ func (x *SnapshotChunk) GetValues() [][]byte {
 		return x.Values
 	}
 	return nil
+}
+
+func (x *SnapshotChunk) GetPrerequisite() uint64 {
+	if x != nil {
+		return x.Prerequisite
+	}
+	return 0
 }
 
 type SnapshotChunkResponse struct {
@@ -2011,13 +2029,14 @@ const file_consensus_proto_rawDesc = "" +
 	"\tRaftEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xfe\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xa2\x02\n" +
 	"\fCommandBatch\x12)\n" +
 	"\x10unix_nanoseconds\x18\x01 \x01(\x10R\x0funixNanoseconds\x12\x1a\n" +
 	"\bcommands\x18\x02 \x03(\fR\bcommands\x125\n" +
 	"\vreplacement\x18\x03 \x01(\v2\x13.blindfs.MetaMemberR\vreplacement\x12-\n" +
 	"\btopology\x18\x14 \x01(\v2\x11.blindfs.TopologyR\btopology\x12A\n" +
-	"\rconfiguration\x18\x15 \x01(\v2\x1b.blindfs.GroupConfigurationR\rconfiguration\"[\n" +
+	"\rconfiguration\x18\x15 \x01(\v2\x1b.blindfs.GroupConfigurationR\rconfiguration\x12\"\n" +
+	"\fprerequisite\x18Z \x01(\x04R\fprerequisite\"[\n" +
 	"\x12GroupConfiguration\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12-\n" +
 	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\"\x9c\x01\n" +
@@ -2055,7 +2074,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x0eMembershipFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12-\n" +
-	"\btopology\x18\x03 \x01(\v2\x11.blindfs.TopologyR\btopologyJ\x04\b\x0f\x10\x10\"\x94\x02\n" +
+	"\btopology\x18\x03 \x01(\v2\x11.blindfs.TopologyR\btopologyJ\x04\b\x0f\x10\x10\"\xb8\x02\n" +
 	"\rSnapshotChunk\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
@@ -2068,7 +2087,8 @@ const file_consensus_proto_rawDesc = "" +
 	"\x04term\x18\b \x01(\x04R\x04term\x12\x12\n" +
 	"\x04keys\x18\t \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\n" +
-	" \x03(\fR\x06values\"8\n" +
+	" \x03(\fR\x06values\x12\"\n" +
+	"\fprerequisite\x18Z \x01(\x04R\fprerequisite\"8\n" +
 	"\x15SnapshotChunkResponse\x12\x1f\n" +
 	"\vkeeps_order\x18\x01 \x01(\bR\n" +
 	"keepsOrder\"k\n" +

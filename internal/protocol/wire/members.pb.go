@@ -657,7 +657,9 @@ type StartEpochRequest struct {
 	Record         []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	RemovedDevices [][]byte               `protobuf:"bytes,3,rep,name=removed_devices,json=removedDevices,proto3" json:"removed_devices,omitempty"`
 	// Signed approvals that replace those of the same devices.
-	Approvals     [][]byte `protobuf:"bytes,4,rep,name=approvals,proto3" json:"approvals,omitempty"`
+	Approvals [][]byte `protobuf:"bytes,4,rep,name=approvals,proto3" json:"approvals,omitempty"`
+	// Only the signer and the recovery identity can decrypt their grants. It needs Volume.needs_private_epochs.
+	IsPrivate     bool `protobuf:"varint,90,opt,name=is_private,json=isPrivate,proto3" json:"is_private,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +720,13 @@ func (x *StartEpochRequest) GetApprovals() [][]byte {
 		return x.Approvals
 	}
 	return nil
+}
+
+func (x *StartEpochRequest) GetIsPrivate() bool {
+	if x != nil {
+		return x.IsPrivate
+	}
+	return false
 }
 
 type DeleteVolumeRequest struct {
@@ -1790,12 +1799,14 @@ const file_members_proto_rawDesc = "" +
 	"\x05Grant\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\fR\x05grant\"\x8a\x01\n" +
+	"\x05grant\x18\x02 \x01(\fR\x05grant\"\xa9\x01\n" +
 	"\x11StartEpochRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12'\n" +
 	"\x0fremoved_devices\x18\x03 \x03(\fR\x0eremovedDevices\x12\x1c\n" +
-	"\tapprovals\x18\x04 \x03(\fR\tapprovals\"-\n" +
+	"\tapprovals\x18\x04 \x03(\fR\tapprovals\x12\x1d\n" +
+	"\n" +
+	"is_private\x18Z \x01(\bR\tisPrivate\"-\n" +
 	"\x13DeleteVolumeRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\"0\n" +
 	"\x1aRevokeAdministratorRequest\x12\x12\n" +

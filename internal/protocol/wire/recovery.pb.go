@@ -21,13 +21,15 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// CopyLogRequest asks a replica for its log, in a group that has lost a majority of its voters. If the replica has
+// CopyLogRequest asks a replica for its log, in a recovery or for a prerequisite. If the replica has
 // compacted the entry after after_index, it first sends a snapshot, and the response is empty.
 type CopyLogRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sender        *RaftSender            `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	Group         uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	AfterIndex    uint64                 `protobuf:"varint,3,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Sender     *RaftSender            `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Group      uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	AfterIndex uint64                 `protobuf:"varint,3,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	// Fail instead of sending a snapshot.
+	OmitSnapshot  bool `protobuf:"varint,4,opt,name=omit_snapshot,json=omitSnapshot,proto3" json:"omit_snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,11 +85,21 @@ func (x *CopyLogRequest) GetAfterIndex() uint64 {
 	return 0
 }
 
+func (x *CopyLogRequest) GetOmitSnapshot() bool {
+	if x != nil {
+		return x.OmitSnapshot
+	}
+	return false
+}
+
 type CopyLogResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The term of the entry at after_index.
-	PreviousTerm  uint64       `protobuf:"varint,1,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
-	Entries       []*RaftEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	PreviousTerm uint64       `protobuf:"varint,1,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
+	Entries      []*RaftEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Those of the replica.
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	CommitIndex   uint64 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +146,20 @@ func (x *CopyLogResponse) GetEntries() []*RaftEntry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *CopyLogResponse) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *CopyLogResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
 }
 
 // ShardRecovery tells the cluster group that a shard may have lost commits. It is also a command of that group.
@@ -409,15 +435,18 @@ var File_recovery_proto protoreflect.FileDescriptor
 
 const file_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x0erecovery.proto\x12\ablindfs\x1a\x0fconsensus.proto\"t\n" +
+	"\x0erecovery.proto\x12\ablindfs\x1a\x0fconsensus.proto\"\x99\x01\n" +
 	"\x0eCopyLogRequest\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
 	"\vafter_index\x18\x03 \x01(\x04R\n" +
-	"afterIndex\"d\n" +
+	"afterIndex\x12#\n" +
+	"\romit_snapshot\x18\x04 \x01(\bR\fomitSnapshot\"\x9b\x01\n" +
 	"\x0fCopyLogResponse\x12#\n" +
 	"\rprevious_term\x18\x01 \x01(\x04R\fpreviousTerm\x12,\n" +
-	"\aentries\x18\x02 \x03(\v2\x12.blindfs.RaftEntryR\aentries\"N\n" +
+	"\aentries\x18\x02 \x03(\v2\x12.blindfs.RaftEntryR\aentries\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12!\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"N\n" +
 	"\rShardRecovery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x0frecovery_number\x18\x02 \x01(\rR\x0erecoveryNumber\"\xc5\x01\n" +

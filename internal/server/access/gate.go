@@ -216,10 +216,11 @@ func (g *Gate) loadCached(caller rpc.Peer, r Requirement, facts *wire.ReadAccess
 		return false
 	}
 	// Only a volume that is not deleted has a cached role or key epoch.
-	needsVolume := r.HasCiphertext || !needsRole && r.Volume != 0
+	needsVolume := r.HasCiphertext || r.NewestKeyEpoch > 1 || !needsRole && r.Volume != 0
 	facts.Enrolled = true
 	return (!needsRole || loadFact(&g.roles, membership{caller.Name, r.Volume}, &facts.Role)) &&
 		(!needsVolume || loadFact(&g.keyEpochs, r.Volume, &facts.KeyEpoch)) &&
+		(facts.KeyEpoch == 0 || r.NewestKeyEpoch <= facts.KeyEpoch) &&
 		(r.Session == 0 || loadFact(&g.sessionOwners, r.Session, facts.SessionOwner))
 }
 

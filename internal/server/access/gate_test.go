@@ -93,3 +93,21 @@ func TestRequestsShareOneReadAfterTheLeaseEnds(t *testing.T) {
 		require.EqualValues(t, 1, readCount.Load())
 	})
 }
+
+func TestCiphertextOfUnknownEpochMissesTheCache(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, member := newTestGate(answerAsWriter), rpc.NewMemberPeer([]byte{1})
+		require.NoError(t, gate.Authorize(t.Context(), member, RequireRole(wire.Role_WRITER, 7)))
+		for _, epoch := range []uint32{1, 2} {
+			sealedLength := append([]byte{0, 0, 0, byte(epoch)}, make([]byte, 64)...)
+			for _, commit := range []*wire.CommitRequest{
+				{Volume: 7, Extents: []*wire.Extent{{KeyEpoch: 1}, {KeyEpoch: epoch}}},
+				{Volume: 7, Edge: &wire.EdgeChange{SealedLength: sealedLength}},
+			} {
+				decide, err := gate.CheckRequest(member, "Commit", commit)
+				require.NoError(t, err)
+				require.Equal(t, epoch > 1, decide != nil, "%v", commit)
+			}
+		}
+	})
+}

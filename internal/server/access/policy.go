@@ -38,6 +38,9 @@ type Requirement struct {
 	// current, so that nothing that a revoked member can decrypt reaches a disk.
 	KeyEpoch      uint32
 	HasCiphertext bool
+	// NewestKeyEpoch is the highest epoch of the request's ciphertext. A gate that does not know it reads its source, so
+	// that a metadata server has applied the start of an epoch before it proposes data under it.
+	NewestKeyEpoch uint32
 }
 
 // RequireRole returns the requirement of role in volume.
@@ -56,6 +59,7 @@ func (r Requirement) WithKeyEpoch(epoch uint32) Requirement {
 	if !r.HasCiphertext || epoch < r.KeyEpoch {
 		r.KeyEpoch, r.HasCiphertext = epoch, true
 	}
+	r.NewestKeyEpoch = max(r.NewestKeyEpoch, epoch)
 	return r
 }
 
@@ -256,6 +260,7 @@ func getPutRequirement(request *wire.PutRequest) Requirement {
 // belong to other writers; the file's queue checks that they were granted to this one.
 func getCommitRequirement(request *wire.CommitRequest) Requirement {
 	requirement := RequireRole(wire.Role_WRITER, request.Volume).WithSession(request.Operation.GetSession())
+	requirement.NewestKeyEpoch = Requirement{}.WithSealed(request.Edge.GetSealedLength()).NewestKeyEpoch
 	for _, extent := range request.Extents {
 		requirement = requirement.WithKeyEpoch(extent.GetKeyEpoch())
 	}

@@ -87,7 +87,7 @@ func (g *Group) applyEntry(entry *raftpb.Entry) error {
 			recoverer.Recover(tx, applied)
 		}
 		if len(batch.Commands) > 0 {
-			g.stateMachine.Apply(tx, applied, batch.Commands, results)
+			g.applyCommands(tx, applied, batch.Commands, results)
 		}
 		switch {
 		case batch.Replacement != nil:
@@ -103,6 +103,9 @@ func (g *Group) applyEntry(entry *raftpb.Entry) error {
 	}
 	if err != nil {
 		return err
+	}
+	if g.index == 0 {
+		g.node.prerequisites.applied.Store(at.getSequence())
 	}
 	if len(batch.Commands) == 0 {
 		results = append(results, controlResult) // for commitControlEntry

@@ -51,6 +51,9 @@ func (m listMachine) Apply(tx kv.Writer, _ Entry, commands [][]byte, results []a
 	tx.Set([]byte(countKey), binary.AppendUvarint(nil, uint64(count)))
 }
 
+// CountPrerequisites makes every command of group 0 one.
+func (listMachine) CountPrerequisites(reader kv.Reader) uint64 { return uint64(getCount(reader)) }
+
 func (m listMachine) Prefetch(reader kv.Reader, command []byte) {
 	m.server.prefetchCount.Add(1)
 	m.readAbsentKey(reader, append([]byte{3}, command...))

@@ -20,6 +20,9 @@
 // Catch-up. A peer that lacks entries gets them from memory, else from the archive on disk (retention.go),
 // else in a snapshot (catch_up.go).
 //
+// Prerequisites. A server stores no entry of another group before the entries of group 0 on which it depends
+// (prerequisite.go).
+//
 // Identity. A directory is bound to one server of one cluster, and servers of different clusters exchange no Raft
 // message (identity.go).
 //

@@ -144,6 +144,7 @@ func (g *Group) adoptStorePosition(index, term uint64) {
 		g.log.reset(applied)
 	}
 	g.commitIndex, g.appliedIndex = index, index
+	g.adoptPrerequisites(position{term: term, index: index})
 	g.raiseTerm(term)
 }
 
@@ -272,7 +273,7 @@ func (g *Group) receive(from *peer, incarnation uint64, m *wire.RaftMessage) {
 			return
 		}
 		g.leaderCommitIndex = max(g.leaderCommitIndex, m.Commit)
-		if g.isWriteQueueFull() || len(m.Entries) > 0 && g.isApplyQueueFull() {
+		if g.isWriteQueueFull() || len(m.Entries) > 0 && g.isApplyQueueFull() || g.node.checkPrerequisite(from, findPrerequisite(m.Entries)) != nil {
 			return // the leader sends it again
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:

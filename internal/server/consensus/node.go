@@ -40,6 +40,8 @@ type Node struct {
 	rejoin     rejoinState
 	space      spaceState
 	archive    archiveState
+	// prerequisites is safe for concurrent use.
+	prerequisites prerequisiteState
 	// minFeatureLevel is what peers must support.
 	minFeatureLevel atomic.Uint32
 	// isFirstGroupStale is set while the replica of group 0 lags, or has no contact with a leader.
@@ -67,6 +69,7 @@ func Start(config Config) (*Node, error) {
 		config:          config,
 		logger:          config.Logger,
 		rejoin:          rejoinState{wake: newSignal()},
+		prerequisites:   prerequisiteState{missing: make(chan missingPrerequisite)},
 		directoryLock:   make(chan struct{}, 1),
 		segmentWritten:  newSignal(),
 		messageDeferred: newSignal(),
@@ -109,6 +112,7 @@ func Start(config Config) (*Node, error) {
 	n.goroutines.Go(n.runArchiver)
 	n.goroutines.Go(n.runIdentity)
 	n.goroutines.Go(n.runSpaceMonitor)
+	n.goroutines.Go(n.runPrerequisiteCopies)
 	return n, nil
 }
 

@@ -113,7 +113,11 @@ func (g *Group) proposeNextEntry() bool {
 		byteCount += len(g.queuedCommands[count])
 		count++
 	}
-	if !g.proposeEntry(&wire.CommandBatch{Commands: g.queuedCommands[:count]}, slices.Clone(g.queuedCallbacks[:count])) {
+	batch := &wire.CommandBatch{Commands: g.queuedCommands[:count]}
+	if g.index != 0 {
+		batch.Prerequisite = g.node.prerequisites.required.Load()
+	}
+	if !g.proposeEntry(batch, slices.Clone(g.queuedCallbacks[:count])) {
 		return false
 	}
 	g.queuedCommands = slices.Delete(g.queuedCommands, 0, count)

@@ -153,6 +153,9 @@ func (g *Group) copyLog(source *peer, last position) error {
 		ctx, cancel := context.WithTimeout(g.node.ctx, copyTimeout)
 		response, err := wire.CopyLog.Call(ctx, g.node.config.Pool, source.getAddress(), request)
 		if cancel(); err == nil {
+			err = g.node.checkPrerequisite(source, findPrerequisite(response.Entries))
+		}
+		if err == nil {
 			err = g.storeCopiedEntries(position{term: response.PreviousTerm, index: request.AfterIndex}, response.Entries, last)
 		}
 		if err != nil {
@@ -174,14 +177,19 @@ func (g *Group) storeCopiedEntries(previous position, entries []*wire.RaftEntry,
 	if g.isVoter || !g.isHeld.Load() || !g.log.contains(previous) {
 		return errcode.New(errcode.Conflict, "this replica lacks its entry at index %d of term %d", previous.index, previous.term)
 	}
+	g.putMissingEntries(previous.index, entries)
+	g.restartRaft()
+	return nil
+}
+
+// putMissingEntries is putEntry for those of the entries after afterIndex that the log lacks.
+func (g *Group) putMissingEntries(afterIndex uint64, entries []*wire.RaftEntry) {
 	for offset, entry := range entries {
-		at := position{term: entry.Term, index: previous.index + 1 + uint64(offset)}
+		at := position{term: entry.Term, index: afterIndex + 1 + uint64(offset)}
 		if at.index > g.commitIndex && !g.log.contains(at) {
 			g.putEntry(at, slices.Clone(entry.Data))
 		}
 	}
-	g.restartRaft()
-	return nil
 }
 
 func (n *Node) handleCopyLog(ctx context.Context, caller rpc.Peer, request *wire.CopyLogRequest) (*wire.CopyLogResponse, error) {
@@ -194,7 +202,7 @@ func (n *Node) handleCopyLog(ctx context.Context, caller rpc.Peer, request *wire
 		return nil, err
 	}
 	response, term, err := g.readLogPage(request.AfterIndex)
-	if errors.Is(err, errSnapshotNeeded) {
+	if errors.Is(err, errSnapshotNeeded) && !request.OmitSnapshot {
 		return &wire.CopyLogResponse{}, g.sendSnapshot(from, term, ctx.Err)
 	}
 	return response, err
@@ -210,7 +218,7 @@ func (g *Group) readLogPage(afterIndex uint64) (page *wire.CopyLogResponse, term
 	if afterIndex >= g.log.getLastIndex() {
 		return nil, g.term, errcode.New(errcode.Conflict, "after_index is %d, but the log of group %d ends at %d", afterIndex, g.index, g.log.getLastIndex())
 	}
-	page = &wire.CopyLogResponse{PreviousTerm: g.log.getPosition(afterIndex).term}
+	page = &wire.CopyLogResponse{PreviousTerm: g.log.getPosition(afterIndex).term, Term: g.term, CommitIndex: g.commitIndex}
 	entries, err := g.log.Entries(afterIndex+1, g.log.getLastIndex()+1, maxAppendBytes)
 	for _, entry := range entries {
 		page.Entries = append(page.Entries, encodeEntry(entry))

@@ -20,6 +20,9 @@ func (g *Group) sendSnapshot(to *peer, term uint64, checkNeeded func() error) er
 	chunk := &wire.SnapshotChunk{
 		Sender: g.node.sender, Group: g.index, TransferId: rand.Uint64(), Index: snapshot.Index, LogTerm: snapshot.Term, Term: term,
 	}
+	if g.index != 0 {
+		chunk.Prerequisite = g.node.prerequisites.required.Load()
+	}
 	stream := newChunkStream(g.node, to, wire.InstallSnapshot)
 	buffer := make([]byte, 0, chunkBytes)
 	sendChunk := func() error {
@@ -146,6 +149,9 @@ func (r *snapshotReceiver) addChunk(chunk receivedChunk) error {
 		g.acknowledgeObsoleteSnapshot(chunk)
 		return errcode.New(errcode.Conflict, "snapshot index %d is not above applied index %d", chunk.Index, g.appliedIndex)
 	}
+	if err := g.node.checkPrerequisite(chunk.from, chunk.Prerequisite); err != nil {
+		return err
+	}
 	isNext := r.restorer != nil && chunk.TransferId == r.transferID && chunk.Sequence == r.nextSequence
 	if !isNext && chunk.Sequence != 0 {
 		return errcode.New(errcode.Conflict, "chunk %d of snapshot transfer %x is out of sequence", chunk.Sequence, chunk.TransferId)
@@ -193,6 +199,7 @@ func (g *Group) finishSnapshot(chunk receivedChunk) {
 	g.logger.Info("installed a snapshot", "peer", chunk.from.name, "index", chunk.Index)
 	if chunk.Index <= g.commitIndex {
 		g.appliedIndex = chunk.Index
+		g.adoptPrerequisites(position{term: chunk.LogTerm, index: chunk.Index})
 	} else {
 		g.adoptStorePosition(chunk.Index, chunk.LogTerm)
 		// A leader of an earlier term may lack the snapshot's entries, and must not hear of them.

@@ -28,7 +28,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -341,8 +340,15 @@ func (s *recoveryScenario) run(stale *simcluster.Node, lost []*simcluster.Node, 
 	s.removeLostFiles(untouchedNames)
 	if isRecovered(holders[0]) {
 		require.ErrorIs(s, useAsMember(), errcode.PermissionDenied)
+		recovered, err := s.admin.FetchVolume(s.Context(), simcluster.VolumeName)
+		require.NoError(s, err)
+		hasPrivateEpoch := !recovered.IsKeyRetired // The removal of a lost file starts one.
 		require.NoError(s, backup.ConfirmMembers(s.Context(), s.admin, simcluster.VolumeName, func([]*wire.Approval) error { return nil }))
-		require.Equal(s, wire.AuditEntry_CONFIRM_MEMBERS, s.readAudit(archived[len(archived)-1].Sequence)[0].Action)
+		entries := s.readAudit(archived[len(archived)-1].Sequence)
+		if hasPrivateEpoch {
+			entries = entries[1:]
+		}
+		require.Equal(s, wire.AuditEntry_CONFIRM_MEMBERS, entries[0].Action)
 	}
 	require.NoError(s, useAsMember())
 	s.deleteSnapshots(s.volume, "old")
@@ -413,13 +419,14 @@ func TestForceRejoin(t *testing.T) {
 }
 
 // runWithLaggingFollowers calls test with a cluster in which meta4 and meta5 hold the only shard, and get no entry of the
-// cluster group while dropsAppends is set. The shard then keeps the effects of commits that the cluster group loses.
-func runWithLaggingFollowers(t *testing.T, seed uint64, test func(s *recoveryScenario, dropsAppends *atomic.Bool)) {
+// cluster group while dropsAppends is set. edit can change each request that a server receives.
+func runWithLaggingFollowers(t *testing.T, seed uint64, edit func(rpc.Message), test func(s *recoveryScenario, dropsAppends *atomic.Bool)) {
 	var dropsAppends atomic.Bool
 	options := simcluster.Options{Seed: seed, MetaCount: 5, StorageCount: 3}
 	options.ConfigureMeta = func(config *meta.Config) { config.ReplicaCount, config.ShardCount = 3, 1 }
 	leaderTypes := []raftpb.MessageType{raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgTransferLeader}
 	options.Observe = func(server *simcluster.Node, caller rpc.Peer, request rpc.Message) {
+		edit(request)
 		if batch, isBatch := request.(*wire.RaftBatch); isBatch && dropsAppends.Load() {
 			batch.Messages = slices.DeleteFunc(batch.Messages, func(m *wire.RaftMessage) bool {
 				if m.Group == format.ClusterGroup {
@@ -434,38 +441,30 @@ func runWithLaggingFollowers(t *testing.T, seed uint64, test func(s *recoverySce
 	})
 }
 
+// removePrerequisites makes appends like those of release 3236469. A shard then keeps the effects of commits that the
+// cluster group loses.
+func removePrerequisites(request rpc.Message) {
+	batch, _ := request.(*wire.RaftBatch)
+	for _, message := range batch.GetMessages() {
+		if raftpb.MessageType(message.Type) != raftpb.MsgApp {
+			continue
+		}
+		for _, entry := range message.Entries {
+			if commands := wire.DecodeStored[wire.CommandBatch](entry.Data); commands.GetPrerequisite() != 0 {
+				commands.Prerequisite = 0
+				entry.Data = wire.MustMarshal(commands)
+			}
+		}
+	}
+}
+
 func TestForceRejoinWithShardAhead(t *testing.T) {
 	for seed := range *recoverySeedCount / 4 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runWithLaggingFollowers(t, seed, func(s *recoveryScenario, dropsAppends *atomic.Bool) {
+			runWithLaggingFollowers(t, seed, removePrerequisites, func(s *recoveryScenario, dropsAppends *atomic.Bool) {
 				s.run(s.cluster.Meta[0], s.cluster.Meta[1:3], dropsAppends)
 			})
 		})
 	}
-}
-
-func TestDirectoryIsListedAfterLossOfEveryCopyOfKey(t *testing.T) {
-	runWithLaggingFollowers(t, 0, func(s *recoveryScenario, dropsAppends *atomic.Bool) {
-		s.connect()
-		s.writeFile("old")
-		time.Sleep(time.Minute) // The groups reach their servers.
-		s.cluster.Meta[0].Crash()
-		dropsAppends.Store(true)
-		time.Sleep(10 * time.Second)
-		require.NoError(s, s.admin.RotateKey(s.Context(), simcluster.VolumeName))
-		s.connect()
-		s.writeFile("new")
-		time.Sleep(time.Second)
-		s.cluster.Meta[1].Crash()
-		s.cluster.Meta[2].Crash()
-		dropsAppends.Store(false)
-		s.forceRejoin(s.cluster.Meta[1:3])
-		_, err := s.volume.Lookup(s.Context(), format.RootID, "old")
-		require.NoError(s, err)
-		knownbug.ExpectFailure(s, "raft10-no-copy", func(t require.TestingT) {
-			_, _, err := s.volume.ReadDirectory(s.Context(), format.RootID, nil)
-			require.NoError(t, err)
-		})
-	})
 }

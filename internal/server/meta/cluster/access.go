@@ -31,6 +31,9 @@ func appendAccessChange(tx kv.Writer, change *wire.AccessChange) {
 	tx.Set(encodeIDKey(prefixAccessChange, change.Version), wire.MustMarshal(change))
 }
 
+// CountPrerequisites implements consensus.PrerequisiteCounter. Shards depend on the access log, above all on its key epochs.
+func (StateMachine) CountPrerequisites(reader kv.Reader) uint64 { return accessVersion.get(reader) }
+
 // ListAccessChanges returns up to limit of the access log's entries that follow afterVersion.
 func ListAccessChanges(reader kv.Reader, afterVersion uint64, limit int) (changes []*wire.AccessChange) {
 	if afterVersion >= accessVersion.get(reader) {

@@ -92,6 +92,13 @@ func applyStartEpoch(tx *auditWriter, request *wire.StartEpochRequest) error {
 	if !bytes.Equal(record.PreviousHash, chain.Hash(tx.Get(encodeRecordKey(volume.Id, volume.KeyEpoch)))) {
 		return errcode.New(errcode.InvalidArgument, "keyring record %d does not continue the hash chain of volume %q", record.Epoch, volume.Name)
 	}
+	isUnconfirmed := needsPrivateEpochs(tx, volume.Name)
+	if request.IsPrivate && tx.hasFeatureLevel2() && !isUnconfirmed {
+		return errcode.New(errcode.Conflict, "is_private is set, but the members of volume %q are confirmed", volume.Name)
+	}
+	if isUnconfirmed && !request.IsPrivate {
+		return errcode.New(errcode.Conflict, "force-rejoin may have lost revocations in volume %q, so its devices get no key until 'blindfs backup confirm'; upgrade this client", volume.Name)
+	}
 
 	var affectedKeys, remaining [][]byte
 	isNeeded := map[string]bool{} // by grant key
@@ -120,6 +127,9 @@ func applyStartEpoch(tx *auditWriter, request *wire.StartEpochRequest) error {
 
 	for _, key := range obsoleteKeys {
 		tx.Delete(key)
+	}
+	if isUnconfirmed {
+		retireEpochs(tx, volume.Id, volume.KeyEpoch)
 	}
 	volume.KeyEpoch, volume.KeyCommitment, volume.Delegations = record.Epoch, record.KeyCommitment, nil
 	storeVolume(tx, volume)

@@ -26,7 +26,7 @@ func (StateMachine) Recover(tx kv.Writer, entry consensus.Entry) {
 	}
 	// A revocation may be among the lost commits.
 	for _, key := range listKeys(tx, []byte{prefixVolume}) {
-		suspendMembers(tx, wire.DecodeStored[wire.Volume](tx.Get(key)))
+		suspendAfterRecovery(tx, wire.DecodeStored[wire.Volume](tx.Get(key)))
 	}
 	startRepair(tx)
 

@@ -20,6 +20,22 @@ func suspendMembers(tx kv.Writer, volume *wire.Volume) {
 	tx.Set(encodeSuspensionKey(volume.Name), binary.BigEndian.AppendUint64(nil, volume.Id))
 }
 
+// recoveredSuspensionSize is that of the record of suspendAfterRecovery, which has one byte after the volume's ID.
+const recoveredSuspensionSize = 9
+
+// suspendAfterRecovery also retires the key, which a device whose revocation was lost holds. Until the confirmation, the
+// volume accepts ciphertext only under a private epoch, whose key no unconfirmed device gets.
+func suspendAfterRecovery(tx kv.Writer, volume *wire.Volume) {
+	if checkMembersConfirmed(tx, volume.Name) == nil {
+		tx.Set(encodeSuspensionKey(volume.Name), append(binary.BigEndian.AppendUint64(nil, volume.Id), 0))
+	}
+	retireEpochs(tx, volume.Id, allEpochs)
+}
+
+func needsPrivateEpochs(reader kv.Reader, volumeName string) bool {
+	return len(reader.Get(encodeSuspensionKey(volumeName))) == recoveredSuspensionSize
+}
+
 // checkMembersConfirmed fails if the members of a volume are suspended.
 func checkMembersConfirmed(reader kv.Reader, volumeName string) error {
 	if reader.Get(encodeSuspensionKey(volumeName)) != nil {
@@ -50,8 +66,8 @@ func confirmMembers(tx kv.Writer, id uint64, retiresKey bool) error {
 	return nil
 }
 
-// allEpochs is retired between a restore and its confirmation, because every new key would be wrapped to devices that
-// may be revoked.
+// allEpochs is retired between a restore or recovery and its confirmation, because a new key can be wrapped to devices
+// that are revoked.
 const allEpochs = math.MaxUint32 - 1
 
 // retireEpochs makes the gates refuse ciphertext of the epochs through newest. A device that joined after the backup

@@ -9,7 +9,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/kv"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 // A recovery may have lost a revocation, whose device holds the recovered key.
@@ -30,5 +29,5 @@ func TestRecoveredKeySealsNoNewData(t *testing.T) {
 	require.NoError(t, creationErr)
 	require.NoError(t, confirmationErr)
 	require.Equal(t, recoveredEpoch+1, confirmed.KeyEpoch)
-	knownbug.ExpectFailure(t, "lead2b", func(t require.TestingT) { require.Greater(t, suspended.KeyEpoch, recoveredEpoch) })
+	require.Greater(t, suspended.KeyEpoch, recoveredEpoch)
 }

@@ -213,6 +213,7 @@ func (s *service) handleGetVolume(ctx context.Context, peer rpc.Peer, request *w
 		}
 		volume.Grant = reader.Get(encodeGrantKey(volume.Id, volume.KeyCommitment, request.DeviceKey))
 		volume.IsKeyRetired = getLowestKeyEpoch(reader, volume) > volume.KeyEpoch
+		volume.NeedsPrivateEpochs = needsPrivateEpochs(reader, volume.Name)
 		volume.IsReadOnly = peer.IsMember && getRole(reader, decodePrincipal(peer.Name), request.Name) == wire.Role_READER
 		for epoch, size := request.AfterEpoch, 0; epoch < volume.KeyEpoch && size < maxPageSize; epoch++ {
 			record := reader.Get(encodeRecordKey(volume.Id, epoch+1))
