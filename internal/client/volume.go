@@ -63,6 +63,9 @@ func (v *Volume) EnableSessionRecovery() (disable func()) {
 // client's change of what this one has read then waits for a recall (journal/read-leases.md).
 func (v *Volume) EnableReadLeases(clock readlease.Clock) { v.leases.Enable(clock) }
 
+// EnableLeasePins allows PinLease, as EnableReadLeases does, but lets no read go without a request.
+func (v *Volume) EnableLeasePins(clock readlease.Clock) { v.leases.EnablePins(clock) }
+
 // TrimCaches frees all but the most used blocks, files and leases, for a client that has become idle.
 func (v *Volume) TrimCaches() {
 	v.Store.TrimCaches()

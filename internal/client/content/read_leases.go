@@ -83,9 +83,18 @@ func (f *file) findLeasedMap(first, last uint64) *blockMap {
 	return &current
 }
 
+// PinLease returns a pin of the read lease on a file's contents. Only this client changes them while that is usable.
+func (s *Store) PinLease(ctx context.Context, id format.FileID) (*readlease.Pin, error) {
+	return s.leases.AcquirePin(ctx, getLeasedObject(id), func(ctx context.Context) (readlease.Version, error) {
+		info, err := s.StatContent(ctx, id)
+		return (&fileState{Info: info}).getLeasedVersion(), err
+	})
+}
+
 // callCommit sends a commit, and keeps this client's read lease on the file if the reply shows that it has applied.
 func (f *file) callCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
-	change, object := f.store.leases.BeginChange(), getLeasedObject(f.ID)
+	object := getLeasedObject(f.ID)
+	change := f.store.leases.BeginCommit(object, len(request.Combined) > 0)
 	if change == nil {
 		return f.transferCommit(ctx, request)
 	}

@@ -59,21 +59,31 @@ type entry struct {
 	size      int
 	// hasOverlappingChanges is set if the last own change began during another.
 	hasOverlappingChanges bool
+	// hasForeignChange is set once a request with other clients' changes has been exempted from the lease.
+	hasForeignChange bool
+	// pin is nil unless a Pin holds the lease. The entry then stays in the cache.
+	pin *pinState
 }
 
-// Cache belongs to one volume. It is safe for concurrent use, and holds nothing until Enable.
+// acceptsFacts is false for a lease that only its pins keep.
+func (e *entry) acceptsFacts() bool { return e.pin == nil || !e.pin.isEnding }
+
+// Cache belongs to one volume. It is safe for concurrent use, and holds no fact until Enable.
 type Cache struct {
 	volume *session.Volume
 	holder *wire.LeaseHolder
 
 	mutex sync.Mutex
-	// clock is nil while the cache is disabled.
+	// clock is nil until Enable or EnablePins.
 	clock     Clock
+	isEnabled bool
 	isClosed  bool
 	entries   *simplelru.LRU[Object, *entry]
 	usedBytes int
 	// changeCounts has the number of own changes in progress for each object.
 	changeCounts map[Object]int
+	// queuedCounts has the number of own changes that wait behind other clients' for each object.
+	queuedCounts map[Object]int
 	refusals     *simplelru.LRU[Object, refusal]
 	shards       map[uint32]*shard
 	// lastNumber is the last token or sequence number.
@@ -86,6 +96,7 @@ func New(volume *session.Volume) *Cache {
 		volume:       volume,
 		holder:       &wire.LeaseHolder{Volume: uint64(volume.ID), Id: session.NewNonce() | 1},
 		changeCounts: map[Object]int{},
+		queuedCounts: map[Object]int{},
 		shards:       map[uint32]*shard{},
 	}
 	// These fail only for a size below 1.
@@ -97,24 +108,38 @@ func New(volume *session.Volume) *Cache {
 // Enable starts to use leases, once every metadata server supports them. It is called at most once, and not for a
 // snapshot. The leases are released when the client is closed.
 func (c *Cache) Enable(clock Clock) {
-	client := c.volume.Client
-	client.StartTask(func(ctx context.Context) {
-		backoff := retry.Backoff{Initial: 100 * time.Millisecond, Max: time.Minute}
-		for {
-			if isSupported, _ := client.HasMetaFeatureLevel(ctx, format.FeatureLevel1); isSupported {
-				break
-			}
-			if periodic.Sleep(ctx, backoff.NextDelay()) != nil {
-				return
-			}
-			_, _ = client.Meta().RefreshCluster(ctx) // The next attempt repeats a failed refresh.
-		}
+	c.EnablePins(clock)
+	c.volume.Client.StartTask(func(ctx context.Context) {
+		isSupported := c.waitForSupport(ctx) == nil
 		c.mutex.Lock()
-		c.clock = clock
-		c.mutex.Unlock()
+		defer c.mutex.Unlock()
+		c.isEnabled = isSupported
+	})
+}
+
+// EnablePins is called instead of Enable by a client that uses leases only through AcquirePin.
+func (c *Cache) EnablePins(clock Clock) {
+	c.mutex.Lock()
+	c.clock = clock
+	c.mutex.Unlock()
+	c.volume.Client.StartTask(func(ctx context.Context) {
 		<-ctx.Done()
 		c.close(context.WithoutCancel(ctx))
 	})
+}
+
+// waitForSupport returns once every metadata server supports leases, or ctx has ended.
+func (c *Cache) waitForSupport(ctx context.Context) error {
+	client, backoff := c.volume.Client, retry.Backoff{Initial: 100 * time.Millisecond, Max: time.Minute}
+	for {
+		if isSupported, _ := client.HasMetaFeatureLevel(ctx, format.FeatureLevel1); isSupported {
+			return nil
+		}
+		if err := periodic.Sleep(ctx, backoff.NextDelay()); err != nil {
+			return err
+		}
+		_, _ = client.Meta().RefreshCluster(ctx) // The next attempt repeats a failed refresh.
+	}
 }
 
 // close tells the shards that no change needs to wait for this holder.
@@ -135,18 +160,18 @@ func (c *Cache) close(ctx context.Context) {
 func (c *Cache) IsEnabled() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.clock != nil
+	return c.isEnabled
 }
 
 // Put records facts that hold at a version of object. That version need not be current.
 func (c *Cache) Put(object Object, version Version, facts ...Fact) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.clock == nil || c.changeCounts[object] > 0 {
+	if !c.isEnabled || c.changeCounts[object] > 0 {
 		return
 	}
 	e, _ := c.entries.Get(object)
-	if e == nil || e.version.isBefore(version) {
+	if e == nil || e.pin == nil && e.version.isBefore(version) {
 		c.releaseLease(object)
 		if refused, _ := c.refusals.Peek(object); time.Now().Before(refused.retryTime) {
 			return
@@ -156,7 +181,7 @@ func (c *Cache) Put(object Object, version Version, facts ...Fact) {
 			return
 		}
 	}
-	if e.version == version {
+	if e.version == version && e.acceptsFacts() {
 		c.addFacts(e, facts)
 	}
 }
@@ -186,9 +211,19 @@ func (c *Cache) Trim() {
 }
 
 func (c *Cache) evictEntries(keptBytes int) {
-	for c.usedBytes > keptBytes {
-		oldest, _, _ := c.entries.GetOldest()
-		c.releaseLease(oldest)
+	for count := c.entries.Len(); count > 0 && c.usedBytes > keptBytes; count-- {
+		if oldest, e, _ := c.entries.GetOldest(); e.pin == nil {
+			c.releaseLease(oldest)
+		} else {
+			c.removeFacts(e)
+			c.entries.Get(oldest)
+		}
+	}
+}
+
+func (c *Cache) removeFacts(e *entry) {
+	for key := range e.facts {
+		c.removeFact(e, key)
 	}
 }
 
@@ -200,9 +235,11 @@ func (c *Cache) removeFact(e *entry, key any) any {
 	return fact.Value
 }
 
-// releaseLease drops the entry of object, if there is one.
+// releaseLease drops the entry of object, if there is one. If it has pins, they lose the lease, and the last one releases it.
 func (c *Cache) releaseLease(object Object) {
-	if e, ok := c.entries.Peek(object); ok {
+	if e, ok := c.entries.Peek(object); ok && e.pin != nil {
+		c.endPins(e, true)
+	} else if ok {
 		c.entries.Remove(object)
 		c.getShard(object).queueRelease(object, e)
 	}
@@ -229,7 +266,7 @@ func (c *Cache) getShard(object Object) *shard {
 		index = format.GetFileShard(object.File, c.volume.Client.ShardCount())
 	}
 	if c.shards[index] == nil {
-		c.shards[index] = &shard{Cache: c, index: index}
+		c.shards[index] = &shard{Cache: c, index: index, pins: map[*entry]struct{}{}, pinReleased: make(chan struct{}, 1)}
 	}
 	return c.shards[index]
 }

@@ -22,6 +22,26 @@ func (c *Cache) BeginChange() *Change {
 	if !c.IsEnabled() {
 		return nil
 	}
+	return c.newChange()
+}
+
+// BeginCommit is BeginChange for the contents of a file, which can have pins. The holder of a pin sees only the client's own
+// changes. So a commit that isForeign, because it combines other clients' changes, recalls a pinned lease like any other's.
+func (c *Cache) BeginCommit(object Object, isForeign bool) *Change {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	e, _ := c.entries.Peek(object)
+	if isPinned := e != nil && e.pin != nil; isPinned && isForeign || !isPinned && !c.isEnabled {
+		return nil
+	}
+	change := c.newChange()
+	if change.addObject(object) != nil && isForeign {
+		e.hasForeignChange = true
+	}
+	return change
+}
+
+func (c *Cache) newChange() *Change {
 	return &Change{cache: c, OwnLeases: &wire.OwnReadLeases{HolderId: c.holder.Id}, results: map[Object]*changeResult{}}
 }
 
@@ -41,9 +61,7 @@ func (c *Change) InvalidateAll(object Object) {
 	c.cache.mutex.Lock()
 	defer c.cache.mutex.Unlock()
 	if e := c.addObject(object); e != nil {
-		for key := range e.facts {
-			c.cache.removeFact(e, key)
-		}
+		c.cache.removeFacts(e)
 	}
 }
 
@@ -105,7 +123,7 @@ func (c *Change) End() {
 				e.version = result.version
 			}
 			// The order of overlapping changes is unknown, because those of one Raft entry give an inode the same version.
-			if !e.hasOverlappingChanges {
+			if !e.hasOverlappingChanges && e.version == result.version && e.acceptsFacts() {
 				cache.addFacts(e, result.facts)
 			}
 		}

@@ -6,8 +6,11 @@
 // caller's own changes go through a Change, and so keep their leases. A change that bypasses it is recalled
 // like another client's, which costs time but no correctness.
 //
+// The exception is a Pin (pin.go), for a cache outside this process that cannot check a lease at each use.
+//
 // Invariants:
 //   - The facts of an object hold at its recorded version, and after any own change that is in progress.
 //   - A lease is dropped before its release is sent, and before the renewal that recalls it takes effect.
+//   - A lease is neither released, replaced nor suspended while it has a pin.
 //   - A renewal counts from when it was sent, and is checked after the facts are read.
 package readlease

@@ -16,6 +16,10 @@ const (
 	// minTimeToWait is the remaining time from which a renewal may wait for a recall.
 	minTimeToWait     = 800 * time.Millisecond
 	renewalRetryDelay = 250 * time.Millisecond
+	// minPinnedTimeToWait replaces minTimeToWait while there are pins, whose holders stop well before the time is over.
+	minPinnedTimeToWait = 1400 * time.Millisecond
+	// delayedRecallInterval is the time between two renewals while a pin delays a recall, which the shard repeats at once.
+	delayedRecallInterval = 50 * time.Millisecond
 	// acquisitionInterval bounds the Raft entries that a client causes while it walks a tree.
 	acquisitionInterval = 5 * time.Millisecond
 	// refusalDelay is how long an object is not requested after two refusals within that time.
@@ -41,6 +45,11 @@ type shard struct {
 	// requested and released wait for the next acquisition, and recalled for the next renewal.
 	requested, released, recalled []*wire.ReadLease
 	isAcquiring, isRenewing       bool
+	// pins keep the leases renewed. pinReleased is signaled when one that delayed a recall has ended.
+	pins        map[*entry]struct{}
+	pinReleased chan struct{}
+	// cancelRenewal, unless nil, abandons the last renewal.
+	cancelRenewal context.CancelFunc
 }
 
 // requestLease reports whether it has queued a request for the entry's version.
@@ -56,7 +65,7 @@ func (s *shard) queueLease(queue *[]*wire.ReadLease, object Object, e *entry) bo
 	}
 	*queue = append(*queue, &wire.ReadLease{
 		File: object.File[:], IsContents: object.IsContents, Token: e.token,
-		Version: e.version.Number, StoredBlockCount: e.version.StoredBlockCount,
+		Version: e.version.Number, StoredBlockCount: e.version.StoredBlockCount, IsRequired: e.pin != nil && e.pin.isRequired,
 	})
 	s.isAcquiring = s.isAcquiring || s.volume.Client.StartTask(s.runAcquisitions)
 	return true
@@ -79,8 +88,8 @@ func (s *shard) runAcquisitions(ctx context.Context) {
 		if request == nil {
 			return
 		}
-		response, _ := session.Call(ctx, s.volume.Client, s.index, wire.AcquireReadLeases, request) // A failure grants nothing.
-		s.applyGrants(request.Requested, response)
+		response, err := session.Call(ctx, s.volume.Client, s.index, wire.AcquireReadLeases, request) // A failure grants nothing.
+		s.applyGrants(request.Requested, response, err)
 	}
 }
 
@@ -98,16 +107,29 @@ func (s *shard) takeAcquisition() *wire.AcquireReadLeasesRequest {
 	return &wire.AcquireReadLeasesRequest{Shard: s.index, Holder: s.holder, Requested: requested, Released: takeBatch(&s.released)}
 }
 
-func (s *shard) applyGrants(requested []*wire.ReadLease, response *wire.AcquireReadLeasesResponse) {
+func (s *shard) applyGrants(requested []*wire.ReadLease, response *wire.AcquireReadLeasesResponse, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	grantedTokens := slices.Sorted(slices.Values(response.GetGrantedTokens()))
 	if len(grantedTokens) > 0 && response.Incarnation != s.incarnation {
 		s.resetLeases(response.Incarnation)
+		if len(s.pins) > 0 && s.cancelRenewal != nil {
+			s.cancelRenewal() // It may wait for a recall, and would then not cover the new incarnation.
+		}
+	}
+	for _, lease := range response.GetRequired() {
+		granted := Version{lease.Version, lease.StoredBlockCount}
+		if _, e := s.findEntry(lease); e != nil && e.version.isBefore(granted) {
+			s.removeFacts(e)
+			e.version = granted
+		}
 	}
 	for _, lease := range requested {
 		object, e := s.findEntry(lease)
-		if _, isGranted := slices.BinarySearch(grantedTokens, lease.Token); !isGranted {
+		_, isGranted := slices.BinarySearch(grantedTokens, lease.Token)
+		if e != nil && e.pin != nil {
+			s.answerPins(e, isGranted, slices.Contains(response.GetPostponedTokens(), lease.Token), err)
+		} else if !isGranted {
 			s.recordRefusal(object, e)
 		} else if e != nil {
 			e.isGranted = true
@@ -150,7 +172,7 @@ func (s *shard) recordUse() {
 func (s *shard) runRenewals(ctx context.Context) {
 	for isSuspended := false; ctx.Err() == nil; {
 		s.mutex.Lock()
-		isActive := s.incarnation != 0 && time.Since(s.lastUseTime) < idleTimeout
+		isActive := s.incarnation != 0 && (time.Since(s.lastUseTime) < idleTimeout || len(s.pins) > 0)
 		s.isRenewing = isActive || !isSuspended
 		s.mutex.Unlock()
 		switch {
@@ -168,13 +190,23 @@ func (s *shard) runRenewals(ctx context.Context) {
 func (s *shard) renewLeases(ctx context.Context) {
 	s.mutex.Lock()
 	sendTime, incarnation, request := s.readClocks(), s.incarnation, s.newRenewal(wire.RenewReadLeasesRequest_RENEW)
-	if s.getRemainingTime(sendTime) >= minTimeToWait {
+	request.DelayedTokens = s.takeDelayedTokens()
+	if remaining := s.getRemainingTime(sendTime); remaining >= minPinnedTimeToWait || remaining >= minTimeToWait && len(s.pins) == 0 {
 		request.Action = wire.RenewReadLeasesRequest_RENEW_AND_WAIT
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.cancelRenewal = cancel
 	s.mutex.Unlock()
 	response, err := s.sendRenewal(ctx, request)
 	if err == nil && !response.IsRefused {
-		s.applyRenewal(response, sendTime, incarnation)
+		if isWaitingForPin := s.applyRenewal(response, sendTime, incarnation); isWaitingForPin {
+			select {
+			case <-s.pinReleased:
+			case <-time.After(delayedRecallInterval):
+			case <-ctx.Done():
+			}
+		}
 		return
 	}
 	if err == nil {
@@ -183,13 +215,20 @@ func (s *shard) renewLeases(ctx context.Context) {
 	_ = periodic.Sleep(ctx, renewalRetryDelay)
 }
 
-// applyRenewal handles the reply to a renewal that was sent at sendTime, under incarnation.
-func (s *shard) applyRenewal(response *wire.RenewReadLeasesResponse, sendTime instant, incarnation uint64) {
+// applyRenewal handles the reply to a renewal that was sent at sendTime, under incarnation. isWaitingForPin is set if
+// there are recalls, of which none can be acknowledged yet.
+func (s *shard) applyRenewal(response *wire.RenewReadLeasesResponse, sendTime instant, incarnation uint64) (isWaitingForPin bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.recalled = response.Recalled // The shard repeats a recall until it is acknowledged.
+	defer s.notifyPins()
+	s.recalled = nil // The shard repeats a recall until it is acknowledged.
 	for _, lease := range response.Recalled {
-		if object, e := s.findEntry(lease); e != nil {
+		object, e := s.findEntry(lease)
+		if e != nil && e.pin != nil {
+			s.recallPins(e, slices.Contains(response.CoveredTokens, lease.Token), sendTime)
+			continue
+		}
+		if s.recalled = append(s.recalled, lease); e != nil {
 			s.entries.Remove(object)
 		}
 	}
@@ -199,12 +238,17 @@ func (s *shard) applyRenewal(response *wire.RenewReadLeasesResponse, sendTime in
 	case incarnation:
 		s.resetLeases(response.Incarnation)
 	}
+	return len(response.Recalled) > 0 && len(s.recalled) == 0 && s.renewalTime != nil
 }
 
 // suspend stops the use of the leases until the next renewal. If the request is lost, a recall only waits longer.
 func (s *shard) suspend(ctx context.Context, action wire.RenewReadLeasesRequest_Action) {
 	s.mutex.Lock()
 	s.renewalTime = nil
+	if s.notifyPins(); len(s.pins) > 0 { // Their holders need the remaining time to stop.
+		s.mutex.Unlock()
+		return
+	}
 	request := s.newRenewal(action)
 	s.suspensionSequence = request.Sequence
 	s.mutex.Unlock()

@@ -24,13 +24,17 @@ func (c *Cache) readClocks() instant {
 	return instant{c.clock(), c.volume.Client.Config().WallClock().Round(0)}
 }
 
-// getRemainingTime returns for how long the shard's leases stay usable. A jump of the wall clock can reveal a pause
-// that the Clock has missed, so it counts as well.
 func (s *shard) getRemainingTime(now instant) time.Duration {
-	if s.renewalTime == nil {
+	return getRemainingTime(s.renewalTime, now)
+}
+
+// getRemainingTime returns for how long a renewal, which may be nil, stays usable. A jump of the wall clock can reveal a pause
+// that the Clock has missed, so it counts as well.
+func getRemainingTime(renewalTime *instant, now instant) time.Duration {
+	if renewalTime == nil {
 		return 0
 	}
-	return usableDuration - max(now.elapsed-s.renewalTime.elapsed, now.wall.Sub(s.renewalTime.wall).Abs())
+	return usableDuration - max(now.elapsed-renewalTime.elapsed, now.wall.Sub(renewalTime.wall).Abs())
 }
 
 // View reads the facts of leased objects. It is valid during one call of Cache.View.
@@ -56,7 +60,7 @@ func (v *View) Get(object Object, key any) any {
 func (c *Cache) View(read func(*View) bool) (isCurrent bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.clock == nil || c.isClosed {
+	if !c.isEnabled || c.isClosed {
 		return false
 	}
 	view := View{cache: c}

@@ -89,8 +89,11 @@ type ReadLease struct {
 	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	// Likewise FileState.stored_block_count, which a sweep lowers without a new generation.
 	StoredBlockCount uint64 `protobuf:"varint,5,opt,name=stored_block_count,json=storedBlockCount,proto3" json:"stored_block_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In a request for the lease, from feature level 2: the holder reads only after the grant, and cannot do without
+	// it. The lease is granted at any version, even if the object is contended or the disk is full.
+	IsRequired    bool `protobuf:"varint,6,opt,name=is_required,json=isRequired,proto3" json:"is_required,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadLease) Reset() {
@@ -156,6 +159,13 @@ func (x *ReadLease) GetStoredBlockCount() uint64 {
 		return x.StoredBlockCount
 	}
 	return 0
+}
+
+func (x *ReadLease) GetIsRequired() bool {
+	if x != nil {
+		return x.IsRequired
+	}
+	return false
 }
 
 // LeaseHolder is one cache of one volume, as a shard knows it.
@@ -303,9 +313,13 @@ type AcquireReadLeasesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	GrantedTokens []uint64               `protobuf:"varint,1,rep,packed,name=granted_tokens,json=grantedTokens,proto3" json:"granted_tokens,omitempty"`
 	// That of LeaseHolderRecord. Only a renewal that returns the same one covers these leases.
-	Incarnation   uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The granted leases that have is_required, with the versions of their objects.
+	Required []*ReadLease `protobuf:"bytes,3,rep,name=required,proto3" json:"required,omitempty"`
+	// The leases with is_required that were not granted because a change waits for a recall. The holder asks again.
+	PostponedTokens []uint64 `protobuf:"varint,4,rep,packed,name=postponed_tokens,json=postponedTokens,proto3" json:"postponed_tokens,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AcquireReadLeasesResponse) Reset() {
@@ -352,6 +366,20 @@ func (x *AcquireReadLeasesResponse) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *AcquireReadLeasesResponse) GetRequired() []*ReadLease {
+	if x != nil {
+		return x.Required
+	}
+	return nil
+}
+
+func (x *AcquireReadLeasesResponse) GetPostponedTokens() []uint64 {
+	if x != nil {
+		return x.PostponedTokens
+	}
+	return nil
+}
+
 // RenewReadLeasesRequest makes the holder's leases usable for ReadLeaseDuration from when it was sent.
 type RenewReadLeasesRequest struct {
 	state  protoimpl.MessageState        `protogen:"open.v1"`
@@ -364,8 +392,11 @@ type RenewReadLeasesRequest struct {
 	Released []*ReadLease `protobuf:"bytes,5,rep,name=released,proto3" json:"released,omitempty"`
 	// The sequence of the holder's last SUSPEND, or 0. A renewal succeeds only once the record has a higher one.
 	SuspensionSequence uint64 `protobuf:"varint,6,opt,name=suspension_sequence,json=suspensionSequence,proto3" json:"suspension_sequence,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// At most 1,024 leases that the holder needs time to release. Their recalls wait for this renewal too, if they are younger
+	// than MaxRecallDelay.
+	DelayedTokens []uint64 `protobuf:"varint,7,rep,packed,name=delayed_tokens,json=delayedTokens,proto3" json:"delayed_tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewReadLeasesRequest) Reset() {
@@ -440,6 +471,13 @@ func (x *RenewReadLeasesRequest) GetSuspensionSequence() uint64 {
 	return 0
 }
 
+func (x *RenewReadLeasesRequest) GetDelayedTokens() []uint64 {
+	if x != nil {
+		return x.DelayedTokens
+	}
+	return nil
+}
+
 type RenewReadLeasesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of LeaseHolderRecord, or 0 if the holder has no lease.
@@ -447,7 +485,9 @@ type RenewReadLeasesResponse struct {
 	// The holder drops these before it relies on the renewal.
 	Recalled []*ReadLease `protobuf:"bytes,2,rep,name=recalled,proto3" json:"recalled,omitempty"`
 	// Nothing was renewed, because the access to the volume is changing or the recalls do not fit. The holder suspends.
-	IsRefused     bool `protobuf:"varint,3,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	IsRefused bool `protobuf:"varint,3,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	// The recalled leases that this renewal covers nevertheless.
+	CoveredTokens []uint64 `protobuf:"varint,4,rep,packed,name=covered_tokens,json=coveredTokens,proto3" json:"covered_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,6 +541,13 @@ func (x *RenewReadLeasesResponse) GetIsRefused() bool {
 		return x.IsRefused
 	}
 	return false
+}
+
+func (x *RenewReadLeasesResponse) GetCoveredTokens() []uint64 {
+	if x != nil {
+		return x.CoveredTokens
+	}
+	return nil
 }
 
 // OwnReadLeases exempts leases from the recall by their holder's own change. The holder has dropped
@@ -723,14 +770,16 @@ var File_read_lease_proto protoreflect.FileDescriptor
 
 const file_read_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x10read_lease.proto\x12\ablindfs\"\x9e\x01\n" +
+	"\x10read_lease.proto\x12\ablindfs\"\xbf\x01\n" +
 	"\tReadLease\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x1f\n" +
 	"\vis_contents\x18\x02 \x01(\bR\n" +
 	"isContents\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12,\n" +
-	"\x12stored_block_count\x18\x05 \x01(\x04R\x10storedBlockCount\"5\n" +
+	"\x12stored_block_count\x18\x05 \x01(\x04R\x10storedBlockCount\x12\x1f\n" +
+	"\vis_required\x18\x06 \x01(\bR\n" +
+	"isRequired\"5\n" +
 	"\vLeaseHolder\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"\xff\x01\n" +
@@ -741,27 +790,31 @@ const file_read_lease_proto_rawDesc = "" +
 	"\breleased\x18\x04 \x03(\v2\x12.blindfs.ReadLeaseR\breleased\x12\x1a\n" +
 	"\bsequence\x18\n" +
 	" \x01(\x04R\bsequence\x12!\n" +
-	"\fis_suspended\x18\v \x01(\bR\visSuspended\"d\n" +
+	"\fis_suspended\x18\v \x01(\bR\visSuspended\"\xbf\x01\n" +
 	"\x19AcquireReadLeasesResponse\x12%\n" +
 	"\x0egranted_tokens\x18\x01 \x03(\x04R\rgrantedTokens\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xda\x02\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12.\n" +
+	"\brequired\x18\x03 \x03(\v2\x12.blindfs.ReadLeaseR\brequired\x12)\n" +
+	"\x10postponed_tokens\x18\x04 \x03(\x04R\x0fpostponedTokens\"\x81\x03\n" +
 	"\x16RenewReadLeasesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
 	"\x06holder\x18\x02 \x01(\v2\x14.blindfs.LeaseHolderR\x06holder\x12>\n" +
 	"\x06action\x18\x03 \x01(\x0e2&.blindfs.RenewReadLeasesRequest.ActionR\x06action\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12.\n" +
 	"\breleased\x18\x05 \x03(\v2\x12.blindfs.ReadLeaseR\breleased\x12/\n" +
-	"\x13suspension_sequence\x18\x06 \x01(\x04R\x12suspensionSequence\"?\n" +
+	"\x13suspension_sequence\x18\x06 \x01(\x04R\x12suspensionSequence\x12%\n" +
+	"\x0edelayed_tokens\x18\a \x03(\x04R\rdelayedTokens\"?\n" +
 	"\x06Action\x12\t\n" +
 	"\x05RENEW\x10\x00\x12\x12\n" +
 	"\x0eRENEW_AND_WAIT\x10\x01\x12\v\n" +
 	"\aSUSPEND\x10\x02\x12\t\n" +
-	"\x05CLOSE\x10\x03\"\x8a\x01\n" +
+	"\x05CLOSE\x10\x03\"\xb1\x01\n" +
 	"\x17RenewReadLeasesResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12.\n" +
 	"\brecalled\x18\x02 \x03(\v2\x12.blindfs.ReadLeaseR\brecalled\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\x03 \x01(\bR\tisRefused\"t\n" +
+	"is_refused\x18\x03 \x01(\bR\tisRefused\x12%\n" +
+	"\x0ecovered_tokens\x18\x04 \x03(\x04R\rcoveredTokens\"t\n" +
 	"\rOwnReadLeases\x12\x1b\n" +
 	"\tholder_id\x18\x01 \x01(\x06R\bholderId\x12\x16\n" +
 	"\x06tokens\x18\x02 \x03(\x04R\x06tokens\x12.\n" +
@@ -810,18 +863,19 @@ var file_read_lease_proto_depIdxs = []int32{
 	2,  // 0: blindfs.AcquireReadLeasesRequest.holder:type_name -> blindfs.LeaseHolder
 	1,  // 1: blindfs.AcquireReadLeasesRequest.requested:type_name -> blindfs.ReadLease
 	1,  // 2: blindfs.AcquireReadLeasesRequest.released:type_name -> blindfs.ReadLease
-	2,  // 3: blindfs.RenewReadLeasesRequest.holder:type_name -> blindfs.LeaseHolder
-	0,  // 4: blindfs.RenewReadLeasesRequest.action:type_name -> blindfs.RenewReadLeasesRequest.Action
-	1,  // 5: blindfs.RenewReadLeasesRequest.released:type_name -> blindfs.ReadLease
-	1,  // 6: blindfs.RenewReadLeasesResponse.recalled:type_name -> blindfs.ReadLease
-	2,  // 7: blindfs.RevokeReadLeasesCommand.holder:type_name -> blindfs.LeaseHolder
-	1,  // 8: blindfs.RevokeReadLeasesCommand.leases:type_name -> blindfs.ReadLease
-	1,  // 9: blindfs.LeaseHolderRecord.revoked:type_name -> blindfs.ReadLease
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1,  // 3: blindfs.AcquireReadLeasesResponse.required:type_name -> blindfs.ReadLease
+	2,  // 4: blindfs.RenewReadLeasesRequest.holder:type_name -> blindfs.LeaseHolder
+	0,  // 5: blindfs.RenewReadLeasesRequest.action:type_name -> blindfs.RenewReadLeasesRequest.Action
+	1,  // 6: blindfs.RenewReadLeasesRequest.released:type_name -> blindfs.ReadLease
+	1,  // 7: blindfs.RenewReadLeasesResponse.recalled:type_name -> blindfs.ReadLease
+	2,  // 8: blindfs.RevokeReadLeasesCommand.holder:type_name -> blindfs.LeaseHolder
+	1,  // 9: blindfs.RevokeReadLeasesCommand.leases:type_name -> blindfs.ReadLease
+	1,  // 10: blindfs.LeaseHolderRecord.revoked:type_name -> blindfs.ReadLease
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_read_lease_proto_init() }

@@ -15,6 +15,8 @@ var (
 const (
 	// ReadLeaseDuration is how long a leader honors a renewal, and so the longest wait for a dead holder.
 	ReadLeaseDuration = 1900 * time.Millisecond
+	// MaxRecallDelay is how long after a recall a renewal can still delay it.
+	MaxRecallDelay = 5 * time.Second
 	// MaxReadLeasesPerRequest is the largest length of a list of leases in a request.
 	MaxReadLeasesPerRequest = 1024
 	// MaxRecallsPerResponse is the largest length of RenewReadLeasesResponse.Recalled.

@@ -95,11 +95,9 @@ func (s *Server) proposeCommit(target *shard, request *wire.CommitRequest, finis
 				return
 			}
 			s.commitTasks.Go(func() {
-				if err := target.leases.Recall(context.Background(), conflict); err != nil {
+				if err := target.leases.Recall(context.Background(), conflict, func() { s.proposeCommit(target, request, finish) }); err != nil {
 					finish(nil, err)
-					return
 				}
-				s.proposeCommit(target, request, finish)
 			})
 		})
 	})

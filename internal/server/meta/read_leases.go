@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -49,8 +50,13 @@ func (s *Server) handleAcquireReadLeases(ctx context.Context, _ rpc.Peer, reques
 	if err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(request.Requested, (*wire.ReadLease).GetIsRequired) {
+		if err := s.features.RequireLevel(ctx, format.FeatureLevel2); err != nil {
+			return nil, err
+		}
+	}
 	if target.group.CheckSpace() != nil {
-		request.Requested = nil
+		request.Requested = slices.DeleteFunc(request.Requested, func(lease *wire.ReadLease) bool { return !lease.GetIsRequired() })
 	}
 	return target.leases.Acquire(ctx, request)
 }

@@ -16,6 +16,10 @@ const (
 	maxLeasesPerObject = 1024
 	maxLeasesPerHolder = 1 << 17
 	maxLeasesPerVolume = 1 << 22
+	// requiredLeaseFactor multiplies these limits for a required lease, so that the others cannot use up its room.
+	requiredLeaseFactor = 2
+	// maxRequiredLeasesPerObject replaces maxLeasesPerObject, so that every client of a large cluster can run the same program.
+	maxRequiredLeasesPerObject = 1 << 14
 	// A holder that misses more revocations than this gets a new incarnation, and so drops all of its leases.
 	maxMissedRevocations = 256
 )
@@ -48,7 +52,7 @@ func validateLeases(holder *wire.LeaseHolder, lists ...[]*wire.ReadLease) error 
 	return nil
 }
 
-// ApplyAcquisition releases leases, and grants those whose object has the requested version.
+// ApplyAcquisition releases leases, and grants those that are required or whose object has the requested version.
 func ApplyAcquisition(tx kv.Writer, entry consensus.Entry, readVersion VersionReader, request *wire.AcquireReadLeasesRequest) (*wire.AcquireReadLeasesResponse, error) {
 	if err := validateLeases(request.Holder, request.Requested, request.Released); err != nil {
 		return nil, err
@@ -62,8 +66,15 @@ func ApplyAcquisition(tx kv.Writer, entry consensus.Entry, readVersion VersionRe
 	response := &wire.AcquireReadLeasesResponse{Incarnation: e.record.Incarnation}
 	for _, lease := range request.Requested {
 		version, isLeasable := readVersion(tx, e.volume, getObject(lease))
-		if isLeasable && version.Number == lease.Version && version.StoredBlockCount == lease.StoredBlockCount && e.addLease(lease) {
-			response.GrantedTokens = append(response.GrantedTokens, lease.Token)
+		isCurrent := version.Number == lease.Version && version.StoredBlockCount == lease.StoredBlockCount
+		if !isLeasable || !isCurrent && !lease.IsRequired || !e.addLease(lease) {
+			continue
+		}
+		response.GrantedTokens = append(response.GrantedTokens, lease.Token)
+		if lease.IsRequired {
+			response.Required = append(response.Required, &wire.ReadLease{
+				File: lease.File, IsContents: lease.IsContents, Token: lease.Token, Version: version.Number, StoredBlockCount: version.StoredBlockCount,
+			})
 		}
 	}
 	e.save()
@@ -150,7 +161,11 @@ func (e *holderEditor) addLease(lease *wire.ReadLease) bool {
 		return token != 0 && lease.Token == token
 	}
 	if token == 0 {
-		if len(grants) >= maxLeasesPerObject*grantSize || e.record.LeaseCount >= maxLeasesPerHolder || e.volumeLeaseCount >= maxLeasesPerVolume {
+		objectLimit, factor := maxLeasesPerObject, uint64(1)
+		if lease.IsRequired {
+			objectLimit, factor = maxRequiredLeasesPerObject, requiredLeaseFactor
+		}
+		if len(grants) >= objectLimit*grantSize || uint64(e.record.LeaseCount) >= factor*maxLeasesPerHolder || e.volumeLeaseCount >= factor*maxLeasesPerVolume {
 			return false
 		}
 		e.record.LeaseCount++

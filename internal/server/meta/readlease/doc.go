@@ -8,7 +8,7 @@
 //
 // Invariants:
 //   - A lease ends only by its holder's release, or by a revocation.
-//   - A leader revokes a lease only after every renewal that did not deliver the recall has run out, those of
+//   - A leader revokes a lease only after every renewal that did not deliver the recall, or delayed it, has run out, those of
 //     earlier terms included, or while the holder's record is suspended.
 //   - A record is suspended, by its holder or by a leader that has waited for it, only while no renewal is usable.
 //   - Every later renewal delivers the recall, from the leader's memory or the holder's record, or has a new incarnation.

@@ -87,16 +87,30 @@ func (k *Keeper) Acquire(ctx context.Context, request *wire.AcquireReadLeasesReq
 		return nil, err
 	}
 	holder := getHolderKey(request.Holder)
-	request.Requested = slices.DeleteFunc(request.Requested, func(lease *wire.ReadLease) bool { return k.isContended(term, holder.volume, getObject(lease)) })
+	var postponedTokens []uint64
+	request.Requested = slices.DeleteFunc(request.Requested, func(lease *wire.ReadLease) bool {
+		if !lease.IsRequired {
+			return k.isContended(term, holder.volume, getObject(lease))
+		}
+		isPostponed := term.hasBlockedChange(volumeObject{holder.volume, getObject(lease)})
+		if isPostponed {
+			postponedTokens = append(postponedTokens, lease.Token)
+		}
+		return isPostponed
+	})
 	if len(request.Requested)+len(request.Released) == 0 {
-		return &wire.AcquireReadLeasesResponse{}, nil
+		return &wire.AcquireReadLeasesResponse{PostponedTokens: postponedTokens}, nil
 	}
 	if err := term.admitHolder(holder); err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(request.Requested, (*wire.ReadLease).GetIsRequired) {
+		term.extendHolder(holder, 0) // Otherwise the writers of a busy object would revoke each lease before its first renewal.
+	}
 	response, err := k.config.ProposeAcquisition(ctx, request)
 	if err == nil {
 		term.finishRecalls(holder, request.Released)
+		response.PostponedTokens = postponedTokens
 	}
 	return response, err
 }
@@ -137,6 +151,7 @@ func (k *Keeper) Renew(ctx context.Context, request *wire.RenewReadLeasesRequest
 	if !isExtended {
 		return &wire.RenewReadLeasesResponse{IsRefused: true}, nil
 	}
+	covered := term.delayRecalls(holder, request.DelayedTokens[:min(len(request.DelayedTokens), wire.MaxReadLeasesPerRequest)])
 	request.SuspensionSequence = max(request.SuspensionSequence, suspensionSequence)
 	record, err := k.resumeHolder(ctx, term, request)
 	if err != nil {
@@ -144,11 +159,18 @@ func (k *Keeper) Renew(ctx context.Context, request *wire.RenewReadLeasesRequest
 	}
 	if recalled = append(recalled, record.GetRevoked()...); len(recalled) == 0 && record != nil && request.Action == wire.RenewReadLeasesRequest_RENEW_AND_WAIT {
 		recalled, isExtended = term.waitForRecalls(ctx, holder)
+		covered = recalled // They began after this renewal, and so wait for it.
 	}
 	if len(recalled) > wire.MaxRecallsPerResponse {
-		recalled, isExtended = nil, false
+		recalled, covered, isExtended = nil, nil, false
 	}
-	return &wire.RenewReadLeasesResponse{Incarnation: record.GetIncarnation(), Recalled: recalled, IsRefused: !isExtended}, nil
+	response := &wire.RenewReadLeasesResponse{Incarnation: record.GetIncarnation(), Recalled: recalled, IsRefused: !isExtended}
+	for _, lease := range covered {
+		if !slices.ContainsFunc(record.GetRevoked(), func(revoked *wire.ReadLease) bool { return revoked.Token == lease.Token }) {
+			response.CoveredTokens = append(response.CoveredTokens, lease.Token)
+		}
+	}
+	return response, nil
 }
 
 // resumeHolder returns the holder's record, or nil, once it is not suspended and no delayed suspension can apply to it.
@@ -193,24 +215,26 @@ func (k *Keeper) readRecord(ctx context.Context, term *termState, holder holderK
 
 // RunChange calls propose until that returns no *ConflictError, and recalls the leases of each one.
 func (k *Keeper) RunChange(ctx context.Context, propose func() error) error {
-	for {
-		err := propose()
+	for err := propose(); ; {
 		conflict, isLeased := errors.AsType[*ConflictError](err)
 		if !isLeased {
 			return err
 		}
-		if err := k.Recall(ctx, conflict); err != nil {
-			return err
+		if recallErr := k.Recall(ctx, conflict, func() { err = propose() }); recallErr != nil {
+			return recallErr
 		}
 	}
 }
 
-// Recall returns once the command of conflict is worth proposing again. It waits for at most wire.ReadLeaseDuration.
-func (k *Keeper) Recall(ctx context.Context, conflict *ConflictError) error {
+// Recall calls proposeAgain once that is worthwhile for the command of conflict, and postpones the required leases on its
+// objects until then. It waits for at most wire.ReadLeaseDuration, plus wire.MaxRecallDelay for a holder that asks for that.
+func (k *Keeper) Recall(ctx context.Context, conflict *ConflictError, proposeAgain func()) error {
 	term, err := k.getTerm(ctx)
 	if err != nil {
 		return err
 	}
+	term.countBlockedChange(conflict, 1)
+	defer term.countBlockedChange(conflict, -1)
 	var recalls errgroup.Group
 	for holder, leases := range conflict.leases {
 		for _, lease := range leases {
@@ -220,7 +244,10 @@ func (k *Keeper) Recall(ctx context.Context, conflict *ConflictError) error {
 		}
 		recalls.Go(func() error { return k.endLeases(term, holder, leases) })
 	}
-	return recalls.Wait()
+	if err = recalls.Wait(); err == nil {
+		proposeAgain()
+	}
+	return err
 }
 
 // endLeases waits until the holder has released leases, or revokes them once it cannot use them. It can also return

@@ -37,6 +37,15 @@ type termState struct {
 	mutex            failstop.Mutex
 	holders          map[holderKey]*holderState
 	suspendedVolumes []format.VolumeID
+	// blockedChangeCounts is positive for each object whose change waits for a recall.
+	blockedChangeCounts map[volumeObject]int
+}
+
+// recall is a recalled lease that is neither released nor revoked.
+type recall struct {
+	lease *wire.ReadLease
+	// delayLimit is until when a renewal can raise expiry, which is when the last one that did so runs out.
+	delayLimit, expiry time.Duration
 }
 
 type holderState struct {
@@ -48,8 +57,8 @@ type holderState struct {
 	// suspensionSequence is the highest of any suspension that this leader has begun on the holder's behalf.
 	suspensionSequence     uint64
 	pendingSuspensionCount int
-	// recalls has, by token, the recalled leases that are neither released nor revoked.
-	recalls map[uint64]*wire.ReadLease
+	// recalls is keyed by token.
+	recalls map[uint64]*recall
 	// changed is closed and replaced after each event that a call may wait for.
 	changed chan struct{}
 }
@@ -59,8 +68,25 @@ func (h *holderState) notifyWaiters() {
 	h.changed = make(chan struct{})
 }
 
+func (h *holderState) listRecalled() (leases []*wire.ReadLease) {
+	for _, r := range h.recalls {
+		leases = append(leases, r.lease)
+	}
+	return leases
+}
+
+// findRecalls returns the pending recalls among leases.
+func (h *holderState) findRecalls(leases []*wire.ReadLease) (pending []*recall) {
+	for _, lease := range leases {
+		if r := h.recalls[lease.Token]; r != nil {
+			pending = append(pending, r)
+		}
+	}
+	return pending
+}
+
 func newTermState(lifetime context.Context, number uint64) *termState {
-	t := &termState{lifetime: lifetime, number: number, startTime: time.Now(), holders: map[holderKey]*holderState{}}
+	t := &termState{lifetime: lifetime, number: number, startTime: time.Now(), holders: map[holderKey]*holderState{}, blockedChangeCounts: map[volumeObject]int{}}
 	t.recallTimes, _ = lru.New[volumeObject, time.Time](maxRecalledObjects) // It fails only for a size below 1.
 	return t
 }
@@ -75,7 +101,7 @@ func (t *termState) newEndedError() error {
 func (t *termState) lockHolder(key holderKey) *holderState {
 	t.mutex.Lock()
 	if t.holders[key] == nil {
-		t.holders[key] = &holderState{retentionEnd: holderRetention, recalls: map[uint64]*wire.ReadLease{}, changed: make(chan struct{})}
+		t.holders[key] = &holderState{retentionEnd: holderRetention, recalls: map[uint64]*recall{}, changed: make(chan struct{})}
 	}
 	return t.holders[key]
 }
@@ -102,7 +128,38 @@ func (t *termState) extendHolder(key holderKey, sequence uint64) (recalled []*wi
 		return nil, 0, false
 	}
 	holder.expiry, holder.sequence = t.getAge()+wire.ReadLeaseDuration, max(holder.sequence, sequence)
-	return slices.Collect(maps.Values(holder.recalls)), holder.suspensionSequence, true
+	return holder.listRecalled(), holder.suspensionSequence, true
+}
+
+// delayRecalls makes the recalls of tokens wait until the holder's renewals so far have run out, and returns those that do.
+func (t *termState) delayRecalls(key holderKey, tokens []uint64) (delayed []*wire.ReadLease) {
+	holder := t.lockHolder(key)
+	defer t.mutex.Unlock()
+	for _, token := range tokens {
+		if r := holder.recalls[token]; r != nil && t.getAge() < r.delayLimit {
+			r.expiry, delayed = max(r.expiry, holder.expiry), append(delayed, r.lease)
+		}
+	}
+	return delayed
+}
+
+func (t *termState) countBlockedChange(conflict *ConflictError, delta int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for holder, leases := range conflict.leases {
+		for _, lease := range leases {
+			object := volumeObject{holder.volume, getObject(lease)}
+			if t.blockedChangeCounts[object] += delta; t.blockedChangeCounts[object] == 0 {
+				delete(t.blockedChangeCounts, object)
+			}
+		}
+	}
+}
+
+func (t *termState) hasBlockedChange(object volumeObject) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.blockedChangeCounts[object] > 0
 }
 
 // beginSuspension reports whether all renewals of the holder have run out, those of earlier terms included. The
@@ -138,10 +195,11 @@ func (t *termState) suspendHolder(key holderKey, sequence uint64, isClosing bool
 
 // waitForDeadline returns when ctx ends, or at the deadline that getDeadline gives for the holder's latest state.
 // getDeadline runs under t.mutex.
-func (t *termState) waitForDeadline(ctx context.Context, key holderKey, getDeadline func(*holderState) time.Duration) error {
+func (t *termState) waitForDeadline(ctx context.Context, key holderKey, getDeadline func(holder *holderState, age time.Duration) time.Duration) error {
 	for ctx.Err() == nil && t.lifetime.Err() == nil {
 		holder := t.lockHolder(key)
-		remaining, changed := getDeadline(holder)-t.getAge(), holder.changed
+		age := t.getAge()
+		remaining, changed := getDeadline(holder, age)-age, holder.changed
 		t.mutex.Unlock()
 		if remaining <= 0 {
 			return nil
@@ -160,8 +218,8 @@ func (t *termState) waitForDeadline(ctx context.Context, key holderKey, getDeadl
 func (t *termState) waitForRecalls(ctx context.Context, key holderKey) (recalled []*wire.ReadLease, isUsable bool) {
 	timeout := t.getAge() + recallPollTimeout
 	// The renewal stands even if the term ends.
-	_ = t.waitForDeadline(ctx, key, func(holder *holderState) time.Duration {
-		recalled, isUsable = slices.Collect(maps.Values(holder.recalls)), !slices.Contains(t.suspendedVolumes, key.volume)
+	_ = t.waitForDeadline(ctx, key, func(holder *holderState, _ time.Duration) time.Duration {
+		recalled, isUsable = holder.listRecalled(), !slices.Contains(t.suspendedVolumes, key.volume)
 		if len(recalled) > 0 || !isUsable {
 			return 0
 		}
@@ -174,14 +232,17 @@ func (t *termState) waitForRecalls(ctx context.Context, key holderKey) (recalled
 func (t *termState) recallLeases(key holderKey, leases []*wire.ReadLease) (hasExpired bool, err error) {
 	holder := t.lockHolder(key)
 	for _, lease := range leases {
-		holder.recalls[lease.Token] = lease
+		if holder.recalls[lease.Token] == nil {
+			holder.recalls[lease.Token] = &recall{lease: lease, delayLimit: t.getAge() + wire.MaxRecallDelay}
+		}
 	}
 	holder.notifyWaiters()
 	uninformedExpiry := holder.expiry // Later renewals deliver the recall.
 	suspensionCount := holder.suspensionCount
 	t.mutex.Unlock()
-	err = t.waitForDeadline(t.lifetime, key, func(holder *holderState) time.Duration {
-		isPending := slices.ContainsFunc(leases, func(lease *wire.ReadLease) bool { return holder.recalls[lease.Token] != nil })
+	err = t.waitForDeadline(t.lifetime, key, func(holder *holderState, age time.Duration) time.Duration {
+		pending := holder.findRecalls(leases)
+		isPending := len(pending) > 0
 		hasSuspended := holder.suspensionCount != suspensionCount
 		// Early in a term, a suspension may be older than a renewal by another leader. Only the record can tell.
 		hasExpired = isPending && (!hasSuspended || t.getAge() >= wire.ReadLeaseDuration)
@@ -189,7 +250,16 @@ func (t *termState) recallLeases(key holderKey, leases []*wire.ReadLease) (hasEx
 			return 0
 		}
 		// An earlier leader may have renewed the holder until just before this term.
-		return max(uninformedExpiry, wire.ReadLeaseDuration)
+		deadline := max(uninformedExpiry, wire.ReadLeaseDuration)
+		for _, r := range pending {
+			deadline = max(deadline, r.expiry)
+		}
+		if deadline <= age {
+			for _, r := range pending {
+				r.delayLimit = 0 // The caller revokes it.
+			}
+		}
+		return deadline
 	})
 	return hasExpired, err
 }
@@ -221,7 +291,7 @@ func (t *termState) setSuspendedVolumes(volumes []format.VolumeID) (holders []ho
 // waitForExpiry returns once the renewals of holders, and all renewals of earlier terms, have run out.
 func (t *termState) waitForExpiry(holders []holderKey) error {
 	for _, key := range holders {
-		if err := t.waitForDeadline(t.lifetime, key, func(holder *holderState) time.Duration { return holder.expiry }); err != nil {
+		if err := t.waitForDeadline(t.lifetime, key, func(holder *holderState, _ time.Duration) time.Duration { return holder.expiry }); err != nil {
 			return err
 		}
 	}
