@@ -15,6 +15,7 @@ import (
 // applyQueued submits the mutation to its file's queue until the combiner or this client has applied it, and
 // returns its sealed result.
 func (t *transaction) applyQueued(ctx context.Context) ([]byte, error) {
+	defer t.file.store.leases.RecordQueuedChange(getLeasedObject(t.file.ID))()
 	f, client := t.file, t.file.Volume.Client
 	waitContext, cancel := client.WithTimeout(ctx)
 	defer func() { cancel() }()

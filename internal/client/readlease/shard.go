@@ -126,12 +126,12 @@ func (s *shard) applyGrants(requested []*wire.ReadLease, response *wire.AcquireR
 	}
 	for _, lease := range requested {
 		object, e := s.findEntry(lease)
-		_, isGranted := slices.BinarySearch(grantedTokens, lease.Token)
-		if e != nil && e.pin != nil {
+		switch _, isGranted := slices.BinarySearch(grantedTokens, lease.Token); {
+		case e != nil && e.pin != nil:
 			s.answerPins(e, isGranted, slices.Contains(response.GetPostponedTokens(), lease.Token), err)
-		} else if !isGranted {
+		case !isGranted:
 			s.recordRefusal(object, e)
-		} else if e != nil {
+		case e != nil:
 			e.isGranted = true
 			s.recordUse()
 		}

@@ -163,6 +163,7 @@ func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, 
 		return err
 	}
 	releaseEndLease(n.endLease.Swap(nil))
+	defer n.holdReadsDuringTruncate()()
 	if handle, ok := in.GetFh(); ok {
 		return f.handles.get(handle).file.Apply(ctx, content.NewTruncate(int64(in.Size)))
 	}
@@ -175,6 +176,7 @@ func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, 
 	// An alias is not refused, because refuseAlias can wait for a link that needs the caller's lock of the inode.
 	err := f.volume.Truncate(ctx, n.id, int64(in.Size))
 	if original := f.nodes.find(n.id); err == nil && n.isAlias && original != nil {
+		f.synchronizeFile(original)
 		_, _ = f.refreshKernelSize(ctx, original, in.Pid) // Otherwise mappings see the size at the next stat.
 	}
 	return err

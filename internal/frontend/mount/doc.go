@@ -5,7 +5,7 @@
 //
 // The kernel caches no entry, attribute or data: timeouts are zero and files are opened for direct
 // I/O. Each request is one linearizable call of package client, which a read lease may answer, so all mounts agree.
-// The exception is mmap, which needs the page cache. Options.WriteBack relaxes this. A LOOKUP
+// Mappings need the page cache, which a lease keeps current (page_lease_linux.go). Options.WriteBack relaxes this. A LOOKUP
 // may be answered from an earlier reply of the same system call: see entryCache.
 // rename_linux.go and stale_name_linux.go keep the kernel from acting on names that are outdated.
 //

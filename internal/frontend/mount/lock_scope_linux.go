@@ -103,8 +103,9 @@ func mayHaveOpen(process processIdentity, file format.FileID) bool {
 }
 
 // rejectFencedStores precedes the release of a lock. If that was lost, stores into mappings must fail now, because they
-// would apply afterwards.
+// would apply afterwards. Deferred ones end before the release in either case.
 func (f *fileSystem) rejectFencedStores() {
+	defer func() { _ = f.stores.waitForAll(f.lifetime) }() // No lock is released after that context has ended.
 	if !f.volume.HasLostLocks() {
 		return
 	}

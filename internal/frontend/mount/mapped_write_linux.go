@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -67,31 +69,60 @@ func (b *dirtyBlock) getNextBaseline() *blockContents {
 	return contents
 }
 
-// writeMappedPages commits the stores in pages that the kernel writes back.
-func (f *fileSystem) writeMappedPages(ctx context.Context, file *node, opened *openHandle, offset uint64, data []byte) (err error) {
-	defer func() {
-		if err != nil {
-			// The mapping must not keep showing the stores. Dropping its pages waits for this reply.
+// writeMappedPages commits the stores in pages that the kernel writes back. It does not wait for that during an eviction.
+func (f *fileSystem) writeMappedPages(in *fuse.WriteIn, data []byte) fuse.Status {
+	file, opened := f.nodes.get(in.NodeId), f.handles.get(in.Fh)
+	w := &writeback{
+		file: file, firstBlock: in.Offset / format.BlockSize, data: bytes.Clone(data), finished: make(chan struct{}),
+		shrinks:     slices.DeleteFunc(file.kernel.listPendingShrinks(), func(r sizeReply) bool { return hasExited(r.threadID) }),
+		exposedSize: file.kernel.getMaxExposedSize(),
+	}
+	f.stores.startCommit(w, func(ctx context.Context) error {
+		defer f.activity.recordRequest(opcodeWrite, file)
+		err := f.commitWriteback(ctx, opened, w)
+		if err != nil && ctx.Err() == nil {
+			f.logger.Error("stores into a mapping were lost", "file", file.id, "error", err)
+			// The mapping must not keep showing the stores. Dropping its pages waits for the reply.
 			go f.synchronizeFile(file)
 		}
-	}()
+		return err
+	})
+	for {
+		isEvicting, changed := file.pages.watchEviction()
+		if (isEvicting || f.lifetime.Err() != nil) && f.stores.deferCommit(w) {
+			return fuse.OK
+		}
+		select {
+		case <-changed:
+		case <-f.lifetime.Done():
+		case <-w.finished:
+			if w.err != nil {
+				return fuse.Status(getErrno(w.err))
+			}
+			return fuse.OK
+		}
+	}
+}
+
+func (f *fileSystem) commitWriteback(ctx context.Context, opened *openHandle, w *writeback) error {
+	releaseEndLease(w.file.endLease.Swap(nil))
 	ctx = lock.WithScope(ctx, dependOnEveryLock)  // The caller is whoever caused the writeback, not who stored.
 	if err := opened.file.Sync(ctx); err != nil { // The baselines include buffered changes.
 		return err
 	}
-	for part := range slices.Chunk(data, content.MaxBatchLength*format.BlockSize) {
-		if err := f.commitStores(ctx, file, offset/format.BlockSize, part); err != nil {
+	firstBlock := w.firstBlock
+	for part := range slices.Chunk(w.data, content.MaxBatchLength*format.BlockSize) {
+		if err := f.commitStores(ctx, w, firstBlock, part); err != nil {
 			return err
 		}
-		offset += uint64(len(part))
+		firstBlock += content.MaxBatchLength
 	}
 	return nil
 }
 
-func (f *fileSystem) commitStores(ctx context.Context, file *node, firstBlock uint64, data []byte) error {
-	pages := f.mappings.findPages(file.id) // The request holds the handle of a writable mapping.
-	shrinks := slices.DeleteFunc(file.kernel.listPendingShrinks(), func(r sizeReply) bool { return hasExited(r.threadID) })
-	exposedSize := file.kernel.getMaxExposedSize()
+func (f *fileSystem) commitStores(ctx context.Context, w *writeback, firstBlock uint64, data []byte) error {
+	file, shrinks, exposedSize := w.file, w.shrinks, w.exposedSize
+	pages := f.mappings.findPages(file.id) // The release of the mapping's handle waits for w.
 	var blocks []dirtyBlock
 	for part := range slices.Chunk(data, format.BlockSize) {
 		index := firstBlock + uint64(len(blocks))
@@ -126,6 +157,9 @@ func (f *fileSystem) commitStores(ctx context.Context, file *node, firstBlock ui
 func (f *fileSystem) recordCachedRead(ctx context.Context, file *node, offset uint64, requestSize int, data []byte) {
 	if pages := f.mappings.findPages(file.id); pages != nil {
 		pages.recordRead(offset, requestSize, data, f.limitToKernelSize(ctx, file, offset+uint64(len(data))))
-		pages.limitBaselines(maxBaselines, func() { f.synchronizeFile(file) })
+		pages.limitBaselines(maxBaselines, func() {
+			f.synchronizeFile(file)
+			_ = f.stores.waitForFile(f.stores.lifetime, file.id) // The commits end with the same context.
+		})
 	}
 }

@@ -24,7 +24,6 @@ func TestMappedWriteback(t *testing.T) {
 			f.runCase("NeverExtends", testWritebackNeverExtends)
 			f.runCase("KeepsAppendedRecord", testWritebackKeepsAppendedRecord)
 			f.runCase("KeepsOverwrite", testWritebackKeepsOverwrite)
-			f.runCase("RefusesConflict", testWritebackRefusesConflict)
 			f.runCase("StoreRestoresOldValue", testStoreRestoresOldValue)
 			f.runCase("LargeMapping", testLargeMapping)
 			f.runCase("ZerosAfterTruncate", testStoreOfZerosAfterTruncate)
@@ -70,16 +69,6 @@ func testWritebackKeepsOverwrite(f *fixture) {
 		require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
 	}
 	f.requireContents("file", "BABA")
-}
-
-func testWritebackRefusesConflict(f *fixture) {
-	_, mapping := f.mapOnB("old contents", 12)
-	require.Equal(f, "old contents", string(mapping))
-	f.writeFile(f.onA("file"), "NEW CONTENTS")
-	copy(mapping, "store")
-	require.ErrorIs(f, unix.Msync(mapping, unix.MS_SYNC), syscall.EIO)
-	waitUntil(f.T, "the mapping shows the file", func() bool { return string(mapping) == "NEW CONTENTS" })
-	f.requireContents("file", "NEW CONTENTS")
 }
 
 func testStoreRestoresOldValue(f *fixture) {
@@ -146,13 +135,10 @@ func testLargeMapping(f *fixture) {
 	mapping[0] = 'B'
 	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
 	f.writeAt(a, "A", 1<<16)
-	// B's cached map could supply the page's old contents, and so let the store merge. A read replaces that entry.
-	_, err := b.ReadAt(make([]byte, 1), 1<<16)
-	require.NoError(f, err)
 	mapping[1<<16+1] = 'B'
-	require.ErrorIs(f, unix.Msync(mapping, unix.MS_SYNC), syscall.EIO)
+	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
 	require.NoError(f, a.Truncate(1<<16+2))
-	f.requireContents("file", "B..."+repeatByte(0, 1<<16-4)+"A\x00")
+	f.requireContents("file", "B..."+repeatByte(0, 1<<16-4)+"AB")
 }
 
 // testWritebackRaces updates the mapped header of a log that another mount appends to. After a truncate it appends

@@ -129,7 +129,8 @@ func (f *fileSystem) runOwnership(ctx context.Context, file *node, o *ownership)
 	for dropped, ok := o.beginNextDrop(); ok; dropped, ok = o.beginNextDrop() {
 		f.kernel.InodeNotify(file.nodeID, dropped.offset, dropped.size)
 	}
-	_ = f.volume.SyncAll(f.lifetime) // A mutex in the mapping can guard other files. Their handles report a failed commit.
+	_ = f.stores.waitForAll(f.lifetime) // No lock is released after that context has ended.
+	_ = f.volume.SyncAll(f.lifetime)    // A mutex in the mapping can guard other files. Their handles report a failed commit.
 }
 
 func (o *ownership) newLock(mode lock.Mode, offset int64) lock.Lock {

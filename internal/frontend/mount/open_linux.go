@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -140,18 +141,21 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 	defer f.releaseProcessLocks(in)
 	file := f.nodes.get(in.NodeId)
 	file.kernel.recordClose(in.Pid)
-	if !f.options.WriteBack {
+	if !f.options.WriteBack && !file.kernel.hasCachedPages.Load() {
 		return fuse.OK
 	}
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, _ *node) error {
-		return f.handles.get(in.Fh).file.Flush(ctx)
+		opened := f.handles.get(in.Fh)
+		return cmp.Or(opened.file.Flush(ctx), opened.checkDeferredStores(file, false))
 	})
 }
 
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	file, opened := f.nodes.get(in.NodeId), f.handles.get(in.Fh)
 	file.newHandles.CompareAndDelete(opened.openerID, opened)
-	if opened.displacedSize.Load() != 0 { // A write through this handle has got EINTR.
+	file.pages.removeReader(in.Fh)
+	_ = f.stores.waitForFile(f.stores.lifetime, file.id) // Their commits use the handle, and end with the same context.
+	if opened.displacedSize.Load() != 0 {                // A write through this handle has got EINTR.
 		releaseEndLease(file.endLease.Swap(nil))
 	}
 	if err := f.handles.get(in.Fh).file.Close(); err != nil {

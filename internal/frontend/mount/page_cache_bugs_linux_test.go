@@ -11,7 +11,6 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -52,13 +51,13 @@ func (f *fixture) overwriteOnA(data string) {
 func testMappingAfterTruncate(f *fixture) {
 	_, mapping := f.mapResidentOnB("secret")
 	require.NoError(f, errors.Join(os.Truncate(f.onA("file"), 0), os.Truncate(f.onA("file"), 6)))
-	knownbug.ExpectFailure(f, "known18", func(t require.TestingT) { require.Equal(t, repeatByte(0, 6), string(mapping)) })
+	require.Equal(f, repeatByte(0, 6), string(mapping))
 }
 
 func testMappingAfterOverwrite(f *fixture) {
 	_, mapping := f.mapResidentOnB("old")
 	f.overwriteOnA("new")
-	knownbug.ExpectFailure(f, "known18", func(t require.TestingT) { require.Equal(t, "new", string(mapping)) })
+	require.Equal(f, "new", string(mapping))
 }
 
 func testMappingAfterRestoredTime(f *fixture) {
@@ -67,7 +66,7 @@ func testMappingAfterRestoredTime(f *fixture) {
 	f.overwriteOnA("new")
 	require.NoError(f, os.Chtimes(f.onA("file"), time.Time{}, time.Unix(before.Mtim.Unix())))
 	f.statPath(f.onB("file"))
-	knownbug.ExpectFailure(f, "mnt10", func(t require.TestingT) { require.Equal(t, "new", string(mapping)) })
+	require.Equal(f, "new", string(mapping))
 }
 
 func testMappingAfterChmod(f *fixture) {
@@ -75,17 +74,15 @@ func testMappingAfterChmod(f *fixture) {
 	f.overwriteOnA("new")
 	require.NoError(f, file.Chmod(0o640))
 	f.statPath(f.onB("file"))
-	knownbug.ExpectFailure(f, "mnt10", func(t require.TestingT) { require.Equal(t, "new", string(mapping)) })
+	require.Equal(f, "new", string(mapping))
 }
 
 func testStoreOfCachedValue(f *fixture) {
 	_, mapping := f.mapResidentOnB("0")
 	f.overwriteOnA("1")
 	mapping[0] = '0'
-	err, stored := unix.Msync(mapping, unix.MS_SYNC), readFile(f.T, f.onA("file"))
-	knownbug.ExpectFailure(f, "known7", func(t require.TestingT) {
-		require.True(t, err != nil || stored == "0", "the file holds %q after a successful msync of \"0\"", stored)
-	})
+	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+	require.Equal(f, "0", readFile(f.T, f.onA("file")))
 }
 
 func testStoreAfterOverwrite(f *fixture) {
@@ -94,12 +91,9 @@ func testStoreAfterOverwrite(f *fixture) {
 	require.Equal(f, "..", string(mapping)) // The open has dropped the page.
 	f.overwriteOnA("1")
 	copy(mapping, "23")
-	msyncErr, fsyncErr, stored := unix.Msync(mapping, unix.MS_SYNC), otherDescriptor.Sync(), readFile(f.T, f.onA("file"))
-	knownbug.ExpectFailure(f, "known40-refused", func(t require.TestingT) {
-		assert.NoError(t, msyncErr)
-		assert.NoError(t, fsyncErr)
-		assert.Equal(t, "23", stored)
-	})
+	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+	require.NoError(f, otherDescriptor.Sync())
+	require.Equal(f, "23", readFile(f.T, f.onA("file")))
 }
 
 // LMDB keeps its writers' mutex in a shared mapping. A mount may refuse the mapping or its page.
@@ -199,7 +193,7 @@ func testSendfileOfMappedFileAfterOverwrite(f *fixture) {
 	file, _ := f.mapResidentOnB("old")
 	f.overwriteOnA("new")
 	received := f.sendToPipe(file)()
-	knownbug.ExpectIntermittentFailure(f, "known4", func(t require.TestingT) { require.Equal(t, "new", received) })
+	require.Equal(f, "new", received)
 }
 
 func testSendfileOfMappedFileBeforeTruncate(f *fixture) {
@@ -207,7 +201,7 @@ func testSendfileOfMappedFileBeforeTruncate(f *fixture) {
 	receive := f.sendToPipe(file)
 	require.NoError(f, file.Truncate(3))
 	received := receive()
-	knownbug.ExpectIntermittentFailure(f, "known4", func(t require.TestingT) { require.Equal(t, "header,record", received) })
+	require.Equal(f, "header,record", received)
 }
 
 // A mount in its own PID namespace cannot read the caller's mappings, so it does not refuse sendfile.

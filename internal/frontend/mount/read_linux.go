@@ -9,17 +9,18 @@ import (
 )
 
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (result fuse.ReadResult, status fuse.Status) {
-	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
-		read, isDirect := f.readDirect, in.ReadFlags&fuse.READ_LOCKOWNER != 0
-		if !isDirect {
-			read = f.readPages
-		}
-		byteCount, err := read(ctx, file, in, buffer[:in.Size])
-		if err == nil {
+	var read *pageRead
+	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
+		pages := &f.nodes.get(in.NodeId).pages
+		read = pages.addRead(in)
+		defer pages.removeRead(read)
+	}
+	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) (err error) {
+		var byteCount int
+		if read != nil {
+			byteCount, err = f.readPages(ctx, file, read, in, buffer[:in.Size])
+		} else if byteCount, err = f.readDirect(ctx, file, in, buffer[:in.Size]); err == nil {
 			err = f.volume.CheckLocks(ctx, file.id)
-		}
-		if err == nil && !isDirect {
-			f.recordCachedRead(ctx, file, in.Offset, int(in.Size), buffer[:byteCount])
 		}
 		// go-fuse replaces the status of any reply that has a result, so an error would read as EOF.
 		if err == nil {
@@ -69,7 +70,7 @@ func (f *fileSystem) readDirect(ctx context.Context, _ *node, in *fuse.ReadIn, b
 
 // readPages reads for the page cache. The kernel fills
 // a short read with zeros, and returns those below its own size as data.
-func (f *fileSystem) readPages(ctx context.Context, file *node, in *fuse.ReadIn, buffer []byte) (byteCount int, err error) {
+func (f *fileSystem) readPages(ctx context.Context, file *node, read *pageRead, in *fuse.ReadIn, buffer []byte) (byteCount int, err error) {
 	if err := checkCachedRead(file, f.handles.get(in.Fh), in.Pid); err != nil {
 		return 0, err
 	}
@@ -80,12 +81,21 @@ func (f *fileSystem) readPages(ctx context.Context, file *node, in *fuse.ReadIn,
 	defer endRead()
 	file.kernel.hasCachedPages.Store(true)
 	defer func() { file.pageReadTime.Store(uint64(advanceClock())) }()
-	err = retryOutdatedSize(maxProbeAttempts, func() (err error) {
+	fetch := func() (err error) {
 		startTime := advanceClock()
 		if byteCount, err = f.handles.get(in.Fh).file.ReadAt(ctx, buffer, int64(in.Offset)); err != nil || byteCount == len(buffer) {
 			return err
 		}
 		return f.lowerKernelSize(ctx, file, startTime, in.Offset+uint64(byteCount), true)
+	}
+	err = f.readUnderLease(ctx, file, read, func() error {
+		if err := retryOutdatedSize(maxProbeAttempts, fetch); err != nil {
+			return err
+		}
+		return f.volume.CheckLocks(ctx, file.id)
 	})
+	if err == nil {
+		f.recordCachedRead(ctx, file, in.Offset, len(buffer), buffer[:byteCount])
+	}
 	return byteCount, err
 }

@@ -74,6 +74,10 @@ func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, ha
 			return fuse.Status(getErrno(err))
 		}
 	}
+	target := f.nodes.get(header.NodeId)
+	if f.stores.waitBeforeRequest(ctx, header.Opcode, target) != nil {
+		return fuse.EIO
+	}
 	if header.Opcode == opcodeRead || header.Opcode == opcodeWrite {
 		if f.transferSlots.Acquire(ctx, 1) != nil {
 			return fuse.EIO
@@ -81,7 +85,6 @@ func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, ha
 		defer f.transferSlots.Release(1)
 	}
 
-	target := f.nodes.get(header.NodeId)
 	if header.Opcode != opcodeLookup {
 		f.lookups.Remove(callerID)
 	}

@@ -32,7 +32,7 @@ const (
 	maxRequestSize     = 16 << 20
 	// maxRequestMemory bounds the reads and writes in progress. Each counts as one of the largest size.
 	maxRequestMemory = 1 << 30
-	// maxBackgroundRequests bounds the kernel's read-ahead and writeback for mmap.
+	// maxBackgroundRequests bounds the kernel's writeback for mmap.
 	maxBackgroundRequests = 64
 	// finalCommitTimeout bounds the commit of buffered writes to files that are open at the unmount. The time
 	// that they spend on a slow link does not count.
@@ -69,11 +69,14 @@ type fileSystem struct {
 	handles     handleTable
 	copySlots   *semaphore.Weighted
 	mappings    *mappingTable
+	stores      *storeTable
 	joinedBytes *semaphore.Weighted
 	// joinedReadBytes is apart from joinedBytes, because an abandoned read holds its share until its handle is released.
 	joinedReadBytes *semaphore.Weighted
 	capacity        capacityCache
 	activity        activityMonitor
+	// pagesInUse is read-locked for each file whose pages the kernel can have.
+	pagesInUse sync.RWMutex
 	// transferSlots enforces maxRequestMemory.
 	transferSlots    *semaphore.Weighted
 	directoryWatches directoryWatches
@@ -89,6 +92,7 @@ type fileSystem struct {
 // Server is a mounted volume.
 type Server struct {
 	fuse        *fuse.Server
+	fileSystem  *fileSystem
 	prober      *prober
 	volume      *buffered.Volume
 	mountpoint  string
@@ -120,6 +124,7 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		nodes:           newNodeTable(root, options.Owner),
 		copySlots:       semaphore.NewWeighted(maxConcurrentCopies),
 		mappings:        newMappingTable(),
+		stores:          newStoreTable(),
 		joinedBytes:     semaphore.NewWeighted(maxJoinedSize),
 		joinedReadBytes: semaphore.NewWeighted(maxJoinedSize),
 		transferSlots:   semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize())),
@@ -136,8 +141,10 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	}
 	if options.Leases.isEnabled(ctx, f.logger) {
 		volume.EnableReadLeases(readBootClock)
+	} else {
+		volume.EnableLeasePins(readBootClock)
 	}
-	s := &Server{volume: f.volume, mountpoint: mountpoint, logger: f.logger, stopped: make(chan struct{})}
+	s := &Server{fileSystem: f, volume: f.volume, mountpoint: mountpoint, logger: f.logger, stopped: make(chan struct{})}
 	if s.prober, err = newProber(mountpoint); err != nil {
 		return nil, err
 	}
@@ -217,6 +224,8 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 		MaxBackground: maxBackgroundRequests,
 		EnableLocks:   true,
 		DisableSplice: true,
+		// An eviction must see each READ that has locked a page. In the background, one could wait behind those that it holds back.
+		SyncRead: true,
 		// The library would recover, and leave the inode locked or half changed. The unit restarts a crashed mount.
 		PanicHandler: func(value any) fuse.Status { panic(value) },
 		// READDIRPLUS saves no request if its attributes expire on arrival.
@@ -250,7 +259,9 @@ func (s *Server) Serve(ctx context.Context) (err error) {
 	}
 	ctx, cancel := progress.WithTimeout(context.WithoutCancel(ctx), finalCommitTimeout)
 	defer cancel()
-	if commitErr := s.volume.Close(ctx); commitErr != nil {
+	s.fileSystem.waitForEviction()
+	defer s.fileSystem.stores.endLifetime()
+	if commitErr := errors.Join(s.fileSystem.stores.waitForAll(ctx), s.volume.Close(ctx)); commitErr != nil {
 		err = errors.Join(err, fmt.Errorf("commit the buffered writes to open files: %w", commitErr))
 	}
 	return err

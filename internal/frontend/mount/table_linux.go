@@ -53,6 +53,10 @@ type node struct {
 	lockUses lockUses
 	// pageReadTime is the logical time at which the last READ into the page cache ended.
 	pageReadTime atomic.Uint64
+	pages        pageGate
+	// releaseTruncateHold is set from prepareTruncate until that truncate arrives.
+	releaseTruncateHold atomic.Pointer[func()]
+	storeFailure        atomic.Pointer[storeFailure]
 	// isSharedMemory is set once the node has had a name with sharedMemorySuffix.
 	isSharedMemory atomic.Bool
 }
@@ -209,6 +213,8 @@ type openHandle struct {
 	listing listing
 	// isMapped is set by the first READ into the page cache from a process that maps the file.
 	isMapped atomic.Bool
+	// reportedFailure is the last node.storeFailure that fsync has returned.
+	reportedFailure atomic.Pointer[storeFailure]
 }
 
 // handleTable maps the kernel's file handles to openHandles. The zero value is empty.

@@ -11,27 +11,28 @@ import (
 )
 
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		return uint32(len(data)), f.writeMappedPages(in, data)
+	}
 	status := f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
 		var end uint64
 		var position requestPosition
-		if in.WriteFlags&fuse.WRITE_CACHE == 0 {
-			if err := f.checkAnonymousCaller(&in.InHeader); err != nil {
-				return err
-			}
-			f.readParts.Remove(in.Pid) // The thread's last read has returned.
-			opened := f.handles.get(in.Fh)
-			position.previous = f.takePreviousPart(in)
-			if position.remainder = opened.splitWrites.takeRemainder(ctx, opened, in); position.remainder != nil {
-				data = data[:min(uint64(len(data)), position.remainder.limit-in.Offset)] // A short count ends the call.
-			}
-			position.mayBeAtEnd = file.kernel.beginWrite(opened.getOrigin(in.Pid), in.Offset, in.Offset+uint64(len(data)))
-			defer func() {
-				if end == 0 && (position.previous != nil || position.remainder != nil) {
-					file.kernel.recordPossibleEnd(in.Offset)
-				}
-				f.finishDirectWrite(file, in.Pid, end, position.mayBeAtEnd)
-			}()
+		if err := f.checkAnonymousCaller(&in.InHeader); err != nil {
+			return err
 		}
+		f.readParts.Remove(in.Pid) // The thread's last read has returned.
+		opened := f.handles.get(in.Fh)
+		position.previous = f.takePreviousPart(in)
+		if position.remainder = opened.splitWrites.takeRemainder(ctx, opened, in); position.remainder != nil {
+			data = data[:min(uint64(len(data)), position.remainder.limit-in.Offset)] // A short count ends the call.
+		}
+		position.mayBeAtEnd = file.kernel.beginWrite(opened.getOrigin(in.Pid), in.Offset, in.Offset+uint64(len(data)))
+		defer func() {
+			if end == 0 && (position.previous != nil || position.remainder != nil) {
+				file.kernel.recordPossibleEnd(in.Offset)
+			}
+			f.finishDirectWrite(file, in.Pid, end, position.mayBeAtEnd)
+		}()
 		if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 			if err := f.clearSetID(ctx, file); err != nil {
 				return err
@@ -41,7 +42,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		if err == nil && in.Flags&syscall.O_DSYNC != 0 { // O_SYNC includes the bit of O_DSYNC.
 			err = f.handles.get(in.Fh).file.Sync(ctx)
 		}
-		if err == nil && in.WriteFlags&fuse.WRITE_CACHE == 0 {
+		if err == nil {
 			end = in.Offset + uint64(len(data))
 		}
 		return err
@@ -54,9 +55,6 @@ func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteI
 	opened := f.handles.get(in.Fh)
 	if !position.mayBeAtEnd || position.remainder != nil || in.Flags&syscall.O_APPEND != 0 {
 		releaseEndLease(file.endLease.Swap(nil))
-	}
-	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
-		return f.writeMappedPages(ctx, file, opened, in.Offset, data)
 	}
 	if position.remainder != nil {
 		return f.applyLaterPart(ctx, opened, in, *position.remainder, data)
@@ -107,12 +105,12 @@ func newChange(data []byte, offset uint64, isAppend bool) content.Change {
 	return content.NewWrite(data, int64(offset))
 }
 
-// Fsync answers ENOSYS if writes are durable anyway. The kernel then lets every fsync succeed by itself.
+// Fsync has nothing to wait for without write-back, apart from deferred stores.
 func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	if !f.options.WriteBack {
-		return fuse.ENOSYS
-	}
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
+		if err := f.handles.get(in.Fh).checkDeferredStores(file, true); err != nil {
+			return err
+		}
 		if err := f.handles.get(in.Fh).file.Sync(ctx); err != nil {
 			return err
 		}

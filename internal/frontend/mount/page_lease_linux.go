@@ -1,0 +1,240 @@
+package mount
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/client/readlease"
+)
+
+// The kernel uses a cached page without a request. So it has pages of a file only while the mount pins a read lease on
+// the file, and they are evicted before that lease is released or runs out (journal/bug-known18-stale-mappings.md).
+
+const (
+	// evictionMargin is the remaining time of a lease at which the eviction starts.
+	evictionMargin = 400 * time.Millisecond
+	// pageIdleTimeout is how long pages outlast the last READ, so that an idle mount stops renewing.
+	pageIdleTimeout = time.Minute
+	// A recall waits for the READs that the lease was acquired for, or a busy file could never be read. That wait starts at
+	// minReadTimeout, and doubles up to maxReadTimeoutShift times with each lease that a READ has outlasted.
+	minReadTimeout      = 64 * time.Millisecond
+	maxReadTimeoutShift = 6
+	// faultDelay then lets the callers of those READs use their pages.
+	faultDelay = 2 * time.Millisecond
+	// stalledEvictionDelay is after how long an eviction lets the READs proceed once. A read-ahead of several requests
+	// locks pages whose READ has not arrived.
+	stalledEvictionDelay = 250 * time.Millisecond
+	// evictedStoresTimeout bounds the wait of a recall for the commits of dirty pages.
+	evictedStoresTimeout = 3 * time.Second
+	// truncateArrivalTimeout ends the hold for a truncate that the kernel has refused without a request.
+	truncateArrivalTimeout = 250 * time.Millisecond
+)
+
+// readUnderLease calls fetch for a READ into the page cache, until its result can be the reply.
+func (f *fileSystem) readUnderLease(ctx context.Context, file *node, read *pageRead, fetch func() error) error {
+	if file.pages.requestPin(read) {
+		go f.runPageLeases(file)
+	}
+	for {
+		epoch, err := file.pages.waitForPin(ctx, read)
+		if err == nil {
+			err = fetch()
+		}
+		if err != nil {
+			return err
+		}
+		if isAdmitted, err := file.pages.admitRead(ctx, read, epoch); isAdmitted || err != nil {
+			return err
+		}
+	}
+}
+
+// runPageLeases acquires one lease after another, until no READ waits for one.
+func (f *fileSystem) runPageLeases(file *node) {
+	for file.pages.needsPin() {
+		_ = f.stores.waitForFile(f.lifetime, file.id) // Their commits would recall the lease. An error recurs below.
+		pin, err := f.volume.PinLease(f.lifetime, file.id)
+		if err != nil {
+			file.pages.failReads(err)
+			continue
+		}
+		f.pagesInUse.RLock()
+		f.usePin(file, pin, file.pages.setPin(pin))
+		f.pagesInUse.RUnlock()
+		pin.Release()
+	}
+}
+
+// usePin returns once pin has to end and the pages are evicted. firstReads have waited for it.
+func (f *fileSystem) usePin(file *node, pin *readlease.Pin, firstReads []*pageRead) {
+	for {
+		status := pin.GetStatus()
+		idleDelay, changed := file.pages.getIdleDelay()
+		if status.IsEnding || idleDelay <= 0 || f.lifetime.Err() != nil {
+			break
+		}
+		delay := status.RemainingTime - evictionMargin
+		if delay <= 0 { // A renewal can restore the lease, and with it the results of the READs in progress.
+			f.evictPages(file, pin, func() {})
+			delay = idleDelay
+		}
+		select {
+		case <-status.Changed:
+		case <-changed:
+		case <-time.After(min(delay, idleDelay, evictionMargin/4)): // Go's timers do not count a suspension of the machine.
+		case <-f.lifetime.Done():
+		}
+	}
+	var shift int
+	for _, read := range firstReads {
+		shift = max(shift, min(read.pinCount-1, maxReadTimeoutShift))
+	}
+	f.waitForReads(file, pin, firstReads, minReadTimeout<<shift)
+	f.evictPages(file, pin, func() { file.pages.setPin(nil) })
+	f.waitForEvictedStores(file, pin)
+}
+
+// waitForEvictedStores lets the stores in evicted pages precede the change that has recalled pin, unless they wait for it.
+func (f *fileSystem) waitForEvictedStores(file *node, pin *readlease.Pin) {
+	ctx, cancel := context.WithTimeout(f.lifetime, evictedStoresTimeout)
+	defer cancel()
+	go func() {
+		defer cancel()
+		_ = f.stores.waitForFile(ctx, file.id) // It fails only once ctx has ended.
+	}()
+	for status := pin.GetStatus(); ctx.Err() == nil && status.RemainingTime > 0 && !status.IsQueued; status = pin.GetStatus() {
+		select {
+		case <-status.Changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// waitForReads returns once reads have been answered, or after timeout, or when pin has no time to spare.
+func (f *fileSystem) waitForReads(file *node, pin *readlease.Pin, reads []*pageRead, timeout time.Duration) {
+	for deadline := time.Now().Add(timeout); ; {
+		status := pin.GetStatus()
+		pending, changed := file.pages.listReads()
+		delay := min(status.RemainingTime-evictionMargin, time.Until(deadline))
+		if delay <= 0 {
+			return
+		}
+		if !hasCommonRead(pending, reads) {
+			time.Sleep(faultDelay - time.Since(file.pages.getAdmissionTime()))
+			return
+		}
+		select {
+		case <-status.Changed:
+		case <-changed:
+		case <-time.After(delay):
+		}
+	}
+}
+
+// evictPages calls finish while the kernel has no page of a file. It waits for no commit, since that can wait for the
+// change that has recalled pin: READs are held back, and the commits of dirty pages are deferred.
+func (f *fileSystem) evictPages(file *node, pin *readlease.Pin, finish func()) {
+	for {
+		isEvicted := !file.pages.beginEviction() || f.dropUnlockedPages(file, stalledEvictionDelay)
+		if isEvicted {
+			finish()
+		}
+		if file.pages.endEviction(isEvicted); isEvicted {
+			return
+		}
+		reads, _ := file.pages.listReads()
+		f.waitForReads(file, pin, reads, stalledEvictionDelay)
+	}
+}
+
+// dropUnlockedPages drops all pages but those of the pending READs, which have no contents yet and which the caller holds back.
+// It reports false if there are such READs and it has not finished after timeout.
+//
+// An invalidation waits for each locked page. One that meets a newer READ is therefore left to wait, and another starts.
+func (f *fileSystem) dropUnlockedPages(file *node, timeout time.Duration) bool {
+	isDropped, isOver := make(chan struct{}), make(chan struct{})
+	defer close(isOver)
+	timer := time.NewTicker(timeout)
+	defer timer.Stop()
+	for {
+		reads, changed := file.pages.listReads()
+		go func() {
+			var offset uint64
+			for _, read := range reads {
+				if read.start > offset {
+					f.kernel.InodeNotify(file.nodeID, int64(offset), int64(read.start-offset))
+				}
+				offset = max(offset, read.end)
+			}
+			f.kernel.InodeNotify(file.nodeID, int64(offset), 0)
+			select {
+			case isDropped <- struct{}{}:
+			case <-isOver:
+			}
+		}()
+		for isCurrent := true; isCurrent; {
+			select {
+			case <-isDropped:
+				return true
+			case <-changed:
+				isCurrent = false
+			case <-timer.C:
+				if len(reads) > 0 && file.pages.canAdmitReads() {
+					return false
+				}
+			}
+		}
+	}
+}
+
+// prepareTruncate precedes the reply to the kernel's last request before a program's truncate or write. The kernel zeroes the
+// rest of the new last page, even in a pipe, and no dirty page can be evicted during a truncate. So none may be cached by then.
+func (f *fileSystem) prepareTruncate(file *node, threadID uint32) {
+	if !file.kernel.hasCachedPages.Load() {
+		return
+	}
+	call, isTraced := waitForDataCall(f.lifetime, threadID)
+	if isTraced && writeCall(call).isSynchronous() {
+		return
+	}
+	file.pages.waitForPendingReads(stalledEvictionDelay) // Otherwise repeated truncates would starve them.
+	release, hasPages := file.pages.holdReads()
+	if hasPages {
+		timer := time.AfterFunc(stalledEvictionDelay, release)
+		f.dropUnlockedPages(file, stalledEvictionDelay)
+		timer.Stop()
+	}
+	if call.number != unix.SYS_FTRUNCATE && call.number != unix.SYS_TRUNCATE {
+		release()
+		return
+	}
+	time.AfterFunc(truncateArrivalTimeout, release)
+	if previous := file.releaseTruncateHold.Swap(&release); previous != nil {
+		(*previous)()
+	}
+}
+
+// holdReadsDuringTruncate takes over the hold of prepareTruncate.
+func (n *node) holdReadsDuringTruncate() (release func()) {
+	release, _ = n.pages.holdReads()
+	if previous := n.releaseTruncateHold.Swap(nil); previous != nil {
+		(*previous)()
+	}
+	return release
+}
+
+// waitForEviction follows the end of f.lifetime. Mappings outlast a detached mount, and must not keep their pages.
+func (f *fileSystem) waitForEviction() {
+	evicted := make(chan struct{})
+	go func() {
+		f.pagesInUse.Lock()
+		defer f.pagesInUse.Unlock()
+		close(evicted)
+	}()
+	select {
+	case <-evicted:
+	case <-time.After(unmountTimeout):
+	}
+}

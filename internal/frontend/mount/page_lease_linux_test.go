@@ -1,0 +1,181 @@
+package mount_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+)
+
+// The test is not parallel, because the child processes of other tests would close its descriptors, which writes pages back.
+func TestPageLeases(t *testing.T) {
+	cluster := startCluster(t)
+	holder := startMount(t, cluster)
+	f := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: holder.path}
+	f.runCase("ManyFaults", func(f *fixture) { testOverwritesDuringFaults(f, 80, unix.MADV_RANDOM) })
+	f.runCase("LargeReadAhead", func(f *fixture) { testOverwritesDuringFaults(f, 2, unix.MADV_HUGEPAGE) })
+	f.runCase("PrivateMapping", testPrivateMappingAfterOverwrite)
+	f.runCase("SharedLog", testMappingOfSharedLog)
+	f.runCase("StoreBeforeTruncate", testStoreBeforeTruncate)
+	f.runCase("LocalTruncates", testOverwritesDuringLocalTruncates)
+	f.runCase("StoppedMount", func(f *fixture) { testMappingOfStoppedMount(f, holder) })
+	f.runCase("StoppedMountWithoutCopy", func(f *fixture) { testStaleStoreWithoutCopy(f, holder) })
+	f.runCase("Outage", testOutageEvictsPages)
+}
+
+func (f *fixture) countResidentPages(mapping []byte) int {
+	pages := make([]byte, (len(mapping)+os.Getpagesize()-1)/os.Getpagesize())
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapping[0])), uintptr(len(mapping)), uintptr(unsafe.Pointer(&pages[0])))
+	require.Zero(f, errno)
+	return bytes.Count(pages, []byte{1})
+}
+
+// requireCurrentMapping overwrites the bytes of mapping at offset from mount A, and loads them after each write.
+func (f *fixture) requireCurrentMapping(mapping []byte, offset, roundCount int) {
+	writer := f.openFile(f.onA("file"), os.O_WRONLY)
+	for round := range roundCount {
+		expected := fmt.Sprintf("%04d", round)
+		f.writeAt(writer, expected, int64(offset))
+		require.Equal(f, expected, string(mapping[offset:offset+len(expected)]))
+	}
+}
+
+// Each eviction meets the locked pages of faultCount threads.
+func testOverwritesDuringFaults(f *fixture, faultCount, advice int) {
+	const size = 5 << 20
+	_, mapping := f.mapOnB(repeatByte('.', size), size)
+	if err := unix.Madvise(mapping, advice); !errors.Is(err, unix.EINVAL) { // The kernel may lack huge pages.
+		require.NoError(f, err)
+	}
+	for part := range slices.Chunk(mapping, size/faultCount) {
+		f.repeatCalls(func() error {
+			time.Sleep(time.Millisecond)
+			return unix.Madvise(part[:1], unix.MADV_POPULATE_READ)
+		})
+	}
+	f.requireCurrentMapping(mapping, size-4, 30)
+}
+
+func testPrivateMappingAfterOverwrite(f *fixture) {
+	size := 2 * os.Getpagesize()
+	f.writeFile(f.onA("file"), repeatByte('.', size))
+	mapping, err := unix.Mmap(int(f.openFile(f.onB("file"), os.O_RDONLY).Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE)
+	require.NoError(f, err)
+	defer func() { require.NoError(f, unix.Munmap(mapping)) }()
+	mapping[size-1] = 'P'
+	f.requireCurrentMapping(mapping, 0, 3)
+	require.EqualValues(f, 'P', mapping[size-1])
+}
+
+// Mount B commits some of the overwrites itself, as the log's combiner.
+func testMappingOfSharedLog(f *fixture) {
+	_, mapping := f.mapOnB("....", 4)
+	for _, path := range []string{f.onA("file"), f.onB("file"), f.onB("file"), f.onB("file")} {
+		log := f.openFile(path, os.O_WRONLY|os.O_APPEND)
+		f.repeatCalls(func() error { return writeWithFlags(log, "\n", 0, 0) })
+	}
+	f.requireCurrentMapping(mapping, 0, 100)
+}
+
+func testStoreBeforeTruncate(f *fixture) {
+	_, mapping := f.mapOnB(repeatByte(0, 6), 6)
+	copy(mapping, "secret")
+	require.NoError(f, errors.Join(os.Truncate(f.onA("file"), 0), os.Truncate(f.onA("file"), 6)))
+	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+	require.Equal(f, repeatByte(0, 6), string(mapping))
+	f.requireContents("file", repeatByte(0, 6))
+}
+
+// The kernel writes no page back during a truncate, whose commit can wait for the overwrite.
+func testOverwritesDuringLocalTruncates(f *fixture) {
+	size := 2*os.Getpagesize() - 100
+	file, mapping := f.mapOnB(repeatByte('.', size), size)
+	f.repeatCalls(
+		func() error { mapping[0]++; time.Sleep(100 * time.Microsecond); return nil },
+		func() error { time.Sleep(time.Millisecond); return file.Truncate(int64(size)) },
+	)
+	f.requireCurrentMapping(mapping, size-4, 50)
+}
+
+// runWhileStopped calls function while the process of a mount is stopped.
+func (f *fixture) runWhileStopped(mount *mountProcess, function func()) {
+	require.NoError(f, mount.command.Process.Signal(syscall.SIGSTOP))
+	defer func() { require.NoError(f, mount.command.Process.Signal(syscall.SIGCONT)) }()
+	f.waitUntilStopped(mount.command.Process.Pid)
+	function()
+}
+
+// changeWhileStopped calls change while the mount is stopped and the kernel has the first page of mapping.
+func (f *fixture) changeWhileStopped(mount *mountProcess, mapping []byte, loadPages, change func()) {
+	waitUntil(f.T, "the mount has stopped with a cached page", func() (isResident bool) {
+		loadPages()
+		f.runWhileStopped(mount, func() {
+			if isResident = f.countResidentPages(mapping[:1]) == 1; isResident {
+				change()
+			}
+		})
+		return isResident
+	})
+}
+
+func testMappingOfStoppedMount(f *fixture, holder *mountProcess) {
+	_, mapping := f.mapResidentOnB("old contents")
+	var loaded string
+	f.changeWhileStopped(holder, mapping, func() { require.Equal(f, "old contents", string(mapping)) }, func() {
+		f.writeFile(f.onA("file"), "NEW CONTENTS")
+		loaded = string(mapping)
+		copy(mapping, "store")
+	})
+	require.ErrorIs(f, unix.Msync(mapping, unix.MS_SYNC), syscall.EIO)
+	waitUntil(f.T, "the mapping shows the file", func() bool { return string(mapping) == "NEW CONTENTS" })
+	f.requireContents("file", "NEW CONTENTS")
+	knownbug.ExpectFailure(f, "known18", func(t require.TestingT) { require.Equal(t, "NEW CONTENTS", loaded) })
+}
+
+// The mapping has more pages than the mount keeps copies of, so any change to the block is a conflict.
+func testStaleStoreWithoutCopy(f *fixture, holder *mountProcess) {
+	const size = 80 << 20
+	file, mapping := f.mapOnB("....", size)
+	require.NoError(f, file.Truncate(size))
+	require.NoError(f, unix.Mlock(mapping[:1]))
+	loadPages := func() {
+		f.openFile(f.onB("file"), os.O_RDONLY) // This drops the pages of an earlier attempt.
+		require.Equal(f, 4, strings.Count(string(mapping[:4]), ".")+bytes.Count(mapping[4:], []byte(".")))
+		require.NoError(f, file.Sync())
+	}
+	f.changeWhileStopped(holder, mapping, loadPages, func() {
+		f.overwriteOnA("A")
+		mapping[1] = 'B'
+	})
+	expected := "AB.." // The mount's block cache can supply the page's old contents, and so let the store merge.
+	if err := unix.Msync(mapping, unix.MS_SYNC); err != nil {
+		require.ErrorIs(f, err, syscall.EIO)
+		expected = "A..."
+	}
+	require.NoError(f, os.Truncate(f.onA("file"), 4))
+	f.requireContents("file", expected)
+}
+
+func testOutageEvictsPages(f *fixture) {
+	size := 3 * os.Getpagesize()
+	_, mapping := f.mapResidentOnB(repeatByte('.', size))
+	mapping[0] = 'B'
+	resume := f.pauseNodes(f.cluster.MetaNodes())
+	waitUntil(f.T, "the kernel has no page", func() bool { return f.countResidentPages(mapping) == 0 })
+	resume()
+	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+	require.Equal(f, "B"+repeatByte('.', size-1), readFile(f.T, f.onA("file")))
+	require.EqualValues(f, 'B', mapping[0])
+	f.requireCurrentMapping(mapping, size-4, 3)
+}
