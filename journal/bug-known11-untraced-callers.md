@@ -20,7 +20,7 @@ torn, and `RWF_NOAPPEND` appended (known12). The loser of two `RENAME_NOREPLACE`
 | The same: a lookup of a moved inode, on any mount | Answers `ESTALE`. The kernel repeats any call, and a rename then finds no source. |
 
 Two earlier arguments were wrong. A refusal is not the only right answer to an ambiguous read. And `ESTALE` does not use up the retry that the open of
-an alias needs, because the repeated lookup gets no alias.
+an alias needs, because the repeated lookup gets no alias. It did use up that of a [moved directory](bug-out1-moved-directory-is-stale.md), which now counts it.
 
 `io_uring` continues after a short count, so the mount refuses twice at that offset. Its workers do not, and the second refusal first failed `fio`'s own continuation.
 The first version learned of a call's return from the kernel's size, which an overwrite leaves alone, so `fio` with blocks of 1 MiB got `EINTR` too.
@@ -45,6 +45,8 @@ Outside the PID namespace, a rename's retry cannot be recognized, so it keeps `E
 
 **Cost.** A user other than root under Yama needs the unit or the flag. Each direct read is hashed. The untraced callers get the short counts and errors
 that [POSIX](../docs/posix.md#callers-that-are-not-traced) lists, and `--write-back` does not buffer their extensions.
+With `io_uring` and blocks of 1 MiB, two jobs of `fio` 3.33 on one file get `EINTR`. Without `--direct` its buffers are unaligned, and its `--verify` fails,
+because it resubmits other bytes after a short count than it first sent.
 
 **Tests.** `TestUntracedCallersOfDefaultMount`, `TestSubmittedWrites`, `TestTraceEnvironmentDecidesWhetherAMountStarts`, `testRenameWithoutReplacement`. Nothing has run under Yama.
 Expected to fail, with the flag: `TestUntracedCallsMatchTracedOnes`.

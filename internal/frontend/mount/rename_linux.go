@@ -96,6 +96,7 @@ func (f *fileSystem) recordLookup(threadID uint32, key entryKey, info namespace.
 	isUnknown := call.number == 0 || call.number == unix.SYS_IO_URING_ENTER
 	if isUnknown || isTraced && call.isExclusiveRename(pair.previous.key.name, key.name) {
 		f.lookups.Remove(threadID)
+		f.moves.Add(threadID, moveAttempt{isRetried: true})
 		return false, errStaleName
 	}
 	return !isTraced || len(getPathArguments(call.number)) != 1, nil

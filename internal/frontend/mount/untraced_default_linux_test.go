@@ -55,6 +55,7 @@ func TestUntracedCallersOfDefaultMount(t *testing.T) {
 			})
 		}
 		if caller.name == "Protected" {
+			f.runCase("ProtectedMovedDirectory", testLookupOfDirectoryMovedOutOfBusyParent)
 			f.runCase("ProtectedReadOfManyBuffers", func(f *fixture) {
 				f.rootA, f.rootB = f.rootB, f.rootA
 				testReadHasOneGeneration(f, f.onA, 3072, 1024)
@@ -223,4 +224,24 @@ func testLoopDeviceIsNotRefused(f *fixture) {
 	f.writeString(device, repeatByte('b', 4*requestSize))
 	require.NoError(f, device.Sync())
 	f.requireContents("image", repeatByte('b', 4*requestSize))
+}
+
+// The two lookups look like a rename, so the second uses up the retry that the move of a dentry needs.
+func testLookupOfDirectoryMovedOutOfBusyParent(f *fixture) {
+	require.NoError(f, errors.Join(os.Mkdir(f.onA("spool"), 0o755), os.Mkdir(f.onA("done"), 0o755)))
+	spool, done := f.openFile(f.onA("spool"), unix.O_PATH), f.openFile(f.onA("done"), unix.O_PATH)
+	for _, name := range []string{"spool/x", "spool/y", "spool/z"} {
+		f.repeatCalls(func() error { return errors.Join(os.Mkdir(f.onA(name), 0o755), unix.Rmdir(f.onA(name))) })
+	}
+	lookUpName := func(parent *os.File, name string) {
+		descriptor, err := unix.Openat(int(parent.Fd()), name, unix.O_PATH|unix.O_CLOEXEC, 0)
+		require.NoError(f, err)
+		require.NoError(f, unix.Close(descriptor))
+	}
+	for name := range strings.SplitSeq("abcde", "") {
+		require.NoError(f, os.Mkdir(f.onB("spool/"+name), 0o755))
+		lookUpName(spool, name)
+		require.NoError(f, os.Rename(f.onB("spool/"+name), f.onB("done/"+name)))
+		lookUpName(done, name)
+	}
 }
