@@ -10,7 +10,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -36,11 +35,7 @@ func TestSessionSurvivesQueuedBlocks(t *testing.T) {
 				time.AfterFunc(test.changeDelay, func() {
 					cluster.Net.SetHostFaults("laptop", simnet.Faults{MinDelay: roundTrip / 2, SharedBytesPerSecond: test.laterBytesPerSecond})
 				})
-				if err := l.putFiles(t, test.fileCount, clienttest.NewRandomBytes(1, 200_000)); test.metaCount > 1 {
-					knownbug.ExpectIntermittentFailure(t, "net1", func(t require.TestingT) { assert.NoError(t, err) })
-				} else {
-					assert.NoError(t, err)
-				}
+				assert.NoError(t, l.putFiles(t, test.fileCount, clienttest.NewRandomBytes(1, 200_000)))
 				actualID, err := l.client.GetSessionID(t.Context())
 				require.NoError(t, err)
 				assert.Equal(t, expectedID, actualID, "the session has expired")

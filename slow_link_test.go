@@ -2,7 +2,6 @@ package blindfs_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -17,8 +16,6 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/sdkclient"
-	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -96,16 +93,14 @@ func TestTransfersCompleteOnSlowLinks(t *testing.T) {
 				start := time.Now()
 				require.NoError(t, l.putFiles(t, test.fileCount, data))
 				t.Logf("put: %v, link: %v", time.Since(start), linkTime)
-				knownbug.ExpectIntermittentFailure(t, "net5", func(t require.TestingT) {
-					assert.Less(t, time.Since(start), time.Duration(test.copyCount)*linkTime*4/3)
-				})
+				assert.Less(t, time.Since(start), time.Duration(test.copyCount)*linkTime*4/3)
 				assert.True(t, l.client.IsSessionFresh(sessionID), "the session has expired")
 
 				l = openLaptop(t, cluster, test.megabits, test.roundTrip)
 				start = time.Now()
 				require.NoError(t, l.getFiles(t, test.fileCount, data))
 				t.Logf("get: %v", time.Since(start))
-				knownbug.ExpectIntermittentFailure(t, "net5", func(t require.TestingT) { assert.Less(t, time.Since(start), linkTime*4/3) })
+				assert.Less(t, time.Since(start), linkTime*4/3)
 			})
 		})
 	}
@@ -194,6 +189,37 @@ func TestTransfersWithoutProgressTimeOut(t *testing.T) {
 	}
 }
 
+// The time on the link does not count toward the timeout, so the limits add that of three copies.
+func TestHungDisksOnSlowLink(t *testing.T) {
+	const megabits, size = 2, 4 << 20
+	const linkTime = size * time.Second / (megabits * bytesPerMegabit)
+	for hungCount := 1; hungCount <= 3; hungCount++ {
+		t.Run(fmt.Sprint(hungCount, " of 3"), func(t *testing.T) {
+			t.Parallel()
+			simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+				volume, err := openLaptop(t, cluster, megabits, 50*time.Millisecond).client.OpenVolume(t.Context(), simcluster.VolumeName)
+				require.NoError(t, err)
+				file, data := clienttest.CreateFile(t, volume, nil), clienttest.NewRandomBytes(1, size)
+				for _, node := range cluster.Storage[:hungCount] {
+					node.SetSyncDelay(5 * time.Minute)
+					defer node.SetSyncDelay(0)
+				}
+				start := time.Now()
+				err = volume.WriteAt(t.Context(), file, data, 0)
+				t.Log(time.Since(start))
+				if hungCount > 1 {
+					require.ErrorIs(t, err, blindfs.ErrUnavailable)
+					require.WithinRange(t, time.Now(), start.Add(30*time.Second), start.Add(30*time.Second+3*linkTime))
+					return
+				}
+				require.NoError(t, err)
+				require.Less(t, time.Since(start), 3*linkTime*4/3)
+				require.True(t, bytes.Equal(data, clienttest.ReadFile(t, volume, file)), "contents of the file")
+			})
+		})
+	}
+}
+
 func TestSlowStorageServerDoesNotSetTheRate(t *testing.T) {
 	for _, roundTrip := range []time.Duration{time.Millisecond, 50 * time.Millisecond} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
@@ -230,11 +256,7 @@ func TestAppendOnSlowLinkKeepsItsLease(t *testing.T) {
 				for ; len(done) == 0; time.Sleep(200 * time.Millisecond) {
 					assert.NoError(t, getError(near.Append(t.Context(), log, []byte("line\n"))))
 				}
-				if err := <-done; size > 1_000_000 && errors.Is(err, errcode.TooLarge) {
-					knownbug.ExpectIntermittentFailure(t, "known26", func(t require.TestingT) { require.NoError(t, err) })
-				} else {
-					require.NoError(t, err)
-				}
+				require.NoError(t, <-done)
 			})
 		})
 	}

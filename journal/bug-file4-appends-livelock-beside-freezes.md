@@ -10,9 +10,16 @@
 
 Combining these appends made the first script pass, because a round of the queue on loopback became shorter than the interval between freezes. The second finder added 20 ms.
 
-**What remains.** A client whose check and upload always take longer than the interval between freezes still repeats without a timeout. The second finder's script
-still fails: 19 of its 20 appends finished, in 34 s. `TestAppendsByPathFinishBesideFrequentFreezes` shows this as out4.
-
 My first version changed nothing, because the handler copies a grant field by field when it adds relayed blocks.
 
-**Test.** `TestAppendsByPathFinishBesideFreezes`.
+**Second fix.** A client whose check and upload always took longer than the interval between freezes still repeated for ever. Now the conflict does not end the lease. Its holder checks the path
+and sends the same commit again, without an upload, and the leader delays new freezes of the file until the lease ends (`freeze_delay.go`). It does that too once a frozen file has refused
+the holder for 1 s, because several clients' freezes can overlap without a gap. Safety still rests on the count alone.
+
+The first version exempted requests with `release`, as the delay for reserved locks does, and so delayed nothing: the client sets that flag on a freeze. The leader now exempts a session that already has a freeze.
+
+**Measured.** With real processes at 20 ms, beside a loop of conditional renames, 0 of 20 `append` commands finished in 30 s before, and all in 4.5 s after.
+
+**Cost.** A conditional change waits for about two round trips of a writer, and at most 2 s and 16 of them, or 8 s.
+
+**Tests.** `TestAppendsByPathFinishBesideFreezes`, `TestAppendsByPathFinishBesideFrequentFreezes` and `TestLargeAppendByPathFinishesBesideOverlappingFreezes`.

@@ -30,15 +30,34 @@ In simulation, with 2,000 appenders at a round trip of 50 ms and 8 faults in a r
 **Rejected.** Not counting a copy that never reached a batch: only the server knows that, and the count is a defence against the server. Announcing to everybody after the candidate's commit:
 a client that then crashes or exits costs as much as before.
 
-**Cost.** A young combiner serves few operations, so a series of early crashes can delay one append for the whole series. That exceeds the 10 s that the new test demands. The limit was raised to 30 s for a while, which was wrong: it is 10 s again, and that case is an expected failure.
+**Cost.** Each crash of a lease's holder costs about 1 s.
 The first batch of a term starts up to one round trip later, and 2,000 waiters need four batches to join it. `Close` of a combiner can take 1 s.
-
-**Left.** The last row is worse than the one earlier run, and its tail may pass 30 s, so that case's limit is marked as an intermittent known bug. Up to 294 submissions had no copy left. The
-likely cause, not confirmed, is that the appends with the fewest copies are announced first, and so meet each young combiner.
-
-Six faults that each hit the same append still use up its attempts, and no bound can avoid that, because a modified server can imitate them. Each crash of a lease's
-holder still costs about 1 s. `TestAppendOutlastsSixLostLeases` shows the first as a known bug.
 
 **Tests.** `TestLogOutlastsFailingCombiners` and `TestClosingCombinersWasteNoCopies`. Of the former's cases, the failover and the busy combiner also passed before.
 `TestExpiryExtendsOnlyTheLeasesOfALongQueue` now also requires that a crash extends nothing. Two tests no longer reached their case, and got a new setup with the same limits:
 `TestTruncateInterruptedAtEveryStep` makes its victim the combiner first, and `TestStalledCombinerDelaysOthersBriefly` aims its delayed frames at a grant.
+
+## Early crashes
+
+The last row exceeded the test's 10 s, in 8 of 12 later runs. The limit was raised to 30 s for a while, which was wrong, and then the case was marked as an expected failure.
+
+**Wrong guess.** That the appends with the fewest copies, which are announced first, meet each young combiner. That order is unchanged.
+
+**Cause.** After each crash a distant client took over, and asked hundreds of appends for a copy. The next nearby client replaced it while those were in flight, which wasted them without any fault.
+
+**Fix.** A nearer candidate waits until the requested copies are queued before it. That alone gave at most 6.3 s in 24 runs. But a sweep over 15 timings of 16 crashes still found 19 and 23 s,
+because no combiner lasted long enough to serve the backlog. So in its first 3 s a combiner with a backlog is not replaced. The longest append of the sweep then took 1.75 s.
+
+**Cost.** A nearby client takes over from a distant one up to 3 s later.
+
+## Lost leases
+
+**Cause.** An attempt counted as one of the six drafts before its upload, so six pauses or failovers during uploads used them up. That was thought unavoidable, because a modified server can imitate the faults.
+
+**Fix.** It can, but such an attempt need not disclose anything. The block counts of one append's drafts differ by at most 1, so its last draft's count less 2 is known to the servers, and is below the count on any base.
+From its third draft on, a large append uploads that many blocks, asks whether it still holds the lease, and only then counts the draft and uploads the rest (`deferred_disclosure.go`).
+A small append, or a batch with other changes, asks before its last draft. 32 attempts can end uncounted; that limit only stops a client that can never keep a lease.
+
+**Cost.** Two round trips, and a second extent, for such an attempt. A fault in an attempt's last two round trips still costs a draft, as does the crash of a combiner that may have drafted it. Servers have then seen the bit, so that is the bound itself.
+
+**Tests.** `TestAppendOutlastsSixLostLeases`, `TestAppendIsIntactAfterManyLostLeases` and `TestUncountedUploadsDoNotDependOnTheRecordSize`.

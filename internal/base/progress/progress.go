@@ -93,8 +93,11 @@ func (t *Timer) Advance(progressTime time.Time) {
 	}
 }
 
-// Restart moves the start time to the last progress, for a call that has waited before its first request.
+// Restart moves the start time to the last progress, for a call that has waited before the request that it sends next.
 func (t *Timer) Restart() {
+	if t == nil {
+		return
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.startTime = t.progressTime

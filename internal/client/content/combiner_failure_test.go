@@ -13,7 +13,6 @@ import (
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -53,6 +52,14 @@ func TestLogOutlastsFailingCombiners(t *testing.T) {
 			host := fmt.Sprint("near", index)
 			s.startNearAppend(host, func() {
 				time.Sleep(time.Duration(index) * 50 * time.Millisecond)
+				s.cluster.Net.Crash(host)
+			})
+			time.Sleep(1500 * time.Millisecond)
+		},
+		"crash before the backlog is served": func(s scenario, index int) {
+			host := fmt.Sprint("near", index)
+			s.startNearAppend(host, func() {
+				time.Sleep(60 * time.Millisecond)
 				s.cluster.Net.Crash(host)
 			})
 			time.Sleep(1500 * time.Millisecond)
@@ -99,12 +106,7 @@ func TestLogOutlastsFailingCombiners(t *testing.T) {
 				isStopped.Store(true)
 				appending.Wait()
 				t.Logf("%d appends, longest %v, %d submissions without a copy left", len(a.records), a.longestWait, observer.exhaustedCount.Load())
-				checkDelay := func(t require.TestingT) { require.Less(t, a.longestWait, 10*time.Second) }
-				if name == "crash of a busy combiner" { // Hundreds of appends can lose all their copies, and then commit alone.
-					knownbug.ExpectIntermittentFailure(t, "known16", checkDelay)
-				} else {
-					checkDelay(t)
-				}
+				require.Less(t, a.longestWait, 10*time.Second)
 			})
 		})
 	}

@@ -18,13 +18,11 @@ var errUploadObsolete = errors.New("the blocks of the commit must be uploaded ag
 // response has its sealed result.
 func (t *transaction) commitDraft(ctx context.Context, keys *session.FileKeys, d *draft, request *wire.CommitRequest) (*wire.CommitResponse, error) {
 	request.Edge = t.buildEdgeChange(keys, d, request.Extents)
-	reply, err := t.file.sendCommit(ctx, t.operation, request)
+	reply, err := t.sendCheckedCommit(ctx, request)
 	if err == nil && reply.Status == wire.CommitResponse_COMMITTED {
 		t.file.cacheCommit(d, request.Extents, reply.State)
 		t.file.scheduleMerge(reply)
 		reply.SealedResult = request.SealedResult
-	} else if err == nil {
-		err = t.checkName(ctx, reply.ActualFreezes)
 	}
 	return reply, err
 }

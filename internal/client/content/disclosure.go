@@ -42,15 +42,25 @@ type disclosures struct {
 	extraCount int
 	// lastEdgeWriteID identifies the base of the last draft. Another draft on it discloses nothing new.
 	lastEdgeWriteID format.WriteID
+	// lastBlockCount is the number of blocks in that draft.
+	lastBlockCount int
+	// undisclosedCount is the number of drafts that ended in uploadPrefix, and are not in count.
+	undisclosedCount int
+}
+
+func (d *disclosures) isExhausted() bool { return d.count == maxDisclosureCount+d.extraCount }
+
+func (t *transaction) isNewDisclosure(start *base) bool {
+	hasAppend := slices.ContainsFunc(t.mutations, func(m mutation) bool { return m.kind == kindAppend })
+	return hasAppend && start.state.edgeWriteID != t.disclosures.lastEdgeWriteID
 }
 
 // recordDraft precedes a draft on start. It fails with errDisclosureLimit if none is left.
 func (t *transaction) recordDraft(start *base) error {
-	hasAppend := slices.ContainsFunc(t.mutations, func(m mutation) bool { return m.kind == kindAppend })
-	if !hasAppend || start.state.edgeWriteID == t.disclosures.lastEdgeWriteID {
+	if !t.isNewDisclosure(start) {
 		return nil
 	}
-	if t.disclosures.count == maxDisclosureCount+t.disclosures.extraCount {
+	if t.disclosures.isExhausted() {
 		return errDisclosureLimit
 	}
 	t.disclosures.count++

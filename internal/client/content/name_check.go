@@ -15,6 +15,9 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
+// maxNameCheckCount bounds the checks for one commit. After the first, the leader delays new freezes while the lease lasts.
+const maxNameCheckCount = 4
+
 // ErrNameChanged means that a mutation under WithNameCheck did not apply, and that its path must be resolved again.
 var ErrNameChanged error = errcode.New(errcode.FileDeleted, "the path no longer leads to the file")
 
@@ -54,4 +57,21 @@ func (t *transaction) checkName(ctx context.Context, actual *wire.FreezeCount) e
 		t.expectedFreezes, t.isSolo = actual, true // The leader checks only a count of 0 for a combiner.
 	}
 	return err
+}
+
+// sendCheckedCommit is sendCommit, and checks the path if the shard reports freezes. The holder of a lease then
+// sends the commit again, because another wait in the queue and another upload would meet further freezes.
+func (t *transaction) sendCheckedCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
+	for checkCount := 1; ; checkCount++ {
+		reply, err := t.file.sendCommit(ctx, t.operation, request)
+		if err != nil || reply.ActualFreezes == nil || t.expectedFreezes == nil {
+			return reply, err
+		}
+		t.lease.noteProgress()
+		if err := t.checkName(ctx, reply.ActualFreezes); err != nil || t.lease == nil || checkCount == maxNameCheckCount {
+			return reply, err
+		}
+		t.lease.noteProgress()
+		request.ExpectedFreezes = t.expectedFreezes
+	}
 }

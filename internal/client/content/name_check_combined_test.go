@@ -1,6 +1,7 @@
 package content_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io/fs"
@@ -17,8 +18,8 @@ import (
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 func withRemovedPath(ctx context.Context) context.Context {
@@ -81,8 +82,43 @@ func TestAppendsByPathFinishBesideFreezes(t *testing.T) {
 }
 
 func TestAppendsByPathFinishBesideFrequentFreezes(t *testing.T) {
-	unfinishedCount := countAppendsThatOutlastFreezes(t, 1000, 10*time.Millisecond)
-	knownbug.ExpectIntermittentFailure(t, "out4", func(t require.TestingT) { require.Zero(t, unfinishedCount) })
+	require.Zero(t, countAppendsThatOutlastFreezes(t, 1000, 10*time.Millisecond))
+}
+
+// Without a delay of new freezes, the file is frozen at all times. The upload outlasts that delay.
+func TestLargeAppendByPathFinishesBesideOverlappingFreezes(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		reader := cluster.OpenVolume("reader")
+		file, data := clienttest.CreateFile(t, reader, nil), clienttest.NewRandomBytes(1, 2<<20)
+		var freezing sync.WaitGroup
+		var isStopped atomic.Bool
+		for index := range 3 {
+			freezer := cluster.OpenVolume(fmt.Sprint("freezer", index))
+			freezing.Go(func() {
+				for !isStopped.Load() {
+					start := time.Now()
+					unfreeze, err := freezer.Freeze(t.Context(), file)
+					assert.NoError(t, err)
+					assert.Less(t, time.Since(start), 3*time.Second)
+					time.Sleep(90 * time.Millisecond)
+					unfreeze()
+				}
+			})
+			time.Sleep(30 * time.Millisecond)
+		}
+		cluster.Net.SetHostFaults("laptop", simnet.Faults{MinDelay: 25 * time.Millisecond, SharedBytesPerSecond: 200 << 10})
+		laptop := cluster.OpenVolume("laptop")
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		_, err := laptop.Append(content.WithNameCheck(ctx, func(ctx context.Context) (format.FileID, error) {
+			_, err := laptop.Stat(ctx, format.RootID)
+			return file, err
+		}), file, data)
+		isStopped.Store(true)
+		freezing.Wait()
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(data, clienttest.ReadFile(t, reader, file)), "contents of the file")
+	})
 }
 
 func countAppendsThatOutlastFreezes(t *testing.T, freezeCount int, interval time.Duration) (unfinishedCount int64) {

@@ -34,7 +34,8 @@ type transaction struct {
 	operation   *session.Operation
 	retrier     session.Retrier
 	disclosures disclosures
-	// interior is the uploaded part of a large write that does not depend on the base, or nil.
+	// interior is the uploaded part of a large write that does not depend on the base, the result of
+	// uploadPrefix during one attempt, or nil.
 	interior *wire.Extent
 	// isSolo keeps the mutations from other clients: this client waits for a lease and applies them itself.
 	isSolo bool
@@ -173,6 +174,12 @@ func (t *transaction) selectBase(ctx context.Context) (*base, error) {
 // queued ones of others to start, uploads the draft and commits it. If the shard cannot use the upload, it repeats
 // that here, because a new attempt would give up the lease.
 func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []mutation) (outcome, error) {
+	if t.shouldDeferDisclosure(start) {
+		defer func() { t.interior = nil }()
+		if isLeaseHeld, err := t.uploadPrefix(ctx, start); !isLeaseHeld {
+			return outcome{}, err
+		}
+	}
 	if err := t.recordDraft(start); err != nil {
 		return outcome{}, err
 	}
@@ -183,6 +190,7 @@ func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []m
 		if err != nil {
 			return outcome{}, err
 		}
+		t.disclosures.lastBlockCount = len(d.blocks)
 		if err := t.uploadDraft(ctx, keys, d, request); err != nil {
 			return outcome{}, err
 		}

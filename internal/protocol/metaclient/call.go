@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/progress"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/retry"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -22,6 +23,10 @@ const (
 	minProbeDelay = 300 * time.Millisecond
 	// immediateRetryCount is the number of failures that are followed by no backoff.
 	immediateRetryCount = 3
+	// largeRequestSize is the size from which the time of a request can follow its bytes.
+	largeRequestSize = 32 << 10
+	// maxUploadPause is how long a server may be silent during the upload of a large request, before another gets a copy.
+	maxUploadPause = 2 * time.Second
 )
 
 // Call sends request to the leader of group and returns its response. It follows redirects, and tries
@@ -51,12 +56,16 @@ func route[Request, Response any](ctx context.Context, c *Client, group uint32, 
 	results, returned := make(chan result, 1), make(chan struct{})
 	defer close(returned)
 	r := router{client: c, group: group, latency: c.getLatency(method.Name()), startTime: time.Now(), isRetryDue: true, backoff: retry.Backoff{Initial: 10 * time.Millisecond, Max: 200 * time.Millisecond}}
+	r.request = any(request).(rpc.Message)
 	var copies deliveries
 	if method.IsMutation() {
 		defer func() { err = copies.classifyMutationError(err) }()
 	}
 	r.send = func(sent attempt) {
 		copies.recordSend()
+		if r.failureCount > 0 && r.failureCount <= immediateRetryCount && r.isLarge() {
+			progress.GetTimer(ctx).Restart() // The upload to a follower would otherwise count as held by the leader.
+		}
 		deliverResult := func(response *Response, err error) {
 			select {
 			case results <- result{sent, response, err}:
@@ -108,6 +117,7 @@ func route[Request, Response any](ctx context.Context, c *Client, group uint32, 
 type router struct {
 	client    *Client
 	group     uint32
+	request   rpc.Message
 	latency   *retry.LatencyPeak
 	startTime time.Time
 	send      func(attempt)
@@ -128,6 +138,8 @@ type router struct {
 	failureCount     int
 	followedRedirect bool
 	backoff          retry.Backoff
+	// hasRepeated is set once a server has been sent a second copy while it held the first.
+	hasRepeated bool
 	// refusers have refused the connection.
 	refusers  []string
 	lastCause error
@@ -191,7 +203,9 @@ func (r *router) recordFailure(failed attempt, err error) time.Duration {
 // selectServer returns the server that gets a copy now and records the attempt, or returns "".
 func (r *router) selectServer() string {
 	address := r.preferred
-	if address == "" || !r.canSend(address) {
+	if stuck := r.findStuckServer(); stuck != "" {
+		address, r.hasRepeated = stuck, true
+	} else if address == "" || !r.canSend(address) {
 		if !r.isRetryDue && !r.isProbeDue() {
 			return ""
 		}
@@ -205,6 +219,24 @@ func (r *router) selectServer() string {
 	return address
 }
 
+// findStuckServer returns the server that is due a second copy, or "".
+func (r *router) findStuckServer() string {
+	for _, a := range r.inFlight {
+		if !r.hasRepeated && retry.IsRequestStuck(r.client.getStatus(a.address), a.sendTime) {
+			return a.address
+		}
+	}
+	return ""
+}
+
+func (r *router) isLarge() bool { return r.request.SizeVT() >= largeRequestSize }
+
+// isUploading reports whether a large copy may still be crossing a slow link, which further copies would only share.
+func (r *router) isUploading(a attempt, status rpc.ServerStatus) bool {
+	pause := min(time.Since(a.sendTime), time.Since(status.TransferTime))
+	return status.ReceivedBytes > 0 && !status.AcknowledgedTime.After(a.sendTime) && pause < maxUploadPause+status.RoundTrip && r.isLarge()
+}
+
 // getAgeDelay returns a delay between probes that grows with the age of the call, so that thousands of
 // queued operations cause little traffic.
 func (r *router) getAgeDelay() time.Duration { return time.Since(r.startTime) / 8 }
@@ -214,6 +246,8 @@ func (r *router) isProbeDue() bool {
 	delay, sinceSend := r.getAgeDelay(), time.Since(r.lastSendTime)
 	for index, a := range r.inFlight {
 		switch status := r.client.getStatus(a.address); {
+		case r.isUploading(a, status):
+			return false
 		case status.Unresponsive:
 			// A leader that the other servers still follow is more likely congested than gone.
 			if a.address == r.confirmed && sinceSend < delay {

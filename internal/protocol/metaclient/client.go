@@ -23,7 +23,7 @@ import (
 )
 
 // MinWANRoundTrip is above the round-trip time of a data center, and below that of a home or office link.
-const MinWANRoundTrip = 5 * time.Millisecond
+const MinWANRoundTrip = rpc.MinWANRoundTrip
 
 const (
 	followInterval = time.Minute

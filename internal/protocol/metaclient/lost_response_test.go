@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 // The leader never answers the first copy, and its connection stays up.
@@ -20,6 +18,6 @@ func TestCallSurvivesOneLostResponse(t *testing.T) {
 		}
 		_, err := c.call(t)
 		c.requireCall(t)
-		knownbug.ExpectFailure(t, "strict2", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, err)
 	})
 }

@@ -81,7 +81,7 @@ func (c *fakeCluster) startServer(t *testing.T, name string, role rpc.Role) *rpc
 }
 
 func (c *fakeCluster) registerStorage(server *rpc.Server, name string, s *fakeStorage) {
-	wire.GetReceiptKey.HandleInline(server, func(_ rpc.Peer, _ *wire.Empty, reply func(*wire.ReceiptKey, error)) {
+	wire.GetReceiptKey.HandleInline(server, func(_ rpc.Peer, _ *wire.ReceiptKeyRequest, reply func(*wire.ReceiptKey, error)) {
 		reply(&wire.ReceiptKey{Key: []byte(name)}, nil)
 	})
 	s.fragments = map[uint64][]byte{}

@@ -50,41 +50,53 @@ func (c *Client) wasForwarderLate() bool {
 	return lateTime != nil && time.Since(*lateTime) < lateForwarderPeriod
 }
 
-type forwarderUpload struct {
-	index    int
-	sendTime time.Time
+// putThroughReplicas repeats putThroughReplica after a failed connection, if copies are expensive.
+func (p *quorumPut) putThroughReplicas(ctx context.Context) bool {
+	hasFailed := func(target putTarget) bool { return isUnreachable(target.err) }
+	hasCopy := func(target putTarget) bool {
+		return target.confirmed || !target.sendTime.IsZero() && !hasFailed(target)
+	}
+	for range replicaCount {
+		if p.putThroughReplica(ctx) {
+			return true
+		}
+		targets, _ := p.getProgress()
+		if ctx.Err() != nil || !p.client.isCopyExpensive(p.request.Range.BlockCount) || !slices.ContainsFunc(targets[:], hasFailed) || slices.ContainsFunc(targets[:], hasCopy) {
+			break
+		}
+	}
+	return false
 }
 
 // putThroughReplica uploads the fragment to one server, the forwarder, which sends it to the others and
 // returns their receipts. It reports whether that reached a quorum. If not, the caller sends the missing
-// copies itself, so forwarding has no retries of its own.
+// copies itself.
 func (p *quorumPut) putThroughReplica(ctx context.Context) bool {
 	keys := p.client.loadKeys(ctx, p.location, p.request.Range.BlockCount)
 	forwarderIndex, peerIndices := p.selectForwarder(keys)
 	if forwarderIndex < 0 || len(peerIndices) == 0 {
 		return false
 	}
-	upload := &forwarderUpload{forwarderIndex, time.Now()}
+	sendTime := time.Now()
 	answered := p.sendToForwarder(ctx, forwarderIndex, peerIndices, keys)
 	p.sendToRemaining(ctx, append(slices.Clip(peerIndices), forwarderIndex)) // Its answer may have run forgetSend already.
 	address := p.location.current[forwarderIndex].Address
-	for _, failedIndex := range p.client.awaitForwarder(ctx, address, answered) {
+	for _, failedIndex := range p.client.awaitForwarder(ctx, address, answered, p.newLinkProbe(peerIndices)) {
 		p.send(ctx, failedIndex) // Even with a quorum: a stale key must not leave a copy to repair.
 	}
 	_, confirmedCount := p.getProgress()
 	if confirmedCount < quorumSize && ctx.Err() == nil {
 		p.client.markSlow(address)
 		p.client.lateForwarderTime.Store(new(time.Now()))
-		if p.request.Range.BlockCount >= largePutBlocks && !p.client.getStatus(address).AcknowledgedTime.After(upload.sendTime) {
-			p.lateForwarder = upload // A second copy would only queue behind the first.
-		} else {
+		// While a large fragment is in transit, a second copy would only queue behind it.
+		if p.request.Range.BlockCount < largePutBlocks || p.client.getStatus(address).AcknowledgedTime.After(sendTime) {
 			p.forgetSend(forwarderIndex) // It may hold its answer for a hung peer, although its own copy is durable.
 		}
 	}
 	return confirmedCount >= quorumSize
 }
 
-// selectForwarder divides the servers that have keys. forwarderIndex is -1 if none of them is healthy.
+// selectForwarder divides the servers that have keys. forwarderIndex is -1 if none of them should forward.
 // A put that follows the read of its base prefers the same server, and so carries the TCP acknowledgement of that read.
 func (p *quorumPut) selectForwarder(keys groupKeys) (forwarderIndex int, peerIndices []int) {
 	forwarderIndex = -1
@@ -97,6 +109,9 @@ func (p *quorumPut) selectForwarder(keys groupKeys) (forwarderIndex int, peerInd
 		case !p.location.current[index].Down:
 			peerIndices = append(peerIndices, index)
 		}
+	}
+	if forwarderIndex < 0 && len(peerIndices) > 0 && p.client.isCopyExpensive(p.request.Range.BlockCount) {
+		return peerIndices[0], peerIndices[1:] // The client's own link is the likelier cause.
 	}
 	return forwarderIndex, peerIndices
 }
@@ -145,7 +160,7 @@ func (p *quorumPut) forgetSend(index int) {
 // from a slow WAN link, so it watches the connection: a live server reports progress during the upload,
 // and answers a later ping only when the fragment has arrived. Time is counted in ticks, so that a client
 // that was itself suspended does not blame the server.
-func (c *Client) awaitForwarder(ctx context.Context, address string, answered <-chan []int) (failedIndices []int) {
+func (c *Client) awaitForwarder(ctx context.Context, address string, answered <-chan []int, probe *linkProbe) (failedIndices []int) {
 	ticker := time.NewTicker(rpc.ProbeInterval)
 	defer ticker.Stop()
 	sendTime, previous := time.Now(), c.getStatus(address)
@@ -169,11 +184,11 @@ func (c *Client) awaitForwarder(ctx context.Context, address string, answered <-
 		if previous.AcknowledgedTime.After(sendTime) {
 			holdTime += rpc.ProbeInterval
 		}
-		isLate := silence >= maxForwarderSilence+status.RoundTrip || age >= maxAge
-		if isLate && c.isLinkSlow() {
-			isLate = silence >= maxTransferPause+status.RoundTrip
+		if silence >= maxForwarderSilence { // The result is then due together with the forwarder's answer.
+			probe.startProbe(age)
 		}
-		if isLate || holdTime >= max(maxForwarderHold, age-holdTime) {
+		isLate := silence >= maxForwarderSilence+status.RoundTrip || age >= maxAge
+		if isLate && probe.shouldSendCopies(age, silence-status.RoundTrip) || holdTime >= max(maxForwarderHold, age-holdTime) {
 			return nil
 		}
 		previous = status

@@ -17,6 +17,8 @@ type readAttempt struct {
 	server   *wire.StorageServer
 	rank     int
 	sendTime time.Time
+	// priorBytes is the server's ReceivedBytes at the start of the read.
+	priorBytes int64
 	// err is nil while the request is unsent or in flight.
 	err error
 	// rejected is set if the replica returned data and err is the reason that it was not accepted.
@@ -39,7 +41,7 @@ func (r *reader) readHedged(ctx context.Context, request *wire.GetRequest, verif
 	defer timer.Stop()
 	isLarge, missingCount := blockCount >= largePutBlocks, 0
 	for sentCount := 0; ctx.Err() == nil; {
-		isWaiting := isLarge && sentCount < len(attempts) && c.isHedgeRedundant(attempts[:sentCount])
+		isWaiting := isLarge && sentCount < len(attempts) && c.isHedgeRedundant(attempts, sentCount)
 		if index := sentCount; index < len(attempts) && !isWaiting {
 			sentCount++
 			attempts[index].sendTime = time.Now()

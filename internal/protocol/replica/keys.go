@@ -8,12 +8,17 @@ import (
 )
 
 const (
-	// keyTimeout bounds a put's wait for receipt keys, which includes the first handshakes.
-	keyTimeout = time.Second
-	// lastKeyTimeout replaces it once a quorum of keys is known.
+	// keyTimeout bounds a put's wait for receipt keys, which includes the first handshakes. It allows for a congested
+	// link, because direct copies would not reach a quorum sooner than the requests for the keys.
+	keyTimeout = 10 * time.Second
+	// lastKeyTimeout replaces it once a quorum of keys is known, unless those took over half as long.
 	lastKeyTimeout = 200 * time.Millisecond
+	// maxKeyRequestCount lets a put ask a server again whose dial began during an outage.
+	maxKeyRequestCount = 2
+	// keyRetryDelay outlasts the pool's backoff after a failed dial.
+	keyRetryDelay = 300 * time.Millisecond
 	// keyRequestTimeout is longer, because a late key still serves later puts.
-	keyRequestTimeout = 5 * time.Second
+	keyRequestTimeout = 15 * time.Second
 )
 
 // groupKeys has the receipt key of each current server of a location, or nil.
@@ -44,27 +49,37 @@ func (c *Client) getCachedKeys(l location) (keys groupKeys, keyCount int) {
 	return keys, keyCount
 }
 
-// loadKeys asks the healthy servers for the keys that are not cached. Only a large put waits for
-// them; a small one goes directly to the servers whose keys it lacks.
+// loadKeys asks the healthy servers for the keys that are not cached. Only a put with expensive copies waits for
+// them; any other goes directly to the servers whose keys it lacks.
 func (c *Client) loadKeys(ctx context.Context, l location, blockCount uint32) groupKeys {
 	keys, keyCount := c.getCachedKeys(l)
 	if keyCount == replicaCount {
 		return keys
 	}
 	pending, answered := map[string]bool{}, make(chan string, replicaCount)
-	for index, server := range l.current {
-		if keys[index] == nil && c.isHealthy(server) {
-			pending[server.Address] = true
-			c.fetchKey(server, answered)
+	isExpensive := c.isCopyExpensive(blockCount)
+	isLinkSuspect := isExpensive && c.countHealthyServers(l) < quorumSize
+	var requestCounts [replicaCount]int
+	requestMissingKeys := func() {
+		keys, keyCount = c.getCachedKeys(l) // A connection that fails during the wait takes its key with it.
+		for index, server := range l.current {
+			if keys[index] == nil && !pending[server.Address] && requestCounts[index] < maxKeyRequestCount && (c.isHealthy(server) || isLinkSuspect && !server.Down) {
+				pending[server.Address] = true
+				if requestCounts[index]++; requestCounts[index] == 1 {
+					c.fetchKey(server, answered)
+				} else {
+					time.AfterFunc(keyRetryDelay, func() { c.fetchKey(server, answered) })
+				}
+			}
 		}
 	}
-	if blockCount < largePutBlocks {
+	if requestMissingKeys(); !isExpensive {
 		return keys
 	}
-	for deadline := time.Now().Add(keyTimeout); len(pending) > 0; keys, keyCount = c.getCachedKeys(l) {
-		timeout := time.Until(deadline)
+	for startTime := time.Now(); len(pending) > 0; requestMissingKeys() {
+		timeout := keyTimeout - time.Since(startTime)
 		if keyCount >= quorumSize {
-			timeout = min(timeout, lastKeyTimeout)
+			timeout = min(timeout, max(lastKeyTimeout, 2*time.Since(startTime)))
 		}
 		select {
 		case address := <-answered:
@@ -81,6 +96,15 @@ func (c *Client) loadKeys(ctx context.Context, l location, blockCount uint32) gr
 	return keys
 }
 
+func (c *Client) countHealthyServers(l location) (healthyCount int) {
+	for _, server := range l.current {
+		if c.isHealthy(server) {
+			healthyCount++
+		}
+	}
+	return healthyCount
+}
+
 // fetchKey sends the server's address to answered once its key is cached or the request has failed.
 // Concurrent callers share one request.
 func (c *Client) fetchKey(server *wire.StorageServer, answered chan<- string) {
@@ -95,7 +119,7 @@ func (c *Client) fetchKey(server *wire.StorageServer, answered chan<- string) {
 	if isCached || len(waiters) > 0 {
 		return
 	}
-	wire.GetReceiptKey.Start(c.pool, server.Address, &wire.Empty{}, keyRequestTimeout, func(key *wire.ReceiptKey, err error) {
+	wire.GetReceiptKey.Start(c.pool, server.Address, &wire.ReceiptKeyRequest{}, keyRequestTimeout, func(key *wire.ReceiptKey, err error) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if err == nil {

@@ -90,7 +90,8 @@ func (c *Client) rankReplicas(l location, rotation uint32) []readAttempt {
 	for _, servers := range [...][]*wire.StorageServer{l.current, l.previous} {
 		for offset := range uint32(len(servers)) {
 			attempt := readAttempt{server: servers[(rotation%uint32(len(servers))+offset)%uint32(len(servers))]}
-			if attempt.server.Down || c.getStatus(attempt.server.Address).Unresponsive {
+			status := c.getStatus(attempt.server.Address)
+			if attempt.priorBytes = status.ReceivedBytes; attempt.server.Down || status.Unresponsive {
 				attempt.rank = 2
 			} else if c.isSlow(attempt.server.Address) {
 				attempt.rank = 1

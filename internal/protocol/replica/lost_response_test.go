@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 // One server is down. Another never answers the first copy, and its connection stays up.
@@ -18,6 +16,6 @@ func TestPutSurvivesOneLostResponse(t *testing.T) {
 		_, lostErr := c.putBlock(t, 0)
 		_, err := c.putBlock(t, 1)
 		require.NoError(t, err)
-		knownbug.ExpectFailure(t, "strict2", func(t require.TestingT) { require.NoError(t, lostErr) })
+		require.NoError(t, lostErr)
 	})
 }

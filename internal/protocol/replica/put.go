@@ -60,8 +60,8 @@ type quorumPut struct {
 	request    *wire.PutRequest
 	location   location
 	canForward bool
-	// lateForwarder is set if copies were sent during the upload of a large fragment to the forwarder.
-	lateForwarder *forwarderUpload
+	// isRepeated is set for the servers that have been sent a second request while they held the first.
+	isRepeated [replicaCount]bool
 	// changed is signalled by a failure or a quorum, so that the first confirmation wakes nobody.
 	changed chan struct{}
 
@@ -80,7 +80,7 @@ type putTarget struct {
 // run returns StalePlacement if the put must start again under a newer map, and Unavailable if ctx ends.
 func (p *quorumPut) run(ctx context.Context) error {
 	p.request.PlacementEpoch = p.location.epoch
-	if p.canForward && p.putThroughReplica(ctx) {
+	if p.canForward && p.putThroughReplicas(ctx) {
 		return nil
 	}
 	p.sendToRemaining(ctx, nil)
@@ -102,9 +102,6 @@ func (p *quorumPut) run(ctx context.Context) error {
 		}
 		targets, confirmedCount := p.getProgress()
 		if confirmedCount >= quorumSize {
-			if late := p.lateForwarder; late != nil && targets[late.index].confirmed {
-				p.client.recordRedundantCopy(time.Since(late.sendTime))
-			}
 			return nil
 		}
 		if err := p.findLastingFailure(targets); err != nil {
@@ -194,16 +191,20 @@ func (p *quorumPut) getProgress() (targets [replicaCount]putTarget, confirmedCou
 	return p.targets, p.confirmedCount
 }
 
-// resend sends the requests that were deferred or have failed. One that is in flight is never repeated,
-// because its connection delivers it or fails it.
+// resend sends the requests that were deferred or have failed. A connection delivers a request or fails it, so
+// one that is in flight is repeated only once, if its server seems stuck although another has confirmed.
 func (p *quorumPut) resend(ctx context.Context) {
-	targets, _ := p.getProgress()
+	targets, confirmedCount := p.getProgress()
 	for index, target := range targets {
 		switch {
 		case target.confirmed:
 		case target.sendTime.IsZero():
 			p.send(ctx, index)
 		case target.err == nil:
+			if confirmedCount > 0 && !p.isRepeated[index] && retry.IsRequestStuck(p.client.getStatus(p.location.current[index].Address), target.sendTime) {
+				p.isRepeated[index] = true
+				p.send(ctx, index)
+			}
 		case !isLasting(target.err) || time.Since(target.sendTime) >= retryDelay:
 			p.send(ctx, index)
 		}

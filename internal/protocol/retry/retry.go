@@ -18,6 +18,15 @@ import (
 // maxAttemptTimeout bounds how long a request that its caller has abandoned occupies a connection.
 const maxAttemptTimeout = 2 * time.Minute
 
+// maxHoldDuration is as long as still lets a second copy finish within a call's default timeout of 30 s.
+const maxHoldDuration = 22 * time.Second
+
+// IsRequestStuck reports whether a server that answers pings has held a request since sendTime for so long that
+// its handler may be stuck. Callers repeat such a request only once, because copies add to an overload.
+func IsRequestStuck(status rpc.ServerStatus, sendTime time.Time) bool {
+	return status.AcknowledgedTime.Sub(sendTime) >= maxHoldDuration
+}
+
 // IsTransient reports whether the same request may succeed later or on another server.
 func IsTransient(err error) bool {
 	code := errcode.GetCode(err)

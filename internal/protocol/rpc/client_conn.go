@@ -86,6 +86,7 @@ func newClientConn(pool *Pool, target endpoint, previous *clientConn) *clientCon
 	c := &clientConn{pool: pool, target: target, redialDelay: minRedialDelay, calls: map[uint64]pendingCall{}}
 	c.startTime = time.Now()
 	c.sender.initialize(&pool.queuedBytes)
+	c.sender.isPeerReceiving = func() bool { return time.Since(c.getStatus().TransferTime) < writeTimeout/2 }
 	c.handshakeTimeout = clientHandshakeTimeout
 	c.nextHandshakeTimeout.Store(int64(redialHandshakeTimeout))
 	if previous != nil {

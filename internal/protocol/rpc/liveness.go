@@ -146,6 +146,10 @@ func (c *clientConn) runTick() {
 	if isPongLate && silentTicks >= unresponsiveTicks+roundTripTicks+congestionTicks {
 		c.unresponsive.Store(true)
 	}
+	slowLinkTicks := 0
+	if silentTicks >= failureTicks {
+		slowLinkTicks = c.getTransitTicksLocked()
+	}
 	expired := c.takeExpiredCallsLocked()
 	needsPing := c.schedulePingLocked(pingTicks + congestionTicks)
 	c.tickScheduled = false
@@ -159,7 +163,7 @@ func (c *clientConn) runTick() {
 	}
 	switch {
 	case conn == nil: // dialTimeout and c.handshakeTimeout apply.
-	case silentTicks >= failureTicks+roundTripTicks+congestionTicks && !isPeerKernelAlive(conn, silentTicks, congestionTicks):
+	case silentTicks >= failureTicks+roundTripTicks+congestionTicks+slowLinkTicks && !isPeerKernelAlive(conn, silentTicks, congestionTicks):
 		c.fail(errcode.New(errcode.Unavailable, "server %s was silent for %v", c.target.address, time.Duration(silentTicks)*tickInterval))
 	case needsPing:
 		c.sendPing()

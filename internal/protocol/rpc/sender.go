@@ -44,6 +44,8 @@ type sender struct {
 	queuedBytes atomic.Int64
 	// totalQueuedBytes is the sum of queuedBytes over all senders of a Pool or account.
 	totalQueuedBytes counter
+	// isPeerReceiving, if not nil, postpones writeTimeout. A kernel unblocks a write only once much of its buffer has drained.
+	isPeerReceiving func() bool
 
 	// conn and nonblocking are set once, by start.
 	conn        Conn
@@ -209,9 +211,20 @@ func (s *sender) writeBlocking(data []byte) error {
 }
 
 func (s *sender) runWithTimeout(write func() error) error {
-	timer := time.AfterFunc(writeTimeout, s.abort)
+	var isFinished atomic.Bool
+	var checkProgress func()
+	checkProgress = func() {
+		switch {
+		case isFinished.Load():
+		case s.isPeerReceiving != nil && s.isPeerReceiving():
+			time.AfterFunc(writeTimeout, checkProgress)
+		case isFinished.CompareAndSwap(false, true):
+			s.abort()
+		}
+	}
+	defer time.AfterFunc(writeTimeout, checkProgress).Stop()
 	err := write()
-	if !timer.Stop() {
+	if isFinished.Swap(true) {
 		return net.ErrClosed
 	}
 	return err

@@ -34,7 +34,7 @@ type serverConn struct {
 
 	// sent is set by each frame sent and cleared by each read.
 	sent atomic.Bool
-	// unansweredTime is the time of the first read after the last frame sent. The reader owns it.
+	// unansweredTime is the time of the last report of progress, or of the first read after any other frame sent. The reader owns it.
 	unansweredTime time.Time
 }
 
@@ -69,6 +69,9 @@ func (c *serverConn) Read(destination []byte) (int, error) {
 		c.unansweredTime = time.Now()
 	} else if err == nil && time.Since(c.unansweredTime) >= interval {
 		c.sendControlFrame(header{kind: kindPong}, nil)
+		// Otherwise only every second read would be reported, however far apart they are.
+		c.sent.Store(false)
+		c.unansweredTime = time.Now()
 	}
 	return size, err
 }

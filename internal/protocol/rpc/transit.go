@@ -7,8 +7,19 @@ import (
 	"github.com/blindfs/blindfs/internal/base/progress"
 )
 
+// MinWANRoundTrip is above the round-trip time of a data center, and below that of a home or office link.
+const MinWANRoundTrip = 5 * time.Millisecond
+
 // minBulkSize is the payload from which a frame's time on a link counts as progress. One block exceeds it.
 const minBulkSize = 4 << 10
+
+// On a congested link TCP pauses for seconds, and a new connection would repeat the transfer. So a connection may be
+// silent for transitTicks longer while it has a request of minTransitSize on a WAN, or a call that its link has delayed by minTransitDelay.
+const (
+	transitTicks    = 70
+	minTransitSize  = 512 << 10
+	minTransitDelay = 2 * time.Second
+)
 
 // transit is the part of a clientConn that tells a slow link from a server that holds a request.
 //
@@ -56,6 +67,19 @@ func (c *clientConn) creditCallsLocked() {
 			c.calls[callID] = call
 		}
 	}
+}
+
+// getTransitTicksLocked returns the silence that a slow link explains.
+func (c *clientConn) getTransitTicksLocked() int {
+	status := c.getStatus()
+	for _, call := range c.calls {
+		startTime := c.startTime.Add(time.Duration(call.timestamp))
+		isUploading := call.requestSize >= minTransitSize && status.AcknowledgedTime.Before(startTime) && c.pool.GetShortestRoundTrip() >= MinWANRoundTrip
+		if isUploading || status.GetProgressTime(startTime).Sub(startTime) >= minTransitDelay {
+			return transitTicks
+		}
+	}
+	return 0
 }
 
 // Timeout limits a call that is started without a context. The time that its bytes spend behind others on

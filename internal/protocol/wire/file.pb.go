@@ -1861,7 +1861,9 @@ func (x *LeaseRequest) GetDrain() bool {
 type LeaseResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Operations without may_yield have waited too long for this lease.
-	ShouldYield   bool `protobuf:"varint,1,opt,name=should_yield,json=shouldYield,proto3" json:"should_yield,omitempty"`
+	ShouldYield bool `protobuf:"varint,1,opt,name=should_yield,json=shouldYield,proto3" json:"should_yield,omitempty"`
+	// The lease that the request names has ended.
+	IsLost        bool `protobuf:"varint,2,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1899,6 +1901,13 @@ func (*LeaseResponse) Descriptor() ([]byte, []int) {
 func (x *LeaseResponse) GetShouldYield() bool {
 	if x != nil {
 		return x.ShouldYield
+	}
+	return false
+}
+
+func (x *LeaseResponse) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
 	}
 	return false
 }
@@ -2069,9 +2078,10 @@ const file_file_proto_rawDesc = "" +
 	"\arelease\x18\x04 \x01(\bR\arelease\x12\x1f\n" +
 	"\vcombiner_id\x18\x05 \x01(\x06R\n" +
 	"combinerId\x12\x14\n" +
-	"\x05drain\x18\x06 \x01(\bR\x05drain\"2\n" +
+	"\x05drain\x18\x06 \x01(\bR\x05drain\"K\n" +
 	"\rLeaseResponse\x12!\n" +
-	"\fshould_yield\x18\x01 \x01(\bR\vshouldYield*A\n" +
+	"\fshould_yield\x18\x01 \x01(\bR\vshouldYield\x12\x17\n" +
+	"\ais_lost\x18\x02 \x01(\bR\x06isLost*A\n" +
 	"\tRelayMode\x12\x0e\n" +
 	"\n" +
 	"RELAY_NONE\x10\x00\x12\x12\n" +

@@ -1603,6 +1603,16 @@ func (m *LeaseResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLost {
+		i--
+		if m.IsLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.ShouldYield {
 		i--
 		if m.ShouldYield {
@@ -2225,6 +2235,9 @@ func (m *LeaseResponse) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.ShouldYield {
+		n += 2
+	}
+	if m.IsLost {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5972,6 +5985,26 @@ func (m *LeaseResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ShouldYield = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -451,6 +451,51 @@ func (x *ForwardResult) GetHasFailed() bool {
 	return false
 }
 
+type ReceiptKeyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The server ignores it. A client measures its link with it.
+	Padding       []byte `protobuf:"bytes,1,opt,name=padding,proto3" json:"padding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReceiptKeyRequest) Reset() {
+	*x = ReceiptKeyRequest{}
+	mi := &file_storage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceiptKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceiptKeyRequest) ProtoMessage() {}
+
+func (x *ReceiptKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceiptKeyRequest.ProtoReflect.Descriptor instead.
+func (*ReceiptKeyRequest) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReceiptKeyRequest) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 // ReceiptKey is a secret of the caller and one incarnation of a storage server.
 type ReceiptKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -462,7 +507,7 @@ type ReceiptKey struct {
 
 func (x *ReceiptKey) Reset() {
 	*x = ReceiptKey{}
-	mi := &file_storage_proto_msgTypes[6]
+	mi := &file_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +519,7 @@ func (x *ReceiptKey) String() string {
 func (*ReceiptKey) ProtoMessage() {}
 
 func (x *ReceiptKey) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[6]
+	mi := &file_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +532,7 @@ func (x *ReceiptKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptKey.ProtoReflect.Descriptor instead.
 func (*ReceiptKey) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{6}
+	return file_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReceiptKey) GetKey() []byte {
@@ -516,7 +561,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_storage_proto_msgTypes[7]
+	mi := &file_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +573,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[7]
+	mi := &file_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +586,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{7}
+	return file_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetRequest) GetRanges() []*FragmentRange {
@@ -561,7 +606,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_storage_proto_msgTypes[8]
+	mi := &file_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +618,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[8]
+	mi := &file_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +631,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{8}
+	return file_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetResponse) GetSealedBlocks() []byte {
@@ -606,7 +651,7 @@ type ReportDamageRequest struct {
 
 func (x *ReportDamageRequest) Reset() {
 	*x = ReportDamageRequest{}
-	mi := &file_storage_proto_msgTypes[9]
+	mi := &file_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +663,7 @@ func (x *ReportDamageRequest) String() string {
 func (*ReportDamageRequest) ProtoMessage() {}
 
 func (x *ReportDamageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[9]
+	mi := &file_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +676,7 @@ func (x *ReportDamageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageRequest.ProtoReflect.Descriptor instead.
 func (*ReportDamageRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{9}
+	return file_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportDamageRequest) GetRange() *FragmentRange {
@@ -682,7 +727,9 @@ const file_storage_proto_rawDesc = "" +
 	"\rForwardResult\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x1d\n" +
 	"\n" +
-	"has_failed\x18\x02 \x01(\bR\thasFailed\"@\n" +
+	"has_failed\x18\x02 \x01(\bR\thasFailed\"-\n" +
+	"\x11ReceiptKeyRequest\x12\x18\n" +
+	"\apadding\x18\x01 \x01(\fR\apadding\"@\n" +
 	"\n" +
 	"ReceiptKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
@@ -707,7 +754,7 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_storage_proto_goTypes = []any{
 	(*FragmentRange)(nil),       // 0: blindfs.FragmentRange
 	(*PutRequest)(nil),          // 1: blindfs.PutRequest
@@ -715,15 +762,16 @@ var file_storage_proto_goTypes = []any{
 	(*PutOrigin)(nil),           // 3: blindfs.PutOrigin
 	(*PutResponse)(nil),         // 4: blindfs.PutResponse
 	(*ForwardResult)(nil),       // 5: blindfs.ForwardResult
-	(*ReceiptKey)(nil),          // 6: blindfs.ReceiptKey
-	(*GetRequest)(nil),          // 7: blindfs.GetRequest
-	(*GetResponse)(nil),         // 8: blindfs.GetResponse
-	(*ReportDamageRequest)(nil), // 9: blindfs.ReportDamageRequest
-	(*OperationID)(nil),         // 10: blindfs.OperationID
+	(*ReceiptKeyRequest)(nil),   // 6: blindfs.ReceiptKeyRequest
+	(*ReceiptKey)(nil),          // 7: blindfs.ReceiptKey
+	(*GetRequest)(nil),          // 8: blindfs.GetRequest
+	(*GetResponse)(nil),         // 9: blindfs.GetResponse
+	(*ReportDamageRequest)(nil), // 10: blindfs.ReportDamageRequest
+	(*OperationID)(nil),         // 11: blindfs.OperationID
 }
 var file_storage_proto_depIdxs = []int32{
 	0,  // 0: blindfs.PutRequest.range:type_name -> blindfs.FragmentRange
-	10, // 1: blindfs.PutRequest.operation:type_name -> blindfs.OperationID
+	11, // 1: blindfs.PutRequest.operation:type_name -> blindfs.OperationID
 	2,  // 2: blindfs.PutRequest.forwards:type_name -> blindfs.PutForward
 	3,  // 3: blindfs.PutRequest.origin:type_name -> blindfs.PutOrigin
 	5,  // 4: blindfs.PutResponse.forwards:type_name -> blindfs.ForwardResult
@@ -748,7 +796,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

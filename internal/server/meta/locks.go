@@ -45,14 +45,47 @@ func (s *Server) handleUpdateLocks(_ rpc.Peer, request *wire.UpdateLocksRequest,
 		}
 		reply(response, err)
 	}
+	var delays []<-chan struct{}
 	if ended := target.lockReservations.FindConflict(key, sessionID); ended != nil && !request.Release {
+		delays = append(delays, ended)
+	}
+	if ended := target.findFreezeDelay(key, request); ended != nil {
+		delays = append(delays, ended)
+	}
+	if len(delays) > 0 {
 		s.commitTasks.Go(func() {
-			<-ended
+			for _, ended := range delays {
+				<-ended
+			}
 			target.group.ProposeAsync(command, finish)
 		})
 		return
 	}
 	target.group.ProposeAsync(command, finish)
+}
+
+// findFreezeDelay returns nil unless request starts a freeze that must wait for a writer. A session that has a
+// freeze is never delayed, because it could not end that one meanwhile.
+func (s *shard) findFreezeDelay(key content.FileKey, request *wire.UpdateLocksRequest) <-chan struct{} {
+	if !request.Freeze {
+		return nil
+	}
+	ended := s.queues.FindFreezeDelay(key)
+	if ended == nil {
+		return nil
+	}
+	var table *wire.LockTable
+	err := s.group.ReadLocal(func(reader kv.Reader) (err error) {
+		table, err = lock.GetTable(reader, key.Encode())
+		return err
+	})
+	isOwnFreeze := func(record *wire.LockRecord) bool {
+		return record.Freeze && record.Session == request.Operation.GetSession()
+	}
+	if err != nil || slices.ContainsFunc(table.GetRecords(), isOwnFreeze) {
+		return nil
+	}
+	return ended
 }
 
 func (s *Server) handleReadLocks(ctx context.Context, _ rpc.Peer, request *wire.ReadLocksRequest) (table *wire.LockTable, err error) {

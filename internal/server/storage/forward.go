@@ -20,7 +20,7 @@ const (
 	putQuorumSize = 2
 )
 
-func (s *Server) handleGetReceiptKey(caller rpc.Peer, _ *wire.Empty, reply func(*wire.ReceiptKey, error)) {
+func (s *Server) handleGetReceiptKey(caller rpc.Peer, _ *wire.ReceiptKeyRequest, reply func(*wire.ReceiptKey, error)) {
 	reply(&wire.ReceiptKey{Key: s.receiptSecret.DeriveKey(caller), Incarnation: s.incarnation}, nil)
 }
 

@@ -31,8 +31,17 @@ type announcements struct {
 	deadline time.Time
 }
 
+// isExpectingCopies reports whether clients are sealing copies that a change of the combiner would waste.
+func (q *queue) isExpectingCopies() bool {
+	return q.combiner != nil && len(q.combiner.expectedSlots) > 0
+}
+
 // updateUnsealed ends a term that has drained, and answers the entries of q.unsealed that need not wait any longer.
 func (q *queue) updateUnsealed() {
+	if q.isCandidateDeferred && !q.isExpectingCopies() {
+		q.waiting, q.isCandidateDeferred = append(q.waiting, q.candidate), false
+		q.dispatchBatch()
+	}
 	if q.isCombinerDrained() {
 		q.retireCombiner()
 		q.electSuccessor()

@@ -19,6 +19,9 @@ const (
 	// at most once per preemptionInterval, because the waiting clients must then seal their operations again.
 	preemptionMargin   = 5 * time.Millisecond
 	preemptionInterval = time.Second
+	// backlogPeriod is how long a new combiner is not replaced while operations wait for its announcement. A series
+	// of nearer clients that crash early would otherwise keep those waiting throughout.
+	backlogPeriod = 3 * time.Second
 
 	// A batch is as large as its combiner can receive and commit in targetBatchDuration. It stops renewing
 	// its lease after 5 s, so minBatchBytes needs a link of 1 Mbit/s. maxBatchBytes fits one message.
@@ -35,9 +38,9 @@ type combiner struct {
 	roundTrip   time.Duration
 	announcements
 	// isDraining is set once the term is to end. The combiner then applies only what it was already announced to.
-	isDraining     bool
-	termEnd        time.Time
-	batchByteLimit int64
+	isDraining         bool
+	termStart, termEnd time.Time
+	batchByteLimit     int64
 	// changed is closed and replaced when the combiner gets a batch or is retired.
 	changed chan struct{}
 	// idleTimer retires the combiner if the queue is empty then.
@@ -59,6 +62,9 @@ func (q *queue) electCandidate(e *entry) {
 		return
 	}
 	if c := q.combiner; c != nil && (c.isDraining || !isMuchNearer(e.getRoundTrip(), c.roundTrip) || time.Since(q.preemptedAt) < preemptionInterval) {
+		return
+	}
+	if c := q.combiner; c != nil && len(q.unsealed) > 0 && time.Since(c.termStart) < backlogPeriod {
 		return
 	}
 	q.candidate, e.isSolo = e, true
@@ -83,7 +89,7 @@ func (q *queue) electSuccessor() {
 // endCandidacy starts the term of a candidate that has committed, unless it is the only writer.
 func (q *queue) endCandidacy(hasCommitted bool) {
 	candidate := q.candidate
-	if q.candidate = nil; q.combiner != nil {
+	if q.candidate, q.isCandidateDeferred = nil, false; q.combiner != nil {
 		q.preemptedAt = time.Now()
 	}
 	if !hasCommitted || q.combiner == nil && len(q.entries) == 1 {
@@ -93,7 +99,7 @@ func (q *queue) endCandidacy(hasCommitted bool) {
 	elected := &combiner{
 		id: candidate.request.CandidateId, session: candidate.getSlot().session, roundTrip: candidate.getRoundTrip(),
 		announcements: announcements{credit: initialAnnouncementCredit, expectedSlots: map[slotKey]bool{}},
-		termEnd:       time.Now().Add(termDuration), batchByteLimit: minBatchBytes, changed: make(chan struct{}),
+		termStart:     time.Now(), termEnd: time.Now().Add(termDuration), batchByteLimit: minBatchBytes, changed: make(chan struct{}),
 	}
 	elected.idleTimer = time.AfterFunc(progressInterval, func() {
 		q.tryUpdate(func(q *queue) {

@@ -232,8 +232,13 @@ func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest, re
 
 func (c *Coordinator) finishLease(key content.FileKey, held *lease, response *wire.CommitResponse, err error, reply CommitReply) {
 	c.updateQueue(key, false, func(q *queue) {
+		mustCheckName := held.owner != nil && response.GetActualFreezes() != nil
+		// A frozen file refuses commits with a transient error, and overlapping freezes would do so for ever.
+		if q.lease == held && (mustCheckName || retry.IsTransient(err) && time.Since(held.grantedAt) > LeaseTimeout) {
+			held.delayFreezes()
+		}
 		switch status := response.GetStatus(); {
-		case status == wire.CommitResponse_NOT_RELAYED || errors.Is(err, errcode.StalePlacement) || retry.IsTransient(err):
+		case mustCheckName || status == wire.CommitResponse_NOT_RELAYED || errors.Is(err, errcode.StalePlacement) || retry.IsTransient(err):
 			// The holder repeats the commit. A successor would meet the same refusal, and each change of the holder
 			// costs the operations one of their few attempts.
 			held.isCommitting = false
@@ -287,7 +292,7 @@ func (c *Coordinator) UpdateLease(request *wire.LeaseRequest) (*wire.LeaseRespon
 	if err != nil {
 		return nil, err
 	}
-	response := &wire.LeaseResponse{}
+	response := &wire.LeaseResponse{IsLost: true}
 	c.updateQueue(key, false, func(q *queue) {
 		if q.hasCombiner(request.CombinerId) {
 			if q.combiner.isDraining = q.combiner.isDraining || request.Drain; request.Release {
@@ -302,7 +307,7 @@ func (c *Coordinator) UpdateLease(request *wire.LeaseRequest) (*wire.LeaseRespon
 		default:
 			held.timer.Reset(q.getLeaseTimeout())
 			q.clearOverdue()
-			response.ShouldYield = q.shouldYield(held)
+			response.IsLost, response.ShouldYield = false, q.shouldYield(held)
 		}
 	})
 	return response, nil

@@ -27,7 +27,8 @@ type lease struct {
 	// isCommitting is set once the commit is proposed. The proposal's end then ends the lease.
 	isCommitting bool
 	// duration is the time from the grant to the arrival of its commit.
-	duration time.Duration
+	duration    time.Duration
+	freezeDelay freezeDelay
 }
 
 // leaseResult is how a lease ended.
@@ -141,7 +142,7 @@ func (q *queue) endLease(ended *lease, result leaseResult) {
 	if q.lease != ended {
 		return
 	}
-	ended.timer.Stop()
+	ended.stopTimers()
 	q.lease = nil
 	q.clearOverdue()
 	if result == leaseCommitted {

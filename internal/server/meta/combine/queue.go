@@ -32,6 +32,8 @@ type queue struct {
 	combiner *combiner
 	// candidate is the entry whose client becomes the combiner if it commits, or nil.
 	candidate *entry
+	// isCandidateDeferred keeps the candidate out of waiting until the copies that were requested for the combiner have arrived.
+	isCandidateDeferred bool
 	// preemptedAt is when a nearer client last tried to replace a combiner.
 	preemptedAt time.Time
 	// All operations since lastSlotStart have come from lastSlot.
@@ -99,7 +101,9 @@ func (q *queue) addEntry(request *wire.SubmitRequest) (*entry, error) {
 		q.lastSlot, q.lastSlotStart = e.getSlot(), time.Now()
 	}
 	q.hasSingleWriter = time.Since(q.lastSlotStart) > singleWriterTimeout
-	if q.electCandidate(e); !q.deferIfUnsealed(e) {
+	if q.electCandidate(e); q.candidate == e && q.isExpectingCopies() {
+		q.isCandidateDeferred = true
+	} else if !q.deferIfUnsealed(e) {
 		q.waiting = append(q.waiting, e)
 	}
 	q.dispatchBatch()
@@ -211,7 +215,7 @@ func (q *queue) answerAll(err error) {
 // dropEntries is answerAll without the end of the term.
 func (q *queue) dropEntries(err error) {
 	if q.lease != nil {
-		q.lease.timer.Stop()
+		q.lease.stopTimers()
 	}
 	q.lease, q.waiting, q.unsealed = nil, nil, nil
 	q.clearOverdue()
