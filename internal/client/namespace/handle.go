@@ -49,8 +49,6 @@ type handleTable struct {
 	// closed has the files whose hold must be released.
 	closed    []*openFile
 	isSyncing bool
-	// syncMutex serializes syncHolds, so concurrent opens share a commit.
-	syncMutex sync.Mutex
 	// retainedSession is the last session that had all due holds and asked for their retention.
 	retainedSession atomic.Uint64
 }
@@ -121,22 +119,7 @@ func (table *handleTable) checkPending() (needsSession, isEmpty bool) {
 	return len(table.closed) > 0, !table.isSyncing
 }
 
-// OpenHeld is Open, but returns only once the inode's hold is committed.
-func (t *Tree) OpenHeld(ctx context.Context, id format.FileID) (*Handle, error) {
-	handle := t.Open(id)
-	t.handles.mutex.Lock()
-	handle.file.openedAt = time.Time{}
-	t.handles.mutex.Unlock()
-	if err := t.syncHolds(ctx); err != nil {
-		handle.Close()
-		return nil, err
-	}
-	return handle, nil
-}
-
 func (t *Tree) syncHolds(ctx context.Context) error {
-	t.handles.syncMutex.Lock()
-	defer t.handles.syncMutex.Unlock()
 	sessionID, err := t.volume.Client.GetSessionID(ctx)
 	if err != nil {
 		return err

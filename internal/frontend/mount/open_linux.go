@@ -45,11 +45,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		if err := f.restoreKernelSize(ctx, file, in.Pid); err != nil {
 			return err
 		}
-		hold, err := f.volume.OpenHeld(ctx, file.id)
-		if err != nil {
-			return err
-		}
-		*out = f.openFile(file.id, hold, in.Flags, in.Pid)
+		*out = f.openFile(file.id, f.volume.Open(file.id), in.Flags, in.Pid)
 		f.recordOpen(file, in, f.handles.get(out.Fh))
 		return nil
 	})
