@@ -98,6 +98,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 				return err
 			}
 			n.recordAttributes(info, &out.Attr)
+			f.followMove(ctx, n, info)
 			isDropped, isCapped := f.reportAttributes(n, origin, &out.Attr)
 			if isCapped && !hasHandle {
 				return errOutdatedSize // stat must not exceed the kernel's size, which limits copies and stores.

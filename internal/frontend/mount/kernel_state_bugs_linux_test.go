@@ -34,15 +34,24 @@ func testOffsetAfterAppend(f *fixture) {
 }
 
 func testParentOfMovedDirectory(f *fixture) {
-	require.NoError(f, errors.Join(os.MkdirAll(f.onA("old/work"), 0o755), os.Mkdir(f.onA("new"), 0o755)))
-	directory := f.openFile(f.onA("old/work"), os.O_RDONLY)
-	require.NoError(f, os.Rename(f.onB("old/work"), f.onB("new/work")))
-	_, err := directory.ReadDir(0)
-	require.NoError(f, err)
-	var own, parent unix.Stat_t
-	require.NoError(f, errors.Join(unix.Fstat(int(directory.Fd()), &own), unix.Fstatat(int(directory.Fd()), "..", &parent, 0)))
-	expected := f.statPath(f.onA("new")).Ino
-	knownbug.ExpectFailure(f, "mnt9", func(t require.TestingT) { require.Equal(t, expected, parent.Ino) })
+	require.NoError(f, errors.Join(os.MkdirAll(f.onA("old/work"), 0o755), os.MkdirAll(f.onB("new/unseen"), 0o755)))
+	descriptor := int(f.openFile(f.onA("old/work"), os.O_RDONLY).Fd())
+	checkParentAfterMove := func(oldParent, newParent string, callsStat bool) func(require.TestingT) {
+		require.NoError(f, os.Rename(f.onB(oldParent+"/work"), f.onB(newParent+"/work")))
+		var stat unix.Stat_t
+		if callsStat {
+			require.NoError(f, unix.Fstat(descriptor, &stat))
+		}
+		require.NoError(f, unix.Fstatat(descriptor, "..", &stat, 0))
+		expected := f.statPath(f.onB(newParent)).Ino
+		return func(t require.TestingT) { require.Equal(t, expected, stat.Ino) }
+	}
+	for range 2 {
+		checkParentAfterMove("old", "new/unseen", true)(f)
+		checkParentAfterMove("new/unseen", "old", true)(f)
+	}
+	// It passes for a user other than root, whose permission check sends a request.
+	knownbug.ExpectIntermittentFailure(f, "mnt9", checkParentAfterMove("old", "new", false))
 }
 
 func testCreationRacesWithSymlink(f *fixture) {

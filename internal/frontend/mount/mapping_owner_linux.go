@@ -36,11 +36,12 @@ const (
 	maxOwnerPollInterval = time.Second
 	// blockedDropDelay is how long a READ waits for an invalidation that may be waiting for that READ.
 	blockedDropDelay = 20 * time.Millisecond
-	// saturatedWaitTimeout ends a deadlock: waiting READs can fill the kernel's background queue, which writeback needs.
+	// saturatedWaitTimeout ends a deadlock: waiting READs can take all fileSystem.transferSlots, which writeback needs.
 	saturatedWaitTimeout = time.Minute
 )
 
-// errDeferredReadAhead keeps read-ahead from waiting in the background queue. The kernel then reads the faulting page alone.
+// errDeferredReadAhead keeps read-ahead from waiting, because it can have locked pages whose READ has not arrived, and an
+// invalidation would wait for those. The kernel then reads the faulting page alone.
 const errDeferredReadAhead = errnoError(syscall.EAGAIN)
 
 type pageRange struct{ offset, size int64 }
@@ -79,7 +80,7 @@ func (f *fileSystem) acquirePages(ctx context.Context, file *node, in *fuse.Read
 		f.mappings.waitingReadCount.Add(1)
 		endRead, err = f.startOwnership(file, pages).waitForAdmission(waitContext, requested)
 		if waitingCount := f.mappings.waitingReadCount.Add(-1) + 1; endRead == nil && waitContext.Err() != nil {
-			if err = ctx.Err(); waitingCount >= maxBackgroundRequests {
+			if err = ctx.Err(); waitingCount >= maxRequestMemory/maxRequestSize {
 				err = fmt.Errorf("%d reads of mapped pages wait for their files: %w", waitingCount, waitContext.Err())
 			}
 		}

@@ -19,6 +19,8 @@ type moveAttempt struct {
 	unconfirmed *node
 	// isRetried is set if the thread's call may have used its only retry.
 	isRetried bool
+	// keepsNodes is set for the thread of walkToDirectory, whose purpose is to move the existing node.
+	keepsNodes bool
 }
 
 // prepareDirectoryMove precedes the reply to a LOOKUP that has found the directory id in parent.
@@ -30,10 +32,11 @@ func (f *fileSystem) prepareDirectoryMove(threadID uint32, parent *node, id form
 	if directory.parentNodeID.Load() != parent.nodeID {
 		directory.isMoveUnconfirmed.Store(true)
 	}
-	if !directory.isMoveUnconfirmed.Load() {
+	attempt, _ := f.moves.Peek(threadID)
+	if !directory.isMoveUnconfirmed.Load() || attempt.keepsNodes {
 		return
 	}
-	if attempt, _ := f.moves.Peek(threadID); attempt.isRetried || attempt.unconfirmed != nil && attempt.unconfirmed.id == id {
+	if attempt.isRetried || attempt.unconfirmed != nil && attempt.unconfirmed.id == id {
 		f.nodes.detach(directory)
 		f.moves.Add(threadID, moveAttempt{isRetried: true})
 	} else {

@@ -27,6 +27,7 @@ type node struct {
 	// parentNodeID is the parent in the newest dentry. isMoveUnconfirmed is set while the kernel may have a directory in another.
 	parentNodeID      atomic.Uint64
 	isMoveUnconfirmed atomic.Bool
+	followedMove      atomic.Pointer[followedMove]
 	// anonymousEntry is the name of an alias that an anonymous thread has looked up.
 	anonymousEntry atomic.Pointer[dentry]
 	names          nameHistory
