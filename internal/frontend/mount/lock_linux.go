@@ -220,16 +220,7 @@ func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*l
 
 // synchronizeFile makes the kernel write back and drop the file's cached pages, so that mappings are
 // coherent across mounts that lock. It fails only if the kernel has no such pages.
-func (f *fileSystem) synchronizeFile(file *node) {
-	// An open drops the pages too, and the thread of a probe does not keep the connection open.
-	_ = waitForProbe(f.lifetime, f.prober.startProbe(f.newReadingLookup(f.lifetime, file), func(path string) error {
-		descriptor, err := syscall.Open(path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
-		if err != nil {
-			return err
-		}
-		return syscall.Close(descriptor)
-	}))
-}
+func (f *fileSystem) synchronizeFile(file *node) { f.kernel.InodeNotify(file.nodeID, 0, 0) }
 
 // refreshLockedFile shows the previous holder's changes to existing mappings. The kernel writes back no store
 // past its own size.
