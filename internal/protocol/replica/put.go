@@ -24,7 +24,8 @@ const (
 // used. The third request stays in a connection's bounded send queue; if it fails, repair supplies
 // that copy. Put sets request.PlacementEpoch, and does not use request after it returns.
 //
-// It retries until ctx ends, unless two servers refuse for a lasting reason, such as NoSpace.
+// It retries until ctx ends, unless two servers refuse for a lasting reason, such as NoSpace, or one reports
+// StaleKeyEpoch while another is absent.
 func (c *Client) Put(ctx context.Context, request *wire.PutRequest) (placementEpoch uint64, err error) {
 	if err := validateRange(request.GetRange()); err != nil {
 		return 0, err
@@ -250,10 +251,27 @@ func (p *quorumPut) findLastingFailure(targets [replicaCount]putTarget) error {
 			failures = append(failures, fmt.Errorf("storage server %s: %w", p.location.current[index].Name, target.err))
 		}
 	}
+	// Servers learn of a key epoch at different times, so the second refusal may be up to the one that is absent.
+	if len(failures) == 1 && errcode.GetCode(failures[0]) == errcode.StaleKeyEpoch && p.hasAbsentServer(targets) {
+		return failures[0]
+	}
 	if len(failures) <= replicaCount-quorumSize {
 		return nil
 	}
 	return fmt.Errorf("%w; %w", failures[0], failures[1])
+}
+
+// hasAbsentServer reports whether a server that has neither confirmed nor refused is unreachable, silent or stuck.
+func (p *quorumPut) hasAbsentServer(targets [replicaCount]putTarget) bool {
+	for index, target := range targets {
+		if target.confirmed || isLasting(target.err) || target.sendTime.IsZero() {
+			continue
+		}
+		if status := p.client.getStatus(p.location.current[index].Address); isUnreachable(target.err) || status.Unresponsive || retry.IsRequestStuck(status, target.sendTime) {
+			return true
+		}
+	}
+	return false
 }
 
 // describeProgress returns an Unavailable error that names the state of each server.
