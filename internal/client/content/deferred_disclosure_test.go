@@ -90,11 +90,17 @@ func TestUncountedUploadsDoNotDependOnTheRecordSize(t *testing.T) {
 	const wholeBlockCount = 100
 	var mutex sync.Mutex
 	var endBlocks []uint64 // by attempt
+	// A third replica's copy can arrive during the next attempt, so a write ID belongs to the attempt of its first put.
+	attemptIndices := map[string]int{}
 	observe := func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if put, isPut := request.(*wire.PutRequest); isPut && len(endBlocks) > 0 {
-			endBlock := &endBlocks[len(endBlocks)-1]
+			writeID := string(put.Range.WriteId)
+			if _, isKnown := attemptIndices[writeID]; !isKnown {
+				attemptIndices[writeID] = len(endBlocks) - 1
+			}
+			endBlock := &endBlocks[attemptIndices[writeID]]
 			*endBlock = max(*endBlock, put.Range.FirstBlock+uint64(put.Range.BlockCount))
 		}
 	}
