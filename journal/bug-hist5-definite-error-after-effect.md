@@ -15,3 +15,15 @@ most "already exists" errors would be exit 6. The handlers accept a duplicate of
 **Cost.** A mutation that times out in a cluster without a quorum exits with 6 instead of 5.
 
 **Tests.** `TestDefiniteErrorMeansNoEffect`, `TestMutationOfUnreachableClusterIsUnavailable`.
+
+## Twins
+
+The first test covered six calls. `TestFailedCallHasNoEffect` now ends 27 calls of the SDK, and `TestExitCode5MeansNoEffect` 29 command lines, after each half round trip.
+The first found nothing. The second failed before these fixes:
+
+- `cluster resize` exited with 5 and took effect: its method, and those of `add-meta` and `move-shard`, were not declared as mutations.
+- `drain` and `member revoke` exited with 5 when a later step failed. Each successful mutation now marks the command's context, and one wrapper around all commands
+  turns 5 into 6 after that. `force-rejoin`, which calls servers directly, and `write` after its first 64 MiB set the mark themselves.
+
+A wrong guess: `put` seemed to change the state, but that was the quota's count of an upload without a name. A command with several paths reports on each, as coreutils does,
+so its exit code does not speak for the others.

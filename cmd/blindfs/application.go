@@ -24,6 +24,11 @@ const defaultTimeout = 30 * time.Second
 type application struct {
 	configPath string
 	timeout    time.Duration
+	// connector is the application itself, except in tests with a simulated cluster.
+	connector interface {
+		connect(context.Context) (*connection, error)
+		connectSDK(context.Context) (*sdkConnection, error)
+	}
 }
 
 func (app *application) loadConfig() (*config.File, error) {
@@ -58,7 +63,7 @@ type connection struct {
 
 // withConnection adapts a command body that needs a connection.
 func (app *application) withConnection(run func(*cobra.Command, *connection, []string) error) func(*cobra.Command, []string) error {
-	return withClient(app.connect, run)
+	return withClient(app.connector.connect, run)
 }
 
 func withClient[Client io.Closer](connect func(context.Context) (Client, error), run func(*cobra.Command, Client, []string) error) func(*cobra.Command, []string) error {

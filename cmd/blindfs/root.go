@@ -11,6 +11,11 @@ import (
 
 func newRootCommand() *cobra.Command {
 	app := &application{}
+	app.connector = app
+	return buildCommandTree(app)
+}
+
+func buildCommandTree(app *application) *cobra.Command {
 	root := &cobra.Command{
 		Use:   "blindfs",
 		Short: "A distributed file system whose servers never see plaintext, keys or true file lengths",
@@ -50,6 +55,7 @@ Exit codes: 0 success, 1 other failure, 2 invalid argument, 3 not found, 4 permi
 	addGroup("Members", newMemberCommand(app), newJoinCommand(app), newIdentityCommand(app), newRecoverCommand(app))
 	addGroup("Servers", discardBrokenPipe(newMetaCommand(app)), discardBrokenPipe(newStorageCommand(app)))
 	app.addPathCompletion(root)
+	reportPartialEffects(root)
 	return root
 }
 

@@ -17,7 +17,7 @@ type sdkConnection struct {
 
 // withSDK adapts a command body that needs an sdkConnection.
 func (app *application) withSDK(run func(*cobra.Command, *sdkConnection, []string) error) func(*cobra.Command, []string) error {
-	return withClient(app.connectSDK, run)
+	return withClient(app.connector.connectSDK, run)
 }
 
 // connectSDK is like blindfs.Connect, but applies the global flags. It keeps the unlocked identity, so that a

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -52,6 +53,9 @@ func sendForceRejoin(ctx context.Context, pool *rpc.Pool, addresses []string, re
 	numbers := make([]uint32, len(addresses))
 	for index, address := range addresses {
 		calls.Go(func() error {
+			if !request.PrepareOnly {
+				metaclient.RecordEffect(ctx) // A request without a reply can have applied.
+			}
 			response, err := wire.ForceRejoin.Call(ctx, pool, address, request)
 			if err != nil {
 				return fmt.Errorf("server %s: %w", address, err)

@@ -59,7 +59,11 @@ func route[Request, Response any](ctx context.Context, c *Client, group uint32, 
 	r.request = any(request).(rpc.Message)
 	var copies deliveries
 	if method.IsMutation() {
-		defer func() { err = copies.classifyMutationError(err) }()
+		defer func() {
+			if err = copies.classifyMutationError(err); err == nil {
+				RecordEffect(ctx)
+			}
+		}()
 	}
 	r.send = func(sent attempt) {
 		copies.recordSend()

@@ -20,7 +20,7 @@ var (
 
 // Methods that change the topology. The leader of group 0 serves them, from feature level 1 on.
 var (
-	AddMetaServer  = rpc.NewMethod[MetaMember, Empty](103, "AddMetaServer", rpc.RoleMeta, rpc.RoleClient)
-	ResizeMetadata = rpc.NewMethod[ResizeMetadataRequest, Empty](105, "ResizeMetadata", rpc.RoleMeta, rpc.RoleClient)
-	MoveShard      = rpc.NewMethod[MoveShardRequest, Empty](104, "MoveShard", rpc.RoleMeta, rpc.RoleClient)
+	AddMetaServer  = rpc.NewMethod[MetaMember, Empty](103, "AddMetaServer", rpc.RoleMeta, rpc.RoleClient).AsMutation()
+	ResizeMetadata = rpc.NewMethod[ResizeMetadataRequest, Empty](105, "ResizeMetadata", rpc.RoleMeta, rpc.RoleClient).AsMutation()
+	MoveShard      = rpc.NewMethod[MoveShardRequest, Empty](104, "MoveShard", rpc.RoleMeta, rpc.RoleClient).AsMutation()
 )

@@ -1,0 +1,166 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/admin/deployment"
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
+)
+
+// simulatedHost runs commands against a simulated cluster.
+type simulatedHost struct {
+	cluster *simcluster.Cluster
+	name    string
+	// directory has a client.toml, for the commands that read it themselves, and replaces DIR in a command line.
+	directory    string
+	afterConnect func()
+}
+
+func (h simulatedHost) connect(ctx context.Context) (c *connection, err error) {
+	c = &connection{config: h.cluster.NewClientConfig(h.name), defaultVolume: simcluster.VolumeName}
+	c.config.Timeout = 3 * time.Second
+	if c.Client, err = client.Dial(ctx, c.config); err == nil && h.afterConnect != nil {
+		h.afterConnect()
+	}
+	return c, err
+}
+
+func (h simulatedHost) connectSDK(ctx context.Context) (*sdkConnection, error) {
+	c, err := h.connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &sdkConnection{Client: (*blindfs.Client)(sdkclient.New(c.Client, c.defaultVolume))}, nil
+}
+
+func (h simulatedHost) runCommand(ctx context.Context, line string) (string, error) {
+	var output strings.Builder
+	root := buildCommandTree(&application{connector: h})
+	root.SetArgs(strings.Fields(strings.ReplaceAll("--config DIR/client.toml "+line, "DIR", h.directory)))
+	root.SetIn(strings.NewReader("input"))
+	root.SetOut(&output)
+	root.SetErr(io.Discard)
+	for _, command := range root.Commands() {
+		command.PreRun = nil // limitInterruptDelay would end the process with ctx.
+	}
+	err := root.ExecuteContext(ctx)
+	return output.String(), err
+}
+
+// describeState returns everything that the commands under test change.
+func (h simulatedHost) describeState(t *testing.T) (state []string) {
+	for _, line := range []string{"audit", "volume undelete", "member list", "snapshot list", "hold list", "quota default", "ls -lR /", "cat /file"} {
+		output, err := h.runCommand(t.Context(), line)
+		if err != nil {
+			require.Equal(t, exitNotFound, getExitCode(err), "%s: %v", line, err)
+		}
+		if _, limit, isQuota := strings.Cut(output, " used, "); isQuota {
+			output = limit // An upload without a name counts as used until its session ends.
+		}
+		state = append(state, output)
+	}
+	c, err := h.connect(t.Context())
+	require.NoError(t, err)
+	defer c.Close()
+	status, err := callCluster(t.Context(), c, wire.GetStatus, &wire.Empty{})
+	require.NoError(t, err)
+	for _, node := range status.Nodes {
+		state = append(state, fmt.Sprint(node.Name, node.Address, node.Draining, node.HeldGroups))
+	}
+	return state
+}
+
+// The link of each command fails for good after every half round trip of the command in turn. The lines before the last
+// of a case prepare the cluster.
+func TestExitCode5MeansNoEffect(t *testing.T) {
+	const oneWayDelay = 20 * time.Millisecond
+	directory := t.TempDir()
+	_, err := deployment.Create(directory, deployment.Plan{
+		Meta:    []deployment.NodePlan{{Address: "a.invalid:1"}},
+		Storage: []deployment.NodePlan{{Address: "a.invalid:2"}, {Address: "a.invalid:3"}, {Address: "a.invalid:4"}},
+	})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "local"), []byte("local file"), 0o600))
+	for _, lines := range [][]string{
+		{"append /file"},
+		{"write --offset 3 /file"},
+		{"truncate --size 1 /file"},
+		{"put - /new"},
+		{"put DIR/local /file"},
+		{"mkdir /directory"},
+		{"mv /file /moved"},
+		{"rm /file"},
+		{"volume create other"},
+		{"volume delete default --yes"},
+		{"snapshot create monday", "volume delete default --yes", "volume undelete default"},
+		{"snapshot create monday", "volume delete default --yes", "volume purge default --yes"},
+		{"volume rekey default --rotate"},
+		{"quota default --limit 1GiB"},
+		{"snapshot create monday"},
+		{"snapshot schedule --every 1h --keep 1"},
+		{"snapshot create monday", "snapshot delete monday --yes"},
+		{"snapshot create monday", "snapshot restore @monday/file /copy"},
+		{"snapshot create monday", "hold place monday --reason case"},
+		{"snapshot create monday", "hold place monday --reason case", "hold release monday"},
+		{"member invite carol --volume default --role writer"},
+		{"member approve bob --volume default --fingerprint FINGERPRINT"},
+		{"member set-role alice --volume default --role reader"},
+		{"member revoke bob --volume default"},
+		{"member revoke alice --all-volumes"},
+		{"cluster revoke-admin other"},
+		{"drain storage4"},
+		{"drain storage4", "drain --cancel storage4"},
+		{"cluster resize --shards 3"},
+	} {
+		line := lines[len(lines)-1]
+		t.Run(line, func(t *testing.T) {
+			t.Parallel()
+			for delay, isInterrupted := oneWayDelay/2, true; isInterrupted && !t.Failed(); delay += max(oneWayDelay, delay-20*oneWayDelay) {
+				simcluster.Run(t, simcluster.Options{MetaCount: 1}, func(t *testing.T, cluster *simcluster.Cluster) {
+					ctx, administrator := t.Context(), cluster.Dial("setup", nil)
+					observer := simulatedHost{cluster: cluster, name: "observer", directory: directory}
+					time.Sleep(10 * time.Second) // The cluster reaches its feature level.
+					cluster.AddMember(administrator, simcluster.VolumeName, "alice", wire.Role_ADMIN)
+					invitation, err := administrator.Invite(ctx, simcluster.VolumeName, "bob", wire.Role_WRITER, time.Hour)
+					require.NoError(t, err)
+					applicant, err := cluster.Join("bob", invitation)
+					require.NoError(t, err)
+					for _, setupLine := range append([]string{"append /file"}, lines[:len(lines)-1]...) {
+						_, err := observer.runCommand(ctx, setupLine)
+						require.NoError(t, err)
+					}
+					time.Sleep(3 * time.Second)
+					before := observer.describeState(t)
+
+					caller := simulatedHost{cluster, "caller", directory, func() {
+						cluster.Net.SetHostFaults("caller", simnet.Faults{MinDelay: oneWayDelay, MaxDelay: oneWayDelay})
+						timer := time.AfterFunc(delay, func() { cluster.Net.Isolate("caller") })
+						t.Cleanup(func() { timer.Stop() })
+					}}
+					_, err = caller.runCommand(ctx, strings.ReplaceAll(line, "FINGERPRINT", applicant.Identity.Fingerprint().String()))
+					time.Sleep(3 * time.Second)
+					if isInterrupted = err != nil; !isInterrupted {
+						require.NotEqual(t, before, observer.describeState(t), "the state omits the command's effect")
+					} else if getExitCode(err) != exitOutcomeUnknown {
+						require.Equal(t, exitUnavailable, getExitCode(err), "after %v: %v", delay, err)
+						require.Equal(t, before, observer.describeState(t), "after %v: %v", delay, err)
+					}
+				})
+			}
+		})
+	}
+}
