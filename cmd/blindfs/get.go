@@ -1,11 +1,14 @@
 package main
 
 import (
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"github.com/blindfs/blindfs/internal/base/atomicfile"
 	"github.com/blindfs/blindfs/internal/frontend/transfer"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
@@ -29,11 +32,14 @@ func newGetCommand(app *application) *cobra.Command {
 				return err
 			}
 			if localPath == "-" {
-				if err := checkStreamFlags(command); err != nil {
-					return err
+				return getIntoStream(command, source, command.OutOrStdout())
+			}
+			if isFileDescriptorPath(localPath) {
+				output, err := atomicfile.OpenInheritedDescriptor(localPath)
+				if err != nil {
+					return errcode.New(errcode.InvalidArgument, "%v; use - and redirect the output", err)
 				}
-				_, err := source.volume.Get(ctx, source.path, command.OutOrStdout())
-				return err
+				return errors.Join(getIntoStream(command, source, output), output.Close())
 			}
 			if localPath == "" {
 				return errcode.New(errcode.InvalidArgument, "LOCAL is empty, expected a path or -")
@@ -58,4 +64,18 @@ func newGetCommand(app *application) *cobra.Command {
 	}
 	addTransferFlags(command, &options)
 	return command
+}
+
+// isFileDescriptorPath reports whether path names a descriptor that is closed or a regular file's. transfer.Get would replace those.
+func isFileDescriptorPath(path string) bool {
+	info, err := os.Stat(path)
+	return (err != nil || info.Mode().IsRegular()) && atomicfile.IsDescriptorPath(path)
+}
+
+func getIntoStream(command *cobra.Command, source location, output io.Writer) error {
+	if err := checkStreamFlags(command); err != nil {
+		return err
+	}
+	_, err := source.volume.Get(command.Context(), source.path, output)
+	return err
 }

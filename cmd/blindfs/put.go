@@ -36,7 +36,7 @@ func addTransferFlags(command *cobra.Command, options *transfer.Options) {
 func checkStreamFlags(command *cobra.Command) error {
 	for _, name := range []string{"exclude", "owners", "xattrs", "verify", "dry-run"} {
 		if command.Flags().Changed(name) {
-			return errcode.New(errcode.InvalidArgument, "--%s needs a local path, not -", name)
+			return errcode.New(errcode.InvalidArgument, "--%s needs a local path, not - or a descriptor", name)
 		}
 	}
 	return nil

@@ -17,6 +17,9 @@ import (
 // It replaces the target of a symbolic link, because replacing the link would leave the old content,
 // which may be a secret, in place. An existing file loses the mode bits that are not in permissions.
 func Write(path string, content []byte, permissions fs.FileMode) error {
+	if IsDescriptorPath(path) {
+		return fmt.Errorf("%s names a descriptor, expected the path of a regular file", path)
+	}
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 		return replaceFile(path, content, permissions)
 	}
