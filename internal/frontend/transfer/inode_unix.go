@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -42,12 +43,35 @@ func writeBackPages(path string) error {
 		return errors.ErrUnsupported
 	}
 	// File.Sync would also flush the drive's cache on macOS.
-	switch err := unix.Fsync(int(file.Fd())); {
+	if err := syncSource(func() error { return unix.Fsync(int(file.Fd())) }); err != nil {
+		return &fs.PathError{Op: "fsync", Path: path, Err: err}
+	}
+	return nil
+}
+
+// syncSource fails with errSourceIncomplete if fsync reports lost writes. Such a report can have the errno of a refusal,
+// but a descriptor gets it only once.
+func syncSource(fsync func() error) error {
+	err := fsync()
+	if isSyncRefusal(err) {
+		firstErr := err
+		if err = fsync(); err == nil {
+			return fmt.Errorf("%w: %w", errSourceIncomplete, firstErr)
+		}
+	}
+	switch {
 	case err == nil, errors.Is(err, unix.EINVAL), errors.Is(err, unix.EROFS): // These errors come from read-only file systems.
 		return nil
-	case errors.Is(err, errors.ErrUnsupported), errors.Is(err, fs.ErrPermission), errors.Is(err, unix.EBADF), errors.Is(err, unix.EINTR):
+	case isSyncRefusal(err), errors.Is(err, unix.EINTR):
 		return err
 	default:
-		return &fs.PathError{Op: "fsync", Path: path, Err: fmt.Errorf("%w: %w", errSourceIncomplete, err)}
+		return fmt.Errorf("%w: %w", errSourceIncomplete, err)
 	}
+}
+
+// isSyncRefusal reports whether err can mean that a file system has no fsync, or none for a read-only descriptor.
+func isSyncRefusal(err error) bool {
+	return slices.ContainsFunc([]error{unix.EINVAL, unix.EROFS, unix.EBADF, errors.ErrUnsupported, fs.ErrPermission}, func(refusal error) bool {
+		return errors.Is(err, refusal)
+	})
 }
