@@ -59,6 +59,9 @@ func (l *requestLoop) run(initRequest *fuse.InitIn) error {
 	if _, status := l.protocol.HandleRequest([][]byte{request}, [][]byte{make([]byte, maxHeaderSize)}); !status.Ok() {
 		return fmt.Errorf("repeat the INIT request: %v", status)
 	}
+	if hasForeignProc() {
+		l.logger.Warn("/proc belongs to an outer PID namespace, so every caller counts as outside the mount's; mount a new /proc, as unshare --mount-proc does")
+	}
 	l.workers.Go(l.runWorker)
 	if err := l.workers.Wait(); !errors.Is(err, unix.ENODEV) {
 		return err
@@ -88,6 +91,9 @@ func (l *requestLoop) runWorker() error {
 		}
 		if header.NodeId == fuse.FUSE_ROOT_ID && bytes.Contains(request, []byte(reservedName)) {
 			header.NodeId = secondRootID
+		}
+		if hasForeignProc() {
+			clearCallerID(request)
 		}
 		// ENOENT means that the kernel no longer waits for the reply.
 		if err := l.answerRequest(request, buffer[(size+7)&^7:]); err != nil && !errors.Is(err, unix.ENOENT) {
