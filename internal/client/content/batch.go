@@ -87,11 +87,6 @@ func (s *Store) CommitIfUnchanged(ctx context.Context, id format.FileID, batch B
 	return err
 }
 
-// HasAppend reports whether the effect of b depends on the size of the file.
-func (b Batch) HasAppend() bool {
-	return slices.ContainsFunc(b, func(change Change) bool { return change.mutation.kind == kindAppend })
-}
-
 // Overlay applies b to buffer, which holds the bytes from offset on of a file with the given size, and returns
 // the new size. buffer holds zeros past the size, and may be empty.
 func (b Batch) Overlay(buffer []byte, offset, size int64) int64 {

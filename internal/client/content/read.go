@@ -22,7 +22,7 @@ func (s *Store) ReadAt(ctx context.Context, id format.FileID, buffer []byte, off
 	return byteCount, err
 }
 
-// ReadWithInfo is like ReadAt, and also describes the generation that it read, if it read any bytes.
+// ReadWithInfo is like ReadAt, and also describes the generation that it read, unless buffer is empty or offset is at least format.MaxFileSize.
 func (s *Store) ReadWithInfo(ctx context.Context, id format.FileID, buffer []byte, offset int64) (int, Info, error) {
 	if len(buffer) <= maxLookupBytes {
 		f := s.getFile(id)
@@ -95,7 +95,7 @@ type readPlan struct {
 
 // getResult returns the result of a read whose plan was made for state, and has ended with err.
 func (plan readPlan) getResult(state *fileState, err error) (int, Info, error) {
-	if err != nil || len(plan.buffer) == 0 {
+	if err != nil {
 		return 0, Info{}, err
 	}
 	return int(max(0, min(int64(len(plan.buffer)), state.Size-plan.offset))), state.Info, nil

@@ -52,23 +52,12 @@ func (f *File) readWithChanges(ctx context.Context, destination []byte, offset i
 		return 0, 0, err
 	}
 	defer release()
-	byteCount, plaintextGeneration, err = f.readAhead.readAt(ctx, destination, offset)
+	byteCount, info, err := f.readAhead.readAt(ctx, destination, offset)
 	if err != nil || len(pending.batch) == 0 {
-		return byteCount, plaintextGeneration, err
+		return byteCount, info.GetPlaintextGeneration(), err
 	}
 	clear(destination[byteCount:])
-	// This is the size as far as it lies within the destination, which only an append looks beyond.
-	size := offset + int64(byteCount)
-	if pending.batch.HasAppend() {
-		info, err := f.volume.StatContent(ctx, f.id)
-		if err != nil {
-			return 0, 0, err
-		}
-		if byteCount == 0 {
-			size = min(size, info.Size)
-		}
-	}
-	size = pending.batch.Overlay(destination, offset, size)
+	size := pending.batch.Overlay(destination, offset, info.Size)
 	return int(min(max(size-offset, 0), int64(len(destination)))), 0, nil
 }
 

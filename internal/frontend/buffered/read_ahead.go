@@ -52,17 +52,16 @@ type readAhead struct {
 	expiry    *time.Timer
 }
 
-func (r *readAhead) readAt(ctx context.Context, destination []byte, offset int64) (int, uint64, error) {
+func (r *readAhead) readAt(ctx context.Context, destination []byte, offset int64) (int, content.Info, error) {
 	if offset >= 0 && offset < format.MaxFileSize && len(destination) > 0 && r.isBusy.CompareAndSwap(false, true) {
 		byteCount, isServed := r.readChunks(ctx, destination, offset)
-		plaintextGeneration := r.lastCheck.GetPlaintextGeneration()
+		info := r.lastCheck
 		r.endRead()
 		if isServed {
-			return byteCount, plaintextGeneration, nil
+			return byteCount, info, nil
 		}
 	}
-	byteCount, info, err := r.volume.ReadWithInfo(ctx, r.id, destination, offset)
-	return byteCount, info.GetPlaintextGeneration(), err
+	return r.volume.ReadWithInfo(ctx, r.id, destination, offset)
 }
 
 // readChunks fills destination from the chunks if it can. The direct read that follows otherwise reports any error.
