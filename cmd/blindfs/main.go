@@ -30,6 +30,9 @@ const (
 	exitInterrupted      = 130
 )
 
+// errShutdownFailed marks an error that follows a signal, but is not its effect.
+var errShutdownFailed = errors.New("shutdown failed")
+
 func main() { os.Exit(runMain()) }
 
 func runMain() int {
@@ -46,7 +49,7 @@ func runMain() int {
 	switch {
 	case err == nil:
 		return 0
-	case ctx.Err() != nil:
+	case ctx.Err() != nil && !errors.Is(err, errShutdownFailed):
 		fmt.Fprintf(os.Stderr, "%s: interrupted\n", command.CommandPath())
 		return exitInterrupted
 	case !hasStarted:
@@ -85,6 +88,8 @@ func splitErrors(err error) (causes []error) {
 
 func getExitCode(err error) int {
 	switch {
+	case errors.Is(err, errShutdownFailed): // The code of its cause could claim that nothing has changed.
+		return exitFailure
 	case errors.Is(err, errcode.Corrupt), errors.Is(err, errcode.DataMissing):
 		return exitDamaged
 	case errors.Is(err, errcode.OutcomeUnknown):

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 
 	"github.com/spf13/cobra"
@@ -87,5 +88,8 @@ func runMount(ctx context.Context, app *application, mountpoint string, options 
 		return err
 	}
 	options.Logger.Info("mounted", "volume", options.VolumeName, "mountpoint", mountpoint)
-	return server.Serve(ctx)
+	if err := server.Serve(ctx); err != nil {
+		return fmt.Errorf("%w: %w", errShutdownFailed, err)
+	}
+	return nil
 }

@@ -21,6 +21,7 @@ package buffered
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -54,6 +55,8 @@ type Volume struct {
 
 	mutex   sync.Mutex
 	buffers map[format.FileID]*writeBuffer
+	// openBuffers also has the failed buffers that have been replaced in buffers, until their Files are closed.
+	openBuffers map[*writeBuffer]bool
 	// commitCount numbers the commits as they end, and lastCommits has the highest number among the
 	// files with the same first byte of their ID.
 	commitCount atomic.Uint64
@@ -68,6 +71,7 @@ func New(volume *client.Volume, isWriteBack bool) *Volume {
 		prefetchedChunks: semaphore.NewWeighted(maxPrefetchedChunks),
 		bufferedBlocks:   semaphore.NewWeighted(maxBufferedBlocks),
 		buffers:          map[format.FileID]*writeBuffer{},
+		openBuffers:      map[*writeBuffer]bool{},
 	}
 	v.incompleteFiles, _ = lru.New[format.FileID, *commitFailure](MaxIncompleteFiles)
 	v.lifetime, v.endLifetime = context.WithCancel(context.Background())
@@ -80,11 +84,13 @@ func (v *Volume) Close(ctx context.Context) error {
 	return v.SyncAll(ctx)
 }
 
-// SyncAll commits the buffered changes of every file.
+// SyncAll commits the buffered changes of every file. It also fails if an open File has lost changes earlier.
 func (v *Volume) SyncAll(ctx context.Context) (err error) {
 	v.startAllCommits()
 	for _, buffer := range v.listBuffers() {
-		err = errors.Join(err, buffer.sync(ctx))
+		if syncErr := buffer.sync(ctx); syncErr != nil {
+			err = errors.Join(err, fmt.Errorf("file %v: %w", buffer.id, syncErr))
+		}
 	}
 	return err
 }
@@ -203,7 +209,7 @@ func (v *Volume) findBuffer(id format.FileID) *writeBuffer {
 func (v *Volume) listBuffers() []*writeBuffer {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return slices.Collect(maps.Values(v.buffers))
+	return slices.Collect(maps.Keys(v.openBuffers))
 }
 
 func (v *Volume) startAllCommits() {

@@ -61,7 +61,7 @@ func (v *Volume) acquireBuffer(id format.FileID) *writeBuffer {
 	if b == nil || b.getError() != nil {
 		b = &writeBuffer{volume: v, id: id, access: semaphore.NewWeighted(exclusive)}
 		b.timer = time.AfterFunc(math.MaxInt64, func() { _ = b.startCommit(v.lifetime) })
-		v.buffers[id] = b
+		v.buffers[id], v.openBuffers[b] = b, true
 	}
 	b.fileCount++
 	return b
@@ -74,6 +74,7 @@ func (v *Volume) releaseBuffer(b *writeBuffer) {
 		return
 	}
 	b.timer.Stop()
+	delete(v.openBuffers, b)
 	if v.buffers[b.id] == b {
 		delete(v.buffers, b.id)
 	}

@@ -254,3 +254,50 @@ func TestCloseLeavesTheBatchOfALaterFile(t *testing.T) {
 		f.requireCommitted([]byte("new"))
 	})
 }
+
+func TestBufferedAppendFollowsTheGenerationOfTheRead(t *testing.T) {
+	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+		const recordSize = 1000
+		f.cluster.Net.SetHostFaults(localHost, simnet.Faults{MaxDelay: 10 * time.Millisecond})
+		f.apply(content.NewAppend([]byte("L")))
+		var appender errgroup.Group
+		appender.Go(func() (err error) {
+			for index := 0; index < 300 && err == nil; index++ {
+				time.Sleep(2 * time.Millisecond)
+				err = f.other.Commit(f.Context(), f.id, content.Batch{content.NewAppend(bytes.Repeat([]byte("r"), recordSize))})
+			}
+			return err
+		})
+		var wrongOffsets []int64
+		for index := range int64(40) {
+			offset := f.statCommitted().Size + 1 + index%2*format.BlockSize // It is in the edge block, or past it.
+			destination := make([]byte, 1)
+			byteCount, err := f.file.ReadAt(f.Context(), destination, offset)
+			require.NoError(f, err)
+			if string(destination[:byteCount]) == "L" {
+				wrongOffsets = append(wrongOffsets, offset)
+			}
+		}
+		require.NoError(f, appender.Wait())
+		require.Empty(f, wrongOffsets, "every generation ends at a multiple of %d", recordSize)
+		require.False(f, f.volume.IsCommitted(f.id))
+	})
+}
+
+func TestSyncAllReportsLossUntilItsFilesAreClosed(t *testing.T) {
+	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+		f.apply(content.NewTruncate(format.MaxFileSize))
+		f.apply(content.NewAppend([]byte("past the largest size")))
+		require.NoError(f, f.volume.WaitForCommit(f.Context(), f.id))
+		failed := f.file
+		f.file = f.volume.OpenFile(f.id, true)
+		f.apply(content.NewAppend([]byte("new")))
+
+		err := f.volume.SyncAll(f.Context())
+		require.ErrorIs(f, err, errcode.TooLarge)
+		require.ErrorContains(f, err, f.id.String())
+		f.requireCommitted([]byte("new"))
+		require.ErrorIs(f, failed.Close(), errcode.TooLarge)
+		require.NoError(f, f.volume.SyncAll(f.Context()))
+	})
+}

@@ -259,9 +259,7 @@ func (s *Server) Serve(ctx context.Context) (err error) {
 	}
 	ctx, cancel := progress.WithTimeout(context.WithoutCancel(ctx), finalCommitTimeout)
 	defer cancel()
-	s.fileSystem.waitForEviction()
-	defer s.fileSystem.stores.endLifetime()
-	if commitErr := errors.Join(s.fileSystem.stores.waitForAll(ctx), s.volume.Close(ctx)); commitErr != nil {
+	if commitErr := errors.Join(s.fileSystem.commitFinalStores(ctx), s.volume.Close(ctx)); commitErr != nil {
 		err = errors.Join(err, fmt.Errorf("commit the buffered writes to open files: %w", commitErr))
 	}
 	return err

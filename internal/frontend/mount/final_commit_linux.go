@@ -1,0 +1,44 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// commitFinalStores follows the end of f.lifetime, which evicts every page. It fails if a file that is still open has lost
+// stores, and no fsync has reported that.
+func (f *fileSystem) commitFinalStores(ctx context.Context) error {
+	defer f.stores.endLifetime()
+	files := f.listMappableFiles() // A release can follow a commit at once.
+	f.waitForEviction()
+	err := f.stores.waitForAll(ctx)
+	for file, handles := range files {
+		if slices.ContainsFunc(handles, func(opened *openHandle) bool { return opened.checkDeferredStores(file, false) != nil }) {
+			err = errors.Join(err, fmt.Errorf("stores into a mapping of file %v: %w", file.id, file.storeFailure.Load().err))
+		}
+	}
+	return err
+}
+
+// listMappableFiles returns the handles with O_RDWR of each file that has some.
+func (f *fileSystem) listMappableFiles() map[*node][]*openHandle {
+	handles := map[format.FileID][]*openHandle{}
+	for _, value := range f.handles.handles.Range {
+		if opened := value.(*openHandle); opened.isReadWrite {
+			handles[opened.fileID] = append(handles[opened.fileID], opened)
+		}
+	}
+	files := map[*node][]*openHandle{}
+	f.nodes.mutex.RLock()
+	defer f.nodes.mutex.RUnlock()
+	for _, file := range f.nodes.byNodeID {
+		if handles[file.id] != nil {
+			files[file] = handles[file.id]
+		}
+	}
+	return files
+}

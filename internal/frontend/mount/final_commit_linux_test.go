@@ -1,0 +1,80 @@
+package mount_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+)
+
+// TestEndOfMount gives each case a mount A of its own, which it stops or kills. It is not parallel, because
+// another test's child process would close its copies of the descriptors, and so commit the files.
+func TestEndOfMount(t *testing.T) {
+	cluster := startCluster(t)
+	rootB := startMount(t, cluster).path
+	for name, test := range map[string]func(*fixture, *mountProcess){
+		"CommitsStores":       testUnmountCommitsStores,
+		"ReportsLostStores":   testUnmountReportsLostStores,
+		"ReportsEarlierLoss":  testUnmountReportsEarlierLoss,
+		"SyncOfTheFileSystem": testSyncfsCommitsBufferedWrites,
+	} {
+		m := startMount(t, cluster, "--write-back")
+		(&fixture{T: t, cluster: cluster, rootA: m.path, rootB: rootB}).runCase(name, func(f *fixture) { test(f, m) })
+	}
+}
+
+// requireFailedStop stops a mount, and checks its exit status and its output.
+func (f *fixture) requireFailedStop(m *mountProcess, status, message string) {
+	require.EqualError(f, m.stop(), status)
+	require.Contains(f, fmt.Sprint(m.command.Stderr), message)
+	m.exitError = nil
+}
+
+// crashMount kills a mount and removes it.
+func (f *fixture) crashMount(m *mountProcess) {
+	require.NoError(f, m.command.Process.Kill())
+	<-m.exited
+	m.exitError = nil
+	if unix.Unmount(m.path, unix.MNT_DETACH) != nil {
+		require.NoError(f, exec.Command("fusermount3", "-u", "-z", m.path).Run())
+	}
+}
+
+func testUnmountCommitsStores(f *fixture, m *mountProcess) {
+	f.writeFile(f.onB("file"), "old")
+	copy(f.mapShared(f.openFile(f.onA("file"), os.O_RDWR), 3), "new")
+	require.NoError(f, m.stop())
+	require.Equal(f, "new", readFile(f.T, f.onB("file")))
+}
+
+func testUnmountReportsLostStores(f *fixture, m *mountProcess) {
+	f.writeFile(f.onB("file"), "old")
+	file := f.openFile(f.onA("file"), os.O_RDWR)
+	mapping := f.mapShared(file, 3)
+	require.ErrorIs(f, f.openWithFailingWrite("file").Sync(), unix.EFBIG) // Every later commit through file fails too.
+	require.ErrorIs(f, file.Close(), unix.EFBIG)
+	copy(mapping, "new")
+	f.requireFailedStop(m, "exit status 1", "stores into a mapping of file")
+}
+
+func testUnmountReportsEarlierLoss(f *fixture, m *mountProcess) {
+	f.openWithFailingWrite("log")
+	require.NoError(f, os.Truncate(f.onA("log"), 1)) // This waits for the commit, and does not report its failure.
+	f.openFile(f.onA("log"), os.O_WRONLY)
+	f.requireFailedStop(m, "exit status 1", "commit the buffered writes to open files: file")
+}
+
+func testSyncfsCommitsBufferedWrites(f *fixture, m *mountProcess) {
+	file := f.openFile(f.onA("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	f.writeString(file, "record")
+	require.NoError(f, unix.Syncfs(int(file.Fd())))
+	f.crashMount(m)
+	contents := readFile(f.T, f.onB("log"))
+	// On a paused machine, the batch can reach its age limit first.
+	knownbug.ExpectIntermittentFailure(f, "wb1", func(t require.TestingT) { require.Equal(t, "record", contents) })
+}

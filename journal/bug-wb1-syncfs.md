@@ -1,0 +1,16 @@
+# wb1: `syncfs` commits nothing
+
+**Found by** a model that read the mount's code. Still open.
+
+**Symptom.** With `--write-back`, a write, a `syncfs` that returned 0 and a kill of the mount left an empty file. `sync -f` makes that call.
+
+**Cause.** The kernel does not tell the mount. On Linux 7.3, with FUSE protocol 7.46, the log of `--debug` showed no request during the call.
+Linux sends `FUSE_SYNCFS` only to virtiofs and `fuseblk`, because any other server could block the machine's `sync`.
+
+| Option | Result |
+| --- | --- |
+| Keep a dirty page, and commit before the reply to its writeback | `syncfs` does not wait for that reply. With a dirty mapping and a stopped mount, it returned 0 after 0.7 ms, and a kill lost the store. |
+| Mount as `fuseblk` (reasoned) | It needs `CAP_SYS_ADMIN` and a block device, and the unit has neither. |
+| `FUSE_HAS_SYNCFS` of protocol 7.47 (read in its patch) | It is the fix for root's mounts on later kernels, but needs `CAP_SYS_ADMIN` too. The kernel above does not offer it, so it could not be tested. |
+
+**Test.** `testSyncfsCommitsBufferedWrites` is expected to fail.
