@@ -35,7 +35,7 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 		opened := f.handles.get(in.FhIn)
 		progress := continueCopy(opened.copyProgress.Load(), in.OffIn)
 		defer opened.copyProgress.Store(&progress)
-		if progress.mayRefuseCall() && isOutpaced(source, in) {
+		if progress.mayRefuseCall() && isOutpaced(source, in) || !progress.hasCopied && f.handles.hasAppender(source.id, opened) && isCopyToEnd(ctx, source, in) {
 			progress = copyProgress{}
 			return errnoError(syscall.EINVAL) // After EOPNOTSUPP or EXDEV, the kernel would copy by splice.
 		}

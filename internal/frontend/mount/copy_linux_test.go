@@ -8,12 +8,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
-
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 func TestCopyOfGrowingLogEnds(t *testing.T) {
@@ -23,13 +22,14 @@ func TestCopyOfGrowingLogEnds(t *testing.T) {
 	f.runCase("OtherMountAppends", func(f *fixture) { testCopyEnds(f, f.onA, f.onB) })
 	f.runCase("SameMountAppends", func(f *fixture) { testCopyEnds(f, f.onA, f.onA) })
 	f.runCase("SameMountBuffersAppends", func(f *fixture) { testCopyEnds(f, f.onB, f.onB) })
+	f.runCase("SlowReaderOfBufferedAppends", testSlowReaderReachesEnd)
 	f.rootB = startMount(t, f.cluster).path
 	f.runCase("BothMountsWriteThrough", func(f *fixture) { testCopyEnds(f, f.onA, f.onB) })
 }
 
 // testCopyEnds copies until copy_file_range returns 0 or is refused, and then with cp.
 func testCopyEnds(f *fixture, getAppenderPath, getCopierPath func(string) string) {
-	const record, maxCallCount, timeoutExitCode = "record\n", 50, 124
+	const record, maxCallCount = "record\n", 50
 	f.writeFile(getAppenderPath("log"), record)
 	var acknowledgedSize atomic.Int64
 	acknowledgedSize.Store(int64(len(record)))
@@ -72,13 +72,7 @@ func testCopyEnds(f *fixture, getAppenderPath, getCopierPath func(string) string
 		}
 		require.NoError(f, destination.Close())
 		require.Empty(f, strings.ReplaceAll(readFile(f.T, destination.Name()), record, ""))
-		command := exec.Command("timeout", fmt.Sprint(hangTimeout.Seconds()), "cp", source.Name(), destination.Name())
-		copyErr := command.Run()
-		if f.directory == "SameMountBuffersAppends" && command.ProcessState.ExitCode() == timeoutExitCode {
-			knownbug.ExpectIntermittentFailure(f, "strict4", func(t require.TestingT) { require.NoError(t, copyErr) })
-			return
-		}
-		require.NoError(f, copyErr)
+		require.NoError(f, exec.Command("timeout", fmt.Sprint(hangTimeout.Seconds()), "cp", source.Name(), destination.Name()).Run())
 		copied := readFile(f.T, getCopierPath("copy"))
 		require.GreaterOrEqual(f, int64(len(copied)), initialSize)
 		require.Equal(f, len(copied), strings.Count(copied, record)*len(record))
@@ -91,5 +85,31 @@ func testCopyEnds(f *fixture, getAppenderPath, getCopierPath func(string) string
 		byteCount, err := unix.CopyFileRange(int(source.Fd()), &offset, int(destination.Fd()), nil, expectedCount, 0)
 		require.NoError(f, err)
 		require.Equal(f, expectedCount, byteCount)
+	}
+}
+
+// The reader leaves the appenders time between its reads, so it finds the end only if the mount pauses them.
+func testSlowReaderReachesEnd(f *fixture) {
+	const record, readCount, minEndCount = "record\n", 1000, 20
+	var acknowledgedSize atomic.Int64
+	for range 4 {
+		log := f.openFile(f.onB("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+		f.repeatCalls(func() error {
+			defer acknowledgedSize.Add(int64(len(record)))
+			return writeWithFlags(log, record, 0, 0)
+		})
+	}
+	source, buffer := f.openFile(f.onB("log"), os.O_RDONLY), make([]byte, 1<<19)
+	var offset int64
+	for index, endCount := 0, 0; endCount < minEndCount; index++ {
+		require.Less(f, index, readCount, "%d reads found the end", endCount)
+		time.Sleep(time.Millisecond)
+		sizeBeforeRead := acknowledgedSize.Load()
+		byteCount, err := unix.Read(int(source.Fd()), buffer)
+		require.NoError(f, err)
+		if offset += int64(byteCount); byteCount == 0 {
+			require.GreaterOrEqual(f, offset, sizeBeforeRead)
+			endCount++
+		}
 	}
 }

@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"context"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
@@ -52,4 +54,10 @@ func isOutpaced(source *node, in *fuse.CopyFileRangeIn) bool {
 	}
 	call, ok := readSystemCall(in.Pid)
 	return ok && call.number == unix.SYS_COPY_FILE_RANGE && call.arguments[4] > in.Len
+}
+
+// isCopyToEnd reports whether a traced caller asks for more than the source holds.
+func isCopyToEnd(ctx context.Context, source *node, in *fuse.CopyFileRangeIn) bool {
+	call, ok := waitForSystemCall(ctx, in.Pid)
+	return ok && call.number == unix.SYS_COPY_FILE_RANGE && call.arguments[4] > max(in.Len, max(source.kernel.getMinimumSize(), in.OffIn)-in.OffIn)
 }

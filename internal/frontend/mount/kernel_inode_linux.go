@@ -150,6 +150,13 @@ func (k *kernelInode) recordCeiling(since logicalTime, size uint64) {
 	}
 }
 
+// limitToCeiling lowers a size that was fetched after origin to that of a newer fetch or truncate.
+func (k *kernelInode) limitToCeiling(origin requestOrigin, size uint64) uint64 {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.applyCeiling(origin, size)
+}
+
 func (k *kernelInode) applyCeiling(origin requestOrigin, size uint64) uint64 {
 	if k.ceiling.time > origin.time {
 		return min(size, k.ceiling.size)
@@ -176,6 +183,18 @@ func (k *kernelInode) beginRaise(origin requestOrigin, size uint64) *sizeRaise {
 	}
 	k.pendingRaises = append(k.pendingRaises, raise)
 	return raise
+}
+
+// getPendingRaiseSize returns the largest size that a notification in progress has yet to set, or 0.
+func (k *kernelInode) getPendingRaiseSize() (size uint64) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for _, raise := range k.pendingRaises {
+		if !raise.isReached {
+			size = max(size, raise.size)
+		}
+	}
+	return size
 }
 
 // endRaise follows the notification. If isApplied is set, the kernel drops every earlier report.

@@ -64,8 +64,9 @@ func (f *fileSystem) raiseKernelSize(file *node, origin requestOrigin, size uint
 	defer file.kernel.raiseCount.Add(-1)
 	f.synchronizeFile(file) // The last cached page has zeros past the old size.
 	f.prepareRaise(file, size)
-	oldSize := file.kernel.getMinimumSize()
-	raise := file.kernel.beginRaise(origin, size)
+	var oldSize uint64
+	var raise *sizeRaise
+	file.lowerings.runExclusively(func() { oldSize, raise = file.kernel.getMinimumSize(), file.kernel.beginRaise(origin, size) })
 	f.dropReports(file)
 	var err error
 	if raise.size > 0 {
@@ -136,6 +137,8 @@ func (f *fileSystem) lowerKernelSize(ctx context.Context, file *node, since logi
 	if file.kernel.hasGrownSince(size, since) {
 		return errOutdatedSize
 	}
+	release := func() {}
+	defer func() { release() }()
 	for attempt := range time.Duration(maxProbeAttempts) {
 		readTime := advanceClock()
 		kernelSize, err := f.readKernelSize(ctx, file)
@@ -146,10 +149,12 @@ func (f *fileSystem) lowerKernelSize(ctx context.Context, file *node, since logi
 			return errOutdatedSize
 		case kernelSize <= size:
 			return nil
+		case attempt == 0:
+			release = f.excludeLastPage(ctx, file, size)
 		}
 		time.Sleep(attempt * probePollInterval) // The kernel drops every size during a truncate.
 		timeout := probeTimeout
-		if holdsPages {
+		if holdsPages || file.kernel.hasCachedPages.Load() { // The READs that are held back have locked pages too.
 			timeout = (attempt + 1) * probePollInterval
 		}
 		f.offerAttributes(ctx, file, timeout, func() (uint64, bool) { return size, file.kernel.recordLowering(since, readTime, size) })
@@ -191,16 +196,28 @@ func (f *fileSystem) finishWrite(file *node, end uint64, mayBeAppend bool) {
 // a reply that changes it also zeroes the rest of the last page, which sendfile may be using.
 func (f *fileSystem) finishSetAttr(file *node, origin requestOrigin, out *fuse.Attr, isTruncate bool) {
 	file.changeCount.Add(1)
-	for isRecorded := false; !isRecorded; {
+	for isRecorded, isFirst := false, true; !isRecorded; isFirst = false {
 		size := out.Size
 		if !isTruncate { // The kernel suspends writeback during a truncate, so a dirty page would block this.
 			f.raiseKernelSize(file, origin, size)
 			if file.kernel.hasCachedPages.Load() && file.kernel.mayExceed(size, 0) {
 				f.kernel.InodeNotify(file.nodeID, int64(size), 0)
+				_ = f.lowerKernelSize(f.lifetime, file, origin.time, size, false) // Otherwise the reply lowers it.
 			}
 		}
-		out.Size = file.kernel.recordSetAttr(origin, size, getPermissions(out), isTruncate)
-		isRecorded = out.Size == size
+		// The reply undoes a raise that precedes its application. The end of that is known only for resetKernelSize.
+		file.lowerings.addToCount(1)
+		if isFirst && !isTruncate && file.kernel.hasCachedPages.Load() {
+			size = file.kernel.limitToCeiling(origin, size) // A newer READ has filled its page with zeros from there.
+		}
+		if raisedSize := file.kernel.getPendingRaiseSize(); raisedSize > size && !isTruncate && file.kernel.hasCachedPages.Load() {
+			out.Size = raisedSize
+		} else {
+			out.Size = file.kernel.recordSetAttr(origin, size, getPermissions(out), isTruncate)
+		}
+		if isRecorded = out.Size == size; !isRecorded || !f.prober.resettingThreads.CompareAndSwap(origin.threadID, false, true) {
+			file.lowerings.addToCount(-1)
+		}
 	}
 	file.kernel.recordExposedSize(out.Size)
 }

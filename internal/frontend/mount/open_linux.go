@@ -25,7 +25,7 @@ func (f *fileSystem) openFile(id format.FileID, hold *namespace.Handle, flags, t
 	if isReadWrite {
 		f.mappings.addHandle(id)
 	}
-	return fuse.OpenOut{Fh: f.handles.add(&openHandle{fileID: id, isReadWrite: isReadWrite, isSynchronous: flags&syscall.O_DSYNC != 0, openerID: threadID, openTime: advanceClock(), hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
+	return fuse.OpenOut{Fh: f.handles.add(&openHandle{fileID: id, isReadWrite: isReadWrite, isAppender: isOpenForWriting(flags) && flags&syscall.O_APPEND != 0, isSynchronous: flags&syscall.O_DSYNC != 0, openerID: threadID, openTime: advanceClock(), hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
 }
 
 // Open never has O_TRUNC, which follows as a SETATTR without a handle.

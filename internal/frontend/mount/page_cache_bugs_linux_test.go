@@ -30,8 +30,11 @@ func TestCachedPagesAndSizeAreCoherent(t *testing.T) {
 	f.runCase("MutexInSharedMapping", testMutexInSharedMapping)
 	f.runCase("CopyAfterAppend", testCopyAfterAppend)
 	f.runCase("CopyOfLargeGrowingLog", testCopyOfLargeGrowingLog)
+	f.runCase("CopyOfLogThatStartsToGrow", testCopyOfLogThatStartsToGrow)
 	// The bugs of these cases do not show on a kernel whose sendfile bypasses the page cache, such as 6.12.124.
 	f.runCase("SendfileOfUnchangedFile", testSendfileOfUnchangedFile)
+	f.runCase("SendfileAfterOverwrite", testSendfileAfterOverwrite)
+	f.runCase("SendfileOfLog", testSendfileOfLog)
 	f.runCase("SendfileOfMappedFileAfterOverwrite", testSendfileOfMappedFileAfterOverwrite)
 	f.runCase("SendfileOfMappedFileBeforeTruncate", testSendfileOfMappedFileBeforeTruncate)
 }
@@ -141,36 +144,60 @@ func testCopyAfterAppend(f *fixture) {
 	}))
 }
 
-// The log is larger than what one call copies. Programs fall back to read only before the first byte.
-func testCopyOfLargeGrowingLog(f *fixture) {
+// copyLargeLog copies a log that is larger than what one call copies, and starts its appenders after startCallCount
+// calls. Programs fall back to read only before the first byte.
+func (f *fixture) copyLargeLog(t require.TestingT, startCallCount int) {
 	const initialSize, maxCallCount = 17 << 20, 50
 	require.NoError(f, f.openFile(f.onA("log"), os.O_WRONLY|os.O_CREATE).Truncate(initialSize))
-	for range 4 {
-		log := f.openFile(f.onA("log"), os.O_WRONLY|os.O_APPEND)
-		f.repeatCalls(func() error { return writeWithFlags(log, "record\n", 0, 0) })
-	}
 	source, destination := f.openFile(f.onA("log"), os.O_RDONLY), f.openFile(f.onA("copy"), os.O_WRONLY|os.O_CREATE)
-	knownbug.ExpectIntermittentFailure(f, "known40-copy", func(t require.TestingT) {
-		for byteCount, callCount := -1, 0; byteCount != 0; callCount++ {
-			require.Less(t, callCount, maxCallCount)
-			var err error
-			if byteCount, err = unix.CopyFileRange(int(source.Fd()), nil, int(destination.Fd()), nil, 1<<30, 0); callCount == 0 && errors.Is(err, unix.EINVAL) {
-				return
-			}
-			require.NoError(t, err, "call %d", callCount)
+	for byteCount, callCount := -1, 0; byteCount != 0; callCount++ {
+		for index := 0; index < 4 && callCount == startCallCount; index++ {
+			log := f.openFile(f.onA("log"), os.O_WRONLY|os.O_APPEND)
+			f.repeatCalls(func() error { return writeWithFlags(log, "record\n", 0, 0) })
 		}
-	})
+		require.Less(t, callCount, maxCallCount)
+		var err error
+		if byteCount, err = unix.CopyFileRange(int(source.Fd()), nil, int(destination.Fd()), nil, 1<<30, 0); callCount == 0 && errors.Is(err, unix.EINVAL) {
+			return
+		}
+		require.NoError(t, err, "call %d", callCount)
+	}
+}
+
+func testCopyOfLargeGrowingLog(f *fixture) {
+	skipUnlessMountsMayTrace(f.T)
+	f.copyLargeLog(f, 0)
+}
+
+func testCopyOfLogThatStartsToGrow(f *fixture) {
+	knownbug.ExpectIntermittentFailure(f, "known40-copy", func(t require.TestingT) { f.copyLargeLog(t, 1) })
 }
 
 func testSendfileOfUnchangedFile(f *fixture) {
-	f.writeFile(f.onA("file"), "contents")
-	source, destination := f.openFile(f.onA("file"), os.O_RDONLY), f.openFile(filepath.Join(f.TempDir(), "copy"), os.O_WRONLY|os.O_CREATE)
-	_, err := unix.Sendfile(int(destination.Fd()), int(source.Fd()), nil, 100)
-	copied := readFile(f.T, destination.Name())
-	knownbug.ExpectIntermittentFailure(f, "known40-sendfile", func(t require.TestingT) {
-		require.NoError(t, err)
-		require.Equal(t, "contents", copied)
-	})
+	for name, size := range map[string]int{"small": 8, "large": 1<<20 - 1} {
+		f.writeFile(f.onA(name), repeatByte('a', size))
+		for _, path := range []string{f.onA(name), f.onB(name)} {
+			copied, err := copyWithSendfile(path, filepath.Join(f.TempDir(), "copy"))
+			require.NoError(f, err)
+			require.Equal(f, repeatByte('a', size), string(copied))
+		}
+	}
+}
+
+func testSendfileAfterOverwrite(f *fixture) {
+	f.writeFile(f.onA("file"), "old")
+	source := f.openFile(f.onB("file"), os.O_RDONLY)
+	require.Equal(f, "old", f.sendToPipe(source)())
+	f.overwriteOnA("new")
+	_, err := source.Seek(0, io.SeekStart)
+	require.NoError(f, err)
+	require.Equal(f, "new", f.sendToPipe(source)())
+}
+
+func testSendfileOfLog(f *fixture) {
+	f.writeString(f.openFile(f.onA("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND), "record")
+	_, err := copyWithSendfile(f.onA("log"), filepath.Join(f.TempDir(), "copy"))
+	knownbug.ExpectIntermittentFailure(f, "known40-sendfile", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 // sendToPipe queues source in a pipe with sendfile, or with read if that is refused. receive empties the pipe.

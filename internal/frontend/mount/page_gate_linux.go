@@ -20,6 +20,8 @@ const refetchDelay = 5 * time.Second
 type pageRead struct {
 	start, end uint64
 	needsPin   bool
+	// isSplice is set before requestPin, if the pages are not for a mapping.
+	isSplice bool
 	// pinCount is the number of leases that were acquired while it was pending.
 	pinCount int
 	// err is the failure to acquire one.
@@ -58,8 +60,10 @@ type pageGate struct {
 	// hasPages is set from the admission of a READ, the last of which was at admissionTime, until an eviction.
 	hasPages      bool
 	admissionTime time.Time
-	isEvicting    bool
-	// holdCount is the number of truncates that hold READs back.
+	// idleTime is when the pages are evicted unless another READ arrives.
+	idleTime   time.Time
+	isEvicting bool
+	// holdCount is the number of truncates and probes that hold READs back.
 	holdCount int
 	// stateChanged follows a change of pin, isEvicting or holdCount, and readsChanged one of pendingReads or readers.
 	stateChanged, readsChanged signal
@@ -165,6 +169,13 @@ func (g *pageGate) admitRead(ctx context.Context, read *pageRead, epoch uint64) 
 		status := g.pin.GetStatus()
 		if status.RemainingTime > evictionMargin && !g.isEvicting && g.holdCount == 0 {
 			g.hasPages, g.admissionTime = true, time.Now()
+			idleTime := g.admissionTime.Add(pageIdleTimeout)
+			if read.isSplice {
+				idleTime = g.admissionTime.Add(splicedPageIdleTimeout)
+			}
+			if idleTime.After(g.idleTime) {
+				g.idleTime = idleTime
+			}
 			g.removeReadLocked(read)
 			return true, nil
 		}
@@ -228,7 +239,7 @@ func (g *pageGate) getIdleDelay() (time.Duration, <-chan struct{}) {
 	if len(g.pendingReads) > 0 {
 		delay = pageIdleTimeout
 	} else if g.hasPages && len(g.readers) > 0 {
-		delay = pageIdleTimeout - time.Since(g.admissionTime)
+		delay = time.Until(g.idleTime)
 	}
 	return delay, g.readsChanged.subscribe()
 }
@@ -263,14 +274,17 @@ func (g *pageGate) watchEviction() (bool, <-chan struct{}) {
 }
 
 // holdReads keeps new pages out of the cache until release, and reports whether it can have older ones.
-func (g *pageGate) holdReads() (release func(), hasPages bool) {
+// If isChange is set, the READs in progress then fetch again.
+func (g *pageGate) holdReads(isChange bool) (release func(), hasPages bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.holdCount++
 	return sync.OnceFunc(func() {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
-		g.holdCount, g.epoch = g.holdCount-1, g.epoch+1
+		if g.holdCount--; isChange {
+			g.epoch++
+		}
 		g.stateChanged.notifyWaiters()
 	}), g.hasPages
 }

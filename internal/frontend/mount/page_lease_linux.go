@@ -17,6 +17,8 @@ const (
 	evictionMargin = 400 * time.Millisecond
 	// pageIdleTimeout is how long pages outlast the last READ, so that an idle mount stops renewing.
 	pageIdleTimeout = time.Minute
+	// splicedPageIdleTimeout replaces it for sendfile and splice, which use a page once.
+	splicedPageIdleTimeout = 250 * time.Millisecond
 	// A recall waits for the READs that the lease was acquired for, or a busy file could never be read. That wait starts at
 	// minReadTimeout, and doubles up to maxReadTimeoutShift times with each lease that a READ has outlasted.
 	minReadTimeout      = 64 * time.Millisecond
@@ -200,7 +202,7 @@ func (f *fileSystem) prepareTruncate(file *node, threadID uint32) {
 		return
 	}
 	file.pages.waitForPendingReads(stalledEvictionDelay) // Otherwise repeated truncates would starve them.
-	release, hasPages := file.pages.holdReads()
+	release, hasPages := file.pages.holdReads(false)
 	if hasPages {
 		timer := time.AfterFunc(stalledEvictionDelay, release)
 		f.dropUnlockedPages(file, stalledEvictionDelay)
@@ -218,7 +220,7 @@ func (f *fileSystem) prepareTruncate(file *node, threadID uint32) {
 
 // holdReadsDuringTruncate takes over the hold of prepareTruncate.
 func (n *node) holdReadsDuringTruncate() (release func()) {
-	release, _ = n.pages.holdReads()
+	release, _ = n.pages.holdReads(true)
 	if previous := n.releaseTruncateHold.Swap(nil); previous != nil {
 		(*previous)()
 	}

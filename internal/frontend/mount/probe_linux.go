@@ -40,7 +40,7 @@ type prober struct {
 	connectionID  atomic.Uint32
 	// lookups maps the name of each probe in progress to its probeLookup.
 	lookups sync.Map
-	// resettingThreads has the ID of each thread of resetKernelSize as a key.
+	// resettingThreads maps each thread of resetKernelSize to whether node.lowerings counts it.
 	resettingThreads sync.Map
 	// permissionThreads has that of each thread of startPermissionProbe, whose requests need no round trip.
 	permissionThreads sync.Map
@@ -151,6 +151,8 @@ func (f *fileSystem) offerAttributes(ctx context.Context, file *node, timeout ti
 		return true
 	}
 	_ = waitForProbe(ctx, f.prober.startProbe(lookup, func(path string) error {
+		file.lowerings.addToCount(1)
+		defer file.lowerings.addToCount(-1)
 		threadID.Store(uint32(unix.Gettid()))
 		defer file.kernel.endShrink(threadID.Load())
 		return statCached(path, new(unix.Statx_t))
@@ -163,8 +165,12 @@ func (f *fileSystem) resetKernelSize(ctx context.Context, file *node) error {
 	startTime := advanceClock()
 	return waitForProbe(ctx, f.prober.startProbe(f.newReadingLookup(ctx, file), func(path string) error {
 		threadID := uint32(unix.Gettid())
-		f.prober.resettingThreads.Store(threadID, nil)
-		defer f.prober.resettingThreads.Delete(threadID)
+		f.prober.resettingThreads.Store(threadID, false)
+		defer func() {
+			if isCounted, _ := f.prober.resettingThreads.LoadAndDelete(threadID); isCounted.(bool) {
+				file.lowerings.addToCount(-1)
+			}
+		}()
 		defer file.kernel.takeAnnouncement(threadID)
 		err := unix.Chown(path, -1, -1) // This sends a SETATTR and needs no permission.
 		if err == nil {

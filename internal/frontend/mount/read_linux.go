@@ -19,7 +19,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 		var byteCount int
 		if read != nil {
 			byteCount, err = f.readPages(ctx, file, read, in, buffer[:in.Size])
-		} else if byteCount, err = f.readDirect(ctx, file, in, buffer[:in.Size]); err == nil {
+		} else if byteCount, err = f.readAndCatchUp(ctx, file, in, buffer[:in.Size]); err == nil {
 			err = f.volume.CheckLocks(ctx, file.id)
 		}
 		// go-fuse replaces the status of any reply that has a result, so an error would read as EOF.
@@ -71,7 +71,7 @@ func (f *fileSystem) readDirect(ctx context.Context, _ *node, in *fuse.ReadIn, b
 // readPages reads for the page cache. The kernel fills
 // a short read with zeros, and returns those below its own size as data.
 func (f *fileSystem) readPages(ctx context.Context, file *node, read *pageRead, in *fuse.ReadIn, buffer []byte) (byteCount int, err error) {
-	if err := checkCachedRead(file, f.handles.get(in.Fh), in.Pid); err != nil {
+	if read.isSplice, err = f.checkCachedRead(file, f.handles.get(in.Fh), in.Pid); err != nil {
 		return 0, err
 	}
 	endRead, err := f.acquirePages(ctx, file, in)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -12,36 +13,69 @@ import (
 )
 
 // sendfile and splice pass on references to cached pages without a lock, so a change of the file's size can make
-// them return zeros. This file fills the page cache only for mappings (journal/kernel-inode.md).
+// them return zeros. The page cache of a busy file is therefore filled only for mappings (journal/kernel-inode.md).
 
-// mapsTimeout ends a deadlock: reading a process's mappings can need a lock that its page fault holds.
-const mapsTimeout = 5 * time.Second
+const (
+	// mapsTimeout ends a deadlock: reading a process's mappings can need a lock that its page fault holds.
+	mapsTimeout = 5 * time.Second
+	// A file is busy if the mount has seen its size change twice within the last busyPeriod.
+	busyPeriod = 5 * time.Second
+)
 
-// checkCachedRead fails with EINVAL, on which programs fall back to read(2), if a READ into the page cache is known
-// not to be for a mapping.
-func checkCachedRead(file *node, opened *openHandle, threadID uint32) error {
+// changeHistory has the times at which the mount has seen the last two changes of a file's size.
+type changeHistory struct {
+	mutex   sync.Mutex
+	size    uint64
+	hasSize bool
+	times   [2]time.Time
+}
+
+func (h *changeHistory) recordSize(size uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.hasSize && h.size != size {
+		h.times = [2]time.Time{h.times[1], time.Now()}
+	}
+	h.size, h.hasSize = size, true
+}
+
+func (h *changeHistory) isBusy() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return time.Since(h.times[0]) < busyPeriod
+}
+
+// checkCachedRead reports whether a READ into the page cache is known not to be for a mapping. For a busy file
+// or a log it then fails with EINVAL, on which programs fall back to read(2).
+func (f *fileSystem) checkCachedRead(file *node, opened *openHandle, threadID uint32) (isSplice bool, err error) {
+	if mayBeForMapping(file, opened, threadID) {
+		return false, nil
+	}
 	// An open empties the page cache. If it has been filled since, the call may have copied some pages already, and
 	// programs fall back only before the first byte.
-	if opened.isMapped.Load() || file.pageReadTime.Load() > uint64(opened.openTime) {
-		return nil
+	if file.pageReadTime.Load() < uint64(opened.openTime) && (file.seenChanges.isBusy() || f.handles.hasAppender(file.id, opened)) {
+		return true, errnoError(syscall.EINVAL)
+	}
+	return true, nil
+}
+
+func mayBeForMapping(file *node, opened *openHandle, threadID uint32) bool {
+	if opened.isMapped.Load() {
+		return true
 	}
 	if call, ok := readSystemCall(threadID); ok {
 		switch call.number {
 		case unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
-			return errnoError(syscall.EINVAL)
+			return false
 		case unix.SYS_PTRACE, unix.SYS_PROCESS_VM_READV, unix.SYS_PROCESS_VM_WRITEV, unix.SYS_PREAD64, unix.SYS_PWRITE64:
-			return nil // The mapping can be another process's. Debuggers use the last two on /proc/PID/mem.
+			return true // The mapping can be another process's. Debuggers use the last two on /proc/PID/mem.
 		}
 	}
 	maps, isKnown := readMaps(threadID)
-	if !isKnown {
-		return nil
+	if isKnown && hasMapping(maps, getInodeNumber(file.id)) {
+		opened.isMapped.Store(true)
 	}
-	if !hasMapping(maps, getInodeNumber(file.id)) {
-		return errnoError(syscall.EINVAL)
-	}
-	opened.isMapped.Store(true)
-	return nil
+	return !isKnown || opened.isMapped.Load()
 }
 
 // readMaps returns /proc/THREAD/maps. Unlike tracing, Yama allows that for the threads of the same user.

@@ -55,9 +55,13 @@ type node struct {
 	// pageReadTime is the logical time at which the last READ into the page cache ended.
 	pageReadTime atomic.Uint64
 	pages        pageGate
+	lowerings    loweringProbes
 	// releaseTruncateHold is set from prepareTruncate until that truncate arrives.
 	releaseTruncateHold atomic.Pointer[func()]
 	storeFailure        atomic.Pointer[storeFailure]
+	seenChanges         changeHistory
+	// appendPause is set while a reader catches up with the end of the file.
+	appendPause atomic.Pointer[appendPause]
 	// isSharedMemory is set once the node has had a name with sharedMemorySuffix.
 	isSharedMemory atomic.Bool
 }
@@ -76,6 +80,7 @@ type nodeAttributes struct {
 func (n *node) recordAttributes(info namespace.Info, out *fuse.Attr) {
 	*out = encodeAttributes(n.owner.applyTo(info))
 	n.lastSeen.Store(&nodeAttributes{mode: info.Mode, gid: info.GID, parent: info.Parent, encoded: *out})
+	n.seenChanges.recordSize(out.Size)
 	n.recordPermissions(getPermissions(out), info.ChangeIndex, info.AttributeVersion)
 	n.changes.raiseIndex(info.ChangeIndex)
 }
@@ -203,6 +208,10 @@ type openHandle struct {
 	endedReads, endedWrites endedRingCalls
 	// isReadWrite is set if mappingTable counts the handle.
 	isReadWrite bool
+	// isAppender is set if the file was opened for writing with O_APPEND.
+	isAppender bool
+	// chasingReadCount is the number of consecutive reads that have returned the last bytes of the file.
+	chasingReadCount atomic.Int32
 	// isSynchronous is set for O_SYNC and O_DSYNC, which fcntl cannot change.
 	isSynchronous bool
 
@@ -233,6 +242,16 @@ func (t *handleTable) add(handle *openHandle) uint64 {
 func (t *handleTable) get(id uint64) *openHandle {
 	handle, _ := t.handles.Load(id)
 	return handle.(*openHandle)
+}
+
+// hasAppender reports whether a file is open with O_APPEND, apart from ignored.
+func (t *handleTable) hasAppender(id format.FileID, ignored *openHandle) bool {
+	for _, value := range t.handles.Range {
+		if handle := value.(*openHandle); handle.isAppender && handle.fileID == id && handle != ignored {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *handleTable) release(id uint64) {

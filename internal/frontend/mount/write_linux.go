@@ -20,6 +20,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		if err := f.checkAnonymousCaller(&in.InHeader); err != nil {
 			return err
 		}
+		file.waitForReader(ctx)
 		f.readParts.Remove(in.Pid) // The thread's last read has returned.
 		opened := f.handles.get(in.Fh)
 		position.previous = f.takePreviousPart(in)
