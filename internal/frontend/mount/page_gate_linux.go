@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"context"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -22,6 +23,8 @@ type pageRead struct {
 	needsPin   bool
 	// isSplice is set before requestPin, if the pages are not for a mapping.
 	isSplice bool
+	// isWritable is set likewise if they may be the destination of direct I/O, which an eviction would discard.
+	isWritable bool
 	// pinCount is the number of leases that were acquired while it was pending.
 	pinCount int
 	// err is the failure to acquire one.
@@ -172,6 +175,8 @@ func (g *pageGate) admitRead(ctx context.Context, read *pageRead, epoch uint64) 
 			idleTime := g.admissionTime.Add(pageIdleTimeout)
 			if read.isSplice {
 				idleTime = g.admissionTime.Add(splicedPageIdleTimeout)
+			} else if read.isWritable {
+				idleTime = g.admissionTime.Add(math.MaxInt64 / 2)
 			}
 			if idleTime.After(g.idleTime) {
 				g.idleTime = idleTime
@@ -262,7 +267,9 @@ func (g *pageGate) beginEviction() (hasPages bool) {
 func (g *pageGate) endEviction(isEvicted bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.isEvicting, g.hasPages = false, g.hasPages && !isEvicted
+	if g.isEvicting = false; isEvicted {
+		g.hasPages, g.idleTime = false, time.Time{}
+	}
 	g.stateChanged.notifyWaiters()
 }
 

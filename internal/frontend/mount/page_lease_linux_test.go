@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -31,6 +32,12 @@ func TestPageLeases(t *testing.T) {
 	f.runCase("LocalTruncates", testOverwritesDuringLocalTruncates)
 	f.runCase("StoppedMount", func(f *fixture) { testMappingOfStoppedMount(f, holder) })
 	f.runCase("StoppedMountWithoutCopy", func(f *fixture) { testStaleStoreWithoutCopy(f, holder) })
+	f.runCase("ReadIntoMapping", func(f *fixture) { require.Zero(f, f.countLostBytesOfRead(f.onB("source"))) })
+	f.runCase("ReadIntoMappingFromOtherMount", func(f *fixture) {
+		lostCount := f.countLostBytesOfRead(f.onA("source"))
+		knownbug.ExpectIntermittentFailure(f, "map1", func(t require.TestingT) { require.Zero(t, lostCount) })
+	})
+	f.runCase("AppendKeepsOtherPages", testAppendKeepsOtherPages)
 	f.runCase("Outage", testOutageEvictsPages)
 }
 
@@ -106,6 +113,39 @@ func testOverwritesDuringLocalTruncates(f *fixture) {
 		func() error { time.Sleep(time.Millisecond); return file.Truncate(int64(size)) },
 	)
 	f.requireCurrentMapping(mapping, size-4, 50)
+}
+
+// countLostBytesOfRead reads a file at sourcePath into a mapping, while mount A overwrites the byte after that mapping.
+func (f *fixture) countLostBytesOfRead(sourcePath string) int {
+	const size, readSize = 6 << 20, 1500 << 10
+	expected := strings.Repeat("0123456789a", size/10)[:size]
+	f.writeFile(sourcePath, expected)
+	_, mapping := f.mapOnB(repeatByte('.', size+1), size)
+	source, writer := f.openFile(sourcePath, os.O_RDONLY), f.openFile(f.onA("file"), os.O_WRONLY)
+	f.repeatCalls(func() error {
+		time.Sleep(5 * time.Millisecond)
+		_, err := writer.WriteAt([]byte("x"), size)
+		return err
+	})
+	for part := range slices.Chunk(mapping, readSize) {
+		_, err := io.ReadFull(source, part)
+		require.NoError(f, err)
+	}
+	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+	lostCount := 0
+	for index, value := range []byte(readFile(f.T, f.onB("file"))[:size]) {
+		if value != expected[index] {
+			lostCount++
+		}
+	}
+	return lostCount
+}
+
+func testAppendKeepsOtherPages(f *fixture) {
+	_, mapping := f.mapResidentOnB(repeatByte('.', 2*os.Getpagesize()))
+	f.writeString(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND), "record")
+	residentCount := f.countResidentPages(mapping[:1])
+	knownbug.ExpectIntermittentFailure(f, "map2", func(t require.TestingT) { require.Equal(t, 1, residentCount) })
 }
 
 // runWhileStopped calls function while the process of a mount is stopped.

@@ -22,6 +22,9 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 		} else if byteCount, err = f.readAndCatchUp(ctx, file, in, buffer[:in.Size]); err == nil {
 			err = f.volume.CheckLocks(ctx, file.id)
 		}
+		if err == nil {
+			err = f.storeIntoMappings(ctx, f.handles.get(in.Fh), in, buffer[:byteCount])
+		}
 		// go-fuse replaces the status of any reply that has a result, so an error would read as EOF.
 		if err == nil {
 			result = fuse.ReadResultData(buffer[:byteCount])
@@ -71,6 +74,7 @@ func (f *fileSystem) readDirect(ctx context.Context, _ *node, in *fuse.ReadIn, b
 // readPages reads for the page cache. The kernel fills
 // a short read with zeros, and returns those below its own size as data.
 func (f *fileSystem) readPages(ctx context.Context, file *node, read *pageRead, in *fuse.ReadIn, buffer []byte) (byteCount int, err error) {
+	read.isWritable = f.handles.get(in.Fh).isReadWrite
 	if read.isSplice, err = f.checkCachedRead(file, f.handles.get(in.Fh), in.Pid); err != nil {
 		return 0, err
 	}

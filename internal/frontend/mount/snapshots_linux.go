@@ -204,8 +204,10 @@ func (h *snapshotHandler) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffe
 	}
 	var byteCount int
 	status := h.handleNode(interrupt, &in.InHeader, func(ctx context.Context, n *snapshotNode) (err error) {
-		byteCount, err = n.view.ReadAt(ctx, n.info.ID, buffer[:in.Size], int64(in.Offset))
-		return err
+		if byteCount, err = n.view.ReadAt(ctx, n.info.ID, buffer[:in.Size], int64(in.Offset)); err != nil {
+			return err
+		}
+		return h.storeIntoMappings(ctx, &openHandle{fileID: n.info.ID}, in, buffer[:byteCount])
 	})
 	return fuse.ReadResultData(buffer[:byteCount]), status
 }

@@ -1,0 +1,99 @@
+package mount
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// The kernel pins the destination of a direct read before the request, and copies the reply into those pages even if they have
+// been evicted since. So the mount first stores the data itself into each destination that maps one of its files
+// (journal/bug-map1-read-into-mapping.md).
+
+// maxStoreAttempts bounds the stores into one page.
+const maxStoreAttempts = 100
+
+// storeIntoMappings precedes the reply with data to a READ. It does nothing for one into the page cache.
+func (f *fileSystem) storeIntoMappings(ctx context.Context, opened *openHandle, in *fuse.ReadIn, data []byte) error {
+	files := slices.DeleteFunc(f.mappings.listFiles(), func(id format.FileID) bool {
+		file := f.nodes.find(id)
+		return file == nil || !file.kernel.hasCachedPages.Load()
+	})
+	if len(files) == 0 || len(data) == 0 || in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
+		return nil
+	}
+	call, isTraced := traceRead(ctx, opened, in)
+	if !isTraced || call.offset > in.Offset {
+		return nil
+	}
+	regions := listSharedRegions(in.Pid, files)
+	buffers, _ := call.readBuffers(in.Pid)
+	skippedSize := int(in.Offset - call.offset)
+	for _, buffer := range buffers {
+		skipped := min(skippedSize, buffer.Len)
+		address, part := buffer.Base+uintptr(skipped), data[:min(buffer.Len-skipped, len(data))]
+		skippedSize, data = skippedSize-skipped, data[len(part):]
+		for _, region := range regions {
+			start, end := max(address, region.start), min(address+uintptr(len(part)), region.end)
+			if start >= end {
+				continue
+			}
+			threadID, stored := in.Pid, bytes.Clone(part[start-address:end-address]) // The request can end before the store.
+			select {
+			case err := <-f.prober.device.startDetached(func() error { return storeMemory(threadID, start, stored) }):
+				if err != nil {
+					return err
+				}
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}
+
+type memoryRegion struct{ start, end uintptr }
+
+// listSharedRegions returns a thread's writable shared mappings of files.
+func listSharedRegions(threadID uint32, files []format.FileID) (regions []memoryRegion) {
+	maps, _ := readMaps(threadID)
+	for line := range strings.Lines(maps) {
+		_, rest, _ := strings.Cut(line, " ")
+		if isShared := len(rest) > 3 && rest[1] == 'w' && rest[3] == 's'; !isShared {
+			continue
+		}
+		var region memoryRegion
+		_, err := fmt.Sscanf(line, "%x-%x", &region.start, &region.end)
+		if err == nil && slices.ContainsFunc(files, func(id format.FileID) bool { return hasMapping(line, getInodeNumber(id)) }) {
+			regions = append(regions, region)
+		}
+	}
+	return regions
+}
+
+// storeMemory writes data at address in a thread's memory. That pins each page too, so it repeats a store that it cannot load again.
+func storeMemory(threadID uint32, address uintptr, data []byte) error {
+	loaded := make([]byte, os.Getpagesize())
+	for part := range slices.Chunk(data, len(loaded)) {
+		local, remote := unix.Iovec{Base: &part[0]}, []unix.RemoteIovec{{Base: address, Len: len(part)}}
+		local.SetLen(len(part))
+		for attempt := 0; attempt == 0 || !readMemory(threadID, remote, loaded[:len(part)]) || !bytes.HasPrefix(loaded, part); attempt++ {
+			if attempt == maxStoreAttempts {
+				return fmt.Errorf("the mapped destination of a read lost its data %d times", attempt)
+			}
+			if _, err := unix.ProcessVMWritev(int(threadID), []unix.Iovec{local}, remote, 0); err != nil {
+				return fmt.Errorf("store into the mapped destination of a read: %w", err)
+			}
+		}
+		address += uintptr(len(part))
+	}
+	return nil
+}

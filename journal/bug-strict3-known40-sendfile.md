@@ -1,0 +1,35 @@
+# strict3, known40-sendfile, known5: `sendfile` and the kernel's size
+
+**Found by** `blindfs chaos` (strict3), and by a model that ran the documented limits as scripts.
+
+## strict3: zeros during another client's truncate (rarer, still open)
+
+The guess was that [page leases](bug-known18-stale-mappings.md) would end it. Its test passed once and failed in the next run.
+
+**Cause.** By reading, the thread that lowers the kernel's size later zeroes the rest of the new last page. The file can have grown again by then, and that page be in a pipe with newer bytes.
+The `SETATTR` that resets the size at an `open` could also raise it over a page that a newer, short `READ` had filled with zeros.
+
+**Fix.** The last page is evicted, and `READ`s are held back, until the size is lowered. No raise starts until the lowering thread has finished. The reply to a `SETATTR` takes the size of a newer `READ`.
+
+Eight processes opened and copied a file for 25 s, without the refusal below, while another mount appended and truncated. Runs of a row were concurrent.
+
+| Change | Copies with zeros before | After |
+| --- | --- | --- |
+| Order lowering and raising | 18 of 18,613 | 1 of 17,989 |
+| And limit the reply to `SETATTR` | 1 of 13,031 | 0 of 51,878 |
+
+The second row is too few to show a gain. The end of a program's own `chmod`, or of a `stat` before the file's first page, is still not known to the mount. And the kernel takes a page before it reads the
+size, without a lock. That race alone gave no zero in 55 million calls of `splice` by idle-priority processes during 16,000 appends, but a kernel with full preemption was not tried.
+
+## known40-sendfile: every `sendfile` was refused (partly fixed)
+
+Its pages are now under a lease, so it is refused only where strict3 is likely: while the mount has the file open with `O_APPEND`, or has seen its size change twice in 5 s. That also keeps
+copies from putting leases on a shared log. Its pages are evicted after 250 ms, which bounds what a stopped mount can leave stale. Setting `O_DIRECT` on the caller's descriptor (reasoned) would be exact,
+but needs an `EINTR`, which fails programs that fall back only on `EINVAL`.
+
+**Tests.** `TestCachedPagesAndSizeAreCoherent/Sendfile*`, and `TestUnrefusedSendfileReturnsNoZerosDuringTruncates`.
+
+## known5: a false end of file (open)
+
+No fix was built. The kernel sends no request at its size, so that size would have to be raised before each other client's append. That needs a lease for every open descriptor, and again after
+each `fstat`: a recall per follower and poll on a shared log. A size that is always too large would be the offset after each append, and `SEEK_END` has to lower it.
