@@ -14,8 +14,11 @@ import (
 func (f *fileSystem) commitFinalStores(ctx context.Context) error {
 	defer f.stores.endLifetime()
 	files := f.listMappableFiles() // A release can follow a commit at once.
-	f.waitForEviction()
-	err := f.stores.waitForAll(ctx)
+	err := f.waitForEviction()
+	if len(files) == 0 { // No page can be dirty.
+		err = nil
+	}
+	err = errors.Join(err, f.stores.waitForAll(ctx))
 	for file, handles := range files {
 		if slices.ContainsFunc(handles, func(opened *openHandle) bool { return opened.checkDeferredStores(file, false) != nil }) {
 			err = errors.Join(err, fmt.Errorf("stores into a mapping of file %v: %w", file.id, file.storeFailure.Load().err))

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -228,7 +229,7 @@ func (n *node) holdReadsDuringTruncate() (release func()) {
 }
 
 // waitForEviction follows the end of f.lifetime. Mappings outlast a detached mount, and must not keep their pages.
-func (f *fileSystem) waitForEviction() {
+func (f *fileSystem) waitForEviction() error {
 	evicted := make(chan struct{})
 	go func() {
 		f.pagesInUse.Lock()
@@ -237,6 +238,8 @@ func (f *fileSystem) waitForEviction() {
 	}()
 	select {
 	case <-evicted:
+		return nil
 	case <-time.After(unmountTimeout):
+		return fmt.Errorf("the kernel has not written back and dropped all mapped pages after %v", unmountTimeout)
 	}
 }
