@@ -1,9 +1,12 @@
 package mount_test
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,6 +24,7 @@ func TestEndOfMount(t *testing.T) {
 		"CommitsStores":       testUnmountCommitsStores,
 		"ReportsLostStores":   testUnmountReportsLostStores,
 		"ReportsEarlierLoss":  testUnmountReportsEarlierLoss,
+		"LargeOverwrite":      testLargeOverwriteOutlivesMount,
 		"SyncOfTheFileSystem": testSyncfsCommitsBufferedWrites,
 	} {
 		m := startMount(t, cluster, "--write-back")
@@ -67,6 +71,27 @@ func testUnmountReportsEarlierLoss(f *fixture, m *mountProcess) {
 	require.NoError(f, os.Truncate(f.onA("log"), 1)) // This waits for the commit, and does not report its failure.
 	f.openFile(f.onA("log"), os.O_WRONLY)
 	f.requireFailedStop(m, "exit status 1", "commit the buffered writes to open files: file")
+}
+
+func testLargeOverwriteOutlivesMount(f *fixture, m *mountProcess) {
+	if os.Geteuid() != 0 {
+		f.Skip("the mount may not trace this process")
+	}
+	const size = 33 << 20
+	data := bytes.Repeat([]byte("n"), size)
+	// The first request of the second call has only 256 bytes, one in each of its pages.
+	calls := map[string][][]byte{"one buffer": {data}, "many buffers": append(slices.Collect(slices.Chunk(data[:256], 1)), data[256:])}
+	for name, buffers := range calls {
+		f.writeFile(f.onB(name), "")
+		require.NoError(f, os.Truncate(f.onB(name), size))
+		byteCount, err := unix.Pwritev(int(f.openFile(f.onA(name), os.O_WRONLY).Fd()), buffers, 0)
+		require.NoError(f, err)
+		require.Equal(f, size, byteCount)
+	}
+	f.crashMount(m)
+	for name := range calls {
+		require.Equal(f, size, strings.Count(readFile(f.T, f.onB(name)), "n"), name)
+	}
 }
 
 func testSyncfsCommitsBufferedWrites(f *fixture, m *mountProcess) {

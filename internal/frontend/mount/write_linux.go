@@ -63,9 +63,8 @@ func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteI
 	isAppend := in.Flags&syscall.O_APPEND != 0 // in.Flags follows fcntl(F_SETFL).
 	mayBeAppend := isAppend || position.mayBeAtEnd
 	changeCount, needsWatch := uint64(0), false
-	// Tracing slows a buffered write, so write-back skips it for one that cannot be an append, unless it is
-	// synchronous and the kernel may have split it.
-	if !f.options.WriteBack || mayBeAppend || len(data) >= minSplitSize && in.Flags&syscall.O_DSYNC != 0 {
+	// Tracing slows a buffered write, so write-back skips it for one that cannot be an append, unless the kernel may have split it.
+	if !f.options.WriteBack || mayBeAppend || len(data) >= minSplitSize {
 		call, isTraced := traceWrite(ctx, opened, in)
 		if isTraced && writeCall(call).isSynchronous() {
 			releaseEndLease(file.endLease.Swap(nil))
