@@ -26,7 +26,7 @@ func (e volumeExtension) GetFile(ctx context.Context, path string, writer io.Wri
 }
 
 func (e volumeExtension) ReplaceWithFile(ctx context.Context, path string, reader io.Reader, options PutOptions) (int64, error) {
-	return e.volume.putPath(ctx, putRequest{options, path, keepSymlink, defaultFileMode, nil}, reader)
+	return e.volume.putPath(ctx, putRequest{PutOptions: options, path: path, policy: keepSymlink, newPermissions: defaultFileMode}, reader)
 }
 
 func (e volumeExtension) ReplaceWithLink(ctx context.Context, oldPath, path string) (err error) {

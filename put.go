@@ -37,19 +37,24 @@ type PutOptions struct {
 // WriteFile is like [os.WriteFile], but atomic: no reader sees the file empty or partly written. An
 // existing file keeps its permissions, hard links and open handles. For [MaxWriteSize] bytes or more,
 // use Put.
-func (v *Volume) WriteFile(ctx context.Context, path string, data []byte, permissions fs.FileMode) (err error) {
+func (v *Volume) WriteFile(ctx context.Context, path string, data []byte, permissions fs.FileMode) error {
+	return v.writeFile(ctx, path, data, permissions, v.resolve)
+}
+
+// writeFile creates the file only if resolve succeeds for a missing one.
+func (v *Volume) writeFile(ctx context.Context, path string, data []byte, permissions fs.FileMode, resolve func(context.Context, string, symlinkPolicy) (location, error)) (err error) {
 	defer wrapPathError(ctx, "write", path, &err)
 	replacement, err := buildReplacement(data)
 	if err != nil {
 		return err
 	}
 	for {
-		target, err := v.resolve(ctx, path, followSymlink)
+		target, err := resolve(ctx, path, followSymlink)
 		if err != nil {
 			return err
 		}
 		if !target.exists {
-			_, err = v.put(ctx, putRequest{PutOptions{NoReplace: true}, path, followSymlink, permissions, nil}, target, bytes.NewReader(data))
+			_, err = v.put(ctx, putRequest{PutOptions: PutOptions{NoReplace: true}, path: path, policy: followSymlink, newPermissions: permissions}, target, bytes.NewReader(data))
 		} else if err = cmp.Or(checkRegular(target.info.Mode), target.info.CheckContents()); err == nil {
 			if err = clearSetID(ctx, v.tree, target.info.ID, target.info.Mode); err == nil {
 				err = v.tree.Commit(v.withNameCheck(ctx, path), target.info.ID, replacement)
@@ -111,11 +116,15 @@ func buildReplacement(data []byte) (content.Batch, error) {
 // fails or the process crashes, path is unchanged. Open handles and other hard links keep a replaced
 // file. Put buffers at most 40 MiB. If reader is an [*os.File], its holes are kept.
 func (v *Volume) Put(ctx context.Context, path string, reader io.Reader, options PutOptions) (int64, error) {
+	return v.putPath(ctx, newPutRequest(path, options), reader)
+}
+
+func newPutRequest(path string, options PutOptions) putRequest {
 	policy := followSymlink
 	if options.NoReplace {
 		policy = keepSymlink
 	}
-	return v.putPath(ctx, putRequest{options, path, policy, defaultFileMode, nil}, reader)
+	return putRequest{PutOptions: options, path: path, policy: policy, newPermissions: defaultFileMode}
 }
 
 func (v *Volume) putPath(ctx context.Context, request putRequest, reader io.Reader) (_ int64, err error) {

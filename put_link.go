@@ -1,10 +1,13 @@
 package blindfs
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -24,6 +27,8 @@ type putRequest struct {
 	newPermissions fs.FileMode
 	// replacement is optional.
 	replacement *exactReplacement
+	// inheritedPrefix, unless empty, selects the replaced file's extended attributes that take the place of ExtendedAttributes.
+	inheritedPrefix string
 }
 
 // exactReplacement makes a put conditional on the replaced generation, and receives the new one.
@@ -56,6 +61,16 @@ func (v *Volume) inheritFromParent(ctx context.Context, target location, inode n
 	return inode.InheritFrom(parent.Mode, parent.GID), err
 }
 
+// fetchInheritedAttributes returns the extended attributes that a file inherits if it is linked at target.
+func (v *Volume) fetchInheritedAttributes(ctx context.Context, request putRequest, target location) (map[string][]byte, error) {
+	if request.inheritedPrefix == "" || !target.exists || request.NoReplace {
+		return map[string][]byte{}, nil
+	}
+	attributes, err := v.tree.GetExtendedAttributes(ctx, target.info.ID)
+	maps.DeleteFunc(attributes, func(name string, _ []byte) bool { return !strings.HasPrefix(name, request.inheritedPrefix) })
+	return attributes, err
+}
+
 // replaceGeneration runs link on condition that target has the generation of expected, and the attributes of its lookup.
 func (v *Volume) replaceGeneration(ctx context.Context, target location, expected *fileInfo, link func(context.Context) error) error {
 	condition := namespace.EntryCondition{Parent: target.parent, Name: target.name, Expected: &expected.info, ChangeIndex: target.info.ChangeIndex}
@@ -79,7 +94,24 @@ func (v *Volume) linkUpload(ctx context.Context, request putRequest, target loca
 		}
 		expected = replacement.expected
 	}
+	var stored map[string][]byte
 	for conflictCount := 0; ; conflictCount++ {
+		// This read follows the lookup of target, so a later change or removal makes the link conflict.
+		inherited, err := v.fetchInheritedAttributes(ctx, request, target)
+		if errors.Is(err, errcode.FileDeleted) || errors.Is(err, errcode.NotFound) {
+			inherited, err = stored, nil
+		}
+		if err == nil && !maps.EqualFunc(inherited, stored, bytes.Equal) {
+			stored, conflictCount = inherited, 0
+			err = v.tree.UpdateExtendedAttributes(ctx, id, func(attributes map[string][]byte) error {
+				clear(attributes)
+				maps.Copy(attributes, inherited)
+				return nil
+			})
+		}
+		if err != nil {
+			return downgradeUnknownOutcome(err)
+		}
 		ancestry := target.listAncestors()
 		if !request.NoReplace && conflictCount < maxInheritanceAttempts {
 			ancestry = slices.Clone(target.entries)
@@ -89,7 +121,6 @@ func (v *Volume) linkUpload(ctx context.Context, request putRequest, target loca
 			_, err := v.tree.Link(ctx, id, target.parent, target.name, !request.NoReplace)
 			return err
 		}
-		var err error
 		if expected == nil {
 			err = v.tree.ChangeWithin(ctx, ancestry, link)
 		} else {

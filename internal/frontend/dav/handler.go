@@ -50,11 +50,12 @@ type handler struct {
 	transfers *semaphore.Weighted
 	// readAheadSlots has maxReadAheadCount slots.
 	readAheadSlots *semaphore.Weighted
-	// bufferedBytes bounds the bodies of conditional PUTs, which are held in memory.
+	// bufferedBytes bounds the bodies above maxLockedBodyBytes that are held in memory.
 	bufferedBytes  *semaphore.Weighted
 	cachedCapacity atomic.Pointer[capacityReport]
 	// cachedChecksums is by ETag.
 	cachedChecksums *lru.Cache[string, checksums]
+	failedUploads   failedUploads
 }
 
 // exchange is one authenticated request and its response.
@@ -79,6 +80,10 @@ type exchange struct {
 	replaced []scope
 	// replacedFiles has, by path, the files in replaced that concern a lock on a directory.
 	replacedFiles map[string]fs.FileInfo
+	// outdatedTokens has the shared locks of other holders that have missed a write to those files. They keep their ETags.
+	outdatedTokens []string
+	// lockedRoot holds the byte-range locks of the last waitUntilExclusive.
+	lockedRoot *blindfs.File
 	// hasHardLinks is set if the request changes a file that has several.
 	hasHardLinks bool
 	// serviceTime is set by updateLocks.
@@ -154,8 +159,11 @@ func (e *exchange) serveMethod() (err error) {
 	case http.MethodGet, http.MethodHead:
 		return e.serveGet()
 	case http.MethodPut:
-		return e.servePut()
+		return e.trackRcloneUpload(e.servePut)
 	case http.MethodDelete:
+		if err := e.checkRcloneCleanup(); err != nil {
+			return err
+		}
 		return e.serveDelete()
 	case "MKCOL":
 		return e.serveMkcol()

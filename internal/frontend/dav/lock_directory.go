@@ -202,7 +202,9 @@ func (e *exchange) deleteFileVersions(table lockTable, removed string) {
 		if (scope{removed, true}).contains(name) {
 			key := computeShortDigest(name)
 			for _, l := range table {
-				delete(l.versions, key)
+				if !slices.Contains(e.outdatedTokens, l.token) {
+					delete(l.versions, key)
+				}
 			}
 		}
 	}

@@ -45,7 +45,28 @@ func (e *exchange) checkLockedVersions() error {
 			return newStatusError(http.StatusPreconditionFailed, "%q has ETag %s, expected %s: a client outside WebDAV has changed it during the lock; lock and read it again", name, tag, l.tag)
 		}
 	}
-	return e.checkDirectoryVersions()
+	err := e.checkDirectoryVersions()
+	e.outdatedTokens = nil
+	for _, l := range e.locks {
+		if !slices.Contains(e.listTokens(), l.token) && (l.isOutdated(e.observed) || l.isOutdated(e.replacedFiles)) {
+			e.outdatedTokens = append(e.outdatedTokens, l.token)
+		}
+	}
+	return err
+}
+
+// isOutdated reports whether l covers one of files and has not recorded its state. A missing file is nil.
+func (l lock) isOutdated(files map[string]fs.FileInfo) bool {
+	for name, info := range files {
+		tag := formatFileTag(info)
+		if l.tag != "" && l.tag != tag && (l.root == name || l.hardLink == name) {
+			return true
+		}
+		if _, isRecorded := l.versions[computeShortDigest(name)]; l.recordsPath(name) && (isRecorded || tag != "") && !l.hasRecordedTag(name, tag) {
+			return true
+		}
+	}
+	return false
 }
 
 // namesTag reports whether a condition of the request has tag.
@@ -73,7 +94,7 @@ func (e *exchange) recordLockedVersions(name string, written map[string]fs.FileI
 	err := e.updateLocks(func(table *lockTable) error {
 		for index, l := range *table {
 			switch {
-			case !slices.Contains(tokens, l.token):
+			case !slices.Contains(tokens, l.token), slices.Contains(e.outdatedTokens, l.token):
 			case l.versions == nil:
 				(*table)[index].tag = formatFileTag(written[name])
 			default:
@@ -113,15 +134,19 @@ func (e *exchange) recordOverwrite(body []byte) error {
 }
 
 // putFile is Volume.Put. It replaces a locked file only in the generation that checkPreconditions has seen.
+// A PUT keeps the user attributes of the replaced file.
 func (e *exchange) putFile(name string, reader io.Reader, options blindfs.PutOptions) (err error) {
 	if len(e.locks) > 0 && !options.NoReplace {
 		if name, err = e.resolvePath(name); err != nil {
 			return err
 		}
 	}
+	extension, inheritedPrefix := sdkextension.ExtendVolume(e.volume.Volume), ""
+	if e.request.Method == http.MethodPut {
+		inheritedPrefix = userAttributePrefix
+	}
 	if len(e.listFileTokens(name)) == 0 {
-		_, err = e.volume.Put(e.ctx, name, reader, options)
-		return err
+		return extension.PutInheritingAttributes(e.ctx, name, reader, options, inheritedPrefix)
 	}
 	expected, isObserved := e.observed[name]
 	if !isObserved {
@@ -129,7 +154,7 @@ func (e *exchange) putFile(name string, reader io.Reader, options blindfs.PutOpt
 			return err
 		}
 	}
-	written, err := sdkextension.ExtendVolume(e.volume.Volume).PutIfUnchanged(e.ctx, name, reader, options, expected)
+	written, err := extension.PutIfUnchanged(e.ctx, name, reader, options, inheritedPrefix, expected)
 	if err != nil {
 		return err
 	}

@@ -63,13 +63,35 @@ func (e *exchange) beginMutation() (end func(), err error) {
 	}
 	err = e.checkPreconditions()
 	for _, s := range changed {
-		err = cmp.Or(err, e.locks.checkTokens(s, e.listTokens()))
+		err = cmp.Or(err, e.locks.checkTokens(s, e.listTokens()), e.checkMemberLocks(s))
 	}
 	if err != nil {
 		end()
 		return nil, err
 	}
 	return end, nil
+}
+
+// checkMemberLocks fails if changed has members of a locked tree, and the request has no token of depth infinity for them.
+func (e *exchange) checkMemberLocks(changed scope) error {
+	if !changed.isRecursive {
+		return nil
+	}
+	var recursiveLocks lockTable = slices.DeleteFunc(e.locks.listOverlapping(changed), func(l lock) bool { return !l.isRecursive })
+	for _, l := range recursiveLocks {
+		name := l.root
+		if l.contains(changed.root) {
+			name = changed.root
+		}
+		if tokenError := recursiveLocks.checkTokens(scope{root: name}, e.listTokens()); tokenError != nil {
+			if info, err := e.volume.Lstat(e.ctx, name); info == nil && !isMissing(err) {
+				return err
+			} else if info != nil && info.IsDir() {
+				return tokenError
+			}
+		}
+	}
+	return nil
 }
 
 // checkParentLocks runs before name is added to its directory or removed from it.

@@ -14,9 +14,11 @@ const (
 	maxPropertyBytes    = 32 << 10
 )
 
+const userAttributePrefix = "user."
+
 // selectUserAttributes drops the extended attributes that must not pass to other contents, such as capabilities.
 func selectUserAttributes(attributes map[string][]byte) map[string][]byte {
-	maps.DeleteFunc(attributes, func(name string, _ []byte) bool { return !strings.HasPrefix(name, "user.") })
+	maps.DeleteFunc(attributes, func(name string, _ []byte) bool { return !strings.HasPrefix(name, userAttributePrefix) })
 	return attributes
 }
 

@@ -1,7 +1,7 @@
 package dav
 
 // rclone decides by itself which files differ, by their sizes and by times in whole seconds. This file keeps it from
-// taking an edit for no change. It refuses no PUT, because rclone deletes the file after a failed one.
+// taking an edit for no change.
 
 import (
 	"encoding/xml"

@@ -74,5 +74,6 @@ func (e *exchange) waitUntilExclusive(scopes ...scope) (end func(), err error) {
 		end()
 		return nil, err
 	}
+	e.lockedRoot = root
 	return end, nil
 }

@@ -2,12 +2,13 @@ package dav
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
-	"io"
+	"io/fs"
 	"net/http"
-	"strconv"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
 )
 
 const (
@@ -33,7 +34,7 @@ func (e *exchange) servePut() error {
 	}
 	defer end()
 
-	attributes, err := e.volume.ExtendedAttributes(e.ctx, e.path)
+	_, err = e.volume.Stat(e.ctx, e.path)
 	isCreated := isMissing(err)
 	if isCreated {
 		err = e.checkParentLocks(e.path)
@@ -43,11 +44,11 @@ func (e *exchange) servePut() error {
 	}
 	isSmall := e.request.ContentLength >= 0 && e.request.ContentLength <= maxLockedBodyBytes
 	if isConditional := e.hasVersionCondition(); !isCreated && (isConditional || e.hasHardLinks || isSmall && e.observed[e.path] != nil) {
-		if err = e.overwriteIfUnchanged(); err == nil {
+		if isCreated, err = e.overwriteIfUnchanged(); err == nil {
 			err = e.applyModifyTime(e.path)
 		}
 	} else {
-		err = e.putNewFile(blindfs.PutOptions{ModTime: e.modifyTime, ExtendedAttributes: selectUserAttributes(attributes), NoReplace: isConditional})
+		err = e.putNewFile(blindfs.PutOptions{ModTime: e.modifyTime, NoReplace: isConditional})
 	}
 	if err == nil {
 		e.writeMutationStatus(isCreated)
@@ -61,80 +62,49 @@ func (e *exchange) putNewFile(options blindfs.PutOptions) error {
 		return err
 	}
 	defer e.transfers.Release(1)
-	return translateCreationError(e.putFile(e.path, &bodyReader{exchange: e}, options))
+	return translateCreationError(e.putFile(e.path, e.newBodyReader(), options))
 }
 
 // overwriteIfUnchanged writes the body in place, in one commit that follows the generation for which the
 // preconditions held. So the file keeps its other hard links.
-func (e *exchange) overwriteIfUnchanged() error {
-	reservedBytes := e.request.ContentLength
-	if reservedBytes < 0 {
-		reservedBytes = maxConditionalBodyBytes
-	}
-	if err := checkConditionalSize(reservedBytes); err != nil {
-		return err
-	}
-	if err := e.bufferedBytes.Acquire(e.ctx, reservedBytes); err != nil {
-		return err
-	}
-	defer e.bufferedBytes.Release(reservedBytes)
-	body := bytes.NewBuffer(make([]byte, 0, max(e.request.ContentLength, 0)+bytes.MinRead))
-	size, err := body.ReadFrom(io.LimitReader(&bodyReader{exchange: e}, maxConditionalBodyBytes+1))
-	if err != nil {
-		return err
-	}
-	if err := checkConditionalSize(size); err != nil {
-		return err
-	}
-	for attemptCount := 1; ; attemptCount++ {
-		// Stat comes first, so a change during the check fails the write.
-		info, err := e.volume.Stat(e.ctx, e.path)
-		if isMissing(err) {
-			return newStatusError(http.StatusPreconditionFailed, "%q was removed during the upload", e.path)
+func (e *exchange) overwriteIfUnchanged() (isCreated bool, err error) {
+	err = e.useBufferedBody(func(body []byte) error {
+		for attemptCount := 1; ; attemptCount++ {
+			// Stat comes first, so a change during the check fails the write.
+			info, err := e.volume.Stat(e.ctx, e.path)
+			if isCreated = isMissing(err); isCreated {
+				err = e.recreateFile(body)
+			} else if err == nil {
+				err = e.overwriteFile(body, info)
+			}
+			if isChanged := errors.Is(err, blindfs.ErrModified) || errors.Is(err, fs.ErrExist) || isMissing(err); !isChanged || attemptCount == maxConditionalAttempts {
+				if err == nil && !isCreated {
+					return e.recordOverwrite(body)
+				}
+				return err
+			}
 		}
-		if err == nil {
-			err = e.checkPreconditions()
-		}
-		if err == nil && len(e.observed) == 0 && !e.hasVersionCondition() {
-			err = e.volume.WriteFile(e.ctx, e.path, body.Bytes(), info.Mode().Perm())
-		} else if err == nil {
-			err = e.volume.WriteFileIfUnchanged(e.ctx, e.path, body.Bytes(), info)
-		}
-		if err == nil {
-			return e.recordOverwrite(body.Bytes())
-		}
-		if !errors.Is(err, blindfs.ErrModified) || attemptCount == maxConditionalAttempts {
-			return err
-		}
-	}
+	})
+	return isCreated, err
 }
 
-func checkConditionalSize(size int64) error {
-	if size > maxConditionalBodyBytes {
-		return newStatusError(http.StatusRequestEntityTooLarge, "the body has at least %d bytes, expected at most %d for a conditional overwrite or a file with hard links", size, maxConditionalBodyBytes)
+func (e *exchange) overwriteFile(body []byte, expected fs.FileInfo) error {
+	if err := e.checkPreconditions(); err != nil {
+		return err
 	}
-	return nil
+	if len(e.observed) == 0 {
+		return sdkextension.ExtendVolume(e.volume.Volume).OverwriteFile(e.ctx, e.path, body)
+	}
+	return e.volume.WriteFileIfUnchanged(e.ctx, e.path, body, expected)
 }
 
-// bodyReader checks the ETags again at the end of the body, because an upload can take long.
-type bodyReader struct {
-	*exchange
-	size int64
-}
-
-func (r *bodyReader) Read(buffer []byte) (int, error) {
-	byteCount, err := r.request.Body.Read(buffer)
-	r.size += int64(byteCount)
-	if errors.Is(err, io.EOF) {
-		// macOS sends chunks, and their total in this header.
-		if expected := r.request.Header.Get("X-Expected-Entity-Length"); expected != "" && expected != strconv.FormatInt(r.size, 10) {
-			return 0, newStatusError(http.StatusBadRequest, "the body has %d bytes, but X-Expected-Entity-Length is %q", r.size, expected)
-		}
-		if err := r.checkPreconditions(); err != nil {
-			return 0, err
-		}
-	} else if err != nil {
-		return 0, newStatusError(http.StatusBadRequest, "read the request body: %v", err)
+// recreateFile orders the request after the removal or rename of its file during the upload.
+func (e *exchange) recreateFile(body []byte) error {
+	for index := range e.locks {
+		e.locks[index].hardLink = ""
 	}
-	return byteCount, err
+	if err := cmp.Or(e.checkPreconditions(), e.checkParentLocks(e.path)); err != nil {
+		return err
+	}
+	return translateCreationError(e.putFile(e.path, bytes.NewReader(body), blindfs.PutOptions{NoReplace: true}))
 }

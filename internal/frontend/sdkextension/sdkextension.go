@@ -22,9 +22,16 @@ type Volume interface {
 	ReplaceWithSymlink(ctx context.Context, linkTarget, path string) error
 	// FindData returns the next run of stored blocks from offset on. The last run ends after the size of snapshot.
 	FindData(snapshot *blindfs.Snapshot, offset int64) (start, end int64, err error)
-	// PutIfUnchanged is Put, but fails unless path has the generation of expected, or does not exist if that is nil.
+	// OverwriteFile is WriteFile, but fails if path does not exist.
+	OverwriteFile(ctx context.Context, path string, data []byte) error
+	// CheckLocks fails with blindfs.ErrLockLost if the client has lost its locks on file.
+	CheckLocks(file *blindfs.File) error
+	// PutInheritingAttributes is Put. Unless inheritedPrefix is empty, the new file gets the extended attributes with
+	// that prefix which the old one has when it is replaced.
+	PutInheritingAttributes(ctx context.Context, path string, reader io.Reader, options blindfs.PutOptions, inheritedPrefix string) error
+	// PutIfUnchanged is PutInheritingAttributes, but fails unless path has the generation of expected, or does not exist if that is nil.
 	// It describes the new file as of before any other client could change it.
-	PutIfUnchanged(ctx context.Context, path string, reader io.Reader, options blindfs.PutOptions, expected fs.FileInfo) (fs.FileInfo, error)
+	PutIfUnchanged(ctx context.Context, path string, reader io.Reader, options blindfs.PutOptions, inheritedPrefix string, expected fs.FileInfo) (fs.FileInfo, error)
 	// GetServiceTime is client.Volume.GetServiceTime.
 	GetServiceTime(ctx context.Context) (time.Duration, error)
 }

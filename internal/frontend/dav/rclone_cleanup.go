@@ -1,0 +1,69 @@
+package dav
+
+// rclone assumes that a failed PUT leaves a partial file, and sends one DELETE a second later. A PUT is atomic here, so
+// that DELETE would remove a complete version.
+
+import (
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+)
+
+// failedUploadLifetime bounds how long the upload of a killed rclone, which sends no DELETE, stays on record.
+const failedUploadLifetime = 10 * time.Minute
+
+// failedUploads has, by request path, the IDs of the PUTs of rclone that have failed or still can.
+type failedUploads struct {
+	mutex  sync.Mutex
+	lastID uint64
+	byPath map[string][]uint64
+}
+
+func (f *failedUploads) addUpload(name string) (remove func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.byPath == nil {
+		f.byPath = map[string][]uint64{}
+	}
+	f.lastID++
+	id := f.lastID
+	f.byPath[name] = append(f.byPath[name], id)
+	return func() { f.removeFirstMatch(name, func(other uint64) bool { return other == id }) }
+}
+
+func (f *failedUploads) removeFirstMatch(name string, matches func(id uint64) bool) (isRemoved bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	index := slices.IndexFunc(f.byPath[name], matches)
+	if index < 0 {
+		return false
+	}
+	if f.byPath[name] = slices.Delete(f.byPath[name], index, index+1); len(f.byPath[name]) == 0 {
+		delete(f.byPath, name)
+	}
+	return true
+}
+
+// trackRcloneUpload records the upload before it runs put, because the DELETE after a disconnect can arrive before put returns.
+func (e *exchange) trackRcloneUpload(put func() error) error {
+	if !e.isFromRclone() {
+		return put()
+	}
+	remove := e.failedUploads.addUpload(e.path)
+	err := put()
+	if err == nil && e.ctx.Err() == nil {
+		remove()
+	} else {
+		time.AfterFunc(failedUploadLifetime, remove)
+	}
+	return err
+}
+
+// checkRcloneCleanup refuses one DELETE for each failed upload, with a status that rclone does not retry.
+func (e *exchange) checkRcloneCleanup() error {
+	if e.isFromRclone() && e.failedUploads.removeFirstMatch(e.path, func(uint64) bool { return true }) {
+		return newStatusError(http.StatusConflict, "the failed upload of %q has left no partial file; repeat the DELETE to remove the complete one", e.path)
+	}
+	return nil
+}

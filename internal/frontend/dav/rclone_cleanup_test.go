@@ -1,0 +1,36 @@
+package dav
+
+import (
+	"io"
+	"net/http"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+func TestRcloneCleanupKeepsOldFile(t *testing.T) {
+	runWithTwoServers(t, func(t *testing.T, _ *simcluster.Cluster, _, s *testServer) {
+		failUpload := func() {
+			require.Equal(t, http.StatusBadRequest, <-s.startRequest("PUT", "/brief", iotest.ErrReader(io.ErrUnexpectedEOF), "User-Agent", rcloneAgent))
+		}
+		s.requireStatus(http.StatusCreated, "PUT", "/brief", "old", "User-Agent", rcloneAgent)
+		failUpload()
+		failUpload()
+		s.requireStatus(http.StatusNotFound, "DELETE", "/other", "", "User-Agent", rcloneAgent)
+		for range 2 {
+			s.requireStatus(http.StatusConflict, "DELETE", "/brief", "", "User-Agent", rcloneAgent)
+		}
+		s.requireContent("/brief", "old")
+		s.requireStatus(http.StatusNoContent, "DELETE", "/brief", "", "User-Agent", rcloneAgent)
+
+		// A killed rclone sends no DELETE.
+		failUpload()
+		s.requireStatus(http.StatusNotFound, "DELETE", "/brief", "")
+		time.Sleep(11 * time.Minute)
+		s.requireStatus(http.StatusNotFound, "DELETE", "/brief", "", "User-Agent", rcloneAgent)
+	})
+}

@@ -1,0 +1,113 @@
+package dav
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
+)
+
+// lockCheckInterval is how often a PUT that waits for its body checks its byte-range locks.
+const lockCheckInterval = time.Second
+
+// useBufferedBody reads the whole body and calls use. Up to maxLockedBodyBytes count as a transfer, so only larger
+// bodies wait for e.bufferedBytes. Those reserve in one step, because partial reservations could deadlock.
+func (e *exchange) useBufferedBody(use func(body []byte) error) error {
+	length := e.request.ContentLength
+	if err := checkConditionalSize(length); err != nil {
+		return err
+	}
+	reader, body := e.newBodyReader(), new(bytes.Buffer)
+	readPast := func(limit int) error {
+		body.Grow(int(max(length, 0)) + bytes.MinRead)
+		_, err := body.ReadFrom(io.LimitReader(reader, int64(limit-body.Len())+1))
+		return err
+	}
+	reservedBytes := length
+	if length <= maxLockedBodyBytes {
+		if err := e.transfers.Acquire(e.ctx, 1); err != nil {
+			return err
+		}
+		defer e.transfers.Release(1)
+		if err := readPast(maxLockedBodyBytes); err != nil {
+			return err
+		}
+		if body.Len() <= maxLockedBodyBytes {
+			return use(body.Bytes())
+		}
+		reservedBytes = maxConditionalBodyBytes
+	}
+	if err := e.bufferedBytes.Acquire(e.ctx, reservedBytes); err != nil {
+		return err
+	}
+	defer e.bufferedBytes.Release(reservedBytes)
+	if err := cmp.Or(readPast(maxConditionalBodyBytes), checkConditionalSize(int64(body.Len()))); err != nil {
+		return err
+	}
+	return use(body.Bytes())
+}
+
+func checkConditionalSize(size int64) error {
+	if size > maxConditionalBodyBytes {
+		return newStatusError(http.StatusRequestEntityTooLarge, "the body has at least %d bytes, expected at most %d for a conditional overwrite or a file with hard links", size, maxConditionalBodyBytes)
+	}
+	return nil
+}
+
+// bodyReader checks the ETags again at the end of the body, because an upload can take long.
+type bodyReader struct {
+	*exchange
+	size          int64
+	nextLockCheck time.Time
+}
+
+func (e *exchange) newBodyReader() *bodyReader {
+	return &bodyReader{exchange: e, nextLockCheck: time.Now().Add(lockCheckInterval)}
+}
+
+func (r *bodyReader) Read(buffer []byte) (int, error) {
+	readDone, lockResult := make(chan struct{}), make(chan error, 1)
+	watcher := time.AfterFunc(time.Until(r.nextLockCheck), func() { lockResult <- r.interruptOnLockLoss(readDone) })
+	byteCount, err := r.request.Body.Read(buffer)
+	if close(readDone); !watcher.Stop() {
+		if err := <-lockResult; err != nil {
+			r.response.Header().Set("Connection", "close") // A read timeout cancels the context of the whole connection.
+			return 0, err
+		}
+	}
+	r.size += int64(byteCount)
+	if errors.Is(err, io.EOF) {
+		// macOS sends chunks, and their total in this header.
+		if expected := r.request.Header.Get("X-Expected-Entity-Length"); expected != "" && expected != strconv.FormatInt(r.size, 10) {
+			return 0, newStatusError(http.StatusBadRequest, "the body has %d bytes, but X-Expected-Entity-Length is %q", r.size, expected)
+		}
+		if err := r.checkPreconditions(); err != nil {
+			return 0, err
+		}
+	} else if err != nil {
+		return 0, newStatusError(http.StatusBadRequest, "read the request body: %v", err)
+	}
+	return byteCount, err
+}
+
+// interruptOnLockLoss runs until readDone is closed, or fails the read if the request's byte-range locks have ended with
+// their session. The request can then only fail, and its locks block every mutation of this server until it does.
+func (r *bodyReader) interruptOnLockLoss(readDone <-chan struct{}) error {
+	for {
+		if err := sdkextension.ExtendVolume(r.volume.Volume).CheckLocks(r.lockedRoot); errors.Is(err, blindfs.ErrLockLost) {
+			return errors.Join(err, http.NewResponseController(r.response).SetReadDeadline(time.Now()))
+		}
+		r.nextLockCheck = time.Now().Add(lockCheckInterval)
+		select {
+		case <-readDone:
+			return nil
+		case <-time.After(lockCheckInterval):
+		}
+	}
+}
