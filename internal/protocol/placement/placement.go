@@ -108,3 +108,17 @@ func AdvanceWithinSpace(placementMap *wire.PlacementMap, getProgress ProgressFun
 func GetDefaultMaxMoves(placementMap *wire.PlacementMap) int {
 	return max(len(newPlanner(placementMap).candidates), 64)
 }
+
+// CountCrowdedGroups returns the number of settled groups that use a failure domain twice, although a running
+// server that is not draining is in a domain that they do not use.
+func CountCrowdedGroups(placementMap *wire.PlacementMap) (groupCount int) {
+	p := newPlanner(placementMap)
+	for _, group := range p.Groups {
+		isDuplicate := func(server uint32) bool { return p.sharesDomain(server, removeServer(group.Servers, server)) }
+		isInUnusedDomain := func(server uint32) bool { return !p.sharesDomain(server, group.Servers) }
+		if p.isSettled(group) && slices.ContainsFunc(group.Servers, isDuplicate) && slices.ContainsFunc(p.candidates, isInUnusedDomain) {
+			groupCount++
+		}
+	}
+	return groupCount
+}

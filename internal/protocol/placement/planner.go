@@ -108,14 +108,15 @@ func (p *planner) replaceDrainingServers(getProgress ProgressFunc, maxMoves int)
 }
 
 // mustWaitForDomain reports whether replacing source now would put two copies in one failure domain,
-// although a server that is only briefly down could avoid that.
+// although a server that is only briefly down, or that lacks space, could avoid that.
 func (p *planner) mustWaitForDomain(groupIndex int, source uint32) bool {
 	others := removeServer(p.Groups[groupIndex].Servers, source)
 	if target, found := p.selectTarget(groupIndex, others); !found || !p.sharesDomain(target, others) {
 		return false
 	}
 	for index, server := range p.Servers {
-		if server.Down && !server.Evicted && !server.Draining && !p.sharesDomain(uint32(index), others) {
+		isWorthWaiting := server.Down || !p.sharesDomain(source, others)
+		if isWorthWaiting && !p.isLost(uint32(index)) && !server.Draining && !p.sharesDomain(uint32(index), others) {
 			return true
 		}
 	}

@@ -73,7 +73,7 @@ func (p *planner) measureSpace(getProgress ProgressFunc, usages []*wire.StorageU
 }
 
 // replaceFullServers redirects the moves that a full server blocks: back to a previous server, which still has
-// most of the group, or else to a server with room.
+// most of the group, or else to a server with room. A draining server takes a group back only to keep its failure domain.
 func (p *planner) replaceFullServers(getProgress ProgressFunc, maxMoves int) {
 	for index, group := range p.Groups {
 		if !IsMoving(group) || group.Epoch == p.Epoch || p.copying[index] || len(p.copying) >= maxMoves {
@@ -85,7 +85,10 @@ func (p *planner) replaceFullServers(getProgress ProgressFunc, maxMoves int) {
 		if blocked < 0 {
 			continue
 		}
-		previous := slices.IndexFunc(group.PreviousServers, func(server uint32) bool { return p.isCandidate(server) && !p.space.fullServers[server] })
+		mustWait := p.mustWaitForDomain(index, group.Servers[blocked])
+		previous := slices.IndexFunc(group.PreviousServers, func(server uint32) bool {
+			return (p.isCandidate(server) || mustWait && !p.Servers[server].Down) && !p.space.fullServers[server]
+		})
 		if previous >= 0 {
 			p.startMove(index, group.Servers[blocked], group.PreviousServers[previous])
 		} else {

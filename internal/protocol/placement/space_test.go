@@ -122,3 +122,25 @@ func TestBlockedMovesAreRedirected(t *testing.T) {
 		})
 	}
 }
+
+func TestDrainWaitsForSpaceInItsFailureDomain(t *testing.T) {
+	m := &spaceModel{PlacementMap: createMap(t, 6, 3, 120), capacityBytes: 92 * groupBytes, storedBytes: map[[2]uint32]int64{}}
+	addServer(m.PlacementMap, 2)
+	addServer(m.PlacementMap, 2)
+	m.settle(t, true)
+	m.Servers[0].Draining = true
+	m.settle(t, true)
+	for _, group := range m.Groups {
+		require.Equal(t, 3, countDomains(m.PlacementMap, group.Servers))
+	}
+	remainingCount := countLoads(m.PlacementMap)[0]
+	require.NotZero(t, remainingCount)
+	require.Zero(t, placement.CountCrowdedGroups(m.PlacementMap))
+
+	m.Servers[0].Down = true // A repair prefers a third copy in any domain to none.
+	m.settle(t, true)
+	require.Equal(t, remainingCount, placement.CountCrowdedGroups(m.PlacementMap))
+	addServer(m.PlacementMap, 0)
+	m.settle(t, true)
+	require.Zero(t, placement.CountCrowdedGroups(m.PlacementMap))
+}

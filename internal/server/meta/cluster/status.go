@@ -68,6 +68,9 @@ func (s *service) handleGetStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty
 		status.Problems = append(status.Problems, fmt.Sprintf("%d of %d storage servers have registered", len(placementMap.Servers), s.config.StorageServerCount))
 	}
 	summarizeGroups(status, placementMap, storageNodes, reports)
+	if count := placement.CountCrowdedGroups(placementMap); count > 0 {
+		status.Problems = append(status.Problems, fmt.Sprintf("%d placement groups have several copies in one failure domain; add space in the other domains", count))
+	}
 	countBlockedGroups(placementMap, storageNodes, reports, heartbeats)
 	summarizeTopology(status, s.node.GetTopology())
 	if openCount, count := s.countOpenShards(placementMap), s.config.Router.GetShardCount(); openCount < count {
