@@ -101,6 +101,9 @@ func advanceSchedule(tx *auditWriter, volume uint64, intervalSeconds uint32) {
 	}
 	now, interval := tx.time.Unix(), int64(intervalSeconds)
 	storeSchedule(tx, schedule, now+interval-(now+int64(volume%uint64(interval)))%interval)
+	if needsPrivateEpochs(tx, findVolume(tx, volume).GetName()) {
+		return // A recovery may have lost a hold.
+	}
 
 	var expendable []*wire.SnapshotInfo
 	for _, info := range listSnapshots(tx, volume) {

@@ -128,7 +128,11 @@ func (s *purger) listJobs(reader kv.Reader) (jobs []snapshotJob) {
 	scanPrefix(reader, []byte{prefixDuePurge}, nil, func(suffix, _ []byte) bool {
 		request := &wire.EndDeletionRequest{PurgeTime: int64(binary.BigEndian.Uint64(suffix)), Volume: binary.BigEndian.Uint64(suffix[8:]), Purge: true}
 		dueTime := decodeServiceTime(reader.Get(encodeIDKey(prefixDeletionServiceTime, request.Volume))) + s.config.UndeletePeriod
-		if s.nextScanTime = min(s.nextScanTime, dueTime); dueTime <= now {
+		if s.nextScanTime = min(s.nextScanTime, dueTime); dueTime > now {
+			return true
+		}
+		// A recovery may have lost an undeletion.
+		if !needsPrivateEpochs(reader, findVolume(reader, request.Volume).GetName()) {
 			jobs = append(jobs, func(ctx context.Context) error { return s.proposeEndDeletion(ctx, "", request) })
 		}
 		return len(jobs) < maxSnapshotJobs
