@@ -42,8 +42,8 @@ func (s *Store) openIndex() (*pebble.DB, error) {
 		return nil, err
 	}
 	index, err := pebble.Open(s.getPath("index"), options)
-	if err != nil {
-		s.recordCorruption(err)
+	if err != nil && isIndexDamage(err) {
+		s.recordCorruption()
 	}
 	return index, err
 }

@@ -1,14 +1,16 @@
 package fragment
 
 // A corrupt index stops the store. The next Open removes it, and so replays the whole log. That brings
-// deleted blocks back as unconfirmed ones, like a crash does.
+// deleted blocks back as unconfirmed ones, like a crash does, and erased blocks as damaged ones.
 
 import (
 	"errors"
 	"io/fs"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/server/disk"
 	"github.com/blindfs/blindfs/internal/server/segmentlog"
 )
@@ -21,14 +23,18 @@ const (
 
 // failIndex receives Pebble's background errors and its reports of corruption.
 func (s *Store) failIndex(err error) {
-	s.recordCorruption(err)
+	if pebble.IsCorruptionError(err) {
+		s.recordCorruption()
+	}
 	s.Fail(err)
 }
 
-func (s *Store) recordCorruption(cause error) {
-	if !pebble.IsCorruptionError(cause) {
-		return
-	}
+// isIndexDamage classifies an error of pebble.Open, which has no error value for a table of the wrong size.
+func isIndexDamage(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch")
+}
+
+func (s *Store) recordCorruption() {
 	s.corruptionOnce.Do(func() {
 		if err := disk.WriteFile(s.options.FS, s.options.Directory, corruptionMarkerName, nil); err != nil {
 			s.options.Logger.Error("cannot schedule the rebuild of the corrupt fragment index", "error", err)
@@ -65,24 +71,29 @@ func (s *Store) removeCorruptIndex() (err error) {
 	return errors.Join(fileSystem.Remove(s.getPath(corruptionMarkerName)), disk.SyncDirectory(fileSystem, s.options.Directory))
 }
 
-// findWorseCopies returns the blocks that fail verification in a replayed record, but pass it at their current
+// findInvalidBlocks returns the blocks of a replayed record that fail verification. An erasure keeps the record's header.
+func (s *Store) findInvalidBlocks(h recordHeader, position segmentlog.Position) (Bitmap, error) {
+	buffer := getSlotBuffer(format.FragmentBlocks)
+	defer slotBuffers.Put(buffer)
+	valid, err := s.readLocation(h.key, location{position: position, stored: h.blocks, live: h.blocks}, *buffer, 0)
+	return h.blocks.AndNot(valid), err
+}
+
+// findWorseCopies returns those invalid blocks of a replayed record that pass verification at their current
 // location. The record may be a duplicate that was erased, or may have decayed.
-func (s *Store) findWorseCopies(h recordHeader, position segmentlog.Position) (worse Bitmap, err error) {
-	e, err := s.getEntry(h.key)
+func (s *Store) findWorseCopies(key Key, invalid Bitmap) (worse Bitmap, err error) {
+	e, err := s.getEntry(key)
 	if err != nil {
 		return Bitmap{}, err
 	}
-	replayed, block := location{position: position, stored: h.blocks}, make([]byte, slotSize)
+	block := make([]byte, slotSize)
 	for _, l := range e.locations {
-		for index := range l.live.And(h.blocks).iterateIndices() {
-			valid, err := s.readRun(h.key, replayed, index, 1, block)
-			if err == nil && valid.IsEmpty() {
-				valid, err = s.readRun(h.key, l, index, 1, block)
-				worse = worse.Or(valid)
-			}
+		for index := range l.live.And(invalid).iterateIndices() {
+			valid, err := s.readRun(key, l, index, 1, block)
 			if err != nil {
 				return Bitmap{}, err
 			}
+			worse = worse.Or(valid)
 		}
 	}
 	return worse, nil

@@ -2,6 +2,7 @@ package fragment
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -65,4 +66,47 @@ func TestReplayKeepsGoodCopyBeforeBadDuplicate(t *testing.T) {
 	s = openStore(t, memory.CrashClone(vfs.CrashCloneCfg{}))
 	require.NoError(t, s.Compact(t.Context()))
 	requireReadable(t, s, r)
+}
+
+func TestRebuiltIndexDoesNotListErasedBlocksAsLive(t *testing.T) {
+	memory := vfs.NewMem()
+	s, r := openStore(t, memory), newRange(1, 0, 1)
+	parts := recordHeader{kind: putRecord, key: r.Key(), blocks: r.Blocks()}.encode(generateBlocks(r), 0)
+	clear(parts[len(parts)-1])
+	_, err := s.log.Append(func(segmentlog.Position, error) {}, parts...)
+	require.NoError(t, errors.Join(err, s.log.Sync(), s.Close()))
+	writeSegment(t, memory, s.getPath(corruptionMarkerName), nil)
+
+	s = openStore(t, memory)
+	info, err := s.GetInfo(r.Key())
+	require.NoError(t, err)
+	require.Zero(t, info.Live)
+	mustPut(t, s, r)
+	requireReadable(t, s, r)
+}
+
+func TestIndexWithMissingOrTruncatedFileIsRebuilt(t *testing.T) {
+	for _, pattern := range []string{".sst", "MANIFEST-"} {
+		for _, isMissing := range []bool{false, true} {
+			t.Run(fmt.Sprint(pattern, " missing=", isMissing), func(t *testing.T) {
+				memory := vfs.NewMem()
+				s, r := openStore(t, memory), newRange(1, 0, 2)
+				mustPut(t, s, r)
+				require.NoError(t, s.Close())
+				names, err := memory.List(s.getPath("index"))
+				require.NoError(t, err)
+				for _, name := range names {
+					if path := testDirectory + "/index/" + name; strings.HasPrefix(name, pattern) || strings.HasSuffix(name, pattern) {
+						if writeSegment(t, memory, path, nil); isMissing {
+							require.NoError(t, memory.Remove(path))
+						}
+					}
+				}
+				if damaged, err := Open(s.options); err == nil {
+					_ = damaged.Close()
+				}
+				requireReadable(t, openStore(t, memory), r)
+			})
+		}
+	}
 }

@@ -61,7 +61,7 @@ func (s *Store) loadCheckpoint() error {
 	return err
 }
 
-// replayLog applies the records after the checkpoint. It reads only their headers.
+// replayLog applies the records after the checkpoint.
 func (s *Store) replayLog() error {
 	checkpoint := s.applied
 	for _, segment := range s.log.ListSegments() {
@@ -94,10 +94,17 @@ func (s *Store) replayRecord(position segmentlog.Position, prefix []byte) error 
 	if err := s.checkpointUntilNotFull(); err != nil {
 		return err
 	}
-	worse, err := s.findWorseCopies(h, position)
+	invalid, err := s.findInvalidBlocks(h, position)
+	if err != nil {
+		return err
+	}
+	worse, err := s.findWorseCopies(h.key, invalid)
 	if err != nil {
 		return err
 	}
 	// A move is replayed as a put, because a full disk may have had its source removed.
-	return s.applyPut(h, position, worse)
+	if err := s.applyPut(h, position, worse); err != nil {
+		return err
+	}
+	return s.markDamaged(h.key, func(*entry) Bitmap { return invalid.AndNot(worse) })
 }
