@@ -179,7 +179,7 @@ func (i *Issuer) listTargets(ctx context.Context) (targets []target, err error) 
 		}
 	}
 	for index, server := range cluster.Placement.GetServers() {
-		if isRetired := server.Address == "" || server.Draining && !holdsGroups[index]; !isRetired {
+		if isRetired := server.Address == "" || server.Down && server.Draining && !holdsGroups[index]; !isRetired {
 			targets = append(targets, target{server.Name, server.Address, rpc.RoleStorage, wire.SyncStorageCredentials})
 		}
 	}
