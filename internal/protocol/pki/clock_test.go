@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"crypto/ed25519"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -98,4 +99,17 @@ func TestCertificateOfIssuerWithWrongClockReplacesNoValidOne(t *testing.T) {
 			require.Same(t, original, store.GetCredentials())
 		})
 	}
+}
+
+func TestMemberCertificateIgnoresIssuerClock(t *testing.T) {
+	var issuer *Credentials
+	var chain [][]byte
+	publicKey, key, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	runAtOffset(t, 0, func(t *testing.T) { issuer, err = createAuthority(t).Issue(rpc.Peer{Role: rpc.RoleMeta, Name: "m1"}) })
+	require.NoError(t, err)
+	runAtOffset(t, 72*time.Hour, func(*testing.T) { chain, err = issuer.IssueMember(publicKey) })
+	require.NoError(t, err)
+	runAtOffset(t, 0, func(*testing.T) { _, err = NewMemberCredentials(issuer.authority.Raw, chain, key) })
+	require.NoError(t, err)
 }

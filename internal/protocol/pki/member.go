@@ -15,7 +15,10 @@ func (c *Credentials) IssueMember(publicKey []byte) ([][]byte, error) {
 	if len(publicKey) != ed25519.PublicKeySize {
 		return nil, errcode.New(errcode.InvalidArgument, "public key has %d bytes, expected %d", len(publicKey), ed25519.PublicKeySize)
 	}
-	certificate, err := createCertificate(newNodeTemplate(rpc.NewMemberPeer(publicKey)), nodeLifetime, publicKey, &c.keyPair)
+	// The chain is valid only while the issuer is, so copying its period loses nothing, and needs no clock.
+	template := newNodeTemplate(rpc.NewMemberPeer(publicKey))
+	template.NotBefore, template.NotAfter = c.certificate.NotBefore, c.certificate.NotAfter
+	certificate, err := signCertificate(template, publicKey, &c.keyPair)
 	if err != nil {
 		return nil, err
 	}

@@ -150,6 +150,10 @@ func createKeyPair(template *x509.Certificate, lifetime time.Duration, issuer *k
 
 func createCertificate(template *x509.Certificate, lifetime time.Duration, publicKey ed25519.PublicKey, issuer *keyPair) (*x509.Certificate, error) {
 	template.NotBefore, template.NotAfter = time.Now().Add(-maxClockSkew), time.Now().Add(lifetime)
+	return signCertificate(template, publicKey, issuer)
+}
+
+func signCertificate(template *x509.Certificate, publicKey ed25519.PublicKey, issuer *keyPair) (*x509.Certificate, error) {
 	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.certificate, publicKey, issuer.key)
 	if err != nil {
 		return nil, fmt.Errorf("create certificate for %q: %w", template.Subject, err)
