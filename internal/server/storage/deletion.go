@@ -20,6 +20,8 @@ type deletionQueue struct {
 	batches     []deletionBatch
 	changeCount int
 	byteCount   atomic.Int64 // includes the batch that is being applied
+	// counted has the blocks that byteCount includes for the queued batches.
+	counted map[fragment.Key]fragment.Bitmap
 	// pushCount counts the batches ever queued, and appliedCount those that have left the queue.
 	pushCount    atomic.Uint64
 	appliedCount uint64
@@ -29,6 +31,7 @@ type deletionQueue struct {
 
 type deletionBatch struct {
 	changes   []fragment.Change
+	counted   []fragment.Bitmap // by change: its blocks that are stored, and that no earlier change deletes
 	byteCount int64
 	dueTime   time.Time
 }
@@ -43,6 +46,12 @@ func (queue *deletionQueue) pop(maxChanges int) (batch deletionBatch, found bool
 	batch, queue.batches[0] = queue.batches[0], deletionBatch{}
 	queue.batches = queue.batches[1:]
 	queue.changeCount -= len(batch.changes)
+	for index, blocks := range batch.counted {
+		key := batch.changes[index].Key
+		if queue.counted[key] = queue.counted[key].AndNot(blocks); queue.counted[key].IsEmpty() {
+			delete(queue.counted, key)
+		}
+	}
 	return batch, true
 }
 
@@ -59,6 +68,7 @@ func (queue *deletionQueue) discardBatches(ctx context.Context) error {
 		queue.appliedCount++
 	}
 	queue.batches, queue.changeCount = nil, 0
+	clear(queue.counted)
 	return nil
 }
 
@@ -111,11 +121,20 @@ func (s *Server) scheduleDeletions(changes []fragment.Change) error {
 	}
 	batch := deletionBatch{changes: changes, dueTime: time.Now().Add(s.config.DeletionDelay)}
 	for _, change := range changes {
-		batch.byteCount += getBlocksSize(change.Blocks)
+		info, _ := s.store.GetInfo(change.Key) // An error affects only the usage, and must not lose the deletion.
+		batch.counted = append(batch.counted, change.Blocks.And(info.Live))
 	}
 	queue := &s.deletions
-	queue.byteCount.Add(batch.byteCount)
 	queue.mutex.Lock()
+	if queue.counted == nil {
+		queue.counted = map[fragment.Key]fragment.Bitmap{}
+	}
+	for index, change := range changes {
+		blocks := batch.counted[index].AndNot(queue.counted[change.Key])
+		batch.counted[index], queue.counted[change.Key] = blocks, queue.counted[change.Key].Or(blocks)
+		batch.byteCount += getBlocksSize(blocks)
+	}
+	queue.byteCount.Add(batch.byteCount)
 	queue.batches = append(queue.batches, batch)
 	queue.pushCount.Add(1)
 	queue.changeCount += len(changes)

@@ -16,8 +16,7 @@ import (
 const thirdCopyDelay = 100 * time.Millisecond
 
 // getUsage counts as garbage what the store has yet to reclaim, the delayed deletions, and
-// otherGarbageBytes of the store's live blocks. Until it is applied, the deletion of a block that
-// never arrived counts too.
+// otherGarbageBytes of the store's live blocks.
 func (s *Server) getUsage(otherGarbageBytes int64) *wire.StorageUsage {
 	// In this order, a deletion that is applied meanwhile is counted twice and not missed.
 	undeletedBytes := s.deletions.byteCount.Load() + otherGarbageBytes

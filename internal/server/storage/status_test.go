@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/server/storage/fragment"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
@@ -20,5 +21,17 @@ func TestStatusResolvesFragmentsOfAllShardsConcurrently(t *testing.T) {
 		c.net.SetFaults(simnet.Faults{MinDelay: oneWayDelay, MaxDelay: oneWayDelay})
 		status := c.getStatus()
 		require.True(c, status.Healthy, "%v", status.Problems)
+	})
+}
+
+func TestUsageCountsEachQueuedStoredBlockOnce(t *testing.T) {
+	runCluster(t, 3, nil, func(c *testCluster) {
+		server, r := c.servers["s0"], c.parseRange("s0", c.writeBlocks(c.createFile(1), 0, 8))
+		time.Sleep(time.Minute)
+		storedBytes := server.getUsage(0).StoredBytes
+		for range 2 { // Only blocks 6 and 7 are stored.
+			require.NoError(c, server.scheduleDeletions([]fragment.Change{{Kind: fragment.Delete, Key: r.Key(), Blocks: fragment.NewBitmap(6, 4)}}))
+		}
+		require.Equal(c, storedBytes-2*format.SealedBlockSize, server.getUsage(0).StoredBytes)
 	})
 }
