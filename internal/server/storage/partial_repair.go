@@ -7,6 +7,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -53,4 +54,11 @@ func (s *Server) newPartialRepairer() func(context.Context) error {
 		}
 		return nil
 	}
+}
+
+// isShardFailing reports whether the last request for the changes of file's shard has failed.
+func (s *Server) isShardFailing(file format.FileID) bool {
+	current := s.assignment.Load()
+	shard, err := current.findShard(file)
+	return err == nil && current.followers[shard-1].isFailing.Load()
 }

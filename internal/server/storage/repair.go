@@ -80,7 +80,15 @@ func (s *Server) repairMissing(ctx context.Context) error {
 		if len(sets) == 0 {
 			return nil
 		}
-		failures, err := s.repairBlocks(ctx, sets)
+		var resolvable []blockSet
+		for _, set := range sets {
+			if s.isShardFailing(set.key.File) {
+				s.groups.markUnreconciled(set.key.Group)
+			} else {
+				resolvable = append(resolvable, set)
+			}
+		}
+		failures, err := s.repairBlocks(ctx, resolvable)
 		if err != nil {
 			return err
 		}
@@ -97,6 +105,7 @@ func (s *Server) repairDamaged(ctx context.Context) error {
 	listPage := func(after *fragment.Key) ([]fragment.Info, error) { return s.store.ListDamaged(after, pageSize) }
 	var lastFailure error
 	err := visitPages(ctx, listPage, func(infos []fragment.Info) error {
+		infos = slices.DeleteFunc(slices.Clone(infos), func(info fragment.Info) bool { return s.isShardFailing(info.Key.File) })
 		damaged, sets := slices.Clone(infos), make([]blockSet, len(infos))
 		for index, info := range infos {
 			damaged[index].Live = fragment.Bitmap{}

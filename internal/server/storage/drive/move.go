@@ -33,20 +33,24 @@ func (s *Set) Balance(ctx context.Context, throttle func(byteCount int) error) (
 	return isReassigned, err
 }
 
-// reassignGroup gives one group another primary, if that lowers the highest load and no group has several holders.
+// reassignGroup gives one group another primary, if that lowers the highest load and no group has live blocks
+// outside its primary. Damaged blocks stay behind for as long as they have no good copy.
 func (s *Set) reassignGroup() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.updateLayout(nil)
 	current := *s.layout.Load()
-	for _, stores := range current {
-		if len(stores) > 1 {
-			return false
+	for _, store := range listStores(s.drives) {
+		for group, stats := range store.GetGroupStats() {
+			if stats.LiveBytes > 0 && current[group].getPrimary() != store {
+				return false
+			}
 		}
 	}
 	load := measureLoad(listStores(s.drives), current)
 	if source, target := load.findMostLoaded(), load.findLeastLoaded(); load.getLoad(target, 1) < load.getLoad(source, 0) {
-		s.updateLayout(map[uint32]*fragment.Store{slices.Min(current.listGroups(source)): target})
+		groups := slices.DeleteFunc(current.listGroups(source), func(group uint32) bool { return current[group].getPrimary() != source })
+		s.updateLayout(map[uint32]*fragment.Store{slices.Min(groups): target})
 		return true
 	}
 	return false

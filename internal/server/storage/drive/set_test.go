@@ -190,3 +190,19 @@ func TestOnlyLastDriveFailsSet(t *testing.T) {
 		require.Error(t, s.Close())
 	})
 }
+
+func TestBlockWithoutGoodCopyDoesNotStopBalancing(t *testing.T) {
+	s := openSet(t, newOptions(vfs.NewMem(), "/a", "/b"), testClusterID)
+	defer s.Close()
+	for _, group := range testGroups {
+		s.setPrimary(group, 0)
+	}
+	damaged := newRange(0, 0, 1)
+	mustPut(t, s, damaged)
+	require.NoError(t, s.MarkDamaged(damaged))
+	for range testGroups {
+		_, err := s.Balance(t.Context(), func(int) error { return nil })
+		require.NoError(t, err)
+	}
+	require.Equal(t, len(testGroups)/2, s.layout.Load().countGroups()[s.drives[1].store])
+}
