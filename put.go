@@ -167,6 +167,9 @@ func (v *Volume) put(ctx context.Context, request putRequest, target location, r
 		return 0, downgradeUnknownOutcome(err)
 	}
 	defer handle.Close()
+	if ctx, err = v.tree.WithRecoveryCheck(ctx); err != nil {
+		return 0, err
+	}
 	if !isInline {
 		size, err = v.upload(ctx, info.ID, source, first)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,6 +51,10 @@ func Restore(ctx context.Context, c *client.Client, input io.Reader) (Summary, e
 	if cluster.Placement.GetMetaFeatureLevel() < format.FeatureLevel1 {
 		return Summary{}, errcode.New(errcode.UnsupportedVersion, "the metadata servers would readmit revoked members; upgrade all of them before a restore")
 	}
+	firstSession, err := c.GetSessionID(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
 	r := &importer{client: c, id: stream.header.Id}
 	reply, err := call(ctx, c, format.ClusterGroup, wire.RestoreVolume, &wire.RestoreRequest{Id: r.id, Begin: stream.header.VolumeName})
 	if err != nil {
@@ -60,7 +65,9 @@ func Restore(ctx context.Context, c *client.Client, input io.Reader) (Summary, e
 		summary.WasRestored = true
 		return summary, err
 	}
-	if reply.Resumed {
+	if format.IsRecoveryBetween(0, firstSession) {
+		r.uncertainCount = math.MaxInt // The recovery may have lost any window of an earlier attempt, and its beginning.
+	} else if reply.Resumed {
 		r.uncertainCount = concurrency
 	}
 
@@ -74,7 +81,7 @@ func Restore(ctx context.Context, c *client.Client, input io.Reader) (Summary, e
 	if err := cmp.Or(tasks.Wait(), err); err != nil {
 		return Summary{}, err
 	}
-	_, err = call(ctx, c, format.ClusterGroup, wire.RestoreVolume, &wire.RestoreRequest{Id: r.id, Publish: trailer})
+	_, err = call(ctx, c, format.ClusterGroup, wire.RestoreVolume, &wire.RestoreRequest{Id: r.id, Publish: trailer, FirstSession: firstSession})
 	return summary, err
 }
 

@@ -41,6 +41,9 @@ func (c *Client) BeginOperation(ctx context.Context, shard uint32) (*Operation, 
 	if err != nil {
 		return nil, err
 	}
+	if err := checkRecovery(ctx, session); err != nil {
+		return nil, err
+	}
 	if err := c.checkGuard(ctx, session); err != nil {
 		return nil, err
 	}

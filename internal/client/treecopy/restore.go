@@ -206,6 +206,9 @@ func (r *restorer) copyFile(ctx context.Context, source *Node, target Target) (i
 		return id, err
 	}
 	defer handle.Close()
+	if ctx, err = r.tree.WithRecoveryCheck(ctx); err != nil {
+		return id, err
+	}
 	if !isSmall {
 		if err := r.copyContents(ctx, source, info.ID); err != nil {
 			return id, err

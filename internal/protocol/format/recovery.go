@@ -6,3 +6,8 @@ func GetRecoveryBase(recoveryNumber uint32) uint64 { return uint64(recoveryNumbe
 
 // MaxRecoveryNumber keeps GetRecoveryBase within an int64.
 const MaxRecoveryNumber = 1 << 22
+
+// IsRecoveryBetween reports whether a recovery separates two values of a counter.
+func IsRecoveryBetween(first, second uint64) bool {
+	return first/GetRecoveryBase(1) != second/GetRecoveryBase(1)
+}

@@ -1013,7 +1013,9 @@ type RestoreRequest struct {
 	// Admits the members of a published volume. The ID needs no backup.
 	Confirm bool `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	// Set by the server with publish and confirm: servers refuse ciphertext until a key epoch starts after confirm.
-	RetireKey     bool `protobuf:"varint,90,opt,name=retire_key,json=retireKey,proto3" json:"retire_key,omitempty"`
+	RetireKey bool `protobuf:"varint,90,opt,name=retire_key,json=retireKey,proto3" json:"retire_key,omitempty"`
+	// With publish: the session under which this attempt began, or 0. A recovery since then makes the request fail.
+	FirstSession  uint64 `protobuf:"varint,91,opt,name=first_session,json=firstSession,proto3" json:"first_session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1111,6 +1113,13 @@ func (x *RestoreRequest) GetRetireKey() bool {
 	return false
 }
 
+func (x *RestoreRequest) GetFirstSession() uint64 {
+	if x != nil {
+		return x.FirstSession
+	}
+	return 0
+}
+
 var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
@@ -1180,7 +1189,7 @@ const file_backup_proto_rawDesc = "" +
 	"\vKeyringPage\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\rR\n" +
 	"firstEpoch\x12'\n" +
-	"\x06volume\x18\x02 \x01(\v2\x0f.blindfs.VolumeR\x06volume\"\xbc\x02\n" +
+	"\x06volume\x18\x02 \x01(\v2\x0f.blindfs.VolumeR\x06volume\"\xe1\x02\n" +
 	"\x0eRestoreRequest\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.blindfs.RestoreIDR\x02id\x12\x14\n" +
 	"\x05begin\x18\x02 \x01(\tR\x05begin\x12*\n" +
@@ -1191,7 +1200,8 @@ const file_backup_proto_rawDesc = "" +
 	"\x0fsuspend_members\x18\a \x01(\bR\x0esuspendMembers\x12\x18\n" +
 	"\aconfirm\x18\b \x01(\bR\aconfirm\x12\x1d\n" +
 	"\n" +
-	"retire_key\x18Z \x01(\bR\tretireKeyB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"retire_key\x18Z \x01(\bR\tretireKey\x12#\n" +
+	"\rfirst_session\x18[ \x01(\x04R\ffirstSessionB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once

@@ -1017,6 +1017,13 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstSession != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstSession))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.RetireKey {
 		i--
 		if m.RetireKey {
@@ -1542,6 +1549,9 @@ func (m *RestoreRequest) SizeVT() (n int) {
 	}
 	if m.RetireKey {
 		n += 3
+	}
+	if m.FirstSession != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstSession))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3943,6 +3953,25 @@ func (m *RestoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RetireKey = bool(v != 0)
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstSession", wireType)
+			}
+			m.FirstSession = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstSession |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

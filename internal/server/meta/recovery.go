@@ -32,12 +32,16 @@ func (s *shard) getRecoveryNumber() uint32 {
 }
 
 func (l *shardLeader) reportRecovery(ctx context.Context) (bool, error) {
-	recovery := &wire.ShardRecovery{Shard: l.Index, RecoveryNumber: l.getRecoveryNumber()}
-	isRecorded, err := readLocal(l.node.Group(format.ClusterGroup), func(reader kv.Reader) bool { return cluster.IsRecoveryRecorded(reader, recovery) })
+	return false, l.server.reportShardRecovery(ctx, l.shard)
+}
+
+func (s *Server) reportShardRecovery(ctx context.Context, target *shard) error {
+	recovery := &wire.ShardRecovery{Shard: target.Index, RecoveryNumber: target.getRecoveryNumber()}
+	isRecorded, err := readLocal(s.node.Group(format.ClusterGroup), func(reader kv.Reader) bool { return cluster.IsRecoveryRecorded(reader, recovery) })
 	if err == nil && !isRecorded {
-		_, err = routing.Call(ctx, l.server.router, format.ClusterGroup, wire.ReportShardRecovery, recovery)
+		_, err = routing.Call(ctx, s.router, format.ClusterGroup, wire.ReportShardRecovery, recovery)
 	}
-	return false, err
+	return err
 }
 
 // repairShard runs a whole repair if one is due. After an error, or under a new leader, it starts again.

@@ -35,5 +35,8 @@ func (s *Server) proposeRestore(ctx context.Context, id *wire.RestoreID, target 
 	if err = cmp.Or(err, target.group.CheckSpace()); err == nil {
 		_, err = proposeCommand[wire.Empty](ctx, target, kind, request)
 	}
+	if err == nil { // The cluster group must know of a recovery before the publication.
+		err = s.reportShardRecovery(ctx, target)
+	}
 	return &wire.Empty{}, err
 }

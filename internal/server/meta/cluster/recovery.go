@@ -77,6 +77,7 @@ func IsRecoveryRecorded(reader kv.Reader, recovery *wire.ShardRecovery) bool {
 func applyShardRecovery(tx kv.Writer, recovery *wire.ShardRecovery) {
 	if !IsRecoveryRecorded(tx, recovery) {
 		tx.Set(encodeIDKey(prefixShardRecovery, uint64(recovery.Shard)), wire.MustMarshal(recovery))
+		highestSessionID.raise(tx, format.GetRecoveryBase(recovery.RecoveryNumber)) // Clients detect a recovery by their session IDs.
 		startRepair(tx)
 	}
 }

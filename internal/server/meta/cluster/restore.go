@@ -102,6 +102,8 @@ func applyRestore(tx kv.Writer, now time.Time, encoded []byte) (result commandRe
 		result.err = inProgress
 	case request.Stage != nil:
 		result.err = stageKeyring(tx, id.Volume, request.Stage)
+	case request.Publish != nil && request.FirstSession != 0 && format.IsRecoveryBetween(request.FirstSession, highestSessionID.get(tx)):
+		result.err = errcode.New(errcode.Conflict, "force-rejoin may have lost parts of this restore; run it again to resume it")
 	case request.Publish != nil:
 		if result.err = publishVolume(tx, id.Volume, request.Publish); result.err == nil && request.SuspendMembers {
 			suspendMembers(tx, request.Publish.Volume)
