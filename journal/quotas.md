@@ -11,12 +11,12 @@ Every shard keeps the sum of each volume's block counts, which changes only when
 
 | Option | Assessment |
 | --- | --- |
-| Divide the quota among the shards, and move the shares on demand | Reasoned only. Exact, but a large write fails or waits while another shard holds the free space. |
+| Divide the quota among the shards, and move the shares on demand | Exact, but a large write waits while another shard holds the free space. [Built later](bug-known41-quota-overshoot.md), and used from feature level 2 on. |
 | Leaders copy the other shards' usage periodically | Reasoned only. It overshoots by a period's writes, and must find the changed volumes among 100,000. |
 | Refuse in the request handler | Reasoned only. The handler cannot tell a resent commit that has applied, or see the commits ahead of it in the log. |
 | The leader writes "quota minus the other shards' usage" into the command | Built. Every server has a replica of every shard, so this needs no message and no task. The state machine decides, after the duplicate check. |
 
-In `TestQuotaOvershootIsBoundedByCommitsInFlight`, 8 writers on 2 shards stopped at 202 of 200 blocks.
+With the last option, 8 writers on 2 shards stopped at 202 of 200 blocks.
 
 The counter has 128 bits. Holes count, so 65,536 sparse files of the largest size would wrap 64.
 

@@ -892,6 +892,8 @@ func (x *GetVolumeRequest) GetIncludeDeleted() bool {
 type ClusterCommand struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	SetQuota *Quota                 `protobuf:"bytes,30,opt,name=set_quota,json=setQuota,proto3" json:"set_quota,omitempty"`
+	// Needs feature level 2.
+	ChangeQuotaShares *QuotaSharesChange `protobuf:"bytes,32,opt,name=change_quota_shares,json=changeQuotaShares,proto3" json:"change_quota_shares,omitempty"`
 	// Not a command: the name in the certificate of the client that asked for a change of access.
 	Caller string `protobuf:"bytes,31,opt,name=caller,proto3" json:"caller,omitempty"`
 	// Opens a session for the client with this certificate name.
@@ -948,6 +950,13 @@ func (*ClusterCommand) Descriptor() ([]byte, []int) {
 func (x *ClusterCommand) GetSetQuota() *Quota {
 	if x != nil {
 		return x.SetQuota
+	}
+	return nil
+}
+
+func (x *ClusterCommand) GetChangeQuotaShares() *QuotaSharesChange {
+	if x != nil {
+		return x.ChangeQuotaShares
 	}
 	return nil
 }
@@ -1162,9 +1171,10 @@ const file_cluster_proto_rawDesc = "" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\rR\n" +
 	"afterEpoch\x12'\n" +
-	"\x0finclude_deleted\x18Z \x01(\bR\x0eincludeDeleted\"\x8c\x05\n" +
+	"\x0finclude_deleted\x18Z \x01(\bR\x0eincludeDeleted\"\xd8\x05\n" +
 	"\x0eClusterCommand\x12+\n" +
-	"\tset_quota\x18\x1e \x01(\v2\x0e.blindfs.QuotaR\bsetQuota\x12\x16\n" +
+	"\tset_quota\x18\x1e \x01(\v2\x0e.blindfs.QuotaR\bsetQuota\x12J\n" +
+	"\x13change_quota_shares\x18  \x01(\v2\x1a.blindfs.QuotaSharesChangeR\x11changeQuotaShares\x12\x16\n" +
 	"\x06caller\x18\x1f \x01(\tR\x06caller\x12&\n" +
 	"\fopen_session\x18\x01 \x01(\tH\x00R\vopenSession\x88\x01\x01\x12!\n" +
 	"\fend_sessions\x18\x02 \x03(\x04R\vendSessions\x124\n" +
@@ -1211,9 +1221,10 @@ var file_cluster_proto_goTypes = []any{
 	(*Downtimes)(nil),         // 12: blindfs.Downtimes
 	(*Member)(nil),            // 13: blindfs.Member
 	(*Quota)(nil),             // 14: blindfs.Quota
-	(*MemberCommand)(nil),     // 15: blindfs.MemberCommand
-	(*SnapshotCommand)(nil),   // 16: blindfs.SnapshotCommand
-	(*ShardRecovery)(nil),     // 17: blindfs.ShardRecovery
+	(*QuotaSharesChange)(nil), // 15: blindfs.QuotaSharesChange
+	(*MemberCommand)(nil),     // 16: blindfs.MemberCommand
+	(*SnapshotCommand)(nil),   // 17: blindfs.SnapshotCommand
+	(*ShardRecovery)(nil),     // 18: blindfs.ShardRecovery
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: blindfs.ClusterInfo.placement:type_name -> blindfs.PlacementMap
@@ -1222,17 +1233,18 @@ var file_cluster_proto_depIdxs = []int32{
 	5,  // 3: blindfs.PlacementMap.groups:type_name -> blindfs.PlacementGroup
 	13, // 4: blindfs.Volume.members:type_name -> blindfs.Member
 	14, // 5: blindfs.ClusterCommand.set_quota:type_name -> blindfs.Quota
-	9,  // 6: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
-	3,  // 7: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
-	12, // 8: blindfs.ClusterCommand.set_downtimes:type_name -> blindfs.Downtimes
-	15, // 9: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
-	16, // 10: blindfs.ClusterCommand.snapshot:type_name -> blindfs.SnapshotCommand
-	17, // 11: blindfs.ClusterCommand.shard_recovery:type_name -> blindfs.ShardRecovery
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	15, // 6: blindfs.ClusterCommand.change_quota_shares:type_name -> blindfs.QuotaSharesChange
+	9,  // 7: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
+	3,  // 8: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
+	12, // 9: blindfs.ClusterCommand.set_downtimes:type_name -> blindfs.Downtimes
+	16, // 10: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
+	17, // 11: blindfs.ClusterCommand.snapshot:type_name -> blindfs.SnapshotCommand
+	18, // 12: blindfs.ClusterCommand.shard_recovery:type_name -> blindfs.ShardRecovery
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }

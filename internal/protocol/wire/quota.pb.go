@@ -88,10 +88,12 @@ func (x *Quota) GetUsedBlocks() uint64 {
 type LimitedCommitCommand struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Commit *CommitRequest         `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
-	// The quota, less what the other shards used when the command was proposed.
+	// The shard's share. Below feature level 2: the quota, less what the other shards were known to use.
 	ShardLimitBlocks uint64 `protobuf:"varint,2,opt,name=shard_limit_blocks,json=shardLimitBlocks,proto3" json:"shard_limit_blocks,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The QuotaShares.version of the share. It is set from feature level 2 on, which the messages below need too.
+	ShareVersion  *uint64 `protobuf:"varint,3,opt,name=share_version,json=shareVersion,proto3,oneof" json:"share_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LimitedCommitCommand) Reset() {
@@ -138,6 +140,276 @@ func (x *LimitedCommitCommand) GetShardLimitBlocks() uint64 {
 	return 0
 }
 
+func (x *LimitedCommitCommand) GetShareVersion() uint64 {
+	if x != nil && x.ShareVersion != nil {
+		return *x.ShareVersion
+	}
+	return 0
+}
+
+// QuotaShares divides a volume's quota among the shards.
+type QuotaShares struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	// Increases with every change of the shares or the limit.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The usage up to which shard i may grow, at index i-1. Empty until the first growth under the current limit.
+	Blocks        []uint64 `protobuf:"varint,3,rep,packed,name=blocks,proto3" json:"blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaShares) Reset() {
+	*x = QuotaShares{}
+	mi := &file_quota_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaShares) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaShares) ProtoMessage() {}
+
+func (x *QuotaShares) ProtoReflect() protoreflect.Message {
+	mi := &file_quota_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaShares.ProtoReflect.Descriptor instead.
+func (*QuotaShares) Descriptor() ([]byte, []int) {
+	return file_quota_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *QuotaShares) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *QuotaShares) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *QuotaShares) GetBlocks() []uint64 {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+// QuotaSharesChange is a compare-and-swap in the cluster group.
+type QuotaSharesChange struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Shares              *QuotaShares           `protobuf:"bytes,1,opt,name=shares,proto3" json:"shares,omitempty"`
+	ExpectedVersion     uint64                 `protobuf:"varint,2,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	ExpectedLimitBlocks uint64                 `protobuf:"varint,3,opt,name=expected_limit_blocks,json=expectedLimitBlocks,proto3" json:"expected_limit_blocks,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *QuotaSharesChange) Reset() {
+	*x = QuotaSharesChange{}
+	mi := &file_quota_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaSharesChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaSharesChange) ProtoMessage() {}
+
+func (x *QuotaSharesChange) ProtoReflect() protoreflect.Message {
+	mi := &file_quota_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaSharesChange.ProtoReflect.Descriptor instead.
+func (*QuotaSharesChange) Descriptor() ([]byte, []int) {
+	return file_quota_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *QuotaSharesChange) GetShares() *QuotaShares {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
+func (x *QuotaSharesChange) GetExpectedVersion() uint64 {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return 0
+}
+
+func (x *QuotaSharesChange) GetExpectedLimitBlocks() uint64 {
+	if x != nil {
+		return x.ExpectedLimitBlocks
+	}
+	return 0
+}
+
+// QuotaShareRequest describes a commit for which its shard's share was too small or fenced.
+type QuotaShareRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Volume       uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Shard        uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	UsedBlocks   uint64                 `protobuf:"varint,3,opt,name=used_blocks,json=usedBlocks,proto3" json:"used_blocks,omitempty"`
+	GrowthBlocks uint64                 `protobuf:"varint,4,opt,name=growth_blocks,json=growthBlocks,proto3" json:"growth_blocks,omitempty"`
+	// That of the shard's fence.
+	MinVersion    uint64 `protobuf:"varint,5,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaShareRequest) Reset() {
+	*x = QuotaShareRequest{}
+	mi := &file_quota_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaShareRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaShareRequest) ProtoMessage() {}
+
+func (x *QuotaShareRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quota_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaShareRequest.ProtoReflect.Descriptor instead.
+func (*QuotaShareRequest) Descriptor() ([]byte, []int) {
+	return file_quota_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *QuotaShareRequest) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *QuotaShareRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *QuotaShareRequest) GetUsedBlocks() uint64 {
+	if x != nil {
+		return x.UsedBlocks
+	}
+	return 0
+}
+
+func (x *QuotaShareRequest) GetGrowthBlocks() uint64 {
+	if x != nil {
+		return x.GrowthBlocks
+	}
+	return 0
+}
+
+func (x *QuotaShareRequest) GetMinVersion() uint64 {
+	if x != nil {
+		return x.MinVersion
+	}
+	return 0
+}
+
+// QuotaFence is a shard's command: shares with a version below min_version allow no further growth.
+type QuotaFence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Volume        uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	MinVersion    uint64                 `protobuf:"varint,3,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaFence) Reset() {
+	*x = QuotaFence{}
+	mi := &file_quota_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaFence) ProtoMessage() {}
+
+func (x *QuotaFence) ProtoReflect() protoreflect.Message {
+	mi := &file_quota_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaFence.ProtoReflect.Descriptor instead.
+func (*QuotaFence) Descriptor() ([]byte, []int) {
+	return file_quota_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *QuotaFence) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *QuotaFence) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *QuotaFence) GetMinVersion() uint64 {
+	if x != nil {
+		return x.MinVersion
+	}
+	return 0
+}
+
 var File_quota_proto protoreflect.FileDescriptor
 
 const file_quota_proto_rawDesc = "" +
@@ -148,10 +420,34 @@ const file_quota_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12!\n" +
 	"\flimit_blocks\x18\x02 \x01(\x04R\vlimitBlocks\x12\x1f\n" +
 	"\vused_blocks\x18\x03 \x01(\x04R\n" +
-	"usedBlocks\"t\n" +
+	"usedBlocks\"\xb0\x01\n" +
 	"\x14LimitedCommitCommand\x12.\n" +
 	"\x06commit\x18\x01 \x01(\v2\x16.blindfs.CommitRequestR\x06commit\x12,\n" +
-	"\x12shard_limit_blocks\x18\x02 \x01(\x04R\x10shardLimitBlocksB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\x12shard_limit_blocks\x18\x02 \x01(\x04R\x10shardLimitBlocks\x12(\n" +
+	"\rshare_version\x18\x03 \x01(\x04H\x00R\fshareVersion\x88\x01\x01B\x10\n" +
+	"\x0e_share_version\"W\n" +
+	"\vQuotaShares\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06blocks\x18\x03 \x03(\x04R\x06blocks\"\xa0\x01\n" +
+	"\x11QuotaSharesChange\x12,\n" +
+	"\x06shares\x18\x01 \x01(\v2\x14.blindfs.QuotaSharesR\x06shares\x12)\n" +
+	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x122\n" +
+	"\x15expected_limit_blocks\x18\x03 \x01(\x04R\x13expectedLimitBlocks\"\xa8\x01\n" +
+	"\x11QuotaShareRequest\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1f\n" +
+	"\vused_blocks\x18\x03 \x01(\x04R\n" +
+	"usedBlocks\x12#\n" +
+	"\rgrowth_blocks\x18\x04 \x01(\x04R\fgrowthBlocks\x12\x1f\n" +
+	"\vmin_version\x18\x05 \x01(\x04R\n" +
+	"minVersion\"[\n" +
+	"\n" +
+	"QuotaFence\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1f\n" +
+	"\vmin_version\x18\x03 \x01(\x04R\n" +
+	"minVersionB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quota_proto_rawDescOnce sync.Once
@@ -165,19 +461,24 @@ func file_quota_proto_rawDescGZIP() []byte {
 	return file_quota_proto_rawDescData
 }
 
-var file_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_quota_proto_goTypes = []any{
 	(*Quota)(nil),                // 0: blindfs.Quota
 	(*LimitedCommitCommand)(nil), // 1: blindfs.LimitedCommitCommand
-	(*CommitRequest)(nil),        // 2: blindfs.CommitRequest
+	(*QuotaShares)(nil),          // 2: blindfs.QuotaShares
+	(*QuotaSharesChange)(nil),    // 3: blindfs.QuotaSharesChange
+	(*QuotaShareRequest)(nil),    // 4: blindfs.QuotaShareRequest
+	(*QuotaFence)(nil),           // 5: blindfs.QuotaFence
+	(*CommitRequest)(nil),        // 6: blindfs.CommitRequest
 }
 var file_quota_proto_depIdxs = []int32{
-	2, // 0: blindfs.LimitedCommitCommand.commit:type_name -> blindfs.CommitRequest
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	6, // 0: blindfs.LimitedCommitCommand.commit:type_name -> blindfs.CommitRequest
+	2, // 1: blindfs.QuotaSharesChange.shares:type_name -> blindfs.QuotaShares
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_quota_proto_init() }
@@ -186,13 +487,14 @@ func file_quota_proto_init() {
 		return
 	}
 	file_file_proto_init()
+	file_quota_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quota_proto_rawDesc), len(file_quota_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

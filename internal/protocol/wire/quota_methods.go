@@ -7,3 +7,18 @@ var (
 	SetQuota = rpc.NewMethod[Quota, Empty](182, "SetQuota", rpc.RoleMeta, rpc.RoleClient).AsMutation()
 	GetQuota = rpc.NewMethod[Quota, Quota](183, "GetQuota", rpc.RoleMeta, rpc.RoleClient)
 )
+
+// Methods by which metadata servers divide a quota. The cluster group serves the first. A shard answers the second
+// with the volume's usage.
+var (
+	RaiseQuotaShare = rpc.NewMethod[QuotaShareRequest, QuotaShares](97, "RaiseQuotaShare", rpc.RoleMeta, rpc.RoleMeta)
+	FenceQuotaShare = rpc.NewMethod[QuotaFence, ShardFacts](98, "FenceQuotaShare", rpc.RoleMeta, rpc.RoleMeta)
+)
+
+// GetShare returns 0 for a shard that has no share yet.
+func (s *QuotaShares) GetShare(shard uint32) uint64 {
+	if int(shard) > len(s.GetBlocks()) {
+		return 0
+	}
+	return s.Blocks[shard-1]
+}

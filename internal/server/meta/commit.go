@@ -55,7 +55,7 @@ func (s *Server) admitCommit(target *shard, key content.FileKey, request *wire.C
 		return
 	}
 	if request.Relay == wire.RelayMode_RELAY_NONE {
-		s.proposeCommit(target, request, finish)
+		s.proposeCommit(target, request, shareAnswer{}, finish)
 	} else {
 		s.commitTasks.Go(func() { s.relayCommit(target, request, finish) })
 	}
@@ -71,7 +71,7 @@ func (s *Server) relayCommit(target *shard, request *wire.CommitRequest, finish 
 		finish(nil, err)
 		return
 	}
-	s.proposeCommit(target, request, func(response *wire.CommitResponse, err error) {
+	s.proposeCommit(target, request, shareAnswer{}, func(response *wire.CommitResponse, err error) {
 		if response != nil {
 			response.RelayDeclined = isDeclined
 		}
@@ -79,23 +79,53 @@ func (s *Server) relayCommit(target *shard, request *wire.CommitRequest, finish 
 	})
 }
 
+// maxShareRequests bounds the requests for a share that one copy of a commit causes.
+const maxShareRequests = 8
+
+// shareAnswer is the result of a commit's last requestShare.
+type shareAnswer struct {
+	shares       *wire.QuotaShares
+	err          error
+	requestCount int
+}
+
+// retryWithShare proposes the commit again even after a refusal, because another copy of it may have used the
+// quota, and only the state machine detects duplicates.
+func (s *Server) retryWithShare(target *shard, request *wire.CommitRequest, needed *wire.QuotaShareRequest, previous shareAnswer, finish func(*wire.CommitResponse, error)) {
+	switch {
+	case previous.err != nil:
+		finish(nil, previous.err)
+	case previous.requestCount == maxShareRequests:
+		finish(nil, errcode.New(errcode.Overloaded, "other commits have used %d quota shares of shard %d", maxShareRequests, target.Index))
+	default:
+		s.commitTasks.Go(func() {
+			shares, err := s.requestShare(needed)
+			s.proposeCommit(target, request, shareAnswer{shares, err, previous.requestCount + 1}, finish)
+		})
+	}
+}
+
 // proposeCommit calls finish once a quorum has logged the commit and shardMachine.Apply has checked it.
-// If the file has read leases, it recalls them and proposes the commit again.
-func (s *Server) proposeCommit(target *shard, request *wire.CommitRequest, finish func(*wire.CommitResponse, error)) {
+// It proposes the commit again after recalling the file's read leases, or raising the shard's share of a quota.
+func (s *Server) proposeCommit(target *shard, request *wire.CommitRequest, answer shareAnswer, finish func(*wire.CommitResponse, error)) {
 	request.RefuseReusedWriteIds = s.features.HasLevel(format.FeatureLevel2)
-	target.encodeCommit(request, func(command []byte, err error) {
+	s.encodeCommit(target, request, answer.shares, func(command []byte, err error) {
 		if err != nil {
 			finish(nil, err)
 			return
 		}
 		target.group.ProposeAsync(command, func(result any, err error) {
+			if refusal, needsShare := result.(*content.ShareError); needsShare {
+				s.retryWithShare(target, request, refusal.Request, answer, finish)
+				return
+			}
 			conflict, isLeased := result.(*readlease.ConflictError)
 			if !isLeased {
 				finish(convertResult[wire.CommitResponse](result, err))
 				return
 			}
 			s.commitTasks.Go(func() {
-				if err := target.leases.Recall(context.Background(), conflict, func() { s.proposeCommit(target, request, finish) }); err != nil {
+				if err := target.leases.Recall(context.Background(), conflict, func() { s.proposeCommit(target, request, answer, finish) }); err != nil {
 					finish(nil, err)
 				}
 			})
@@ -104,24 +134,35 @@ func (s *Server) proposeCommit(target *shard, request *wire.CommitRequest, finis
 }
 
 // encodeCommit passes the command of a commit to done. If the commit can grow a file of a volume with a
-// quota, the command carries this shard's part of it: what the other shards are known to leave. Every
-// replica then decides alike, and exactly as far as this shard's files are concerned.
-func (s *shard) encodeCommit(request *wire.CommitRequest, done func([]byte, error)) {
+// quota, the command carries the shard's share of it, so that every replica decides alike. The share is
+// from shares, which may be nil, unless this server's replica of the cluster group is as new.
+func (s *Server) encodeCommit(target *shard, request *wire.CommitRequest, shares *wire.QuotaShares, done func([]byte, error)) {
 	var limit uint64
 	var err error
 	if request.Edge != nil {
-		limit, err = readLocal(s.node.Group(format.ClusterGroup), func(reader kv.Reader) uint64 { return cluster.GetQuota(reader, request.Volume) })
+		err = s.node.Group(format.ClusterGroup).ReadLocal(func(reader kv.Reader) error {
+			if limit = cluster.GetQuota(reader, request.Volume); limit == 0 {
+				return nil
+			}
+			if local := cluster.GetQuotaShares(reader, request.Volume); local.Version >= shares.GetVersion() {
+				shares = local
+			}
+			return nil
+		})
 	}
 	switch {
 	case err != nil:
 		done(nil, err)
 	case limit == 0:
 		done(encodeCommand(kindCommit, request))
+	case s.features.HasLevel(format.FeatureLevel2):
+		done(encodeCommand(kindLimitedCommit, &wire.LimitedCommitCommand{Commit: request, ShardLimitBlocks: shares.GetShare(target.Index), ShareVersion: &shares.Version}))
 	default:
-		s.encodeLimitedCommit(request, limit, done)
+		target.encodeLimitedCommit(request, limit, done)
 	}
 }
 
+// encodeLimitedCommit enforces a quota during an upgrade to feature level 2: the shard gets what the others are known to leave.
 func (s *shard) encodeLimitedCommit(request *wire.CommitRequest, limit uint64, done func([]byte, error)) {
 	readUsage := func(reader kv.Reader) uint64 { return content.GetUsedBlocks(reader, format.VolumeID(request.Volume)) }
 	s.usage.getBlockCounts(request.Volume, func(polledCounts []uint64, err error) {

@@ -35,6 +35,8 @@ func (s *Server) registerHandlers() {
 	wire.FindSessionRecords.Handle(s.rpcServer, s.handleFindSessionRecords)
 	wire.DeliverTombstones.Handle(s.rpcServer, s.handleDeliverTombstones)
 	wire.GetQuota.Handle(s.rpcServer, s.handleGetQuota)
+	wire.RaiseQuotaShare.Handle(s.rpcServer, s.handleRaiseQuotaShare)
+	wire.FenceQuotaShare.Handle(s.rpcServer, s.handleFenceQuotaShare)
 	wire.SyncMetaCredentials.Handle(s.rpcServer, s.config.Credentials.HandleSync)
 	wire.RenewMemberCertificate.Handle(s.rpcServer, s.config.Credentials.HandleMemberRenewal)
 	wire.GetMetaStats.Handle(s.rpcServer, s.handleGetStats)

@@ -4,18 +4,15 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/namespace"
-	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
@@ -23,35 +20,6 @@ import (
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
-
-func TestConcurrentExtensionsStayWithinQuota(t *testing.T) {
-	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.ShardCount = 4 }}
-	runSnapshotTest(t, options, func(t *testing.T, f snapshotFixture) {
-		const limitBlocks, fileCount = 1000, 32
-		_, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.SetQuota, &wire.Quota{Volume: f.volumeID, LimitBlocks: limitBlocks})
-		require.NoError(t, err)
-		for _, node := range f.Meta {
-			node.SetSyncDelay(10 * time.Millisecond)
-		}
-		var extendedCount atomic.Int64
-		var writers sync.WaitGroup
-		startTime := time.Now().Add(10 * time.Second)
-		for index := range fileCount {
-			file, err := f.volume.Create(t.Context(), format.RootID, fmt.Sprint(index), namespace.NewInode{})
-			require.NoError(t, err)
-			writers.Go(func() {
-				time.Sleep(time.Until(startTime))
-				if err := f.volume.Truncate(t.Context(), file.ID, 900*format.BlockSize); err == nil {
-					extendedCount.Add(1)
-				} else {
-					assert.ErrorIs(t, err, errcode.NoSpace)
-				}
-			})
-		}
-		writers.Wait()
-		knownbug.ExpectFailure(t, "known41", func(t require.TestingT) { require.EqualValues(t, 1, extendedCount.Load()) })
-	})
-}
 
 func TestServerThatFailsAsShardIsAddedBlocksNoSnapshot(t *testing.T) {
 	runSnapshotTest(t, simcluster.Options{MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ShardCount = 2 }}, func(t *testing.T, f snapshotFixture) {

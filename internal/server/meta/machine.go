@@ -36,6 +36,7 @@ const (
 	kindLimitedCommit     commandKind = 0x30 // wire.LimitedCommitCommand
 	kindRestoreWindow     commandKind = 0x31 // wire.RestoreWindowRequest
 	kindRestoreEntries    commandKind = 0x32 // wire.RestoreEntriesRequest
+	kindFenceQuotaShare   commandKind = 0x33 // wire.QuotaFence
 	kindAcquireReadLeases commandKind = 0x34 // wire.AcquireReadLeasesRequest
 	kindRevokeReadLeases  commandKind = 0x35 // wire.RevokeReadLeasesCommand
 	kindStepSnapshot      commandKind = 0x38 // wire.SnapshotStep
@@ -94,6 +95,8 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kin
 		return applyRequest(payload, batch.Commit)
 	case kindLimitedCommit:
 		return applyRequest(payload, batch.CommitWithinLimit)
+	case kindFenceQuotaShare:
+		return applyRequest(payload, batch.FenceQuotaShare)
 	case kindRestoreWindow:
 		return applyMessage(payload, batch.RestoreWindow)
 	case kindRestoreEntries:

@@ -68,6 +68,11 @@ func (s *Server) queryShard(ctx context.Context, query *wire.ShardQuery) (facts 
 	if target := s.getShard(query.Shard); target.group.HasPermanentReplica() {
 		return target.readLocalFacts(query)
 	}
+	return s.queryRemoteShard(ctx, query)
+}
+
+// queryRemoteShard asks the shard's servers, and accepts a stale answer only if it gets no other.
+func (s *Server) queryRemoteShard(ctx context.Context, query *wire.ShardQuery) (facts *wire.ShardFacts, err error) {
 	// A linearizable read comes first, so that a replica that is partitioned from its group does not keep answering.
 	for _, allowStale := range []bool{false, true} {
 		request := proto.CloneOf(query)

@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -92,7 +93,7 @@ func checkQuotaRefusesOnlyGrowth(t *testing.T, cluster *simcluster.Cluster) {
 	require.NoError(t, f.Truncate(ctx, f.createFiles(1)[0], 1<<40))
 }
 
-func TestQuotaOvershootIsBoundedByCommitsInFlight(t *testing.T) {
+func TestConcurrentAppendsFillQuotaExactly(t *testing.T) {
 	const limit, writerCount = 200, 8
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		f := newQuotaFixture(t, cluster, limit)
@@ -112,10 +113,8 @@ func TestQuotaOvershootIsBoundedByCommitsInFlight(t *testing.T) {
 		}
 		writers.Wait()
 		used := f.getUsedBlocks()
-		t.Logf("%d of %d blocks are used", used, limit)
 		require.Equal(t, writerCount+appendCount.Load(), used)
-		require.GreaterOrEqual(t, used, uint64(limit))
-		require.LessOrEqual(t, used, uint64(limit+2*writerCount))
+		require.EqualValues(t, limit, used)
 	})
 }
 
@@ -146,5 +145,84 @@ func TestTruncateSucceedsAmongRefusedAppends(t *testing.T) {
 			require.NoError(t, f.Truncate(ctx, file, blockCount*format.BlockSize))
 			require.Less(t, time.Since(start), 2*time.Second)
 		}
+	})
+}
+
+func TestConcurrentExtensionsStayWithinQuota(t *testing.T) {
+	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.ShardCount = 4 }}
+	runSnapshotTest(t, options, func(t *testing.T, f snapshotFixture) {
+		const limitBlocks, fileCount = 1000, 32
+		_, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.SetQuota, &wire.Quota{Volume: f.volumeID, LimitBlocks: limitBlocks})
+		require.NoError(t, err)
+		for _, node := range f.Meta {
+			node.SetSyncDelay(10 * time.Millisecond)
+		}
+		var extendedCount atomic.Int64
+		var writers sync.WaitGroup
+		startTime := time.Now().Add(10 * time.Second)
+		for index := range fileCount {
+			file, err := f.volume.Create(t.Context(), format.RootID, fmt.Sprint(index), namespace.NewInode{})
+			require.NoError(t, err)
+			writers.Go(func() {
+				time.Sleep(time.Until(startTime))
+				if err := f.volume.Truncate(t.Context(), file.ID, 900*format.BlockSize); err == nil {
+					extendedCount.Add(1)
+				} else {
+					assert.ErrorIs(t, err, errcode.NoSpace)
+				}
+			})
+		}
+		writers.Wait()
+		require.EqualValues(t, 1, extendedCount.Load())
+	})
+}
+
+func TestQuotaIsExactAcrossLeaderChanges(t *testing.T) {
+	const limit, writerCount = 400, 8
+	simcluster.Run(t, simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.ShardCount = 4 }}, func(t *testing.T, cluster *simcluster.Cluster) {
+		f := newQuotaFixture(t, cluster, limit)
+		var writers sync.WaitGroup
+		for _, file := range f.createFiles(writerCount) {
+			writers.Go(func() {
+				var err error
+				for ; err == nil; time.Sleep(200 * time.Millisecond) {
+					_, err = f.Append(t.Context(), file, make([]byte, format.BlockSize))
+				}
+				assert.ErrorIs(t, err, errcode.NoSpace)
+			})
+		}
+		for index := range 6 {
+			cluster.Net.Isolate(cluster.Meta[index%len(cluster.Meta)].Name)
+			time.Sleep(3 * time.Second)
+			cluster.Net.Heal()
+			time.Sleep(time.Second)
+		}
+		writers.Wait()
+		require.EqualValues(t, limit, f.getUsedBlocks())
+	})
+}
+
+func TestShardWithoutQuorumWithholdsOnlyItsShare(t *testing.T) {
+	const fileCount, limit, downShard, otherShard = 150, 1000, 4, 8
+	simcluster.Run(t, spreadOptions, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, f := t.Context(), newQuotaFixture(t, cluster, 0)
+		file, other := createNumberedFiles(t, f.Volume, fileCount, 8)[otherShard], cluster.OpenVolume("other")
+		f.setLimit(limit)
+		require.NoError(t, f.Truncate(ctx, file, format.BlockSize))
+		for _, node := range newOperator(t, cluster).listGroupServers(cluster, downShard)[:2] {
+			cluster.Net.Isolate(node.Name)
+		}
+		time.Sleep(5 * time.Second)
+		require.NoError(t, f.Truncate(ctx, file, 700*format.BlockSize))
+
+		extended := make(chan error, 1)
+		go func() { extended <- f.Truncate(ctx, file, (limit-fileCount)*format.BlockSize) }()
+		time.Sleep(2 * time.Second)
+		require.NoError(t, other.Truncate(ctx, file, 600*format.BlockSize))
+		require.NoError(t, other.WriteAt(ctx, file, []byte("overwrite"), 0))
+		require.Empty(t, extended)
+		cluster.Net.Heal()
+		require.NoError(t, <-extended)
+		require.EqualValues(t, limit, f.getUsedBlocks())
 	})
 }

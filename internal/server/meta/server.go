@@ -20,6 +20,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/base/workers"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -54,8 +56,11 @@ type Server struct {
 	usage       *usageCache
 	relay       *relay.Relay
 	commitTasks workers.Group
+	// shareChanges admits one change of a volume's quota shares at a time.
+	shareChanges singleflight.Group
 
 	failed     chan error
+	lifetime   context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 }
@@ -108,6 +113,7 @@ func Start(config Config) (*Server, error) {
 
 	var ctx context.Context
 	ctx, s.cancel = context.WithCancel(context.Background())
+	s.lifetime = ctx
 	s.goroutines.Go(func() { s.gate.Run(ctx) })
 	s.goroutines.Go(func() { s.reportFailure(s.rpcServer.Serve(listener)) })
 	s.goroutines.Go(func() { s.followPlacement(ctx) })

@@ -18,7 +18,7 @@ const (
 )
 
 // usageCache holds what the volumes with a quota use in each shard, as of the last poll. It stands in for the shards
-// of which this server has no replica, so that a commit need not wait for them.
+// of which this server has no replica, so that a commit need not wait for them. It is unused from feature level 2 on.
 type usageCache struct {
 	// volumeAdded starts a poll before it is due.
 	volumeAdded chan struct{}

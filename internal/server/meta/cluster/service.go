@@ -212,11 +212,15 @@ func (s *service) loadPlacement(reader kv.Reader) *wire.PlacementMap {
 // proposeCommand replicates command and returns its result.
 func (s *service) proposeCommand(ctx context.Context, command *wire.ClusterCommand) commandResult {
 	command.ServiceTimeNs = int64(s.getProposedServiceTime())
+	return proposeToGroup(ctx, s.group, command)
+}
+
+func proposeToGroup(ctx context.Context, group *consensus.Group, command *wire.ClusterCommand) commandResult {
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return commandResult{err: err}
 	}
-	result, err := s.group.Propose(ctx, encoded)
+	result, err := group.Propose(ctx, encoded)
 	if err != nil {
 		return commandResult{err: err}
 	}

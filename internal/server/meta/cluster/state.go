@@ -22,6 +22,7 @@ const (
 	prefixAuditEntry   = 8  // sequence -> wire.AuditEntry
 	prefixDowntimes    = 9  // -> wire.Downtimes
 	prefixSessionOwner = 10 // certificate name -> the number of its live sessions
+	prefixQuotaShares  = 11 // volume ID -> wire.QuotaShares
 
 	prefixSuspension       = 15 // volume name -> volume ID, from its restore until its members are confirmed
 	prefixKeyringRecord    = 16 // volume ID, epoch -> signed wire.KeyringRecord
@@ -120,6 +121,8 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result c
 		result.sessionID, result.err = applyOpenSession(tx, *command.OpenSession)
 	case command.SetQuota != nil:
 		result.err = applySetQuota(tx, command.SetQuota)
+	case command.ChangeQuotaShares != nil:
+		result.err = applyQuotaShares(tx, command.ChangeQuotaShares)
 	case len(command.EndSessions) > 0:
 		applyEndSessions(tx, command.EndSessions)
 	case command.CreateVolume != nil:

@@ -157,7 +157,7 @@ func purgeVolume(tx kv.Writer, volume *wire.Volume) {
 }
 
 func retireVolumeID(tx kv.Writer, id uint64) {
-	for _, prefix := range []byte{prefixKeyringRecord, prefixApproval, prefixGrant, prefixQuota, prefixRetiredEpoch} {
+	for _, prefix := range []byte{prefixKeyringRecord, prefixApproval, prefixGrant, prefixQuota, prefixQuotaShares, prefixRetiredEpoch} {
 		for _, key := range listKeys(tx, encodeIDKey(prefix, id)) {
 			tx.Delete(key)
 		}

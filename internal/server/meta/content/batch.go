@@ -3,6 +3,7 @@ package content
 import (
 	"time"
 
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
@@ -17,8 +18,8 @@ type Batch struct {
 	feed   feedEncoder
 	// referencedDelta is the change in the number of referenced blocks since the last Flush.
 	referencedDelta int64
-	// limitBlocks is set during CommitWithinLimit.
-	limitBlocks *uint64
+	// limited is set during CommitWithinLimit.
+	limited *wire.LimitedCommitCommand
 }
 
 // NewBatch starts a batch whose commits have the given time. The caller must Flush it.

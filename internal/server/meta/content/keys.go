@@ -29,6 +29,7 @@ const (
 const (
 	prefixRetainedIndex  byte = 0x1f
 	prefixUsage          byte = 0x30
+	prefixQuotaFence     byte = 0x31 // volume ID -> wire.QuotaFence.min_version
 	prefixSnapshotBlocks byte = 0x3d
 )
 

@@ -2,6 +2,7 @@ package content
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"math/bits"
 
@@ -47,25 +48,59 @@ func (e *editor) recordResize(blockCount uint64) {
 	e.batch.tx.Set(key, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), used.high), used.low))
 }
 
-// CommitWithinLimit is Commit, but fails with NoSpace if the file would grow and its volume would
-// then use more than the limit in this shard.
+// ShareError refuses a commit that needs a larger or newer share of its volume's quota.
+type ShareError struct{ Request *wire.QuotaShareRequest }
+
+func (e *ShareError) Error() string {
+	return fmt.Sprintf("the quota share of shard %d does not allow %d more blocks", e.Request.Shard, e.Request.GrowthBlocks)
+}
+
+// CommitWithinLimit is Commit, but fails if the file would grow and its volume would then use more than
+// the limit in this shard: with a ShareError if the limit is a share, and otherwise with NoSpace.
 func (b *Batch) CommitWithinLimit(command *wire.LimitedCommitCommand) (*wire.CommitResponse, error) {
 	if command.Commit == nil {
 		return nil, newInvalidError("the command has no commit")
 	}
-	b.limitBlocks = &command.ShardLimitBlocks
-	defer func() { b.limitBlocks = nil }()
+	b.limited = command
+	defer func() { b.limited = nil }()
 	return b.Commit(command.Commit)
 }
 
 func (e *editor) checkQuota(edge *wire.EdgeChange) error {
-	limit, current := e.batch.limitBlocks, e.record.State.BlockCount
-	if limit == nil || edge.GetBlockCount() <= current {
+	command, current := e.batch.limited, e.record.State.BlockCount
+	if command == nil || edge.GetBlockCount() <= current {
 		return nil
 	}
-	growth, available := edge.BlockCount-current, *limit-min(*limit, GetUsedBlocks(e.reader, e.key.Volume))
-	if growth > available {
-		return errcode.New(errcode.NoSpace, "the volume's quota has %d free blocks of %d bytes, and the file would grow by %d", available, format.BlockSize, growth)
+	used := GetUsedBlocks(e.reader, e.key.Volume)
+	growth, available := edge.BlockCount-current, command.ShardLimitBlocks-min(command.ShardLimitBlocks, used)
+	if command.ShareVersion == nil {
+		return CheckGrowth(growth, available)
+	}
+	if minVersion := getMinShareVersion(e.reader, uint64(e.key.Volume)); growth > available || *command.ShareVersion < minVersion {
+		return &ShareError{&wire.QuotaShareRequest{Volume: uint64(e.key.Volume), Shard: e.batch.shard.Index, UsedBlocks: used, GrowthBlocks: growth, MinVersion: minVersion}}
 	}
 	return nil
+}
+
+// CheckGrowth fails with NoSpace if a file's growth exceeds the free blocks of a quota.
+func CheckGrowth(growthBlocks, freeBlocks uint64) error {
+	if growthBlocks > freeBlocks {
+		return errcode.New(errcode.NoSpace, "the volume's quota has %d free blocks of %d bytes, and the file would grow by %d", freeBlocks, format.BlockSize, growthBlocks)
+	}
+	return nil
+}
+
+func getMinShareVersion(reader kv.Reader, volume uint64) uint64 {
+	if value := reader.Get(makeIntegerKey(prefixQuotaFence, volume)); value != nil {
+		return decodeInteger(value)
+	}
+	return 0
+}
+
+// FenceQuotaShare raises a volume's fence, and returns its usage.
+func (b *Batch) FenceQuotaShare(fence *wire.QuotaFence) (*wire.ShardFacts, error) {
+	if fence.MinVersion > getMinShareVersion(b.tx, fence.Volume) {
+		b.tx.Set(makeIntegerKey(prefixQuotaFence, fence.Volume), binary.BigEndian.AppendUint64(nil, fence.MinVersion))
+	}
+	return &wire.ShardFacts{UsedBlocks: []uint64{GetUsedBlocks(b.tx, format.VolumeID(fence.Volume))}}, nil
 }
