@@ -901,10 +901,12 @@ type ClusterCommand struct {
 	EndSessions  []uint64 `protobuf:"varint,2,rep,packed,name=end_sessions,json=endSessions,proto3" json:"end_sessions,omitempty"`
 	CreateVolume *Volume  `protobuf:"bytes,3,opt,name=create_volume,json=createVolume,proto3" json:"create_volume,omitempty"`
 	// Applies only if its epoch is one more than the current map's.
-	SetPlacement *PlacementMap    `protobuf:"bytes,4,opt,name=set_placement,json=setPlacement,proto3" json:"set_placement,omitempty"`
-	SetDowntimes *Downtimes       `protobuf:"bytes,5,opt,name=set_downtimes,json=setDowntimes,proto3" json:"set_downtimes,omitempty"`
-	Member       *MemberCommand   `protobuf:"bytes,10,opt,name=member,proto3" json:"member,omitempty"`
-	Snapshot     *SnapshotCommand `protobuf:"bytes,40,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	SetPlacement *PlacementMap `protobuf:"bytes,4,opt,name=set_placement,json=setPlacement,proto3" json:"set_placement,omitempty"`
+	SetDowntimes *Downtimes    `protobuf:"bytes,5,opt,name=set_downtimes,json=setDowntimes,proto3" json:"set_downtimes,omitempty"`
+	// Needs feature level 2.
+	SetSessionSilences *SessionSilences `protobuf:"bytes,33,opt,name=set_session_silences,json=setSessionSilences,proto3" json:"set_session_silences,omitempty"`
+	Member             *MemberCommand   `protobuf:"bytes,10,opt,name=member,proto3" json:"member,omitempty"`
+	Snapshot           *SnapshotCommand `protobuf:"bytes,40,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Needs feature level 2.
 	ShardRecovery *ShardRecovery `protobuf:"bytes,75,opt,name=shard_recovery,json=shardRecovery,proto3" json:"shard_recovery,omitempty"`
 	// Not a command: the leader's service time. Every command has it from feature level 2 on.
@@ -1003,6 +1005,13 @@ func (x *ClusterCommand) GetSetDowntimes() *Downtimes {
 	return nil
 }
 
+func (x *ClusterCommand) GetSetSessionSilences() *SessionSilences {
+	if x != nil {
+		return x.SetSessionSilences
+	}
+	return nil
+}
+
 func (x *ClusterCommand) GetMember() *MemberCommand {
 	if x != nil {
 		return x.Member
@@ -1091,6 +1100,112 @@ func (x *Downtimes) GetSeconds() []uint32 {
 	return nil
 }
 
+// SessionSilences is the part of the timeout that has passed for each session that has missed a renewal.
+type SessionSilences struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Raft term of the leader that measured them.
+	Term          uint64                     `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Sessions      []*SessionSilences_Silence `protobuf:"bytes,2,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionSilences) Reset() {
+	*x = SessionSilences{}
+	mi := &file_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionSilences) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionSilences) ProtoMessage() {}
+
+func (x *SessionSilences) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionSilences.ProtoReflect.Descriptor instead.
+func (*SessionSilences) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SessionSilences) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *SessionSilences) GetSessions() []*SessionSilences_Silence {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+type SessionSilences_Silence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Seconds       uint32                 `protobuf:"varint,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionSilences_Silence) Reset() {
+	*x = SessionSilences_Silence{}
+	mi := &file_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionSilences_Silence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionSilences_Silence) ProtoMessage() {}
+
+func (x *SessionSilences_Silence) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionSilences_Silence.ProtoReflect.Descriptor instead.
+func (*SessionSilences_Silence) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{13, 0}
+}
+
+func (x *SessionSilences_Silence) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SessionSilences_Silence) GetSeconds() uint32 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
 var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
@@ -1171,7 +1286,7 @@ const file_cluster_proto_rawDesc = "" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\rR\n" +
 	"afterEpoch\x12'\n" +
-	"\x0finclude_deleted\x18Z \x01(\bR\x0eincludeDeleted\"\xd8\x05\n" +
+	"\x0finclude_deleted\x18Z \x01(\bR\x0eincludeDeleted\"\xa4\x06\n" +
 	"\x0eClusterCommand\x12+\n" +
 	"\tset_quota\x18\x1e \x01(\v2\x0e.blindfs.QuotaR\bsetQuota\x12J\n" +
 	"\x13change_quota_shares\x18  \x01(\v2\x1a.blindfs.QuotaSharesChangeR\x11changeQuotaShares\x12\x16\n" +
@@ -1180,7 +1295,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\fend_sessions\x18\x02 \x03(\x04R\vendSessions\x124\n" +
 	"\rcreate_volume\x18\x03 \x01(\v2\x0f.blindfs.VolumeR\fcreateVolume\x12:\n" +
 	"\rset_placement\x18\x04 \x01(\v2\x15.blindfs.PlacementMapR\fsetPlacement\x127\n" +
-	"\rset_downtimes\x18\x05 \x01(\v2\x12.blindfs.DowntimesR\fsetDowntimes\x12.\n" +
+	"\rset_downtimes\x18\x05 \x01(\v2\x12.blindfs.DowntimesR\fsetDowntimes\x12J\n" +
+	"\x14set_session_silences\x18! \x01(\v2\x18.blindfs.SessionSilencesR\x12setSessionSilences\x12.\n" +
 	"\x06member\x18\n" +
 	" \x01(\v2\x16.blindfs.MemberCommandR\x06member\x124\n" +
 	"\bsnapshot\x18( \x01(\v2\x18.blindfs.SnapshotCommandR\bsnapshot\x12=\n" +
@@ -1190,7 +1306,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x14record_administrator\x18Z \x01(\tR\x13recordAdministratorB\x0f\n" +
 	"\r_open_session\"%\n" +
 	"\tDowntimes\x12\x18\n" +
-	"\aseconds\x18\x01 \x03(\rR\asecondsB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\aseconds\x18\x01 \x03(\rR\aseconds\"\x98\x01\n" +
+	"\x0fSessionSilences\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12<\n" +
+	"\bsessions\x18\x02 \x03(\v2 .blindfs.SessionSilences.SilenceR\bsessions\x1a3\n" +
+	"\aSilence\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aseconds\x18\x02 \x01(\rR\asecondsB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_cluster_proto_rawDescOnce sync.Once
@@ -1204,47 +1326,51 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_cluster_proto_goTypes = []any{
-	(*ClusterInfo)(nil),       // 0: blindfs.ClusterInfo
-	(*GroupServers)(nil),      // 1: blindfs.GroupServers
-	(*GetClusterRequest)(nil), // 2: blindfs.GetClusterRequest
-	(*PlacementMap)(nil),      // 3: blindfs.PlacementMap
-	(*StorageServer)(nil),     // 4: blindfs.StorageServer
-	(*PlacementGroup)(nil),    // 5: blindfs.PlacementGroup
-	(*Session)(nil),           // 6: blindfs.Session
-	(*SessionRequest)(nil),    // 7: blindfs.SessionRequest
-	(*LiveSessions)(nil),      // 8: blindfs.LiveSessions
-	(*Volume)(nil),            // 9: blindfs.Volume
-	(*GetVolumeRequest)(nil),  // 10: blindfs.GetVolumeRequest
-	(*ClusterCommand)(nil),    // 11: blindfs.ClusterCommand
-	(*Downtimes)(nil),         // 12: blindfs.Downtimes
-	(*Member)(nil),            // 13: blindfs.Member
-	(*Quota)(nil),             // 14: blindfs.Quota
-	(*QuotaSharesChange)(nil), // 15: blindfs.QuotaSharesChange
-	(*MemberCommand)(nil),     // 16: blindfs.MemberCommand
-	(*SnapshotCommand)(nil),   // 17: blindfs.SnapshotCommand
-	(*ShardRecovery)(nil),     // 18: blindfs.ShardRecovery
+	(*ClusterInfo)(nil),             // 0: blindfs.ClusterInfo
+	(*GroupServers)(nil),            // 1: blindfs.GroupServers
+	(*GetClusterRequest)(nil),       // 2: blindfs.GetClusterRequest
+	(*PlacementMap)(nil),            // 3: blindfs.PlacementMap
+	(*StorageServer)(nil),           // 4: blindfs.StorageServer
+	(*PlacementGroup)(nil),          // 5: blindfs.PlacementGroup
+	(*Session)(nil),                 // 6: blindfs.Session
+	(*SessionRequest)(nil),          // 7: blindfs.SessionRequest
+	(*LiveSessions)(nil),            // 8: blindfs.LiveSessions
+	(*Volume)(nil),                  // 9: blindfs.Volume
+	(*GetVolumeRequest)(nil),        // 10: blindfs.GetVolumeRequest
+	(*ClusterCommand)(nil),          // 11: blindfs.ClusterCommand
+	(*Downtimes)(nil),               // 12: blindfs.Downtimes
+	(*SessionSilences)(nil),         // 13: blindfs.SessionSilences
+	(*SessionSilences_Silence)(nil), // 14: blindfs.SessionSilences.Silence
+	(*Member)(nil),                  // 15: blindfs.Member
+	(*Quota)(nil),                   // 16: blindfs.Quota
+	(*QuotaSharesChange)(nil),       // 17: blindfs.QuotaSharesChange
+	(*MemberCommand)(nil),           // 18: blindfs.MemberCommand
+	(*SnapshotCommand)(nil),         // 19: blindfs.SnapshotCommand
+	(*ShardRecovery)(nil),           // 20: blindfs.ShardRecovery
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: blindfs.ClusterInfo.placement:type_name -> blindfs.PlacementMap
 	1,  // 1: blindfs.ClusterInfo.groups:type_name -> blindfs.GroupServers
 	4,  // 2: blindfs.PlacementMap.servers:type_name -> blindfs.StorageServer
 	5,  // 3: blindfs.PlacementMap.groups:type_name -> blindfs.PlacementGroup
-	13, // 4: blindfs.Volume.members:type_name -> blindfs.Member
-	14, // 5: blindfs.ClusterCommand.set_quota:type_name -> blindfs.Quota
-	15, // 6: blindfs.ClusterCommand.change_quota_shares:type_name -> blindfs.QuotaSharesChange
+	15, // 4: blindfs.Volume.members:type_name -> blindfs.Member
+	16, // 5: blindfs.ClusterCommand.set_quota:type_name -> blindfs.Quota
+	17, // 6: blindfs.ClusterCommand.change_quota_shares:type_name -> blindfs.QuotaSharesChange
 	9,  // 7: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
 	3,  // 8: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
 	12, // 9: blindfs.ClusterCommand.set_downtimes:type_name -> blindfs.Downtimes
-	16, // 10: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
-	17, // 11: blindfs.ClusterCommand.snapshot:type_name -> blindfs.SnapshotCommand
-	18, // 12: blindfs.ClusterCommand.shard_recovery:type_name -> blindfs.ShardRecovery
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 10: blindfs.ClusterCommand.set_session_silences:type_name -> blindfs.SessionSilences
+	18, // 11: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
+	19, // 12: blindfs.ClusterCommand.snapshot:type_name -> blindfs.SnapshotCommand
+	20, // 13: blindfs.ClusterCommand.shard_recovery:type_name -> blindfs.ShardRecovery
+	14, // 14: blindfs.SessionSilences.sessions:type_name -> blindfs.SessionSilences.Silence
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1264,7 +1390,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,8 +5,11 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
@@ -27,6 +30,12 @@ type leader struct {
 	inheritedServiceTime time.Duration
 	// inheritedDowntimes were stored when the term began, and recordedDowntimes are stored now.
 	inheritedDowntimes, recordedDowntimes []uint32
+
+	term uint64
+	// silenceRecording admits one recordSilences at a time, and guards recordedSilences.
+	silenceRecording *semaphore.Weighted
+	// recordedSilences has the stored seconds by session ID. It is nil after a proposal with an unknown outcome.
+	recordedSilences map[uint64]uint32
 }
 
 // getLeader returns the state of the current term, or an error that makes the caller resend.
@@ -43,7 +52,10 @@ func (s *service) getLeader() (*leader, error) {
 // runLeader expires sessions and maintains the placement map until the term ends.
 func (s *service) runLeader(ctx context.Context) {
 	current := &leader{sessions: map[uint64]*sessionLease{}, heartbeats: map[string]heartbeat{}, retirementTimes: map[int]time.Time{}}
+	current.term, _ = s.group.Leadership()
+	current.silenceRecording = semaphore.NewWeighted(1)
 	_ = s.group.ReadLocal(func(reader kv.Reader) error { // A failure stops the node.
+		s.inheritSessions(reader, current)
 		current.inheritedServiceTime = GetServiceTime(reader)
 		current.inheritedDowntimes = loadDowntimes(reader)
 		current.recordedDowntimes = current.inheritedDowntimes
@@ -83,6 +95,11 @@ func (s *service) runTick(ctx context.Context, current *leader, elapsed time.Dur
 	}
 	if err := s.expireSessions(ctx, current); err != nil {
 		return err
+	}
+	if s.features.HasLevel(format.FeatureLevel2) {
+		if err := s.recordSilences(ctx, current, nil); err != nil {
+			return err
+		}
 	}
 	if err := s.maintainPlacement(ctx, current); err != nil {
 		return err

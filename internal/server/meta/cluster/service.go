@@ -3,7 +3,7 @@
 //
 // The replicated state changes only by commands. Session renewals and storage heartbeats are kept in
 // the leader's memory, so they cost no log entry, and a new leader starts their timeouts afresh.
-// It continues the eviction delays, which are replicated once a second.
+// It continues the eviction delays and the timeouts of silent sessions, which are replicated once a second.
 //
 // Timeouts are measured on the leader's own clock of service time, which advances only while a quorum
 // confirms its leadership, and by at most two ticks at once. A leader that was paused or partitioned

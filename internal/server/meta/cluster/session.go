@@ -20,6 +20,8 @@ type sessionLease struct {
 	renewalTime time.Duration // in service time
 	// expiring is set once the expiry is proposed. From then on no renewal may succeed.
 	expiring bool
+	// mayBeRecorded is set while the replicated silences may list the session.
+	mayBeRecorded bool
 }
 
 // GetSessionsVersion returns the version of GetLiveSessions in constant time.
@@ -95,11 +97,18 @@ func (s *service) handleRenewSession(ctx context.Context, peer rpc.Peer, request
 		return session, err
 	}
 	current.mutex.Lock()
-	defer current.mutex.Unlock()
-	if lease.expiring {
+	lease.renewalTime = current.serviceTime
+	isExpiring, mayBeRecorded := lease.expiring, lease.mayBeRecorded
+	current.mutex.Unlock()
+	if isExpiring {
 		return nil, errcode.New(errcode.Unavailable, "renew session %d: its expiry is being committed", request.Id)
 	}
-	lease.renewalTime = current.serviceTime
+	if mayBeRecorded {
+		// The next leader would otherwise end the session before the timeout that this reply grants.
+		if err := s.recordSilences(ctx, current, lease); err != nil {
+			return nil, err
+		}
+	}
 	return session, nil
 }
 
@@ -161,7 +170,7 @@ func (s *service) expireSessions(ctx context.Context, current *leader) error {
 	var ids []uint64
 	current.mutex.Lock()
 	for id, lease := range current.sessions {
-		if current.serviceTime-lease.renewalTime > s.config.SessionTimeout {
+		if lease.expiring || current.serviceTime-lease.renewalTime > s.config.SessionTimeout {
 			lease.expiring = true
 			ids = append(ids, id)
 		}

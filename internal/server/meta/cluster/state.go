@@ -24,6 +24,8 @@ const (
 	prefixSessionOwner = 10 // certificate name -> the number of its live sessions
 	prefixQuotaShares  = 11 // volume ID -> wire.QuotaShares
 
+	prefixSessionSilences = 12 // -> wire.SessionSilences
+
 	prefixSuspension       = 15 // volume name -> volume ID, from its restore until its members are confirmed
 	prefixKeyringRecord    = 16 // volume ID, epoch -> signed wire.KeyringRecord
 	prefixApproval         = 17 // volume ID, device key -> signed wire.Approval
@@ -125,6 +127,8 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result c
 		result.err = applyQuotaShares(tx, command.ChangeQuotaShares)
 	case len(command.EndSessions) > 0:
 		applyEndSessions(tx, command.EndSessions)
+	case command.SetSessionSilences != nil:
+		result.err = applySessionSilences(tx, entry.Term, command.SetSessionSilences)
 	case command.CreateVolume != nil:
 		result.err = applyCreateVolume(tx, command.CreateVolume)
 	case command.Member != nil:
