@@ -19,7 +19,17 @@ Pages that were read through an `O_RDWR` descriptor are no longer evicted for be
 
 **Remains.** The mount gets no request for direct I/O from another file system, and cannot find the buffer of an untraced call. No notification spares or reports a pinned page.
 
-## map2: a mapping of a busy file is very slow (open)
+## map2: a mapping of a busy file starved (partly fixed)
 
-Each change by another client evicts all pages, so nearly every load is a round trip. A recall would have to name the changed blocks and keep the lease, which was not
-tried. Delaying the recall for as long as the mapping is in use (reasoned) would stall a shared log for one reader.
+**Symptom.** 100,000 random loads from 16 MiB beside another mount's appender did not end in 20 s, nor did two mounts' stores into separate halves of a file. Both took 0.2-0.3 s on 3236469.
+
+**Cause.** Each recall or handover evicted all pages after one `READ`.
+
+**Fix.** A recall or handover waits while the mapping loads new pages, and as long again, until at most 1 s after the lease or ownership began. The mount then leaves the writers as much time
+before its next lease. The two cases took 0.4-0.5 s and 0.9-1.0 s, in three runs each.
+
+**Test.** `TestTurnLastsWhileWorkingSetGrows`.
+
+**Cost.** A write to a file that another mount is loading through a mapping can wait for 1 s.
+
+**Remains.** Every change still evicts all pages, so a working set that takes over 1 s to load is never cached. A recall would have to name the changed blocks and keep the lease, which was not tried.

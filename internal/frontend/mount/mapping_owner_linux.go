@@ -124,9 +124,11 @@ func (f *fileSystem) runOwnership(ctx context.Context, file *node, o *ownership)
 		return
 	}
 	o.acquireErr = err
+	file.pages.workingSet.beginTurn()
 	if close(o.acquired); err != nil || o.waitForRequest(ctx) != nil {
 		return
 	}
+	file.pages.workingSet.finishTurn(ctx, func() bool { return true })
 	for dropped, ok := o.beginNextDrop(); ok; dropped, ok = o.beginNextDrop() {
 		f.kernel.InodeNotify(file.nodeID, dropped.offset, dropped.size)
 	}

@@ -50,6 +50,8 @@ func (s *signal) notifyWaiters() {
 
 // pageGate decides when a READ into the page cache of one file may be answered. It makes no system call.
 type pageGate struct {
+	workingSet workingSet
+
 	mutex sync.Mutex
 	// hasWorker is set while fileSystem.runPageLeases runs.
 	hasWorker bool

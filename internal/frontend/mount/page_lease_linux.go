@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client/readlease"
 )
 
@@ -43,7 +44,9 @@ func (f *fileSystem) readUnderLease(ctx context.Context, file *node, read *pageR
 	for {
 		epoch, err := file.pages.waitForPin(ctx, read)
 		if err == nil {
+			endRead := file.pages.workingSet.beginRead(read.start)
 			err = fetch()
+			endRead()
 		}
 		if err != nil {
 			return err
@@ -64,14 +67,17 @@ func (f *fileSystem) runPageLeases(file *node) {
 			continue
 		}
 		f.pagesInUse.RLock()
-		f.usePin(file, pin, file.pages.setPin(pin))
+		file.pages.workingSet.beginTurn()
+		recallDelay := f.usePin(file, pin, file.pages.setPin(pin))
 		f.pagesInUse.RUnlock()
 		pin.Release()
+		_ = periodic.Sleep(f.lifetime, recallDelay) // The writers get a turn that is as long. An error recurs above.
 	}
 }
 
 // usePin returns once pin has to end and the pages are evicted. firstReads have waited for it.
-func (f *fileSystem) usePin(file *node, pin *readlease.Pin, firstReads []*pageRead) {
+// recallDelay is how long a recall has waited for the end of the turn.
+func (f *fileSystem) usePin(file *node, pin *readlease.Pin, firstReads []*pageRead) (recallDelay time.Duration) {
 	for {
 		status := pin.GetStatus()
 		idleDelay, changed := file.pages.getIdleDelay()
@@ -95,8 +101,14 @@ func (f *fileSystem) usePin(file *node, pin *readlease.Pin, firstReads []*pageRe
 		shift = max(shift, min(read.pinCount-1, maxReadTimeoutShift))
 	}
 	f.waitForReads(file, pin, firstReads, minReadTimeout<<shift)
+	recallDelay = file.pages.workingSet.finishTurn(f.lifetime, func() bool {
+		status := pin.GetStatus()
+		idleDelay, _ := file.pages.getIdleDelay()
+		return status.IsEnding && !status.IsQueued && status.RemainingTime > evictionMargin && idleDelay > 0
+	})
 	f.evictPages(file, pin, func() { file.pages.setPin(nil) })
 	f.waitForEvictedStores(file, pin)
+	return recallDelay
 }
 
 // waitForEvictedStores lets the stores in evicted pages precede the change that has recalled pin, unless they wait for it.

@@ -39,6 +39,10 @@ func TestPageLeases(t *testing.T) {
 	})
 	f.runCase("AppendKeepsOtherPages", testAppendKeepsOtherPages)
 	f.runCase("Outage", testOutageEvictsPages)
+	holder = startMount(t, cluster, "--write-back")
+	f.rootB = holder.path
+	f.runCase("StoppedWriteBackMount", func(f *fixture) { testMappingOfStoppedMount(f, holder) })
+	f.runCase("StoppedWriteBackMountWithoutCopy", func(f *fixture) { testStaleStoreWithoutCopy(f, holder) })
 }
 
 func (f *fixture) countResidentPages(mapping []byte) int {
@@ -186,19 +190,18 @@ func testMappingOfStoppedMount(f *fixture, holder *mountProcess) {
 // The mapping has more pages than the mount keeps copies of, so any change to the block is a conflict.
 func testStaleStoreWithoutCopy(f *fixture, holder *mountProcess) {
 	const size = 80 << 20
-	file, mapping := f.mapOnB("....", size)
-	require.NoError(f, file.Truncate(size))
+	_, mapping := f.mapOnB(repeatByte('.', size), size)
 	require.NoError(f, unix.Mlock(mapping[:1]))
 	loadPages := func() {
 		f.openFile(f.onB("file"), os.O_RDONLY) // This drops the pages of an earlier attempt.
-		require.Equal(f, 4, strings.Count(string(mapping[:4]), ".")+bytes.Count(mapping[4:], []byte(".")))
-		require.NoError(f, file.Sync())
+		require.Equal(f, size, bytes.Count(mapping, []byte(".")))
 	}
 	f.changeWhileStopped(holder, mapping, loadPages, func() {
 		f.overwriteOnA("A")
 		mapping[1] = 'B'
 	})
-	expected := "AB.." // The mount's block cache can supply the page's old contents, and so let the store merge.
+	// The mount's cached map can supply the page's old contents, and so let the store merge. TestStoreWithoutCopy has the refusal.
+	expected := "AB.."
 	if err := unix.Msync(mapping, unix.MS_SYNC); err != nil {
 		require.ErrorIs(f, err, syscall.EIO)
 		expected = "A..."
