@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/base/atomicfile"
 )
 
 // createAnonymousFile needs /proc, and a file system with O_TMPFILE.
@@ -24,7 +26,12 @@ func createAnonymousFile(destination string) (*pendingFile, error) {
 		if err := unix.Linkat(unix.AT_FDCWD, file.path, unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW); err != nil {
 			return &fs.PathError{Op: "link", Path: path, Err: err}
 		}
-		return nil
+		// The directory's fsync need not store the link count.
+		err := atomicfile.SyncFile(file.File)
+		if err != nil {
+			os.Remove(path)
+		}
+		return err
 	}
 	return file, nil
 }
