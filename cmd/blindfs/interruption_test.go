@@ -164,3 +164,17 @@ func TestExitCode5MeansNoEffect(t *testing.T) {
 		})
 	}
 }
+
+func TestFailedBackupExitsWith5(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 1}, func(t *testing.T, cluster *simcluster.Cluster) {
+		host := simulatedHost{cluster: cluster, name: "operator", directory: t.TempDir()}
+		time.Sleep(10 * time.Second) // The cluster reaches its feature level.
+		_, err := host.runCommand(t.Context(), "append /file")
+		require.NoError(t, err)
+		for _, node := range cluster.Storage {
+			node.Crash()
+		}
+		_, err = host.runCommand(t.Context(), "backup create default DIR/backup")
+		require.Equal(t, exitUnavailable, getExitCode(err), err)
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -86,6 +87,7 @@ func (b *exporter) createTemporarySnapshot(ctx context.Context) (_ *wire.Snapsho
 	if b.sessionID, err = b.client.GetSessionID(ctx); err != nil {
 		return nil, err
 	}
+	ctx, _ = metaclient.TrackEffects(ctx) // The snapshot ends with the session, so it is no effect for the caller.
 	return client.CallSnapshotMethod(ctx, b.client, wire.CreateSnapshot, &wire.CreateSnapshotRequest{Volume: b.volume, Token: rand.Uint64(), Session: b.sessionID})
 }
 
