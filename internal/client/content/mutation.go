@@ -53,7 +53,7 @@ func (m *mutation) validate() error {
 // getBoundaryBlocks returns the first and last block of a write, or the new edge block of a
 // truncate twice. An append has no position of its own.
 func (m *mutation) getBoundaryBlocks() (first, last uint64) {
-	if m.includesEnd || m.kind == kindWrite {
+	if m.includesEnd {
 		return getBlockIndex(m.offset), getBlockIndex(m.getEnd())
 	}
 	return getBlockIndex(m.offset), getBlockIndex(max(m.offset, m.getEnd()-1))
