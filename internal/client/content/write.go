@@ -22,7 +22,9 @@ func (s *Store) Append(ctx context.Context, id format.FileID, data []byte) (int6
 		info, err := s.StatContent(ctx, id)
 		return info.Size, err
 	}
-	return s.newTransaction(id, mutation{kind: kindAppend, data: data}).run(ctx)
+	t := s.newTransaction(id, mutation{kind: kindAppend, data: data})
+	t.isSolo = true // A combiner that exits would waste the only draft.
+	return t.run(ctx)
 }
 
 // Truncate atomically sets the length of the file. Added bytes read as zeros.
