@@ -21,9 +21,6 @@ import (
 // the relay. The blocks strictly inside a write that is too large to be combined are uploaded
 // once, however often its boundary blocks conflict.
 func (t *transaction) uploadDraft(ctx context.Context, keys *session.FileKeys, d *draft, request *wire.CommitRequest) error {
-	if t.disclosures.count > 0 { // This draft discloses the one bit that a commit must.
-		t.disclosures.count = maxDisclosureCount + t.disclosures.extraCount
-	}
 	transfer := upload{file: t.file, keys: keys, blocks: d.blocks, commit: request, lease: t.lease}
 	if t.interior != nil {
 		return transfer.putBoundary(ctx, t.interior)

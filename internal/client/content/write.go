@@ -22,9 +22,7 @@ func (s *Store) Append(ctx context.Context, id format.FileID, data []byte) (int6
 		info, err := s.StatContent(ctx, id)
 		return info.Size, err
 	}
-	t := s.newTransaction(id, mutation{kind: kindAppend, data: data})
-	t.isSolo = true // A combiner that exits would waste the only draft.
-	return t.run(ctx)
+	return s.newTransaction(id, mutation{kind: kindAppend, data: data}).run(ctx)
 }
 
 // Truncate atomically sets the length of the file. Added bytes read as zeros.
