@@ -59,6 +59,7 @@ func (f *file) read(ctx context.Context, buffer []byte, offset int64, pin *wire.
 	f.recordUse(first, last+1)
 	var speculation *speculativeRead
 	if pin == nil {
+		f.waitForEdgeLease(ctx, first)
 		if leased := f.findLeasedMap(first, last); leased != nil {
 			plan := planRead(leased, first, last, buffer, offset)
 			return plan.getResult(leased.state, f.readBlocks(ctx, plan))

@@ -64,6 +64,18 @@ func (f *file) leaseMap(ranges []*wire.BlockRange, current *blockMap) {
 	}
 }
 
+// waitForEdgeLease delays a repeated read of the edge block until the lease that an earlier read has requested is usable.
+// Each would otherwise send a lookup, and their number shows how many bytes that block has.
+func (f *file) waitForEdgeLease(ctx context.Context, firstBlock uint64) {
+	state := f.lastState.Load()
+	if state == nil || firstBlock != state.getEdgeIndex() {
+		return
+	}
+	if cached, ok := f.engine.blocks.peekBlock(f.getBlockKey(firstBlock)); ok && cached.writeID == state.edgeWriteID {
+		f.store.leases.WaitForLease(ctx, getLeasedObject(f.ID))
+	}
+}
+
 // findLeasedMap returns the current map of the blocks first to last, or nil if that needs a lookup.
 func (f *file) findLeasedMap(first, last uint64) *blockMap {
 	object, current := getLeasedObject(f.ID), blockMap{}

@@ -57,6 +57,8 @@ type entry struct {
 	isGranted bool
 	facts     map[any]Fact
 	size      int
+	// requestTime is when the lease was requested.
+	requestTime time.Time
 	// hasOverlappingChanges is set if the last own change began during another.
 	hasOverlappingChanges bool
 	// hasForeignChange is set once a request with other clients' changes has been exempted from the lease.
@@ -188,7 +190,7 @@ func (c *Cache) Put(object Object, version Version, facts ...Fact) {
 
 // addEntry adds an entry without a lease, for an object that has none.
 func (c *Cache) addEntry(object Object, version Version) *entry {
-	e := &entry{token: c.issueNumber(), version: version, facts: map[any]Fact{}, size: objectBytes}
+	e := &entry{token: c.issueNumber(), version: version, facts: map[any]Fact{}, size: objectBytes, requestTime: time.Now()}
 	c.entries.Add(object, e)
 	c.usedBytes += e.size
 	return e

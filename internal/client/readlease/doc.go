@@ -1,7 +1,7 @@
 // Package readlease caches facts about inodes and file contents, and returns them only while a read lease
 // proves that they are current. wire/read_lease.proto has the protocol, and model/read_lease.pml checks it.
 //
-// No call waits for a lease. A caller reads from the servers as usual, and passes the result and its version
+// Only WaitForLease waits for a lease. A caller reads from the servers as usual, and passes the result and its version
 // to Put. A lease on that version is requested in the background (shard.go), and later reads use View. The
 // caller's own changes go through a Change, and so keep their leases. A change that bypasses it is recalled
 // like another client's, which costs time but no correctness.

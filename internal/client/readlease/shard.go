@@ -50,6 +50,10 @@ type shard struct {
 	pinReleased chan struct{}
 	// cancelRenewal, unless nil, abandons the last renewal.
 	cancelRenewal context.CancelFunc
+	// answered, unless nil, is closed at the end of the next acquisition or renewal.
+	answered chan struct{}
+	// hasRenewalFailed describes the last renewal.
+	hasRenewalFailed bool
 }
 
 // requestLease reports whether it has queued a request for the entry's version.
@@ -110,6 +114,7 @@ func (s *shard) takeAcquisition() *wire.AcquireReadLeasesRequest {
 func (s *shard) applyGrants(requested []*wire.ReadLease, response *wire.AcquireReadLeasesResponse, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	defer s.notifyWaiters()
 	grantedTokens := slices.Sorted(slices.Values(response.GetGrantedTokens()))
 	if len(grantedTokens) > 0 && response.Incarnation != s.incarnation {
 		s.resetLeases(response.Incarnation)
@@ -209,6 +214,7 @@ func (s *shard) renewLeases(ctx context.Context) {
 		}
 		return
 	}
+	s.recordRenewalFailure()
 	if err == nil {
 		s.suspend(ctx, wire.RenewReadLeasesRequest_SUSPEND)
 	}
@@ -221,6 +227,8 @@ func (s *shard) applyRenewal(response *wire.RenewReadLeasesResponse, sendTime in
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	defer s.notifyPins()
+	defer s.notifyWaiters()
+	s.hasRenewalFailed = false
 	s.recalled = nil // The shard repeats a recall until it is acknowledged.
 	for _, lease := range response.Recalled {
 		object, e := s.findEntry(lease)
