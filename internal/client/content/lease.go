@@ -143,7 +143,7 @@ func (l *lease) renewPeriodically() {
 			l.renew(ctx)
 		case transfer != nil && stalled.Swap(transfer) == transfer && isLeaderAnswering:
 			// Storage alone was silent twice in a row. It took 1 s to notice, so the others must not wait for the expiry too.
-			l.sendUpdate(ctx, true)
+			l.sendRequest(ctx, &wire.LeaseRequest{Release: true, IsCutOff: true})
 		}
 	})
 }

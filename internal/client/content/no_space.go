@@ -7,6 +7,8 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // noSpaceDelay is the least time from a write that found no space to the next write of its file.
@@ -27,4 +29,25 @@ func (f *file) paceWrite(ctx context.Context, write func() error) error {
 		f.noSpaceTime.Store(new(time.Now()))
 	}
 	return err
+}
+
+// releaseRefused ends a lease whose draft of blockCount blocks has failed with NoSpace, which the leader may not have seen.
+func (l *lease) releaseRefused(blockCount int) {
+	l.stop(false)
+	l.file.Volume.Client.StartTask(func(ctx context.Context) {
+		l.sendRequest(ctx, &wire.LeaseRequest{Release: true, RefusedBlockCount: uint32(blockCount)})
+	})
+}
+
+// checkSharedRefusal fails with NoSpace if the transaction's appends can need as many blocks as another append that
+// was refused. It compares only whole blocks, which a sealed copy discloses too.
+func (t *transaction) checkSharedRefusal(refusedBlockCount uint32) error {
+	var size int64
+	for _, m := range t.mutations {
+		size += int64(len(m.data))
+	}
+	if format.GetBlockCount(size)+1 < uint64(refusedBlockCount) {
+		return nil
+	}
+	return errcode.New(errcode.NoSpace, "the quota or the cluster has no space for a concurrent append of %d blocks to file %v", refusedBlockCount, t.file.ID)
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -23,6 +25,9 @@ func (t *transaction) applyQueued(ctx context.Context) ([]byte, error) {
 		reply, err := t.submit(waitContext, request)
 		switch {
 		case err != nil:
+			if errors.Is(err, errcode.StaleKeyEpoch) {
+				t.staleCopy = request.Queued
+			}
 			return nil, err
 		case reply.Applied:
 			f.isShared.Store(true)
@@ -30,6 +35,14 @@ func (t *transaction) applyQueued(ctx context.Context) ([]byte, error) {
 		case reply.CombinerId != 0:
 			f.combinerID.Store(reply.CombinerId)
 			request = t.newSubmission(ctx, reply.CombinerId)
+		case reply.RefusedBlockCount != 0:
+			if err := t.checkSharedRefusal(reply.RefusedBlockCount); err != nil {
+				return nil, err
+			}
+		case reply.ProbeBlock != nil:
+			index := reply.ProbeBlock.FirstBlock
+			request = proto.CloneOf(request)
+			request.CanProbeStorage = !client.Storage().ProbeQuorum(waitContext, f.newFragmentRange(extent{first: index, end: index + 1}))
 		case reply.Grant != nil:
 			f.combinerID.CompareAndSwap(request.Queued.CombinerId, 0)
 			if result, err := t.applyUnderLease(ctx, reply.Grant, request.CandidateId); err != nil || result.isApplied {
@@ -69,11 +82,13 @@ func (t *transaction) newSubmission(ctx context.Context, combinerID uint64) *wir
 		RoundTripUs: client.GetRoundTripMicroseconds(),
 	}
 	request.ExpectsNoFreeze = t.expectedFreezes != nil && t.expectedFreezes.Count == 0
+	request.CanProbeStorage = request.Relay == wire.RelayMode_RELAY_NONE || t.hasRelayFailed ||
+		slices.ContainsFunc(t.mutations, func(m mutation) bool { return len(m.data) > format.MaxRelayBlocks*format.BlockSize })
 	if t.canYield() {
 		request.MayYield, _ = client.HasMetaFeatureLevel(ctx, format.FeatureLevel2)
 	}
 	isSupported, _ := client.HasMetaFeatureLevel(ctx, format.FeatureLevel1)
-	if isSupported && len(t.mutations) == 1 && t.mutations[0].isQueueable() && !t.isSolo && t.disclosures.canSealCopy() {
+	if isSupported && len(t.mutations) == 1 && t.mutations[0].isQueueable() && !t.isSolo && (t.disclosures.canSealCopy() || t.hasStaleCopy(combinerID)) {
 		if request.CandidateId = session.NewNonce() | 1; combinerID != 0 {
 			request.Queued = t.sealCopy(combinerID)
 		}
@@ -91,9 +106,12 @@ func (t *transaction) applyUnderLease(ctx context.Context, grant *wire.Grant, ca
 	if err != nil && errors.Is(context.Cause(attemptContext), errYielded) {
 		return outcome{}, t.yieldLease(ctx, held)
 	}
-	if result.isApplied && result.next != nil {
+	switch {
+	case result.isApplied && result.next != nil:
 		t.file.startCombiner(held, t.operation.NewSuccessor(), result.next)
-	} else {
+	case errors.Is(err, errcode.NoSpace):
+		held.releaseRefused(t.disclosures.lastBlockCount)
+	default:
 		held.stop(!result.isApplied)
 		// On a slow link, the lease's renewals wait behind the blocks of a relayed commit until it has expired.
 		t.hasRelayFailed = t.hasRelayFailed || !result.isApplied
@@ -128,5 +146,18 @@ func (t *transaction) commitGrant(ctx context.Context, held *lease, grant *wire.
 	if err != nil {
 		return outcome{}, err
 	}
-	return t.attemptCommit(ctx, start, queued)
+	for {
+		result, err := t.attemptCommit(ctx, start, queued)
+		if !errors.Is(err, errcode.StaleKeyEpoch) {
+			return result, err
+		}
+		// The same draft under the new key discloses nothing more. Another lease would cost each of its appends a draft.
+		held.noteProgress()
+		if err := t.prepareRetry(ctx, err); err != nil {
+			return outcome{}, err
+		}
+		held.noteProgress()
+		held.endTransfer()
+		held.beginTransfer(start.indices)
+	}
 }

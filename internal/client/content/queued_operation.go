@@ -75,12 +75,22 @@ func getCopyContext(id *wire.OperationID, combinerID uint64, copyNumber uint32) 
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(session.GetSealContext(id), combinerID), copyNumber)
 }
 
-// sealCopy returns the transaction's only mutation, sealed for a combiner. That counts as a disclosure.
+// sealCopy returns the transaction's only mutation, sealed for a combiner. That counts as a disclosure, unless it
+// replaces t.staleCopy: both then have one copy number, which the combiner drafts only once.
 func (t *transaction) sealCopy(combinerID uint64) *wire.QueuedOperation {
-	t.disclosures.count++
-	id, copyNumber := t.operation.ID, uint32(t.disclosures.count)
+	id, copyNumber := t.operation.ID, t.staleCopy.GetCopyNumber()
+	if !t.hasStaleCopy(combinerID) {
+		t.disclosures.count++
+		copyNumber = uint32(t.disclosures.count)
+	}
+	t.staleCopy = nil
 	sealed := t.file.GetKeys().SealMessage(seal.PurposeOperation, encodeMutation(&t.mutations[0]), getCopyContext(id, combinerID, copyNumber))
 	return &wire.QueuedOperation{Operation: id, SealedOperation: sealed, CombinerId: combinerID, CopyNumber: copyNumber}
+}
+
+// hasStaleCopy reports whether t.staleCopy is a copy of the current operation for the given combiner.
+func (t *transaction) hasStaleCopy(combinerID uint64) bool {
+	return combinerID != 0 && t.staleCopy.GetCombinerId() == combinerID && t.staleCopy.Operation == t.operation.ID
 }
 
 // openCopy authenticates a result of sealCopy for the given combiner.

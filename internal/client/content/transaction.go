@@ -34,6 +34,8 @@ type transaction struct {
 	operation   *session.Operation
 	retrier     session.Retrier
 	disclosures disclosures
+	// staleCopy is the last submission if it was refused with StaleKeyEpoch, or nil.
+	staleCopy *wire.QueuedOperation
 	// interior is the uploaded part of a large write that does not depend on the base, the result of
 	// uploadPrefix during one attempt, or nil.
 	interior *wire.Extent

@@ -1334,6 +1334,8 @@ type SubmitRequest struct {
 	MayYield bool `protobuf:"varint,9,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
 	// The combiner's commit of the operation must have CommitRequest.expected_freezes with a count of 0.
 	ExpectsNoFreeze bool `protobuf:"varint,10,opt,name=expects_no_freeze,json=expectsNoFreeze,proto3" json:"expects_no_freeze,omitempty"`
+	// The client needs the storage servers for a commit, honours SubmitResponse.probe_block, and has not probed them yet.
+	CanProbeStorage bool `protobuf:"varint,11,opt,name=can_probe_storage,json=canProbeStorage,proto3" json:"can_probe_storage,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1431,6 +1433,13 @@ func (x *SubmitRequest) GetExpectsNoFreeze() bool {
 	return false
 }
 
+func (x *SubmitRequest) GetCanProbeStorage() bool {
+	if x != nil {
+		return x.CanProbeStorage
+	}
+	return false
+}
+
 type QueuedOperation struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation *OperationID           `protobuf:"bytes,1,opt,name=operation,proto3" json:"operation,omitempty"`
@@ -1512,9 +1521,13 @@ type SubmitResponse struct {
 	// The operation is still queued, and the queue or a large operation in it is making progress.
 	InProgress bool `protobuf:"varint,4,opt,name=in_progress,json=inProgress,proto3" json:"in_progress,omitempty"`
 	// If not 0, the client submits a new copy of the operation, sealed for this combiner.
-	CombinerId    uint64 `protobuf:"fixed64,5,opt,name=combiner_id,json=combinerId,proto3" json:"combiner_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CombinerId uint64 `protobuf:"fixed64,5,opt,name=combiner_id,json=combinerId,proto3" json:"combiner_id,omitempty"`
+	// The client submits again once it has probed the storage servers of this block.
+	ProbeBlock *BlockRange `protobuf:"bytes,6,opt,name=probe_block,json=probeBlock,proto3" json:"probe_block,omitempty"`
+	// If not 0, another append's draft of so many blocks was refused with NoSpace. The operation has left the queue.
+	RefusedBlockCount uint32 `protobuf:"varint,7,opt,name=refused_block_count,json=refusedBlockCount,proto3" json:"refused_block_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SubmitResponse) Reset() {
@@ -1578,6 +1591,20 @@ func (x *SubmitResponse) GetInProgress() bool {
 func (x *SubmitResponse) GetCombinerId() uint64 {
 	if x != nil {
 		return x.CombinerId
+	}
+	return 0
+}
+
+func (x *SubmitResponse) GetProbeBlock() *BlockRange {
+	if x != nil {
+		return x.ProbeBlock
+	}
+	return nil
+}
+
+func (x *SubmitResponse) GetRefusedBlockCount() uint32 {
+	if x != nil {
+		return x.RefusedBlockCount
 	}
 	return 0
 }
@@ -1781,9 +1808,13 @@ type LeaseRequest struct {
 	// If not 0, the request applies to any lease of this combiner, and a release also ends its term.
 	CombinerId uint64 `protobuf:"fixed64,5,opt,name=combiner_id,json=combinerId,proto3" json:"combiner_id,omitempty"`
 	// Ends the term once the combiner has applied the operations that are sealed for it. It needs feature level 2.
-	Drain         bool `protobuf:"varint,6,opt,name=drain,proto3" json:"drain,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Drain bool `protobuf:"varint,6,opt,name=drain,proto3" json:"drain,omitempty"`
+	// With release: the holder reaches no storage quorum.
+	IsCutOff bool `protobuf:"varint,7,opt,name=is_cut_off,json=isCutOff,proto3" json:"is_cut_off,omitempty"`
+	// With release, if not 0: the holder's draft of so many blocks was refused with NoSpace.
+	RefusedBlockCount uint32 `protobuf:"varint,8,opt,name=refused_block_count,json=refusedBlockCount,proto3" json:"refused_block_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LeaseRequest) Reset() {
@@ -1856,6 +1887,20 @@ func (x *LeaseRequest) GetDrain() bool {
 		return x.Drain
 	}
 	return false
+}
+
+func (x *LeaseRequest) GetIsCutOff() bool {
+	if x != nil {
+		return x.IsCutOff
+	}
+	return false
+}
+
+func (x *LeaseRequest) GetRefusedBlockCount() uint32 {
+	if x != nil {
+		return x.RefusedBlockCount
+	}
+	return 0
 }
 
 type LeaseResponse struct {
@@ -2030,7 +2075,7 @@ const file_file_proto_rawDesc = "" +
 	"\bCONFLICT\x10\x03\x12\x0e\n" +
 	"\n" +
 	"REDIRECTED\x10\x04\x12\x0f\n" +
-	"\vNOT_RELAYED\x10\x05J\x04\b\x03\x10\x04\"\xd8\x02\n" +
+	"\vNOT_RELAYED\x10\x05J\x04\b\x03\x10\x04\"\x84\x03\n" +
 	"\rSubmitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x120\n" +
@@ -2041,14 +2086,15 @@ const file_file_proto_rawDesc = "" +
 	"\fcandidate_id\x18\b \x01(\x06R\vcandidateId\x12\x1b\n" +
 	"\tmay_yield\x18\t \x01(\bR\bmayYield\x12*\n" +
 	"\x11expects_no_freeze\x18\n" +
-	" \x01(\bR\x0fexpectsNoFreezeJ\x04\b\a\x10\b\"\xb2\x01\n" +
+	" \x01(\bR\x0fexpectsNoFreeze\x12*\n" +
+	"\x11can_probe_storage\x18\v \x01(\bR\x0fcanProbeStorageJ\x04\b\a\x10\b\"\xb2\x01\n" +
 	"\x0fQueuedOperation\x122\n" +
 	"\toperation\x18\x01 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12)\n" +
 	"\x10sealed_operation\x18\x02 \x01(\fR\x0fsealedOperation\x12\x1f\n" +
 	"\vcombiner_id\x18\x03 \x01(\x06R\n" +
 	"combinerId\x12\x1f\n" +
 	"\vcopy_number\x18\x04 \x01(\rR\n" +
-	"copyNumber\"\xb7\x01\n" +
+	"copyNumber\"\x9d\x02\n" +
 	"\x0eSubmitResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12#\n" +
 	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\x12$\n" +
@@ -2056,7 +2102,10 @@ const file_file_proto_rawDesc = "" +
 	"\vin_progress\x18\x04 \x01(\bR\n" +
 	"inProgress\x12\x1f\n" +
 	"\vcombiner_id\x18\x05 \x01(\x06R\n" +
-	"combinerId\"\xbb\x01\n" +
+	"combinerId\x124\n" +
+	"\vprobe_block\x18\x06 \x01(\v2\x13.blindfs.BlockRangeR\n" +
+	"probeBlock\x12.\n" +
+	"\x13refused_block_count\x18\a \x01(\rR\x11refusedBlockCount\"\xbb\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12.\n" +
 	"\x05batch\x18\x02 \x03(\v2\x18.blindfs.QueuedOperationR\x05batch\x121\n" +
@@ -2070,7 +2119,7 @@ const file_file_proto_rawDesc = "" +
 	"\n" +
 	"last_lease\x18\x04 \x01(\x06R\tlastLease\"8\n" +
 	"\x12AwaitBatchResponse\x12\"\n" +
-	"\x04next\x18\x01 \x01(\v2\x0e.blindfs.GrantR\x04next\"\xa1\x01\n" +
+	"\x04next\x18\x01 \x01(\v2\x0e.blindfs.GrantR\x04next\"\xef\x01\n" +
 	"\fLeaseRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x14\n" +
@@ -2078,7 +2127,10 @@ const file_file_proto_rawDesc = "" +
 	"\arelease\x18\x04 \x01(\bR\arelease\x12\x1f\n" +
 	"\vcombiner_id\x18\x05 \x01(\x06R\n" +
 	"combinerId\x12\x14\n" +
-	"\x05drain\x18\x06 \x01(\bR\x05drain\"K\n" +
+	"\x05drain\x18\x06 \x01(\bR\x05drain\x12\x1c\n" +
+	"\n" +
+	"is_cut_off\x18\a \x01(\bR\bisCutOff\x12.\n" +
+	"\x13refused_block_count\x18\b \x01(\rR\x11refusedBlockCount\"K\n" +
 	"\rLeaseResponse\x12!\n" +
 	"\fshould_yield\x18\x01 \x01(\bR\vshouldYield\x12\x17\n" +
 	"\ais_lost\x18\x02 \x01(\bR\x06isLost*A\n" +
@@ -2161,15 +2213,16 @@ var file_file_proto_depIdxs = []int32{
 	0,  // 26: blindfs.SubmitRequest.relay:type_name -> blindfs.RelayMode
 	25, // 27: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
 	20, // 28: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
-	18, // 29: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
-	8,  // 30: blindfs.Grant.current:type_name -> blindfs.LookupResponse
-	13, // 31: blindfs.Grant.ended_freezes:type_name -> blindfs.FreezeCount
-	20, // 32: blindfs.AwaitBatchResponse.next:type_name -> blindfs.Grant
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	4,  // 29: blindfs.SubmitResponse.probe_block:type_name -> blindfs.BlockRange
+	18, // 30: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
+	8,  // 31: blindfs.Grant.current:type_name -> blindfs.LookupResponse
+	13, // 32: blindfs.Grant.ended_freezes:type_name -> blindfs.FreezeCount
+	20, // 33: blindfs.AwaitBatchResponse.next:type_name -> blindfs.Grant
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_file_proto_init() }

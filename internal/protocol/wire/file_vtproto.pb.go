@@ -1112,6 +1112,16 @@ func (m *SubmitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CanProbeStorage {
+		i--
+		if m.CanProbeStorage {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.ExpectsNoFreeze {
 		i--
 		if m.ExpectsNoFreeze {
@@ -1274,6 +1284,21 @@ func (m *SubmitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RefusedBlockCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedBlockCount))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.ProbeBlock != nil {
+		size, err := m.ProbeBlock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.CombinerId != 0 {
 		i -= 8
@@ -1524,6 +1549,21 @@ func (m *LeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RefusedBlockCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedBlockCount))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.IsCutOff {
+		i--
+		if m.IsCutOff {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Drain {
 		i--
@@ -2080,6 +2120,9 @@ func (m *SubmitRequest) SizeVT() (n int) {
 	if m.ExpectsNoFreeze {
 		n += 2
 	}
+	if m.CanProbeStorage {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2130,6 +2173,13 @@ func (m *SubmitResponse) SizeVT() (n int) {
 	}
 	if m.CombinerId != 0 {
 		n += 9
+	}
+	if m.ProbeBlock != nil {
+		l = m.ProbeBlock.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RefusedBlockCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefusedBlockCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2223,6 +2273,12 @@ func (m *LeaseRequest) SizeVT() (n int) {
 	}
 	if m.Drain {
 		n += 2
+	}
+	if m.IsCutOff {
+		n += 2
+	}
+	if m.RefusedBlockCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefusedBlockCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5081,6 +5137,26 @@ func (m *SubmitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ExpectsNoFreeze = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanProbeStorage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CanProbeStorage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5396,6 +5472,61 @@ func (m *SubmitResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CombinerId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeBlock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ProbeBlock == nil {
+				m.ProbeBlock = &BlockRange{}
+			}
+			if err := m.ProbeBlock.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedBlockCount", wireType)
+			}
+			m.RefusedBlockCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusedBlockCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5914,6 +6045,45 @@ func (m *LeaseRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Drain = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCutOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCutOff = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedBlockCount", wireType)
+			}
+			m.RefusedBlockCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusedBlockCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -69,7 +69,7 @@ func (q *queue) announceCombiner() {
 	}
 	for ; len(q.unsealed) > 0 && c.credit > 0; q.unsealed[0], q.unsealed = nil, q.unsealed[1:] {
 		e := q.unsealed[0]
-		if !e.isAnswered && e.waiterCount > 0 {
+		if e.isAwaited() {
 			c.credit--
 			q.expectResubmission(e)
 		}

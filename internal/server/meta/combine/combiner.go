@@ -61,7 +61,7 @@ func (q *queue) electCandidate(e *entry) {
 	if e.isSolo || q.candidate != nil {
 		return
 	}
-	if c := q.combiner; c != nil && (c.isDraining || !isMuchNearer(e.getRoundTrip(), c.roundTrip) || time.Since(q.preemptedAt) < preemptionInterval) {
+	if c := q.combiner; c != nil && (c.isDraining || q.needsProbe(e) || !isMuchNearer(e.getRoundTrip(), c.roundTrip) || time.Since(q.preemptedAt) < preemptionInterval) {
 		return
 	}
 	if c := q.combiner; c != nil && len(q.unsealed) > 0 && time.Since(c.termStart) < backlogPeriod {
@@ -74,11 +74,18 @@ func (q *queue) electCandidate(e *entry) {
 func (q *queue) electSuccessor() {
 	var successor *entry
 	for _, e := range q.unsealed {
-		if !e.isAnswered && e.waiterCount > 0 && (successor == nil || isMuchNearer(e.getRoundTrip(), successor.getRoundTrip())) {
+		if e.isAwaited() && (successor == nil || isMuchNearer(e.getRoundTrip(), successor.getRoundTrip())) {
 			successor = e
 		}
 	}
-	if successor != nil && q.candidate == nil {
+	if successor != nil {
+		q.promoteUnsealed(successor)
+	}
+}
+
+// promoteUnsealed makes an entry of q.unsealed the candidate, unless there is one. The queue has no combiner.
+func (q *queue) promoteUnsealed(successor *entry) {
+	if q.candidate == nil {
 		q.electCandidate(successor)
 		q.unsealed = slices.DeleteFunc(q.unsealed, func(e *entry) bool { return e == successor })
 		q.waiting = append(q.waiting, successor)

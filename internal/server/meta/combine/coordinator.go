@@ -209,6 +209,7 @@ func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest, re
 			finish = func(response *wire.CommitResponse, err error) { go c.finishLease(key, committed, response, err, reply) }
 		case held.allowsCommit(request):
 			admitted, held.isCommitting, held.duration = true, true, time.Since(held.grantedAt)
+			held.draftBlockCount = countCommitBlocks(request)
 			held.addConditions(request)
 			q.clearOverdue()
 			// Waking a batch of waiters would delay the shard's apply loop.
@@ -238,7 +239,8 @@ func (c *Coordinator) finishLease(key content.FileKey, held *lease, response *wi
 			held.delayFreezes()
 		}
 		switch status := response.GetStatus(); {
-		case mustCheckName || status == wire.CommitResponse_NOT_RELAYED || errors.Is(err, errcode.StalePlacement) || retry.IsTransient(err):
+		case mustCheckName || status == wire.CommitResponse_NOT_RELAYED || errors.Is(err, errcode.StalePlacement) ||
+			errors.Is(err, errcode.StaleKeyEpoch) || retry.IsTransient(err):
 			// The holder repeats the commit. A successor would meet the same refusal, and each change of the holder
 			// costs the operations one of their few attempts.
 			held.isCommitting = false
@@ -246,8 +248,10 @@ func (c *Coordinator) finishLease(key content.FileKey, held *lease, response *wi
 			return
 		case status == wire.CommitResponse_COMMITTED || status == wire.CommitResponse_DUPLICATE:
 			q.endLease(held, leaseCommitted)
+		case errors.Is(err, errcode.NoSpace) && held.owner != nil:
+			q.endLease(held, leaseRefused)
 		case errors.Is(err, errcode.NoSpace):
-			q.endLease(held, leaseDeclined)
+			q.splitBatch(held)
 		default:
 			q.endLease(held, leaseFailed)
 		}
@@ -294,6 +298,9 @@ func (c *Coordinator) UpdateLease(request *wire.LeaseRequest) (*wire.LeaseRespon
 	}
 	response := &wire.LeaseResponse{IsLost: true}
 	c.updateQueue(key, false, func(q *queue) {
+		if request.IsCutOff {
+			q.requireProbes()
+		}
 		if q.hasCombiner(request.CombinerId) {
 			if q.combiner.isDraining = q.combiner.isDraining || request.Drain; request.Release {
 				q.retireCombiner()
@@ -302,6 +309,9 @@ func (c *Coordinator) UpdateLease(request *wire.LeaseRequest) (*wire.LeaseRespon
 		switch held := q.lease; {
 		case held == nil || !held.isNamedBy(request):
 			q.observeLateRenewal(request)
+		case request.Release && request.RefusedBlockCount != 0 && held.owner != nil:
+			held.draftBlockCount = request.RefusedBlockCount
+			q.endLease(held, leaseRefused)
 		case request.Release:
 			q.endLease(held, leaseFailed)
 		default:

@@ -54,6 +54,9 @@ func (e *entry) getSize() int64 {
 	return int64(len(e.request.Queued.SealedOperation)) + entryOverheadBytes
 }
 
+// isAwaited reports whether a Submit call waits for the answer.
+func (e *entry) isAwaited() bool { return !e.isAnswered && e.waiterCount > 0 }
+
 func (e *entry) answer(response *wire.SubmitResponse, err error) {
 	if !e.isAnswered {
 		e.isAnswered, e.response, e.err = true, response, err

@@ -29,6 +29,8 @@ type lease struct {
 	// duration is the time from the grant to the arrival of its commit.
 	duration    time.Duration
 	freezeDelay freezeDelay
+	// draftBlockCount is the size of the holder's draft, once its commit or release has named it.
+	draftBlockCount uint32
 }
 
 // leaseResult is how a lease ended.
@@ -40,6 +42,8 @@ const (
 	leaseFailed
 	// leaseDeclined means that the batch cannot be applied as a whole.
 	leaseDeclined
+	// leaseRefused means that the holder's own operation has failed with NoSpace.
+	leaseRefused
 )
 
 // isNamedBy reports whether request refers to l. A combiner names its term, so that it can renew a lease
@@ -88,6 +92,10 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 	current, err := q.coordinator.shard.Lookup(reader, lookup)
 	if err != nil {
 		return err
+	}
+	if first.isSolo && q.needsProbe(first) {
+		q.requestProbe(first, current.State)
+		return nil
 	}
 	granted := q.startLease(current)
 	if first.isSolo {
@@ -157,6 +165,9 @@ func (q *queue) endLease(ended *lease, result leaseResult) {
 	}
 	if ended.owner != nil {
 		q.removeEntry(ended.owner, nil, nil)
+		if result == leaseRefused && ended.owner.request.Range == nil {
+			q.shareRefusal(ended.draftBlockCount)
+		}
 		if ended.owner.request.MayYield && time.Since(ended.grantedAt) > LeaseTimeout {
 			q.prioritizeSmallEntries()
 		}

@@ -42,6 +42,15 @@ type queue struct {
 	hasSingleWriter bool
 	// committedAt is when a lease last ended with a commit.
 	committedAt time.Time
+	// refusedAt is when an append's lease last ended with NoSpace.
+	refusedAt time.Time
+	// splitOperationLimit bounds the batches for batchSplitPeriod after splitAt.
+	splitOperationLimit int
+	splitAt             time.Time
+	// probePeriodEnd is until when clients must probe the storage servers before they get a lease.
+	probePeriodEnd time.Time
+	// probeTimer removes the queue at probePeriodEnd if it is idle.
+	probeTimer *time.Timer
 	// directCommitCount is the number of admitted commits to the edge that have not yet applied. A
 	// lease that was granted before they do would start from a stale state.
 	directCommitCount int
@@ -59,12 +68,13 @@ type queue struct {
 }
 
 func (q *queue) isIdle() bool {
-	return len(q.entries) == 0 && q.lease == nil && q.combiner == nil && q.directCommitCount == 0
+	return len(q.entries) == 0 && q.lease == nil && q.combiner == nil && q.directCommitCount == 0 && !q.isInProbePeriod()
 }
 
-// isProgressing reports whether, during the last progressInterval, a lease has committed or kept being renewed.
+// isProgressing reports whether, during the last progressInterval, a lease has committed, found no space or kept being renewed.
 func (q *queue) isProgressing() bool {
-	return time.Since(q.committedAt) < progressInterval || q.lease != nil && time.Since(q.lease.grantedAt) > progressInterval-LeaseTimeout
+	return time.Since(q.committedAt) < progressInterval || time.Since(q.refusedAt) < progressInterval ||
+		q.lease != nil && time.Since(q.lease.grantedAt) > progressInterval-LeaseTimeout
 }
 
 // addEntry returns the entry of an operation, which it queues unless an earlier request has.
@@ -176,6 +186,7 @@ func (q *queue) dispatchBatch() {
 // takeBatch removes entries from the head of the queue: one solo entry, or as many others as fit.
 func (q *queue) takeBatch(reader kv.Reader) (batch []*entry) {
 	var size int64
+	operationLimit := q.getBatchOperationLimit()
 	for ; len(q.waiting) > 0; q.waiting[0], q.waiting = nil, q.waiting[1:] {
 		e := q.waiting[0]
 		if e.request.ExpectsNoFreeze && q.coordinator.shard.GetFreezeCount(reader, q.key) != 0 {
@@ -185,7 +196,7 @@ func (q *queue) takeBatch(reader kv.Reader) (batch []*entry) {
 			continue
 		}
 		size += e.getSize()
-		if len(batch) > 0 && (e.isSolo || batch[0].isSolo || len(batch) == maxBatchOperations || size > q.combiner.batchByteLimit) {
+		if len(batch) > 0 && (e.isSolo || batch[0].isSolo || len(batch) == operationLimit || size > q.combiner.batchByteLimit) {
 			break
 		}
 		batch = append(batch, e)
