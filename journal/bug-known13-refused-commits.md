@@ -4,7 +4,7 @@
 
 ## The attempt
 
-ATTEMPT13 allowed each append one draft and no copy for a combiner, and the next commit reverted it. A call then reveals only the bit that a commit
+Commit `ba93bab` allowed each append one draft and no copy for a combiner, and the next commit reverted it. A call then reveals only the bit that a commit
 must reveal, and that test passed. But one lost lease or conflict uses up the draft, and appends no longer share commits:
 `TestAppendOutlastsSixLostLeases`, `TestTrapFastClientsStarveTheQueue` and `TestContendedAppendsShareGenerations` failed,
 among others. An application that repeats the call still reveals a bit each time.

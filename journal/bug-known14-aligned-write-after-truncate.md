@@ -9,7 +9,7 @@ write sets the length. The edge block is then `L + 1` if the write ends on a blo
 
 ## The attempt
 
-ATTEMPT14 made every write include the block of its end offset, and the next commit reverted it. It closed the leak, and broke two other promises:
+Commit `1a72214` made every write include the block of its end offset, and the next commit reverted it. It closed the leak, and broke two other promises:
 
 - Writes to different blocks conflicted. With 8 clients that each overwrite their own page 25 times, 189 to 192 submissions to the
   file's queue followed from 200 writes, in three runs. There are none without the change (`TestWritesToAdjacentBlocksDoNotConflict`). No writer starved.

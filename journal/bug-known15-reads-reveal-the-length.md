@@ -13,7 +13,8 @@ A read that starts in the edge block, and has that block cached, waits for the r
 needs no request. It still checks the lease, so reads stay linearizable.
 
 `TestLeasedReadsHideLengthWithinEdgeBlock` compares all requests, for buffers from 1 byte to 1 MiB. Before the fix, two passes over files of 0, 1 and 4,000
-bytes with a buffer of 512 bytes sent 2, 3 and 4 lookups. They now send 1.
+bytes with a buffer of 512 bytes sent 2, 3 and 4 lookups. They now send 1. On a cluster of real processes, a mount that had been idle for 7 s read 0, 100 and
+4,000 bytes in buffers of 64 with 1, 3 and 3 lookups, and now with none.
 
 **Cost.** Such a read waits for up to two round trips, and if the lease is refused it then sends its lookup. Each of the two waits ends after 1.7 s.
 No read waits for a renewal after one has failed (`TestEdgeReadsDoNotWaitWhileRenewalsFail`). No additional lease is requested, so writers wait no longer.
