@@ -3,11 +3,14 @@ package namespace
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client/session"
@@ -40,6 +43,8 @@ type openFile struct {
 	handleCount int
 	// requestedSession is the last session that may have a hold, and heldSession the last that does.
 	requestedSession, heldSession uint64
+	// isVerified is set once a reply has confirmed that the inode existed when it got a hold.
+	isVerified atomic.Bool
 }
 
 // handleTable has the open files of a volume. The zero value is empty.
@@ -47,8 +52,12 @@ type handleTable struct {
 	mutex sync.Mutex
 	open  map[format.FileID]*openFile
 	// closed has the files whose hold must be released.
-	closed    []*openFile
+	closed map[*openFile]bool
+	// reusable has those of them whose release is not yet requested. An open takes their hold over.
+	reusable  map[format.FileID]*openFile
 	isSyncing bool
+	syncOnce  sync.Once
+	syncLock  *semaphore.Weighted
 	// retainedSession is the last session that had all due holds and asked for their retention.
 	retainedSession atomic.Uint64
 }
@@ -62,7 +71,12 @@ func (t *Tree) openHandle(id format.FileID, token, heldSession uint64) *Handle {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if table.open == nil {
-		table.open = map[format.FileID]*openFile{}
+		table.open, table.reusable, table.closed = map[format.FileID]*openFile{}, map[format.FileID]*openFile{}, map[*openFile]bool{}
+	}
+	if file := table.reusable[id]; file != nil {
+		table.open[id] = file
+		delete(table.reusable, id)
+		delete(table.closed, file)
 	}
 	if table.open[id] == nil {
 		table.open[id] = &openFile{id: id, token: token, openedAt: time.Now(), requestedSession: heldSession, heldSession: heldSession}
@@ -85,7 +99,7 @@ func (h *Handle) Close() {
 		}
 		delete(table.open, h.file.id)
 		if h.file.requestedSession != 0 {
-			table.closed = append(table.closed, h.file)
+			table.closed[h.file], table.reusable[h.file.id] = true, h.file
 		}
 	})
 }
@@ -120,6 +134,11 @@ func (table *handleTable) checkPending() (needsSession, isEmpty bool) {
 }
 
 func (t *Tree) syncHolds(ctx context.Context) error {
+	unlock, err := t.handles.lockSync(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	sessionID, err := t.volume.Client.GetSessionID(ctx)
 	if err != nil {
 		return err
@@ -137,17 +156,9 @@ func (t *Tree) syncHolds(ctx context.Context) error {
 		if index == len(batches)-1 {
 			request.PreviousSession = t.handles.retainedSession.Load()
 		}
-		for _, update := range updates {
-			request.Holds = append(request.Holds, &wire.UpdateHoldsRequest_Hold{File: update.file.id[:], Token: update.file.token, Release: update.release})
-		}
-		_, err := session.Call(ctx, t.volume.Client, t.volume.Shard, wire.UpdateHolds, request)
-		if errors.Is(err, errcode.SessionExpired) {
-			t.volume.Client.DiscardSession(sessionID)
-		}
-		if err != nil {
+		if err := t.sendHoldUpdates(ctx, request, updates); err != nil {
 			return err
 		}
-		t.handles.confirmUpdates(sessionID, updates)
 	}
 	if canRecover {
 		t.handles.retainedSession.Store(sessionID)
@@ -155,12 +166,41 @@ func (t *Tree) syncHolds(ctx context.Context) error {
 	return nil
 }
 
+func (t *Tree) sendHoldUpdates(ctx context.Context, request *wire.UpdateHoldsRequest, updates []holdUpdate) error {
+	for _, update := range updates {
+		request.Holds = append(request.Holds, &wire.UpdateHoldsRequest_Hold{File: update.file.id[:], Token: update.file.token, Release: update.release})
+	}
+	_, err := session.Call(ctx, t.volume.Client, t.volume.Shard, wire.UpdateHolds, request)
+	if errors.Is(err, errcode.SessionExpired) {
+		t.volume.Client.DiscardSession(request.Session)
+	}
+	if err != nil {
+		return err
+	}
+	t.handles.confirmUpdates(request.Session, updates)
+	return nil
+}
+
+// lockSync orders the requests that release holds or change the retention.
+func (table *handleTable) lockSync(ctx context.Context) (unlock func(), err error) {
+	table.syncOnce.Do(func() { table.syncLock = semaphore.NewWeighted(1) })
+	if err := table.syncLock.Acquire(ctx, 1); err != nil {
+		return nil, errcode.New(errcode.Unavailable, "update holds: %v", err)
+	}
+	return func() { table.syncLock.Release(1) }, nil
+}
+
 // ReleaseRetention lets the holds on open files end with the session, which they outlast while recovery is
 // enabled. The caller disables recovery first.
 func (t *Tree) ReleaseRetention() {
+	ctx, cancel := context.WithTimeout(context.Background(), session.CleanupTimeout)
+	defer cancel()
+	unlock, err := t.handles.lockSync(ctx)
+	if err != nil {
+		return
+	}
+	defer unlock()
 	if sessionID := t.handles.retainedSession.Load(); sessionID != 0 {
-		ctx, cancel := context.WithTimeout(context.Background(), session.CleanupTimeout)
-		defer cancel()
 		_, _ = session.Call(ctx, t.volume.Client, t.volume.Shard, wire.UpdateHolds, &wire.UpdateHoldsRequest{Volume: uint64(t.volume.ID), Session: sessionID})
 	}
 }
@@ -175,14 +215,15 @@ func (table *handleTable) listUpdates(sessionID uint64) (updates []holdUpdate) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	for _, file := range table.open {
-		if file.heldSession != sessionID && time.Since(file.openedAt) >= holdDelay {
-			file.requestedSession = sessionID
+		if file.heldSession < sessionID && (file.requestedSession != 0 || time.Since(file.openedAt) >= holdDelay) {
+			file.requestedSession = max(file.requestedSession, sessionID)
 			updates = append(updates, holdUpdate{file, false})
 		}
 	}
 	// The holds of an earlier session end with it. Session IDs increase.
-	table.closed = slices.DeleteFunc(table.closed, func(file *openFile) bool { return file.requestedSession < sessionID })
-	for _, file := range table.closed {
+	maps.DeleteFunc(table.closed, func(file *openFile, _ bool) bool { return file.requestedSession < sessionID })
+	clear(table.reusable)
+	for file := range table.closed {
 		if file.requestedSession == sessionID {
 			updates = append(updates, holdUpdate{file, true})
 		}
@@ -197,7 +238,7 @@ func (table *handleTable) confirmUpdates(sessionID uint64, updates []holdUpdate)
 		if update.release {
 			update.file.requestedSession = 0 // The next listUpdates drops it.
 		} else {
-			update.file.heldSession = sessionID
+			update.file.heldSession = max(update.file.heldSession, sessionID)
 		}
 	}
 }

@@ -45,7 +45,11 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		if err := f.restoreKernelSize(ctx, file, in.Pid); err != nil {
 			return err
 		}
-		*out = f.openFile(file.id, f.volume.Open(file.id), in.Flags, in.Pid)
+		hold, err := f.volume.OpenHeld(ctx, file.id)
+		if err != nil {
+			return err
+		}
+		*out = f.openFile(file.id, hold, in.Flags, in.Pid)
 		f.recordOpen(file, in, f.handles.get(out.Fh))
 		return nil
 	})
@@ -64,8 +68,12 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 					continue
 				}
 			}
+			if err != nil {
+				return info, err
+			}
+			hold, err := f.volume.OpenHeld(ctx, info.ID)
 			if err == nil {
-				out.OpenOut = f.openFile(info.ID, f.volume.Open(info.ID), in.Flags, in.Pid)
+				out.OpenOut = f.openFile(info.ID, hold, in.Flags, in.Pid)
 			}
 			return info, err
 		}

@@ -7,8 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 func TestOpenFilesOutlastTheGracePeriod(t *testing.T) {
@@ -24,10 +22,13 @@ func TestOpenFilesOutlastTheGracePeriod(t *testing.T) {
 	file, err := unix.Open(f.onA("file"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	require.NoError(f, err)
 	defer unix.Close(file)
+	created, err := unix.Open(f.onA("created"), unix.O_RDONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o644)
+	require.NoError(f, err)
+	defer unix.Close(created)
 	require.NoError(f, paused.command.Process.Signal(unix.SIGSTOP))
 	func() {
 		defer func() { require.NoError(f, paused.command.Process.Signal(unix.SIGCONT)) }()
-		require.NoError(f, errors.Join(os.Remove(f.onB("fifo")), os.Remove(f.onB("file")), os.Remove(f.onB("last"))))
+		require.NoError(f, errors.Join(os.Remove(f.onB("fifo")), os.Remove(f.onB("file")), os.Remove(f.onB("created")), os.Remove(f.onB("last"))))
 		waitUntil(t, "the last file, which has no hold, is reclaimed", func() bool { _, err := last.Stat(); return errors.Is(err, unix.ESTALE) })
 	}()
 
@@ -35,5 +36,6 @@ func TestOpenFilesOutlastTheGracePeriod(t *testing.T) {
 	require.NoError(f, unix.Fstat(int(fifo.Fd()), &stat))
 	require.EqualValues(f, unix.S_IFIFO, stat.Mode&unix.S_IFMT)
 	require.Zero(f, stat.Nlink)
-	knownbug.ExpectIntermittentFailure(f, "known40-open-file", func(t require.TestingT) { require.NoError(t, unix.Fstat(file, &stat)) })
+	require.NoError(f, unix.Fstat(file, &stat))
+	require.NoError(f, unix.Fstat(created, &stat))
 }

@@ -1454,7 +1454,9 @@ type UpdateHoldsRequest struct {
 	// Ends the retention of a session whose holds this one has taken over.
 	PreviousSession uint64 `protobuf:"varint,5,opt,name=previous_session,json=previousSession,proto3" json:"previous_session,omitempty"`
 	// Set by the server from feature level 2 on: a hash of the caller's certificate name. Only the same caller can end a retention.
-	OwnerTag      uint64 `protobuf:"fixed64,90,opt,name=owner_tag,json=ownerTag,proto3" json:"owner_tag,omitempty"`
+	OwnerTag uint64 `protobuf:"fixed64,90,opt,name=owner_tag,json=ownerTag,proto3" json:"owner_tag,omitempty"`
+	// The reply is FileDeleted if a hold was ignored. Needs feature level 2.
+	RequireInodes bool `protobuf:"varint,91,opt,name=require_inodes,json=requireInodes,proto3" json:"require_inodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1529,6 +1531,13 @@ func (x *UpdateHoldsRequest) GetOwnerTag() uint64 {
 		return x.OwnerTag
 	}
 	return 0
+}
+
+func (x *UpdateHoldsRequest) GetRequireInodes() bool {
+	if x != nil {
+		return x.RequireInodes
+	}
+	return false
 }
 
 // NamespaceCommand is a command in a shard's Raft log.
@@ -2399,14 +2408,15 @@ const file_namespace_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\x01 \x01(\rR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x02 \x01(\tR\ferrorMessage\x12&\n" +
-	"\x04view\x18\x03 \x01(\v2\x12.blindfs.InodeViewR\x04view\"\xaa\x02\n" +
+	"\x04view\x18\x03 \x01(\v2\x12.blindfs.InodeViewR\x04view\"\xd1\x02\n" +
 	"\x12UpdateHoldsRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x126\n" +
 	"\x05holds\x18\x03 \x03(\v2 .blindfs.UpdateHoldsRequest.HoldR\x05holds\x12\x16\n" +
 	"\x06retain\x18\x04 \x01(\bR\x06retain\x12)\n" +
 	"\x10previous_session\x18\x05 \x01(\x04R\x0fpreviousSession\x12\x1b\n" +
-	"\towner_tag\x18Z \x01(\x06R\bownerTag\x1aJ\n" +
+	"\towner_tag\x18Z \x01(\x06R\bownerTag\x12%\n" +
+	"\x0erequire_inodes\x18[ \x01(\bR\rrequireInodes\x1aJ\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +

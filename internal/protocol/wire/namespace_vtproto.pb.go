@@ -1765,6 +1765,18 @@ func (m *UpdateHoldsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequireInodes {
+		i--
+		if m.RequireInodes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.OwnerTag != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OwnerTag))
@@ -2775,6 +2787,9 @@ func (m *UpdateHoldsRequest) SizeVT() (n int) {
 	}
 	if m.OwnerTag != 0 {
 		n += 10
+	}
+	if m.RequireInodes {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7100,6 +7115,26 @@ func (m *UpdateHoldsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OwnerTag = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequireInodes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequireInodes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

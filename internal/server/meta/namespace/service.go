@@ -12,6 +12,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/meta/readlease"
 	"github.com/blindfs/blindfs/internal/server/meta/reservation"
@@ -128,6 +129,17 @@ func (s *service) updateHolds(ctx context.Context, peer rpc.Peer, request *wire.
 		request.OwnerTag = computeOwnerTag(peer.Name)
 	}
 	command := &wire.NamespaceCommand{Command: &wire.NamespaceCommand_UpdateHolds{UpdateHolds: request}}
-	_, err := s.proposeCommand(ctx, s.getVolumeShard(request.Volume), command)
-	return &wire.Empty{}, err
+	shard := s.getVolumeShard(request.Volume)
+	if _, err := s.proposeCommand(ctx, shard, command); err != nil || !request.RequireInodes {
+		return &wire.Empty{}, err
+	}
+	// A held inode stays and a reclaimed one never returns, so any later state gives the same answer.
+	return &wire.Empty{}, s.node.Group(shard).ReadLocal(func(r kv.Reader) error {
+		for _, update := range request.Holds {
+			if !update.Release && !HasInode(r, format.VolumeID(request.Volume), format.FileID(update.File)) {
+				return errcode.New(errcode.FileDeleted, "inode %x", update.File)
+			}
+		}
+		return nil
+	})
 }
