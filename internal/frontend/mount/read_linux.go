@@ -34,7 +34,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 	return result, status
 }
 
-func (f *fileSystem) readDirect(ctx context.Context, _ *node, in *fuse.ReadIn, buffer []byte) (int, error) {
+func (f *fileSystem) readDirect(ctx context.Context, file *node, in *fuse.ReadIn, buffer []byte) (int, error) {
 	opened := f.handles.get(in.Fh)
 	if err := f.checkAnonymousCaller(&in.InHeader); err != nil {
 		return 0, err
@@ -49,7 +49,7 @@ func (f *fileSystem) readDirect(ctx context.Context, _ *node, in *fuse.ReadIn, b
 		f.prefetcher.RecordRead(f.lifetime, opened.fileID)
 		f.prefetcher.WaitForPrefetch(ctx, opened.fileID)
 	}
-	previous := f.findPreviousRead(opened, in)
+	previous, writeCount := f.findPreviousRead(opened, in), file.finishedWriteCount.Load()
 	byteCount, generation, err := opened.file.ReadWithGeneration(ctx, buffer, int64(in.Offset))
 	if err != nil {
 		return 0, err
@@ -59,15 +59,19 @@ func (f *fileSystem) readDirect(ctx context.Context, _ *node, in *fuse.ReadIn, b
 		if isTraced && call.offset < in.Offset {
 			return f.restartRead(ctx, opened, in, call, buffer)
 		}
-		if !isTraced && previous.mayContinue(call.systemCall) && f.mayEndCall(in.Pid) {
+		if !isTraced && call.isAsynchronous() && file.startedWriteCount.Load() != previous.writeCount {
+			// A program that rewrites the blocks that it reads expects no EINTR, so the request counts as a new call.
+			opened.shortRead.CompareAndSwap(previous, nil)
+			previous = nil
+		} else if !isTraced && previous.mayContinue(call.systemCall) && f.mayEndCall(in.Pid) {
 			var isUnchanged bool
 			if byteCount, generation, isUnchanged = f.readAfterDigests(ctx, opened, in, previous.digests, buffer); !isUnchanged {
-				f.recordReadPart(opened, in, previous, nil, 0)
+				f.recordReadPart(opened, in, previous, nil, 0, 0)
 				return 0, opened.endedReads.endCall(call.systemCall, in.Offset)
 			}
 		}
 	}
-	f.recordReadPart(opened, in, previous, buffer[:byteCount], generation)
+	f.recordReadPart(opened, in, previous, buffer[:byteCount], generation, writeCount)
 	return byteCount, nil
 }
 

@@ -18,6 +18,8 @@ const errEndOfCall = errnoError(syscall.EINTR)
 // readPart is a thread's last read request that its next one may continue.
 type readPart struct {
 	handleID, end, generation uint64
+	// writeCount is node.finishedWriteCount before the request.
+	writeCount uint64
 	// isShort is set if the request reached the end of the file. Only io_uring continues such a call.
 	isShort, mayBeFull bool
 	// digests covers every reply up to end that can belong to the same call. It is empty if there are too many.
@@ -36,14 +38,14 @@ func (f *fileSystem) findPreviousRead(opened *openHandle, in *fuse.ReadIn) *read
 }
 
 // recordReadPart precedes a reply with data from generation, or a refusal if data is empty.
-func (f *fileSystem) recordReadPart(opened *openHandle, in *fuse.ReadIn, previous *readPart, data []byte, generation uint64) {
+func (f *fileSystem) recordReadPart(opened *openHandle, in *fuse.ReadIn, previous *readPart, data []byte, generation, writeCount uint64) {
 	isShort := len(data) < int(in.Size)
 	f.readParts.Remove(in.Pid)
 	opened.shortRead.CompareAndSwap(previous, nil)
 	if in.Pid == 0 || len(data) == 0 || !isShort && len(data) < minSplitSize {
 		return
 	}
-	part := &readPart{in.Fh, in.Offset + uint64(len(data)), generation, isShort, f.mayBeFull(in.Size), nil}
+	part := &readPart{in.Fh, in.Offset + uint64(len(data)), generation, writeCount, isShort, f.mayBeFull(in.Size), nil}
 	if !f.options.AllowUntraced {
 		part.digests = f.appendDigest(previous, data)
 	}

@@ -223,12 +223,14 @@ func testRetriedAppendFlagIsCommitted(f *fixture) {
 	f.writeString(b, "b")
 	require.NoError(f, retryOnce(func() error { return f.submitWrite(a, unsafe.StringData("a"), 0, unix.RWF_APPEND) }))
 	require.NoError(f, writeWithFlags(b, "b", 0, unix.RWF_APPEND))
-	require.NoError(f, a.Sync())
-	if f.isUntraceable {
-		f.requireContents("log", "bab")
-	} else { // A traced append needs no retry, and gets its offset at its commit.
-		require.Contains(f, []string{"bab", "bba"}, readFile(f.T, b.Name()))
+	// A traced append needs no retry, so it is buffered and gets its offset at its commit. The mount's timer or the
+	// child process of a parallel test can cause that commit before Sync.
+	expected := "bab"
+	if !f.isUntraceable && strings.HasPrefix(readFile(f.T, b.Name()), "bb") {
+		expected = "bba"
 	}
+	require.NoError(f, a.Sync())
+	f.requireContents("log", expected)
 }
 
 func testAsynchronousAppendFlag(f *fixture) {

@@ -34,6 +34,8 @@ type node struct {
 	lastAppend     atomic.Pointer[appendPart]
 	// changeCount counts the replies whose calls can report IN_MODIFY: see returnWatch.
 	changeCount atomic.Uint64
+	// startedWriteCount and finishedWriteCount count direct WRITE requests.
+	startedWriteCount, finishedWriteCount atomic.Uint64
 	// hasLostCapability is set from the kernel's removal of capabilityAttribute until the SETATTR of the same call.
 	hasLostCapability atomic.Bool
 	// dentries, lookupCount and wasProbed are guarded by nodeTable.mutex.
@@ -204,8 +206,8 @@ type openHandle struct {
 	// joinedReads maps a thread to the *joinedRead of its call in progress.
 	joinedReads sync.Map
 	// shortRead is the last direct read that reached the end of the file.
-	shortRead               atomic.Pointer[readPart]
-	endedReads, endedWrites endedRingCalls
+	shortRead  atomic.Pointer[readPart]
+	endedReads endedRingCalls
 	// isReadWrite is set if mappingTable counts the handle.
 	isReadWrite bool
 	// isAppender is set if the file was opened for writing with O_APPEND.

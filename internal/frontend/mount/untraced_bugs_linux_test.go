@@ -37,9 +37,9 @@ func TestUntracedCallsMatchTracedOnes(t *testing.T) {
 	pager := startMount(t, cluster)
 	f.runCase("WriteAfterTruncate", testWriteAfterTruncate)
 	f.runCase("NoAppendFlagAtStaleSize", testNoAppendFlagAtStaleSize)
-	f.runCase("LargeOverwrite", func(f *fixture) { testBlockedOverwriteIsInvisible(f, pager) })
+	f.runCase("LargeOverwrite", func(f *fixture) { testBlockedOverwriteIsInvisible(f, pager, unix.Pwrite) })
 	f.runCase("LargeAppend", func(f *fixture) { testBlockedAppendIsWhole(f, pager) })
-	f.runCase("LargeRead", func(f *fixture) { testBlockedReadHasOneGeneration(f, pager) })
+	f.runCase("LargeRead", func(f *fixture) { testBlockedReadHasOneGeneration(f, pager, f.onB("file"), unix.Pread) })
 	f.rootA = startUntracedMount("--write-back")
 	f.runCase("BufferedWriteBeforeTruncate", testBufferedWriteBeforeTruncate)
 	f.rootA = startMountWithCloneFlags(t, cluster, unix.CLONE_NEWPID).path
@@ -134,11 +134,11 @@ func waitForFirstByte(file *os.File, value byte) bool {
 	return false
 }
 
-func testBlockedOverwriteIsInvisible(f *fixture, pager *mountProcess) {
+func testBlockedOverwriteIsInvisible(f *fixture, pager *mountProcess, write positionalCall) {
 	other := f.openFile(f.onB("file"), os.O_RDWR|os.O_CREATE)
 	require.NoError(f, other.Truncate(splitCallSize))
 	descriptor := int(f.openFile(f.onA("file"), os.O_WRONLY).Fd())
-	_, finish := f.startBlockedCall(pager, 'a', func(buffer []byte) (int, error) { return unix.Write(descriptor, buffer) })
+	_, finish := f.startBlockedCall(pager, 'a', func(buffer []byte) (int, error) { return write(descriptor, buffer, 0) })
 	isVisible := waitForFirstByte(other, 'a')
 	byteCount, err := finish()
 	require.NoError(f, err)
@@ -163,11 +163,11 @@ func testBlockedAppendIsWhole(f *fixture, pager *mountProcess) {
 	knownbug.ExpectFailure(f, "known12", func(t require.TestingT) { require.Equal(t, expectedSize, recordSize) })
 }
 
-func testBlockedReadHasOneGeneration(f *fixture, pager *mountProcess) {
-	other := f.openFile(f.onB("file"), os.O_WRONLY|os.O_CREATE)
+func testBlockedReadHasOneGeneration(f *fixture, pager *mountProcess, writerPath string, read positionalCall) {
+	other := f.openFile(writerPath, os.O_WRONLY|os.O_CREATE)
 	require.NoError(f, other.Truncate(splitCallSize))
 	descriptor := int(f.openFile(f.onA("file"), os.O_RDONLY).Fd())
-	buffer, finish := f.startBlockedCall(pager, '.', func(buffer []byte) (int, error) { return unix.Read(descriptor, buffer) })
+	buffer, finish := f.startBlockedCall(pager, '.', func(buffer []byte) (int, error) { return read(descriptor, buffer, 0) })
 	waitUntil(f.T, "the first part has been read", func() bool { return buffer[0] == 0 })
 	f.writeAt(other, repeatByte('b', splitCallSize), 0)
 	byteCount, err := finish()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
@@ -41,7 +42,7 @@ func TestUntracedCallersOfDefaultMount(t *testing.T) {
 			"ReadDuringOverwrite": func(f *fixture) { testReadDuringOverwrite(f, pager, caller.read) },
 			"ReadsOfGrowingFile":  func(f *fixture) { testReadsOfGrowingFile(f, caller.read) },
 			"ReadAfterOverwrite":  func(f *fixture) { testReadAfterOverwrite(f, caller.read) },
-			"LargeWrites":         func(f *fixture) { testEachWriteIsOneRequestOrJoined(f, caller.write, caller.name == "Submit") },
+			"LargeWrites":         func(f *fixture) { testEachWriteIsOneRequestOrJoined(f, caller.write, caller.name != "Protected") },
 			"ConsecutiveWrites":   func(f *fixture) { testConsecutiveFullWrites(f, caller.write) },
 			"LargeAppend":         func(f *fixture) { testLargeAppendIsWholeOrRefused(f, caller.write, caller.name == "Submit") },
 		} {
@@ -52,6 +53,17 @@ func TestUntracedCallersOfDefaultMount(t *testing.T) {
 					skipUnlessRingIsAvailable(f.T)
 				}
 				test(f)
+			})
+		}
+		if caller.name == "Ring" {
+			f.runCase("RingCallsBetweenLocalWrites", testRingCallsBetweenLocalWrites)
+			f.runCase("RingLargeOverwrite", func(f *fixture) {
+				skipUnlessRingIsAvailable(f.T)
+				testBlockedOverwriteIsInvisible(f, pager, caller.write)
+			})
+			f.runCase("RingReadDuringLocalOverwrite", func(f *fixture) {
+				skipUnlessRingIsAvailable(f.T)
+				testBlockedReadHasOneGeneration(f, pager, f.onA("file"), caller.read)
 			})
 		}
 		if caller.name == "Protected" {
@@ -174,6 +186,26 @@ func testConsecutiveFullWrites(f *fixture, write positionalCall) {
 		}
 	}
 	f.requireContents("file", repeatByte('b', size*callCount))
+}
+
+// Each call starts where a later part of the previous one would. fio does not repeat an asynchronous call after EINTR.
+func testRingCallsBetweenLocalWrites(f *fixture) {
+	skipUnlessRingIsAvailable(f.T)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	const size, callCount = requestSize - 4096, 3
+	f.writeFile(f.onA("file"), repeatByte('a', size*callCount))
+	file := f.openFile(f.onA("file"), os.O_RDWR|unix.O_DIRECT) // With O_DIRECT, this thread sends the requests.
+	for name, call := range map[string]positionalCall{"read": newRingCall(ringReadOpcode), "write": newRingCall(ringWriteOpcode)} {
+		for index := range int64(callCount) {
+			byteCount, err := call(int(file.Fd()), make([]byte, size), index*size)
+			require.NoError(f, err, "%s %d", name, index)
+			require.Equal(f, size, byteCount)
+			var otherThread errgroup.Group
+			otherThread.Go(func() error { return writeWithFlags(file, name, index*size, 0) })
+			require.NoError(f, otherThread.Wait())
+		}
+	}
 }
 
 func testLargeAppendIsWholeOrRefused(f *fixture, write positionalCall, isJoined bool) {

@@ -1,12 +1,10 @@
 package mount
 
 // A default mount can still have single callers that it cannot trace: io_uring, and without CAP_SYS_PTRACE a process
-// that is not dumpable. It commits only the first request of their large write (journal/bug-known11-untraced-callers.md).
+// that is not dumpable. It commits only the first request of the latter's large write (journal/bug-known11-untraced-callers.md).
 
 import (
-	"context"
 	"os"
-	"sync"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -27,44 +25,26 @@ func (f *fileSystem) mayEndCall(threadID uint32) bool {
 	return !f.options.AllowUntraced && !isKernelThread(threadID)
 }
 
-// endedRingCalls has the offsets at which errEndOfCall has ended a call of io_uring on one handle. After a short count
-// on the submitting thread, io_uring continues on any thread, until a request fails without progress.
-type endedRingCalls struct{ offsets sync.Map }
-
-// endCall returns errEndOfCall for a request at offset, whose thread is in call.
-func (e *endedRingCalls) endCall(call systemCall, offset uint64) error {
-	if call.number == unix.SYS_IO_URING_ENTER && call != ringWorkerCall {
-		e.offsets.Store(offset, nil)
-	}
-	return errEndOfCall
+// mayEndWrite is mayEndCall for a write whose thread is in call. It excludes asynchronous calls, because their programs
+// fail after EINTR, and can drop the rest of a write after a short count (journal/bug-map3-io-uring-short-writes.md).
+func (f *fileSystem) mayEndWrite(threadID uint32, call systemCall) bool {
+	return !call.isAsynchronous() && f.mayEndCall(threadID)
 }
 
-// takeContinuation reports whether a request at offset may continue an ended call.
-func (e *endedRingCalls) takeContinuation(ctx context.Context, threadID uint32, offset uint64) bool {
-	if _, ok := e.offsets.Load(offset); !ok {
-		return false
-	}
-	if call, ok := waitForDataCall(ctx, threadID); ok && (call.isRead() || writeCall(call).isSynchronous() || call.number == unix.SYS_IO_SUBMIT) {
-		return false
-	}
-	e.offsets.Delete(offset)
-	return true
+func (c systemCall) isAsynchronous() bool {
+	return c.number == unix.SYS_IO_URING_ENTER || c.number == unix.SYS_IO_SUBMIT
 }
 
 // checkUntracedWrite refuses a request that may be a later part of a large write, or the first part of a large append.
-func (f *fileSystem) checkUntracedWrite(ctx context.Context, file *node, in *fuse.WriteIn, call systemCall, previous *writePart) error {
-	ended := &f.handles.get(in.Fh).endedWrites
+func (f *fileSystem) checkUntracedWrite(file *node, in *fuse.WriteIn, call systemCall, previous *writePart) error {
 	switch {
 	case f.options.AllowUntraced:
-	case ended.takeContinuation(ctx, in.Pid, in.Offset):
-		file.kernel.recordPossibleEnd(in.Offset)
-		return errEndOfCall
 	case in.Flags&syscall.O_APPEND != 0 && f.mayBeFull(in.Size):
 		// A program would continue after a short count, and so tear its record.
 		f.logger.Warn("refused an append that may not be atomic, because its caller cannot be traced; see --allow-untraced", "thread", in.Pid, "file", file.id)
 		return errnoError(syscall.EMSGSIZE)
-	case previous != nil && previous.mayBeFull && f.mayEndCall(in.Pid) && !previous.watch.hasReturned(file):
-		return ended.endCall(call, in.Offset)
+	case previous != nil && previous.mayBeFull && f.mayEndWrite(in.Pid, call) && !previous.watch.hasReturned(file):
+		return errEndOfCall
 	}
 	return nil
 }

@@ -21,6 +21,8 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 			return err
 		}
 		file.waitForReader(ctx)
+		file.startedWriteCount.Add(1)
+		defer file.finishedWriteCount.Add(1)
 		f.readParts.Remove(in.Pid) // The thread's last read has returned.
 		opened := f.handles.get(in.Fh)
 		position.previous = f.takePreviousPart(in)
@@ -71,10 +73,10 @@ func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteI
 			return f.applyTracedWrite(ctx, opened, in, writeCall(call), data, position.previous)
 		}
 		mayBeAppend = mayBeAppend && (!isTraced || call.number == unix.SYS_IO_SUBMIT) // No traced call continues one of io_uring.
-		if err := f.checkUntracedWrite(ctx, file, in, call, position.previous); err != nil {
+		if err := f.checkUntracedWrite(file, in, call, position.previous); err != nil {
 			return err
 		}
-		changeCount, needsWatch = file.changeCount.Load(), f.mayBeFull(in.Size) && f.mayEndCall(in.Pid)
+		changeCount, needsWatch = file.changeCount.Load(), f.mayBeFull(in.Size) && f.mayEndWrite(in.Pid, call)
 	}
 	switch {
 	case ctx.Err() != nil:
