@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/progress"
@@ -165,7 +168,15 @@ func (c *clientConn) classifyError(err error) error {
 	if errors.Is(err, errcode.PermissionDenied) || errors.Is(err, errcode.UnsupportedVersion) {
 		return fmt.Errorf("connection to %s: %w: %w", c.target.address, ErrRefused, err)
 	}
+	if !c.established.Load() && isClosedByPeer(err) { // A server at its limit spends no handshake on an explanation.
+		err = fmt.Errorf("closed before the server's first message (%w); its log tells whether it is at its limit of connections, which follows from that of file descriptors", err)
+	}
 	return errcode.New(errcode.Unavailable, "connection to %s: %v", c.target.address, err)
+}
+
+// isClosedByPeer includes net.ErrClosed, because the sender closes the connection after a failed write.
+func isClosedByPeer(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) || errors.Is(err, net.ErrClosed)
 }
 
 // fail ends the connection and all its calls. Only the first failure counts.

@@ -88,3 +88,24 @@ func TestTLSRefusesWrongCertificates(t *testing.T) {
 		})
 	}
 }
+
+func TestErrorNamesTheConnectionLimit(t *testing.T) {
+	authority := newAuthority(t)
+	for name, limit := range map[string]int64{"limit of the server": 0, "share of one identity": 8} {
+		t.Run(name, func(t *testing.T) {
+			listener, err := rpc.NewTLSNetwork(issueConfig(t, authority, serverPeer)).Listen("127.0.0.1:0")
+			require.NoError(t, err)
+			f := &fixture{server: rpc.NewServer(nil), address: listener.Address()}
+			f.server.SetMaxConnCount(limit)
+			testMethod.Handle(f.server, func(context.Context, rpc.Peer, *message) (*message, error) { return nil, nil })
+			t.Cleanup(f.server.Close)
+			go func() { _ = f.server.Serve(listener) }()
+			for connCount := int64(0); err == nil && connCount <= limit; connCount++ {
+				f.pool = newPool(t, rpc.NewTLSNetwork(issueConfig(t, authority, clientPeer)))
+				err = f.call(t.Context(), testMethod, 1)
+			}
+			require.ErrorIs(t, err, errcode.Unavailable)
+			require.ErrorContains(t, err, "limit of connections")
+		})
+	}
+}
