@@ -15,6 +15,7 @@ package consensus
 // candidate whose log reaches the floor, whether or not its own log does.
 //
 // If at least half of the voters are lost or empty, the survey is a recovery (recovery.go).
+// The first replica of an added group does not need every holder (new_group.go).
 //
 // No acknowledged command is lost if, at every moment, fewer than half of a group's present or former voters
 // have lost synced data and not yet caught up. journal/raft-rejoin.md and journal/shard-moves.md have the reasoning.
@@ -26,6 +27,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -62,6 +64,8 @@ type voterState struct {
 // rejoinState is what the rejoin goroutine shares with the rest of the node.
 type rejoinState struct {
 	wake signal
+	// firstNewGroup is 0, or an index from which all groups were added after this incarnation started.
+	firstNewGroup atomic.Uint32
 
 	mutex       failstop.Mutex
 	lostMembers []string
@@ -217,6 +221,7 @@ func (n *Node) listRejoiningGroups(view *membershipView) (groups []*Group) {
 // runRejoin rejoins the replicas that exist at the start, and those that are created later.
 func (n *Node) runRejoin() {
 	n.goroutines.Go(n.runReplicaRelease)
+	n.goroutines.Go(n.findFirstNewGroup)
 	for n.rejoinGroups(); n.waitForSurvey(idleSurveyInterval); n.rejoinGroups() {
 		// The leader may be a server that was added while this one was partitioned.
 		if n.Group(0).leadership.Load().leader == nil {
@@ -256,6 +261,8 @@ func (n *Node) rejoinGroups() {
 				err = g.applySurvey(current)
 			} else if err == nil && (previous.view == nil || previous.checkComplete(g) != nil) {
 				interval = 0
+			} else if err != nil && current.isOfNewGroup(g) && g.applySurvey(current) == nil {
+				err = nil
 			}
 			blocker = cmp.Or(blocker, err)
 		}

@@ -1,0 +1,31 @@
+package meta_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+func TestAddedShardsElectLeadersWithoutFailedServer(t *testing.T) {
+	options := simcluster.Options{MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ShardCount = 2 }}
+	for index := range options.MetaCount {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			runSnapshotTest(t, options, func(t *testing.T, f snapshotFixture) {
+				time.Sleep(5 * time.Second)
+				_, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.ResizeMetadata, &wire.ResizeMetadataRequest{ShardCount: 5})
+				require.NoError(t, err)
+				f.Meta[index].Crash()
+				time.Sleep(5 * time.Second)
+				_, err = f.volume.CreateSnapshot(t.Context(), "monday")
+				require.NoError(t, err)
+			})
+		})
+	}
+}
