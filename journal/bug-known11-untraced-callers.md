@@ -29,6 +29,8 @@ The first match of control blocks used only offsets, and a batch that wrote two 
 
 ## What remains
 
+For asynchronous calls, most of these refusals [broke `fio` and were removed](bug-map3-io-uring-short-writes.md).
+
 With `--allow-untraced`, known3, known11 and known12 are as before. A sentinel size and the thread's call counters in `/proc` would narrow them, and were not built:
 the first leaves a write after `SEEK_END`, and the second cannot be read for the callers that a default mount cannot trace.
 

@@ -257,11 +257,12 @@ func (n *Node) rejoinGroups() {
 		var blocker error
 		for _, g := range groups {
 			err := current.checkComplete(g)
-			if err == nil && previous.isConsistent(current, g) {
+			switch {
+			case err == nil && previous.isConsistent(current, g):
 				err = g.applySurvey(current)
-			} else if err == nil && (previous.view == nil || previous.checkComplete(g) != nil) {
+			case err == nil && (previous.view == nil || previous.checkComplete(g) != nil):
 				interval = 0
-			} else if err != nil && current.isOfNewGroup(g) && g.applySurvey(current) == nil {
+			case err != nil && current.isOfNewGroup(g) && g.applySurvey(current) == nil:
 				err = nil
 			}
 			blocker = cmp.Or(blocker, err)

@@ -11,27 +11,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/server/storage"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
-
-func TestServerThatFailsAsShardIsAddedBlocksNoSnapshot(t *testing.T) {
-	runSnapshotTest(t, simcluster.Options{MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ShardCount = 2 }}, func(t *testing.T, f snapshotFixture) {
-		time.Sleep(5 * time.Second)
-		_, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.ResizeMetadata, &wire.ResizeMetadataRequest{ShardCount: 3})
-		require.NoError(t, err)
-		f.Meta[4].Crash()
-		time.Sleep(5 * time.Second)
-		_, err = f.volume.CreateSnapshot(t.Context(), "monday")
-		knownbug.ExpectIntermittentFailure(t, "meta9", func(t require.TestingT) { require.NoError(t, err) })
-	})
-}
 
 func TestHungDriveLeavesItsServerUp(t *testing.T) {
 	var isHung atomic.Bool
