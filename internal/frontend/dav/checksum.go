@@ -17,6 +17,8 @@ import (
 const (
 	// maxCachedChecksums bounds the cache to about 64 MiB.
 	maxCachedChecksums = 1 << 18
+	// maxHashedHoleBlocks is 1 GiB. Holes cost nothing to create, but as much to hash as data.
+	maxHashedHoleBlocks = 1 << 18
 	// omitChecksumsHeader, with any value, spares a client that compares no checksums the reads.
 	omitChecksumsHeader = "X-Omit-Checksums"
 )
@@ -33,7 +35,7 @@ func (e *exchange) addChecksums(properties []property, name string, info fs.File
 		return properties, nil
 	}
 	properties = slices.DeleteFunc(properties, func(p property) bool { return p.name == checksumsName })
-	if e.request.Header.Get(omitChecksumsHeader) != "" {
+	if e.omitsChecksums(name, info) {
 		return properties, nil
 	}
 	sums, err := e.loadChecksums(name, info)
@@ -42,6 +44,13 @@ func (e *exchange) addChecksums(properties []property, name string, info fs.File
 	}
 	const template = `<checksums xmlns="%s"><checksum>SHA1:%x MD5:%x</checksum></checksums>`
 	return append(properties, property{checksumsName, fmt.Sprintf(template, checksumsName.Space, sums.sha1Digest, sums.md5Digest)}), err
+}
+
+// omitsChecksums holds for the request's own file, because rclone verifies an upload with that request. It would take
+// another client's later write for corruption, and delete the file.
+func (e *exchange) omitsChecksums(name string, info fs.FileInfo) bool {
+	attributes := getAttributes(info)
+	return name == e.path || attributes.BlockCount > attributes.StoredBlockCount+maxHashedHoleBlocks || e.request.Header.Get(omitChecksumsHeader) != ""
 }
 
 // loadChecksums returns the cached checksums of listed, or else those of the file that name has now.

@@ -94,11 +94,7 @@ func (e *exchange) servePropfind() error {
 	if err := e.loadCapacity(query); err != nil {
 		return err
 	}
-	var own string
-	err = e.runWithKeepalive(func() (err error) {
-		own, err = e.describeResource(e.path, info, query)
-		return err
-	})
+	own, err := e.describeResource(e.path, info, query)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -80,13 +81,61 @@ func TestRcloneGetsChecksum(t *testing.T) {
 			require.NoError(t, s.volume.WriteFile(s.Context(), "/file", []byte(contents), 0o644))
 			s.requireStatus(http.StatusMultiStatus, "PROPPATCH", "/file", storedChecksum)
 			expected := fmt.Sprintf("<checksum>SHA1:%x MD5:%x</checksum>", sha1.Sum([]byte(contents)), md5.Sum([]byte(contents)))
-			require.Contains(t, s.describeForRclone("/file"), expected)
 			listing := s.listForRclone(http.StatusMultiStatus, owncloudQuery)
 			require.Contains(t, listing, expected)
 			require.NotContains(t, listing, "stale")
 		}
-		body, _ := s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/file", owncloudQuery, omitChecksumsHeader, "1")
+		body, _ := s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/", owncloudQuery, "Depth", "1", omitChecksumsHeader, "1")
 		require.NotContains(t, body, "SHA1:")
+	})
+}
+
+// rclone deletes its upload if the next PROPFIND of that file has another checksum.
+func TestRcloneVerifiesNoUploadAgainstALaterWrite(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		s.requireStatus(http.StatusCreated, "PUT", "/job", "TODO", "User-Agent", rcloneAgent)
+		require.NoError(t, s.volume.WriteFile(s.Context(), "/job", []byte("DONE"), 0o644))
+		editedChecksum := fmt.Sprintf("SHA1:%x", sha1.Sum([]byte("DONE")))
+		require.Contains(t, s.listForRclone(http.StatusMultiStatus, owncloudQuery), editedChecksum)
+		for _, depth := range []string{"0", "1"} {
+			body, _ := s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/job", owncloudQuery, "Depth", depth, "User-Agent", rcloneAgent)
+			require.NotContains(s, body, editedChecksum)
+		}
+	})
+}
+
+// The requests are those of rclone, which also deletes an upload that has another size.
+func TestRcloneKeepsAnUploadWithALaterAppend(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		s.requireStatus(http.StatusCreated, "PUT", "/job", "TODO", "User-Agent", rcloneAgent)
+		s.appendOutsideWebDAV("/job", " comment")
+		if !strings.Contains(s.describeForRclone("/job"), "getcontentlength>4<") {
+			<-s.startRequest("DELETE", "/job", http.NoBody, "User-Agent", rcloneAgent)
+		}
+		_, err := s.volume.Stat(s.Context(), "/job")
+		knownbug.ExpectFailure(t, "web3-size", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
+func TestRcloneGetsChecksumOfASingleFile(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		require.NoError(t, s.volume.WriteFile(s.Context(), "/file", []byte("100"), 0o644))
+		body := s.describeForRclone("/file")
+		knownbug.ExpectFailure(t, "known10", func(t require.TestingT) { require.Contains(t, body, "SHA1:") })
+	})
+}
+
+func TestListingHashesOnlySmallHoles(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		file, err := s.volume.Create(s.Context(), "/disk.img")
+		require.NoError(t, err)
+		defer file.Close()
+		require.NoError(t, file.Truncate(1<<20))
+		require.Contains(t, s.listForRclone(http.StatusMultiStatus, owncloudQuery), fmt.Sprintf("SHA1:%x", sha1.Sum(make([]byte, 1<<20))))
+		require.NoError(t, file.Truncate(1<<30+1<<20))
+		listing := s.listForRclone(http.StatusMultiStatus, owncloudQuery)
+		require.Contains(t, listing, "/disk.img")
+		require.NotContains(s, listing, "SHA1:")
 	})
 }
 
