@@ -89,11 +89,20 @@ func (p *planner) replaceLostServers(maxMoves int) {
 	for lostCount := ReplicaCount; lostCount > 0; lostCount-- {
 		for index, group := range p.Groups {
 			lost := slices.DeleteFunc(slices.Clone(group.Servers), func(server uint32) bool { return !p.isLost(server) })
-			if len(lost) == lostCount && group.Epoch != p.Epoch && (repairing[index] || len(repairing) < maxMoves) && p.replaceServer(index, lost[0]) {
+			if len(lost) == lostCount && group.Epoch != p.Epoch && (repairing[index] || len(repairing) < maxMoves) &&
+				!p.mustWaitForEviction(index, lost[0]) && p.replaceServer(index, lost[0]) {
 				repairing[index] = true
 			}
 		}
 	}
+}
+
+// mustWaitForEviction reports whether a drain keeps waiting for its failure domain, because source may only be
+// restarting and the group's other servers are up.
+func (p *planner) mustWaitForEviction(groupIndex int, source uint32) bool {
+	others := removeServer(p.Groups[groupIndex].Servers, source)
+	isDown := func(server uint32) bool { return p.Servers[server].Down }
+	return !p.Servers[source].Evicted && !IsMoving(p.Groups[groupIndex]) && !slices.ContainsFunc(others, isDown) && p.mustWaitForDomain(groupIndex, source)
 }
 
 func (p *planner) replaceDrainingServers(getProgress ProgressFunc, maxMoves int) {

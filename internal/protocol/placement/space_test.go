@@ -123,13 +123,19 @@ func TestBlockedMovesAreRedirected(t *testing.T) {
 	}
 }
 
-func TestDrainWaitsForSpaceInItsFailureDomain(t *testing.T) {
+// newWaitingDrain drains server 0, whose failure domain lacks the space for all of its groups.
+func newWaitingDrain(t *testing.T) *spaceModel {
 	m := &spaceModel{PlacementMap: createMap(t, 6, 3, 120), capacityBytes: 92 * groupBytes, storedBytes: map[[2]uint32]int64{}}
 	addServer(m.PlacementMap, 2)
 	addServer(m.PlacementMap, 2)
 	m.settle(t, true)
 	m.Servers[0].Draining = true
 	m.settle(t, true)
+	return m
+}
+
+func TestDrainWaitsForSpaceInItsFailureDomain(t *testing.T) {
+	m := newWaitingDrain(t)
 	for _, group := range m.Groups {
 		require.Equal(t, 3, countDomains(m.PlacementMap, group.Servers))
 	}
@@ -137,10 +143,23 @@ func TestDrainWaitsForSpaceInItsFailureDomain(t *testing.T) {
 	require.NotZero(t, remainingCount)
 	require.Zero(t, placement.CountCrowdedGroups(m.PlacementMap))
 
-	m.Servers[0].Down = true // A repair prefers a third copy in any domain to none.
+	m.Servers[0].Down, m.Servers[0].Evicted = true, true // A repair prefers a third copy in any domain to none.
 	m.settle(t, true)
 	require.Equal(t, remainingCount, placement.CountCrowdedGroups(m.PlacementMap))
 	addServer(m.PlacementMap, 0)
 	m.settle(t, true)
 	require.Zero(t, placement.CountCrowdedGroups(m.PlacementMap))
+}
+
+func TestDrainKeepsWaitingDuringRestart(t *testing.T) {
+	m := newWaitingDrain(t)
+	remainingCount := countLoads(m.PlacementMap)[0]
+	m.Servers[0].Down = true
+	m.settle(t, true)
+	require.Zero(t, placement.CountCrowdedGroups(m.PlacementMap))
+	require.Equal(t, remainingCount, countLoads(m.PlacementMap)[0])
+
+	m.Servers[1].Down = true // A group with one running server does not wait.
+	m.settle(t, true)
+	require.Less(t, countLoads(m.PlacementMap)[0], remainingCount)
 }
