@@ -10,6 +10,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -40,5 +41,15 @@ func TestScheduleAtSnapshotLimitIsUnhealthy(t *testing.T) {
 		requireStalled()
 		require.NoError(t, f.volume.DeleteSnapshot(t.Context(), "manual0"))
 		require.Empty(t, getStatus().Problems)
+
+		_, err := f.volume.CreateSnapshot(t.Context(), "manual0")
+		require.NoError(t, err)
+		f.setSchedule(t, 2)
+		requireStalled()
+		f.Meta[0].Crash()
+		f.Meta[0].Start()
+		time.Sleep(20 * time.Second)
+		problems := fmt.Sprint(getStatus().Problems)
+		knownbug.ExpectFailure(t, "key5", func(t require.TestingT) { require.Contains(t, problems, "schedules") })
 	})
 }

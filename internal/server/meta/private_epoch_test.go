@@ -1,0 +1,74 @@
+package meta_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/admin/backup"
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+// runInPrivateEpoch calls test with a recovered volume that has "file" under a key that member does not have.
+func runInPrivateEpoch(t *testing.T, test func(s *recoveryScenario, member *client.Client)) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		s := newRecoveryScenario(t, cluster, 0)
+		s.connect()
+		member, _ := cluster.AddMember(s.admin, simcluster.VolumeName, "member", wire.Role_WRITER)
+		time.Sleep(5 * time.Second)
+		for _, node := range cluster.Meta {
+			node.Crash()
+		}
+		s.forceRejoin(cluster.Meta[1:])
+		s.writeFile("file")
+		test(s, member)
+	})
+}
+
+func (s *recoveryScenario) fetchVolumeID() uint64 {
+	stored, err := s.admin.FetchVolume(s.Context(), simcluster.VolumeName)
+	require.NoError(s, err)
+	return stored.Id
+}
+
+func TestConfirmedMemberExtractsBackupOfPrivateEpoch(t *testing.T) {
+	runInPrivateEpoch(t, func(s *recoveryScenario, member *client.Client) {
+		var stream bytes.Buffer
+		_, err := backup.Write(s.Context(), s.admin, backup.Source{VolumeName: simcluster.VolumeName}, &stream)
+		require.NoError(s, err)
+		_, err = backup.OpenArchive(s.Context(), member, bytes.NewReader(stream.Bytes()))
+		require.ErrorIs(s, err, errcode.PermissionDenied)
+
+		require.NoError(s, backup.ConfirmMembers(s.Context(), s.admin, simcluster.VolumeName, func([]*wire.Approval) error { return nil }))
+		volume, err := member.OpenVolume(s.Context(), simcluster.VolumeName)
+		require.NoError(s, err)
+		archive, err := backup.OpenArchive(s.Context(), member, bytes.NewReader(stream.Bytes()))
+		if knownbug.ExpectFailure(s, "key2", func(t require.TestingT) { require.NoError(t, err) }); err != nil {
+			return
+		}
+		defer archive.Close()
+		require.NoError(s, archive.Extract(s.Context(), "file", volume, "extracted"))
+		s.files["extracted"] = s.files["file"]
+		s.requireFiles(volume, s.files)
+	})
+}
+
+func TestOlderClientConfirmsPrivateEpoch(t *testing.T) {
+	runInPrivateEpoch(t, func(s *recoveryScenario, member *client.Client) {
+		// Release 3236469 sends only this request, and then reports success.
+		request := &wire.RestoreRequest{Id: &wire.RestoreID{Volume: s.fetchVolumeID()}, Confirm: true}
+		_, confirmationErr := metaclient.Call(s.Context(), s.admin.Meta(), format.ClusterGroup, wire.RestoreVolume, request)
+		_, openErr := member.OpenVolume(s.Context(), simcluster.VolumeName)
+		knownbug.ExpectFailure(s, "key4", func(t require.TestingT) {
+			require.True(t, confirmationErr != nil || openErr == nil, "the confirmation succeeded, but the member got: %v", openErr)
+		})
+	})
+}
