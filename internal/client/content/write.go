@@ -2,7 +2,9 @@ package content
 
 import (
 	"context"
+	"errors"
 
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -31,6 +33,10 @@ func (s *Store) Truncate(ctx context.Context, id format.FileID, length int64) er
 	return err
 }
 
+// ErrContentsReclaimed means that CreateContent has committed, but that the shard has deleted the contents since, as it
+// does once their session has ended. The creation can start again with another file ID.
+var ErrContentsReclaimed = errors.New("the contents of the new file were reclaimed before it had an inode")
+
 // CreateContent commits generation 1 of a new file, which a directory must then link.
 func (s *Store) CreateContent(ctx context.Context, id format.FileID, data []byte) (Info, error) {
 	m := mutation{kind: kindWrite, data: data}
@@ -45,5 +51,9 @@ func (s *Store) CreateContent(ctx context.Context, id format.FileID, data []byte
 	if state := t.file.lastState.Load(); state != nil {
 		return state.Info, nil
 	}
-	return s.StatContent(ctx, id)
+	info, err := s.StatContent(ctx, id) // The commit's reply was lost.
+	if errors.Is(err, errcode.FileDeleted) {
+		err = ErrContentsReclaimed
+	}
+	return info, err
 }

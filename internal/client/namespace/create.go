@@ -114,7 +114,8 @@ func (t *Tree) createInode(ctx context.Context, c *creation) (Info, error) {
 		return Info{}, err
 	}
 	for {
-		if info, err := t.attemptCreation(ctx, c); !errors.Is(err, errCreatorReplaced) && !errors.Is(err, errContentsKeyRetired) {
+		info, err := t.attemptCreation(ctx, c)
+		if !errors.Is(err, errCreatorReplaced) && !errors.Is(err, errContentsKeyRetired) && !errors.Is(err, content.ErrContentsReclaimed) {
 			return info, err
 		}
 	}
