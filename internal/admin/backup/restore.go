@@ -48,8 +48,8 @@ func Restore(ctx context.Context, c *client.Client, input io.Reader) (Summary, e
 	if err != nil {
 		return Summary{}, err
 	}
-	if cluster.Placement.GetMetaFeatureLevel() < format.FeatureLevel1 {
-		return Summary{}, errcode.New(errcode.UnsupportedVersion, "the metadata servers would readmit revoked members; upgrade all of them before a restore")
+	if cluster.Placement.GetMetaFeatureLevel() < format.FeatureLevel2 {
+		return Summary{}, errcode.New(errcode.UnsupportedVersion, "the metadata servers would let revoked members read the restored volume; upgrade all of them before a restore")
 	}
 	firstSession, err := c.GetSessionID(ctx)
 	if err != nil {

@@ -64,8 +64,7 @@ func (f *file) startCombiner(held *lease, op *session.Operation, first *wire.Gra
 
 // requestDrain asks the leader to end the term of a closing client. A release would waste the copies that are sealed for it.
 func (c *combiner) requestDrain(ctx context.Context) (isAccepted bool) {
-	level := c.file.Volume.Client.Meta().GetCachedCluster().GetPlacement().GetMetaFeatureLevel()
-	return level >= format.FeatureLevel2 && c.lease.sendRequest(ctx, &wire.LeaseRequest{Drain: true})
+	return c.file.Volume.Client.HasCachedMetaFeatureLevel(format.FeatureLevel2) && c.lease.sendRequest(ctx, &wire.LeaseRequest{Drain: true})
 }
 
 // serveTerm reports whether the leader ended the term. It returns no error: the operations go back to their

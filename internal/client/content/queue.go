@@ -82,10 +82,10 @@ func (t *transaction) newSubmission(ctx context.Context, combinerID uint64) *wir
 		RoundTripUs: client.GetRoundTripMicroseconds(),
 	}
 	request.ExpectsNoFreeze = t.expectedFreezes != nil && t.expectedFreezes.Count == 0
-	request.CanProbeStorage = request.Relay == wire.RelayMode_RELAY_NONE || t.hasRelayFailed ||
-		slices.ContainsFunc(t.mutations, func(m mutation) bool { return len(m.data) > format.MaxRelayBlocks*format.BlockSize })
-	if t.canYield() {
-		request.MayYield, _ = client.HasMetaFeatureLevel(ctx, format.FeatureLevel2)
+	if hasLevel2, _ := client.HasMetaFeatureLevel(ctx, format.FeatureLevel2); hasLevel2 {
+		request.MayYield = t.canYield()
+		request.CanProbeStorage = request.Relay == wire.RelayMode_RELAY_NONE || t.hasRelayFailed ||
+			slices.ContainsFunc(t.mutations, func(m mutation) bool { return len(m.data) > format.MaxRelayBlocks*format.BlockSize })
 	}
 	isSupported, _ := client.HasMetaFeatureLevel(ctx, format.FeatureLevel1)
 	if isSupported && len(t.mutations) == 1 && t.mutations[0].isQueueable() && !t.isSolo && (t.disclosures.canSealCopy() || t.hasStaleCopy(combinerID)) {

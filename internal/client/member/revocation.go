@@ -173,7 +173,7 @@ func (m *Manager) VisitStoredVolumes(ctx context.Context, visit func(*wire.Volum
 		return err
 	} else if !hasLevel {
 		requests = []*wire.ListVolumesRequest{{}}
-		if m.client.Meta().GetCachedCluster().GetPlacement().GetMetaFeatureLevel() >= format.FeatureLevel1 {
+		if m.client.HasCachedMetaFeatureLevel(format.FeatureLevel1) {
 			requests = append(requests, &wire.ListVolumesRequest{Deleted: true})
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -195,7 +196,9 @@ func (s *shard) runRenewals(ctx context.Context) {
 func (s *shard) renewLeases(ctx context.Context) {
 	s.mutex.Lock()
 	sendTime, incarnation, request := s.readClocks(), s.incarnation, s.newRenewal(wire.RenewReadLeasesRequest_RENEW)
-	request.DelayedTokens = s.takeDelayedTokens()
+	if s.volume.Client.HasCachedMetaFeatureLevel(format.FeatureLevel2) {
+		request.DelayedTokens = s.takeDelayedTokens()
+	}
 	if remaining := s.getRemainingTime(sendTime); remaining >= minPinnedTimeToWait || remaining >= minTimeToWait && len(s.pins) == 0 {
 		request.Action = wire.RenewReadLeasesRequest_RENEW_AND_WAIT
 	}

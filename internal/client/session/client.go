@@ -209,6 +209,11 @@ func (c *Client) GetRoundTripMicroseconds() uint32 {
 	return uint32(min(c.meta.GetShortestRoundTrip().Microseconds(), math.MaxUint32))
 }
 
+// HasCachedMetaFeatureLevel is HasMetaFeatureLevel without a request, for the optional fields of a request.
+func (c *Client) HasCachedMetaFeatureLevel(level uint32) bool {
+	return c.meta.GetCachedCluster().GetPlacement().GetMetaFeatureLevel() >= level
+}
+
 // HasMetaFeatureLevel reports whether every metadata server supports level. It can turn true late.
 func (c *Client) HasMetaFeatureLevel(ctx context.Context, level uint32) (bool, error) {
 	ctx, cancel := c.WithTimeout(ctx)

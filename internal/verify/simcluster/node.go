@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
@@ -107,10 +108,18 @@ func (n *Node) CopyDisk() *vfs.MemFS {
 
 func (n *Node) newNetwork() rpc.Network {
 	network := n.cluster.Net.NewHost(n.Name, rpc.Peer{Role: n.role, Name: n.Name})
-	if observe := n.cluster.options.Observe; observe != nil {
-		return rpc.ObserveRequests(network, func(caller rpc.Peer, _ string, request rpc.Message) { observe(n, caller, request) })
+	options := n.cluster.options
+	if options.Observe == nil && !options.IsAtFeatureLevel1 {
+		return network
 	}
-	return network
+	return rpc.ObserveRequests(network, func(caller rpc.Peer, methodName string, request rpc.Message) {
+		if options.IsAtFeatureLevel1 {
+			n.cluster.checkReleasedFields(caller, methodName, request)
+		}
+		if options.Observe != nil {
+			options.Observe(n, caller, request)
+		}
+	})
 }
 
 func (n *Node) newMetaConfig() meta.Config {
@@ -129,6 +138,9 @@ func (n *Node) newMetaConfig() meta.Config {
 		MemoryBytes:         4 << 20,
 		LogSegmentBytes:     256 << 10,
 		Cluster:             cluster.Options{StorageServerCount: options.StorageCount},
+	}
+	if options.IsAtFeatureLevel1 {
+		config.Cluster.MaxFeatureLevel = format.FeatureLevel1
 	}
 	if options.ConfigureMeta != nil {
 		options.ConfigureMeta(&config)

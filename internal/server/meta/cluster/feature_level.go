@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -97,7 +98,7 @@ func (s *service) queryMetaFeatureLevel(ctx context.Context) (uint32, error) {
 		})
 	}
 	calls.Wait()
-	return slices.Min(levels), errors.Join(failures...)
+	return min(slices.Min(levels), cmp.Or(s.config.MaxFeatureLevel, format.CurrentFeatureLevel)), errors.Join(failures...)
 }
 
 // raiseFeatureLevel records the level that all servers support. It leaves out a storage server that is

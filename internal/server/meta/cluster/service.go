@@ -50,6 +50,8 @@ type Options struct {
 	TickInterval time.Duration
 	// UndeletePeriod is the service time after which a deleted volume is purged. The default is wire.UndeletePeriod.
 	UndeletePeriod time.Duration
+	// MaxFeatureLevel lets tests keep a new cluster at an earlier level. The default is format.CurrentFeatureLevel.
+	MaxFeatureLevel uint32
 }
 
 // Config describes the cluster to its metadata servers.
