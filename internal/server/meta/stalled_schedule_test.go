@@ -10,7 +10,6 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -49,7 +48,8 @@ func TestScheduleAtSnapshotLimitIsUnhealthy(t *testing.T) {
 		f.Meta[0].Crash()
 		f.Meta[0].Start()
 		time.Sleep(20 * time.Second)
-		problems := fmt.Sprint(getStatus().Problems)
-		knownbug.ExpectFailure(t, "key5", func(t require.TestingT) { require.Contains(t, problems, "schedules") })
+		for range 150 {
+			requireStalled()
+		}
 	})
 }

@@ -14,7 +14,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -106,8 +105,6 @@ type service struct {
 
 	features      *FeatureGate
 	creationLocks [creationLockCount]chan struct{}
-	// fullVolumes has the IDs of the volumes for which MaxSnapshots has refused a scheduled snapshot.
-	fullVolumes sync.Map
 }
 
 // Register adds the handlers of the cluster group to server, and its leader task to node.

@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -186,9 +185,6 @@ func (s *service) newCreationJob(schedule *wire.SnapshotSchedule, now time.Time)
 	info := &wire.SnapshotInfo{Name: now.UTC().Format("2006-01-02T150405Z-") + interval, Token: rand.Uint64(), IntervalSeconds: schedule.IntervalSeconds}
 	return func(ctx context.Context) error {
 		_, err := s.createSnapshot(ctx, "", &wire.PendingSnapshot{Volume: schedule.Volume, Info: info})
-		if errors.Is(err, errcode.TooLarge) {
-			s.fullVolumes.Store(schedule.Volume, nil)
-		}
 		return err
 	}
 }

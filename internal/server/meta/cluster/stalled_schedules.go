@@ -4,19 +4,26 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
-// describeStalledSchedules returns a problem for each of s.fullVolumes whose schedules still cannot create a snapshot.
+// describeStalledSchedules returns a problem for each volume at MaxSnapshots whose next scheduled snapshot is due
+// within minIntervalSeconds. One that was refused always is.
 func (s *service) describeStalledSchedules(reader kv.Reader) (problems []string) {
-	for key := range s.fullVolumes.Range {
-		id := key.(uint64)
-		volume, err := loadVolume(reader, id)
-		if err != nil || !isAtSnapshotLimit(reader, id) || len(listSchedules(reader, id)) == 0 {
-			s.fullVolumes.Delete(id)
+	volumes := map[uint64]bool{}
+	end := encodeIDKey(prefixDueSchedule, uint64(s.config.WallClock().Unix())+minIntervalSeconds+1)
+	reader.Scan([]byte{prefixDueSchedule}, end, func(_, value []byte) bool {
+		volumes[wire.DecodeStored[wire.SnapshotSchedule](value).Volume] = true
+		return true
+	})
+	for id := range volumes {
+		if !isAtSnapshotLimit(reader, id) {
 			continue
 		}
-		problems = append(problems, fmt.Sprintf("the schedules of volume %q have stopped at the limit of %d snapshots; delete snapshots or the schedules", volume.Name, MaxSnapshots))
+		if volume, err := loadVolume(reader, id); err == nil {
+			problems = append(problems, fmt.Sprintf("the schedules of volume %q have stopped at the limit of %d snapshots; delete snapshots or the schedules", volume.Name, MaxSnapshots))
+		}
 	}
 	slices.Sort(problems)
 	return problems
