@@ -1,11 +1,20 @@
-# web3, web2: two regressions from the checksums for rclone
+# web3, web3-size, web2, fuse1, fuse5: rclone and the checksums
 
-**Found by** a model testing the WebDAV fixes.
+**Found by** a model testing the WebDAV fixes (web2, web3), and a model testing the first fix of those (fuse1, fuse5).
 
-**Symptom and cause.** rclone compared its upload with the checksum of a mount's later edit, and deleted the file (web3). A listing hashed the holes of a sparse file without a bound (web2).
+**Symptom and cause.** rclone verifies an upload with a `PROPFIND`. It took a mount's later edit for corruption, and deleted the file: by its checksum (web3), and in every release by its size (web3-size).
+A listing hashed the holes of a sparse file without a bound (web2).
 
-**Fix.** Only a directory's entries have checksums, and only with at most 1 GiB of holes. That reopens a part of known10.
+**Failed fix.** f191ece gave checksums only to a directory's entries. Then `rclone move --checksum FILE` took an edit for equal and deleted its only copy (fuse1), and a download in parallel ranges
+exited with 0 and a mix of generations (fuse5). It also left web3-size.
 
-**Remains.** rclone also deletes an upload whose size has changed (web3-size).
+**Fix.** Every lookup has checksums again. The server hashes the body of each `PUT` of rclone, and gives that size and checksum to rclone's next lookup of the file, within 10 s. So upload and
+verification are one operation, which precedes the edit. If two uploads of one path await verification, one of them must fail it, and one `DELETE` is refused.
 
-**Tests.** `TestRcloneVerifiesNoUploadAgainstALaterWrite`, `TestListingHashesOnlySmallHoles`.
+**Rejected.** Refusing the `DELETE`, or failing the verification: rclone then retries, and overwrites the edit.
+
+**Limits.** The server cannot tell rclone processes apart. If a second one looks the file up between an upload and its verification, it gets the upload's version instead, and the uploader the current one.
+A file with over 1 GiB of holes has no checksum (known10); without that bound, listing a sparse file of 1 TiB would hash 1 TiB.
+
+**Tests.** `TestRcloneVerifiesNoUploadAgainstALaterWrite`, `TestUnverifiedUploadOfRcloneExpires`, `TestConcurrentUploadsOfRcloneKeepTheFile` and `TestRcloneGetsChecksumOfASingleFile` failed before.
+`TestListingHashesOnlySmallHoles` shows known10. The scripts of fuse1, fuse5 and known10 pass with rclone 1.60.1.

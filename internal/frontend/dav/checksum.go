@@ -7,6 +7,7 @@ import (
 	"crypto/md5"
 	"crypto/sha1"
 	"fmt"
+	"hash"
 	"io"
 	"io/fs"
 	"slices"
@@ -29,13 +30,32 @@ type checksums struct {
 	md5Digest  [md5.Size]byte
 }
 
+// checksumHasher computes the checksums and the size of what is written to it.
+type checksumHasher struct {
+	sha1Hash, md5Hash hash.Hash
+	size              int64
+}
+
+func newChecksumHasher() *checksumHasher {
+	return &checksumHasher{sha1Hash: sha1.New(), md5Hash: md5.New()}
+}
+
+func (h *checksumHasher) Write(data []byte) (int, error) {
+	h.size += int64(len(data))
+	return io.MultiWriter(h.sha1Hash, h.md5Hash).Write(data)
+}
+
+func (h *checksumHasher) getChecksums() checksums {
+	return checksums{[sha1.Size]byte(h.sha1Hash.Sum(nil)), [md5.Size]byte(h.md5Hash.Sum(nil))}
+}
+
 // addChecksums replaces a stored property of that name, which can be stale. A file that is removed or damaged gets none.
 func (e *exchange) addChecksums(properties []property, name string, info fs.FileInfo, query propertyQuery) ([]property, error) {
 	if !info.Mode().IsRegular() || !slices.Contains(query.names, checksumsName) {
 		return properties, nil
 	}
 	properties = slices.DeleteFunc(properties, func(p property) bool { return p.name == checksumsName })
-	if e.omitsChecksums(name, info) {
+	if e.omitsChecksums(info) {
 		return properties, nil
 	}
 	sums, err := e.loadChecksums(name, info)
@@ -46,15 +66,16 @@ func (e *exchange) addChecksums(properties []property, name string, info fs.File
 	return append(properties, property{checksumsName, fmt.Sprintf(template, checksumsName.Space, sums.sha1Digest, sums.md5Digest)}), err
 }
 
-// omitsChecksums holds for the request's own file, because rclone verifies an upload with that request. It would take
-// another client's later write for corruption, and delete the file.
-func (e *exchange) omitsChecksums(name string, info fs.FileInfo) bool {
+func (e *exchange) omitsChecksums(info fs.FileInfo) bool {
 	attributes := getAttributes(info)
-	return name == e.path || attributes.BlockCount > attributes.StoredBlockCount+maxHashedHoleBlocks || e.request.Header.Get(omitChecksumsHeader) != ""
+	return e.uploaded == nil && attributes.BlockCount > attributes.StoredBlockCount+maxHashedHoleBlocks || e.request.Header.Get(omitChecksumsHeader) != ""
 }
 
 // loadChecksums returns the cached checksums of listed, or else those of the file that name has now.
 func (e *exchange) loadChecksums(name string, listed fs.FileInfo) (sums checksums, err error) {
+	if e.uploaded != nil {
+		return e.uploaded.sums, nil
+	}
 	if cached, isCached := e.cachedChecksums.Get(formatFileTag(listed)); isCached {
 		return cached, nil
 	}
@@ -74,12 +95,12 @@ func (e *exchange) loadChecksums(name string, listed fs.FileInfo) (sums checksum
 	defer snapshot.Close()
 	tryAcquireSlot, releaseSlot := newOptionalSlot(e.readAheadSlots)
 	defer releaseSlot()
-	sha1Hash, md5Hash := sha1.New(), md5.New()
+	hasher := newChecksumHasher()
 	contents := io.NewSectionReader(&download{snapshot: snapshot, mayGrow: tryAcquireSlot}, 0, snapshot.Size())
-	if _, err := io.Copy(io.MultiWriter(sha1Hash, md5Hash), contents); err != nil {
+	if _, err := io.Copy(hasher, contents); err != nil {
 		return sums, err
 	}
-	sums = checksums{[sha1.Size]byte(sha1Hash.Sum(nil)), [md5.Size]byte(md5Hash.Sum(nil))}
+	sums = hasher.getChecksums()
 	e.cachedChecksums.Add(formatTag(getAttributes(info).ID, snapshot.Generation()), sums)
 	return sums, nil
 }

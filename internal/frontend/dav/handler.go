@@ -56,6 +56,9 @@ type handler struct {
 	// cachedChecksums is by ETag.
 	cachedChecksums *lru.Cache[string, checksums]
 	failedUploads   failedUploads
+	// unverifiedUploads has the uploads of rclone, and emptyListings the directories in which it has seen no entry.
+	unverifiedUploads pendingSteps[*uploadedVersion]
+	emptyListings     pendingSteps[bool]
 }
 
 // exchange is one authenticated request and its response.
@@ -94,6 +97,8 @@ type exchange struct {
 	locks lockTable
 	// resolvedPath is path without symbolic links. It is set for a PROPFIND that has loaded any lock.
 	resolvedPath string
+	// uploaded is set for the PROPFIND of a file by which rclone verifies an upload.
+	uploaded *uploadedVersion
 }
 
 // NewHandler returns a handler that serves volume to UserName with password, by Basic authentication.

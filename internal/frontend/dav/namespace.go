@@ -67,6 +67,9 @@ func (e *exchange) removeResource() error {
 		return err
 	}
 	if observed := e.observed[e.path]; info.IsDir() && (observed == nil || blindfs.SameFile(observed, info)) {
+		if e.isFromRclone() && e.emptyListings.takeValue(e.path) { // rclone sends the same DELETE for rmdir and for purge.
+			return e.volume.Remove(e.ctx, e.path)
+		}
 		return e.volume.RemoveAll(e.ctx, e.path)
 	}
 	return e.volume.RemoveIfUnchanged(e.ctx, e.path, e.observed)

@@ -94,8 +94,14 @@ func (e *exchange) servePropfind() error {
 	if err := e.loadCapacity(query); err != nil {
 		return err
 	}
-	own, err := e.describeResource(e.path, info, query)
-	if err != nil {
+	if e.isFromRclone() && info.Mode().IsRegular() {
+		e.uploaded = e.unverifiedUploads.takeValue(e.path)
+	}
+	var own string
+	if err := e.runWithKeepalive(func() (err error) {
+		own, err = e.describeResource(e.path, info, query)
+		return err
+	}); err != nil {
 		return err
 	}
 	if err := e.appendMultistatus(own); err != nil {
@@ -151,6 +157,9 @@ func (e *exchange) writeEntries(query propertyQuery) error {
 	if err != nil {
 		return err
 	}
+	if e.isFromRclone() {
+		e.emptyListings.storeValue(e.path, len(infos) == 0)
+	}
 	for batch := range slices.Chunk(infos, listingConcurrency) {
 		var group errgroup.Group
 		responses := make([]string, len(batch))
@@ -198,7 +207,11 @@ func (e *exchange) listLiveProperties(name string, info fs.FileInfo) (properties
 		}
 	} else {
 		add("resourcetype", "")
-		add("getcontentlength", strconv.FormatInt(info.Size(), 10))
+		size := info.Size()
+		if e.uploaded != nil {
+			size = e.uploaded.size
+		}
+		add("getcontentlength", strconv.FormatInt(size, 10))
 		add("getcontenttype", escapeText(getContentType(name)))
 		add("getetag", formatTag(getAttributes(info).ID, getAttributes(info).Generation))
 	}

@@ -51,8 +51,10 @@ func (e *exchange) trackRcloneUpload(put func() error) error {
 		return put()
 	}
 	remove := e.failedUploads.addUpload(e.path)
+	describeBody := e.hashBody()
 	err := put()
 	if err == nil && e.ctx.Err() == nil {
+		e.recordUpload(describeBody())
 		remove()
 	} else {
 		time.AfterFunc(failedUploadLifetime, remove)

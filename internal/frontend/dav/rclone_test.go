@@ -90,38 +90,72 @@ func TestRcloneGetsChecksum(t *testing.T) {
 	})
 }
 
-// rclone deletes its upload if the next PROPFIND of that file has another checksum.
+func formatSHA1(contents string) string { return fmt.Sprintf("SHA1:%x", sha1.Sum([]byte(contents))) }
+
+// rclone deletes its upload if the next PROPFIND of that file has another size or checksum.
 func TestRcloneVerifiesNoUploadAgainstALaterWrite(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
-		s.requireStatus(http.StatusCreated, "PUT", "/job", "TODO", "User-Agent", rcloneAgent)
-		require.NoError(t, s.volume.WriteFile(s.Context(), "/job", []byte("DONE"), 0o644))
-		editedChecksum := fmt.Sprintf("SHA1:%x", sha1.Sum([]byte("DONE")))
-		require.Contains(t, s.listForRclone(http.StatusMultiStatus, owncloudQuery), editedChecksum)
-		for _, depth := range []string{"0", "1"} {
-			body, _ := s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/job", owncloudQuery, "Depth", depth, "User-Agent", rcloneAgent)
-			require.NotContains(s, body, editedChecksum)
+		for index, edit := range []string{"DONE", "TODO comment"} {
+			for _, depth := range []string{"0", "1"} {
+				name := fmt.Sprint("/job", index, depth)
+				s.requireStatus(http.StatusCreated, "PUT", name, "TODO", "User-Agent", rcloneAgent)
+				require.NoError(s, s.volume.WriteFile(s.Context(), name, []byte(edit), 0o644))
+				require.Contains(s, s.listForRclone(http.StatusMultiStatus, owncloudQuery), formatSHA1(edit))
+				other, _ := s.requireStatus(http.StatusMultiStatus, "PROPFIND", name, owncloudQuery, "Depth", depth)
+				require.Contains(s, other, formatSHA1(edit), "another program gets the current version")
+				for _, expected := range []string{"TODO", edit} {
+					body, _ := s.requireStatus(http.StatusMultiStatus, "PROPFIND", name, owncloudQuery, "Depth", depth, "User-Agent", rcloneAgent)
+					require.Contains(s, body, formatSHA1(expected))
+					require.Contains(s, body, fmt.Sprintf("getcontentlength>%d<", len(expected)))
+				}
+			}
 		}
 	})
 }
 
-// The requests are those of rclone, which also deletes an upload that has another size.
-func TestRcloneKeepsAnUploadWithALaterAppend(t *testing.T) {
+func TestUnverifiedUploadOfRcloneExpires(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		s.requireStatus(http.StatusCreated, "PUT", "/job", "TODO", "User-Agent", rcloneAgent)
 		s.appendOutsideWebDAV("/job", " comment")
-		if !strings.Contains(s.describeForRclone("/job"), "getcontentlength>4<") {
-			<-s.startRequest("DELETE", "/job", http.NoBody, "User-Agent", rcloneAgent)
-		}
-		_, err := s.volume.Stat(s.Context(), "/job")
-		knownbug.ExpectFailure(t, "web3-size", func(t require.TestingT) { require.NoError(t, err) })
+		time.Sleep(11 * time.Second)
+		require.Contains(s, s.describeForRclone("/job"), formatSHA1("TODO comment"))
+	})
+}
+
+func TestConcurrentUploadsOfRcloneKeepTheFile(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		s.requireStatus(http.StatusCreated, "PUT", "/job", "first", "User-Agent", rcloneAgent)
+		s.requireStatus(http.StatusNoContent, "PUT", "/job", "second", "User-Agent", rcloneAgent)
+		require.Contains(s, s.describeForRclone("/job"), formatSHA1("second"))
+		s.requireStatus(http.StatusConflict, "DELETE", "/job", "", "User-Agent", rcloneAgent)
+		s.requireStatus(http.StatusNoContent, "DELETE", "/job", "", "User-Agent", rcloneAgent)
 	})
 }
 
 func TestRcloneGetsChecksumOfASingleFile(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		require.NoError(t, s.volume.WriteFile(s.Context(), "/file", []byte("100"), 0o644))
-		body := s.describeForRclone("/file")
-		knownbug.ExpectFailure(t, "known10", func(t require.TestingT) { require.Contains(t, body, "SHA1:") })
+		require.Contains(s, s.describeForRclone("/file"), formatSHA1("100"))
+	})
+}
+
+// rclone removes a directory by a recursive DELETE, after a listing has shown no entries.
+func TestRcloneRemovesOnlyEmptyDirectory(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		listAndDelete := func(name string, expectedStatus int, afterListing func() error) {
+			s.requireStatus(http.StatusMultiStatus, "PROPFIND", name+"/", owncloudQuery, "Depth", "1", "User-Agent", rcloneAgent)
+			require.NoError(s, afterListing())
+			s.requireStatus(expectedStatus, "DELETE", name+"/", "", "User-Agent", rcloneAgent)
+		}
+		for _, name := range []string{"/empty", "/links", "/raced"} {
+			s.requireStatus(http.StatusCreated, "MKCOL", name, "")
+		}
+		require.NoError(s, s.volume.Symlink(s.Context(), "target", "/links/link"))
+		doNothing := func() error { return nil }
+		listAndDelete("/empty", http.StatusNoContent, doNothing)
+		listAndDelete("/links", http.StatusConflict, doNothing)
+		listAndDelete("/raced", http.StatusConflict, func() error { return s.volume.WriteFile(s.Context(), "/raced/new", nil, 0o644) })
+		listAndDelete("/raced", http.StatusNoContent, doNothing) // This is rclone purge.
 	})
 }
 
@@ -135,7 +169,7 @@ func TestListingHashesOnlySmallHoles(t *testing.T) {
 		require.NoError(t, file.Truncate(1<<30+1<<20))
 		listing := s.listForRclone(http.StatusMultiStatus, owncloudQuery)
 		require.Contains(t, listing, "/disk.img")
-		require.NotContains(s, listing, "SHA1:")
+		knownbug.ExpectFailure(t, "known10", func(t require.TestingT) { require.Contains(t, listing, "SHA1:") })
 	})
 }
 
