@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,6 +36,7 @@ type importer struct {
 	// uncertainCount is the number of unmapped windows that an earlier attempt may still have begun.
 	// Windows begin in stream order, so the ones in flight are the first unmapped ones.
 	uncertainCount int
+	pendingWindows sync.WaitGroup
 }
 
 // Restore creates the volume of a backup, which admits no member until ConfirmMembers. After a failure,
@@ -106,9 +108,14 @@ func (r *importer) restoreRecord(ctx context.Context, tasks *errgroup.Group, rec
 			}
 			r.uncertainCount--
 		}
-		tasks.Go(func() error { return r.restoreWindow(ctx, content.Window) })
+		r.pendingWindows.Add(1)
+		tasks.Go(func() error {
+			defer r.pendingWindows.Done()
+			return r.restoreWindow(ctx, content.Window)
+		})
 		return ctx.Err()
 	case *wire.BackupRecord_Entries:
+		r.pendingWindows.Wait() // An inode requires only the blocks that are mapped when it is restored.
 		shard := format.GetVolumeShard(format.VolumeID(r.id.Volume), r.client.ShardCount())
 		_, err = call(ctx, r.client, shard, wire.RestoreEntries, &wire.RestoreEntriesRequest{Id: r.id, Entries: content.Entries.Entries})
 	case *wire.BackupRecord_Keyring:

@@ -830,7 +830,9 @@ type RestoreWindowRequest struct {
 	Id        *RestoreID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Operation *OperationID           `protobuf:"bytes,2,opt,name=operation,proto3" json:"operation,omitempty"`
 	// Without sealed_blocks, which the operation has put.
-	Window        *BackupWindow `protobuf:"bytes,3,opt,name=window,proto3" json:"window,omitempty"`
+	Window *BackupWindow `protobuf:"bytes,3,opt,name=window,proto3" json:"window,omitempty"`
+	// Set by the server from feature level 2 on: the window adds to FileRecord.restored_block_count.
+	CountBlocks   bool `protobuf:"varint,70,opt,name=count_blocks,json=countBlocks,proto3" json:"count_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -884,6 +886,13 @@ func (x *RestoreWindowRequest) GetWindow() *BackupWindow {
 		return x.Window
 	}
 	return nil
+}
+
+func (x *RestoreWindowRequest) GetCountBlocks() bool {
+	if x != nil {
+		return x.CountBlocks
+	}
+	return false
 }
 
 // RestoreEntriesRequest adds the entries and inodes that do not exist yet. It recomputes their counts,
@@ -1178,11 +1187,12 @@ const file_backup_proto_rawDesc = "" +
 	"\x06backup\x18\x02 \x01(\x06R\x06backup\"G\n" +
 	"\x0fRestoreResponse\x12\x18\n" +
 	"\aresumed\x18\x01 \x01(\bR\aresumed\x12\x1a\n" +
-	"\bfinished\x18\x02 \x01(\bR\bfinished\"\x9d\x01\n" +
+	"\bfinished\x18\x02 \x01(\bR\bfinished\"\xc0\x01\n" +
 	"\x14RestoreWindowRequest\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.blindfs.RestoreIDR\x02id\x122\n" +
 	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12-\n" +
-	"\x06window\x18\x03 \x01(\v2\x15.blindfs.BackupWindowR\x06window\"m\n" +
+	"\x06window\x18\x03 \x01(\v2\x15.blindfs.BackupWindowR\x06window\x12!\n" +
+	"\fcount_blocks\x18F \x01(\bR\vcountBlocks\"m\n" +
 	"\x15RestoreEntriesRequest\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.blindfs.RestoreIDR\x02id\x120\n" +
 	"\aentries\x18\x02 \x03(\v2\x16.blindfs.ExportedEntryR\aentries\"W\n" +

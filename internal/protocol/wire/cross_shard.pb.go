@@ -33,7 +33,9 @@ type ShardQuery struct {
 	InodeKeys          [][]byte `protobuf:"bytes,5,rep,name=inode_keys,json=inodeKeys,proto3" json:"inode_keys,omitempty"`
 	ListClonedSessions bool     `protobuf:"varint,6,opt,name=list_cloned_sessions,json=listClonedSessions,proto3" json:"list_cloned_sessions,omitempty"`
 	// Any replica may answer, even without a quorum.
-	AllowStale    bool `protobuf:"varint,7,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	AllowStale bool `protobuf:"varint,7,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	// Like inode_keys. They need feature level 2.
+	HistoryKeys   [][]byte `protobuf:"bytes,70,rep,name=history_keys,json=historyKeys,proto3" json:"history_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +119,13 @@ func (x *ShardQuery) GetAllowStale() bool {
 	return false
 }
 
+func (x *ShardQuery) GetHistoryKeys() [][]byte {
+	if x != nil {
+		return x.HistoryKeys
+	}
+	return nil
+}
+
 // ShardFacts is read from one state of a shard.
 type ShardFacts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -131,8 +140,12 @@ type ShardFacts struct {
 	AccessVersion   uint64 `protobuf:"varint,6,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"`
 	PlacementEpoch  uint64 `protobuf:"varint,7,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
 	SessionsVersion uint64 `protobuf:"varint,8,opt,name=sessions_version,json=sessionsVersion,proto3" json:"sessions_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Inode.min_contents for each of inode_keys.
+	MinContents []*ContentsVersion `protobuf:"bytes,70,rep,name=min_contents,json=minContents,proto3" json:"min_contents,omitempty"`
+	// For each of history_keys.
+	Histories     []*ContentsHistory `protobuf:"bytes,71,rep,name=histories,proto3" json:"histories,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardFacts) Reset() {
@@ -221,6 +234,20 @@ func (x *ShardFacts) GetSessionsVersion() uint64 {
 	return 0
 }
 
+func (x *ShardFacts) GetMinContents() []*ContentsVersion {
+	if x != nil {
+		return x.MinContents
+	}
+	return nil
+}
+
+func (x *ShardFacts) GetHistories() []*ContentsHistory {
+	if x != nil {
+		return x.Histories
+	}
+	return nil
+}
+
 // TombstoneDelivery has the next items of a namespace's queue of tombstones for one shard.
 type TombstoneDelivery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -274,7 +301,8 @@ func (x *TombstoneDelivery) GetCommand() *DeleteFilesCommand {
 	return nil
 }
 
-// FileStates names files of one shard. In a response, each view has its state, unless the file has none.
+// FileStates names files of one shard. In a response, each view has its state, unless the file has none or lacks the
+// min_contents of the view's inode.
 type FileStates struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Volume        uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
@@ -339,7 +367,7 @@ var File_cross_shard_proto protoreflect.FileDescriptor
 
 const file_cross_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x11cross_shard.proto\x12\ablindfs\x1a\x0fnamespace.proto\x1a\vshard.proto\"\x95\x02\n" +
+	"\x11cross_shard.proto\x12\ablindfs\x1a\x0fnamespace.proto\x1a\vshard.proto\"\xb8\x02\n" +
 	"\n" +
 	"ShardQuery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
@@ -350,8 +378,9 @@ const file_cross_shard_proto_rawDesc = "" +
 	"inode_keys\x18\x05 \x03(\fR\tinodeKeys\x120\n" +
 	"\x14list_cloned_sessions\x18\x06 \x01(\bR\x12listClonedSessions\x12\x1f\n" +
 	"\vallow_stale\x18\a \x01(\bR\n" +
-	"allowStaleB\x12\n" +
-	"\x10_snapshot_volume\"\xc0\x02\n" +
+	"allowStale\x12!\n" +
+	"\fhistory_keys\x18F \x03(\fR\vhistoryKeysB\x12\n" +
+	"\x10_snapshot_volume\"\xb5\x03\n" +
 	"\n" +
 	"ShardFacts\x12\x1f\n" +
 	"\vused_blocks\x18\x01 \x03(\x04R\n" +
@@ -362,7 +391,9 @@ const file_cross_shard_proto_rawDesc = "" +
 	"\x0fcloned_sessions\x18\x05 \x03(\x04R\x0eclonedSessions\x12%\n" +
 	"\x0eaccess_version\x18\x06 \x01(\x04R\raccessVersion\x12'\n" +
 	"\x0fplacement_epoch\x18\a \x01(\x04R\x0eplacementEpoch\x12)\n" +
-	"\x10sessions_version\x18\b \x01(\x04R\x0fsessionsVersion\"`\n" +
+	"\x10sessions_version\x18\b \x01(\x04R\x0fsessionsVersion\x12;\n" +
+	"\fmin_contents\x18F \x03(\v2\x18.blindfs.ContentsVersionR\vminContents\x126\n" +
+	"\thistories\x18G \x03(\v2\x18.blindfs.ContentsHistoryR\thistories\"`\n" +
 	"\x11TombstoneDelivery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x125\n" +
 	"\acommand\x18\x02 \x01(\v2\x1b.blindfs.DeleteFilesCommandR\acommand\"j\n" +
@@ -390,17 +421,21 @@ var file_cross_shard_proto_goTypes = []any{
 	(*ShardFacts)(nil),         // 1: blindfs.ShardFacts
 	(*TombstoneDelivery)(nil),  // 2: blindfs.TombstoneDelivery
 	(*FileStates)(nil),         // 3: blindfs.FileStates
-	(*DeleteFilesCommand)(nil), // 4: blindfs.DeleteFilesCommand
-	(*InodeView)(nil),          // 5: blindfs.InodeView
+	(*ContentsVersion)(nil),    // 4: blindfs.ContentsVersion
+	(*ContentsHistory)(nil),    // 5: blindfs.ContentsHistory
+	(*DeleteFilesCommand)(nil), // 6: blindfs.DeleteFilesCommand
+	(*InodeView)(nil),          // 7: blindfs.InodeView
 }
 var file_cross_shard_proto_depIdxs = []int32{
-	4, // 0: blindfs.TombstoneDelivery.command:type_name -> blindfs.DeleteFilesCommand
-	5, // 1: blindfs.FileStates.views:type_name -> blindfs.InodeView
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 0: blindfs.ShardFacts.min_contents:type_name -> blindfs.ContentsVersion
+	5, // 1: blindfs.ShardFacts.histories:type_name -> blindfs.ContentsHistory
+	6, // 2: blindfs.TombstoneDelivery.command:type_name -> blindfs.DeleteFilesCommand
+	7, // 3: blindfs.FileStates.views:type_name -> blindfs.InodeView
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_cross_shard_proto_init() }

@@ -92,6 +92,9 @@ type Inode struct {
 	ChangeTimeNs int64           `protobuf:"varint,8,opt,name=change_time_ns,json=changeTimeNs,proto3" json:"change_time_ns,omitempty"`
 	// The index of the last Raft entry that set change_time_ns, or the attributes of a subdirectory.
 	ChangeIndex uint64 `protobuf:"varint,9,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
+	// For a FILE, from feature level 2 on: its contents when it was last linked, renamed or restored. Contents that lack
+	// this version count as lost. Backups do not store it.
+	MinContents *ContentsVersion `protobuf:"bytes,70,opt,name=min_contents,json=minContents,proto3" json:"min_contents,omitempty"`
 	// The remaining fields are for directories.
 	Parent            []byte `protobuf:"bytes,10,opt,name=parent,proto3" json:"parent,omitempty"`
 	EntryCount        uint64 `protobuf:"varint,11,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
@@ -194,6 +197,13 @@ func (x *Inode) GetChangeIndex() uint64 {
 		return x.ChangeIndex
 	}
 	return 0
+}
+
+func (x *Inode) GetMinContents() *ContentsVersion {
+	if x != nil {
+		return x.MinContents
+	}
+	return nil
 }
 
 func (x *Inode) GetParent() []byte {
@@ -1553,6 +1563,8 @@ type NamespaceCommand struct {
 	Command isNamespaceCommand_Command `protobuf_oneof:"command"`
 	// With release_session, from feature level 2 on: the cluster's service time, which then measures the retention.
 	ServiceTimeNs int64 `protobuf:"varint,70,opt,name=service_time_ns,json=serviceTimeNs,proto3" json:"service_time_ns,omitempty"`
+	// With a link or rename, from feature level 2 on: one for each regular file that gets a name.
+	NamedContents []*NamedContents `protobuf:"bytes,71,rep,name=named_contents,json=namedContents,proto3" json:"named_contents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1646,6 +1658,13 @@ func (x *NamespaceCommand) GetServiceTimeNs() int64 {
 	return 0
 }
 
+func (x *NamespaceCommand) GetNamedContents() []*NamedContents {
+	if x != nil {
+		return x.NamedContents
+	}
+	return nil
+}
+
 type isNamespaceCommand_Command interface {
 	isNamespaceCommand_Command()
 }
@@ -1681,6 +1700,59 @@ func (*NamespaceCommand_ReclaimOrphans_) isNamespaceCommand_Command() {}
 
 func (*NamespaceCommand_TrimTombstones_) isNamespaceCommand_Command() {}
 
+// NamedContents is read from the file's shard after the request for its new name has arrived.
+type NamedContents struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	History       *ContentsHistory       `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedContents) Reset() {
+	*x = NamedContents{}
+	mi := &file_namespace_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedContents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedContents) ProtoMessage() {}
+
+func (x *NamedContents) ProtoReflect() protoreflect.Message {
+	mi := &file_namespace_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedContents.ProtoReflect.Descriptor instead.
+func (*NamedContents) Descriptor() ([]byte, []int) {
+	return file_namespace_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *NamedContents) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *NamedContents) GetHistory() *ContentsHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 // Create makes an inode. The contents of a FILE have been committed by the same session, and are
 // deleted if the name is in use or the parent is not a directory.
 type ChangeNamespaceRequest_Create struct {
@@ -1698,7 +1770,7 @@ type ChangeNamespaceRequest_Create struct {
 
 func (x *ChangeNamespaceRequest_Create) Reset() {
 	*x = ChangeNamespaceRequest_Create{}
-	mi := &file_namespace_proto_msgTypes[19]
+	mi := &file_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1782,7 @@ func (x *ChangeNamespaceRequest_Create) String() string {
 func (*ChangeNamespaceRequest_Create) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Create) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[19]
+	mi := &file_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1852,7 @@ type ChangeNamespaceRequest_Link struct {
 
 func (x *ChangeNamespaceRequest_Link) Reset() {
 	*x = ChangeNamespaceRequest_Link{}
-	mi := &file_namespace_proto_msgTypes[20]
+	mi := &file_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1864,7 @@ func (x *ChangeNamespaceRequest_Link) String() string {
 func (*ChangeNamespaceRequest_Link) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[20]
+	mi := &file_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1912,7 @@ type ChangeNamespaceRequest_Remove struct {
 
 func (x *ChangeNamespaceRequest_Remove) Reset() {
 	*x = ChangeNamespaceRequest_Remove{}
-	mi := &file_namespace_proto_msgTypes[21]
+	mi := &file_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1924,7 @@ func (x *ChangeNamespaceRequest_Remove) String() string {
 func (*ChangeNamespaceRequest_Remove) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[21]
+	mi := &file_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1969,7 @@ type ChangeNamespaceRequest_Rename struct {
 
 func (x *ChangeNamespaceRequest_Rename) Reset() {
 	*x = ChangeNamespaceRequest_Rename{}
-	mi := &file_namespace_proto_msgTypes[22]
+	mi := &file_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +1981,7 @@ func (x *ChangeNamespaceRequest_Rename) String() string {
 func (*ChangeNamespaceRequest_Rename) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[22]
+	mi := &file_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2043,7 @@ type ChangeNamespaceRequest_ResealName struct {
 
 func (x *ChangeNamespaceRequest_ResealName) Reset() {
 	*x = ChangeNamespaceRequest_ResealName{}
-	mi := &file_namespace_proto_msgTypes[23]
+	mi := &file_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2055,7 @@ func (x *ChangeNamespaceRequest_ResealName) String() string {
 func (*ChangeNamespaceRequest_ResealName) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_ResealName) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[23]
+	mi := &file_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2098,7 @@ type ChangeNamespaceRequest_SetAttributes struct {
 
 func (x *ChangeNamespaceRequest_SetAttributes) Reset() {
 	*x = ChangeNamespaceRequest_SetAttributes{}
-	mi := &file_namespace_proto_msgTypes[24]
+	mi := &file_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2110,7 @@ func (x *ChangeNamespaceRequest_SetAttributes) String() string {
 func (*ChangeNamespaceRequest_SetAttributes) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[24]
+	mi := &file_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2158,7 @@ type UpdateHoldsRequest_Hold struct {
 
 func (x *UpdateHoldsRequest_Hold) Reset() {
 	*x = UpdateHoldsRequest_Hold{}
-	mi := &file_namespace_proto_msgTypes[25]
+	mi := &file_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2170,7 @@ func (x *UpdateHoldsRequest_Hold) String() string {
 func (*UpdateHoldsRequest_Hold) ProtoMessage() {}
 
 func (x *UpdateHoldsRequest_Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[25]
+	mi := &file_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2220,7 @@ type NamespaceCommand_ReclaimOrphans struct {
 
 func (x *NamespaceCommand_ReclaimOrphans) Reset() {
 	*x = NamespaceCommand_ReclaimOrphans{}
-	mi := &file_namespace_proto_msgTypes[26]
+	mi := &file_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2232,7 @@ func (x *NamespaceCommand_ReclaimOrphans) String() string {
 func (*NamespaceCommand_ReclaimOrphans) ProtoMessage() {}
 
 func (x *NamespaceCommand_ReclaimOrphans) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[26]
+	mi := &file_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2280,7 @@ type NamespaceCommand_TrimTombstones struct {
 
 func (x *NamespaceCommand_TrimTombstones) Reset() {
 	*x = NamespaceCommand_TrimTombstones{}
-	mi := &file_namespace_proto_msgTypes[27]
+	mi := &file_namespace_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2292,7 @@ func (x *NamespaceCommand_TrimTombstones) String() string {
 func (*NamespaceCommand_TrimTombstones) ProtoMessage() {}
 
 func (x *NamespaceCommand_TrimTombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[27]
+	mi := &file_namespace_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2327,7 @@ var File_namespace_proto protoreflect.FileDescriptor
 const file_namespace_proto_rawDesc = "" +
 	"\n" +
 	"\x0fnamespace.proto\x12\ablindfs\x1a\fcommon.proto\x1a\n" +
-	"file.proto\x1a\x10read_lease.proto\"\xcd\x04\n" +
+	"file.proto\x1a\x10read_lease.proto\x1a\vshard.proto\"\x8a\x05\n" +
 	"\x05Inode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.blindfs.Inode.TypeR\x04type\x12\x1d\n" +
 	"\n" +
@@ -2269,7 +2341,8 @@ const file_namespace_proto_rawDesc = "" +
 	"attributes\x12$\n" +
 	"\x0ecreate_time_ns\x18\a \x01(\x03R\fcreateTimeNs\x12$\n" +
 	"\x0echange_time_ns\x18\b \x01(\x03R\fchangeTimeNs\x12!\n" +
-	"\fchange_index\x18\t \x01(\x04R\vchangeIndex\x12\x16\n" +
+	"\fchange_index\x18\t \x01(\x04R\vchangeIndex\x12;\n" +
+	"\fmin_contents\x18F \x01(\v2\x18.blindfs.ContentsVersionR\vminContents\x12\x16\n" +
 	"\x06parent\x18\n" +
 	" \x01(\fR\x06parent\x12\x1f\n" +
 	"\ventry_count\x18\v \x01(\x04R\n" +
@@ -2420,14 +2493,15 @@ const file_namespace_proto_rawDesc = "" +
 	"\x04Hold\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
-	"\arelease\x18\x03 \x01(\bR\arelease\"\x80\x05\n" +
+	"\arelease\x18\x03 \x01(\bR\arelease\"\xbf\x05\n" +
 	"\x10NamespaceCommand\x129\n" +
 	"\x06change\x18\x01 \x01(\v2\x1f.blindfs.ChangeNamespaceRequestH\x00R\x06change\x12@\n" +
 	"\fupdate_holds\x18\x02 \x01(\v2\x1b.blindfs.UpdateHoldsRequestH\x00R\vupdateHolds\x12)\n" +
 	"\x0frelease_session\x18\x03 \x01(\x04H\x00R\x0ereleaseSession\x12S\n" +
 	"\x0freclaim_orphans\x18\x04 \x01(\v2(.blindfs.NamespaceCommand.ReclaimOrphansH\x00R\x0ereclaimOrphans\x12S\n" +
 	"\x0ftrim_tombstones\x18\x05 \x01(\v2(.blindfs.NamespaceCommand.TrimTombstonesH\x00R\x0etrimTombstones\x12&\n" +
-	"\x0fservice_time_ns\x18F \x01(\x03R\rserviceTimeNs\x1a\x86\x01\n" +
+	"\x0fservice_time_ns\x18F \x01(\x03R\rserviceTimeNs\x12=\n" +
+	"\x0enamed_contents\x18G \x03(\v2\x16.blindfs.NamedContentsR\rnamedContents\x1a\x86\x01\n" +
 	"\x0eReclaimOrphans\x12)\n" +
 	"\x10through_sequence\x18\x01 \x01(\x04R\x0fthroughSequence\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -2436,7 +2510,10 @@ const file_namespace_proto_rawDesc = "" +
 	"\x0eTrimTombstones\x12!\n" +
 	"\ftarget_shard\x18\x01 \x01(\rR\vtargetShard\x12)\n" +
 	"\x10through_sequence\x18\x02 \x01(\x04R\x0fthroughSequenceB\t\n" +
-	"\acommandB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\acommand\"W\n" +
+	"\rNamedContents\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\x122\n" +
+	"\ahistory\x18\x02 \x01(\v2\x18.blindfs.ContentsHistoryR\ahistoryB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_namespace_proto_rawDescOnce sync.Once
@@ -2451,7 +2528,7 @@ func file_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_namespace_proto_goTypes = []any{
 	(Inode_Type)(0),                              // 0: blindfs.Inode.Type
 	(*Inode)(nil),                                // 1: blindfs.Inode
@@ -2473,65 +2550,71 @@ var file_namespace_proto_goTypes = []any{
 	(*NamespaceOutcome)(nil),                     // 17: blindfs.NamespaceOutcome
 	(*UpdateHoldsRequest)(nil),                   // 18: blindfs.UpdateHoldsRequest
 	(*NamespaceCommand)(nil),                     // 19: blindfs.NamespaceCommand
-	(*ChangeNamespaceRequest_Create)(nil),        // 20: blindfs.ChangeNamespaceRequest.Create
-	(*ChangeNamespaceRequest_Link)(nil),          // 21: blindfs.ChangeNamespaceRequest.Link
-	(*ChangeNamespaceRequest_Remove)(nil),        // 22: blindfs.ChangeNamespaceRequest.Remove
-	(*ChangeNamespaceRequest_Rename)(nil),        // 23: blindfs.ChangeNamespaceRequest.Rename
-	(*ChangeNamespaceRequest_ResealName)(nil),    // 24: blindfs.ChangeNamespaceRequest.ResealName
-	(*ChangeNamespaceRequest_SetAttributes)(nil), // 25: blindfs.ChangeNamespaceRequest.SetAttributes
-	(*UpdateHoldsRequest_Hold)(nil),              // 26: blindfs.UpdateHoldsRequest.Hold
-	(*NamespaceCommand_ReclaimOrphans)(nil),      // 27: blindfs.NamespaceCommand.ReclaimOrphans
-	(*NamespaceCommand_TrimTombstones)(nil),      // 28: blindfs.NamespaceCommand.TrimTombstones
-	(*FileState)(nil),                            // 29: blindfs.FileState
-	(*OperationID)(nil),                          // 30: blindfs.OperationID
-	(*OwnReadLeases)(nil),                        // 31: blindfs.OwnReadLeases
+	(*NamedContents)(nil),                        // 20: blindfs.NamedContents
+	(*ChangeNamespaceRequest_Create)(nil),        // 21: blindfs.ChangeNamespaceRequest.Create
+	(*ChangeNamespaceRequest_Link)(nil),          // 22: blindfs.ChangeNamespaceRequest.Link
+	(*ChangeNamespaceRequest_Remove)(nil),        // 23: blindfs.ChangeNamespaceRequest.Remove
+	(*ChangeNamespaceRequest_Rename)(nil),        // 24: blindfs.ChangeNamespaceRequest.Rename
+	(*ChangeNamespaceRequest_ResealName)(nil),    // 25: blindfs.ChangeNamespaceRequest.ResealName
+	(*ChangeNamespaceRequest_SetAttributes)(nil), // 26: blindfs.ChangeNamespaceRequest.SetAttributes
+	(*UpdateHoldsRequest_Hold)(nil),              // 27: blindfs.UpdateHoldsRequest.Hold
+	(*NamespaceCommand_ReclaimOrphans)(nil),      // 28: blindfs.NamespaceCommand.ReclaimOrphans
+	(*NamespaceCommand_TrimTombstones)(nil),      // 29: blindfs.NamespaceCommand.TrimTombstones
+	(*ContentsVersion)(nil),                      // 30: blindfs.ContentsVersion
+	(*FileState)(nil),                            // 31: blindfs.FileState
+	(*OperationID)(nil),                          // 32: blindfs.OperationID
+	(*OwnReadLeases)(nil),                        // 33: blindfs.OwnReadLeases
+	(*ContentsHistory)(nil),                      // 34: blindfs.ContentsHistory
 }
 var file_namespace_proto_depIdxs = []int32{
 	0,  // 0: blindfs.Inode.type:type_name -> blindfs.Inode.Type
 	2,  // 1: blindfs.Inode.attributes:type_name -> blindfs.VersionedValue
-	3,  // 2: blindfs.EntryCondition.key:type_name -> blindfs.EntryKey
-	1,  // 3: blindfs.InodeView.inode:type_name -> blindfs.Inode
-	29, // 4: blindfs.InodeView.state:type_name -> blindfs.FileState
-	2,  // 5: blindfs.InodeView.extended_attributes:type_name -> blindfs.VersionedValue
-	7,  // 6: blindfs.InodeView.changed_inodes:type_name -> blindfs.ChangedInode
-	1,  // 7: blindfs.ChangedInode.inode:type_name -> blindfs.Inode
-	3,  // 8: blindfs.ResolveNamesRequest.steps:type_name -> blindfs.EntryKey
-	6,  // 9: blindfs.ResolveNamesResponse.views:type_name -> blindfs.InodeView
-	1,  // 10: blindfs.ResolveNamesResponse.directory:type_name -> blindfs.Inode
-	6,  // 11: blindfs.ListDirectoryResponse.views:type_name -> blindfs.InodeView
-	1,  // 12: blindfs.ListDirectoryResponse.directory:type_name -> blindfs.Inode
-	30, // 13: blindfs.ChangeNamespaceRequest.operation:type_name -> blindfs.OperationID
-	20, // 14: blindfs.ChangeNamespaceRequest.create:type_name -> blindfs.ChangeNamespaceRequest.Create
-	21, // 15: blindfs.ChangeNamespaceRequest.link:type_name -> blindfs.ChangeNamespaceRequest.Link
-	22, // 16: blindfs.ChangeNamespaceRequest.remove:type_name -> blindfs.ChangeNamespaceRequest.Remove
-	23, // 17: blindfs.ChangeNamespaceRequest.rename:type_name -> blindfs.ChangeNamespaceRequest.Rename
-	25, // 18: blindfs.ChangeNamespaceRequest.set_attributes:type_name -> blindfs.ChangeNamespaceRequest.SetAttributes
-	24, // 19: blindfs.ChangeNamespaceRequest.reseal_name:type_name -> blindfs.ChangeNamespaceRequest.ResealName
-	5,  // 20: blindfs.ChangeNamespaceRequest.conditions:type_name -> blindfs.EntryCondition
-	31, // 21: blindfs.ChangeNamespaceRequest.own_leases:type_name -> blindfs.OwnReadLeases
-	6,  // 22: blindfs.NamespaceOutcome.view:type_name -> blindfs.InodeView
-	26, // 23: blindfs.UpdateHoldsRequest.holds:type_name -> blindfs.UpdateHoldsRequest.Hold
-	15, // 24: blindfs.NamespaceCommand.change:type_name -> blindfs.ChangeNamespaceRequest
-	18, // 25: blindfs.NamespaceCommand.update_holds:type_name -> blindfs.UpdateHoldsRequest
-	27, // 26: blindfs.NamespaceCommand.reclaim_orphans:type_name -> blindfs.NamespaceCommand.ReclaimOrphans
-	28, // 27: blindfs.NamespaceCommand.trim_tombstones:type_name -> blindfs.NamespaceCommand.TrimTombstones
-	0,  // 28: blindfs.ChangeNamespaceRequest.Create.type:type_name -> blindfs.Inode.Type
-	3,  // 29: blindfs.ChangeNamespaceRequest.Create.key:type_name -> blindfs.EntryKey
-	3,  // 30: blindfs.ChangeNamespaceRequest.Link.key:type_name -> blindfs.EntryKey
-	4,  // 31: blindfs.ChangeNamespaceRequest.Link.value:type_name -> blindfs.EntryValue
-	3,  // 32: blindfs.ChangeNamespaceRequest.Remove.key:type_name -> blindfs.EntryKey
-	3,  // 33: blindfs.ChangeNamespaceRequest.Rename.source:type_name -> blindfs.EntryKey
-	3,  // 34: blindfs.ChangeNamespaceRequest.Rename.destination:type_name -> blindfs.EntryKey
-	4,  // 35: blindfs.ChangeNamespaceRequest.Rename.destination_value:type_name -> blindfs.EntryValue
-	4,  // 36: blindfs.ChangeNamespaceRequest.Rename.source_value:type_name -> blindfs.EntryValue
-	3,  // 37: blindfs.ChangeNamespaceRequest.ResealName.key:type_name -> blindfs.EntryKey
-	4,  // 38: blindfs.ChangeNamespaceRequest.ResealName.value:type_name -> blindfs.EntryValue
-	2,  // 39: blindfs.ChangeNamespaceRequest.SetAttributes.value:type_name -> blindfs.VersionedValue
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	30, // 2: blindfs.Inode.min_contents:type_name -> blindfs.ContentsVersion
+	3,  // 3: blindfs.EntryCondition.key:type_name -> blindfs.EntryKey
+	1,  // 4: blindfs.InodeView.inode:type_name -> blindfs.Inode
+	31, // 5: blindfs.InodeView.state:type_name -> blindfs.FileState
+	2,  // 6: blindfs.InodeView.extended_attributes:type_name -> blindfs.VersionedValue
+	7,  // 7: blindfs.InodeView.changed_inodes:type_name -> blindfs.ChangedInode
+	1,  // 8: blindfs.ChangedInode.inode:type_name -> blindfs.Inode
+	3,  // 9: blindfs.ResolveNamesRequest.steps:type_name -> blindfs.EntryKey
+	6,  // 10: blindfs.ResolveNamesResponse.views:type_name -> blindfs.InodeView
+	1,  // 11: blindfs.ResolveNamesResponse.directory:type_name -> blindfs.Inode
+	6,  // 12: blindfs.ListDirectoryResponse.views:type_name -> blindfs.InodeView
+	1,  // 13: blindfs.ListDirectoryResponse.directory:type_name -> blindfs.Inode
+	32, // 14: blindfs.ChangeNamespaceRequest.operation:type_name -> blindfs.OperationID
+	21, // 15: blindfs.ChangeNamespaceRequest.create:type_name -> blindfs.ChangeNamespaceRequest.Create
+	22, // 16: blindfs.ChangeNamespaceRequest.link:type_name -> blindfs.ChangeNamespaceRequest.Link
+	23, // 17: blindfs.ChangeNamespaceRequest.remove:type_name -> blindfs.ChangeNamespaceRequest.Remove
+	24, // 18: blindfs.ChangeNamespaceRequest.rename:type_name -> blindfs.ChangeNamespaceRequest.Rename
+	26, // 19: blindfs.ChangeNamespaceRequest.set_attributes:type_name -> blindfs.ChangeNamespaceRequest.SetAttributes
+	25, // 20: blindfs.ChangeNamespaceRequest.reseal_name:type_name -> blindfs.ChangeNamespaceRequest.ResealName
+	5,  // 21: blindfs.ChangeNamespaceRequest.conditions:type_name -> blindfs.EntryCondition
+	33, // 22: blindfs.ChangeNamespaceRequest.own_leases:type_name -> blindfs.OwnReadLeases
+	6,  // 23: blindfs.NamespaceOutcome.view:type_name -> blindfs.InodeView
+	27, // 24: blindfs.UpdateHoldsRequest.holds:type_name -> blindfs.UpdateHoldsRequest.Hold
+	15, // 25: blindfs.NamespaceCommand.change:type_name -> blindfs.ChangeNamespaceRequest
+	18, // 26: blindfs.NamespaceCommand.update_holds:type_name -> blindfs.UpdateHoldsRequest
+	28, // 27: blindfs.NamespaceCommand.reclaim_orphans:type_name -> blindfs.NamespaceCommand.ReclaimOrphans
+	29, // 28: blindfs.NamespaceCommand.trim_tombstones:type_name -> blindfs.NamespaceCommand.TrimTombstones
+	20, // 29: blindfs.NamespaceCommand.named_contents:type_name -> blindfs.NamedContents
+	34, // 30: blindfs.NamedContents.history:type_name -> blindfs.ContentsHistory
+	0,  // 31: blindfs.ChangeNamespaceRequest.Create.type:type_name -> blindfs.Inode.Type
+	3,  // 32: blindfs.ChangeNamespaceRequest.Create.key:type_name -> blindfs.EntryKey
+	3,  // 33: blindfs.ChangeNamespaceRequest.Link.key:type_name -> blindfs.EntryKey
+	4,  // 34: blindfs.ChangeNamespaceRequest.Link.value:type_name -> blindfs.EntryValue
+	3,  // 35: blindfs.ChangeNamespaceRequest.Remove.key:type_name -> blindfs.EntryKey
+	3,  // 36: blindfs.ChangeNamespaceRequest.Rename.source:type_name -> blindfs.EntryKey
+	3,  // 37: blindfs.ChangeNamespaceRequest.Rename.destination:type_name -> blindfs.EntryKey
+	4,  // 38: blindfs.ChangeNamespaceRequest.Rename.destination_value:type_name -> blindfs.EntryValue
+	4,  // 39: blindfs.ChangeNamespaceRequest.Rename.source_value:type_name -> blindfs.EntryValue
+	3,  // 40: blindfs.ChangeNamespaceRequest.ResealName.key:type_name -> blindfs.EntryKey
+	4,  // 41: blindfs.ChangeNamespaceRequest.ResealName.value:type_name -> blindfs.EntryValue
+	2,  // 42: blindfs.ChangeNamespaceRequest.SetAttributes.value:type_name -> blindfs.VersionedValue
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_namespace_proto_init() }
@@ -2542,6 +2625,7 @@ func file_namespace_proto_init() {
 	file_common_proto_init()
 	file_file_proto_init()
 	file_read_lease_proto_init()
+	file_shard_proto_init()
 	file_namespace_proto_msgTypes[14].OneofWrappers = []any{
 		(*ChangeNamespaceRequest_Create_)(nil),
 		(*ChangeNamespaceRequest_Link_)(nil),
@@ -2563,7 +2647,7 @@ func file_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespace_proto_rawDesc), len(file_namespace_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

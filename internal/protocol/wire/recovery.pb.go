@@ -227,8 +227,10 @@ type RepairCommand struct {
 	KeyEpoch uint32 `protobuf:"varint,4,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
 	// The repair that this entry of the access log asked for is complete.
 	CompletedVersion uint64 `protobuf:"varint,5,opt,name=completed_version,json=completedVersion,proto3" json:"completed_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The files that get FileRecord.incomplete. Each is a volume ID followed by a file ID.
+	IncompleteFileKeys [][]byte `protobuf:"bytes,6,rep,name=incomplete_file_keys,json=incompleteFileKeys,proto3" json:"incomplete_file_keys,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RepairCommand) Reset() {
@@ -294,6 +296,13 @@ func (x *RepairCommand) GetCompletedVersion() uint64 {
 		return x.CompletedVersion
 	}
 	return 0
+}
+
+func (x *RepairCommand) GetIncompleteFileKeys() [][]byte {
+	if x != nil {
+		return x.IncompleteFileKeys
+	}
+	return nil
 }
 
 // RevokedAdministrators is what one server's replica of the cluster group says, without a quorum.
@@ -449,13 +458,14 @@ const file_recovery_proto_rawDesc = "" +
 	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"N\n" +
 	"\rShardRecovery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
-	"\x0frecovery_number\x18\x02 \x01(\rR\x0erecoveryNumber\"\xc5\x01\n" +
+	"\x0frecovery_number\x18\x02 \x01(\rR\x0erecoveryNumber\"\xf7\x01\n" +
 	"\rRepairCommand\x12%\n" +
 	"\x0eaccess_version\x18\x01 \x01(\x04R\raccessVersion\x12+\n" +
 	"\x11trimmed_sequences\x18\x02 \x03(\x04R\x10trimmedSequences\x12\x16\n" +
 	"\x06volume\x18\x03 \x01(\x06R\x06volume\x12\x1b\n" +
 	"\tkey_epoch\x18\x04 \x01(\rR\bkeyEpoch\x12+\n" +
-	"\x11completed_version\x18\x05 \x01(\x04R\x10completedVersion\"-\n" +
+	"\x11completed_version\x18\x05 \x01(\x04R\x10completedVersion\x120\n" +
+	"\x14incomplete_file_keys\x18\x06 \x03(\fR\x12incompleteFileKeys\"-\n" +
 	"\x15RevokedAdministrators\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"(\n" +
 	"\x0eRecoveryNumber\x12\x16\n" +

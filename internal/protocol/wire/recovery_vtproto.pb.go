@@ -216,6 +216,15 @@ func (m *RepairCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.IncompleteFileKeys) > 0 {
+		for iNdEx := len(m.IncompleteFileKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.IncompleteFileKeys[iNdEx])
+			copy(dAtA[i:], m.IncompleteFileKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IncompleteFileKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.CompletedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompletedVersion))
 		i--
@@ -466,6 +475,12 @@ func (m *RepairCommand) SizeVT() (n int) {
 	}
 	if m.CompletedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompletedVersion))
+	}
+	if len(m.IncompleteFileKeys) > 0 {
+		for _, b := range m.IncompleteFileKeys {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1061,6 +1076,37 @@ func (m *RepairCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteFileKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IncompleteFileKeys = append(m.IncompleteFileKeys, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -44,8 +44,14 @@ type FileRecord struct {
 	// If not 0, the retained extents that left the map at this generation or later are indexed by write ID. Only a
 	// commit with refuse_reused_write_ids sets it.
 	FirstIndexedGeneration uint64 `protobuf:"varint,57,opt,name=first_indexed_generation,json=firstIndexedGeneration,proto3" json:"first_indexed_generation,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The generations that commits have skipped after recoveries.
+	SkippedGenerations []*GenerationRange `protobuf:"bytes,71,rep,name=skipped_generations,json=skippedGenerations,proto3" json:"skipped_generations,omitempty"`
+	// The number of blocks that RestoreWindowRequest.count_blocks has counted.
+	RestoredBlockCount uint64 `protobuf:"varint,72,opt,name=restored_block_count,json=restoredBlockCount,proto3" json:"restored_block_count,omitempty"`
+	// A repair has found that the contents lack Inode.min_contents. They can then only be deleted.
+	Incomplete    bool `protobuf:"varint,73,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileRecord) Reset() {
@@ -148,6 +154,207 @@ func (x *FileRecord) GetFirstIndexedGeneration() uint64 {
 	return 0
 }
 
+func (x *FileRecord) GetSkippedGenerations() []*GenerationRange {
+	if x != nil {
+		return x.SkippedGenerations
+	}
+	return nil
+}
+
+func (x *FileRecord) GetRestoredBlockCount() uint64 {
+	if x != nil {
+		return x.RestoredBlockCount
+	}
+	return 0
+}
+
+func (x *FileRecord) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
+}
+
+// GenerationRange includes both ends.
+type GenerationRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GenerationRange) Reset() {
+	*x = GenerationRange{}
+	mi := &file_shard_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GenerationRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GenerationRange) ProtoMessage() {}
+
+func (x *GenerationRange) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GenerationRange.ProtoReflect.Descriptor instead.
+func (*GenerationRange) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GenerationRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *GenerationRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+// ContentsVersion is a point in the history of a file's contents.
+type ContentsVersion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The plaintext generation.
+	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// As in FileRecord. A restore maps all blocks at one generation.
+	RestoredBlockCount uint64 `protobuf:"varint,2,opt,name=restored_block_count,json=restoredBlockCount,proto3" json:"restored_block_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *ContentsVersion) Reset() {
+	*x = ContentsVersion{}
+	mi := &file_shard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContentsVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContentsVersion) ProtoMessage() {}
+
+func (x *ContentsVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContentsVersion.ProtoReflect.Descriptor instead.
+func (*ContentsVersion) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ContentsVersion) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ContentsVersion) GetRestoredBlockCount() uint64 {
+	if x != nil {
+		return x.RestoredBlockCount
+	}
+	return 0
+}
+
+// ContentsHistory tells which versions the contents of a file include.
+type ContentsHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if the file has no contents.
+	Current            *ContentsVersion   `protobuf:"bytes,1,opt,name=current,proto3" json:"current,omitempty"`
+	SkippedGenerations []*GenerationRange `protobuf:"bytes,2,rep,name=skipped_generations,json=skippedGenerations,proto3" json:"skipped_generations,omitempty"`
+	// The shard has been recovered since the creation of the file.
+	SpansRecovery bool `protobuf:"varint,3,opt,name=spans_recovery,json=spansRecovery,proto3" json:"spans_recovery,omitempty"`
+	// That of the shard's last recovery.
+	RecoveryNumber uint32 `protobuf:"varint,4,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ContentsHistory) Reset() {
+	*x = ContentsHistory{}
+	mi := &file_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContentsHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContentsHistory) ProtoMessage() {}
+
+func (x *ContentsHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContentsHistory.ProtoReflect.Descriptor instead.
+func (*ContentsHistory) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ContentsHistory) GetCurrent() *ContentsVersion {
+	if x != nil {
+		return x.Current
+	}
+	return nil
+}
+
+func (x *ContentsHistory) GetSkippedGenerations() []*GenerationRange {
+	if x != nil {
+		return x.SkippedGenerations
+	}
+	return nil
+}
+
+func (x *ContentsHistory) GetSpansRecovery() bool {
+	if x != nil {
+		return x.SpansRecovery
+	}
+	return false
+}
+
+func (x *ContentsHistory) GetRecoveryNumber() uint32 {
+	if x != nil {
+		return x.RecoveryNumber
+	}
+	return 0
+}
+
 // RangeTombstone hides the blocks at or past first_block that were written before `generation`.
 type RangeTombstone struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -161,7 +368,7 @@ type RangeTombstone struct {
 
 func (x *RangeTombstone) Reset() {
 	*x = RangeTombstone{}
-	mi := &file_shard_proto_msgTypes[1]
+	mi := &file_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -173,7 +380,7 @@ func (x *RangeTombstone) String() string {
 func (*RangeTombstone) ProtoMessage() {}
 
 func (x *RangeTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[1]
+	mi := &file_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -186,7 +393,7 @@ func (x *RangeTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeTombstone.ProtoReflect.Descriptor instead.
 func (*RangeTombstone) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{1}
+	return file_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RangeTombstone) GetGeneration() uint64 {
@@ -227,7 +434,7 @@ type SweepRecord struct {
 
 func (x *SweepRecord) Reset() {
 	*x = SweepRecord{}
-	mi := &file_shard_proto_msgTypes[2]
+	mi := &file_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +446,7 @@ func (x *SweepRecord) String() string {
 func (*SweepRecord) ProtoMessage() {}
 
 func (x *SweepRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[2]
+	mi := &file_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +459,7 @@ func (x *SweepRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepRecord.ProtoReflect.Descriptor instead.
 func (*SweepRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{2}
+	return file_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SweepRecord) GetSweptGroups() uint32 {
@@ -294,7 +501,7 @@ type FencePlacementCommand struct {
 
 func (x *FencePlacementCommand) Reset() {
 	*x = FencePlacementCommand{}
-	mi := &file_shard_proto_msgTypes[3]
+	mi := &file_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +513,7 @@ func (x *FencePlacementCommand) String() string {
 func (*FencePlacementCommand) ProtoMessage() {}
 
 func (x *FencePlacementCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[3]
+	mi := &file_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +526,7 @@ func (x *FencePlacementCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FencePlacementCommand.ProtoReflect.Descriptor instead.
 func (*FencePlacementCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{3}
+	return file_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FencePlacementCommand) GetMapEpoch() uint64 {
@@ -349,7 +556,7 @@ type DeleteFilesCommand struct {
 
 func (x *DeleteFilesCommand) Reset() {
 	*x = DeleteFilesCommand{}
-	mi := &file_shard_proto_msgTypes[4]
+	mi := &file_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +568,7 @@ func (x *DeleteFilesCommand) String() string {
 func (*DeleteFilesCommand) ProtoMessage() {}
 
 func (x *DeleteFilesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[4]
+	mi := &file_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +581,7 @@ func (x *DeleteFilesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFilesCommand.ProtoReflect.Descriptor instead.
 func (*DeleteFilesCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{4}
+	return file_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DeleteFilesCommand) GetSourceShard() uint32 {
@@ -415,7 +622,7 @@ type CleanSessionCommand struct {
 
 func (x *CleanSessionCommand) Reset() {
 	*x = CleanSessionCommand{}
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +634,7 @@ func (x *CleanSessionCommand) String() string {
 func (*CleanSessionCommand) ProtoMessage() {}
 
 func (x *CleanSessionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +647,7 @@ func (x *CleanSessionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CleanSessionCommand.ProtoReflect.Descriptor instead.
 func (*CleanSessionCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{5}
+	return file_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CleanSessionCommand) GetSession() uint64 {
@@ -488,7 +695,7 @@ type SweepCommand struct {
 
 func (x *SweepCommand) Reset() {
 	*x = SweepCommand{}
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +707,7 @@ func (x *SweepCommand) String() string {
 func (*SweepCommand) ProtoMessage() {}
 
 func (x *SweepCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +720,7 @@ func (x *SweepCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCommand.ProtoReflect.Descriptor instead.
 func (*SweepCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{6}
+	return file_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SweepCommand) GetFileKeys() [][]byte {
@@ -534,7 +741,7 @@ type TrimFeedCommand struct {
 
 func (x *TrimFeedCommand) Reset() {
 	*x = TrimFeedCommand{}
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +753,7 @@ func (x *TrimFeedCommand) String() string {
 func (*TrimFeedCommand) ProtoMessage() {}
 
 func (x *TrimFeedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +766,7 @@ func (x *TrimFeedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimFeedCommand.ProtoReflect.Descriptor instead.
 func (*TrimFeedCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{7}
+	return file_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TrimFeedCommand) GetFirstSequence() uint64 {
@@ -581,7 +788,7 @@ var File_shard_proto protoreflect.FileDescriptor
 const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"\vshard.proto\x12\ablindfs\x1a\n" +
-	"file.proto\"\x92\x03\n" +
+	"file.proto\"\xaf\x04\n" +
 	"\n" +
 	"FileRecord\x12(\n" +
 	"\x05state\x18\x01 \x01(\v2\x12.blindfs.FileStateR\x05state\x12\x18\n" +
@@ -594,7 +801,25 @@ const file_shard_proto_rawDesc = "" +
 	"\x06frozen\x18\x0f \x01(\bR\x06frozen\x12'\n" +
 	"\x0frecovery_number\x18F \x01(\rR\x0erecoveryNumber\x12!\n" +
 	"\ffreeze_count\x18\x19 \x01(\x04R\vfreezeCount\x128\n" +
-	"\x18first_indexed_generation\x189 \x01(\x04R\x16firstIndexedGeneration\"n\n" +
+	"\x18first_indexed_generation\x189 \x01(\x04R\x16firstIndexedGeneration\x12I\n" +
+	"\x13skipped_generations\x18G \x03(\v2\x18.blindfs.GenerationRangeR\x12skippedGenerations\x120\n" +
+	"\x14restored_block_count\x18H \x01(\x04R\x12restoredBlockCount\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18I \x01(\bR\n" +
+	"incomplete\";\n" +
+	"\x0fGenerationRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"c\n" +
+	"\x0fContentsVersion\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x120\n" +
+	"\x14restored_block_count\x18\x02 \x01(\x04R\x12restoredBlockCount\"\xe0\x01\n" +
+	"\x0fContentsHistory\x122\n" +
+	"\acurrent\x18\x01 \x01(\v2\x18.blindfs.ContentsVersionR\acurrent\x12I\n" +
+	"\x13skipped_generations\x18\x02 \x03(\v2\x18.blindfs.GenerationRangeR\x12skippedGenerations\x12%\n" +
+	"\x0espans_recovery\x18\x03 \x01(\bR\rspansRecovery\x12'\n" +
+	"\x0frecovery_number\x18\x04 \x01(\rR\x0erecoveryNumber\"n\n" +
 	"\x0eRangeTombstone\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -638,28 +863,34 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_shard_proto_goTypes = []any{
 	(*FileRecord)(nil),            // 0: blindfs.FileRecord
-	(*RangeTombstone)(nil),        // 1: blindfs.RangeTombstone
-	(*SweepRecord)(nil),           // 2: blindfs.SweepRecord
-	(*FencePlacementCommand)(nil), // 3: blindfs.FencePlacementCommand
-	(*DeleteFilesCommand)(nil),    // 4: blindfs.DeleteFilesCommand
-	(*CleanSessionCommand)(nil),   // 5: blindfs.CleanSessionCommand
-	(*SweepCommand)(nil),          // 6: blindfs.SweepCommand
-	(*TrimFeedCommand)(nil),       // 7: blindfs.TrimFeedCommand
-	(*FileState)(nil),             // 8: blindfs.FileState
-	(*UnpinRequest)(nil),          // 9: blindfs.UnpinRequest
+	(*GenerationRange)(nil),       // 1: blindfs.GenerationRange
+	(*ContentsVersion)(nil),       // 2: blindfs.ContentsVersion
+	(*ContentsHistory)(nil),       // 3: blindfs.ContentsHistory
+	(*RangeTombstone)(nil),        // 4: blindfs.RangeTombstone
+	(*SweepRecord)(nil),           // 5: blindfs.SweepRecord
+	(*FencePlacementCommand)(nil), // 6: blindfs.FencePlacementCommand
+	(*DeleteFilesCommand)(nil),    // 7: blindfs.DeleteFilesCommand
+	(*CleanSessionCommand)(nil),   // 8: blindfs.CleanSessionCommand
+	(*SweepCommand)(nil),          // 9: blindfs.SweepCommand
+	(*TrimFeedCommand)(nil),       // 10: blindfs.TrimFeedCommand
+	(*FileState)(nil),             // 11: blindfs.FileState
+	(*UnpinRequest)(nil),          // 12: blindfs.UnpinRequest
 }
 var file_shard_proto_depIdxs = []int32{
-	8, // 0: blindfs.FileRecord.state:type_name -> blindfs.FileState
-	1, // 1: blindfs.FileRecord.range_tombstones:type_name -> blindfs.RangeTombstone
-	9, // 2: blindfs.CleanSessionCommand.pins:type_name -> blindfs.UnpinRequest
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	11, // 0: blindfs.FileRecord.state:type_name -> blindfs.FileState
+	4,  // 1: blindfs.FileRecord.range_tombstones:type_name -> blindfs.RangeTombstone
+	1,  // 2: blindfs.FileRecord.skipped_generations:type_name -> blindfs.GenerationRange
+	2,  // 3: blindfs.ContentsHistory.current:type_name -> blindfs.ContentsVersion
+	1,  // 4: blindfs.ContentsHistory.skipped_generations:type_name -> blindfs.GenerationRange
+	12, // 5: blindfs.CleanSessionCommand.pins:type_name -> blindfs.UnpinRequest
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -674,7 +905,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

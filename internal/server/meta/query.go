@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -58,9 +59,15 @@ func readFacts(reader kv.Reader, query *wire.ShardQuery) (*wire.ShardFacts, erro
 	}
 	keys, err := content.ParseFileKeys(query.InodeKeys)
 	for _, key := range keys {
-		facts.HasInode = append(facts.HasInode, namespace.HasInode(reader, key.Volume, key.File))
+		inode := namespace.FindInode(reader, key.Volume, key.File)
+		facts.HasInode = append(facts.HasInode, inode != nil)
+		facts.MinContents = append(facts.MinContents, cmp.Or(inode.GetMinContents(), &wire.ContentsVersion{}))
 	}
-	return facts, err
+	historyKeys, historyErr := content.ParseFileKeys(query.HistoryKeys)
+	for _, key := range historyKeys {
+		facts.Histories = append(facts.Histories, content.GetHistory(reader, key))
+	}
+	return facts, cmp.Or(err, historyErr)
 }
 
 // queryShard reads this server's replica if it has one that follows its leader. Any replica can lag, so the caller may act only on facts that stay true.

@@ -36,7 +36,10 @@ func (l *shardLeader) reportRecovery(ctx context.Context) (bool, error) {
 }
 
 func (s *Server) reportShardRecovery(ctx context.Context, target *shard) error {
-	recovery := &wire.ShardRecovery{Shard: target.Index, RecoveryNumber: target.getRecoveryNumber()}
+	return s.recordShardRecovery(ctx, &wire.ShardRecovery{Shard: target.Index, RecoveryNumber: target.getRecoveryNumber()})
+}
+
+func (s *Server) recordShardRecovery(ctx context.Context, recovery *wire.ShardRecovery) error {
 	isRecorded, err := readLocal(s.node.Group(format.ClusterGroup), func(reader kv.Reader) bool { return cluster.IsRecoveryRecorded(reader, recovery) })
 	if err == nil && !isRecorded {
 		_, err = routing.Call(ctx, s.router, format.ClusterGroup, wire.ReportShardRecovery, recovery)
@@ -51,7 +54,7 @@ func (l *shardLeader) repairShard(ctx context.Context) (bool, error) {
 	if err = cmp.Or(clusterErr, err); err != nil || version <= completedVersion {
 		return false, err
 	}
-	for _, step := range []func(context.Context) error{l.repairVolumes, l.deleteUnnamedFiles, l.deleteTrimmedRecords} {
+	for _, step := range []func(context.Context) error{l.repairVolumes, l.repairFiles, l.deleteTrimmedRecords} {
 		if err := step(ctx); err != nil {
 			return false, err
 		}
@@ -106,42 +109,60 @@ func (l *shardLeader) repairVolume(ctx context.Context, volume format.VolumeID, 
 	return err
 }
 
-// deleteUnnamedFiles deletes the contents whose inode, or whose deletion, was lost. No inode appears for a settled file.
-func (l *shardLeader) deleteUnnamedFiles(ctx context.Context) error {
+// repairFiles compares each file with its inode.
+func (l *shardLeader) repairFiles(ctx context.Context) error {
 	for last := (content.FileKey{}); ; {
-		keys, err := readLocal(l.group, func(reader kv.Reader) (keys []content.FileKey) {
-			keys, last = content.ListSettledFiles(reader, last, repairPageFiles)
+		var isSettled []bool
+		keys, err := readLocal(l.group, func(reader kv.Reader) []content.FileKey {
+			keys := content.ListVolumeFiles(reader, last, repairPageFiles)
+			for _, key := range keys {
+				isSettled = append(isSettled, content.IsSettled(reader, key))
+			}
 			return keys
 		})
-		if err != nil || last.Volume == 0 {
+		if err != nil || len(keys) == 0 {
 			return err
 		}
-		unnamed, err := l.selectUnnamedFiles(ctx, last.Volume, keys)
-		for page := range slices.Chunk(unnamed, maxStepFiles) {
-			err = cmp.Or(err, l.proposeStep(ctx, kindDeleteFiles, &wire.DeleteFilesCommand{FileKeys: page}))
-		}
-		if err != nil {
+		if err := l.repairFilePage(ctx, keys, isSettled); err != nil {
 			return err
 		}
+		last = keys[len(keys)-1]
 	}
 }
 
-// selectUnnamedFiles returns no file of an unpublished volume, because a restore adds the inodes later.
-func (l *shardLeader) selectUnnamedFiles(ctx context.Context, volume format.VolumeID, keys []content.FileKey) (unnamed [][]byte, err error) {
-	if facts, err := l.readVolumeFacts(ctx, volume); err != nil || facts.KeyEpoch == 0 {
-		return nil, err
+// repairFilePage deletes the contents whose inode, or whose deletion, was lost. No inode appears for a settled file. It
+// marks those that lack the version of their inode. It skips an unpublished volume, whose restore adds what is missing.
+func (l *shardLeader) repairFilePage(ctx context.Context, keys []content.FileKey, isSettled []bool) error {
+	if facts, err := l.readVolumeFacts(ctx, keys[0].Volume); err != nil || facts.KeyEpoch == 0 {
+		return err
 	}
-	query := &wire.ShardQuery{Shard: format.GetVolumeShard(volume, l.ShardCount)}
+	query := &wire.ShardQuery{Shard: format.GetVolumeShard(keys[0].Volume, l.ShardCount)}
 	for _, key := range keys {
 		query.InodeKeys = append(query.InodeKeys, key.Encode())
 	}
 	facts, err := l.server.queryShardLinearizably(ctx, query)
-	for index, hasInode := range facts.GetHasInode() {
-		if !hasInode {
-			unnamed = append(unnamed, query.InodeKeys[index])
-		}
+	if err != nil {
+		return err
 	}
-	return unnamed, err
+	var unnamed, incomplete [][]byte
+	// This read is linearizable and follows that of the inodes, so it misses only the versions that are lost.
+	err = l.group.Read(ctx, func(reader kv.Reader) error {
+		for index, key := range keys {
+			if !facts.HasInode[index] && isSettled[index] {
+				unnamed = append(unnamed, query.InodeKeys[index])
+			} else if content.GetState(reader, key) != nil && !content.IncludesVersion(content.GetHistory(reader, key), facts.MinContents[index]) {
+				incomplete = append(incomplete, query.InodeKeys[index])
+			}
+		}
+		return nil
+	})
+	for page := range slices.Chunk(incomplete, maxStepFiles) {
+		err = cmp.Or(err, l.proposeStep(ctx, kindRepair, &wire.RepairCommand{IncompleteFileKeys: page}))
+	}
+	for page := range slices.Chunk(unnamed, maxStepFiles) {
+		err = cmp.Or(err, l.proposeStep(ctx, kindDeleteFiles, &wire.DeleteFilesCommand{FileKeys: page}))
+	}
+	return err
 }
 
 func (l *shardLeader) deleteTrimmedRecords(ctx context.Context) error {

@@ -18,6 +18,7 @@ func (s *Server) handleRestoreWindow(ctx context.Context, _ rpc.Peer, request *w
 	if err != nil {
 		return nil, err
 	}
+	request.CountBlocks = s.features.HasLevel(format.FeatureLevel2)
 	return s.proposeRestore(ctx, request.Id, s.getFileShard(key.File), kindRestoreWindow, request)
 }
 
@@ -26,7 +27,30 @@ func (s *Server) handleRestoreEntries(ctx context.Context, _ rpc.Peer, request *
 		return nil, err
 	}
 	target := s.getShard(format.GetVolumeShard(format.VolumeID(request.Id.Volume), s.config.ShardCount))
+	if err := s.setMinContents(ctx, request); err != nil {
+		return nil, err
+	}
 	return s.proposeRestore(ctx, request.Id, target, kindRestoreEntries, request)
+}
+
+// setMinContents makes the inodes of request require the blocks that have been restored before them.
+func (s *Server) setMinContents(ctx context.Context, request *wire.RestoreEntriesRequest) error {
+	var inodes []*wire.Inode
+	var files []*wire.NamedContents
+	for _, entry := range request.Entries {
+		inode := entry.View.Inode
+		if inode.MinContents = nil; inode.Type == wire.Inode_FILE && s.features.HasLevel(format.FeatureLevel2) {
+			inodes, files = append(inodes, inode), append(files, &wire.NamedContents{File: entry.View.File})
+		}
+	}
+	err := s.readHistories(ctx, format.VolumeID(request.Id.Volume), files)
+	for index := 0; index < len(files) && err == nil; index++ {
+		history, shard := files[index].History, format.GetFileShard(format.FileID(files[index].File), s.config.ShardCount)
+		inodes[index].MinContents = history.GetCurrent()
+		// The version may already lack windows. The cluster group then refuses the publication.
+		err = s.recordShardRecovery(ctx, &wire.ShardRecovery{Shard: shard, RecoveryNumber: history.GetRecoveryNumber()})
+	}
+	return err
 }
 
 // proposeRestore proposes a command of a restore that is in progress.

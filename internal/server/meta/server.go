@@ -226,6 +226,7 @@ func (s *Server) registerServices() {
 		Router:         s.router,
 		Logger:         config.Logger,
 		GracePeriod:    config.UnlinkGracePeriod,
+		ReadHistories:  s.readHistories,
 		GetLeaseKeeper: func(shard uint32) *readlease.Keeper { return s.getShard(shard).leases },
 	})
 	s.registerHandlers()

@@ -76,7 +76,7 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 // openForCommit checks that the file exists or, for a creation, starts it at generation 0.
 func (e *editor) openForCommit(request *wire.CommitRequest) error {
 	if !request.Create {
-		return e.checkExists()
+		return e.checkComplete()
 	}
 	if e.record.State != nil {
 		return errcode.New(errcode.Exists, "file ID %s is in use", e.key.File)

@@ -60,12 +60,9 @@ func (s Shard) loadFile(reader kv.Reader, key FileKey) file {
 	return file{reader: reader, key: key, groupCount: s.PlacementGroupCount, record: loadRecord(reader, key)}
 }
 
-// GetState returns the current state of a file, or nil if it does not exist.
+// GetState returns the current state of a file, or nil if it does not exist or is incomplete.
 func GetState(reader kv.Reader, key FileKey) *wire.FileState {
-	if record := loadRecord(reader, key); !record.Deleted {
-		return record.State
-	}
-	return nil
+	return GetCompleteState(reader, key, nil, false)
 }
 
 // checkExists fails with FileDeleted unless the file exists.

@@ -34,7 +34,7 @@ func (s Shard) Lookup(reader kv.Reader, request *wire.LookupRequest) (*wire.Look
 	}
 	pin := request.Pin
 	if pin == nil {
-		if err := f.checkExists(); err != nil {
+		if err := f.checkComplete(); err != nil {
 			return nil, err
 		}
 		return f.readMap(f.record.State, request.Ranges), nil

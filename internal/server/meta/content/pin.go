@@ -36,7 +36,7 @@ func (b *Batch) Pin(request *wire.PinRequest) (*wire.FileState, error) {
 		return nil, newInvalidError("session %d has used sequence %d in two slots", operation.Session, operation.Sequence)
 	}
 	e := b.editFile(key)
-	if err := e.checkExists(); err != nil {
+	if err := e.checkComplete(); err != nil {
 		return nil, err
 	}
 	state, generations := e.record.State, e.getPinnedGenerations()

@@ -3,8 +3,6 @@ package content
 // What a shard does after a recovery (see package consensus), in which it or another group may have lost commits.
 
 import (
-	"slices"
-
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -36,25 +34,30 @@ func FindNextFence(reader kv.Reader, after format.VolumeID) (volume format.Volum
 	return volume
 }
 
-// ListSettledFiles visits up to limit files of one volume above after, and returns the last, which is zero at the end.
-// The settled ones exist and had an inode, unless their volume is being restored.
-func ListSettledFiles(reader kv.Reader, after FileKey, limit int) (settled []FileKey, last FileKey) {
+// ListVolumeFiles returns up to limit files of one volume above after, and none at the end.
+func ListVolumeFiles(reader kv.Reader, after FileKey, limit int) (keys []FileKey) {
 	reader.Scan(getSuccessor(makeFileKey(prefixFile, after)), []byte{prefixFile + 1}, func(key, _ []byte) bool {
 		next := decodeFileKey(key[1:])
-		if len(settled) > 0 && next.Volume != last.Volume {
+		if len(keys) > 0 && next.Volume != keys[0].Volume {
 			return false
 		}
-		settled, last = append(settled, next), next
-		return len(settled) < limit
+		keys = append(keys, next)
+		return len(keys) < limit
 	})
-	return slices.DeleteFunc(settled, func(key FileKey) bool {
-		record := loadRecord(reader, key)
-		return record.Deleted || reader.Get(makeCreationKey(record.Creator, key)) != nil
-	}), last
+	return keys
+}
+
+// IsSettled reports whether a listed file exists and has had an inode, unless its volume is being restored.
+func IsSettled(reader kv.Reader, key FileKey) bool {
+	record := loadRecord(reader, key)
+	return !record.Deleted && reader.Get(makeCreationKey(record.Creator, key)) == nil
 }
 
 // Repair applies a wire.RepairCommand.
 func (b *Batch) Repair(command *wire.RepairCommand) error {
+	if err := b.markIncomplete(command.IncompleteFileKeys); err != nil {
+		return err
+	}
 	for _, sequence := range command.TrimmedSequences {
 		b.tx.Delete(makeIntegerKey(prefixFeed, sequence))
 	}
@@ -75,6 +78,9 @@ const generationsPerRecovery = 1 << 32
 func (e *editor) skipLostGenerations() {
 	if state := e.record.State; state.Generation > 0 {
 		skippedCount := uint64(e.batch.RecoveryNumber-e.record.RecoveryNumber) * generationsPerRecovery
+		if skippedCount > 0 {
+			e.record.SkippedGenerations = append(e.record.SkippedGenerations, &wire.GenerationRange{First: state.Generation + 1, Last: state.Generation + skippedCount})
+		}
 		state.Generation, state.ResealCount = state.Generation+skippedCount, state.ResealCount+skippedCount
 	}
 	e.record.RecoveryNumber = e.batch.RecoveryNumber

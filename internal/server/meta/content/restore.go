@@ -65,6 +65,9 @@ func (b *Batch) RestoreWindow(request *wire.RestoreWindowRequest) error {
 		e.visitStored(restored.FirstBlock, restored.FirstBlock+uint64(restored.BlockCount), false, func(extent, uint64) { isMapped = true })
 		if !isMapped {
 			e.insertExtent(restored, window.State.Generation, wire.Change_SUPERSEDED)
+			if request.CountBlocks {
+				e.record.RestoredBlockCount += uint64(restored.BlockCount)
+			}
 		}
 	}
 	e.save()

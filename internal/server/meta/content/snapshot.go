@@ -56,7 +56,8 @@ func (e *editor) preserveState(fence *VolumeFence) {
 	case state.Generation == 0:
 		fence.Preserve(e.batch.tx, key, nil)
 	default:
-		fence.Preserve(e.batch.tx, key, wire.MustMarshal(&wire.FileRecord{State: state}))
+		preserved := &wire.FileRecord{State: state, SkippedGenerations: e.record.SkippedGenerations, RestoredBlockCount: e.record.RestoredBlockCount}
+		fence.Preserve(e.batch.tx, key, wire.MustMarshal(preserved))
 		e.setPinnedGenerations(append(e.getPinnedGenerations(), state.Generation))
 	}
 }

@@ -38,10 +38,10 @@ func Apply(tx kv.Writer, entry consensus.Entry, encoded []byte) any {
 		return result{err: errcode.New(errcode.InvalidArgument, "namespace command of %d bytes is malformed", len(encoded))}
 	}
 	tx = &preservingWriter{Writer: tx}
-	now := cleanupTime{entry.Time, time.Duration(command.ServiceTimeNs)}
+	now, namedContents := cleanupTime{entry.Time, time.Duration(command.ServiceTimeNs)}, command.NamedContents
 	switch command := command.Command.(type) {
 	case *wire.NamespaceCommand_Change:
-		return applyChange(tx, entry, command.Change)
+		return applyChange(tx, entry, command.Change, namedContents)
 	case *wire.NamespaceCommand_UpdateHolds:
 		return result{err: updateHolds(tx, command.UpdateHolds)}
 	case *wire.NamespaceCommand_ReleaseSession:
@@ -54,7 +54,7 @@ func Apply(tx kv.Writer, entry consensus.Entry, encoded []byte) any {
 	return result{err: errcode.New(errcode.UnsupportedVersion, "namespace command is of an unknown type")}
 }
 
-func applyChange(tx kv.Writer, entry consensus.Entry, request *wire.ChangeNamespaceRequest) result {
+func applyChange(tx kv.Writer, entry consensus.Entry, request *wire.ChangeNamespaceRequest, namedContents []*wire.NamedContents) result {
 	if err := validateChange(request); err != nil {
 		return result{err: err}
 	}
@@ -76,7 +76,13 @@ func applyChange(tx kv.Writer, entry consensus.Entry, request *wire.ChangeNamesp
 	outcome := &wire.NamespaceOutcome{}
 	var changedInodes []*wire.ChangedInode
 	if !duplicate {
-		outcome.View, changedInodes, err = executeUnlessLeased(tx, entry, request)
+		tree := newTreeWriter(tx, format.VolumeID(request.Volume), entry)
+		if err = tree.checkFirstLinks(namedContents); err == nil {
+			outcome.View, changedInodes, err = executeUnlessLeased(tx, entry, request)
+		}
+		if err == nil {
+			tree.raiseMinContents(namedContents)
+		}
 		if _, isLeased := errors.AsType[*readlease.ConflictError](err); isLeased {
 			return result{err: err} // The operation stays pending.
 		}

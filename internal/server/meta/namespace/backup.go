@@ -33,7 +33,11 @@ func (s *service) exportDirectory(ctx context.Context, _ rpc.Peer, request *wire
 }
 
 func (t treeReader) exportInode(file []byte) *wire.InodeView {
-	return &wire.InodeView{File: file, Inode: t.findInode(format.FileID(file)), ExtendedAttributes: t.findExtendedAttributes(format.FileID(file))}
+	view := &wire.InodeView{File: file, Inode: t.findInode(format.FileID(file)), ExtendedAttributes: t.findExtendedAttributes(format.FileID(file))}
+	if view.Inode != nil {
+		view.Inode.MinContents = nil
+	}
+	return view
 }
 
 func (t treeReader) exportPage(request *wire.ExportDirectoryRequest) (*wire.ExportDirectoryResponse, error) {
@@ -99,6 +103,10 @@ func RestoreEntries(tx kv.Writer, entry consensus.Entry, request *wire.RestoreEn
 	for _, exported := range request.Entries {
 		if err := t.restoreEntry(exported.Key, exported.View); err != nil {
 			return err
+		}
+		// This includes the inodes of an earlier attempt, which may have been restored while windows were lost.
+		if version := exported.View.Inode.MinContents; version != nil {
+			t.raiseMinContents([]*wire.NamedContents{{File: exported.View.File, History: &wire.ContentsHistory{Current: version}}})
 		}
 	}
 	return nil

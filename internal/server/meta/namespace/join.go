@@ -104,7 +104,11 @@ func (s *service) readStates(ctx context.Context, version treeVersion, files []*
 	}
 	request := &wire.FileStates{Volume: version.volume, Snapshot: version.snapshot}
 	for _, view := range files {
-		request.Views = append(request.Views, &wire.InodeView{File: view.File})
+		requested := &wire.InodeView{File: view.File}
+		if minimum := view.Inode.MinContents; minimum != nil {
+			requested.Inode = &wire.Inode{MinContents: minimum}
+		}
+		request.Views = append(request.Views, requested)
 	}
 	response, err := routing.Call(ctx, s.Router, group.Index(), wire.ReadFileStates, request)
 	if err != nil {
@@ -137,7 +141,7 @@ func (s *service) readFileStates(ctx context.Context, caller rpc.Peer, request *
 
 func readLocalStates(ctx context.Context, group *consensus.Group, version treeVersion, files []*wire.InodeView) error {
 	readState := func(t treeReader, view *wire.InodeView) {
-		view.State = content.GetState(t.reader, content.FileKey{Volume: t.volume, File: format.FileID(view.File)})
+		view.State = content.GetCompleteState(t.reader, content.FileKey{Volume: t.volume, File: format.FileID(view.File)}, view.Inode.GetMinContents(), version.snapshot != 0)
 	}
 	err := group.Read(ctx, version.bindReader(func(t treeReader) error {
 		readState(t, files[0])

@@ -33,6 +33,7 @@ func (s *service) getInode(ctx context.Context, _ rpc.Peer, request *wire.GetIno
 	if err != nil {
 		return nil, err
 	}
+	views[0].Inode.MinContents = nil // An incremental backup stores the view.
 	return views[0], nil
 }
 

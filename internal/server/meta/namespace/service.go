@@ -29,6 +29,8 @@ type Config struct {
 	GracePeriod time.Duration
 	// GetLeaseKeeper returns the keeper of a shard's read leases.
 	GetLeaseKeeper func(shard uint32) *readlease.Keeper
+	// ReadHistories linearizably sets the history of each of files.
+	ReadHistories func(ctx context.Context, volume format.VolumeID, files []*wire.NamedContents) error
 }
 
 type service struct {
@@ -94,10 +96,14 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 	if set != nil {
 		s.reservations.AwaitRelease(ctx, address{format.VolumeID(request.Volume), format.FileID(set.File)}, request.Operation.GetSession())
 	}
-	command := &wire.NamespaceCommand{Command: &wire.NamespaceCommand_Change{Change: request}}
+	namedContents, err := s.readNamedContents(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	command := &wire.NamespaceCommand{Command: &wire.NamespaceCommand_Change{Change: request}, NamedContents: namedContents}
 	shard := s.getVolumeShard(request.Volume)
 	var applied result
-	err := s.GetLeaseKeeper(shard).RunChange(ctx, func() (err error) {
+	err = s.GetLeaseKeeper(shard).RunChange(ctx, func() (err error) {
 		applied, err = s.proposeCommand(ctx, shard, command)
 		return err
 	})

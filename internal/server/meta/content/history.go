@@ -1,0 +1,80 @@
+package content
+
+// A name and its contents are in different shards, so a recovery can keep the name and lose the commits that preceded
+// it. The inode therefore records a version of the contents, which their history must include.
+
+import (
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+func buildHistory(record *wire.FileRecord) *wire.ContentsHistory {
+	generation := record.State.GetGeneration() - record.State.GetResealCount()
+	return &wire.ContentsHistory{
+		Current:            &wire.ContentsVersion{Generation: generation, RestoredBlockCount: record.RestoredBlockCount},
+		SkippedGenerations: record.SkippedGenerations,
+	}
+}
+
+// GetHistory returns an empty history if the file does not exist.
+func GetHistory(reader kv.Reader, key FileKey) *wire.ContentsHistory {
+	record := loadRecord(reader, key)
+	if record.State == nil || record.Deleted {
+		return &wire.ContentsHistory{}
+	}
+	history := buildHistory(record)
+	// RestartFeed has raised the sequence to the base of the shard's last recovery.
+	history.RecoveryNumber = uint32(loadSummary(reader).newestSequence / format.GetRecoveryBase(1))
+	history.SpansRecovery = len(record.SkippedGenerations) > 0 || record.RecoveryNumber < history.RecoveryNumber
+	return history
+}
+
+// IncludesVersion reports whether history has every commit up to version, which may be nil.
+func IncludesVersion(history *wire.ContentsHistory, version *wire.ContentsVersion) bool {
+	generation, current := version.GetGeneration(), history.GetCurrent()
+	isSkipped := func(skipped *wire.GenerationRange) bool {
+		return skipped.First <= generation && generation <= skipped.Last
+	}
+	return generation <= current.GetGeneration() && version.GetRestoredBlockCount() <= current.GetRestoredBlockCount() &&
+		!slices.ContainsFunc(history.GetSkippedGenerations(), isSkipped)
+}
+
+// GetCompleteState is GetState, but returns nil if the contents lack minimum. A snapshot shares the record of a file
+// that has had no commit since, and can predate the name that made it incomplete.
+func GetCompleteState(reader kv.Reader, key FileKey, minimum *wire.ContentsVersion, isSnapshot bool) *wire.FileState {
+	record := loadRecord(reader, key)
+	if record.Incomplete && !isSnapshot || record.Deleted || minimum != nil && !IncludesVersion(buildHistory(record), minimum) {
+		return nil
+	}
+	return record.State
+}
+
+// markIncomplete also stops the clients that have the files open, and do not read their inodes.
+func (b *Batch) markIncomplete(encodedKeys [][]byte) error {
+	keys, err := ParseFileKeys(encodedKeys)
+	if err != nil {
+		return err
+	}
+	if err := b.checkNotLeased(keys); err != nil {
+		return err
+	}
+	for _, key := range keys {
+		if e := b.editFile(key); e.checkExists() == nil {
+			e.record.Incomplete = true
+			e.save()
+		}
+	}
+	return nil
+}
+
+// checkComplete is checkExists for a read or a commit.
+func (f *file) checkComplete() error {
+	if err := f.checkExists(); err != nil || !f.record.Incomplete {
+		return err
+	}
+	return errcode.New(errcode.DataMissing, "force-rejoin has lost commits of file %s that preceded its name; remove or replace the file", f.key.File)
+}
