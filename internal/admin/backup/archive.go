@@ -88,10 +88,11 @@ func (s *storedKeyring) addRecord(record *wire.BackupRecord) {
 	}
 }
 
-// openKeys prefers the backup's keyring, which outlasts the volume. A device that joined later needs the cluster's.
+// openKeys prefers the backup's keyring, which outlasts the volume. A device that joined later needs the cluster's, as
+// does one from which a private epoch withheld the key.
 func (a *Archive) openKeys(ctx context.Context, c *client.Client, name string, stored *storedKeyring) (err error) {
 	var opened *keyring.Keyring
-	if stored.grant != nil && stored.volume != nil {
+	if stored.grant != nil && string(stored.grant) != chain.WithheldGrant && stored.volume != nil {
 		// An old keyring is expected, and these keys seal nothing. So the stored heads neither apply nor change.
 		stored.volume.Keyring, stored.volume.Grant = stored.records, stored.grant
 		opened, err = keyring.Open(name, stored.volume, c.Config().Identity, keyring.Trust{Root: c.Config().Trust.Root})

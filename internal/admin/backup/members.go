@@ -42,7 +42,13 @@ func ConfirmMembers(ctx context.Context, c *client.Client, name string, review f
 	if err := review(approvals); err != nil {
 		return err
 	}
-	if _, err = call(ctx, c, format.ClusterGroup, wire.RestoreVolume, &wire.RestoreRequest{Id: &wire.RestoreID{Volume: volume.Id}, Confirm: true}); err != nil {
+	cluster, err := c.RefreshCluster(ctx)
+	if err != nil {
+		return err
+	}
+	confirmation := &wire.RestoreRequest{Id: &wire.RestoreID{Volume: volume.Id}, Confirm: true}
+	confirmation.HandlesPrivateEpoch = cluster.Placement.GetMetaFeatureLevel() >= format.FeatureLevel2
+	if _, err = call(ctx, c, format.ClusterGroup, wire.RestoreVolume, confirmation); err != nil {
 		return err
 	}
 	if err := replaceRetiredKey(ctx, c, name); err != nil {

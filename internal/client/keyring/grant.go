@@ -12,9 +12,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// withheldGrant is the grant of a device that stays a member in a private epoch, but does not get its key.
-const withheldGrant = "withheld"
-
 func computeCommitment(key seal.Key) []byte {
 	commitment := key.Derive("blindfs/v1/key-commitment", nil)
 	return commitment[:]

@@ -156,7 +156,7 @@ func (k *Keyring) open(name string, trust Trust) error {
 	}
 	k.newest, k.administrators, k.epochKeys = records[len(records)-1], signers, make([]seal.Key, len(records))
 	for index, record := range slices.Backward(records) {
-		if record == k.newest && string(k.volume.Grant) == withheldGrant {
+		if record == k.newest && string(k.volume.Grant) == chain.WithheldGrant {
 			return errcode.New(errcode.PermissionDenied, "the key of epoch %d was started after force-rejoin, and only that administrator's device and the recovery identity have it; "+
 				"run 'blindfs backup confirm' on that device", record.Epoch)
 		}

@@ -33,7 +33,7 @@ func (r Rotation) Wrap(device Device) ([]byte, error) {
 // BuildGrant is rotation.Wrap, but withholds the key of a private epoch from the other devices.
 func (k *Keyring) BuildGrant(rotation Rotation, device Device) ([]byte, error) {
 	if k.NeedsPrivateEpochs() && device.Key != k.root && device.Key != k.identity.VerifyingKey() {
-		return []byte(withheldGrant), nil
+		return []byte(chain.WithheldGrant), nil
 	}
 	return rotation.Wrap(device)
 }

@@ -27,6 +27,9 @@ const (
 	KindOffer    Kind = "blindfs/offer"
 )
 
+// WithheldGrant is the grant of a device that stays a member in a private epoch, but does not get its key.
+const WithheldGrant = "withheld"
+
 const (
 	// MaxNameSize is the size in bytes of the longest name of a member or device.
 	MaxNameSize = 128

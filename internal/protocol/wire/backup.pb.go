@@ -1024,9 +1024,11 @@ type RestoreRequest struct {
 	// Set by the server with publish and confirm: servers refuse ciphertext until a key epoch starts after confirm.
 	RetireKey bool `protobuf:"varint,90,opt,name=retire_key,json=retireKey,proto3" json:"retire_key,omitempty"`
 	// With publish: the session under which this attempt began, or 0. A recovery since then makes the request fail.
-	FirstSession  uint64 `protobuf:"varint,91,opt,name=first_session,json=firstSession,proto3" json:"first_session,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstSession uint64 `protobuf:"varint,91,opt,name=first_session,json=firstSession,proto3" json:"first_session,omitempty"`
+	// With confirm, from feature level 2 on: the client then ends a private epoch, or reports who must.
+	HandlesPrivateEpoch bool `protobuf:"varint,92,opt,name=handles_private_epoch,json=handlesPrivateEpoch,proto3" json:"handles_private_epoch,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
@@ -1129,6 +1131,13 @@ func (x *RestoreRequest) GetFirstSession() uint64 {
 	return 0
 }
 
+func (x *RestoreRequest) GetHandlesPrivateEpoch() bool {
+	if x != nil {
+		return x.HandlesPrivateEpoch
+	}
+	return false
+}
+
 var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
@@ -1199,7 +1208,7 @@ const file_backup_proto_rawDesc = "" +
 	"\vKeyringPage\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\rR\n" +
 	"firstEpoch\x12'\n" +
-	"\x06volume\x18\x02 \x01(\v2\x0f.blindfs.VolumeR\x06volume\"\xe1\x02\n" +
+	"\x06volume\x18\x02 \x01(\v2\x0f.blindfs.VolumeR\x06volume\"\x95\x03\n" +
 	"\x0eRestoreRequest\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.blindfs.RestoreIDR\x02id\x12\x14\n" +
 	"\x05begin\x18\x02 \x01(\tR\x05begin\x12*\n" +
@@ -1211,7 +1220,8 @@ const file_backup_proto_rawDesc = "" +
 	"\aconfirm\x18\b \x01(\bR\aconfirm\x12\x1d\n" +
 	"\n" +
 	"retire_key\x18Z \x01(\bR\tretireKey\x12#\n" +
-	"\rfirst_session\x18[ \x01(\x04R\ffirstSessionB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\rfirst_session\x18[ \x01(\x04R\ffirstSession\x122\n" +
+	"\x15handles_private_epoch\x18\\ \x01(\bR\x13handlesPrivateEpochB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once

@@ -1029,6 +1029,18 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HandlesPrivateEpoch {
+		i--
+		if m.HandlesPrivateEpoch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.FirstSession != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstSession))
 		i--
@@ -1567,6 +1579,9 @@ func (m *RestoreRequest) SizeVT() (n int) {
 	}
 	if m.FirstSession != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstSession))
+	}
+	if m.HandlesPrivateEpoch {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4007,6 +4022,26 @@ func (m *RestoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandlesPrivateEpoch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HandlesPrivateEpoch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

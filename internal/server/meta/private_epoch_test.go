@@ -13,7 +13,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -51,9 +50,7 @@ func TestConfirmedMemberExtractsBackupOfPrivateEpoch(t *testing.T) {
 		volume, err := member.OpenVolume(s.Context(), simcluster.VolumeName)
 		require.NoError(s, err)
 		archive, err := backup.OpenArchive(s.Context(), member, bytes.NewReader(stream.Bytes()))
-		if knownbug.ExpectFailure(s, "key2", func(t require.TestingT) { require.NoError(t, err) }); err != nil {
-			return
-		}
+		require.NoError(s, err)
 		defer archive.Close()
 		require.NoError(s, archive.Extract(s.Context(), "file", volume, "extracted"))
 		s.files["extracted"] = s.files["file"]
@@ -65,10 +62,16 @@ func TestOlderClientConfirmsPrivateEpoch(t *testing.T) {
 	runInPrivateEpoch(t, func(s *recoveryScenario, member *client.Client) {
 		// Release 3236469 sends only this request, and then reports success.
 		request := &wire.RestoreRequest{Id: &wire.RestoreID{Volume: s.fetchVolumeID()}, Confirm: true}
-		_, confirmationErr := metaclient.Call(s.Context(), s.admin.Meta(), format.ClusterGroup, wire.RestoreVolume, request)
-		_, openErr := member.OpenVolume(s.Context(), simcluster.VolumeName)
-		knownbug.ExpectFailure(s, "key4", func(t require.TestingT) {
-			require.True(t, confirmationErr != nil || openErr == nil, "the confirmation succeeded, but the member got: %v", openErr)
-		})
+		_, err := metaclient.Call(s.Context(), s.admin.Meta(), format.ClusterGroup, wire.RestoreVolume, request)
+		require.ErrorContains(s, err, "upgrade this client")
+		_, err = member.OpenVolume(s.Context(), simcluster.VolumeName)
+		require.ErrorContains(s, err, "admits no member")
+
+		require.NoError(s, backup.ConfirmMembers(s.Context(), s.admin, simcluster.VolumeName, func([]*wire.Approval) error { return nil }))
+		volume, err := member.OpenVolume(s.Context(), simcluster.VolumeName)
+		require.NoError(s, err)
+		s.requireFiles(volume, s.files)
+		_, err = metaclient.Call(s.Context(), s.admin.Meta(), format.ClusterGroup, wire.RestoreVolume, request)
+		require.NoError(s, err)
 	})
 }

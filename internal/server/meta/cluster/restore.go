@@ -90,6 +90,8 @@ func applyRestore(tx kv.Writer, now time.Time, encoded []byte) (result commandRe
 	name, inProgress := tx.Get(encodeIDKey(prefixVolumeName, id.Volume)), CheckRestoring(tx, id)
 	hasEnded := name != nil && getRestoredBackup(tx, id.Volume) == id.Backup
 	switch {
+	case request.Confirm && request.RetireKey && !request.HandlesPrivateEpoch && hasWithheldGrant(tx, id.Volume):
+		result.err = errcode.New(errcode.Conflict, "volume %016x was changed after force-rejoin, so its members need a new key epoch, which this client does not start; upgrade this client", id.Volume)
 	case request.Confirm:
 		result.err = confirmMembers(tx, id.Volume, request.RetireKey)
 	case request.Begin != "":

@@ -3,7 +3,9 @@ package cluster
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
+	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -34,6 +36,14 @@ func suspendAfterRecovery(tx kv.Writer, volume *wire.Volume) {
 
 func needsPrivateEpochs(reader kv.Reader, volumeName string) bool {
 	return len(reader.Get(encodeSuspensionKey(volumeName))) == recoveredSuspensionSize
+}
+
+// hasWithheldGrant reports whether a device lacks the key of the volume's current epoch, which is then private.
+func hasWithheldGrant(reader kv.Reader, id uint64) bool {
+	volume := findVolume(reader, id)
+	return volume != nil && slices.ContainsFunc(listKeys(reader, encodeGrantKey(id, volume.KeyCommitment, nil)), func(key []byte) bool {
+		return string(reader.Get(key)) == chain.WithheldGrant
+	})
 }
 
 // checkMembersConfirmed fails if the members of a volume are suspended.
