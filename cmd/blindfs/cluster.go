@@ -3,11 +3,13 @@ package main
 import (
 	"context"
 	"fmt"
+	"math"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/blindfs/blindfs/internal/admin/deployment"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/process"
@@ -143,6 +145,7 @@ old server must never run again. A replacement at the same address needs no comm
 
 func newForceRejoinCommand(app *application) *cobra.Command {
 	var request wire.ForceRejoinRequest
+	var lostShards []uint
 	command := &cobra.Command{
 		Use:   "force-rejoin --lost NODE_ID,... HOST:PORT...",
 		Short: "Make metadata servers stop waiting for others whose data is lost for good",
@@ -159,6 +162,12 @@ of the storage servers must run. Afterwards, run 'blindfs fsck', and 'blindfs ba
 			if err != nil {
 				return err
 			}
+			for _, shard := range lostShards {
+				if shard == 0 || shard > math.MaxUint32 {
+					return errcode.New(errcode.InvalidArgument, "--lost-shards has %d, which is not the number of a shard", shard)
+				}
+				request.LostShards = append(request.LostShards, uint32(shard))
+			}
 			if err := confirmDestruction(command, fmt.Sprintf("discarding the changes that only %q had stored", request.LostMembers), "yes"); err != nil {
 				return err
 			}
@@ -166,11 +175,12 @@ of the storage servers must run. Afterwards, run 'blindfs fsck', and 'blindfs ba
 			defer pool.Close()
 			ctx, cancel := context.WithTimeout(command.Context(), defaultTimeout)
 			defer cancel()
-			return deployment.ForceRejoin(ctx, pool, addresses, request.LostMembers, request.LostStorageServers)
+			return deployment.ForceRejoin(ctx, pool, addresses, request.LostMembers, request.LostStorageServers, request.LostShards...)
 		},
 	}
 	command.Flags().StringSliceVar(&request.LostMembers, "lost", nil, "`names` of the lost metadata servers")
 	command.Flags().StringSliceVar(&request.LostStorageServers, "lost-storage", nil, "`names` of storage servers that cannot run, if they are half or more")
+	command.Flags().UintSliceVar(&lostShards, "lost-shards", nil, "`numbers` of shards that restart empty, and lose their files, if no server has their log")
 	addConfirmationFlag(command)
 	requireFlags(command, "lost")
 	return command

@@ -14,9 +14,9 @@ import (
 )
 
 // ForceRejoin makes the metadata servers at addresses continue without lostMembers. It first lets each of them check the
-// request and reserve a recovery number, which lostStorageServers need not record.
-func ForceRejoin(ctx context.Context, pool *rpc.Pool, addresses, lostMembers, lostStorageServers []string) error {
-	request := &wire.ForceRejoinRequest{LostMembers: lostMembers, LostStorageServers: lostStorageServers, PrepareOnly: true}
+// request and reserve a recovery number, which lostStorageServers need not record. Only lostShards may restart empty.
+func ForceRejoin(ctx context.Context, pool *rpc.Pool, addresses, lostMembers, lostStorageServers []string, lostShards ...uint32) error {
+	request := &wire.ForceRejoinRequest{LostMembers: lostMembers, LostStorageServers: lostStorageServers, LostShards: lostShards, PrepareOnly: true}
 	hasOlderServer := false
 	for _, address := range addresses {
 		status, err := wire.GetConsensusStatus.Call(ctx, pool, address, &wire.Empty{})

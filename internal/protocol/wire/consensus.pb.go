@@ -199,8 +199,10 @@ type MetaIdentityReport struct {
 	Empty bool `protobuf:"varint,3,opt,name=empty,proto3" json:"empty,omitempty"`
 	// What the server requires of its peers.
 	MinFeatureLevel uint32 `protobuf:"varint,4,opt,name=min_feature_level,json=minFeatureLevel,proto3" json:"min_feature_level,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The groups of which the server has a log, as a holder or otherwise.
+	GroupsWithLog []uint32 `protobuf:"varint,40,rep,packed,name=groups_with_log,json=groupsWithLog,proto3" json:"groups_with_log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MetaIdentityReport) Reset() {
@@ -259,6 +261,13 @@ func (x *MetaIdentityReport) GetMinFeatureLevel() uint32 {
 		return x.MinFeatureLevel
 	}
 	return 0
+}
+
+func (x *MetaIdentityReport) GetGroupsWithLog() []uint32 {
+	if x != nil {
+		return x.GroupsWithLog
+	}
+	return nil
 }
 
 // RaftBatch carries messages of any groups from one metadata server to another.
@@ -1674,8 +1683,10 @@ type ForceRejoinRequest struct {
 	LostStorageServers []string `protobuf:"bytes,42,rep,name=lost_storage_servers,json=lostStorageServers,proto3" json:"lost_storage_servers,omitempty"`
 	// The highest number that the servers have reserved.
 	RecoveryNumber uint32 `protobuf:"varint,43,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The shards that may restart empty if no server has their log.
+	LostShards    []uint32 `protobuf:"varint,44,rep,packed,name=lost_shards,json=lostShards,proto3" json:"lost_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForceRejoinRequest) Reset() {
@@ -1741,6 +1752,13 @@ func (x *ForceRejoinRequest) GetRecoveryNumber() uint32 {
 		return x.RecoveryNumber
 	}
 	return 0
+}
+
+func (x *ForceRejoinRequest) GetLostShards() []uint32 {
+	if x != nil {
+		return x.LostShards
+	}
+	return nil
 }
 
 // ConsensusStatus is one metadata server's view of its Raft groups.
@@ -1999,12 +2017,13 @@ const file_consensus_proto_rawDesc = "" +
 	"\bfounders\x18\x03 \x03(\tR\bfounders\x12\x16\n" +
 	"\x06layout\x18\x04 \x01(\tR\x06layout\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x12%\n" +
-	"\x0efounder_nonces\x18\x06 \x03(\x06R\rfounderNoncesJ\x04\b\x0f\x10\x10\"\xb8\x01\n" +
+	"\x0efounder_nonces\x18\x06 \x03(\x06R\rfounderNoncesJ\x04\b\x0f\x10\x10\"\xe0\x01\n" +
 	"\x12MetaIdentityReport\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.blindfs.MetaIdentityR\bidentity\x12-\n" +
 	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\x12\x14\n" +
 	"\x05empty\x18\x03 \x01(\bR\x05empty\x12*\n" +
-	"\x11min_feature_level\x18\x04 \x01(\rR\x0fminFeatureLevel\"j\n" +
+	"\x11min_feature_level\x18\x04 \x01(\rR\x0fminFeatureLevel\x12&\n" +
+	"\x0fgroups_with_log\x18( \x03(\rR\rgroupsWithLog\"j\n" +
 	"\tRaftBatch\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x120\n" +
 	"\bmessages\x18\x02 \x03(\v2\x14.blindfs.RaftMessageR\bmessages\"\xbc\x03\n" +
@@ -2121,13 +2140,15 @@ const file_consensus_proto_rawDesc = "" +
 	"\n" +
 	"learner_id\x18\x14 \x01(\x06R\tlearnerId\"9\n" +
 	"\x12AddLearnerResponse\x12#\n" +
-	"\rbarrier_index\x18\x01 \x01(\x04R\fbarrierIndex\"\xf3\x01\n" +
+	"\rbarrier_index\x18\x01 \x01(\x04R\fbarrierIndex\"\x94\x02\n" +
 	"\x12ForceRejoinRequest\x12!\n" +
 	"\flost_members\x18\x01 \x03(\tR\vlostMembers\x12<\n" +
 	"\x0frunning_members\x18( \x03(\v2\x13.blindfs.MetaMemberR\x0erunningMembers\x12!\n" +
 	"\fprepare_only\x18) \x01(\bR\vprepareOnly\x120\n" +
 	"\x14lost_storage_servers\x18* \x03(\tR\x12lostStorageServers\x12'\n" +
-	"\x0frecovery_number\x18+ \x01(\rR\x0erecoveryNumber\"\x82\x03\n" +
+	"\x0frecovery_number\x18+ \x01(\rR\x0erecoveryNumber\x12\x1f\n" +
+	"\vlost_shards\x18, \x03(\rR\n" +
+	"lostShards\"\x82\x03\n" +
 	"\x0fConsensusStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.blindfs.MetaMemberR\amembers\x120\n" +

@@ -352,8 +352,10 @@ func (x *RevokedAdministrators) GetNames() []string {
 
 // RecoveryNumber is the highest that a storage server has recorded. A request makes it at least its own.
 type RecoveryNumber struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// In a response: the metadata servers that the storage server has recorded.
+	MetaNames     []string `protobuf:"bytes,2,rep,name=meta_names,json=metaNames,proto3" json:"meta_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +395,13 @@ func (x *RecoveryNumber) GetNumber() uint32 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *RecoveryNumber) GetMetaNames() []string {
+	if x != nil {
+		return x.MetaNames
+	}
+	return nil
 }
 
 type ForceRejoinResponse struct {
@@ -467,9 +476,11 @@ const file_recovery_proto_rawDesc = "" +
 	"\x11completed_version\x18\x05 \x01(\x04R\x10completedVersion\x120\n" +
 	"\x14incomplete_file_keys\x18\x06 \x03(\fR\x12incompleteFileKeys\"-\n" +
 	"\x15RevokedAdministrators\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"(\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"G\n" +
 	"\x0eRecoveryNumber\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\rR\x06number\">\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1d\n" +
+	"\n" +
+	"meta_names\x18\x02 \x03(\tR\tmetaNames\">\n" +
 	"\x13ForceRejoinResponse\x12'\n" +
 	"\x0frecovery_number\x18\x01 \x01(\rR\x0erecoveryNumberB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 

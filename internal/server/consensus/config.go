@@ -11,6 +11,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
@@ -73,8 +74,9 @@ type Config struct {
 	MinFeatureLevel uint32
 	// OnClusterID, if set, is called once, before the node first exchanges a Raft message.
 	OnClusterID func(clusterID uint64)
-	// ReserveRecoveryNumber, if set, returns a number of at least minimum that it has never returned on any server.
-	ReserveRecoveryNumber func(ctx context.Context, minimum uint32, lostStorageServers []string) (uint32, error)
+	// ReserveRecoveryNumber, if set, returns a number of at least minimum that it has never returned on any server, and
+	// the names of the metadata servers that were recorded with it.
+	ReserveRecoveryNumber func(ctx context.Context, minimum uint32, lostStorageServers []string) (*wire.RecoveryNumber, error)
 
 	// Database configures the store of the state machines.
 	Database kv.Options

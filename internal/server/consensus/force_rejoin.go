@@ -5,6 +5,7 @@ package consensus
 // begin, and has a recovery number that was reserved outside the metadata servers.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,7 +57,7 @@ func (n *Node) handleForceRejoin(ctx context.Context, _ rpc.Peer, request *wire.
 	n.adoptRunningTopologies()
 	n.rejoin.mutex.Lock()
 	defer n.rejoin.mutex.Unlock()
-	n.rejoin.lostMembers = slices.Clone(request.LostMembers)
+	n.rejoin.lostMembers, n.rejoin.lostShards = slices.Clone(request.LostMembers), slices.Clone(request.LostShards)
 	n.rejoin.wake.notify()
 	return &wire.ForceRejoinResponse{}, nil
 }
@@ -109,6 +110,10 @@ func (n *Node) prepareForceRejoin(ctx context.Context, request *wire.ForceRejoin
 	if !hasData(n.getIdentityReport()) && !slices.ContainsFunc(servers, func(server runningServer) bool { return hasData(server.report) }) {
 		return nil, errNoClusterData
 	}
+	reports := n.listReports(servers)
+	if shards := listShardsWithoutLog(request, reports); len(shards) > 0 {
+		return nil, newLostShardsError(shards)
+	}
 	knownNumber := uint32(n.GetTopology().Version / format.GetRecoveryBase(1))
 	for _, g := range n.getGroups() {
 		g.mutex.Lock()
@@ -116,28 +121,90 @@ func (n *Node) prepareForceRejoin(ctx context.Context, request *wire.ForceRejoin
 		g.mutex.Unlock()
 	}
 	// appendVoters may use the next number.
-	number, err := knownNumber+2, error(nil)
+	reserved, err := &wire.RecoveryNumber{Number: knownNumber + 2}, error(nil)
 	if n.config.ReserveRecoveryNumber != nil {
-		number, err = n.config.ReserveRecoveryNumber(ctx, number, request.LostStorageServers)
+		reserved, err = n.config.ReserveRecoveryNumber(ctx, reserved.Number, request.LostStorageServers)
 	}
-	if errors.Is(err, errcode.Unavailable) && n.keepsEveryMajority(request.LostMembers, servers) {
+	if errors.Is(err, errcode.Unavailable) && keepsEveryMajority(request.LostMembers, reports) {
 		return &wire.ForceRejoinResponse{}, nil // No group is recovered, so the storage servers need not run.
 	}
-	return &wire.ForceRejoinResponse{RecoveryNumber: number}, err
+	if err != nil {
+		return nil, err
+	}
+	unknownNames := slices.DeleteFunc(reserved.MetaNames, func(name string) bool {
+		return slices.ContainsFunc(reports, func(report *wire.MetaIdentityReport) bool {
+			return report.Identity.GetName() == name || topology.FindMember(report.Topology, name) != nil
+		})
+	})
+	if len(unknownNames) > 0 && !keepsEveryMajority(request.LostMembers, reports) {
+		return nil, errcode.New(errcode.NotFound, "the storage servers know the metadata servers %v, which none of the given ones knows, and which may have the newest commits: "+
+			"start them, on empty data directories if theirs are lost, and add their addresses", unknownNames)
+	}
+	return &wire.ForceRejoinResponse{RecoveryNumber: reserved.Number}, nil
 }
 
-// keepsEveryMajority reports whether, in every server's topology, no group is moving, and most servers of each are
-// neither lost nor empty.
-func (n *Node) keepsEveryMajority(lostMembers []string, servers []runningServer) bool {
-	absentNames, reports := slices.Clone(lostMembers), []*wire.MetaIdentityReport{n.getIdentityReport()}
+// listReports returns the report of this server and those of servers.
+func (n *Node) listReports(servers []runningServer) []*wire.MetaIdentityReport {
+	reports := []*wire.MetaIdentityReport{n.getIdentityReport()}
 	for _, server := range servers {
 		reports = append(reports, server.report)
 	}
+	return reports
+}
+
+// listShardsWithoutLog returns the shards that request does not give up, although each of their servers in the newest topology
+// is lost or empty, and no report has their log. prepareRecovery decides the other cases.
+func listShardsWithoutLog(request *wire.ForceRejoinRequest, reports []*wire.MetaIdentityReport) (shards []uint32) {
+	newest := slices.MaxFunc(reports, func(a, b *wire.MetaIdentityReport) int {
+		return cmp.Compare(a.Topology.GetVersion(), b.Topology.GetVersion())
+	})
+	absentNames := listAbsentNames(request.LostMembers, reports)
+	for index, group := range newest.Topology.GetGroups() {
+		shard := uint32(index)
+		hasLog := func(report *wire.MetaIdentityReport) bool { return slices.Contains(report.GroupsWithLog, shard) }
+		if shard != format.ClusterGroup && len(topology.Exclude(topology.ListHolders(group), absentNames...)) == 0 &&
+			!slices.ContainsFunc(reports, hasLog) && !slices.Contains(request.LostShards, shard) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+func newLostShardsError(shards []uint32) error {
+	return errcode.New(errcode.NotFound, "no running metadata server has a log of the shards %v: start one that has and add its address, "+
+		"or name them in --lost-shards of 'blindfs cluster force-rejoin', which erases their files", shards)
+}
+
+func (n *Node) isShardLost(index uint32) bool {
+	n.rejoin.mutex.Lock()
+	defer n.rejoin.mutex.Unlock()
+	return slices.Contains(n.rejoin.lostShards, index)
+}
+
+func (n *Node) listGroupsWithLog() (indices []uint32) {
+	for _, g := range n.getGroups() {
+		if g.checkLocked(func() bool { return g.log.getLastIndex() > 0 }) {
+			indices = append(indices, g.index)
+		}
+	}
+	return indices
+}
+
+// listAbsentNames returns the servers that are lost or empty.
+func listAbsentNames(lostMembers []string, reports []*wire.MetaIdentityReport) []string {
+	absentNames := slices.Clone(lostMembers)
 	for _, report := range reports {
 		if report.Empty {
 			absentNames = append(absentNames, report.Identity.GetName())
 		}
 	}
+	return absentNames
+}
+
+// keepsEveryMajority reports whether, in every server's topology, no group is moving, and most servers of each are
+// neither lost nor empty.
+func keepsEveryMajority(lostMembers []string, reports []*wire.MetaIdentityReport) bool {
+	absentNames := listAbsentNames(lostMembers, reports)
 	return !slices.ContainsFunc(reports, func(report *wire.MetaIdentityReport) bool {
 		return slices.ContainsFunc(report.Topology.GetGroups(), func(group *wire.Assignment) bool {
 			return group.Moving || 2*len(topology.Exclude(group.Servers, absentNames...)) <= len(group.Servers)

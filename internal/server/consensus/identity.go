@@ -114,6 +114,7 @@ func (n *Node) getUnboundSurveyResponse(request *wire.SurveyRequest) *wire.Surve
 func (n *Node) getIdentityReport() *wire.MetaIdentityReport {
 	return &wire.MetaIdentityReport{
 		Identity: n.identity.current.Load(), Topology: n.GetTopology(), Empty: !n.membership.isInitialized.Load(), MinFeatureLevel: n.minFeatureLevel.Load(),
+		GroupsWithLog: n.listGroupsWithLog(),
 	}
 }
 

@@ -70,6 +70,9 @@ func (g *Group) prepareRecovery(s survey, isObsolete bool) error {
 	if g.index == 0 && !hasLog {
 		return errors.New("no metadata server that this one knows has a log of group 0: start one that has, or restore the backups")
 	}
+	if !hasLog && !g.node.isShardLost(g.index) {
+		return newLostShardsError([]uint32{g.index})
+	}
 	if g.index == 0 {
 		if err := g.forkTopology(s); err != nil {
 			return err

@@ -69,8 +69,9 @@ type rejoinState struct {
 
 	mutex       failstop.Mutex
 	lostMembers []string
-	// runningServers and recoveryNumber are from the last forced rejoin.
+	// runningServers, lostShards and recoveryNumber are from the last forced rejoin.
 	runningServers []runningServer
+	lostShards     []uint32
 	recoveryNumber uint32
 	blocker        error
 }

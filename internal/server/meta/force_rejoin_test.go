@@ -3,6 +3,7 @@ package meta_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -189,4 +190,81 @@ func TestForceRejoinAcceptsLostServerThatTheSurvivorMissed(t *testing.T) {
 		require.NoError(t, s.runForceRejoinCommand(cluster.Meta, cluster.Meta[1:]))
 		s.waitForStatus("the cluster is healthy", (*wire.ClusterStatus).GetHealthy)
 	})
+}
+
+func TestForceRejoinRefusesWithoutAddedServers(t *testing.T) {
+	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) {
+		if config.Name <= "meta3" {
+			config.AddedMembers = nil
+		}
+	}}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		s, o := newRecoveryScenario(t, cluster, 0), newOperator(t, cluster)
+		s.connect()
+		o.waitForStatus((*wire.ClusterStatus).GetHealthy)
+		time.Sleep(time.Minute)
+		staleDisk := cluster.Meta[0].CopyDisk()
+		for range 2 {
+			added := cluster.AddMeta()
+			callCluster(o, wire.AddMetaServer, &wire.MetaMember{Name: added.Name, Address: added.GetAddress()})
+			o.waitForStatus((*wire.ClusterStatus).GetHealthy)
+		}
+		s.writeFile("later")
+		time.Sleep(2 * time.Minute)
+
+		founders := cluster.Meta[:3]
+		cluster.CrashAll()
+		founders[0].Disk = staleDisk
+		for _, node := range append([]*simcluster.Node{founders[0]}, cluster.Storage...) {
+			node.Start()
+		}
+		restartOnEmptyDisks(founders[1:]...)
+		require.ErrorContains(t, s.runForceRejoinCommand(founders, founders[1:]), "[meta4 meta5]")
+		for _, node := range cluster.Meta[3:] {
+			node.Start()
+		}
+		require.NoError(t, s.runForceRejoinCommand(cluster.Meta, founders[1:]))
+		s.connect()
+		s.requireFiles(s.volume, s.files)
+	})
+}
+
+// The only shard is on three of five servers, and the disk of one of those is intact but not mounted.
+func TestForceRejoinEmptiesOnlyShardThatIsDeclaredLost(t *testing.T) {
+	for _, isDeclared := range []bool{false, true} {
+		options := simcluster.Options{MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ReplicaCount, config.ShardCount = 3, 1 }}
+		simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+			s := newRecoveryScenario(t, cluster, 0)
+			s.connect()
+			s.writeFile("file")
+			s.waitForStatus("the cluster is healthy", (*wire.ClusterStatus).GetHealthy)
+			time.Sleep(time.Minute)
+			names := s.listHolders()[1]
+			lost := slices.DeleteFunc(slices.Clone(cluster.Meta), func(node *simcluster.Node) bool { return !slices.Contains(names, node.Name) })
+			intactDisk := lost[0].CopyDisk()
+			restartOnEmptyDisks(lost...)
+			require.ErrorContains(t, s.runForceRejoinCommand(cluster.Meta, lost), "shards [1]")
+
+			for _, node := range cluster.Meta { // As the command of an older release does.
+				_, err := wire.ForceRejoin.Call(t.Context(), s.admin.Pool(), node.GetAddress(), &wire.ForceRejoinRequest{LostMembers: names})
+				require.NoError(t, err)
+			}
+			time.Sleep(5 * time.Minute)
+			require.Contains(t, getConsensusStatus(lost[0]).RejoinBlocker, "shards [1]")
+
+			if isDeclared {
+				require.NoError(t, deployment.ForceRejoin(t.Context(), s.admin.Pool(), cluster.GetMetaAddresses(), names, nil, 1))
+				time.Sleep(30 * time.Second)
+				clear(s.files)
+			} else {
+				lost[0].Crash()
+				lost[0].Disk = intactDisk
+				lost[0].Start()
+				require.NoError(t, s.runForceRejoinCommand(cluster.Meta, lost[1:]))
+			}
+			s.connect()
+			s.requireFiles(s.volume, s.files)
+			s.waitForStatus("the cluster is healthy", (*wire.ClusterStatus).GetHealthy)
+		})
+	}
 }

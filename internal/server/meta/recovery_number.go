@@ -21,25 +21,26 @@ import (
 const recoveryNumberTimeout = 2 * time.Second
 
 // reserveRecoveryNumber is consensus.Config.ReserveRecoveryNumber.
-func (s *Server) reserveRecoveryNumber(ctx context.Context, minimum uint32, lostNames []string) (uint32, error) {
+func (s *Server) reserveRecoveryNumber(ctx context.Context, minimum uint32, lostNames []string) (*wire.RecoveryNumber, error) {
 	placementMap, err := cluster.FindLastPlacement(s.node.Group(format.ClusterGroup))
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	servers := slices.DeleteFunc(slices.Clone(placementMap.GetServers()), func(server *wire.StorageServer) bool {
 		return server.Removed || server.Address == "" || slices.Contains(lostNames, server.Name)
 	})
 	recorded, err := s.raiseRecoveryNumber(ctx, servers, 0)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	number := max(minimum, recorded+1)
-	_, err = s.raiseRecoveryNumber(ctx, servers, number)
-	return number, err
+	recorded.Number = max(minimum, recorded.Number+1)
+	_, err = s.raiseRecoveryNumber(ctx, servers, recorded.Number)
+	return recorded, err
 }
 
-// raiseRecoveryNumber returns the highest number that the servers have afterwards. It needs a majority of them.
-func (s *Server) raiseRecoveryNumber(ctx context.Context, servers []*wire.StorageServer, minimum uint32) (highest uint32, err error) {
+// raiseRecoveryNumber returns the highest number that the servers have afterwards, and all the names that they have
+// recorded. It needs a majority of them.
+func (s *Server) raiseRecoveryNumber(ctx context.Context, servers []*wire.StorageServer, minimum uint32) (merged *wire.RecoveryNumber, err error) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryNumberTimeout)
 	defer cancel()
 	responses, failures := make([]*wire.RecoveryNumber, len(servers)), make([]error, len(servers))
@@ -50,17 +51,19 @@ func (s *Server) raiseRecoveryNumber(ctx context.Context, servers []*wire.Storag
 		})
 	}
 	calls.Wait()
+	merged = &wire.RecoveryNumber{}
 	var failedNames []string
 	for index, server := range servers {
 		// A server of an older release has not run in a recovered cluster.
 		if failure := failures[index]; failure != nil && !errors.Is(failure, errcode.UnsupportedVersion) {
 			failedNames, err = append(failedNames, server.Name), fmt.Errorf("%s: %w", server.Name, failure)
 		}
-		highest = max(highest, responses[index].GetNumber())
+		merged.Number, merged.MetaNames = max(merged.Number, responses[index].GetNumber()), append(merged.MetaNames, responses[index].GetMetaNames()...)
 	}
+	merged.MetaNames = slices.Compact(slices.Sorted(slices.Values(merged.MetaNames)))
 	if len(failedNames) > 0 && 2*len(failedNames) >= len(servers) {
-		return 0, errcode.New(errcode.Unavailable, "a majority of the %d storage servers must record the number of this recovery, but %v failed (%v): start them, or name them in --lost-storage",
+		return nil, errcode.New(errcode.Unavailable, "a majority of the %d storage servers must record the number of this recovery, but %v failed (%v): start them, or name them in --lost-storage",
 			len(servers), failedNames, err)
 	}
-	return highest, nil
+	return merged, nil
 }

@@ -36,7 +36,11 @@ func (s *Server) handleRaiseRecoveryNumber(ctx context.Context, _ rpc.Peer, requ
 		if err != nil {
 			return nil, fmt.Errorf("the recovery number in %s: %w", driveDirectory, err)
 		}
-		response.Number = max(response.Number, number)
+		names, err := s.readMetaNames(driveDirectory)
+		if err != nil {
+			return nil, fmt.Errorf("the metadata servers in %s: %w", driveDirectory, err)
+		}
+		response.Number, response.MetaNames = max(response.Number, number), append(response.MetaNames, names...)
 	}
 	return response, nil
 }

@@ -176,6 +176,7 @@ func (s *Server) startConvergence() {
 	}
 	s.tasks.Go(func() { s.meta.FollowCluster(s.ctx) })
 	s.startTask("save feed cursors", cursorSaveInterval, s.newCursorSaver())
+	s.startTask("record the metadata servers", s.config.MaintenanceInterval, s.newMetaNameRecorder())
 	s.startTask("apply deletions", s.config.PollInterval, s.applyDueDeletions)
 	s.startTask("fetch missing blocks", s.config.PollInterval, s.repairMissing)
 	s.startTask("fetch without a shard", s.config.MaintenanceInterval, s.newPartialRepairer())
