@@ -42,6 +42,12 @@ for safeguard in VERSION_CHECK TOKEN_ORDER OWN_TOKEN TERM_CHECK TERM_WAIT READ_I
   check_model cache_is_current "WITHOUT_$safeguard"
 done
 
+model=$model_directory/prerequisite.pml
+check_model none
+for safeguard in APPEND_CHECK SNAPSHOT_CHECK ADOPTION; do
+  check_model data_has_key "WITHOUT_$safeguard"
+done
+
 model=$model_directory/rejoin.pml
 one_restart=(MAX_TERM=3 MAX_ENTRY=1 MAX_RESTARTS=1)
 five_servers=(SERVERS=5 "${one_restart[@]}" RESTARTABLE=2 CANDIDATES=4)

@@ -225,7 +225,7 @@ func (s *recoveryScenario) requireOldSnapshot(expected map[string][]byte) {
 }
 
 // removeLostFiles checks that each file has one of its versions or is named by fsck, and removes the latter.
-func (s *recoveryScenario) removeLostFiles(untouchedNames []string) {
+func (s *recoveryScenario) removeLostFiles(untouchedNames []string) (removedCount int) {
 	report := s.runFsck()
 	files, damaged := s.readFiles(s.volume)
 	require.Subset(s, slices.Collect(maps.Keys(files)), untouchedNames)
@@ -238,6 +238,7 @@ func (s *recoveryScenario) removeLostFiles(untouchedNames []string) {
 		require.True(s, isReported || entry.Info.CheckContents() != nil, "fsck does not name %s", entry.Name)
 		s.removeFile(entry.Name)
 	}
+	return len(damaged)
 }
 
 // deleteSnapshots deletes all of a volume's snapshots but the one called kept.
@@ -337,18 +338,25 @@ func (s *recoveryScenario) run(stale *simcluster.Node, lost []*simcluster.Node, 
 		s.requireFiles(s.volume, s.files)
 	}
 	s.requireOldSnapshot(oldFiles)
-	s.removeLostFiles(untouchedNames)
+	removedCount := s.removeLostFiles(untouchedNames)
 	if isRecovered(holders[0]) {
 		require.ErrorIs(s, useAsMember(), errcode.PermissionDenied)
 		recovered, err := s.admin.FetchVolume(s.Context(), simcluster.VolumeName)
 		require.NoError(s, err)
-		hasPrivateEpoch := !recovered.IsKeyRetired // The removal of a lost file starts one.
+		require.Equal(s, removedCount == 0, recovered.IsKeyRetired)
 		require.NoError(s, backup.ConfirmMembers(s.Context(), s.admin, simcluster.VolumeName, func([]*wire.Approval) error { return nil }))
-		entries := s.readAudit(archived[len(archived)-1].Sequence)
-		if hasPrivateEpoch {
-			entries = entries[1:]
+		var expected, actual []string
+		describe := func(action wire.AuditEntry_Action, volume uint64, keyEpoch uint32) string {
+			return fmt.Sprintf("%v of volume %x at epoch %d", action, volume, keyEpoch)
 		}
-		require.Equal(s, wire.AuditEntry_CONFIRM_MEMBERS, entries[0].Action)
+		if removedCount > 0 { // The first removal starts a private epoch.
+			expected = append(expected, describe(wire.AuditEntry_ROTATE_KEY, recovered.Id, recovered.KeyEpoch))
+		}
+		expected = append(expected, describe(wire.AuditEntry_CONFIRM_MEMBERS, recovered.Id, 0), describe(wire.AuditEntry_ROTATE_KEY, recovered.Id, recovered.KeyEpoch+1))
+		for _, entry := range s.readAudit(archived[len(archived)-1].Sequence) {
+			actual = append(actual, describe(entry.Action, entry.Volume, entry.KeyEpoch))
+		}
+		require.Equal(s, expected, actual)
 	}
 	require.NoError(s, useAsMember())
 	s.deleteSnapshots(s.volume, "old")
@@ -458,13 +466,16 @@ func removePrerequisites(request rpc.Message) {
 	}
 }
 
+// Without prerequisites the shard keeps more that the cluster group loses, so neither variant covers the other.
 func TestForceRejoinWithShardAhead(t *testing.T) {
-	for seed := range *recoverySeedCount / 4 {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			runWithLaggingFollowers(t, seed, removePrerequisites, func(s *recoveryScenario, dropsAppends *atomic.Bool) {
-				s.run(s.cluster.Meta[0], s.cluster.Meta[1:3], dropsAppends)
+	for name, edit := range map[string]func(rpc.Message){"current": func(rpc.Message) {}, "without prerequisites": removePrerequisites} {
+		for seed := range *recoverySeedCount / 4 {
+			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
+				t.Parallel()
+				runWithLaggingFollowers(t, seed, edit, func(s *recoveryScenario, dropsAppends *atomic.Bool) {
+					s.run(s.cluster.Meta[0], s.cluster.Meta[1:3], dropsAppends)
+				})
 			})
-		})
+		}
 	}
 }
