@@ -1,0 +1,38 @@
+package content
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// A commit can arrive between a recovery and the repair that marks the file.
+func TestCommitAfterRecoveryDoesNotReplaceLostGeneration(t *testing.T) {
+	f := newFixture(t)
+	key := f.createFile(2)
+	getHistory := func() *wire.ContentsHistory {
+		return view(f, func(reader kv.Reader) *wire.ContentsHistory { return GetHistory(reader, key) })
+	}
+	isComplete := func(generation uint64) bool {
+		return view(f, func(reader kv.Reader) bool {
+			return GetCompleteState(reader, key, &wire.ContentsVersion{Generation: generation}, false) != nil
+		})
+	}
+	require.False(t, getHistory().SpansRecovery)
+	f.update(func(b *Batch) { RestartFeed(b.tx, 1) })
+	require.True(t, getHistory().SpansRecovery)
+	require.False(t, isComplete(2))
+
+	f.update(func(b *Batch) {
+		b.RecoveryNumber = 1
+		_, err := b.Commit(f.newWrite(key, 0, 1))
+		require.NoError(t, err)
+	})
+	require.True(t, getHistory().SpansRecovery)
+	require.True(t, isComplete(1))
+	require.False(t, isComplete(2))
+	require.True(t, isComplete(getHistory().Current.Generation))
+}
