@@ -15,7 +15,10 @@ Rejected: moving the group back to the log's voters fails if one was removed. Ov
 
 **Cost.** A shard's recovery waits for every metadata server that `--lost` does not name. A former holder keeps its replica while it reaches no leader of the group, and `status` reports it as lagging.
 
-**Limits.** If no server has a log of a shard, the shard restarts empty and its blocks are erased, as the operator has accepted; its servers log a warning. A removed server is not asked.
+**A second fix.** A shard without any log restarted empty, with only a warning, so a disk that was merely not mounted cost its blocks. The command and the servers now refuse until `--lost-shards`
+names the shard. `TestForceRejoinEmptiesOnlyShardThatIsDeclaredLost` shows it, and that the files survive once the disk is back.
+
+**Limit.** A removed server is not asked.
 
 **Tests.** `TestRecoveryContinuesFromReplicaThatMissedMove`, `TestShardRecoveryWaitsForFormerHolder`, and the odd `drain` seeds of `TestForceRejoin`. `model/rejoin.pml` does not have the appended configuration.
 

@@ -16,6 +16,10 @@ The first version asked each server once, and failed right after a start, becaus
 
 **Cost.** Three calls per server instead of one. The metadata servers must reach each other when the command runs.
 
-**Limit.** If the operator omits the address of every added server, a founder on a disk from before the growth still recovers without them.
+**A second fix.** If the operator omitted the address of every added server, a founder on a disk from before the growth recovered without them. No metadata server that is asked can know
+them, so each storage server records the names (`storage/meta_names.go`), and returns them with its recovery number. The command refuses until a given server knows each.
+`TestForceRejoinRefusesWithoutAddedServers` shows it. Waiting for the added servers to call was rejected, because they may be down.
+
+**Limit.** A storage server learns of a new name within a minute.
 
 **Tests.** `TestForceRejoinFindsAddedServers`, `TestForceRejoinCreatesNoCluster`.

@@ -16,4 +16,4 @@ device gets a placeholder. An administrator's client starts one when a server re
 **Cost.** From the first change to the confirmation, no other identity can read the volume, and only that one or `recover` can start the next epoch. A running mount of an administrator
 can be that first writer. A client of an earlier release can neither write nor revoke before the confirmation. The audit log has one more entry.
 
-**Tests.** `TestDeviceWhoseRevocationWasLostGetsNoKeyOfNewData`, `TestRecoveredKeySealsNoNewData`. `TestForceRejoin` allows for the audit entry.
+**Tests.** `TestDeviceWhoseRevocationWasLostGetsNoKeyOfNewData`, `TestRecoveredKeySealsNoNewData`. `TestForceRejoin` checks the audit entry.

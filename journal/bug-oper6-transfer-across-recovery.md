@@ -8,4 +8,4 @@ Found by a model testing the operator's tools.
   group refuses to publish a restore that began before one. After a recovery, a restore checks every window before it puts it, because any may be lost.
 - **Tests:** `TestPutFailsAcrossRecovery`, `TestRestoreFailsAcrossRecoveryAndResumes`.
 - **Cost:** a restore into a cluster that has had a recovery makes sequential lookups for each window.
-- **Not reproduced or fixed:** from reading, if only a shard is recovered, it accepts the old sessions until it has reported that and learned of their end. An upload that ends in this interval is not refused.
+- **A later fix:** if only a shard is recovered, it accepts the old sessions until it has reported that and learned of their end. The link of an upload that ends in this interval is now refused: see [rack1](bug-rack1-recovery-publishes-partial-upload.md).

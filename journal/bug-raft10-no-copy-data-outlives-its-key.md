@@ -26,5 +26,5 @@ cluster group before any shard. None of that was measured.
 **Limits.** A server of an earlier release neither sets nor checks the field. The creation of a volume is no prerequisite, so a recovery can still lose a whole new volume.
 
 **Tests.** `TestSurvivorsOfAShardHaveTheKeysOfItsData`, `TestShardAcceptsNoDataWhoseKeyItsServersCannotCopy`, `TestServerWithoutLinkToLeaderCopiesPrerequisites` and
-`TestCiphertextOfUnknownEpochMissesTheCache`. The symptom above was shown on real processes before the fix, and not after it. `TestForceRejoinWithShardAhead` now removes the field
-from the appends, as an earlier release would send them. Otherwise its shard would no longer be ahead.
+`TestCiphertextOfUnknownEpochMissesTheCache`. The symptom above was shown on real processes before the fix, and not after it. `TestForceRejoinWithShardAhead` runs with the field, and also
+without it, as an earlier release would send the appends. `model/prerequisite.pml` checks the rule.
