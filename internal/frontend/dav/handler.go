@@ -59,6 +59,7 @@ type handler struct {
 	// unverifiedUploads has the uploads of rclone, and emptyListings the directories in which it has seen no entry.
 	unverifiedUploads pendingSteps[*uploadedVersion]
 	emptyListings     pendingSteps[bool]
+	refusedDeletions  pendingSteps[bool]
 }
 
 // exchange is one authenticated request and its response.
@@ -166,9 +167,6 @@ func (e *exchange) serveMethod() (err error) {
 	case http.MethodPut:
 		return e.trackRcloneUpload(e.servePut)
 	case http.MethodDelete:
-		if err := e.checkRcloneCleanup(); err != nil {
-			return err
-		}
 		return e.serveDelete()
 	case "MKCOL":
 		return e.serveMkcol()

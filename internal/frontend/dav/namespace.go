@@ -48,6 +48,9 @@ func (e *exchange) serveDelete() error {
 		return err
 	}
 	defer end()
+	if err := e.checkRcloneCleanup(); err != nil { // By now, a PUT that arrived at the same moment is on record.
+		return err
+	}
 	if err := e.checkParentLocks(e.path); err != nil {
 		return err
 	}

@@ -17,6 +17,11 @@ func (p *pendingSteps[Value]) storeValue(name string, value Value) (isReplaced b
 	return isReplaced
 }
 
+func (p *pendingSteps[Value]) hasValue(name string) bool {
+	_, isFound := p.byPath.Load(name)
+	return isFound
+}
+
 // takeValue removes the value of name. It returns the zero value if there is none.
 func (p *pendingSteps[Value]) takeValue(name string) (value Value) {
 	if step, isFound := p.byPath.LoadAndDelete(name); isFound {

@@ -62,10 +62,17 @@ func (e *exchange) trackRcloneUpload(put func() error) error {
 	return err
 }
 
-// checkRcloneCleanup refuses one DELETE for each failed upload, with a status that rclone does not retry.
+// checkRcloneCleanup refuses one DELETE for each failed upload, and the copies that rclone has sent of it after
+// timeouts. rclone does not retry the status.
 func (e *exchange) checkRcloneCleanup() error {
-	if e.isFromRclone() && e.failedUploads.removeFirstMatch(e.path, func(uint64) bool { return true }) {
-		return newStatusError(http.StatusConflict, "the failed upload of %q has left no partial file; repeat the DELETE to remove the complete one", e.path)
+	if !e.isFromRclone() {
+		return nil
 	}
-	return nil
+	if !e.refusedDeletions.hasValue(e.path) {
+		if !e.failedUploads.removeFirstMatch(e.path, func(uint64) bool { return true }) {
+			return nil
+		}
+		e.refusedDeletions.storeValue(e.path, true)
+	}
+	return newStatusError(http.StatusConflict, "the failed upload of %q has left no partial file; repeat the DELETE in %v to remove the complete one", e.path, verificationTimeout)
 }

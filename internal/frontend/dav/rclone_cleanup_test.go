@@ -22,7 +22,10 @@ func TestRcloneCleanupKeepsOldFile(t *testing.T) {
 		failUpload()
 		s.requireStatus(http.StatusNotFound, "DELETE", "/other", "", "User-Agent", rcloneAgent)
 		for range 2 {
-			s.requireStatus(http.StatusConflict, "DELETE", "/brief", "", "User-Agent", rcloneAgent)
+			for range 3 { // The copies of a DELETE that timed out during a pause of the server arrive together.
+				s.requireStatus(http.StatusConflict, "DELETE", "/brief", "", "User-Agent", rcloneAgent)
+			}
+			time.Sleep(11 * time.Second)
 		}
 		s.requireContent("/brief", "old")
 		s.requireStatus(http.StatusNoContent, "DELETE", "/brief", "", "User-Agent", rcloneAgent)

@@ -128,6 +128,7 @@ func TestConcurrentUploadsOfRcloneKeepTheFile(t *testing.T) {
 		s.requireStatus(http.StatusNoContent, "PUT", "/job", "second", "User-Agent", rcloneAgent)
 		require.Contains(s, s.describeForRclone("/job"), formatSHA1("second"))
 		s.requireStatus(http.StatusConflict, "DELETE", "/job", "", "User-Agent", rcloneAgent)
+		time.Sleep(11 * time.Second)
 		s.requireStatus(http.StatusNoContent, "DELETE", "/job", "", "User-Agent", rcloneAgent)
 	})
 }
