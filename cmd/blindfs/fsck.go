@@ -53,6 +53,10 @@ type fsckAuthentication struct {
 	DamagedFiles []string `json:"damaged_files"`
 	// DamagedSnapshots are those that have an unreadable block.
 	DamagedSnapshots []string `json:"damaged_snapshots"`
+	// ReadableSnapshots repeats the DamagedSnapshots whose unreadable blocks all belong to files without a name.
+	ReadableSnapshots []string `json:"damaged_snapshots_with_intact_paths,omitempty"`
+	// DamagedDeletedVolumes are deleted, not yet purged, and have an unreadable block.
+	DamagedDeletedVolumes []string `json:"damaged_deleted_volumes,omitempty"`
 	// MetadataProblems describe keyrings, names, attributes and lengths that do not authenticate.
 	MetadataProblems []string `json:"metadata_problems"`
 	// HasUnauthenticatedBlocks is set if a volume with blocks was checked without its keys.
@@ -115,6 +119,7 @@ the same command resumes it. FILE contains plaintext paths, and is deleted when 
 			if checkErr == nil {
 				var deleted []*wire.Volume
 				deleted, checkErr = c.listDeletedVolumes(command.Context())
+				state.DamagedDeletedVolumes = state.listDamagedVolumes(deleted)
 				for _, volume := range deleted {
 					fmt.Fprintf(command.ErrOrStderr(), "Volume %q is deleted, so only the presence of its blocks was checked. Undelete it for a full check.\n", volume.Name)
 				}
@@ -351,7 +356,14 @@ func (r *fsckReport) print(output io.Writer) error {
 		fmt.Fprintln(output, "damaged file:", escapeText(filePath))
 	}
 	for _, name := range r.DamagedSnapshots {
-		fmt.Fprintln(output, "damaged snapshot:", escapeText(name))
+		var detail string
+		if slices.Contains(r.ReadableSnapshots, name) {
+			detail = " (only in a file without a name, so every path in it can be read)"
+		}
+		fmt.Fprintln(output, "damaged snapshot:", escapeText(name)+detail)
+	}
+	for _, name := range r.DamagedDeletedVolumes {
+		fmt.Fprintln(output, "damaged deleted volume:", escapeText(name))
 	}
 	for _, problem := range r.MetadataProblems {
 		fmt.Fprintln(output, "damaged metadata:", escapeText(problem))

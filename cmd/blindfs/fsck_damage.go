@@ -28,11 +28,10 @@ func isRemoved(err error) bool {
 	return errors.Is(err, errcode.FileDeleted) || errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.NotDirectory)
 }
 
-// countDamagedLinks returns the link count of a file if its map in view has a lost block, and otherwise 0.
-func countDamagedLinks(ctx context.Context, view *client.Volume, file string, lost *fsck.LostFile) (int, error) {
+// countDamagedLinks reports whether the map of a file in view has a lost block, and if so returns its link count.
+func countDamagedLinks(ctx context.Context, view *client.Volume, file string, lost *fsck.LostFile) (linkCount int, isDamaged bool, err error) {
 	encoded, _ := hex.DecodeString(file) // A malformed ID has the wrong length.
 	id, err := format.ParseID[format.FileID](encoded)
-	isDamaged := false
 	for index := 0; index < len(lost.Runs) && !isDamaged && err == nil; index++ {
 		run := lost.Runs[index]
 		isDamaged, err = view.ReferencesVersion(ctx, id, &wire.BlockRange{FirstBlock: run.FirstBlock, BlockCount: run.BlockCount}, run.WriteID)
@@ -40,19 +39,19 @@ func countDamagedLinks(ctx context.Context, view *client.Volume, file string, lo
 	if isDamaged {
 		info, statErr := view.Stat(ctx, id)
 		if err = statErr; err == nil {
-			return int(info.LinkCount), nil
+			return int(info.LinkCount), true, nil
 		}
 	}
 	if isRemoved(err) {
 		err = nil
 	}
-	return 0, err
+	return 0, isDamaged, err
 }
 
 // nameDamage fills DamagedFiles and DamagedSnapshots from the paths that the traversal has found. It reports
 // false if a damaged file has a name that the traversal has missed.
 func (s *fsckState) nameDamage(ctx context.Context, volumes fsckVolumes) (isComplete bool, err error) {
-	s.DamagedFiles, s.DamagedSnapshots, isComplete = nil, nil, true
+	s.DamagedFiles, s.DamagedSnapshots, s.ReadableSnapshots, isComplete = nil, nil, nil, true
 	for _, found := range s.PathsWithoutContents {
 		s.DamagedFiles = append(s.DamagedFiles, string(found))
 	}
@@ -65,7 +64,7 @@ func (s *fsckState) nameDamage(ctx context.Context, volumes fsckVolumes) (isComp
 			continue
 		}
 		filesByVolume[id] = append(filesByVolume[id], file)
-		linkCount, err := countDamagedLinks(ctx, volume, file, lost)
+		linkCount, _, err := countDamagedLinks(ctx, volume, file, lost)
 		if err != nil {
 			return false, err
 		}
@@ -112,18 +111,36 @@ func (s *fsckState) addDamagedSnapshots(ctx context.Context, volume fsckVolume, 
 	}
 	for _, snapshot := range snapshots {
 		view, err := volume.opened.OpenSnapshot(ctx, snapshot.Name)
-		linkCount := 0
+		linkCount, isDamaged := 0, false
 		for index := 0; index < len(files) && linkCount == 0 && err == nil; index++ {
-			linkCount, err = countDamagedLinks(ctx, view, files[index], s.Blocks.Report.LostFiles[files[index]])
+			var isFileDamaged bool
+			linkCount, isFileDamaged, err = countDamagedLinks(ctx, view, files[index], s.Blocks.Report.LostFiles[files[index]])
+			isDamaged = isDamaged || isFileDamaged
 		}
 		if err != nil && !isRemoved(err) {
 			return err
 		}
-		if linkCount > 0 {
-			s.DamagedSnapshots = append(s.DamagedSnapshots, fmt.Sprintf("%s:@%s", volume.name, snapshot.Name))
+		if name := fmt.Sprintf("%s:@%s", volume.name, snapshot.Name); isDamaged && err == nil {
+			if s.DamagedSnapshots = append(s.DamagedSnapshots, name); linkCount == 0 {
+				s.ReadableSnapshots = append(s.ReadableSnapshots, name)
+			}
 		}
 	}
 	return err
+}
+
+// listDamagedVolumes returns the names of those volumes that have a lost block.
+func (s *fsckState) listDamagedVolumes(volumes []*wire.Volume) (names []string) {
+	isDamaged := map[uint64]bool{}
+	for _, lost := range s.Blocks.Report.LostFiles {
+		isDamaged[uint64(lost.Volume)] = true
+	}
+	for _, volume := range volumes {
+		if isDamaged[volume.Id] {
+			names = append(names, volume.Name)
+		}
+	}
+	return names
 }
 
 // isVolumeDeleted reports whether the cluster has confirmed that the volume no longer exists. The failures of

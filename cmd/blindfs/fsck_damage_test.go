@@ -11,12 +11,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
+
+func emptyStorageServers(cluster *simcluster.Cluster) {
+	for _, node := range cluster.Storage {
+		node.Crash()
+		node.Disk = vfs.NewCrashableMem()
+	}
+	for _, node := range cluster.Storage {
+		node.Start()
+	}
+	time.Sleep(10 * time.Second)
+}
 
 // runResumedFsck runs a check that was interrupted in the directory /current, which change has then affected.
 func runResumedFsck(t *testing.T, change func(*testing.T, *simcluster.Cluster), expectedPaths []string) {
@@ -29,14 +41,7 @@ func runResumedFsck(t *testing.T, change func(*testing.T, *simcluster.Cluster), 
 		require.NoError(t, err)
 		_, err = volume.Create(t.Context(), directory.ID, "ledger", namespace.NewInode{Data: []byte("old")})
 		require.NoError(t, err)
-		for _, node := range cluster.Storage {
-			node.Crash()
-			node.Disk = vfs.NewCrashableMem()
-		}
-		for _, node := range cluster.Storage {
-			node.Start()
-		}
-		time.Sleep(10 * time.Second)
+		emptyStorageServers(cluster)
 		state := &fsckState{}
 		require.NoError(t, c.checkCluster(t.Context(), state, ""))
 		require.Equal(t, []string{"default:/current/ledger"}, state.DamagedFiles)
@@ -95,5 +100,27 @@ func checkDeletionDuringFsck[Request rpc.Message](t *testing.T, delay time.Durat
 		require.NoError(t, state.newReport(true).getError())
 		require.Nil(t, onListing.Load())
 		time.Sleep(10 * time.Second) // The deletion returns.
+	})
+}
+
+// The lost blocks of a removed file or a deleted volume keep the cluster unhealthy too.
+func TestFsckNamesEachOwnerOfLostBlocks(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+		host := simulatedHost{cluster: cluster, name: "operator", directory: t.TempDir()}
+		time.Sleep(10 * time.Second) // The cluster reaches its feature level.
+		for _, line := range []string{
+			"put - /report", "snapshot create before", "rm /report", "snapshot create after",
+			"volume create old", "put - old:/file", "snapshot create kept --volume old", "volume delete old --yes",
+		} {
+			_, err := host.runCommand(t.Context(), line)
+			require.NoError(t, err, line)
+		}
+		time.Sleep(time.Minute)
+		emptyStorageServers(cluster)
+		output, err := host.runCommand(t.Context(), "fsck")
+		require.ErrorIs(t, err, errcode.Corrupt)
+		require.Contains(t, output, "damaged snapshot: default:@before\n")
+		require.Contains(t, output, "damaged snapshot: default:@after (only in a file without a name")
+		require.Contains(t, output, "damaged deleted volume: old\n")
 	})
 }
