@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
@@ -28,6 +29,8 @@ type simulatedHost struct {
 	// directory has a client.toml, for the commands that read it themselves, and replaces DIR in a command line.
 	directory    string
 	afterConnect func()
+	// credentials are for the commands that compare them with the authority in directory.
+	credentials *pki.Store
 }
 
 func (h simulatedHost) connect(ctx context.Context) (c *connection, err error) {
@@ -36,6 +39,7 @@ func (h simulatedHost) connect(ctx context.Context) (c *connection, err error) {
 	if c.Client, err = client.Dial(ctx, c.config); err == nil && h.afterConnect != nil {
 		h.afterConnect()
 	}
+	c.config.Credentials = h.credentials
 	return c, err
 }
 
@@ -84,16 +88,56 @@ func (h simulatedHost) describeState(t *testing.T) (state []string) {
 	return state
 }
 
-// The link of each command fails for good after every half round trip of the command in turn. The lines before the last
-// of a case prepare the cluster.
-func TestExitCode5MeansNoEffect(t *testing.T) {
-	const oneWayDelay = 20 * time.Millisecond
+// createDeployment returns the directory of a cluster that never runs.
+func createDeployment(t *testing.T) string {
 	directory := t.TempDir()
 	_, err := deployment.Create(directory, deployment.Plan{
 		Meta:    []deployment.NodePlan{{Address: "a.invalid:1"}},
 		Storage: []deployment.NodePlan{{Address: "a.invalid:2"}, {Address: "a.invalid:3"}, {Address: "a.invalid:4"}},
 	})
 	require.NoError(t, err)
+	return directory
+}
+
+const oneWayDelay = 20 * time.Millisecond
+
+// interruptAtEachStep runs test with ever longer delays, until its command is no longer interrupted.
+func interruptAtEachStep(t *testing.T, options simcluster.Options, test func(t *testing.T, cluster *simcluster.Cluster, delay time.Duration) (isInterrupted bool)) {
+	for delay, isInterrupted := oneWayDelay/2, true; isInterrupted && !t.Failed(); delay += max(oneWayDelay, delay-20*oneWayDelay) {
+		simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+			time.Sleep(10 * time.Second) // The cluster reaches its feature level.
+			isInterrupted = test(t, cluster, delay)
+		})
+	}
+}
+
+// isolateCaller slows the link of the host "caller", and cuts it after delay.
+func isolateCaller(t *testing.T, cluster *simcluster.Cluster, delay time.Duration) {
+	cluster.Net.SetHostFaults("caller", simnet.Faults{MinDelay: oneWayDelay, MaxDelay: oneWayDelay})
+	timer := time.AfterFunc(delay, func() { cluster.Net.Isolate("caller") })
+	t.Cleanup(func() { timer.Stop() })
+}
+
+// checkInterruptedCommand runs line with a link that fails after delay, and compares its exit code with its effect.
+func (h simulatedHost) checkInterruptedCommand(t *testing.T, line string, delay time.Duration) (isInterrupted bool) {
+	time.Sleep(3 * time.Second)
+	before := h.describeState(t)
+	caller := simulatedHost{h.cluster, "caller", h.directory, func() { isolateCaller(t, h.cluster, delay) }, h.credentials}
+	_, err := caller.runCommand(t.Context(), line)
+	time.Sleep(3 * time.Second)
+	if err == nil {
+		require.NotEqual(t, before, h.describeState(t), "the state omits the command's effect")
+	} else if getExitCode(err) != exitOutcomeUnknown {
+		require.Equal(t, exitUnavailable, getExitCode(err), "after %v: %v", delay, err)
+		require.Equal(t, before, h.describeState(t), "after %v: %v", delay, err)
+	}
+	return err != nil
+}
+
+// The link of each command fails for good after every half round trip of the command in turn. The lines before the last
+// of a case prepare the cluster.
+func TestExitCode5MeansNoEffect(t *testing.T) {
+	directory := createDeployment(t)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "local"), []byte("local file"), 0o600))
 	for _, lines := range [][]string{
 		{"append /file"},
@@ -129,38 +173,20 @@ func TestExitCode5MeansNoEffect(t *testing.T) {
 		line := lines[len(lines)-1]
 		t.Run(line, func(t *testing.T) {
 			t.Parallel()
-			for delay, isInterrupted := oneWayDelay/2, true; isInterrupted && !t.Failed(); delay += max(oneWayDelay, delay-20*oneWayDelay) {
-				simcluster.Run(t, simcluster.Options{MetaCount: 1}, func(t *testing.T, cluster *simcluster.Cluster) {
-					ctx, administrator := t.Context(), cluster.Dial("setup", nil)
-					observer := simulatedHost{cluster: cluster, name: "observer", directory: directory}
-					time.Sleep(10 * time.Second) // The cluster reaches its feature level.
-					cluster.AddMember(administrator, simcluster.VolumeName, "alice", wire.Role_ADMIN)
-					invitation, err := administrator.Invite(ctx, simcluster.VolumeName, "bob", wire.Role_WRITER, time.Hour)
+			interruptAtEachStep(t, simcluster.Options{MetaCount: 1}, func(t *testing.T, cluster *simcluster.Cluster, delay time.Duration) bool {
+				ctx, administrator := t.Context(), cluster.Dial("setup", nil)
+				observer := simulatedHost{cluster: cluster, name: "observer", directory: directory}
+				cluster.AddMember(administrator, simcluster.VolumeName, "alice", wire.Role_ADMIN)
+				invitation, err := administrator.Invite(ctx, simcluster.VolumeName, "bob", wire.Role_WRITER, time.Hour)
+				require.NoError(t, err)
+				applicant, err := cluster.Join("bob", invitation)
+				require.NoError(t, err)
+				for _, setupLine := range append([]string{"append /file"}, lines[:len(lines)-1]...) {
+					_, err := observer.runCommand(ctx, setupLine)
 					require.NoError(t, err)
-					applicant, err := cluster.Join("bob", invitation)
-					require.NoError(t, err)
-					for _, setupLine := range append([]string{"append /file"}, lines[:len(lines)-1]...) {
-						_, err := observer.runCommand(ctx, setupLine)
-						require.NoError(t, err)
-					}
-					time.Sleep(3 * time.Second)
-					before := observer.describeState(t)
-
-					caller := simulatedHost{cluster, "caller", directory, func() {
-						cluster.Net.SetHostFaults("caller", simnet.Faults{MinDelay: oneWayDelay, MaxDelay: oneWayDelay})
-						timer := time.AfterFunc(delay, func() { cluster.Net.Isolate("caller") })
-						t.Cleanup(func() { timer.Stop() })
-					}}
-					_, err = caller.runCommand(ctx, strings.ReplaceAll(line, "FINGERPRINT", applicant.Identity.Fingerprint().String()))
-					time.Sleep(3 * time.Second)
-					if isInterrupted = err != nil; !isInterrupted {
-						require.NotEqual(t, before, observer.describeState(t), "the state omits the command's effect")
-					} else if getExitCode(err) != exitOutcomeUnknown {
-						require.Equal(t, exitUnavailable, getExitCode(err), "after %v: %v", delay, err)
-						require.Equal(t, before, observer.describeState(t), "after %v: %v", delay, err)
-					}
-				})
-			}
+				}
+				return observer.checkInterruptedCommand(t, strings.ReplaceAll(line, "FINGERPRINT", applicant.Identity.Fingerprint().String()), delay)
+			})
 		})
 	}
 }

@@ -76,6 +76,7 @@ func (i *Issuer) RevokeServer(ctx context.Context, name string) ([]Outcome, erro
 	if err := errors.Join(pki.SaveRevocations(getAuthorityCertificatePath(i.directory), revocations), i.credentials.AddRevocations(revocations)); err != nil {
 		return nil, err
 	}
+	metaclient.RecordEffect(ctx) // Any later command of the issuer delivers the saved revocation.
 	return i.updateServers(ctx, server.Name, func(t target) error {
 		_, err := i.syncServer(ctx, t, nil)
 		return err
@@ -95,6 +96,7 @@ func (i *Issuer) RenewCertificates(ctx context.Context) ([]Outcome, error) {
 		}
 		renewed, err := authority.Renew(current, rpc.Peer{Role: t.role, Name: t.name}, i.credentials.CheckRevocation)
 		if err == nil {
+			metaclient.RecordEffect(ctx)
 			_, err = i.syncServer(ctx, t, renewed)
 		}
 		return err
