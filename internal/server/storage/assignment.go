@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -168,16 +169,28 @@ func (s *Server) getAssignment(ctx context.Context) (*assignment, error) {
 
 // dropGroups erases the groups that have moved away. It holds assignmentLock for each page, so a
 // group that moves back loses nothing that this server acknowledges or reconciles under the new map.
-// Damaged blocks are left to offerDamagedBlocks, because the move may have ended without them.
-func (s *Server) dropGroups(ctx context.Context) (err error) {
+// Damaged blocks and marked groups are offered instead, because the move may have ended without some blocks.
+func (s *Server) dropGroups(ctx context.Context) error {
+	isMarked, err := s.listMarkedGroups()
+	if err != nil {
+		return err
+	}
 	for _, group := range s.store.ListGroups() {
+		if isMarked[group] {
+			continue
+		}
 		for after, more := (*fragment.Key)(nil), true; more; more = after != nil {
 			if after, err = s.dropPage(ctx, group, after); err != nil {
 				return err
 			}
 		}
 	}
-	return nil
+	for group := range isMarked {
+		if s.assignment.Load().hasMovedAway(group) {
+			err = errors.Join(err, s.offerGroup(ctx, group))
+		}
+	}
+	return err
 }
 
 // dropPage returns the key to continue after, or nil if there is nothing more to erase.

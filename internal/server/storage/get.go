@@ -90,12 +90,12 @@ func (s *Server) readStored(r fragment.Range, destination []byte) error {
 	return err
 }
 
-// readForPeer reports damage only once its flag is durable. The peer may end a move without the block, and
-// then only the flag keeps dropGroups from erasing it.
+// readForPeer reports damage only once its flag and marker are durable. The peer may end a move without the block, and
+// then only they keep dropGroups from erasing it.
 func (s *Server) readForPeer(r fragment.Range, destination []byte) error {
 	err := s.readStored(r, destination)
 	if errors.Is(err, errcode.Corrupt) {
-		if err := s.store.Checkpoint(r.Group); err != nil {
+		if err := errors.Join(s.store.Checkpoint(r.Group), s.createDamageMarkers(r.Group)); err != nil {
 			return errcode.New(errcode.Unavailable, "server %q cannot record damage in group %d: %v", s.config.Name, r.Group, err)
 		}
 	}

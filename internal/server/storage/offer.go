@@ -28,6 +28,30 @@ func (s *Server) offerDamagedBlocks(ctx context.Context, sets []blockSet) (lastF
 	return lastFailure
 }
 
+// offerGroup offers the live blocks of a marked group that has moved away, and removes the markers of an empty one.
+func (s *Server) offerGroup(ctx context.Context, group uint32) error {
+	listPage := func(after *fragment.Key) ([]fragment.Info, error) { return s.store.ListGroup(group, after, pageSize) }
+	err := visitPages(ctx, listPage, func(infos []fragment.Info) error {
+		for _, info := range infos {
+			if err := s.offerDamagedBlocks(ctx, []blockSet{{key: info.Key, blocks: info.Live}}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.assignmentLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.assignmentLock.Release(1)
+	if remaining, err := s.store.ListGroup(group, nil, 1); err != nil || len(remaining) > 0 || !s.assignment.Load().hasMovedAway(group) {
+		return err
+	}
+	return s.removeDamageMarkers(group)
+}
+
 // offerRange erases r once every server of its group has it.
 func (s *Server) offerRange(ctx context.Context, current *assignment, r fragment.Range) error {
 	ctx, cancel := context.WithTimeout(ctx, placement.ReplicaCount*s.config.CallTimeout)

@@ -122,6 +122,32 @@ func TestDrainEndsWithUnreadableBlockAndKeepsLastCopy(t *testing.T) {
 	})
 }
 
+// A rebuilt index has no flags for blocks that have become readable again.
+func TestIndexRebuildKeepsLastCopyOfMovedGroup(t *testing.T) {
+	runCluster(t, 4, nil, func(c *testCluster) {
+		blocks := c.writeBlocks(c.createFile(0), 0, 2)
+		time.Sleep(time.Minute)
+		names := c.listServers(blocks)
+		isFailing := c.restartWithReadErrors(names[0])
+		c.waitUntilHealthy()
+		isFailing.Store(true)
+		for _, name := range names[1:] {
+			require.NotZero(c, flipBit(c, c.disks[name], "/storage", generateBlocks(blocks)[:256]))
+		}
+		c.drainServer(names[0], false)
+		c.waitUntilEmptied(names[0])
+
+		disk := c.crashServer(names[0])
+		marker, err := disk.Create("/storage/fragments/index-is-corrupt", vfs.WriteCategoryUnspecified)
+		require.NoError(c, err)
+		require.NoError(c, marker.Close())
+		c.startServer(names[0], disk)
+		c.requireBlockCount(3)
+		time.Sleep(time.Minute)
+		require.Zero(c, c.servers[names[0]].store.GetStats().FragmentCount)
+	})
+}
+
 func TestReturnedDriveDoesNotReplaceGoodCopies(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) { c.storageConfig.Directories = []string{"/a", "/b"} }, func(c *testCluster) {
 		file := c.createFile(0)
