@@ -110,15 +110,18 @@ func GetDefaultMaxMoves(placementMap *wire.PlacementMap) int {
 }
 
 // CountCrowdedGroups returns the number of settled groups that use a failure domain twice, although a running
-// server that is not draining is in a domain that they do not use.
-func CountCrowdedGroups(placementMap *wire.PlacementMap) (groupCount int) {
+// server that is not draining is in a domain that they do not use, and how many of those use only one domain.
+func CountCrowdedGroups(placementMap *wire.PlacementMap) (groupCount, singleDomainCount int) {
 	p := newPlanner(placementMap)
 	for _, group := range p.Groups {
 		isDuplicate := func(server uint32) bool { return p.sharesDomain(server, removeServer(group.Servers, server)) }
 		isInUnusedDomain := func(server uint32) bool { return !p.sharesDomain(server, group.Servers) }
 		if p.isSettled(group) && slices.ContainsFunc(group.Servers, isDuplicate) && slices.ContainsFunc(p.candidates, isInUnusedDomain) {
 			groupCount++
+			if !slices.ContainsFunc(group.Servers, func(server uint32) bool { return !isDuplicate(server) }) {
+				singleDomainCount++
+			}
 		}
 	}
-	return groupCount
+	return groupCount, singleDomainCount
 }

@@ -83,6 +83,11 @@ func (m *spaceModel) settle(t *testing.T, knowsUsage bool) {
 	}
 }
 
+func (m *spaceModel) countCrowdedGroups() int {
+	groupCount, _ := placement.CountCrowdedGroups(m.PlacementMap)
+	return groupCount
+}
+
 func (m *spaceModel) requireWritable(t *testing.T) {
 	require.Zero(t, countMoves(m.PlacementMap))
 	require.False(t, slices.ContainsFunc(m.listUsages(), placement.IsFull))
@@ -141,14 +146,14 @@ func TestDrainWaitsForSpaceInItsFailureDomain(t *testing.T) {
 	}
 	remainingCount := countLoads(m.PlacementMap)[0]
 	require.NotZero(t, remainingCount)
-	require.Zero(t, placement.CountCrowdedGroups(m.PlacementMap))
+	require.Zero(t, m.countCrowdedGroups())
 
 	m.Servers[0].Down, m.Servers[0].Evicted = true, true // A repair prefers a third copy in any domain to none.
 	m.settle(t, true)
-	require.Equal(t, remainingCount, placement.CountCrowdedGroups(m.PlacementMap))
+	require.Equal(t, remainingCount, m.countCrowdedGroups())
 	addServer(m.PlacementMap, 0)
 	m.settle(t, true)
-	require.Zero(t, placement.CountCrowdedGroups(m.PlacementMap))
+	require.Zero(t, m.countCrowdedGroups())
 }
 
 func TestDrainKeepsWaitingDuringRestart(t *testing.T) {
@@ -156,7 +161,7 @@ func TestDrainKeepsWaitingDuringRestart(t *testing.T) {
 	remainingCount := countLoads(m.PlacementMap)[0]
 	m.Servers[0].Down = true
 	m.settle(t, true)
-	require.Zero(t, placement.CountCrowdedGroups(m.PlacementMap))
+	require.Zero(t, m.countCrowdedGroups())
 	require.Equal(t, remainingCount, countLoads(m.PlacementMap)[0])
 
 	m.Servers[1].Down = true // A group with one running server does not wait.

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -245,7 +246,7 @@ func (s *service) handleDrainServer(ctx context.Context, _ rpc.Peer, request *wi
 	} else if isMeta {
 		return &wire.Empty{}, s.drainMetaServer(ctx, request)
 	}
-	return &wire.Empty{}, s.updatePlacement(ctx, func(next *wire.PlacementMap) (bool, error) {
+	err := s.updatePlacement(ctx, func(next *wire.PlacementMap) (bool, error) {
 		index, found := placement.FindServer(next, request.Name)
 		if !found {
 			return false, errcode.New(errcode.NotFound, "storage server %q", request.Name)
@@ -254,6 +255,9 @@ func (s *service) handleDrainServer(ctx context.Context, _ rpc.Peer, request *wi
 			return false, nil
 		}
 		next.Servers[index].Draining = !request.Cancel
+		if request.Cancel {
+			next.Servers[index].Evicted = false // detectFailures sets it again if the eviction delay has passed.
+		}
 		remainingCount := 0
 		for _, server := range next.Servers {
 			if !server.Draining && !server.Evicted {
@@ -265,4 +269,42 @@ func (s *service) handleDrainServer(ctx context.Context, _ rpc.Peer, request *wi
 		}
 		return true, nil
 	})
+	if err == nil && !request.Cancel {
+		err = s.evictIfDead(ctx, request.Name)
+	}
+	return &wire.Empty{}, err
+}
+
+// evictIfDead evicts a server that does not work when an operator drains it, so that its repair does not wait
+// for a failure domain. A server that has only just failed is not marked down yet, so the call waits for that.
+func (s *service) evictIfDead(ctx context.Context, name string) error {
+	for deadline := time.Now().Add(2 * s.config.DownTimeout); ; {
+		placementMap, err := s.readPlacement(ctx)
+		if err != nil {
+			return err
+		}
+		index, found := placement.FindServer(placementMap, name)
+		if !found || placementMap.Servers[index].Evicted || s.isWorking(ctx, placementMap.Servers[index]) {
+			return nil
+		}
+		isDown := false
+		err = s.updatePlacement(ctx, func(next *wire.PlacementMap) (bool, error) {
+			server := next.Servers[index]
+			isDown, server.Evicted = server.Down, server.Down && server.Draining
+			return server.Evicted, nil
+		})
+		if err != nil || isDown || time.Now().After(deadline) {
+			return err
+		}
+		if err := periodic.Sleep(ctx, s.config.TickInterval); err != nil {
+			return errcode.New(errcode.Unavailable, "wait for storage server %q to be marked down: %v", name, err)
+		}
+	}
+}
+
+func (s *service) isWorking(ctx context.Context, server *wire.StorageServer) bool {
+	ctx, cancel := context.WithTimeout(ctx, s.config.DownTimeout/3)
+	defer cancel()
+	_, report := s.queryStorageServer(ctx, server, nil)
+	return report != nil && report.Problem == ""
 }

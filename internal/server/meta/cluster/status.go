@@ -68,9 +68,7 @@ func (s *service) handleGetStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty
 		status.Problems = append(status.Problems, fmt.Sprintf("%d of %d storage servers have registered", len(placementMap.Servers), s.config.StorageServerCount))
 	}
 	summarizeGroups(status, placementMap, storageNodes, reports)
-	if count := placement.CountCrowdedGroups(placementMap); count > 0 {
-		status.Problems = append(status.Problems, fmt.Sprintf("%d placement groups have several copies in one failure domain; add space in the other domains", count))
-	}
+	summarizeDomains(status, placementMap)
 	countBlockedGroups(placementMap, storageNodes, reports, heartbeats)
 	summarizeTopology(status, s.node.GetTopology())
 	if openCount, count := s.countOpenShards(placementMap), s.config.Router.GetShardCount(); openCount < count {
@@ -220,6 +218,18 @@ func summarizeGroups(status *wire.ClusterStatus, placementMap *wire.PlacementMap
 	}
 	if status.MovingGroups > 0 {
 		status.Problems = append(status.Problems, fmt.Sprintf("%d placement groups are moving", status.MovingGroups))
+	}
+}
+
+// summarizeDomains only warns of two copies in one failure domain, which every group of a cluster with two domains has.
+func summarizeDomains(status *wire.ClusterStatus, placementMap *wire.PlacementMap) {
+	const message = "%d placement groups have %s copies in one failure domain; add space in the other domains"
+	crowdedCount, singleDomainCount := placement.CountCrowdedGroups(placementMap)
+	if singleDomainCount > 0 {
+		status.Problems = append(status.Problems, fmt.Sprintf(message, singleDomainCount, "all"))
+	}
+	if crowdedCount > singleDomainCount {
+		status.Warnings = append(status.Warnings, fmt.Sprintf(message, crowdedCount-singleDomainCount, "two"))
 	}
 }
 
