@@ -1155,9 +1155,11 @@ func (x *SessionSilences) GetSessions() []*SessionSilences_Silence {
 }
 
 type SessionSilences_Silence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Seconds       uint32                 `protobuf:"varint,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Seconds uint32                 `protobuf:"varint,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	// What remains of the grace period that a leader change gave the session.
+	GraceMs       uint32 `protobuf:"varint,3,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1202,6 +1204,13 @@ func (x *SessionSilences_Silence) GetId() uint64 {
 func (x *SessionSilences_Silence) GetSeconds() uint32 {
 	if x != nil {
 		return x.Seconds
+	}
+	return 0
+}
+
+func (x *SessionSilences_Silence) GetGraceMs() uint32 {
+	if x != nil {
+		return x.GraceMs
 	}
 	return 0
 }
@@ -1306,13 +1315,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\x14record_administrator\x18Z \x01(\tR\x13recordAdministratorB\x0f\n" +
 	"\r_open_session\"%\n" +
 	"\tDowntimes\x12\x18\n" +
-	"\aseconds\x18\x01 \x03(\rR\aseconds\"\x98\x01\n" +
+	"\aseconds\x18\x01 \x03(\rR\aseconds\"\xb3\x01\n" +
 	"\x0fSessionSilences\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12<\n" +
-	"\bsessions\x18\x02 \x03(\v2 .blindfs.SessionSilences.SilenceR\bsessions\x1a3\n" +
+	"\bsessions\x18\x02 \x03(\v2 .blindfs.SessionSilences.SilenceR\bsessions\x1aN\n" +
 	"\aSilence\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\aseconds\x18\x02 \x01(\rR\asecondsB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\aseconds\x18\x02 \x01(\rR\aseconds\x12\x19\n" +
+	"\bgrace_ms\x18\x03 \x01(\rR\agraceMsB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_cluster_proto_rawDescOnce sync.Once

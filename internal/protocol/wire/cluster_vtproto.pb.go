@@ -1133,6 +1133,11 @@ func (m *SessionSilences_Silence) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GraceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GraceMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Seconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Seconds))
 		i--
@@ -1613,6 +1618,9 @@ func (m *SessionSilences_Silence) SizeVT() (n int) {
 	}
 	if m.Seconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Seconds))
+	}
+	if m.GraceMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GraceMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4472,6 +4480,25 @@ func (m *SessionSilences_Silence) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Seconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GraceMs", wireType)
+			}
+			m.GraceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GraceMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

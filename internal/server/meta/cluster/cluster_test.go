@@ -153,8 +153,7 @@ func TestOutageOfLeaderExpiresNoSession(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runGroup(t, cluster.Options{}, func(g *testGroup) {
 				session, hosts := g.openSession(), listHosts(g)
-				// The silence exceeds the timeout in both cases, and its part with a leader does not.
-				time.Sleep(map[string]time.Duration{"leader": 4 * time.Second, "all servers": 10 * time.Second}[name])
+				time.Sleep(10 * time.Second)
 				for _, host := range hosts {
 					g.net.Isolate(host)
 				}

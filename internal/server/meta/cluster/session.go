@@ -18,6 +18,8 @@ const MaxSessions = 100_000
 // sessionLease is the leader's record of a live session.
 type sessionLease struct {
 	renewalTime time.Duration // in service time
+	// graceEnd is the service time until which an inherited session lasts regardless of renewalTime.
+	graceEnd time.Duration
 	// expiring is set once the expiry is proposed. From then on no renewal may succeed.
 	expiring bool
 	// mayBeRecorded is set while the replicated silences may list the session.
@@ -97,7 +99,7 @@ func (s *service) handleRenewSession(ctx context.Context, peer rpc.Peer, request
 		return session, err
 	}
 	current.mutex.Lock()
-	lease.renewalTime = current.serviceTime
+	lease.renewalTime, lease.graceEnd = current.serviceTime, 0
 	isExpiring, mayBeRecorded := lease.expiring, lease.mayBeRecorded
 	current.mutex.Unlock()
 	if isExpiring {
@@ -170,7 +172,7 @@ func (s *service) expireSessions(ctx context.Context, current *leader) error {
 	var ids []uint64
 	current.mutex.Lock()
 	for id, lease := range current.sessions {
-		if lease.expiring || current.serviceTime-lease.renewalTime > s.config.SessionTimeout {
+		if lease.expiring || current.serviceTime > max(lease.renewalTime+s.config.SessionTimeout, lease.graceEnd) {
 			lease.expiring = true
 			ids = append(ids, id)
 		}

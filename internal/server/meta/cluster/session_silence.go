@@ -14,8 +14,23 @@ import (
 )
 
 // getRenewalPeriod returns the service time in which a live client renews its session. A longer silence is
-// replicated, and each leader leaves every session at least this long.
+// replicated.
 func (s *service) getRenewalPeriod() time.Duration { return s.config.SessionTimeout / 3 }
+
+// getGracePeriod returns the service time that a new leader leaves a silent session. By default, that of the first
+// leader change exceeds the 10 s after which a client gives up a silent connection. It is not repeated, so that
+// a crashed client blocks others for less than 30 s.
+func (s *service) getGracePeriod(silence *wire.SessionSilences_Silence) time.Duration {
+	remaining := time.Duration(silence.GraceMs) * time.Millisecond
+	switch {
+	case time.Duration(silence.Seconds)*time.Second >= s.config.SessionTimeout:
+		return remaining
+	case remaining > 0:
+		return max(remaining, s.getRenewalPeriod())
+	default:
+		return s.config.SessionTimeout * 3 / 4
+	}
+}
 
 // applySessionSilences refuses the silences of an earlier term, which lack the renewals since.
 func applySessionSilences(tx kv.Writer, term uint64, silences *wire.SessionSilences) error {
@@ -29,12 +44,15 @@ func applySessionSilences(tx kv.Writer, term uint64, silences *wire.SessionSilen
 // inheritSessions must precede the term's first renewal.
 func (s *service) inheritSessions(reader kv.Reader, current *leader) {
 	current.trackNewSessions(reader)
+	for _, lease := range current.sessions {
+		lease.graceEnd = s.config.SessionTimeout
+	}
 	current.recordedSilences = map[uint64]uint32{}
 	for _, silence := range wire.DecodeStored[wire.SessionSilences](reader.Get([]byte{prefixSessionSilences})).GetSessions() {
 		current.recordedSilences[silence.Id] = silence.Seconds
 		if lease := current.sessions[silence.Id]; lease != nil {
-			lease.renewalTime = -min(time.Duration(silence.Seconds)*time.Second, s.config.SessionTimeout-s.getRenewalPeriod())
-			lease.mayBeRecorded = true
+			lease.renewalTime, lease.mayBeRecorded = -time.Duration(silence.Seconds)*time.Second, true
+			lease.graceEnd = s.getGracePeriod(silence)
 		}
 	}
 }
@@ -57,7 +75,8 @@ func (s *service) recordSilences(ctx context.Context, current *leader, renewed *
 	for id, lease := range current.sessions {
 		if silence := now - lease.renewalTime; silence >= s.getRenewalPeriod() {
 			lease.mayBeRecorded, secondsByID[id] = true, uint32(silence/time.Second)
-			command.Sessions = append(command.Sessions, &wire.SessionSilences_Silence{Id: id, Seconds: secondsByID[id]})
+			graceMilliseconds := uint32(max(lease.graceEnd-current.serviceTime, 0).Milliseconds())
+			command.Sessions = append(command.Sessions, &wire.SessionSilences_Silence{Id: id, Seconds: secondsByID[id], GraceMs: graceMilliseconds})
 		}
 	}
 	current.mutex.Unlock()

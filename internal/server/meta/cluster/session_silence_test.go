@@ -1,6 +1,8 @@
 package cluster_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 // replaceLeader returns as soon as another server leads.
@@ -33,6 +36,64 @@ func TestLeaderChangesDoNotRestartSessionTimeout(t *testing.T) {
 		time.Sleep(time.Until(start.Add(30 * time.Second)))
 		require.Empty(g, g.getLiveSessions().Ids)
 	})
+}
+
+// A client may need 10 s to give up a dead connection, and one restart of a leader causes two leader changes.
+func TestSilentSessionOutlastsConnectionTimeoutAfterLeaderChange(t *testing.T) {
+	for _, changeCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(changeCount), func(t *testing.T) {
+			runGroup(t, cluster.Options{}, func(g *testGroup) {
+				session := g.openSession()
+				time.Sleep(14900 * time.Millisecond)
+				for range changeCount {
+					g.replaceLeader()
+					time.Sleep(11 * time.Second / time.Duration(changeCount))
+				}
+				mustCall(g, alice, wire.RenewSession, session)
+			})
+		})
+	}
+}
+
+func TestGracePeriodIsNotRepeated(t *testing.T) {
+	for name, termSeconds := range map[string][]time.Duration{
+		"after the timeout":    {14, 4, 4, 4, 4},
+		"before the timeout":   {7, 8, 10},
+		"after a full timeout": {4, 14, 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runGroup(t, cluster.Options{}, func(g *testGroup) {
+				g.openSession()
+				for index, seconds := range termSeconds {
+					if index > 0 {
+						g.replaceLeader()
+					}
+					time.Sleep(seconds * time.Second)
+				}
+				require.Empty(g, g.getLiveSessions().Ids)
+			})
+		})
+	}
+}
+
+func TestSilentSessionEndsOnTimeDespiteLeaderChanges(t *testing.T) {
+	for name, termDurations := range map[string][]time.Duration{
+		"one change":  {14 * time.Second},
+		"short terms": slices.Repeat([]time.Duration{2 * time.Second}, 15),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runGroup(t, cluster.Options{}, func(g *testGroup) {
+				g.openSession()
+				for _, duration := range termDurations {
+					time.Sleep(duration)
+					g.replaceLeader()
+				}
+				time.Sleep(3 * time.Second)
+				ids := g.getLiveSessions().Ids
+				knownbug.ExpectFailure(g, "rec5", func(t require.TestingT) { require.Empty(t, ids) })
+			})
+		})
+	}
 }
 
 func TestLateRenewalOutlastsLeaderChange(t *testing.T) {
