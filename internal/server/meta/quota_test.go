@@ -149,7 +149,12 @@ func TestTruncateSucceedsAmongRefusedAppends(t *testing.T) {
 }
 
 func TestConcurrentExtensionsStayWithinQuota(t *testing.T) {
-	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.ShardCount = 4 }}
+	checkConcurrentExtensions(t, simcluster.Options{}, func(t *testing.T, extendedCount int64) { require.EqualValues(t, 1, extendedCount) })
+}
+
+// checkConcurrentExtensions passes the number of extensions that succeeded, of which only one fits the quota, to check.
+func checkConcurrentExtensions(t *testing.T, options simcluster.Options, check func(t *testing.T, extendedCount int64)) {
+	options.ConfigureMeta = func(config *meta.Config) { config.ShardCount = 4 }
 	runSnapshotTest(t, options, func(t *testing.T, f snapshotFixture) {
 		const limitBlocks, fileCount = 1000, 32
 		_, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.SetQuota, &wire.Quota{Volume: f.volumeID, LimitBlocks: limitBlocks})
@@ -173,7 +178,7 @@ func TestConcurrentExtensionsStayWithinQuota(t *testing.T) {
 			})
 		}
 		writers.Wait()
-		require.EqualValues(t, 1, extendedCount.Load())
+		check(t, extendedCount.Load())
 	})
 }
 

@@ -1,0 +1,50 @@
+package meta_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+func TestConcurrentExtensionsStayWithinQuotaDuringUpgrade(t *testing.T) {
+	checkConcurrentExtensions(t, simcluster.Options{IsAtFeatureLevel1: true}, func(t *testing.T, extendedCount int64) {
+		require.Positive(t, extendedCount)
+		knownbug.ExpectFailure(t, "known41-upgrade", func(t require.TestingT) { require.EqualValues(t, 1, extendedCount) })
+	})
+}
+
+func TestGrowthWithinQuotaNeedsOnlyItsShard(t *testing.T) {
+	const fileCount, limit, downShard, otherShard = 150, 1000, 4, 8
+	for name, scenario := range map[string]struct {
+		isDivided  bool
+		blockCount int64
+	}{
+		"first growth":  {blockCount: 2},
+		"other's share": {isDivided: true, blockCount: limit - fileCount},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simcluster.Run(t, spreadOptions, func(t *testing.T, cluster *simcluster.Cluster) {
+				ctx, f := t.Context(), newQuotaFixture(t, cluster, 0)
+				file := createNumberedFiles(t, f.Volume, fileCount, 8)[otherShard]
+				if f.setLimit(limit); scenario.isDivided {
+					require.NoError(t, f.Truncate(ctx, file, format.BlockSize))
+				}
+				for _, node := range newOperator(t, cluster).listGroupServers(cluster, downShard)[:2] {
+					cluster.Net.Isolate(node.Name)
+				}
+				require.NoError(t, f.WriteAt(ctx, file, []byte("no growth"), 0))
+				extended := make(chan error, 1)
+				go func() { extended <- f.Truncate(ctx, file, scenario.blockCount*format.BlockSize) }()
+				time.Sleep(4 * time.Second)
+				knownbug.ExpectFailure(t, "known41-quorum", func(t require.TestingT) { require.NotEmpty(t, extended) })
+				cluster.Net.Heal()
+				require.NoError(t, <-extended)
+			})
+		})
+	}
+}
