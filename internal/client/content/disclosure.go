@@ -81,6 +81,8 @@ func (t *transaction) awaitExtraDraft(ctx context.Context) error {
 	return nil
 }
 
+func (d *disclosures) hasSpareDraft() bool { return d.count < maxDisclosureCount-1 }
+
 func (d *disclosures) canSealCopy() bool { return d.count < maxDisclosureCount-reservedDraftCount }
 
 // replayFilter lets a combiner draft each sealed copy once. It holds the latest copy of each slot.

@@ -148,6 +148,31 @@ func TestRefusedCommitsDoNotRevealTheRecordSize(t *testing.T) {
 	})
 }
 
+// The server claims that other appends were refused, on bases of its choice. The record fits all but the last.
+func TestSharedRefusalsCountAsDrafts(t *testing.T) {
+	for baseCount, expectedErr := range map[int]error{5: errcode.NoSpace, 6: nil} {
+		simcluster.Run(t, simcluster.Options{MetaCount: 1}, func(t *testing.T, cluster *simcluster.Cluster) {
+			server, other := startModifiedServer(t, cluster), cluster.OpenVolume("other")
+			file, offeredCount := clienttest.CreateFile(t, other, nil), 0
+			server.handleSubmit = func(ctx context.Context, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
+				length := int64(offeredCount)
+				if offeredCount++; offeredCount == baseCount {
+					length = format.BlockSize - 1
+				}
+				assert.NoError(t, other.Truncate(ctx, file, length))
+				reply, err := server.forwardSubmit(ctx, request)
+				if offeredCount > baseCount {
+					return reply, err
+				}
+				return &wire.SubmitResponse{RefusedBlockCount: 2, RefusedBase: reply.GetGrant().GetCurrent().GetState()}, err
+			}
+			_, err := server.openVolume(t, "writer").Append(t.Context(), file, make([]byte, 100))
+			require.ErrorIs(t, err, expectedErr, "%d bases", baseCount)
+			require.GreaterOrEqual(t, offeredCount, baseCount)
+		})
+	}
+}
+
 // Each kind of refusal has its own retry loop, and none may reset the count of drafts.
 func TestNoRefusalAllowsASeventhDraft(t *testing.T) {
 	type refusal struct {

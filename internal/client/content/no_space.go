@@ -39,15 +39,29 @@ func (l *lease) releaseRefused(blockCount int) {
 	})
 }
 
-// checkSharedRefusal fails with NoSpace if the transaction's appends can need as many blocks as another append that
-// was refused. It compares only whole blocks, which a sealed copy discloses too.
-func (t *transaction) checkSharedRefusal(refusedBlockCount uint32) error {
+// checkSharedRefusal fails with NoSpace if the transaction's appends need as many blocks as another append that was
+// refused. Whole blocks, which a sealed copy discloses too, may not decide that. The exact size then does, on the
+// base of the refused append, and that counts as a draft. The last draft is kept for a commit.
+func (t *transaction) checkSharedRefusal(ctx context.Context, refusal *wire.SubmitResponse) error {
 	var size int64
 	for _, m := range t.mutations {
+		if m.kind != kindAppend {
+			return nil // Only a modified server asks, and no limit would cover the answers.
+		}
 		size += int64(len(m.data))
 	}
-	if format.GetBlockCount(size)+1 < uint64(refusedBlockCount) {
+	blockCount, refusedBlockCount := format.GetBlockCount(size), uint64(refusal.RefusedBlockCount)
+	if blockCount+1 == refusedBlockCount && refusal.RefusedBase != nil {
+		state, err := t.file.openState(ctx, refusal.RefusedBase)
+		if err != nil {
+			return err
+		}
+		if start := (&base{state: state}); (!t.isNewDisclosure(start) || t.disclosures.hasSpareDraft()) && t.recordDraft(start) == nil {
+			blockCount = format.GetBlockCount(state.Size%format.BlockSize + size)
+		}
+	}
+	if blockCount < refusedBlockCount {
 		return nil
 	}
-	return errcode.New(errcode.NoSpace, "the quota or the cluster has no space for a concurrent append of %d blocks to file %v", refusedBlockCount, t.file.ID)
+	return errcode.New(errcode.NoSpace, "the quota or the cluster has no space for an append of %d blocks to file %v", refusedBlockCount, t.file.ID)
 }

@@ -36,7 +36,7 @@ func (t *transaction) applyQueued(ctx context.Context) ([]byte, error) {
 			f.combinerID.Store(reply.CombinerId)
 			request = t.newSubmission(ctx, reply.CombinerId)
 		case reply.RefusedBlockCount != 0:
-			if err := t.checkSharedRefusal(reply.RefusedBlockCount); err != nil {
+			if err := t.checkSharedRefusal(waitContext, reply); err != nil {
 				return nil, err
 			}
 		case reply.ProbeBlock != nil:

@@ -3,6 +3,7 @@ package content_test
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -144,6 +145,68 @@ func TestAppendBurstFillsQuota(t *testing.T) {
 		contents := clienttest.ReadFile(t, owner, file)
 		a.requireExactly(t, contents)
 		require.EqualValues(t, limitBlocks, format.GetBlockCount(int64(len(contents))))
+	})
+}
+
+// All records are below one block, so only their exact sizes tell whether they fit the last block of the quota.
+func TestRefusedAppendsDoNotFailThoseThatFitLastBlock(t *testing.T) {
+	for _, largeCount := range []int{5, 1900} {
+		t.Run(fmt.Sprint(largeCount), func(t *testing.T) {
+			t.Parallel()
+			simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+				owner := cluster.OpenVolume("owner")
+				file := clienttest.CreateFile(t, owner, make([]byte, 2000))
+				setQuota(t, cluster, 1)
+				setAppenderRoundTrip(cluster, 30*time.Millisecond)
+				volumes := openAppenders(cluster, largeCount+100)
+				startTime := time.Now()
+				large, largeRefusedCount := startAppendBurst(t, volumes[:largeCount], file, 3000)
+				time.Sleep(time.Millisecond)
+				small, smallRefusedCount := startAppendBurst(t, volumes[largeCount:], file, 20)
+				large.running.Wait()
+				small.running.Wait()
+				require.EqualValues(t, largeCount, largeRefusedCount.Load())
+				require.Zero(t, smallRefusedCount.Load())
+				require.Len(t, clienttest.ReadFile(t, owner, file), 2000+100*20)
+				require.Less(t, time.Since(startTime), 15*time.Second)
+			})
+		})
+	}
+}
+
+// Writers of mixed sizes keep retrying, so their appends meet many bases and use up their copies.
+func TestFullLogOfSmallRecordsCanBeTruncated(t *testing.T) {
+	t.Parallel()
+	const limitBlocks, minRecordSize = 35, 10
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		owner := cluster.OpenVolume("owner")
+		file := clienttest.CreateFile(t, owner, nil)
+		setQuota(t, cluster, limitBlocks)
+		setAppenderRoundTrip(cluster, 30*time.Millisecond)
+		cluster.Net.SetHostFaults("owner", newRoundTrip(30*time.Millisecond))
+		volumes := openAppenders(cluster, 2000)
+		var writers sync.WaitGroup
+		endTime := time.Now().Add(10 * time.Second)
+		for index, volume := range volumes {
+			writers.Go(func() {
+				for isRefused := false; !isRefused || time.Now().Before(endTime); {
+					startTime := time.Now()
+					_, err := volume.Append(t.Context(), file, make([]byte, minRecordSize+index*37%500))
+					if isRefused = err != nil; isRefused {
+						assert.Equal(t, errcode.NoSpace, errcode.GetCode(err), err)
+					}
+					assert.Less(t, time.Since(startTime), 30*time.Second, "append")
+				}
+			})
+		}
+		for range 2 {
+			time.Sleep(4 * time.Second)
+			startTime := time.Now()
+			assert.NoError(t, owner.Truncate(t.Context(), file, 0))
+			assert.Less(t, time.Since(startTime), 5*time.Second, "truncate")
+		}
+		writers.Wait()
+		require.GreaterOrEqual(t, len(clienttest.ReadFile(t, owner, file))+minRecordSize, limitBlocks*format.BlockSize, "a refused record would have fitted")
 	})
 }
 

@@ -1526,8 +1526,10 @@ type SubmitResponse struct {
 	ProbeBlock *BlockRange `protobuf:"bytes,6,opt,name=probe_block,json=probeBlock,proto3" json:"probe_block,omitempty"`
 	// If not 0, another append's draft of so many blocks was refused with NoSpace. The operation has left the queue.
 	RefusedBlockCount uint32 `protobuf:"varint,7,opt,name=refused_block_count,json=refusedBlockCount,proto3" json:"refused_block_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The state that this draft was based on. It is set once several drafts on it have been refused.
+	RefusedBase   *FileState `protobuf:"bytes,8,opt,name=refused_base,json=refusedBase,proto3" json:"refused_base,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitResponse) Reset() {
@@ -1607,6 +1609,13 @@ func (x *SubmitResponse) GetRefusedBlockCount() uint32 {
 		return x.RefusedBlockCount
 	}
 	return 0
+}
+
+func (x *SubmitResponse) GetRefusedBase() *FileState {
+	if x != nil {
+		return x.RefusedBase
+	}
+	return nil
 }
 
 // Grant is a short lease on a file, for one commit.
@@ -2094,7 +2103,7 @@ const file_file_proto_rawDesc = "" +
 	"\vcombiner_id\x18\x03 \x01(\x06R\n" +
 	"combinerId\x12\x1f\n" +
 	"\vcopy_number\x18\x04 \x01(\rR\n" +
-	"copyNumber\"\x9d\x02\n" +
+	"copyNumber\"\xd4\x02\n" +
 	"\x0eSubmitResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12#\n" +
 	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\x12$\n" +
@@ -2105,7 +2114,8 @@ const file_file_proto_rawDesc = "" +
 	"combinerId\x124\n" +
 	"\vprobe_block\x18\x06 \x01(\v2\x13.blindfs.BlockRangeR\n" +
 	"probeBlock\x12.\n" +
-	"\x13refused_block_count\x18\a \x01(\rR\x11refusedBlockCount\"\xbb\x01\n" +
+	"\x13refused_block_count\x18\a \x01(\rR\x11refusedBlockCount\x125\n" +
+	"\frefused_base\x18\b \x01(\v2\x12.blindfs.FileStateR\vrefusedBase\"\xbb\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12.\n" +
 	"\x05batch\x18\x02 \x03(\v2\x18.blindfs.QueuedOperationR\x05batch\x121\n" +
@@ -2214,15 +2224,16 @@ var file_file_proto_depIdxs = []int32{
 	25, // 27: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
 	20, // 28: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
 	4,  // 29: blindfs.SubmitResponse.probe_block:type_name -> blindfs.BlockRange
-	18, // 30: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
-	8,  // 31: blindfs.Grant.current:type_name -> blindfs.LookupResponse
-	13, // 32: blindfs.Grant.ended_freezes:type_name -> blindfs.FreezeCount
-	20, // 33: blindfs.AwaitBatchResponse.next:type_name -> blindfs.Grant
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	2,  // 30: blindfs.SubmitResponse.refused_base:type_name -> blindfs.FileState
+	18, // 31: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
+	8,  // 32: blindfs.Grant.current:type_name -> blindfs.LookupResponse
+	13, // 33: blindfs.Grant.ended_freezes:type_name -> blindfs.FreezeCount
+	20, // 34: blindfs.AwaitBatchResponse.next:type_name -> blindfs.Grant
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_file_proto_init() }

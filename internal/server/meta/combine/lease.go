@@ -166,7 +166,7 @@ func (q *queue) endLease(ended *lease, result leaseResult) {
 	if ended.owner != nil {
 		q.removeEntry(ended.owner, nil, nil)
 		if result == leaseRefused && ended.owner.request.Range == nil {
-			q.shareRefusal(ended.draftBlockCount)
+			q.shareRefusal(ended)
 		}
 		if ended.owner.request.MayYield && time.Since(ended.grantedAt) > LeaseTimeout {
 			q.prioritizeSmallEntries()

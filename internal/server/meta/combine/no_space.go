@@ -17,6 +17,11 @@ const (
 	batchSplitFactor = 8
 	// batchSplitPeriod is how long batches stay reduced.
 	batchSplitPeriod = 5 * time.Second
+	// minRefusalCountForBase refusals in a row suggest that few of the waiting appends fit. Only then are they told the
+	// base, because the comparison with it costs those that fit one of their drafts.
+	minRefusalCountForBase = 4
+	// maxNoticeCount bounds the memory of a refusalSeries.
+	maxNoticeCount = 1 << 16
 )
 
 // splitBatch ends the lease of a batch that was refused with NoSpace. A large one is sealed again for smaller batches.
@@ -36,17 +41,48 @@ func (q *queue) getBatchOperationLimit() int {
 	return maxBatchOperations
 }
 
-// shareRefusal follows the lease of an append whose draft of blockCount blocks was refused with NoSpace. In a long
-// queue it tells the other appends, whose clients fail those that are as large and submit the rest again.
-func (q *queue) shareRefusal(blockCount uint32) {
+// refusalSeries is the appends that were refused on one generation of the file.
+type refusalSeries struct {
+	generation uint64
+	count      int
+	// notices holds what each slot was last told.
+	notices map[slotKey]refusalNotice
+}
+
+type refusalNotice struct {
+	sequence   uint64
+	blockCount uint32
+	hasBase    bool
+}
+
+// shareRefusal follows the lease of an append that was refused with NoSpace. In a long queue it tells the other
+// appends, whose clients fail those that need as many blocks on the same base and submit the rest again.
+func (q *queue) shareRefusal(refused *lease) {
+	base, blockCount := refused.grant.Current.GetState(), refused.draftBlockCount
+	if q.refusals.count == 0 || q.refusals.generation != base.GetGeneration() {
+		q.refusals = refusalSeries{generation: base.GetGeneration(), notices: map[slotKey]refusalNotice{}}
+	}
+	if q.refusals.count++; q.refusals.count < minRefusalCountForBase {
+		base = nil
+	}
 	q.refusedAt = time.Now()
 	if len(q.entries) > maxSoloAttemptCount && blockCount <= maxOperationBytes/format.BlockSize {
-		for _, e := range q.entries {
+		// An append that has had the same notice leaves the queue only so that a write or truncate can overtake it.
+		mustMakeWay := slices.ContainsFunc(slices.Concat(q.waiting, q.unsealed), func(e *entry) bool { return e.request.Range != nil && e.isAwaited() })
+		if len(q.refusals.notices) > maxNoticeCount {
+			clear(q.refusals.notices)
+		}
+		for slot, e := range q.entries {
 			// An append touches at most one block more than its padded copy has.
 			sealedSize := len(e.request.Queued.SealedOperation)
 			isSmaller := sealedSize > 0 && sealedSize/format.BlockSize+1 < int(blockCount)
-			if e.request.Range == nil && !isSmaller {
-				q.removeEntry(e, &wire.SubmitResponse{RefusedBlockCount: blockCount}, nil)
+			// Space may have been freed between the refusal and the call of an append that arrived during the lease.
+			if e.request.Range != nil || isSmaller || e.submitTime.After(refused.grantedAt) {
+				continue
+			}
+			if notice := (refusalNotice{e.request.Queued.Operation.Sequence, blockCount, base != nil}); mustMakeWay || q.refusals.notices[slot] != notice {
+				q.refusals.notices[slot] = notice
+				q.removeEntry(e, &wire.SubmitResponse{RefusedBlockCount: blockCount, RefusedBase: base}, nil)
 			}
 		}
 		q.unsealed = slices.DeleteFunc(q.unsealed, func(e *entry) bool { return e.isAnswered })

@@ -44,6 +44,7 @@ type queue struct {
 	committedAt time.Time
 	// refusedAt is when an append's lease last ended with NoSpace.
 	refusedAt time.Time
+	refusals  refusalSeries
 	// splitOperationLimit bounds the batches for batchSplitPeriod after splitAt.
 	splitOperationLimit int
 	splitAt             time.Time
