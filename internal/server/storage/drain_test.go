@@ -48,7 +48,9 @@ func (c *testCluster) addSmallServer(domain string) {
 	time.Sleep(time.Minute)
 }
 
-func (c *testCluster) countGroups(name string) uint32 { return findNode(c.getStatus(), name).GroupCount }
+func (c *testCluster) countGroups(name string) uint32 {
+	return findNode(c.getStatus(), name).GroupCount
+}
 
 // The only other server in the failure domain of s0 lacks space, so the drain of a running s0 waits.
 func TestDrainOfDeadServerStartsRepairAtOnce(t *testing.T) {
