@@ -20,3 +20,7 @@ a read of every shard. Growth beyond a share needs the cluster group. The first 
 
 **Tests.** `TestConcurrentExtensionsStayWithinQuota` (4 extensions succeeded instead of 1), `TestConcurrentAppendsFillQuotaExactly`,
 `TestQuotaIsExactAcrossLeaderChanges` and `TestShardWithoutQuorumWithholdsOnlyItsShare`.
+
+**Open.** Servers below feature level 2 cannot apply a share, so the old check can still overshoot during an upgrade (`TestConcurrentExtensionsStayWithinQuotaDuringUpgrade`). Nothing bounds the usage of a
+shard without a quorum but its share, so an exact limit must wait for it (`TestGrowthWithinQuotaNeedsOnlyItsShard`). Both are expected failures. The dependence on the cluster group has no test,
+because sessions need that group too.

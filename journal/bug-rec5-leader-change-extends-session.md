@@ -8,12 +8,19 @@
 
 **Fix.** From feature level 2 on, the leader replicates once a second how long each session has been silent, if that is 5 s or more. The next leader continues from there.
 The renewal of a listed session is answered only after the list without it has committed, because the client counts a full timeout from that renewal.
-Time without a leader still does not count, and each leader leaves every session 5 s, so that a client that was waiting for the group can reach it.
+Time without a leader still does not count. The first leader change leaves a silent session 11.25 s, so that a client that was waiting for the group can reach it. What remains of that
+grace period is replicated too. Later leaders continue it, and add up to 5 s only while the silence is below the timeout.
 
-**Rejected, reasoned only.** A log entry per renewal is 3,000 entries a second for 9,000 clients. Continuing without the 5 s would end the session of a client that had tried to renew in time.
+**Rejected, reasoned only.** A log entry per renewal is 3,000 entries a second for 9,000 clients. Continuing without a grace period would end the session of a client that had tried to renew in time.
 
-**Cost.** One entry a second while any session is silent, and one commit for a late renewal. A leader change can still add its election and 5 s, and leaders that each last under 5 s end no session.
+**Failed attempts.** The first fix left 5 s, although a client can wait 10 s on a dead connection. It also shortened the silence in the case `leader` of `TestOutageOfLeaderExpiresNoSession` from
+22 to 16 s, claiming that the test required the bug. It does not, and has its original timing again. A new 11.25 s from each leader until the timeout failed `TestLeaderChangesDoNotRestartSessionTimeout`
+in 4 of 10 runs, because the returning server takes the leadership back after 3.5 s.
+
+**Cost.** One entry a second while any session is silent, and one commit for a late renewal.
+
+**Open.** A leader change can add its election and 11.25 s to the 15 s, which a live client needs. Leaders that each last under 6 s list no session, and so end none. Listing all
+sessions at each change would make every client's next renewal wait for a commit. `TestSilentSessionEndsOnTimeDespiteLeaderChanges` expects both to fail.
 
 **Tests.** `TestLeaderChangesDoNotRestartSessionTimeout` failed before. `TestLateRenewalOutlastsLeaderChange` and `TestRenewalBegunDuringOutageSucceeds` guard live clients.
-The case `leader` of `TestOutageOfLeaderExpiresNoSession` required the bug: a session had to survive 22 s of silence, although a leader served for all but one election.
-Its silence is now 16 s.
+`TestSilentSessionOutlastsConnectionTimeoutAfterLeaderChange` failed with the 5 s, and `TestGracePeriodIsNotRepeated` bounds the extension.
