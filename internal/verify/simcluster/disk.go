@@ -15,6 +15,8 @@ import (
 type diskFaults struct {
 	syncDelay  atomic.Int64
 	failsSyncs atomic.Bool
+	failsReads atomic.Bool
+	isHung     atomic.Bool
 }
 
 // SetSyncDelay makes each sync of the node's log take delay. A crash meanwhile can lose the data.
@@ -22,6 +24,12 @@ func (n *Node) SetSyncDelay(delay time.Duration) { n.faults.syncDelay.Store(int6
 
 // SetSyncFailure sets whether syncs of the node's log fail with EIO and make nothing durable.
 func (n *Node) SetSyncFailure(fails bool) { n.faults.failsSyncs.Store(fails) }
+
+// SetReadFailure sets whether reads of the node's log fail with EIO.
+func (n *Node) SetReadFailure(fails bool) { n.faults.failsReads.Store(fails) }
+
+// SetSyncsHung sets whether syncs of the node's log block. Stopping or crashing the node waits for them.
+func (n *Node) SetSyncsHung(isHung bool) { n.faults.isHung.Store(isHung) }
 
 type faultyFS struct {
 	vfs.FS
@@ -43,6 +51,11 @@ func (f faultyFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opt
 	return f.wrapFile(name, file), err
 }
 
+func (f faultyFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	return f.wrapFile(name, file), err
+}
+
 func (f faultyFS) wrapFile(name string, file vfs.File) vfs.File {
 	if file == nil || !strings.Contains(name, "/log/") {
 		return file
@@ -55,10 +68,20 @@ type faultyFile struct {
 	faults *diskFaults
 }
 
+func (f faultyFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.faults.failsReads.Load() {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
 func (f faultyFile) Sync() error { return f.SyncData() }
 
 func (f faultyFile) SyncData() error {
 	time.Sleep(time.Duration(f.faults.syncDelay.Load()))
+	for f.faults.isHung.Load() {
+		time.Sleep(100 * time.Millisecond)
+	}
 	if f.faults.failsSyncs.Load() {
 		return syscall.EIO
 	}

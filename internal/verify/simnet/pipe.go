@@ -164,6 +164,14 @@ func (p *pipe) reserveSegment(n *Net, segmentEnd int) time.Time {
 	return n.reserveLinkLocked(p.link, size)
 }
 
+// removeDelays lets the frames in transit arrive now.
+func (p *pipe) removeDelays() {
+	p.orderedTime = time.Now()
+	for _, f := range p.frames {
+		f.arrivalTime, f.segmentTime = p.orderedTime, 0
+	}
+}
+
 // discard drops all present and future frames, because the reader has closed.
 func (p *pipe) discard() {
 	p.frames, p.incomplete, p.unreadBytes, p.discarded = nil, nil, 0, true

@@ -11,6 +11,7 @@ package simnet
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -49,6 +50,7 @@ type Net struct {
 	topologyChanged *sync.Cond
 	faults          Faults
 	hostFaults      map[string]Faults
+	linkFaults      map[link]Faults
 	blocked         map[link]bool
 	isolated        map[string]bool
 	paused          map[string]bool
@@ -69,7 +71,7 @@ func New[Seed int | int64 | uint64](seed Seed) *Net {
 		seed: uint64(seed), hostFaults: map[string]Faults{}, blocked: map[link]bool{}, isolated: map[string]bool{},
 		paused: map[string]bool{}, hosts: map[string][]*host{}, listeners: map[string]*listener{},
 		conns: map[*conn]struct{}{}, dialCounts: map[link]uint64{}, addressOwners: map[string]string{},
-		busyUntil: map[link]time.Time{},
+		busyUntil: map[link]time.Time{}, linkFaults: map[link]Faults{},
 	}
 	n.topologyChanged = sync.NewCond(&n.mutex)
 	return n
@@ -93,6 +95,20 @@ func (n *Net) SetHostFaults(name string, faults Faults) {
 	n.update(func() {
 		if n.hostFaults[name] = faults; faults == (Faults{}) {
 			delete(n.hostFaults, name)
+		}
+	})
+}
+
+// SetLinkFaults sets the faults of both directions between two hosts, which take precedence over all others. The zero
+// value removes them, and delivers the frames that they have delayed.
+func (n *Net) SetLinkFaults(first, second string, faults Faults) {
+	links := []link{{first, second}, {second, first}}
+	n.update(func() {
+		n.linkFaults[links[0]], n.linkFaults[links[1]] = faults, faults
+		for c := range n.conns {
+			if faults == (Faults{}) && slices.Contains(links, c.input.link) {
+				c.input.removeDelays()
+			}
 		}
 	})
 }
@@ -198,6 +214,9 @@ func (n *Net) reserveLinkLocked(l link, size int) time.Time {
 }
 
 func (n *Net) getFaultsLocked(l link) Faults {
+	if faults := n.linkFaults[l]; faults != (Faults{}) {
+		return faults
+	}
 	for _, name := range [...]string{l.from, l.to} {
 		if faults, ok := n.hostFaults[name]; ok {
 			return faults

@@ -172,6 +172,11 @@ func (i *injector) shiftClock() func() {
 	node, w := i.chooseServer(), choose(i.random, i.workers)
 	offset := choose(i.random, []time.Duration{-1, 1}) * choose(i.random, []time.Duration{5 * time.Second, time.Hour, 365 * 24 * time.Hour})
 	i.logEvent("shift the wall clocks of %s and %s by %v", node.Name, w.host, offset)
+	return w.shiftClocks(node, offset)
+}
+
+// shiftClocks shifts the wall clocks of w and node, and returns a function that corrects them.
+func (w *worker) shiftClocks(node *simcluster.Node, offset time.Duration) func() {
 	setOffset := func(offset time.Duration) {
 		node.SetClockOffset(offset)
 		w.clockOffset.Store(int64(offset))

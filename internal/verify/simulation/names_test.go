@@ -80,21 +80,26 @@ func (h *nameHistory) record(call nameCall, run func(*nameCall) error) error {
 }
 
 func (h *nameHistory) check() error {
+	return checkOperations("the directory's history", h.operations, directory.apply)
+}
+
+// checkOperations fails unless operations, whose inputs are of type Call, are linearizable from the zero State.
+func checkOperations[State comparable, Call any](description string, operations []porcupine.Operation, apply func(State, Call) (State, bool)) error {
 	model := porcupine.Model{
-		Init: func() any { return directory{} },
+		Init: func() any { return *new(State) },
 		Step: func(state, input, _ any) (bool, any) {
-			next, isLegal := state.(directory).apply(input.(nameCall))
+			next, isLegal := apply(state.(State), input.(Call))
 			return isLegal, next
 		},
 	}
-	if porcupine.CheckOperations(model, h.operations) {
+	if porcupine.CheckOperations(model, operations) {
 		return nil
 	}
 	var text strings.Builder
-	for _, operation := range h.operations {
+	for _, operation := range operations {
 		fmt.Fprintf(&text, "\n  [%d, %d] %+v", operation.Call, operation.Return, operation.Input)
 	}
-	return fmt.Errorf("the directory's history is not linearizable:%s", text.String())
+	return fmt.Errorf("%s is not linearizable:%s", description, text.String())
 }
 
 func formatName(index int) string { return fmt.Sprint("name", index) }

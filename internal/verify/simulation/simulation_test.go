@@ -28,17 +28,20 @@ var (
 )
 
 const (
-	faultDuration   = 12 * time.Second
-	maxStorageCount = 6
-	shardCount      = 2
+	faultDuration       = 12 * time.Second
+	maxStorageCount     = 6
+	shardCount          = 2
+	placementGroupCount = 4
 )
 
 var baseNetwork = simnet.Faults{MinDelay: 200 * time.Microsecond, MaxDelay: 2 * time.Millisecond}
 
 func TestSeeds(t *testing.T) { runSeeds(t, func(*simulation) {}) }
 
-func runSeeds(t *testing.T, configure func(*simulation)) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+func runSeeds(t *testing.T, configure func(*simulation)) { runSeedCount(t, *seedCount, configure) }
+
+func runSeedCount(t *testing.T, count uint64, configure func(*simulation)) {
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := &simulation{seed: seed}
@@ -76,6 +79,8 @@ type simulation struct {
 	leases *leaseWorkload
 	// growth is nil in a run without files in added shards.
 	growth *growthWorkload
+	// lasting is nil in a run whose faults may end quorums.
+	lasting *lastingWorkload
 	// replicaCount is 0 in a run without shard moves, and otherwise the fewest replicas that a shard ever has.
 	replicaCount int
 }
@@ -83,6 +88,10 @@ type simulation struct {
 func (s *simulation) run(t *testing.T) {
 	s.t, s.startTime = t, time.Now()
 	s.startCluster()
+	if s.lasting != nil {
+		s.runWithLastingFaults()
+		return
+	}
 	if s.growth != nil {
 		s.addFirstShards()
 	}
@@ -133,7 +142,7 @@ func (s *simulation) startCluster() {
 		Seed: s.seed, MetaCount: choose(random, []int{3, 3, 5}), StorageCount: choose(random, []int{3, 4, 4}),
 		Observe: newObserver(s.t).observeRequest, AreClientsDistant: relayUsers == "all clients",
 		ConfigureMeta: func(config *meta.Config) {
-			config.ShardCount, config.ReplicaCount, config.PlacementGroupCount = shardCount, uint32(s.replicaCount), 4
+			config.ShardCount, config.ReplicaCount, config.PlacementGroupCount = shardCount, uint32(s.replicaCount), placementGroupCount
 			config.MemoryBytes, config.LogSegmentBytes, config.LogRetentionBytes = 1<<20, 32<<10, logRetentionBytes
 			config.LogArchiveBytes, config.DisableRelay = logArchiveBytes, relayUsers == "nobody"
 			config.FeedRetention, config.UnlinkGracePeriod = feedRetention, time.Second
@@ -152,6 +161,9 @@ func (s *simulation) startCluster() {
 	}
 	if s.replicaCount != 0 {
 		options.MetaCount = s.replicaCount + s.newRandom("servers").IntN(3)
+	}
+	if s.lasting != nil {
+		options.ConfigureMeta = useDefaultTimeouts(options.ConfigureMeta)
 	}
 	if *serverLogs {
 		options.Logger = slog.New(slog.NewTextHandler(s.t.Output(), nil))

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -62,7 +63,7 @@ type worker struct {
 	volume      *client.Volume
 }
 
-func (s *simulation) startWorkload() {
+func (s *simulation) createFiles() {
 	s.volume, s.recorder = s.cluster.OpenVolume("auditor"), history.NewRecorder(nil)
 	for index := range fileCount {
 		name := fmt.Sprint("file", index)
@@ -70,6 +71,10 @@ func (s *simulation) startWorkload() {
 	}
 	// The last file is sparse, and its writes span two placement groups.
 	s.files[fileCount-1].hotOffset = (format.StripeBlocks - 2) * format.BlockSize
+}
+
+func (s *simulation) startWorkload() {
+	s.createFiles()
 	if s.leases != nil {
 		s.createCounters()
 	}
@@ -194,9 +199,12 @@ func (w *worker) drawOffset(file testFile) int64 {
 	return file.hotOffset + w.random.Int64N(hotBlockCount)*format.BlockSize + withinBlock
 }
 
-// drawData returns at least 8 bytes, none of them zero.
+// drawData returns at least 8 bytes. None of them is zero, except in a run with lasting faults.
 func (w *worker) drawData(maxSize int) []byte {
 	data := make([]byte, 8+w.random.IntN(maxSize))
+	if w.lasting != nil && w.random.IntN(2) == 0 {
+		return bytes.Repeat([]byte{choose(w.random, []byte{0, 0, 1, 0xff})}, len(data))
+	}
 	for index := range data {
 		data[index] = byte(1 + w.random.UintN(255))
 	}
