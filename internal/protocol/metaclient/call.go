@@ -27,6 +27,10 @@ const (
 	largeRequestSize = 32 << 10
 	// maxUploadPause is how long a server may be silent during the upload of a large request, before another gets a copy.
 	maxUploadPause = 2 * time.Second
+	// maxLinkDelay is how much longer than the link to the nearest server another link may take for a request of less
+	// than maxBypassSize bytes, which carries no block.
+	maxLinkDelay  = time.Second
+	maxBypassSize = 4 << 10
 )
 
 // Call sends request to the leader of group and returns its response. It follows redirects, and tries
@@ -191,7 +195,7 @@ func (r *router) recordFailure(failed attempt, err error) time.Duration {
 	if r.confirmed = ""; r.findAttempt(r.preferred) >= 0 {
 		r.confirmed = r.preferred
 	}
-	isLeaderSilent := r.preferred != "" && r.client.getStatus(r.preferred).Unresponsive
+	isLeaderSilent := r.preferred != "" && (r.client.getStatus(r.preferred).Unresponsive || r.isLinkCongested(r.preferred))
 	if isLeaderSilent && r.tryForward(address, r.preferred) {
 		r.preferred = ""
 		return max(pollInterval, r.getAgeDelay())
@@ -241,6 +245,18 @@ func (r *router) isUploading(a attempt, status rpc.ServerStatus) bool {
 	return status.ReceivedBytes > 0 && !status.AcknowledgedTime.After(a.sendTime) && pause < maxUploadPause+status.RoundTrip && r.isLarge()
 }
 
+// isLinkCongested reports whether a small copy for address, or its response, is late behind bytes other than this client's
+// blocks. The server does not count as unresponsive, because those bytes keep arriving.
+func (r *router) isLinkCongested(address string) bool {
+	index := r.findAttempt(address)
+	if index < 0 || r.request.SizeVT() >= maxBypassSize {
+		return false
+	}
+	status, sendTime := r.client.getStatus(address), r.inFlight[index].sendTime
+	delay := min(time.Since(sendTime), time.Since(status.TransferTime))
+	return status.AcknowledgedTime.Sub(sendTime) < minProbeDelay && delay >= maxLinkDelay+4*r.client.GetRoundTrip()
+}
+
 // getAgeDelay returns a delay between probes that grows with the age of the call, so that thousands of
 // queued operations cause little traffic.
 func (r *router) getAgeDelay() time.Duration { return time.Since(r.startTime) / 8 }
@@ -257,7 +273,7 @@ func (r *router) isProbeDue() bool {
 			if a.address == r.confirmed && sinceSend < delay {
 				return false
 			}
-		case index == 0 && status.AcknowledgedTime.Sub(a.sendTime) < minProbeDelay:
+		case index == 0 && status.AcknowledgedTime.Sub(a.sendTime) < minProbeDelay && !r.isLinkCongested(a.address):
 			return false // The request may still be on a slow link.
 		case sinceSend < max(minProbeDelay, delay, r.latency.GetSlowThreshold()):
 			return false
