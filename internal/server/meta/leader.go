@@ -50,6 +50,8 @@ type shardLeader struct {
 	feedSamples   []feedSample
 	// freezeTimes has, by snapshot ID, when this leader first saw each freeze.
 	freezeTimes map[uint64]time.Time
+	// thawTimes has the times at which this leader has recently ended a freeze by itself.
+	thawTimes []time.Time
 }
 
 func (s *Server) leadShard(ctx context.Context, replica *shard) {

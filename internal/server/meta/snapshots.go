@@ -4,15 +4,22 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
-	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/meta/namespace"
 	"github.com/blindfs/blindfs/internal/server/meta/snapshot"
+)
+
+const (
+	// minFreezeTimeout is the time after which a shard ends a freeze by itself, unless it has done so within thawLifetime.
+	minFreezeTimeout   = time.Second
+	maxFreezeDoublings = 2
+	thawLifetime       = 30 * time.Second
 )
 
 func (s *Server) handleStepSnapshot(ctx context.Context, _ rpc.Peer, step *wire.SnapshotStep) (*wire.SnapshotStepResponse, error) {
@@ -49,13 +56,21 @@ func (l *shardLeader) thawVolumes(ctx context.Context) (bool, error) {
 	for id, volume := range volumes {
 		if start, isKnown := l.freezeTimes[id]; !isKnown {
 			l.freezeTimes[id] = time.Now()
-		} else if time.Since(start) >= cluster.FreezeTimeout {
+		} else if time.Since(start) >= l.getFreezeTimeout() {
 			if err := l.proposeStep(ctx, kindStepSnapshot, &wire.SnapshotStep{Volume: volume, Id: id, Action: wire.SnapshotStep_THAW}); err != nil {
 				return false, err
 			}
+			l.thawTimes = append(l.thawTimes, time.Now())
 		}
 	}
 	return false, nil
+}
+
+// getFreezeTimeout doubles with each recent thaw. Behind a slow link between metadata servers, every attempt would otherwise
+// block the volume's changes and then fail.
+func (l *shardLeader) getFreezeTimeout() time.Duration {
+	l.thawTimes = slices.DeleteFunc(l.thawTimes, func(thawTime time.Time) bool { return time.Since(thawTime) > thawLifetime })
+	return minFreezeTimeout << min(len(l.thawTimes), maxFreezeDoublings)
 }
 
 // countSnapshotBlocks sums content.GetSnapshotBlocks over the shards. After an error, the sum lacks some.

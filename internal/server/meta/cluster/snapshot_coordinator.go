@@ -20,8 +20,6 @@ import (
 )
 
 const (
-	// FreezeTimeout is the time after which a shard ends a freeze by itself.
-	FreezeTimeout = time.Second
 	// creationTimeout is the age at which a snapshot that is not published is discarded.
 	creationTimeout = 10 * time.Second
 	// maxSnapshotJobs is the number of scheduled creations, and of drops, that run at once.
@@ -75,7 +73,7 @@ func (s *service) cutSnapshot(ctx context.Context, volume, id uint64) error {
 		if _, err := s.stepShards(ctx, volume, id, action); err != nil {
 			_ = s.proposeDiscard(ctx, id) // Otherwise it is discarded after creationTimeout.
 			if errors.Is(err, errcode.Conflict) {
-				err = errcode.New(errcode.Unavailable, "the shards did not cut snapshot %d within %v", id, FreezeTimeout)
+				err = errcode.New(errcode.Unavailable, "a shard ended its freeze before the cut of snapshot %d", id)
 			}
 			return err
 		}
