@@ -20,6 +20,9 @@ const (
 	// over. Another server takes over from one of a worse rank after rankDelayTicks per rank.
 	rebalanceTicks = 60
 	rankDelayTicks = 20
+	// firstGroupDelayTicks is added to both for group 0, whose leader ends no session in its first 5 s. A server that
+	// keeps failing and returning would otherwise keep every term shorter than that.
+	firstGroupDelayTicks = 100
 	// electionWaitTimeout is how long AwaitLeader waits for an election.
 	electionWaitTimeout = 2 * electionTicks * tickInterval
 	// stalledWriteTicks is the age of a pending write at which a leader gives way to a faster follower.
@@ -195,6 +198,9 @@ func (g *Group) tickElection() {
 		g.node.goroutines.Go(g.node.requestCommitIndices)
 	}
 	takeoverTicks := cmp.Or(rank*rankDelayTicks, rebalanceTicks)
+	if g.index == 0 {
+		takeoverTicks += firstGroupDelayTicks
+	}
 	switch g.healthyTickCount++; g.healthyTickCount {
 	case takeoverTicks - probeWriteTicks:
 		g.writeRecord(nil) // An idle group has no other write that could show a slow disk.

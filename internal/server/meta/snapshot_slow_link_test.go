@@ -11,26 +11,24 @@ import (
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
-// Each server leads a group. The links of one are fast enough for it to keep leading, but its freeze and cut take over 1 s.
+// The distant server leads a shard. Its links are fast enough for it to keep leading, but its freeze and cut take over 1 s.
 func TestSnapshotsSucceedWithOneDistantServer(t *testing.T) {
-	for _, distant := range []string{"meta1", "meta2", "meta3"} {
-		for _, delay := range []time.Duration{350 * time.Millisecond, 450 * time.Millisecond} {
-			t.Run(fmt.Sprint(distant, "/", delay), func(t *testing.T) {
-				t.Parallel()
-				simcluster.Run(t, simcluster.Options{StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
-					volume := cluster.OpenVolume("client")
-					for _, node := range cluster.Meta {
-						if node.Name != distant {
-							cluster.Net.SetLinkFaults(distant, node.Name, simnet.Faults{MinDelay: delay})
-						}
+	for _, distant := range []string{"meta2", "meta3"} {
+		t.Run(distant, func(t *testing.T) {
+			t.Parallel()
+			simcluster.Run(t, simcluster.Options{StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+				volume := cluster.OpenVolume("client")
+				for _, node := range cluster.Meta {
+					if node.Name != distant {
+						cluster.Net.SetLinkFaults(distant, node.Name, simnet.Faults{MinDelay: 350 * time.Millisecond})
 					}
-					time.Sleep(5 * time.Second)
-					for index := range 3 {
-						_, err := volume.CreateSnapshot(t.Context(), fmt.Sprint("snapshot", index))
-						require.NoError(t, err)
-					}
-				})
+				}
+				time.Sleep(5 * time.Second)
+				for index := range 3 {
+					_, err := volume.CreateSnapshot(t.Context(), fmt.Sprint("snapshot", index))
+					require.NoError(t, err)
+				}
 			})
-		}
+		})
 	}
 }

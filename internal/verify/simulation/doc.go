@@ -33,5 +33,8 @@
 //   - In TestSeedsWithShardMoves: all of these while metadata servers are added and drained and shards move and are
 //     added. No server keeps data of a shard that has left it.
 //   - In TestSeedsWithAddedShards: the same for files in added shards, including shards that open during the faults.
+//   - In TestSeedsWithLastingFaults, whose faults last 35 s or more but leave quorums: no call fails or takes over 15 s, a lock
+//     that Close releases has one holder, conditional and plain calls on paths are linearizable, a crashed client's lock
+//     passes on within 30 s, and an unlinked file stays readable while it is open. Its payloads include zeros and repeated bytes.
 //   - Progress: after healing, status becomes healthy and every client can write.
 package simulation

@@ -1,0 +1,40 @@
+package meta_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/client/clienttest"
+	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+// The cluster group's preferred leader crashes again and again, and each run is long enough to take the group back.
+func TestCrashLoopKeepsNoLockOfCrashedClient(t *testing.T) {
+	for _, uptime := range []time.Duration{4 * time.Second, 6 * time.Second, 10 * time.Second, 12 * time.Second} {
+		t.Run(uptime.String(), func(t *testing.T) {
+			t.Parallel()
+			simcluster.Run(t, simcluster.Options{StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+				holder, waiter, exclusive := cluster.OpenVolume("holder"), cluster.OpenVolume("waiter"), clienttest.NewByteLock(lock.Exclusive, 0)
+				file := clienttest.CreateFile(t, holder, nil)
+				require.True(t, clienttest.TryLock(t, holder, file, exclusive))
+				cluster.Net.Crash("holder")
+
+				ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+				defer cancel()
+				locked := make(chan error, 1)
+				go func() { locked <- clienttest.WaitForLock(ctx, waiter, file, exclusive) }()
+				for len(locked) == 0 {
+					cluster.Meta[0].Crash()
+					time.Sleep(time.Second)
+					cluster.Meta[0].Start()
+					time.Sleep(uptime)
+				}
+				require.NoError(t, <-locked)
+			})
+		})
+	}
+}
