@@ -20,7 +20,7 @@ const (
 	// over. Another server takes over from one of a worse rank after rankDelayTicks per rank.
 	rebalanceTicks = 60
 	rankDelayTicks = 20
-	// firstGroupDelayTicks is added to both for group 0, whose leader ends no session in its first 5 s. A server that
+	// firstGroupDelayTicks is added to both for group 0, whose leader counts no silence of a session below 5 s. A server that
 	// keeps failing and returning would otherwise keep every term shorter than that.
 	firstGroupDelayTicks = 100
 	// electionWaitTimeout is how long AwaitLeader waits for an election.
