@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"os"
@@ -193,4 +194,36 @@ func testWritebackRaces(f *fixture, isTruncated bool) {
 	}
 	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
 	f.requireContents("file", string(binary.LittleEndian.AppendUint64(nil, counter))+records)
+}
+
+// The mount has neither a copy of the stale page nor a cached block with its contents, so it cannot tell the store from
+// the other client's change. The test is not parallel, because the child processes of other tests would wait for the stopped mount.
+func TestStaleStoreIntoLargeMappingIsRefused(t *testing.T) {
+	const size, regionSize, regionCount = 80 << 20, 4 << 20, 500
+	cluster := startCluster(t)
+	rootA := startMount(t, cluster).path
+	require.NoError(t, os.WriteFile(cluster.ConfigPath(), []byte("cache_bytes = 4096\n"+readFile(t, cluster.ConfigPath())), 0o600))
+	for name, flags := range map[string][]string{"Default": nil, "WriteBack": {"--write-back"}} {
+		holder := startMount(t, cluster, flags...)
+		(&fixture{T: t, cluster: cluster, rootA: rootA, rootB: holder.path}).runCase(name, func(f *fixture) {
+			b, mapping := f.mapOnB("....", size)
+			sparse := f.openFile(f.onB("sparse"), os.O_RDWR|os.O_CREATE)
+			require.NoError(f, errors.Join(b.Truncate(size), b.Sync(), unix.Mlock(mapping[:1])))
+			loadPages := func() {
+				f.openFile(f.onB("file"), os.O_RDONLY) // This drops the pages of an earlier attempt.
+				require.Equal(f, 4, bytes.Count(mapping, []byte(".")))
+				for index := range int64(regionCount) { // These evict the mapped file from the caches of blocks and of block maps.
+					f.writeAt(sparse, "x", index*regionSize)
+				}
+				require.NoError(f, sparse.Sync())
+			}
+			f.changeWhileStopped(holder, mapping, loadPages, func() {
+				f.overwriteOnA("A")
+				mapping[1] = 'B'
+			})
+			require.ErrorIs(f, unix.Msync(mapping, unix.MS_SYNC), syscall.EIO)
+			require.NoError(f, os.Truncate(f.onA("file"), 4))
+			f.requireContents("file", "A...")
+		})
+	}
 }

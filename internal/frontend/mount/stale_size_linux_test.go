@@ -51,6 +51,7 @@ func TestStaleKernelSizeWithWriteBack(t *testing.T) {
 		"DisjointRegions":                testDisjointRegions,
 		"BufferedAppendFlag":             testBufferedAppendFlag,
 		"RetriedAppendFlagIsCommitted":   testRetriedAppendFlagIsCommitted,
+		"SubmittedAppendFlagIsKept":      testSubmittedAppendFlagIsKept,
 		"BufferedOverwrites":             testBufferedOverwrites,
 		"BufferedWritesIntoHole":         testBufferedWritesIntoHole,
 		"AppendsRaceWithStatAndTruncate": testAppendsRaceWithStatAndTruncate,
@@ -220,11 +221,31 @@ func testAppendFlagAfterStatAndTruncate(f *fixture) {
 // A buffered retry would fail at its commit if B appended first.
 func testRetriedAppendFlagIsCommitted(f *fixture) {
 	a, b := f.openOnBothMounts("log")
+	appendByte := func() error { return f.submitWrite(a, unsafe.StringData("a"), 0, unix.RWF_APPEND) }
+	if !f.isUntraceable { // Only io_uring then needs a retry.
+		skipUnlessRingIsAvailable(f.T)
+		appendByte = func() error {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			_, err := runRingOperation(ringOperation{opcode: ringWriteOpcode, descriptor: int32(a.Fd()), count: 1, flags: unix.RWF_APPEND}, []byte("a"))
+			return err
+		}
+	}
+	f.writeString(b, "b")
+	require.ErrorIs(f, appendByte(), syscall.EINTR)
+	require.NoError(f, appendByte())
+	require.NoError(f, writeWithFlags(b, "b", 0, unix.RWF_APPEND))
+	require.NoError(f, a.Sync())
+	f.requireContents("log", "bab")
+}
+
+// A traced append needs no retry, so it is buffered and gets its offset at its commit. The mount's timer or the
+// child process of a parallel test can cause that commit before Sync.
+func testSubmittedAppendFlagIsKept(f *fixture) {
+	a, b := f.openOnBothMounts("log")
 	f.writeString(b, "b")
 	require.NoError(f, retryOnce(func() error { return f.submitWrite(a, unsafe.StringData("a"), 0, unix.RWF_APPEND) }))
 	require.NoError(f, writeWithFlags(b, "b", 0, unix.RWF_APPEND))
-	// A traced append needs no retry, so it is buffered and gets its offset at its commit. The mount's timer or the
-	// child process of a parallel test can cause that commit before Sync.
 	expected := "bab"
 	if !f.isUntraceable && strings.HasPrefix(readFile(f.T, b.Name()), "bb") {
 		expected = "bba"
