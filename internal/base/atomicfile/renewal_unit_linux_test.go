@@ -19,7 +19,7 @@ func TestRenewalUnitCanReplaceFileOfAnotherUser(t *testing.T) {
 	unit, err := os.ReadFile("../../../deploy/systemd/blindfs-renew@.service")
 	require.NoError(t, err)
 	var capabilities uint32
-	for _, name := range strings.Fields(string(regexp.MustCompile(`(?m)^CapabilityBoundingSet=(.*)`).FindSubmatch(unit)[1])) {
+	for name := range strings.FieldsSeq(string(regexp.MustCompile(`(?m)^CapabilityBoundingSet=(.*)`).FindSubmatch(unit)[1])) {
 		capabilities |= map[string]uint32{"CAP_CHOWN": 1 << unix.CAP_CHOWN, "CAP_DAC_OVERRIDE": 1 << unix.CAP_DAC_OVERRIDE}[name]
 	}
 	directory := t.TempDir()
