@@ -12,4 +12,4 @@ Found by a model testing the clients and connectors.
 
 **Cost and limits.** A chunked body in place that has passed 32 MiB still delays other writes in place above 32 MiB. The memory of small bodies now comes on top of the 2 GiB.
 
-**Test.** `TestStalledChunkedPutBlocksNoOtherFile`.
+**Test.** `TestStalledChunkedPutBlocksNoOtherFile`. `TestStalledLargeChunkedPutBlocksNoOtherFile` shows the limit.

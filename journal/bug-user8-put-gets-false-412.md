@@ -10,6 +10,6 @@ Found by a model testing the clients and connectors.
 
 **Alternatives, not built.** `WriteFile` would create a file that was removed after `If-Match: *` was evaluated.
 
-**Cost and limits.** A condition that depends on the generation and holds for many, such as `If-None-Match` with an ETag, still gets 412 after 8 conflicts in a row.
+**Cost and limits.** A condition that depends on the generation and holds for many, such as `If-None-Match` with an ETag, got 412 after 8 conflicts in a row. It now gets 503, for `DELETE` and `MOVE` too, which tells the client to repeat it.
 
-**Test.** `TestPutIfMatchAnySucceedsDuringAppends`, `TestInPlacePutToRenamedFileEvaluatesItsConditions`.
+**Test.** `TestTrueConditionNeverGets412`, `TestPutIfMatchAnySucceedsDuringAppends`, `TestInPlacePutToRenamedFileEvaluatesItsConditions`.

@@ -17,4 +17,4 @@ verification are one operation, which precedes the edit. If two uploads of one p
 A file with over 1 GiB of holes has no checksum (known10); without that bound, listing a sparse file of 1 TiB would hash 1 TiB.
 
 **Tests.** `TestRcloneVerifiesNoUploadAgainstALaterWrite`, `TestUnverifiedUploadOfRcloneExpires`, `TestConcurrentUploadsOfRcloneKeepTheFile` and `TestRcloneGetsChecksumOfASingleFile` failed before.
-`TestListingHashesOnlySmallHoles` shows known10. The scripts of fuse1, fuse5 and known10 pass with rclone 1.60.1.
+`TestListingHashesOnlySmallHoles` shows known10, and `TestLookupByAnotherRcloneKeepsEditedUpload` the first limit. The scripts of fuse1, fuse5 and known10 pass with rclone 1.60.1.

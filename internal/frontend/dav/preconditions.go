@@ -31,14 +31,20 @@ func (e *exchange) observeFile(name string) (fs.FileInfo, error) {
 // preconditions may still hold, so it evaluates them and tries again.
 func (e *exchange) changeIfUnchanged(change func() error) error {
 	for attemptCount := 1; ; attemptCount++ {
-		if err := change(); !errors.Is(err, blindfs.ErrModified) || attemptCount == maxConditionalAttempts {
+		if err := change(); !errors.Is(err, blindfs.ErrModified) {
 			return err
 		}
 		if err := e.checkPreconditions(); err != nil {
 			return err
 		}
+		if attemptCount == maxConditionalAttempts {
+			return errFileKeepsChanging
+		}
 	}
 }
+
+// errFileKeepsChanging is not a 412, because each evaluation of the preconditions has found them true.
+var errFileKeepsChanging = newStatusError(http.StatusServiceUnavailable, "the file has changed during each of %d attempts; repeat the request", maxConditionalAttempts)
 
 // fetchTag returns the ETag of a file, or "" if it is missing.
 func (e *exchange) fetchTag(name string) (string, error) {

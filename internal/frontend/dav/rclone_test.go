@@ -188,3 +188,17 @@ func TestSlowListingSendsKeepalives(t *testing.T) {
 		require.Contains(t, recorder.Body.String(), multistatusStart+"\n\n"+multistatusEnd)
 	})
 }
+
+// A second rclone gets the answer that is meant for the first, which then deletes its upload.
+func TestLookupByAnotherRcloneKeepsEditedUpload(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		s.requireStatus(http.StatusCreated, "PUT", "/job", "TODO", "User-Agent", rcloneAgent)
+		s.describeForRclone("/job")
+		s.appendOutsideWebDAV("/job", " comment")
+		if !strings.Contains(s.describeForRclone("/job"), formatSHA1("TODO")) {
+			<-s.startRequest("DELETE", "/job", http.NoBody, "User-Agent", rcloneAgent)
+		}
+		_, err := s.volume.Stat(s.Context(), "/job")
+		knownbug.ExpectFailure(t, "web3", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}

@@ -77,11 +77,14 @@ func (e *exchange) overwriteIfUnchanged() (isCreated bool, err error) {
 			} else if err == nil {
 				err = e.overwriteFile(body, info)
 			}
-			if isChanged := errors.Is(err, blindfs.ErrModified) || errors.Is(err, fs.ErrExist) || isMissing(err); !isChanged || attemptCount == maxConditionalAttempts {
+			if isChanged := errors.Is(err, blindfs.ErrModified) || errors.Is(err, fs.ErrExist) || isMissing(err); !isChanged {
 				if err == nil && !isCreated {
 					return e.recordOverwrite(body)
 				}
 				return err
+			}
+			if attemptCount == maxConditionalAttempts {
+				return cmp.Or(e.checkPreconditions(), errFileKeepsChanging)
 			}
 		}
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -158,5 +159,38 @@ func TestStalledPutEndsWithItsSession(t *testing.T) {
 		requireStatusWithinMinute(t, http.StatusCreated, distant.startRequest("PUT", "/unrelated", strings.NewReader("")))
 		require.Equal(t, http.StatusServiceUnavailable, finish())
 		near.requireStatus(http.StatusNotFound, "GET", "/export", "")
+	})
+}
+
+func TestTrueConditionNeverGets412(t *testing.T) {
+	runWithTwoServers(t, func(t *testing.T, _ *simcluster.Cluster, distant, near *testServer) {
+		file, err := near.volume.OpenFile(t.Context(), "/log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+		require.NoError(t, err)
+		defer file.Close()
+		for _, method := range []string{"PUT", "DELETE"} {
+			status := distant.startRequest(method, "/log", http.NoBody, "If-None-Match", `"other"`)
+			for ; len(status) == 0; time.Sleep(distantDelay) {
+				_, err := file.Write([]byte("record"))
+				require.NoError(t, err)
+			}
+			require.Contains(t, []int{http.StatusNoContent, http.StatusServiceUnavailable}, <-status, method)
+		}
+	})
+}
+
+func TestStalledLargeChunkedPutBlocksNoOtherFile(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		large := strings.Repeat("x", maxLockedBodyBytes+1)
+		for _, name := range []string{"/export", "/brief"} {
+			s.requireStatus(http.StatusCreated, "PUT", name, "old")
+		}
+		suffix, stalled := io.Pipe()
+		first := s.startRequest("PUT", "/export", io.MultiReader(strings.NewReader(large), suffix), "If-Match", "*")
+		time.Sleep(time.Second)
+		second := s.startRequest("PUT", "/brief", strings.NewReader(large), "If-Match", "*")
+		time.Sleep(time.Minute)
+		knownbug.ExpectFailure(t, "user4", func(t require.TestingT) { require.NotEmpty(t, second) })
+		require.NoError(t, stalled.CloseWithError(io.ErrUnexpectedEOF))
+		require.Equal(t, []int{http.StatusBadRequest, http.StatusNoContent}, []int{<-first, <-second})
 	})
 }
