@@ -29,6 +29,8 @@ type pageRead struct {
 	pinCount int
 	// err is the failure to acquire one.
 	err error
+	// leaseEndTime is the time of readBootClock until which the lease had been renewed at the admission.
+	leaseEndTime time.Duration
 }
 
 // signal wakes the waiters for a state that a mutex guards. The zero value is ready for use.
@@ -171,9 +173,9 @@ func (g *pageGate) admitRead(ctx context.Context, read *pageRead, epoch uint64) 
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for isWaiting := true; isWaiting && g.epoch == epoch && ctx.Err() == nil; {
-		status := g.pin.GetStatus()
+		status, endTime := getLeaseEndTime(g.pin)
 		if status.RemainingTime > evictionMargin && !g.isEvicting && g.holdCount == 0 {
-			g.hasPages, g.admissionTime = true, time.Now()
+			g.hasPages, g.admissionTime, read.leaseEndTime = true, time.Now(), endTime
 			idleTime := g.admissionTime.Add(pageIdleTimeout)
 			if read.isSplice {
 				idleTime = g.admissionTime.Add(splicedPageIdleTimeout)

@@ -51,8 +51,11 @@ func (f *fileSystem) readUnderLease(ctx context.Context, file *node, read *pageR
 		if err != nil {
 			return err
 		}
-		if isAdmitted, err := file.pages.admitRead(ctx, read, epoch); isAdmitted || err != nil {
+		if isAdmitted, err := file.pages.admitRead(ctx, read, epoch); err != nil {
 			return err
+		} else if isAdmitted {
+			f.watchdog.reportPages(file.nodeID, read.leaseEndTime, read.start, read.end)
+			return nil
 		}
 	}
 }
@@ -68,7 +71,9 @@ func (f *fileSystem) runPageLeases(file *node) {
 		}
 		f.pagesInUse.RLock()
 		file.pages.workingSet.beginTurn()
+		stopReports := f.watchdog.reportRenewals(file.nodeID, pin)
 		recallDelay := f.usePin(file, pin, file.pages.setPin(pin))
+		stopReports()
 		f.pagesInUse.RUnlock()
 		pin.Release()
 		_ = periodic.Sleep(f.lifetime, recallDelay) // The writers get a turn that is as long. An error recurs above.
@@ -154,6 +159,7 @@ func (f *fileSystem) evictPages(file *node, pin *readlease.Pin, finish func()) {
 	for {
 		isEvicted := !file.pages.beginEviction() || f.dropUnlockedPages(file, stalledEvictionDelay)
 		if isEvicted {
+			f.watchdog.reportEviction(file.nodeID)
 			finish()
 		}
 		if file.pages.endEviction(isEvicted); isEvicted {

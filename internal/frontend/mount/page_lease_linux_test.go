@@ -152,22 +152,24 @@ func testAppendKeepsOtherPages(f *fixture) {
 	knownbug.ExpectIntermittentFailure(f, "map2", func(t require.TestingT) { require.Equal(t, 1, residentCount) })
 }
 
-// runWhileStopped calls function while the process of a mount is stopped.
-func (f *fixture) runWhileStopped(mount *mountProcess, function func()) {
-	require.NoError(f, mount.command.Process.Signal(syscall.SIGSTOP))
-	defer func() { require.NoError(f, mount.command.Process.Signal(syscall.SIGCONT)) }()
-	f.waitUntilStopped(mount.command.Process.Pid)
+// runWhileStopped calls function while a process is stopped.
+func (f *fixture) runWhileStopped(processID int, function func()) {
+	require.NoError(f, syscall.Kill(processID, syscall.SIGSTOP))
+	defer func() { require.NoError(f, syscall.Kill(processID, syscall.SIGCONT)) }()
+	f.waitUntilStopped(processID)
 	function()
 }
 
-// changeWhileStopped calls change while the mount is stopped and the kernel has the first page of mapping.
+// changeWhileStopped calls change while the mount and its watchdog are stopped and the kernel has the first page of mapping.
 func (f *fixture) changeWhileStopped(mount *mountProcess, mapping []byte, loadPages, change func()) {
 	waitUntil(f.T, "the mount has stopped with a cached page", func() (isResident bool) {
 		loadPages()
-		f.runWhileStopped(mount, func() {
-			if isResident = f.countResidentPages(mapping[:1]) == 1; isResident {
-				change()
-			}
+		f.runWhileStopped(mount.findWatchdog(f.T), func() {
+			f.runWhileStopped(mount.command.Process.Pid, func() {
+				if isResident = f.countResidentPages(mapping[:1]) == 1; isResident {
+					change()
+				}
+			})
 		})
 		return isResident
 	})

@@ -77,6 +77,7 @@ type fileSystem struct {
 	activity        activityMonitor
 	// pagesInUse is read-locked for each file whose pages the kernel can have.
 	pagesInUse sync.RWMutex
+	watchdog   watchdog
 	// transferSlots enforces maxRequestMemory.
 	transferSlots    *semaphore.Weighted
 	directoryWatches directoryWatches
@@ -160,6 +161,8 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	s.prober.device, err = openFuseDevice(earlierDescriptors)
 	connectMutex.Unlock()
 	f.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	f.pagesInUse.Lock() // No page may be cached before the watchdog has started.
+	defer f.pagesInUse.Unlock()
 	// A buffer has room for a request and its reply, of which at most one is large.
 	buffers := &bufferPool{size: mountOptions.MaxWrite + 2*maxHeaderSize}
 	go f.releaseMemoryWhenIdle(buffers)
@@ -172,11 +175,9 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		defer s.prober.close()
 		return nil, errors.Join(fmt.Errorf("mount %s: %w", mountpoint, err), s.unmount())
 	}
-	go func() {
-		if err := runWatchdog(connectionID, s.stopped); err != nil {
-			s.logger.Warn("the watchdog did not start, so after SIGKILL the mount may need umount -f", "error", err)
-		}
-	}()
+	if f.watchdog, err = startWatchdog(s.prober.device, connectionID); err != nil {
+		s.logger.Warn("the watchdog did not start, so mappings go stale while the mount is stopped, and after SIGKILL it may need umount -f", "error", err)
+	}
 	s.disableRecovery = volume.EnableSessionRecovery()
 	return s, nil
 }
@@ -198,7 +199,7 @@ func (s *Server) answerRequests(handler fuse.RawFileSystem, options *fuse.MountO
 func checkMountpoint(mountpoint string) error {
 	info, err := os.Stat(mountpoint)
 	switch {
-	case errors.Is(err, syscall.ENOTCONN):
+	case errors.Is(err, syscall.ENOTCONN), errors.Is(err, syscall.ECONNABORTED):
 		return fmt.Errorf("%w; remove the mount of the dead process with fusermount3 -u", err)
 	case err == nil && !info.IsDir():
 		return errcode.New(errcode.NotDirectory, "mountpoint %s", mountpoint)
@@ -251,6 +252,7 @@ func needsPermissionChecks(options Options) bool {
 func (s *Server) Serve(ctx context.Context) (err error) {
 	defer s.disableRecovery()
 	defer s.prober.close()
+	defer s.fileSystem.watchdog.stop()
 	select {
 	case <-s.stopped:
 		s.endLifetime()

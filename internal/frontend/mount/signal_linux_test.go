@@ -1,7 +1,6 @@
 package mount_test
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -44,16 +43,7 @@ func TestKilledMountExitsDuringInvalidation(t *testing.T) {
 
 func TestMountThatIsKilledWithItsWatchdogExits(t *testing.T) {
 	runDuringInvalidation(t, func(killed *mountProcess, _ <-chan error) {
-		// Starting a process here would close its copy of the file, and wait for the same writeback.
-		var watchdogID int
-		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", killed.command.Process.Pid))
-		require.NoError(t, err)
-		for _, path := range paths {
-			children, _ := os.ReadFile(path) // The thread may have exited.
-			_, _ = fmt.Sscan(string(children), &watchdogID)
-		}
-		require.Positive(t, watchdogID)
-		require.NoError(t, syscall.Kill(watchdogID, syscall.SIGKILL))
+		require.NoError(t, syscall.Kill(killed.findWatchdog(t), syscall.SIGKILL))
 		require.NoError(t, killed.command.Process.Kill())
 		knownbug.ExpectIntermittentFailure(t, "known38", func(t require.TestingT) {
 			select {

@@ -1,10 +1,14 @@
 package mount
 
-// A notification can wait in the kernel, uninterruptibly, for a page that this mount has yet to read or write. Its
-// thread keeps the connection open meanwhile, so after SIGKILL the two would wait for each other. Only another
-// process can end that (journal/kernel-inode.md#sigkill).
+// The watchdog is a child process that acts when the mount cannot. It evicts the cached pages before their lease runs out
+// (journal/bug-known18-stale-mappings.md), and aborts the connection after SIGKILL. A notification can wait in the kernel,
+// uninterruptibly, for a page that this mount has yet to read or write. Its thread keeps the connection open meanwhile, so the two
+// would wait for each other (journal/kernel-inode.md#sigkill).
+//
+// This file is the mount's side, and watchdog_process_linux.go the child's.
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,37 +16,103 @@ import (
 	"os/exec"
 	"runtime"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/client/readlease"
 )
 
-// watchdogScript writes a line after SIGUSR1 or the end of its input. The end alone is not enough, because the
-// blocked thread keeps the pipe open too.
-const watchdogScript = "trap : USR1; read -r line; echo abort"
+// watchdogMargin is the remaining time of a lease at which the watchdog evicts. A running mount has started at evictionMargin.
+const watchdogMargin = evictionMargin / 4
 
-// runWatchdog runs a process that aborts the connection connectionID once this one is killed or stopped is closed.
-func runWatchdog(connectionID uint32, stopped <-chan struct{}) error {
+// pageReport tells the watchdog about the cached pages of an inode.
+type pageReport struct {
+	NodeID uint64
+	// Deadline is the time of readBootClock at which to evict them, or 0 if the mount has done that.
+	Deadline time.Duration
+	// Start and End are the offsets of new pages, and both 0 after a renewal.
+	Start, End uint64
+}
+
+// watchdog sends reports to the child. The zero value discards them.
+type watchdog struct {
+	input *os.File
+	// exited is closed once the child has exited.
+	exited chan struct{}
+}
+
+// startWatchdog starts a child that ends the connection once this process is killed or calls stop.
+func startWatchdog(device *fuseDevice, connectionID uint32) (watchdog, error) {
 	abortFile, err := openAbortFile(connectionID)
 	if err != nil {
-		return err
+		return watchdog{}, err
 	}
 	defer abortFile.Close()
-	runtime.LockOSThread() // Pdeathsig follows the exit of this thread.
-	defer runtime.UnlockOSThread()
-	watchdog := exec.Command("/bin/sh", "-c", watchdogScript)
-	watchdog.Dir, watchdog.Env, watchdog.Stdout = "/", []string{}, abortFile
-	watchdog.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGUSR1}
-	input, err := watchdog.StdinPipe()
-	if err == nil {
-		err = runWithoutAmbientCapabilities(watchdog.Start)
-	}
+	reader, writer, err := os.Pipe()
 	if err != nil {
-		return err
+		return watchdog{}, err
 	}
-	<-stopped
-	input.Close()
-	_ = watchdog.Wait() // The connection has ended, so a failure to abort it has no effect.
-	return nil
+	defer reader.Close()
+	child := &exec.Cmd{
+		Path: "/proc/self/exe", Args: []string{watchdogName}, Dir: "/", Env: []string{},
+		Stdin: reader, Stdout: abortFile, ExtraFiles: []*os.File{device.file},
+		SysProcAttr: &syscall.SysProcAttr{Setsid: true, Pdeathsig: parentDeathSignal},
+	}
+	started, exited := make(chan error), make(chan struct{})
+	go func() {
+		defer close(exited)
+		defer writer.Close()
+		runtime.LockOSThread() // Pdeathsig follows the exit of this thread.
+		defer runtime.UnlockOSThread()
+		started <- runWithoutAmbientCapabilities(child.Start)
+		_ = child.Wait() // The mount can run without it.
+	}()
+	return watchdog{writer, exited}, <-started
+}
+
+// stop waits for the child, whose descriptor would keep the connection open after the mount's exit.
+func (w watchdog) stop() {
+	if w.input != nil {
+		w.input.Close()
+		finishesWithin(unmountTimeout, func() { <-w.exited })
+	}
+}
+
+func (w watchdog) sendReport(report pageReport) {
+	_ = binary.Write(w.input, binary.NativeEndian, report) // One write, which a pipe keeps atomic. It fails if there is no child.
+}
+
+// getLeaseEndTime also returns the time of readBootClock at which pin runs out without a renewal.
+func getLeaseEndTime(pin *readlease.Pin) (readlease.PinStatus, time.Duration) {
+	now := readBootClock() // A pause before the next line can only make the result earlier.
+	status := pin.GetStatus()
+	return status, now + status.RemainingTime
+}
+
+// reportPages precedes the reply to a READ.
+func (w watchdog) reportPages(nodeID uint64, leaseEndTime time.Duration, start, end uint64) {
+	w.sendReport(pageReport{nodeID, leaseEndTime - watchdogMargin, start, end})
+}
+
+// reportEviction is called while the kernel has no page of an inode.
+func (w watchdog) reportEviction(nodeID uint64) { w.sendReport(pageReport{NodeID: nodeID}) }
+
+// reportRenewals runs in the background until stop, which must precede the release of pin.
+func (w watchdog) reportRenewals(nodeID uint64, pin *readlease.Pin) (stop func()) {
+	stopping := make(chan struct{})
+	go func() {
+		for {
+			status, endTime := getLeaseEndTime(pin)
+			w.reportPages(nodeID, endTime, 0, 0)
+			select {
+			case <-status.Changed:
+			case <-stopping:
+				return
+			}
+		}
+	}()
+	return func() { stopping <- struct{}{} }
 }
 
 // openAbortFile opens the control file of a connection. Where no init system has mounted fusectl, root gets a private instance.

@@ -1,0 +1,114 @@
+package mount_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// The test is not parallel, because the child processes of other tests would close its descriptors, which writes pages back.
+func TestWatchdogEvictsPages(t *testing.T) {
+	cluster := startCluster(t)
+	rootA := startMount(t, cluster).path
+	for name, test := range map[string]func(*fixture, *mountProcess){
+		"StoppedMount":               func(f *fixture, m *mountProcess) { testEvictionForStoppedMount(f, m) },
+		"StoppedMountWithDirtyPages": func(f *fixture, m *mountProcess) { testEvictionForStoppedMount(f, m, 0, 1, 40) },
+		"KilledMount":                func(f *fixture, m *mountProcess) { testEvictionForKilledMount(f, m) },
+		"KilledMountWithDirtyPages":  func(f *fixture, m *mountProcess) { testEvictionForKilledMount(f, m, 0, 1, 40) },
+		"RunningMount":               testRunningMountKeepsPages,
+	} {
+		m := startMount(t, cluster)
+		(&fixture{T: t, cluster: cluster, rootA: rootA, rootB: m.path}).runCase(name, func(f *fixture) { test(f, m) })
+	}
+}
+
+// findWatchdog returns the ID of the mount's child. It starts no process, which would close its copies of the test's descriptors.
+func (m *mountProcess) findWatchdog(t *testing.T) (processID int) {
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", m.command.Process.Pid))
+	require.NoError(t, err)
+	for _, path := range paths {
+		children, _ := os.ReadFile(path) // The thread may have exited.
+		_, _ = fmt.Sscan(string(children), &processID)
+	}
+	require.Positive(t, processID)
+	return processID
+}
+
+const watchedPageCount = 64
+
+// mapWithDirtyPages returns a resident mapping on mount B, with a store into the last byte of each of dirtyPages.
+func (f *fixture) mapWithDirtyPages(dirtyPages []int) []byte {
+	_, mapping := f.mapResidentOnB(repeatByte('o', watchedPageCount*os.Getpagesize()))
+	for _, index := range dirtyPages {
+		mapping[(index+1)*os.Getpagesize()-1] = 'B'
+	}
+	return mapping
+}
+
+// startLoad loads the first byte of a page within a system call, which can block or fail without stopping the Go runtime.
+// The result is empty after a failure.
+func startLoad(mapping []byte, pageIndex int) <-chan string {
+	result := make(chan string, 1)
+	go func() {
+		reader, writer, err := os.Pipe()
+		if err != nil {
+			result <- err.Error()
+			return
+		}
+		defer reader.Close()
+		_, _ = writer.Write(mapping[pageIndex*os.Getpagesize():][:1])
+		writer.Close()
+		loaded := make([]byte, 1)
+		byteCount, _ := reader.Read(loaded)
+		result <- string(loaded[:byteCount])
+	}()
+	return result
+}
+
+func testEvictionForStoppedMount(f *fixture, holder *mountProcess, dirtyPages ...int) {
+	mapping := f.mapWithDirtyPages(dirtyPages)
+	writer, loadedPages := f.openFile(f.onA("file"), os.O_WRONLY), []int{0, 1, 2, 40, watchedPageCount - 1}
+	expected := bytes.Clone(mapping)
+	var loads []<-chan string
+	f.runWhileStopped(holder.command.Process.Pid, func() {
+		for _, index := range loadedPages {
+			f.writeAt(writer, "n", int64(index*os.Getpagesize()))
+			expected[index*os.Getpagesize()] = 'n'
+		}
+		for _, index := range loadedPages {
+			loads = append(loads, startLoad(mapping, index))
+		}
+		time.Sleep(200 * time.Millisecond) // A load of a stale page returns meanwhile.
+	})
+	for index, load := range loads {
+		require.Equal(f, "n", <-load, "page %d", loadedPages[index])
+	}
+	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+	f.requireContents("file", string(expected))
+}
+
+func testEvictionForKilledMount(f *fixture, holder *mountProcess, dirtyPages ...int) {
+	mapping := f.mapWithDirtyPages(dirtyPages)
+	f.crashMount(holder)
+	require.NoError(f, errors.Join(os.Truncate(f.onA("file"), 0), os.Truncate(f.onA("file"), int64(len(mapping)))))
+	for index := range watchedPageCount {
+		require.Empty(f, <-startLoad(mapping, index), "page %d", index)
+	}
+}
+
+// Each renewal must reach the watchdog. A late renewal also evicts the pages, so the test repeats.
+func testRunningMountKeepsPages(f *fixture, _ *mountProcess) {
+	mapping := f.mapWithDirtyPages(nil)
+	waitUntil(f.T, "the pages outlast two lease terms", func() bool {
+		require.NoError(f, unix.Mlock(mapping))
+		time.Sleep(4 * time.Second)
+		return f.countResidentPages(mapping) == watchedPageCount
+	})
+}
