@@ -126,8 +126,9 @@ func testSyncReportsEachLossOnce(f *fixture) {
 		require.NoError(f, reader.Sync())
 		require.NoError(f, log.Close())
 		require.ErrorIs(f, f.openWithFailingWrite("log").Close(), unix.EFBIG)
-		// Every fsync fails until the writer's RELEASE, which is asynchronous, or until another writer opens the file.
-		require.NoError(f, f.openFile(f.onA("log"), os.O_WRONLY).Close())
+		// Every fsync fails until the writer's RELEASE, which is asynchronous. A report to observer leaves that of reader.
+		observer := f.openFile(f.onA("log"), os.O_RDONLY)
+		waitUntil(f.T, "the writer's RELEASE has ended the failures", func() bool { return observer.Sync() == nil })
 		log = reader
 	}
 }
