@@ -14,9 +14,13 @@ import (
 func (f *fileSystem) commitFinalStores(ctx context.Context) error {
 	defer f.stores.endLifetime()
 	files := f.listMappableFiles() // A release can follow a commit at once.
-	err := f.waitForEviction()
-	if len(files) == 0 { // No page can be dirty.
-		err = nil
+	var err error
+	if len(files) > 0 {
+		err = f.waitForEviction(ctx)
+	} else { // No page can be dirty.
+		evictionContext, cancel := context.WithTimeout(ctx, unmountTimeout)
+		defer cancel()
+		_ = f.waitForEviction(evictionContext)
 	}
 	err = errors.Join(err, f.stores.waitForAll(ctx))
 	for file, handles := range files {

@@ -247,7 +247,7 @@ func (n *node) holdReadsDuringTruncate() (release func()) {
 }
 
 // waitForEviction follows the end of f.lifetime. Mappings outlast a detached mount, and must not keep their pages.
-func (f *fileSystem) waitForEviction() error {
+func (f *fileSystem) waitForEviction(ctx context.Context) error {
 	evicted := make(chan struct{})
 	go func() {
 		f.pagesInUse.Lock()
@@ -257,7 +257,7 @@ func (f *fileSystem) waitForEviction() error {
 	select {
 	case <-evicted:
 		return nil
-	case <-time.After(unmountTimeout):
-		return fmt.Errorf("the kernel has not written back and dropped all mapped pages after %v", unmountTimeout)
+	case <-ctx.Done():
+		return fmt.Errorf("the kernel has not written back and dropped all mapped pages: %w", context.Cause(ctx))
 	}
 }
