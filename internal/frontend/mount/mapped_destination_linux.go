@@ -15,7 +15,7 @@ import (
 )
 
 // The kernel pins the destination of a direct read before the request, and copies the reply into those pages even if they have
-// been evicted since. So the mount first stores the data itself into each destination that maps one of its files
+// been evicted since. So the mount first stores the data itself into each destination that maps a file of this or another mount
 // (journal/bug-map1-read-into-mapping.md).
 
 // maxStoreAttempts bounds the stores into one page.
@@ -27,14 +27,14 @@ func (f *fileSystem) storeIntoMappings(ctx context.Context, opened *openHandle, 
 		file := f.nodes.find(id)
 		return file == nil || !file.kernel.hasCachedPages.Load()
 	})
-	if len(files) == 0 || len(data) == 0 || in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
+	if len(data) == 0 || in.ReadFlags&fuse.READ_LOCKOWNER == 0 || len(files) == 0 && !f.prober.device.mayMapOtherMount(in.Pid) {
 		return nil
 	}
 	call, isTraced := traceRead(ctx, opened, in)
 	if !isTraced || call.offset > in.Offset {
 		return nil
 	}
-	regions := listSharedRegions(in.Pid, files)
+	regions := f.listSharedRegions(in.Pid, files)
 	buffers, _ := call.readBuffers(in.Pid)
 	skippedSize := int(in.Offset - call.offset)
 	for _, buffer := range buffers {
@@ -62,8 +62,8 @@ func (f *fileSystem) storeIntoMappings(ctx context.Context, opened *openHandle, 
 
 type memoryRegion struct{ start, end uintptr }
 
-// listSharedRegions returns a thread's writable shared mappings of files.
-func listSharedRegions(threadID uint32, files []format.FileID) (regions []memoryRegion) {
+// listSharedRegions returns a thread's writable shared mappings of files, and those of other mounts.
+func (f *fileSystem) listSharedRegions(threadID uint32, files []format.FileID) (regions []memoryRegion) {
 	maps, _ := readMaps(threadID)
 	for line := range strings.Lines(maps) {
 		_, rest, _ := strings.Cut(line, " ")
@@ -71,8 +71,12 @@ func listSharedRegions(threadID uint32, files []format.FileID) (regions []memory
 			continue
 		}
 		var region memoryRegion
-		_, err := fmt.Sscanf(line, "%x-%x", &region.start, &region.end)
-		if err == nil && slices.ContainsFunc(files, func(id format.FileID) bool { return hasMapping(line, getInodeNumber(id)) }) {
+		var major, minor uint32
+		if _, err := fmt.Sscanf(line, "%x-%x %s %s %x:%x", &region.start, &region.end, new(string), new(string), &major, &minor); err != nil {
+			continue
+		}
+		isOnOtherMount := f.prober.device.isOtherMount(major, minor)
+		if isOnOtherMount || slices.ContainsFunc(files, func(id format.FileID) bool { return hasMapping(line, getInodeNumber(id)) }) {
 			regions = append(regions, region)
 		}
 	}

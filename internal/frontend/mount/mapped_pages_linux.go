@@ -53,8 +53,9 @@ type baselineKey struct {
 // report evictions, so it also holds some for blocks that no longer are.
 type mappedPages struct {
 	copies *lru.Cache[baselineKey, *blockContents]
-	// handleCount is guarded by mappingTable.mutex.
+	// handleCount and wasRead are guarded by mappingTable.mutex.
 	handleCount int
+	wasRead     bool
 
 	mutex     sync.Mutex
 	baselines map[uint64]baseline
@@ -122,6 +123,9 @@ type mappingTable struct {
 
 	mutex sync.Mutex
 	files map[format.FileID]*mappedPages
+	// readFileCount counts the files with wasRead. updateNotice is called when it leaves or reaches 0.
+	readFileCount int
+	updateNotice  func(isSet bool)
 }
 
 func newMappingTable() *mappingTable {
@@ -143,6 +147,18 @@ func (t *mappingTable) listFiles() []format.FileID {
 	return slices.Collect(maps.Keys(t.files))
 }
 
+// recordPageRead precedes the reply to a READ into the page cache.
+func (t *mappingTable) recordPageRead(id format.FileID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if pages := t.files[id]; pages != nil && !pages.wasRead {
+		pages.wasRead = true
+		if t.readFileCount++; t.readFileCount == 1 {
+			t.updateNotice(true)
+		}
+	}
+}
+
 // addHandle precedes the reply to an open with O_RDWR.
 func (t *mappingTable) addHandle(id format.FileID) {
 	t.mutex.Lock()
@@ -162,6 +178,11 @@ func (t *mappingTable) removeHandle(id format.FileID) {
 		return
 	}
 	delete(t.files, id)
+	if pages.wasRead {
+		if t.readFileCount--; t.readFileCount == 0 {
+			t.updateNotice(false)
+		}
+	}
 	pages.mutex.Lock()
 	defer pages.mutex.Unlock()
 	if pages.ownership != nil {

@@ -54,6 +54,7 @@ func (f *fileSystem) readUnderLease(ctx context.Context, file *node, read *pageR
 		if isAdmitted, err := file.pages.admitRead(ctx, read, epoch); err != nil {
 			return err
 		} else if isAdmitted {
+			f.mappings.recordPageRead(file.id)
 			f.watchdog.reportPages(file.nodeID, read.leaseEndTime, read.start, read.end)
 			return nil
 		}

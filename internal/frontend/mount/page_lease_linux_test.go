@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -33,9 +34,14 @@ func TestPageLeases(t *testing.T) {
 	f.runCase("StoppedMount", func(f *fixture) { testMappingOfStoppedMount(f, holder) })
 	f.runCase("StoppedMountWithoutCopy", func(f *fixture) { testStaleStoreWithoutCopy(f, holder) })
 	f.runCase("ReadIntoMapping", func(f *fixture) { require.Zero(f, f.countLostBytesOfRead(f.onB("source"))) })
-	f.runCase("ReadIntoMappingFromOtherMount", func(f *fixture) {
-		lostCount := f.countLostBytesOfRead(f.onA("source"))
-		knownbug.ExpectIntermittentFailure(f, "map1", func(t require.TestingT) { require.Zero(t, lostCount) })
+	f.runCase("ReadIntoMappingFromOtherMount", func(f *fixture) { require.Zero(f, f.countLostBytesOfRead(f.onA("source"))) })
+	f.runCase("ReadIntoMappingFromStoppedMount", func(f *fixture) {
+		skipUnlessMountsMayTrace(f.T)
+		require.Equal(f, "record?", f.readIntoEvictedMapping(startMount(f.T, cluster)))
+	})
+	f.runCase("UntracedReadIntoMapping", func(f *fixture) {
+		contents := f.readIntoEvictedMapping(startMountWithCloneFlags(f.T, cluster, getUntraceableCloneFlags()))
+		knownbug.ExpectFailure(f, "map1", func(t require.TestingT) { require.Equal(t, "record?", contents) })
 	})
 	f.runCase("AppendKeepsOtherPages", testAppendKeepsOtherPages)
 	f.runCase("Outage", testOutageEvictsPages)
@@ -143,6 +149,28 @@ func (f *fixture) countLostBytesOfRead(sourcePath string) int {
 		}
 	}
 	return lostCount
+}
+
+// readIntoEvictedMapping reads "record" into a mapping on mount B, and returns the mapped file. Mount A writes "?" after
+// the destination, between the kernel's pin of the page and the reply of sourceMount.
+func (f *fixture) readIntoEvictedMapping(sourceMount *mountProcess) string {
+	f.writeFile(f.onA("source"), "record")
+	source := f.openFile(filepath.Join(sourceMount.path, f.directory, "source"), os.O_RDONLY)
+	_, mapping := f.mapResidentOnB("......!")
+	result := make(chan error, 1)
+	f.runWhileStopped(sourceMount.command.Process.Pid, func() {
+		go func() {
+			_, err := source.ReadAt(mapping[:6], 0)
+			result <- err
+		}()
+		waitUntil(f.T, "the read is blocked", func() bool { return f.countThreadsInCall(unix.SYS_PREAD64) == 1 })
+		f.writeAt(f.openFile(f.onA("file"), os.O_WRONLY), "?", 6)
+	})
+	require.NoError(f, <-result)
+	loaded := string(mapping)
+	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+	f.requireContents("file", loaded)
+	return loaded
 }
 
 func testAppendKeepsOtherPages(f *fixture) {

@@ -131,6 +131,7 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		transferSlots:   semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize())),
 		lockWaitSlots:   semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize() / 2)),
 	}
+	f.mappings.updateNotice = f.updateMappingNotice
 	f.lookups, _ = lru.New[uint32, lookupPair](maxTrackedCallers)
 	f.readParts, _ = lru.New[uint32, *readPart](maxTrackedCallers)
 	f.writeParts, _ = lru.New[writerKey, writePart](maxTrackedCallers)

@@ -1,0 +1,75 @@
+package mount
+
+// The destination of a read can be a mapping of another mount on this machine. A mount whose pages can be such a destination
+// therefore holds a read lock on /dev/fuse, on the byte at its connection ID, which is also its device number.
+
+import (
+	"fmt"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// setMappingNotice takes or releases the lock. Only a foreign write lock makes that fail.
+func (d *fuseDevice) setMappingNotice(connectionID uint32, isSet bool) error {
+	lock := unix.Flock_t{Type: unix.F_UNLCK, Start: int64(connectionID), Len: 1}
+	if isSet {
+		lock.Type = unix.F_RDLCK
+	}
+	return d.applyLockCommand(unix.F_OFD_SETLK, &lock)
+}
+
+// hasMappingNotice reports whether another mount has the lock, among count connections from firstID. A count of 0 has no limit.
+func (d *fuseDevice) hasMappingNotice(firstID, count uint32) bool {
+	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: int64(firstID), Len: int64(count)}
+	return d.applyLockCommand(unix.F_OFD_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK
+}
+
+func (d *fuseDevice) applyLockCommand(command int, lock *unix.Flock_t) error {
+	_, err := d.useDescriptor(func(descriptor int) (int, error) { return 0, unix.FcntlFlock(uintptr(descriptor), command, lock) })
+	return err
+}
+
+// updateMappingNotice is called with mappingTable.mutex held.
+func (f *fileSystem) updateMappingNotice(isSet bool) {
+	if err := f.prober.device.setMappingNotice(f.prober.connectionID.Load(), isSet); err != nil {
+		f.logger.Warn("locking /dev/fuse failed, so a read from another mount into a mapping can be lost", "error", err)
+	}
+}
+
+// mappingQuery is struct procmap_query of linux/fs.h.
+type mappingQuery struct {
+	size, flags, address     uint64
+	_, end                   uint64
+	_                        [4]uint64
+	deviceMajor, deviceMinor uint32
+	_                        [3]uint64
+}
+
+// mayMapOtherMount is false if a thread has no writable shared mapping on a mount with the lock. Since Linux 6.11
+// that spares most reads the trace and the text of all their caller's mappings.
+func (d *fuseDevice) mayMapOtherMount(threadID uint32) bool {
+	const procmapQuery, isWritable, isShared, findsNext, hasFile = 0xc0686611, 0x2, 0x8, 0x10, 0x20
+	if !d.hasMappingNotice(0, 0) {
+		return false
+	}
+	descriptor, err := unix.Open(fmt.Sprintf("/proc/%d/maps", threadID), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(descriptor)
+	for query := new(mappingQuery); ; {
+		*query = mappingQuery{size: uint64(unsafe.Sizeof(*query)), flags: isWritable | isShared | findsNext | hasFile, address: query.end}
+		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), procmapQuery, uintptr(unsafe.Pointer(query))); errno != 0 {
+			return errno != unix.ENOENT
+		}
+		if d.isOtherMount(query.deviceMajor, query.deviceMinor) {
+			return true
+		}
+	}
+}
+
+// isOtherMount reports whether a device is another mount that has the lock.
+func (d *fuseDevice) isOtherMount(major, minor uint32) bool {
+	return major == 0 && d.hasMappingNotice(minor, 1)
+}
