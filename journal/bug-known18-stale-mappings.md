@@ -50,6 +50,22 @@ Milliseconds, in three alternating runs of a local cluster with the default `--l
 A mapping, and so a program that runs from the mount, now blocks while the file's shard has no reachable leader. Pages are evicted a minute after the file's last page `READ`, so that an idle
 mount stops renewing. At feature level 1, a load after another client's write took 3.3 s. With servers of the first release it fails.
 
+## A mount that does not run
+
+A stopped or killed mount evicted nothing. Its watchdog, until then a shell, is now the mount's own program and shares the connection. The mount tells it the range of each `READ`
+and each renewal. It invalidates a file 100 ms before the lease runs out, and every file when the mount dies.
+
+| Problem | Rejected (reasoned) | Chosen |
+| --- | --- | --- |
+| An invalidation waits at the first dirty page for the stopped mount, and the later pages stay. | Abort the connection: Ctrl-Z would end the mount and lose its buffers. Answer the writeback in the watchdog: it would also take other requests. | One invalidation per page. Each that blocks keeps its page locked, so a load waits too. No store is lost. |
+| An abort drops no page. | | Invalidate first, and abort after at most 250 ms, which lets the blocked invalidations finish. |
+| systemd kills the watchdog once the mount has died. | | `ExecStop` waits 1 s after a crash. This was not run under systemd. |
+
+**Tests.** Four cases of `TestWatchdogEvictsPages` loaded the old byte without the fix. The cases of `TestPageLeases` that need a stale page now stop the watchdog too.
+
+**Cost.** A process with 2.5 MB of private memory, and a write to a pipe per page `READ` and renewal. While the mount is stopped, programs that use its mappings block, and
+each dirty page holds a thread in uninterruptible sleep, which counts in the load average.
+
 ## What remains
 
-A mount that does not run evicts nothing. The README lists that as known18.
+Nothing evicts if the watchdog does not run either, as in a frozen container, or once 1,024 pages block its threads. The README lists that as known18.

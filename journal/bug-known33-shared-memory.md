@@ -23,6 +23,7 @@ That first applied only to a file that was already mapped, and 3 of 3 runs still
 **Cost.** A commit at the first fault and one at the last close, and one read of the lock table per second and mapped file. A fault waits up to 1 s for another mount, plus a commit per dirty page.
 
 **Remains.** A paused mount cannot write its pages back, and its programs keep running on them. Only waiting for it without a timeout would keep the exclusion, and then a dead machine
-would block the file for ever.
+would block the file for ever. The watchdog now [blocks a stopped mount's programs](bug-known18-stale-mappings.md#a-mount-that-does-not-run) at their next access. It cannot commit their stores,
+so the next mount still finds a held mutex free.
 
 **Tests.** `TestMappingsOnTwoMountsAreSharedMemory`, `TestCachedPagesAndSizeAreCoherent/MutexInSharedMapping`, and `TestMappingPassesOnFromPausedMount` with the expected failure.

@@ -9,4 +9,6 @@
 **Why it was reverted.** That is only the case which the test shows. An eviction must skip the pages of waiting `READ`s, so it invalidates ranges, which an `open` cannot do. Raising the
 kernel's size without the inode's lock takes a notification too. Both wait for pages in the same way. And no probe reaches a covered mount, where an unlock would then have skipped the writeback.
 
+**The watchdog that evicts pages** changes nothing here (reasoned). If it sent every notification, its own blocked `write` would hold the connection after both are killed.
+
 **Test.** `TestMountThatIsKilledWithItsWatchdogExits`, marked as a known bug.

@@ -17,7 +17,35 @@ Pages that were read through an `O_RDWR` descriptor are no longer evicted for be
 
 **Cost.** While a file is mapped through an `O_RDWR` descriptor, each read on that mount is traced and reads its caller's `/proc/PID/maps`. That was not timed.
 
-**Remains.** The mount gets no request for direct I/O from another file system, and cannot find the buffer of an untraced call. No notification spares or reports a pinned page.
+### Reads from another mount
+
+A plain `read` from one volume into a mapping on another lost its data in the same way. The mount that serves the read now stores it into any blindfs mount's mapping.
+A mount with such pages holds a lock on `/dev/fuse` at its device number, so the others need one `fcntl` per read to learn that there is none.
+
+`TestPageLeases/ReadIntoMappingFromStoppedMount` lost its record in 2 of 2 runs without this.
+
+| Median of a cached 4 KiB read, in three runs at a load average of 300 | Microseconds |
+| --- | --- |
+| No other mount has such a mapping | 25-28 |
+| Another process has one | 47-58, with `PROCMAP_QUERY` (Linux 6.11) |
+| The caller has one, or the kernel is older | 513-526 |
+
+### What remains
+
+Direct I/O from another file system sends no request, and an untraced call does not show its buffer. Nor does a mount see the lock of one with another `/dev/fuse`, or the device behind
+an overlay. `O_DIRECT` reads from this machine's disk lost nothing in 18 s beside a writer, so the test uses an untraced read from a stopped mount.
+
+A fix or a report must know that an evicted page was pinned. Each way that was considered fails (reasoned from the kernel's source):
+
+| Way | Why it fails |
+| --- | --- |
+| A notification that spares the page | `invalidate_inode_pages2_range` ignores references, and a failed writeback does not stop it. |
+| `POSIX_FADV_DONTNEED`, which spares it | It also spares every mapped page. Only `MADV_PAGEOUT` unmaps another process's pages, and not locked or shared ones. |
+| Keep evicted pages in a pipe, and compare them at `msync` | Nothing tells which are pinned or when the I/O ends, so all would stay until the mapping does, again at each eviction. |
+| Look for threads in a direct read | It misses `io_uring`, `libaio` and each read that ends between two looks. |
+| Fail `msync` after each eviction of a written page | Every mapping that another client shares would fail. |
+
+Evicting only the blocks that a change touches, as map2 needs, would leave outages and handovers.
 
 ## map2: a mapping of a busy file starved (partly fixed)
 

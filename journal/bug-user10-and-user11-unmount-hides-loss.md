@@ -8,6 +8,8 @@
 | user11 | A background commit of an open file failed, another writer opened the file, and the unmount reported nothing. | The new writer's buffer replaced the failed one in the only table. | `openBuffers` keeps each buffer until its files are closed. |
 | user11 | Without the second writer, the mount printed only `interrupted` and exited with 130. | Every error after a signal counted as its effect. | A failed shutdown prints each file's ID and cause, and exits with 1. |
 
+A model that reviewed the fix found that the eviction had 5 s, although the docs give the commit a minute. It now shares that minute (`TestFinalEvictionHasTheTimeoutOfTheCommit`).
+
 **Limit.** A store after the eviction faults, and so gets `SIGBUS`.
 
 **Tests.** `TestEndOfMount` and `TestSyncAllReportsLossUntilItsFilesAreClosed`.

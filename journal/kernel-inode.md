@@ -122,8 +122,8 @@ never exited. It happened in 1 of 12 random kills, and in 3 of 3 during an unloc
 | The kernel's request timeout (reasoned) | It would also end a mount that waits for a lock or for the cluster. |
 | **A child that writes to the connection's `abort` file** | The mount exited in 5 of 5. |
 
-The child needs the parent-death signal, since the blocked thread keeps a pipe open as well. It is a shell because it needs no keys and no second
-Go runtime, and a kill by the program's name misses it.
+The child needs the parent-death signal, since the blocked thread keeps a pipe open as well. It was a shell until it
+also had to [evict pages](bug-known18-stale-mappings.md#a-mount-that-does-not-run). A kill by the program's name still misses it.
 
 ## `sendfile` and `splice`
 
