@@ -53,7 +53,7 @@ mount stops renewing. At feature level 1, a load after another client's write to
 ## A mount that does not run
 
 A stopped or killed mount evicted nothing. Its watchdog, until then a shell, is now the mount's own program and shares the connection. The mount tells it the range of each `READ`
-and each renewal. It invalidates a file 100 ms before the lease runs out, and every file when the mount dies.
+and each renewal. It invalidates a file 200 ms before the lease runs out, and every file when the mount dies.
 
 | Problem | Rejected (reasoned) | Chosen |
 | --- | --- | --- |

@@ -24,7 +24,7 @@ import (
 )
 
 // watchdogMargin is the remaining time of a lease at which the watchdog evicts. A running mount has started at evictionMargin.
-const watchdogMargin = evictionMargin / 4
+const watchdogMargin = evictionMargin / 2
 
 // pageReport tells the watchdog about the cached pages of an inode.
 type pageReport struct {
