@@ -156,6 +156,7 @@ func (t *Tree) syncHolds(ctx context.Context) error {
 		if index == len(batches)-1 {
 			request.PreviousSession = t.handles.retainedSession.Load()
 		}
+		t.volume.Client.FenceHoldUpdates()
 		if err := t.sendHoldUpdates(ctx, request, updates); err != nil {
 			return err
 		}
@@ -170,7 +171,7 @@ func (t *Tree) sendHoldUpdates(ctx context.Context, request *wire.UpdateHoldsReq
 	for _, update := range updates {
 		request.Holds = append(request.Holds, &wire.UpdateHoldsRequest_Hold{File: update.file.id[:], Token: update.file.token, Release: update.release})
 	}
-	_, err := session.Call(ctx, t.volume.Client, t.volume.Shard, wire.UpdateHolds, request)
+	err := t.volume.Client.UpdateHolds(ctx, t.volume.Shard, request)
 	if errors.Is(err, errcode.SessionExpired) {
 		t.volume.Client.DiscardSession(request.Session)
 	}
@@ -201,7 +202,8 @@ func (t *Tree) ReleaseRetention() {
 	}
 	defer unlock()
 	if sessionID := t.handles.retainedSession.Load(); sessionID != 0 {
-		_, _ = session.Call(ctx, t.volume.Client, t.volume.Shard, wire.UpdateHolds, &wire.UpdateHoldsRequest{Volume: uint64(t.volume.ID), Session: sessionID})
+		t.volume.Client.FenceHoldUpdates()
+		_ = t.volume.Client.UpdateHolds(ctx, t.volume.Shard, &wire.UpdateHoldsRequest{Volume: uint64(t.volume.ID), Session: sessionID})
 	}
 }
 

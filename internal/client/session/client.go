@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/progress"
@@ -66,6 +67,8 @@ type Client struct {
 	sessions   *sessionKeeper
 	slots      *slotPool
 	aborts     abortSet
+	// holdSequence is the last wire.UpdateHoldsRequest.Sequence that was issued, less 1.
+	holdSequence atomic.Uint64
 	// guard is nil until SetGuard.
 	guard Guard
 	// startPrivateEpoch is nil until SetPrivateEpochStarter.

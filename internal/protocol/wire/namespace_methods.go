@@ -12,7 +12,7 @@ var (
 	ResolveNames    = rpc.NewMethod[ResolveNamesRequest, ResolveNamesResponse](61, "ResolveNames", rpc.RoleMeta, rpc.RoleClient)
 	ListDirectory   = rpc.NewMethod[ListDirectoryRequest, ListDirectoryResponse](62, "ListDirectory", rpc.RoleMeta, rpc.RoleClient)
 	ChangeNamespace = rpc.NewMethod[ChangeNamespaceRequest, InodeView](63, "ChangeNamespace", rpc.RoleMeta, rpc.RoleClient)
-	UpdateHolds     = rpc.NewMethod[UpdateHoldsRequest, Empty](64, "UpdateHolds", rpc.RoleMeta, rpc.RoleClient)
+	UpdateHolds     = rpc.NewMethod[UpdateHoldsRequest, UpdateHoldsResponse](64, "UpdateHolds", rpc.RoleMeta, rpc.RoleClient)
 	ListNameEpochs  = rpc.NewMethod[ListNameEpochsRequest, ListNameEpochsResponse](68, "ListNameEpochs", rpc.RoleMeta, rpc.RoleClient)
 	ReserveInode    = rpc.NewMethod[ReserveInodeRequest, Empty](69, "ReserveInode", rpc.RoleMeta, rpc.RoleClient)
 )

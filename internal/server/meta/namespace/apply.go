@@ -24,6 +24,8 @@ type result struct {
 	more bool            // for a cleanup command: another batch remains
 	// changedInodes is wire.InodeView.ChangedInodes, which the slot table does not store.
 	changedInodes []*wire.ChangedInode
+	// minSequence is wire.UpdateHoldsResponse.MinSequence.
+	minSequence uint64
 }
 
 func encodeCommand(command *wire.NamespaceCommand) []byte {
@@ -43,7 +45,7 @@ func Apply(tx kv.Writer, entry consensus.Entry, encoded []byte) any {
 	case *wire.NamespaceCommand_Change:
 		return applyChange(tx, entry, command.Change, namedContents)
 	case *wire.NamespaceCommand_UpdateHolds:
-		return result{err: updateHolds(tx, command.UpdateHolds)}
+		return updateHolds(tx, command.UpdateHolds)
 	case *wire.NamespaceCommand_ReleaseSession:
 		return result{more: releaseSessionHolds(tx, command.ReleaseSession, now)}
 	case *wire.NamespaceCommand_ReclaimOrphans_:

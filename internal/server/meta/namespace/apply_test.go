@@ -344,9 +344,9 @@ func TestKeyEpochFenceRefusesOnlyNewChanges(t *testing.T) {
 func TestRetainedHoldsEndAtTheirDeadline(t *testing.T) {
 	s := newTestShard()
 	require.NoError(t, s.applyChange(makeCreate(2, wire.Inode_FILE, nil)))
-	require.NoError(t, updateHolds(s, &wire.UpdateHoldsRequest{Volume: testVolume, Session: 1, Retain: true}))
+	require.NoError(t, updateHolds(s, &wire.UpdateHoldsRequest{Volume: testVolume, Session: 1, Retain: true}).err)
 	require.NoError(t, session.SetLiveSessions(s, &wire.LiveSessions{Version: 1, HighestId: 1}))
-	require.NoError(t, updateHolds(s, &wire.UpdateHoldsRequest{Volume: testVolume + 1, Session: 2, PreviousSession: 1}))
+	require.NoError(t, updateHolds(s, &wire.UpdateHoldsRequest{Volume: testVolume + 1, Session: 2, PreviousSession: 1}).err)
 	for _, isExpected := range []bool{true, true, false} {
 		s.applyCommand(encodeSessionRelease())
 		s.applyCommand(encodeReclaim(100))

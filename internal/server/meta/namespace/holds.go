@@ -56,12 +56,30 @@ func setHold(tx kv.Writer, h hold, held bool) {
 	storeInode(tx, h.target, inode)
 }
 
-func updateHolds(tx kv.Writer, request *wire.UpdateHoldsRequest) error {
+// encodeSequenceKey returns the key of a session's highest wire.UpdateHoldsRequest.Sequence. It is that of a hold on no
+// inode, so that the cleaner finds it.
+func encodeSequenceKey(sessionID uint64) []byte {
+	return hold{session: sessionID, token: 1}.encodeKey()
+}
+
+func getHoldSequence(r kv.Reader, sessionID uint64) uint64 {
+	if value := r.Get(encodeSequenceKey(sessionID)); value != nil {
+		return binary.BigEndian.Uint64(value)
+	}
+	return 0
+}
+
+func updateHolds(tx kv.Writer, request *wire.UpdateHoldsRequest) result {
 	if err := validateHolds(request); err != nil {
-		return err
+		return result{err: err}
 	}
 	if session.IsExpired(tx, request.Session) {
-		return errcode.New(errcode.SessionExpired, "session %d", request.Session)
+		return result{err: errcode.New(errcode.SessionExpired, "session %d", request.Session)}
+	}
+	if highest := getHoldSequence(tx, request.Session); request.Sequence > highest {
+		tx.Set(encodeSequenceKey(request.Session), binary.BigEndian.AppendUint64(nil, request.Sequence))
+	} else if request.Sequence != 0 && request.Sequence < highest {
+		return result{minSequence: highest}
 	}
 	// Releases apply even at the limit, or the usage could never fall.
 	var refusal error
@@ -76,13 +94,16 @@ func updateHolds(tx kv.Writer, request *wire.UpdateHoldsRequest) error {
 		setHold(tx, hold{request.Session, target, update.Token}, !update.Release)
 	}
 	updateRetention(tx, request)
-	return refusal
+	return result{err: refusal}
 }
 
 // releaseSessionHolds releases a batch of the holds of an expired session, unless they are retained.
 func releaseSessionHolds(tx kv.Writer, sessionID uint64, now cleanupTime) (more bool) {
 	if !session.IsExpired(tx, sessionID) || advanceRetention(tx, sessionID, now) {
 		return false
+	}
+	if getHoldSequence(tx, sessionID) != 0 {
+		tx.Delete(encodeSequenceKey(sessionID))
 	}
 	var holds []hold
 	prefix := encodeHoldPrefix(sessionID)

@@ -33,7 +33,7 @@ const (
 	prefixInode              = 0x40 + iota // address -> wire.Inode
 	prefixEntry                            // address of the parent, name hash -> wire.EntryValue
 	prefixExtendedAttributes               // address -> wire.VersionedValue
-	prefixHold                             // session, address, token -> empty
+	prefixHold                             // session, address, token -> empty; without an address, its retention and its sequence
 	prefixOrphan                           // a queue
 	prefixTombstone                        // target shard, then a queue
 )

@@ -124,9 +124,14 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 	return view, nil
 }
 
-func (s *service) updateHolds(ctx context.Context, peer rpc.Peer, request *wire.UpdateHoldsRequest) (*wire.Empty, error) {
+func (s *service) updateHolds(ctx context.Context, peer rpc.Peer, request *wire.UpdateHoldsRequest) (*wire.UpdateHoldsResponse, error) {
 	if err := validateHolds(request); err != nil {
 		return nil, err
+	}
+	if request.Sequence != 0 {
+		if err := s.features.RequireLevel(ctx, format.FeatureLevel2); err != nil {
+			return nil, err
+		}
 	}
 	if !s.features.HasLevel(format.FeatureLevel1) {
 		request.Retain, request.PreviousSession = false, 0
@@ -136,11 +141,11 @@ func (s *service) updateHolds(ctx context.Context, peer rpc.Peer, request *wire.
 	}
 	command := &wire.NamespaceCommand{Command: &wire.NamespaceCommand_UpdateHolds{UpdateHolds: request}}
 	shard := s.getVolumeShard(request.Volume)
-	if _, err := s.proposeCommand(ctx, shard, command); err != nil || !request.RequireInodes {
-		return &wire.Empty{}, err
+	if applied, err := s.proposeCommand(ctx, shard, command); err != nil || applied.minSequence != 0 || !request.RequireInodes {
+		return &wire.UpdateHoldsResponse{MinSequence: applied.minSequence}, err
 	}
 	// A held inode stays and a reclaimed one never returns, so any later state gives the same answer.
-	return &wire.Empty{}, s.node.Group(shard).ReadLocal(func(r kv.Reader) error {
+	return &wire.UpdateHoldsResponse{}, s.node.Group(shard).ReadLocal(func(r kv.Reader) error {
 		for _, update := range request.Holds {
 			if !update.Release && !HasInode(r, format.VolumeID(request.Volume), format.FileID(update.File)) {
 				return errcode.New(errcode.FileDeleted, "inode %x", update.File)
