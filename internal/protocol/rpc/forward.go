@@ -22,7 +22,7 @@ const maxForwardTimeout = 2 * time.Minute
 // StartForwarded is like StartTimed, but sends request by way of the metadata server at proxyAddress. If that
 // server cannot forward it, the error is Unavailable or Overloaded.
 func (m *Method[Request, Response]) StartForwarded(pool *Pool, proxyAddress, address string, request *Request, timeout Timeout, callback func(*Response, error)) {
-	outer := &envelope{methodID: m.id, name: address, request: any(request).(Message)}
+	outer := &envelope{methodID: m.id, name: address, request: m.addMutationID(any(request).(Message))}
 	if size := outer.request.SizeVT(); size > maxForwardedSize || len(address) > maxEnvelopeNameSize {
 		go callback(nil, errcode.New(errcode.Unavailable, "%s request of %d bytes is too large to forward to %s", m.name, size, address))
 		return

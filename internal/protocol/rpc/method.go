@@ -23,6 +23,8 @@ type descriptor struct {
 
 	allowsOtherClusters bool
 	isMutation          bool
+	// mutationID is set only by a caller, with WithMutationID.
+	mutationID []byte
 }
 
 type messagePointer[T any] interface {
@@ -39,7 +41,7 @@ func NewMethod[Request, Response any, _ messagePointer[Request], _ messagePointe
 }
 
 // AsMutation returns the method, declared as a change without an operation ID. So its caller cannot ask
-// afterwards whether it took effect.
+// afterwards whether it took effect. Its requests may have a mutation ID.
 func (m *Method[Request, Response]) AsMutation() *Method[Request, Response] {
 	mutation := *m
 	mutation.isMutation = true
@@ -65,7 +67,7 @@ func (m *Method[Request, Response]) Call(ctx context.Context, pool *Pool, addres
 	response := new(Response)
 	done := make(chan error, 1)
 	call := pendingCall{method: &m.descriptor, response: any(response).(Message), timer: progress.GetTimer(ctx), complete: func(err error) { done <- err }}
-	conn, callID, err := pool.startCall(address, call, any(request).(Message), timeout)
+	conn, callID, err := pool.startCall(address, call, m.addMutationID(any(request).(Message)), timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +108,7 @@ func (m *Method[Request, Response]) StartTimed(pool *Pool, address string, reque
 	if call.timeout > 0 {
 		call.deadline = time.Now().Add(call.timeout)
 	}
-	if _, _, err := pool.startCall(address, call, any(request).(Message), call.timeout); err != nil {
+	if _, _, err := pool.startCall(address, call, m.addMutationID(any(request).(Message)), call.timeout); err != nil {
 		go callback(nil, notSentError{err})
 	}
 }
@@ -126,6 +128,11 @@ func (m *Method[Request, Response]) Handle(server *Server, handle func(ctx conte
 			defer call.recoverPanic()
 			ctx, cancel := call.newContext()
 			defer cancel()
+			ctx, err := call.attachMutationID(ctx)
+			if err != nil {
+				call.reply(nil, err)
+				return
+			}
 			response, err := handle(ctx, call.caller, any(request).(*Request))
 			call.reply(any(response).(Message), err)
 		})

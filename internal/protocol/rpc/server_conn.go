@@ -214,6 +214,7 @@ type serverCall struct {
 	memory, reservedBytes int64
 	// payloadBuffer holds the request if it is borrowed.
 	payloadBuffer *buffer
+	mutationID    []byte
 }
 
 // readPayload uses a pooled buffer for a borrowing handler, unless an observer could keep the request.
@@ -229,7 +230,7 @@ func (call *serverCall) readPayload(reader *frameReader) ([]byte, error) {
 
 func (call *serverCall) dispatch(payload []byte) {
 	defer call.recoverPanic()
-	request, err := call.decodeRequest(payload)
+	request, err := call.decodeRequest(call.takeMutationID(payload))
 	if err != nil {
 		call.reply(nil, fmt.Errorf("decode %s request: %w", call.handler.name, err))
 		return

@@ -552,6 +552,8 @@ type CommandBatch struct {
 	Replacement *MetaMember `protobuf:"bytes,3,opt,name=replacement,proto3" json:"replacement,omitempty"`
 	// In group 0 only: the next topology. It applies only if its version is that of the current one.
 	Topology *Topology `protobuf:"bytes,20,opt,name=topology,proto3" json:"topology,omitempty"`
+	// The ID of the request for the replacement or topology. Needs feature level 2.
+	MutationId []byte `protobuf:"bytes,22,opt,name=mutation_id,json=mutationId,proto3" json:"mutation_id,omitempty"`
 	// An entry that has a configuration has no other field but the time.
 	Configuration *GroupConfiguration `protobuf:"bytes,21,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	// The entry of group 0 that a server applies before it stores this one: its index plus its recovery base.
@@ -614,6 +616,13 @@ func (x *CommandBatch) GetReplacement() *MetaMember {
 func (x *CommandBatch) GetTopology() *Topology {
 	if x != nil {
 		return x.Topology
+	}
+	return nil
+}
+
+func (x *CommandBatch) GetMutationId() []byte {
+	if x != nil {
+		return x.MutationId
 	}
 	return nil
 }
@@ -2048,12 +2057,14 @@ const file_consensus_proto_rawDesc = "" +
 	"\tRaftEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xa2\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xc3\x02\n" +
 	"\fCommandBatch\x12)\n" +
 	"\x10unix_nanoseconds\x18\x01 \x01(\x10R\x0funixNanoseconds\x12\x1a\n" +
 	"\bcommands\x18\x02 \x03(\fR\bcommands\x125\n" +
 	"\vreplacement\x18\x03 \x01(\v2\x13.blindfs.MetaMemberR\vreplacement\x12-\n" +
-	"\btopology\x18\x14 \x01(\v2\x11.blindfs.TopologyR\btopology\x12A\n" +
+	"\btopology\x18\x14 \x01(\v2\x11.blindfs.TopologyR\btopology\x12\x1f\n" +
+	"\vmutation_id\x18\x16 \x01(\fR\n" +
+	"mutationId\x12A\n" +
 	"\rconfiguration\x18\x15 \x01(\v2\x1b.blindfs.GroupConfigurationR\rconfiguration\x12\"\n" +
 	"\fprerequisite\x18Z \x01(\x04R\fprerequisite\"[\n" +
 	"\x12GroupConfiguration\x12\x16\n" +

@@ -152,6 +152,7 @@ func listRules() []rule {
 		newScopeRule(wire.FindDevices, ScopeEnrolled),
 		newScopeRule(wire.CloseSession, ScopeAny),
 		newScopeRule(wire.GetReceiptKey, ScopeAny),
+		newScopeRule(wire.BeginMutation, ScopeAny),
 		newScopeRule(wire.RedeemInvitation, ScopeAny),
 		// A device that was just revoked can still learn the outcome of its last operation.
 		newRule(wire.Abort, func(r *wire.AbortRequest) Requirement {

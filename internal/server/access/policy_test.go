@@ -190,6 +190,7 @@ func listProbes(volume uint64) []probe {
 		newProbe(wire.ListVolumes, outsider, &wire.ListVolumesRequest{}),
 		newSessionProbe(wire.RenewSession, outsider, func(id operation) *wire.SessionRequest { return &wire.SessionRequest{Id: id.Session} }),
 
+		newProbe(wire.BeginMutation, revoked, empty),
 		newProbe(wire.GetReceiptKey, revoked, &wire.ReceiptKeyRequest{}),
 		newProbe(wire.RedeemInvitation, revoked, &wire.RedeemInvitationRequest{}),
 		newSessionProbe(wire.Abort, revoked, func(id operation) *wire.AbortRequest { return &wire.AbortRequest{Operation: id} }),

@@ -10,6 +10,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/mutation"
 )
 
 // runApply is the only writer of the group's store and of appliedIndex.
@@ -79,7 +80,7 @@ func (g *Group) applyEntry(entry *raftpb.Entry) error {
 	}
 	results := make([]any, len(batch.Commands))
 	g.prefetch.commandCount += len(batch.Commands)
-	controlResult := at.index
+	var controlResult any = at.index
 	_, previousTerm := g.store.Applied()
 	err := g.store.Update(at.index, at.term, func(tx kv.Writer) {
 		applied := Entry{Index: at.index, Term: at.term, Time: time.Unix(0, batch.UnixNanoseconds)}
@@ -89,13 +90,19 @@ func (g *Group) applyEntry(entry *raftpb.Entry) error {
 		if len(batch.Commands) > 0 {
 			g.applyCommands(tx, applied, batch.Commands, results)
 		}
-		switch {
+		switch recorded, err := mutation.FindResult(tx, batch.MutationId); {
+		case err != nil:
+			controlResult = err
+		case recorded != nil: // Another copy of the request has applied.
 		case batch.Replacement != nil:
 			storeReplacement(tx, at.index, batch.Replacement)
+			mutation.Record(tx, batch.MutationId, nil)
 		case batch.Configuration != nil:
 			tx.Set([]byte(configurationKey), wire.MustMarshal(batch.Configuration))
 		case batch.Topology != nil && !storeTopology(tx, at.index, batch.Topology):
-			controlResult = 0
+			controlResult = uint64(0)
+		case batch.Topology != nil:
+			mutation.Record(tx, batch.MutationId, nil)
 		}
 	})
 	if err == nil && (batch.Replacement != nil || batch.Configuration != nil || batch.Topology != nil) {

@@ -194,13 +194,15 @@ func (n *Node) UpdateTopology(ctx context.Context, modify func(*wire.Topology) e
 		}
 		previous := n.GetTopology()
 		next := proto.CloneOf(previous)
-		if err := modify(next); err != nil || isStored && proto.Equal(next, previous) {
+		// A mutation is recorded even if it changes nothing, so that a late copy of it cannot undo a later one.
+		mutationID := rpc.GetMutationID(ctx)
+		if err := modify(next); err != nil || isStored && mutationID == nil && proto.Equal(next, previous) {
 			return err
 		}
 		if err := cmp.Or(topology.Validate(next), n.checkMemberIDs(next)); err != nil {
 			return err
 		}
-		if index, err := g.commitControlEntry(ctx, &wire.CommandBatch{Topology: next}); index != 0 || err != nil {
+		if index, err := g.commitControlEntry(ctx, &wire.CommandBatch{Topology: next, MutationId: mutationID}); index != 0 || err != nil {
 			return err
 		}
 	}
@@ -239,10 +241,10 @@ func (n *Node) ReplaceMember(ctx context.Context, replacement Member) error {
 		return errcode.New(errcode.Conflict, "metadata server %s still runs at %s: stop it first", member.name, address)
 	}
 	// The entry changes the stored topology, which must be the newest.
-	if err := n.UpdateTopology(ctx, func(*wire.Topology) error { return nil }); err != nil {
+	if err := n.UpdateTopology(rpc.WithoutMutationID(ctx), func(*wire.Topology) error { return nil }); err != nil {
 		return err
 	}
-	_, err := g.commitControlEntry(ctx, &wire.CommandBatch{Replacement: &wire.MetaMember{Name: member.name, Address: replacement.Address}})
+	_, err := g.commitControlEntry(ctx, &wire.CommandBatch{Replacement: &wire.MetaMember{Name: member.name, Address: replacement.Address}, MutationId: rpc.GetMutationID(ctx)})
 	return err
 }
 

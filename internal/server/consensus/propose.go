@@ -149,6 +149,9 @@ func (g *Group) commitControlEntry(ctx context.Context, batch *wire.CommandBatch
 			done(nil, g.newNotLeaderError())
 		}
 	})
+	if refusal, ok := result.(error); ok {
+		return 0, refusal
+	}
 	index, _ := result.(uint64)
 	return index, err
 }

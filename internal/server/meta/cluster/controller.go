@@ -116,8 +116,10 @@ func (s *service) updatePlacement(ctx context.Context, modify func(*wire.Placeme
 		}
 		next := proto.CloneOf(previous)
 		next.Epoch++
-		if changed, err := modify(next); !changed || err != nil {
+		if changed, err := modify(next); err != nil {
 			return err
+		} else if !changed {
+			return s.recordMutation(ctx)
 		}
 		err = s.proposeCommand(ctx, &wire.ClusterCommand{SetPlacement: next}).err
 		if err == nil {

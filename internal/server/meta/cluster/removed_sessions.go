@@ -35,7 +35,7 @@ func (s *service) listRemovalJobs(reader kv.Reader) (jobs []snapshotJob) {
 
 // finishRemoval puts epoch in force at the gates, and ends the sessions of the devices that it removed.
 func (s *service) finishRemoval(ctx context.Context, volume uint64, epoch uint32) error {
-	ctx, cancel := context.WithTimeout(ctx, removalTimeout)
+	ctx, cancel := context.WithTimeout(rpc.WithoutMutationID(ctx), removalTimeout)
 	defer cancel()
 	if _, err := s.refreshGates(ctx); err != nil {
 		return err

@@ -49,11 +49,7 @@ func (s *service) handleRestoreVolume(ctx context.Context, peer rpc.Peer, reques
 	if err != nil {
 		return nil, err
 	}
-	applied, err := s.group.Propose(ctx, append([]byte{kindRestore}, encoded...))
-	if err != nil {
-		return nil, err
-	}
-	result := applied.(commandResult)
+	result := proposeEncoded(ctx, s.group, append([]byte{kindRestore}, encoded...))
 	if request.Begin != "" && errors.Is(result.err, errcode.Exists) {
 		return s.checkFinishedRestore(ctx, request, result.err)
 	}

@@ -115,6 +115,8 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	for index := range s.creationLocks {
 		s.creationLocks[index] = make(chan struct{}, 1)
 	}
+	server.AcceptMutationIDs(func(ctx context.Context) error { return s.features.RequireLevel(ctx, format.FeatureLevel2) })
+	wire.BeginMutation.Handle(server, s.handleBeginMutation)
 	wire.GetCluster.Handle(server, s.handleGetCluster)
 	wire.OpenSession.Handle(server, s.handleOpenSession)
 	wire.RenewSession.Handle(server, s.handleRenewSession)
@@ -219,9 +221,5 @@ func proposeToGroup(ctx context.Context, group *consensus.Group, command *wire.C
 	if err != nil {
 		return commandResult{err: err}
 	}
-	result, err := group.Propose(ctx, encoded)
-	if err != nil {
-		return commandResult{err: err}
-	}
-	return result.(commandResult)
+	return proposeEncoded(ctx, group, encoded)
 }

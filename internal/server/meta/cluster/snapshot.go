@@ -210,7 +210,13 @@ func (s *service) proposeSnapshotCommand(ctx context.Context, caller string, com
 	if size := command.SizeVT(); size > 4*MaxNameSize {
 		return nil, errcode.New(errcode.InvalidArgument, "snapshot request has %d bytes, limit %d", size, 4*MaxNameSize)
 	}
+	if command.GetBegin() != nil || command.GetDiscard() != 0 { // A creation takes effect with its publication.
+		ctx = rpc.WithoutMutationID(ctx)
+	}
 	result := s.proposeCommand(ctx, &wire.ClusterCommand{Snapshot: command, Caller: caller})
+	if id := command.GetPublish(); id != 0 && result.err == nil && result.snapshot.GetId() != id { // Another copy has published its cut.
+		_ = s.proposeDiscard(ctx, id) // Otherwise it is discarded after creationTimeout.
+	}
 	return result.snapshot, result.err
 }
 

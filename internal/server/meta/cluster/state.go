@@ -111,6 +111,9 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result c
 	if len(encoded) > 0 && encoded[0] == kindRestore {
 		return applyRestore(tx, entry.Time, encoded[1:])
 	}
+	if len(encoded) > 0 && encoded[0] == kindMutation {
+		return applyMutation(tx, entry, encoded[1:])
+	}
 	var command wire.ClusterCommand
 	err := command.UnmarshalVTUnsafe(encoded)
 	audited := &auditWriter{Writer: tx, time: entry.Time, caller: command.Caller}

@@ -1,0 +1,67 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/mutation"
+)
+
+// kindMutation is the first byte of a command that consists of a mutation ID and another command. Like kindRestore,
+// it is not a protobuf tag.
+const kindMutation = 1
+
+func (s *service) handleBeginMutation(ctx context.Context, _ rpc.Peer, _ *wire.Empty) (*wire.BeginMutationResponse, error) {
+	response := &wire.BeginMutationResponse{}
+	return response, s.group.Read(ctx, func(reader kv.Reader) error {
+		if s.loadPlacement(reader).GetMetaFeatureLevel() >= format.FeatureLevel2 {
+			response.MutationId = mutation.NewID(reader)
+		}
+		return nil
+	})
+}
+
+// proposeEncoded replicates command. If ctx has a mutation ID, only the first command that succeeds with it applies,
+// and later ones return its result.
+func proposeEncoded(ctx context.Context, group *consensus.Group, command []byte) commandResult {
+	if id := rpc.GetMutationID(ctx); id != nil {
+		command = slices.Concat([]byte{kindMutation}, id, command)
+	}
+	result, err := group.Propose(ctx, command)
+	if err != nil {
+		return commandResult{err: err}
+	}
+	return result.(commandResult)
+}
+
+// recordMutation ends a mutation that has nothing to change, so that a late copy of it cannot undo a later one.
+func (s *service) recordMutation(ctx context.Context) error {
+	if rpc.GetMutationID(ctx) == nil {
+		return nil
+	}
+	return s.proposeCommand(ctx, &wire.ClusterCommand{RecordServiceTime: true}).err
+}
+
+func applyMutation(tx kv.Writer, entry consensus.Entry, encoded []byte) commandResult {
+	if len(encoded) < rpc.BoundMutationIDSize {
+		return commandResult{err: errcode.New(errcode.InvalidArgument, "mutation has %d bytes, expected at least %d", len(encoded), rpc.BoundMutationIDSize)}
+	}
+	id := encoded[:rpc.BoundMutationIDSize]
+	stored, err := mutation.FindResult(tx, id)
+	if stored != nil || err != nil {
+		var first wire.MutationResult
+		wire.MustUnmarshal(&first, stored)
+		return commandResult{snapshot: first.Snapshot, isResumed: first.IsResumed, err: err}
+	}
+	result := applyCommand(tx, entry, encoded[rpc.BoundMutationIDSize:])
+	if result.err == nil {
+		mutation.Record(tx, id, wire.MustMarshal(&wire.MutationResult{Snapshot: result.snapshot, IsResumed: result.isResumed}))
+	}
+	return result
+}
