@@ -28,7 +28,7 @@ func TestCallsBypassOneCongestedLink(t *testing.T) {
 				}
 				c.leader.Store(leader)
 				for range 10 {
-					require.Less(t, c.requireCall(t), 1500*time.Millisecond)
+					require.Less(t, c.requireCall(t), 900*time.Millisecond, "the servers give their own queries 1 s")
 				}
 			})
 		})
