@@ -9,11 +9,14 @@ In another run, a storage server's heartbeats took 5 s to the leader, so it kept
 **Cause.** A call asks a second server only if the first is silent, or has answered a ping that followed the request. Behind a congested link, bytes keep
 arriving and the ping is as late as the request. The rule was meant for a client whose own link is slow, where further copies only add to the delay.
 
-**Fix.** A request below 4 KiB also gets a copy once its link has taken 1 s longer than four round trips to the nearest server, unless the connection
+**Fix.** A request below 4 KiB also gets a copy once its link has taken 0.6 s longer than four round trips to the nearest server, unless the connection
 is moving the client's own blocks. If the other server redirects to the congested one, it forwards the request, as for a broken link.
 
-**Cost.** Such a call waits about 1 s, and is sent up to three times. A request with blocks still takes the slow link.
+**Cost.** Such a call waits about 0.7 s, and is sent up to three times. A request with blocks still takes the slow link.
 
 **Test.** `TestCallsBypassOneCongestedLink`. Both cases timed out after 30 s before the fix.
 
 **Not shown** on real processes: with one link shaped to 64 kbit/s, snapshots succeeded before the fix too.
+
+**First attempt.** A delay of 1 s equalled the timeout of queries between metadata servers. A shard then never cleaned up an expired session, so a crashed client's
+lock stayed (seed 1178).

@@ -28,8 +28,8 @@ const (
 	// maxUploadPause is how long a server may be silent during the upload of a large request, before another gets a copy.
 	maxUploadPause = 2 * time.Second
 	// maxLinkDelay is how much longer than the link to the nearest server another link may take for a request of less
-	// than maxBypassSize bytes, which carries no block.
-	maxLinkDelay  = time.Second
+	// than maxBypassSize bytes, which carries no block. It is below the 1 s timeout of queries between metadata servers.
+	maxLinkDelay  = 600 * time.Millisecond
 	maxBypassSize = 4 << 10
 )
 
