@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/client/session"
@@ -17,12 +18,25 @@ type Capacity struct {
 	AvailableBlocks uint64
 }
 
+func (v *Volume) getQuota(ctx context.Context) (*wire.Quota, error) {
+	return session.CallCluster(ctx, v.opened.Client, wire.GetQuota, &wire.Quota{Volume: uint64(v.opened.ID)})
+}
+
 // MayHaveQuota reports false only if the cluster confirms within a second that the volume has no quota.
 func (v *Volume) MayHaveQuota(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	quota, err := session.CallCluster(ctx, v.opened.Client, wire.GetQuota, &wire.Quota{Volume: uint64(v.opened.ID)})
+	quota, err := v.getQuota(ctx)
 	return err != nil || quota.LimitBlocks > 0
+}
+
+// GetFreeQuotaBlocks returns math.MaxUint64 if the volume has no quota.
+func (v *Volume) GetFreeQuotaBlocks(ctx context.Context) (uint64, error) {
+	quota, err := v.getQuota(ctx)
+	if err != nil || quota.LimitBlocks == 0 {
+		return math.MaxUint64, err
+	}
+	return quota.LimitBlocks - min(quota.LimitBlocks, quota.UsedBlocks), nil
 }
 
 // GetCapacity involves every server of the cluster, so frequent callers cache its result.
@@ -31,7 +45,7 @@ func (v *Volume) GetCapacity(ctx context.Context) (Capacity, error) {
 	if err != nil {
 		return Capacity{}, err
 	}
-	quota, err := session.CallCluster(ctx, v.opened.Client, wire.GetQuota, &wire.Quota{Volume: uint64(v.opened.ID)})
+	quota, err := v.getQuota(ctx)
 	if err != nil {
 		return Capacity{}, err
 	}

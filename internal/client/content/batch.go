@@ -32,6 +32,9 @@ func NewAppend(data []byte) Change { return Change{mutation{kind: kindAppend, da
 // NewTruncate returns the Change of Truncate.
 func NewTruncate(length int64) Change { return Change{mutation{kind: kindTruncate, offset: length}} }
 
+// IsTruncate reports whether c is from NewTruncate.
+func (c Change) IsTruncate() bool { return c.mutation.kind == kindTruncate }
+
 // Validate reports the errors that do not depend on the file.
 func (c Change) Validate() error {
 	if c.mutation.kind != kindTruncate && len(c.mutation.data) == 0 {

@@ -20,6 +20,9 @@ type File struct {
 	endReads  content.EndReads
 	// reportedFailure is the last one that ReportEarlierFailure has returned.
 	reportedFailure atomic.Pointer[commitFailure]
+	// isLossReported is set once a change or TakeUnreportedLoss has returned the failure of buffer.
+	isLossReported atomic.Bool
+	hasBeenRead    atomic.Bool
 }
 
 // OpenFile sends no request. The caller closes the File.
@@ -47,6 +50,7 @@ func (f *File) ReadWithGeneration(ctx context.Context, destination []byte, offse
 }
 
 func (f *File) readWithChanges(ctx context.Context, destination []byte, offset int64) (byteCount int, plaintextGeneration uint64, err error) {
+	f.hasBeenRead.Store(true)
 	pending, release, err := f.volume.holdPending(ctx, f.id)
 	if err != nil {
 		return 0, 0, err
@@ -61,18 +65,26 @@ func (f *File) readWithChanges(ctx context.Context, destination []byte, offset i
 	return int(min(max(size-offset, 0), int64(len(destination)))), 0, nil
 }
 
+// HasBeenRead reports whether a read of f has started.
+func (f *File) HasBeenRead() bool { return f.hasBeenRead.Load() }
+
 // Apply buffers or commits a change. It does not keep the change's data.
 func (f *File) Apply(ctx context.Context, change content.Change) error {
 	if f.buffer == nil {
 		return f.volume.Commit(ctx, f.id, content.Batch{change})
 	}
 	if !f.volume.HasLostLocks() && change.GetBlockCount() <= maxBatchBlocks {
-		return f.reportError(f.buffer.add(ctx, f.number, change))
+		if err := f.reportError(f.buffer.add(ctx, f.number, change)); err != nil || change.IsTruncate() {
+			return f.reportToWriter(err)
+		}
+		return f.SyncIfSpaceIsLow(ctx)
 	}
 	// No batch has room for the change, or its commit would depend on every lock. This one depends on those in the scope of ctx.
 	if err := f.Sync(ctx); err != nil {
-		return err
+		return f.reportToWriter(err)
 	}
+	f.volume.addedBlocks.Add(uint64(change.GetBlockCount()))
+	defer f.volume.finishedBlocks.Add(uint64(change.GetBlockCount()))
 	return f.volume.commitBatch(ctx, f.id, content.Batch{change}, f.volume.Commit)
 }
 

@@ -118,3 +118,22 @@ func (f *File) reportError(err error) error {
 	}
 	return err
 }
+
+// reportToWriter returns err, which is the result of a change.
+func (f *File) reportToWriter(err error) error {
+	if err != nil && errors.Is(err, f.buffer.getError()) {
+		f.isLossReported.Store(true)
+	}
+	return err
+}
+
+// HasUnreportedLoss reports whether a commit has failed while f was open for writing, and no change has returned that.
+// A program that checks only write(2) does not know of it.
+func (f *File) HasUnreportedLoss() bool {
+	return f.buffer != nil && !f.isLossReported.Load() && f.buffer.getError() != nil
+}
+
+// TakeUnreportedLoss returns the error for which HasUnreportedLoss is true, and makes that false.
+func (f *File) TakeUnreportedLoss() error {
+	return fmt.Errorf("file %v has lost buffered writes: %w", f.id, f.reportToWriter(f.buffer.getError()))
+}

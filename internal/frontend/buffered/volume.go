@@ -11,7 +11,8 @@
 // The changes of all open Files of one inode form one sequence. It is committed in order, in batches
 // that are atomic, so other clients see a prefix of it. Reads and stats through this Volume see all of
 // it. Sync commits the rest. A batch is committed earlier only if it reaches a size limit or
-// maxBatchAge. A change that exceeds the size limit alone is committed before Apply returns.
+// maxBatchAge. A change that exceeds the size limit alone, or a write for which there may be no space, is
+// committed before Apply returns.
 //
 // After a failed commit, the rest of the sequence is discarded, and every later change and Sync of the
 // Files that were open for writing fails with the same error. If none of them has returned it, the file
@@ -48,6 +49,10 @@ type Volume struct {
 	prefetchedChunks *semaphore.Weighted
 	bufferedBlocks   *semaphore.Weighted
 
+	// addedBlocks counts the blocks of all changes so far, and finishedBlocks those that are committed or discarded.
+	addedBlocks, finishedBlocks atomic.Uint64
+	spaceLimits                 []*spaceLimit
+
 	// incompleteFiles has each failed commit whose error one of its writers has not got from a change or File.Sync.
 	incompleteFiles *lru.Cache[format.FileID, *commitFailure]
 	// openCount numbers the Files.
@@ -74,6 +79,7 @@ func New(volume *client.Volume, isWriteBack bool) *Volume {
 		openBuffers:      map[*writeBuffer]bool{},
 	}
 	v.incompleteFiles, _ = lru.New[format.FileID, *commitFailure](MaxIncompleteFiles)
+	v.spaceLimits = v.newSpaceLimits()
 	v.lifetime, v.endLifetime = context.WithCancel(context.Background())
 	return v
 }

@@ -148,6 +148,7 @@ func (b *writeBuffer) tryAdd(writer uint64, change content.Change, blockCount in
 		b.timer.Reset(maxBatchAge)
 	}
 	b.pending = pendingChanges{append(b.pending.batch, change), b.pending.blockCount + blockCount, time.Now(), append(b.pending.writers, writer), b.pending.isModeChecked}
+	b.volume.addedBlocks.Add(uint64(blockCount))
 	return true, nil
 }
 
@@ -171,7 +172,7 @@ func (b *writeBuffer) startCommit(ctx context.Context) error {
 	}
 	go func() {
 		defer b.access.Release(exclusive)
-		defer b.volume.bufferedBlocks.Release(pending.blockCount)
+		defer b.volume.releaseBlocks(pending.blockCount)
 		b.finishCommit(pending.writers, b.volume.commitBatch(b.volume.lifetime, b.id, pending.batch, b.volume.Commit))
 	}()
 	return nil
@@ -193,7 +194,13 @@ func (b *writeBuffer) finishCommit(writers []uint64, err error) {
 	b.mutex.Unlock()
 	discarded := b.takePending()
 	v.recordFailure(b.id, err, slices.Concat(writers, discarded.writers))
-	v.bufferedBlocks.Release(discarded.blockCount)
+	v.releaseBlocks(discarded.blockCount)
+}
+
+// releaseBlocks follows the commit or the loss of a batch.
+func (v *Volume) releaseBlocks(blockCount int64) {
+	v.finishedBlocks.Add(uint64(blockCount))
+	v.bufferedBlocks.Release(blockCount)
 }
 
 func (b *writeBuffer) sync(ctx context.Context) error {

@@ -166,6 +166,9 @@ func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, 
 	releaseEndLease(n.endLease.Swap(nil))
 	defer n.holdReadsDuringTruncate()()
 	if handle, ok := in.GetFh(); ok {
+		if err := f.checkCopies(f.handles.get(handle), in.Pid); err != nil {
+			return err
+		}
 		return f.handles.get(handle).file.Apply(ctx, content.NewTruncate(int64(in.Size)))
 	}
 	if isOpenTruncate, err := f.bufferOpenTruncate(ctx, n, in); isOpenTruncate {

@@ -90,3 +90,19 @@ func (f *fileSystem) keepIncompleteNames(nodeID uint64) {
 		f.incompleteNames.Add(n.id, f.listKnownNames(n.id))
 	}
 }
+
+// checkCopies precedes an ftruncate through source. If that descriptor has been read, another file that the same process
+// has open can be the only copy. So the call reports a failed commit of such a file, once, unless a write has done that.
+func (f *fileSystem) checkCopies(source *openHandle, threadID uint32) error {
+	if !f.options.WriteBack || !source.file.HasBeenRead() {
+		return nil
+	}
+	for _, value := range f.handles.handles.Range {
+		other := value.(*openHandle)
+		if other.file != nil && other.fileID != source.fileID && other.file.HasUnreportedLoss() &&
+			readStatusField(other.openerID, "Tgid", 10) == readStatusField(threadID, "Tgid", 10) {
+			return other.file.TakeUnreportedLoss()
+		}
+	}
+	return nil
+}

@@ -97,7 +97,7 @@ func (f *fileSystem) applyUntracedAppend(ctx context.Context, file *node, opened
 	previous := file.lastAppend.Load()
 	if previous.precedes(in) && opened.file.TryJoinBatch(content.NewAppend(data)) {
 		f.beginAppendPart(ctx, file, in)
-		return nil
+		return opened.file.SyncIfSpaceIsLow(ctx)
 	}
 	isContinuation := previous.precedes(in) && !f.hasReturned(ctx, file, previous)
 	part := f.beginAppendPart(ctx, file, in)

@@ -32,6 +32,7 @@ func TestWriteBackCommits(t *testing.T) {
 		"PutReportsLostWrites":          testPutReportsLostWrites,
 		"SyncReportsEachLossOnce":       testSyncReportsEachLossOnce,
 		"TruncateOfDescriptorPath":      testTruncateOfDescriptorPathAfterOpen,
+		"TruncateAfterLostCopy":         testTruncateAfterLostCopy,
 		"RewriteIsOneGeneration":        testRewriteIsOneGeneration,
 	})
 }
@@ -91,6 +92,20 @@ func testSyncOfNewDescriptorReportsLostWrites(f *fixture) {
 		require.NoError(f, f.openFile(f.onA(name), os.O_WRONLY).Sync())
 		require.ErrorIs(f, os.Rename(f.onA(name), f.onA("published")), unix.EFBIG)
 	}
+}
+
+// These are the calls of logrotate's copytruncate, which ignores the result of fsync.
+func testTruncateAfterLostCopy(f *fixture) {
+	f.writeFile(f.onB("log"), "record")
+	log := f.openFile(f.onA("log"), os.O_RDWR)
+	_, err := log.Read(make([]byte, 10))
+	require.NoError(f, err)
+	require.ErrorIs(f, f.openWithFailingWrite("log.1").Sync(), unix.EFBIG)
+	require.NoError(f, f.openFile(f.onA("unread"), os.O_RDWR|os.O_CREATE).Truncate(0))
+	require.ErrorIs(f, log.Truncate(0), unix.EFBIG)
+	require.NoError(f, log.Sync())
+	f.requireContents("log", "record")
+	require.NoError(f, log.Truncate(0))
 }
 
 func testRewriteCompletesFile(f *fixture) {
