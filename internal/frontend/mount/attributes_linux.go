@@ -145,6 +145,13 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 				return nil
 			}
 		}
+		// A later writeback would replace the time. The kernel suspends writeback during a truncate.
+		if change.ModifyTime != nil && !isTruncate && n.kernel.hasCachedPages.Load() && f.mappings.findPages(n.id) != nil {
+			f.synchronizeFile(n)
+			if err := f.stores.waitForFile(ctx, n.id); err != nil {
+				return err
+			}
+		}
 		var info namespace.Info
 		if change != (namespace.AttributeChange{}) {
 			info, err = f.volume.SetAttributes(ctx, n.id, change)
