@@ -56,9 +56,10 @@ type handler struct {
 	// cachedChecksums is by ETag.
 	cachedChecksums *lru.Cache[string, checksums]
 	failedUploads   failedUploads
-	// unverifiedUploads has the uploads of rclone, and emptyListings the directories in which it has seen no entry.
+	// emptyListings has, by path, when rclone last saw no entry in a directory.
+	emptyListings *lru.Cache[string, time.Time]
+	// unverifiedUploads and refusedDeletions are those of rclone.
 	unverifiedUploads pendingSteps[*uploadedVersion]
-	emptyListings     pendingSteps[bool]
 	refusedDeletions  pendingSteps[bool]
 }
 
@@ -100,16 +101,19 @@ type exchange struct {
 	resolvedPath string
 	// uploaded is set for the PROPFIND of a file by which rclone verifies an upload.
 	uploaded *uploadedVersion
+	// expectsEmptyDirectory is set on the arrival of a DELETE, which can then wait for an upload.
+	expectsEmptyDirectory bool
 }
 
 // NewHandler returns a handler that serves volume to UserName with password, by Basic authentication.
 // Serve it with httpserver.Serve on a loopback address, which refuses DNS rebinding.
 func NewHandler(volume *blindfs.Volume, password string, logger *slog.Logger) http.Handler {
 	cachedChecksums, _ := lru.New[string, checksums](maxCachedChecksums) // It fails only for a size below 1.
+	emptyListings, _ := lru.New[string, time.Time](maxEmptyListings)
 	return &handler{
 		volume: volume, password: password, logger: logger,
 		transfers: semaphore.NewWeighted(maxTransferCount), bufferedBytes: semaphore.NewWeighted(blindfs.MaxWriteSize),
-		readAheadSlots: semaphore.NewWeighted(maxReadAheadCount), cachedChecksums: cachedChecksums,
+		readAheadSlots: semaphore.NewWeighted(maxReadAheadCount), cachedChecksums: cachedChecksums, emptyListings: emptyListings,
 	}
 }
 

@@ -36,6 +36,7 @@ func (e *exchange) serveMkcol() error {
 }
 
 func (e *exchange) serveDelete() error {
+	e.expectsEmptyDirectory = e.isFromRclone() && e.emptyListings.Contains(e.path)
 	if depth := e.request.Header.Get("Depth"); depth != "" && !strings.EqualFold(depth, "infinity") {
 		if info, err := e.volume.Lstat(e.ctx, e.path); err != nil {
 			return err
@@ -70,8 +71,8 @@ func (e *exchange) removeResource() error {
 		return err
 	}
 	if observed := e.observed[e.path]; info.IsDir() && (observed == nil || blindfs.SameFile(observed, info)) {
-		if e.isFromRclone() && e.emptyListings.takeValue(e.path) { // rclone sends the same DELETE for rmdir and for purge.
-			return e.volume.Remove(e.ctx, e.path)
+		if e.expectsEmptyDirectory {
+			return e.removeEmptyDirectory()
 		}
 		return e.volume.RemoveAll(e.ctx, e.path)
 	}

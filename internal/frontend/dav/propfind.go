@@ -157,9 +157,7 @@ func (e *exchange) writeEntries(query propertyQuery) error {
 	if err != nil {
 		return err
 	}
-	if e.isFromRclone() {
-		e.emptyListings.storeValue(e.path, len(infos) == 0)
-	}
+	e.recordListing(len(infos))
 	for batch := range slices.Chunk(infos, listingConcurrency) {
 		var group errgroup.Group
 		responses := make([]string, len(batch))

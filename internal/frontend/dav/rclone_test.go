@@ -156,7 +156,22 @@ func TestRcloneRemovesOnlyEmptyDirectory(t *testing.T) {
 		listAndDelete("/empty", http.StatusNoContent, doNothing)
 		listAndDelete("/links", http.StatusConflict, doNothing)
 		listAndDelete("/raced", http.StatusConflict, func() error { return s.volume.WriteFile(s.Context(), "/raced/new", nil, 0o644) })
-		listAndDelete("/raced", http.StatusNoContent, doNothing) // This is rclone purge.
+		listAndDelete("/raced", http.StatusConflict, doNothing) // The listing can be another process's.
+		time.Sleep(time.Hour)
+		s.requireStatus(http.StatusConflict, "DELETE", "/raced/", "", "User-Agent", rcloneAgent) // rclone repeats it after a timeout.
+		listAndDelete("/raced", http.StatusNoContent, doNothing)                                 // This is rclone purge.
+	})
+}
+
+func TestRcloneKeepsUploadIntoDirectoryThatWasEmpty(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		s.requireStatus(http.StatusCreated, "MKCOL", "/inbox", "")
+		finish := s.startStalledPut("/inbox/file")
+		s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/inbox/", owncloudQuery, "Depth", "1", "User-Agent", rcloneAgent)
+		status := s.startRequest("DELETE", "/inbox/", http.NoBody, "User-Agent", rcloneAgent)
+		time.Sleep(time.Minute)
+		require.Equal(s, http.StatusCreated, finish())
+		require.Equal(s, http.StatusConflict, <-status)
 	})
 }
 
