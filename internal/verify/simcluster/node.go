@@ -140,7 +140,7 @@ func (n *Node) newMetaConfig() meta.Config {
 		Cluster:             cluster.Options{StorageServerCount: options.StorageCount},
 	}
 	if options.IsAtFeatureLevel1 {
-		config.Cluster.MaxFeatureLevel = format.FeatureLevel1
+		config.Cluster.MaxFeatureLevel = new(uint32(format.FeatureLevel1))
 	}
 	if options.ConfigureMeta != nil {
 		options.ConfigureMeta(&config)

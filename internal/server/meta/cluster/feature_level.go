@@ -98,7 +98,7 @@ func (s *service) queryMetaFeatureLevel(ctx context.Context) (uint32, error) {
 		})
 	}
 	calls.Wait()
-	return min(slices.Min(levels), cmp.Or(s.config.MaxFeatureLevel, format.CurrentFeatureLevel)), errors.Join(failures...)
+	return min(slices.Min(levels), *cmp.Or(s.config.MaxFeatureLevel, new(uint32(format.CurrentFeatureLevel)))), errors.Join(failures...)
 }
 
 // raiseFeatureLevel records the level that all servers support. It leaves out a storage server that is

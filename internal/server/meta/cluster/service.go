@@ -50,7 +50,7 @@ type Options struct {
 	// UndeletePeriod is the service time after which a deleted volume is purged. The default is wire.UndeletePeriod.
 	UndeletePeriod time.Duration
 	// MaxFeatureLevel lets tests keep a new cluster at an earlier level. The default is format.CurrentFeatureLevel.
-	MaxFeatureLevel uint32
+	MaxFeatureLevel *uint32
 }
 
 // Config describes the cluster to its metadata servers.
