@@ -20,6 +20,9 @@ the entries that change the topology. The handler still waits for enforcement af
 **Rejected, reasoned only.** An expected version in each request needs a separate rule for each of 22 methods. A record in the leader's memory is lost with the leader.
 Records that expire after a period save the round trip, but a paused forwarding server can outlast any period.
 
+**A mistake.** The first version hid a command with an ID from the functions that read unapplied entries, so after a crash a revoked administrator could force a rejoin.
+`TestRevokedAdministratorCannotForceRejoin` showed it. They now share `decodeLoggedCommand`.
+
 **What remains.** Clients of the previous release, and clusters below feature level 2, send no ID. A mutation that ended with "outcome unknown" can still apply later, once.
 
 **Cost.** One more round trip and a linearizable read for each cluster mutation, and a log entry for one that changes nothing. Without a quorum the first step fails,

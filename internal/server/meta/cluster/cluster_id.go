@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
@@ -13,9 +12,5 @@ func (StateMachine) ReadClusterID(reader kv.Reader) uint64 { return GetPlacement
 
 // DecodeClusterID implements consensus.ClusterIDReader.
 func (StateMachine) DecodeClusterID(encoded []byte) uint64 {
-	var command wire.ClusterCommand
-	if len(encoded) > 0 && encoded[0] == kindRestore || command.UnmarshalVTUnsafe(encoded) != nil {
-		return 0
-	}
-	return command.SetPlacement.GetClusterId()
+	return decodeLoggedCommand(encoded).GetSetPlacement().GetClusterId()
 }

@@ -65,3 +65,15 @@ func applyMutation(tx kv.Writer, entry consensus.Entry, encoded []byte) commandR
 	}
 	return result
 }
+
+// decodeLoggedCommand returns the command in a log entry, with or without a mutation ID, or nil if it is of another kind.
+func decodeLoggedCommand(encoded []byte) *wire.ClusterCommand {
+	if len(encoded) > rpc.BoundMutationIDSize && encoded[0] == kindMutation {
+		encoded = encoded[1+rpc.BoundMutationIDSize:]
+	}
+	command := &wire.ClusterCommand{}
+	if len(encoded) > 0 && encoded[0] == kindRestore || command.UnmarshalVTUnsafe(encoded) != nil {
+		return nil
+	}
+	return command
+}

@@ -11,8 +11,7 @@ import (
 func ListRevokedAdministrators(group *consensus.Group) (names []string, err error) {
 	// The log is read first, because a command may apply meanwhile.
 	for _, encoded := range group.ListUnappliedCommands() {
-		var command wire.ClusterCommand
-		if command.UnmarshalVTUnsafe(encoded) == nil && command.Member.GetRevokeAdministrator() != nil {
+		if command := decodeLoggedCommand(encoded); command.GetMember().GetRevokeAdministrator() != nil {
 			names = append(names, command.Member.RevokeAdministrator.Name)
 		}
 	}
@@ -36,8 +35,7 @@ func readRevokedAdministrators(reader kv.Reader) (names []string) {
 // FindLastPlacement needs no quorum. The map may be old, or only in the replica's log and never committed.
 func FindLastPlacement(group *consensus.Group) (last *wire.PlacementMap, err error) {
 	for _, encoded := range group.ListUnappliedCommands() {
-		var command wire.ClusterCommand
-		if command.UnmarshalVTUnsafe(encoded) == nil && command.SetPlacement.GetEpoch() > last.GetEpoch() {
+		if command := decodeLoggedCommand(encoded); command.GetSetPlacement().GetEpoch() > last.GetEpoch() {
 			last = command.SetPlacement
 		}
 	}
