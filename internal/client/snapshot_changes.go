@@ -66,8 +66,8 @@ func (c *Client) listChangedKeys(ctx context.Context, query *wire.ListChangedKey
 var errTooManyChanges = errors.New("too many inodes have changed")
 
 // ListChangedInodes returns the inodes whose attributes, contents or entries can differ between the snapshot v and
-// later. isKnown is false if there are more than limit, or later is not a later state of the same volume. The list is
-// complete if CheckSnapshotExists succeeds afterwards for both.
+// later. isKnown is false if there are more than limit, a shard may have lost a snapshot, or later is not a later state
+// of the same volume. The list is complete if CheckSnapshotExists succeeds afterwards for both.
 func (v *Volume) ListChangedInodes(ctx context.Context, later *Volume, limit int) (ids []format.FileID, isKnown bool, err error) {
 	query := &wire.ListChangedKeysRequest{Volume: uint64(v.opened.ID), BaseSnapshot: v.GetSnapshotID(), Snapshot: later.GetSnapshotID()}
 	if !v.IsSameVolume(later) || query.BaseSnapshot == 0 || query.Snapshot != 0 && query.Snapshot < query.BaseSnapshot {
@@ -82,7 +82,7 @@ func (v *Volume) ListChangedInodes(ctx context.Context, later *Volume, limit int
 		}
 		return nil
 	})
-	if errors.Is(err, errTooManyChanges) {
+	if errors.Is(err, errTooManyChanges) || errors.Is(err, errcode.DataMissing) {
 		return nil, false, nil
 	}
 	return ids, true, err

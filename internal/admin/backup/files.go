@@ -131,6 +131,12 @@ func (b *exporter) findInode(ctx context.Context, file []byte, snapshot *wire.Sn
 	}
 	request := &wire.GetInodeRequest{Volume: b.volume, File: file, Snapshot: snapshot.Id, IncludeExtendedAttributes: b.header.Base != nil}
 	view, err := call(ctx, b.client, b.volumeShard, wire.GetInode, request)
+	if errors.Is(err, errcode.FileDeleted) { // Either the inode is absent, or the shard of its contents lacks the snapshot.
+		request.OmitState = true
+		if view, err = call(ctx, b.client, b.volumeShard, wire.GetInode, request); err == nil && view.Inode.GetLinkCount() > 0 {
+			return nil, errcode.New(errcode.DataMissing, "the shard of the file's contents has lost snapshot %d in a forced rejoin", snapshot.Id)
+		}
+	}
 	switch {
 	case errors.Is(err, errcode.FileDeleted) || err == nil && view.Inode.GetLinkCount() == 0:
 		return &wire.InodeView{File: file}, nil

@@ -95,6 +95,8 @@ type SnapshotInfo struct {
 	Hold            *LegalHold `protobuf:"bytes,6,opt,name=hold,proto3" json:"hold,omitempty"`
 	// The cluster's service time at a scheduled creation, from feature level 2 on.
 	ServiceTimeNs int64 `protobuf:"varint,70,opt,name=service_time_ns,json=serviceTimeNs,proto3" json:"service_time_ns,omitempty"`
+	// From feature level 2 on: the number of shards that took the snapshot. Later shards have none of its files.
+	ShardCount    uint32 `protobuf:"varint,71,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +176,13 @@ func (x *SnapshotInfo) GetHold() *LegalHold {
 func (x *SnapshotInfo) GetServiceTimeNs() int64 {
 	if x != nil {
 		return x.ServiceTimeNs
+	}
+	return 0
+}
+
+func (x *SnapshotInfo) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
 	}
 	return 0
 }
@@ -1361,7 +1370,7 @@ var File_snapshot_proto protoreflect.FileDescriptor
 
 const file_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x0esnapshot.proto\x12\ablindfs\x1a\x0fnamespace.proto\"\xdc\x01\n" +
+	"\x0esnapshot.proto\x12\ablindfs\x1a\x0fnamespace.proto\"\xfd\x01\n" +
 	"\fSnapshotInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -1369,7 +1378,9 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x05token\x18\x04 \x01(\x06R\x05token\x12)\n" +
 	"\x10interval_seconds\x18\x05 \x01(\rR\x0fintervalSeconds\x12&\n" +
 	"\x04hold\x18\x06 \x01(\v2\x12.blindfs.LegalHoldR\x04hold\x12&\n" +
-	"\x0fservice_time_ns\x18F \x01(\x03R\rserviceTimeNs\"\x9d\x02\n" +
+	"\x0fservice_time_ns\x18F \x01(\x03R\rserviceTimeNs\x12\x1f\n" +
+	"\vshard_count\x18G \x01(\rR\n" +
+	"shardCount\"\x9d\x02\n" +
 	"\tLegalHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +

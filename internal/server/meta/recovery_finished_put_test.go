@@ -34,11 +34,18 @@ type laggingShardScenario struct {
 	// While dropsAppends is set, meta1 gets no entry of contentShard, which is the shard of the latest commit or window.
 	contentShard atomic.Uint32
 	dropsAppends atomic.Bool
+	// maxFeatureLevel, unless it is 0, applies to the metadata servers that start later.
+	maxFeatureLevel uint32
 }
 
 func runWithLaggingShard(t *testing.T, test func(s *laggingShardScenario)) {
-	s := &laggingShardScenario{}
-	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.ShardCount = laggingShardCount }}
+	(&laggingShardScenario{}).runTest(t, test)
+}
+
+func (s *laggingShardScenario) runTest(t *testing.T, test func(s *laggingShardScenario)) {
+	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) {
+		config.ShardCount, config.Cluster.MaxFeatureLevel = laggingShardCount, s.maxFeatureLevel
+	}}
 	options.Observe = func(server *simcluster.Node, caller rpc.Peer, request rpc.Message) {
 		switch request := request.(type) {
 		case *wire.CommitRequest:

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -8,9 +9,11 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/meta/namespace"
 	"github.com/blindfs/blindfs/internal/server/meta/snapshot"
 )
@@ -39,11 +42,16 @@ func (s *Server) handleListChangedKeys(ctx context.Context, _ rpc.Peer, request 
 		return nil, err
 	}
 	response, err := serveRead(ctx, target, request, namespace.ListChangedKeys)
-	if errors.Is(err, errcode.FileDeleted) && target.Index > target.ShardCount && target.getRecoveryNumber() > 0 {
-		// The client would take the shard to be newer than the snapshot, and omit its changes.
-		return nil, errcode.New(errcode.DataMissing, "shard %d may have lost a snapshot in a forced rejoin; start from a newer one: %v", target.Index, err)
+	if !errors.Is(err, errcode.FileDeleted) || target.Index <= target.ShardCount || target.getRecoveryNumber() == 0 {
+		return response, err
 	}
-	return response, err
+	// On FileDeleted, the client takes the shard to be newer than the base, and omits its changes.
+	return nil, cmp.Or(s.node.Group(format.ClusterGroup).Read(ctx, func(reader kv.Reader) error {
+		if cluster.IsShardNewerThanSnapshot(reader, target.Index, request.Volume, request.BaseSnapshot) {
+			return nil
+		}
+		return errcode.New(errcode.DataMissing, "shard %d may have lost a snapshot in a forced rejoin; start from a newer one: %v", target.Index, err)
+	}), err)
 }
 
 // thawVolumes ends the freezes whose coordinator has failed or is slow. Their snapshots are never published.

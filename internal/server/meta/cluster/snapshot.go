@@ -55,6 +55,13 @@ func listSnapshots(reader kv.Reader, volume uint64) (infos []*wire.SnapshotInfo)
 	return infos
 }
 
+// IsShardNewerThanSnapshot reports whether a published snapshot is known to predate a shard.
+func IsShardNewerThanSnapshot(reader kv.Reader, shard uint32, volume, id uint64) bool {
+	return slices.ContainsFunc(listSnapshots(reader, volume), func(info *wire.SnapshotInfo) bool {
+		return info.Id == id && info.ShardCount != 0 && info.ShardCount < shard
+	})
+}
+
 func findPendingSnapshot(reader kv.Reader, id uint64) *wire.PendingSnapshot {
 	return wire.DecodeStored[wire.PendingSnapshot](reader.Get(encodeIDKey(prefixPendingSnapshot, id)))
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -53,9 +54,13 @@ func (s *service) createSnapshot(ctx context.Context, caller string, pending *wi
 	case <-ctx.Done():
 		return nil, errcode.New(errcode.Overloaded, "other snapshots are being created")
 	}
+	shardCount := s.config.Router.GetShardCount()
+	if s.features.HasLevel(format.FeatureLevel2) {
+		pending.Info.ShardCount = shardCount
+	}
 	info, err := s.proposeSnapshotCommand(ctx, caller, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Begin{Begin: pending}})
 	if err == nil {
-		err = s.cutSnapshot(ctx, volume, info.Id)
+		err = s.cutSnapshot(ctx, volume, info.Id, shardCount)
 	}
 	if err == nil && pending.Session == 0 {
 		info, err = s.proposeSnapshotCommand(ctx, caller, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Publish{Publish: info.Id}})
@@ -66,8 +71,7 @@ func (s *service) createSnapshot(ctx context.Context, caller string, pending *wi
 	return info, err
 }
 
-func (s *service) cutSnapshot(ctx context.Context, volume, id uint64) error {
-	shardCount := s.config.Router.GetShardCount()
+func (s *service) cutSnapshot(ctx context.Context, volume, id uint64, shardCount uint32) error {
 	// The probe keeps a shard without a leader from freezing the others.
 	for _, action := range []wire.SnapshotStep_Action{wire.SnapshotStep_PROBE, wire.SnapshotStep_FREEZE, wire.SnapshotStep_CUT} {
 		if _, err := s.stepShards(ctx, volume, id, action); err != nil {
