@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -43,4 +44,34 @@ func TestUnconfirmedVolumeIsNeitherExpiredNorPurged(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, []int{2, 1}, snapshotCounts)
 	assert.Equal(t, []int{1, 0, 0}, purgeCounts)
+}
+
+func TestScheduleAtSnapshotLimitResumesAfterConfirmation(t *testing.T) {
+	db, err := kv.Open(vfs.NewMem(), "db", kv.Options{})
+	require.NoError(t, err)
+	defer db.Close()
+	const volume = 7
+	var unconfirmedErr, confirmedErr error
+	var snapshotCounts []int
+	require.NoError(t, db.Store(0).Update(1, 1, func(writer kv.Writer) {
+		tx := &auditWriter{Writer: writer, time: time.Unix(1000, 0), serviceTime: time.Hour}
+		err = errors.Join(applyCreateVolume(tx, &wire.Volume{Id: volume, Name: "scheduled", Keyring: [][]byte{{1}}}),
+			applySetSchedule(tx, &wire.SnapshotSchedule{Volume: volume, IntervalSeconds: 60, KeepCount: 3}))
+		StateMachine{}.Recover(tx, consensus.Entry{})
+		for id := range uint64(MaxSnapshots) {
+			storeSnapshot(tx, volume, &wire.SnapshotInfo{Id: id + 1, Name: fmt.Sprint(id), IntervalSeconds: 60})
+		}
+		beginSnapshot := func() error {
+			_, err := applyBeginSnapshot(tx, &wire.PendingSnapshot{Volume: volume, Info: &wire.SnapshotInfo{Name: "next", IntervalSeconds: 60}})
+			snapshotCounts = append(snapshotCounts, len(listSnapshots(tx, volume)))
+			return err
+		}
+		unconfirmedErr = beginSnapshot()
+		err = errors.Join(err, confirmMembers(tx, volume, true))
+		confirmedErr = beginSnapshot()
+	}))
+	require.NoError(t, err)
+	assert.ErrorContains(t, unconfirmedErr, "limit")
+	assert.NoError(t, confirmedErr)
+	assert.Equal(t, []int{MaxSnapshots, 3}, snapshotCounts)
 }

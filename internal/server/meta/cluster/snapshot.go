@@ -125,6 +125,10 @@ func applyBeginSnapshot(tx *auditWriter, pending *wire.PendingSnapshot) (*wire.S
 	}
 	postponeSchedule(tx, pending.Volume, info.IntervalSeconds)
 	if pending.Session == 0 {
+		// The snapshots that accumulate before a confirmation would otherwise prevent the publication that expires them.
+		if tx.serviceTime != 0 && isAtSnapshotLimit(tx, pending.Volume) {
+			expireSnapshots(tx, pending.Volume, info.IntervalSeconds)
+		}
 		if _, err := checkPublishable(tx, pending); err != nil {
 			return nil, err
 		}

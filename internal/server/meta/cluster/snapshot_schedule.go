@@ -100,8 +100,14 @@ func advanceSchedule(tx *auditWriter, volume uint64, intervalSeconds uint32) {
 	}
 	now, interval := tx.time.Unix(), int64(intervalSeconds)
 	storeSchedule(tx, schedule, now+interval-(now+int64(volume%uint64(interval)))%interval)
-	if needsPrivateEpochs(tx, findVolume(tx, volume).GetName()) {
-		return // A recovery may have lost a hold.
+	expireSnapshots(tx, volume, intervalSeconds)
+}
+
+// expireSnapshots deletes the snapshots that a schedule no longer keeps.
+func expireSnapshots(tx *auditWriter, volume uint64, intervalSeconds uint32) {
+	schedule := findSchedule(tx, volume, intervalSeconds)
+	if schedule == nil || needsPrivateEpochs(tx, findVolume(tx, volume).GetName()) { // A recovery may have lost a hold.
+		return
 	}
 
 	var expendable []*wire.SnapshotInfo
