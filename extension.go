@@ -1,12 +1,15 @@
 package blindfs
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"io/fs"
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 func init() {
@@ -23,6 +26,19 @@ func (e volumeExtension) GetFile(ctx context.Context, path string, writer io.Wri
 		_, err = e.volume.getResolved(ctx, source, writer)
 	}
 	return newFileInfo(path, source), err
+}
+
+func (e volumeExtension) CopyIncomplete(ctx context.Context, path string, writer io.Writer, offset, length int64) (err error) {
+	defer wrapPathError(ctx, "read", path, &err)
+	source, err := e.volume.resolveExisting(ctx, path, followSymlink)
+	if err = cmp.Or(err, checkRegular(source.info.Mode)); err != nil {
+		return err
+	}
+	err = e.volume.tree.CopyIncomplete(ctx, source.info.ID, writer, offset, length)
+	if errors.Is(err, errcode.FileDeleted) && source.info.CheckContents() != nil {
+		return errcode.New(errcode.DataMissing, "only the name of the file remains")
+	}
+	return err
 }
 
 func (e volumeExtension) ReplaceWithFile(ctx context.Context, path string, reader io.Reader, options PutOptions) (int64, error) {

@@ -1,15 +1,20 @@
 package main
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
+	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 func newCatCommand(app *application) *cobra.Command {
 	var offset, length sizeFlag
+	var allowsIncomplete bool
 	command := &cobra.Command{
-		Use:     "cat [--offset N] [--length N] PATH...",
+		Use:     "cat [--offset N] [--length N] [--incomplete] PATH...",
 		Short:   "Print bytes from one generation of a file",
 		Example: "  blindfs cat --offset 1MiB --length 100 /mail/inbox",
 		Args:    cobra.MinimumNArgs(1),
@@ -19,6 +24,9 @@ func newCatCommand(app *application) *cobra.Command {
 				length = format.MaxFileSize
 			}
 			file, err := source.volume.Open(command.Context(), source.path)
+			if allowsIncomplete && errors.Is(err, blindfs.ErrDataMissing) {
+				return sdkextension.ExtendVolume(source.volume).CopyIncomplete(command.Context(), source.path, command.OutOrStdout(), int64(offset), int64(length))
+			}
 			if err != nil {
 				return err
 			}
@@ -34,5 +42,6 @@ func newCatCommand(app *application) *cobra.Command {
 	}
 	command.Flags().Var(&offset, "offset", "first byte to print")
 	command.Flags().Var(&length, "length", "most bytes to print (default: to the end)")
+	command.Flags().BoolVar(&allowsIncomplete, "incomplete", false, "also print a file that has lost commits in a force-rejoin, as it was before them")
 	return command
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
@@ -100,6 +101,7 @@ func TestFilesWhoseContentsAreLost(t *testing.T) {
 			for _, err := range []error{infoErr, statErr, readErr, volume.Truncate(ctx, path, 0), volume.WriteFile(ctx, path, nil, 0o644)} {
 				require.ErrorIs(t, err, blindfs.ErrDataMissing, path)
 			}
+			require.ErrorContains(t, sdkextension.ExtendVolume(volume).CopyIncomplete(ctx, path, &bytes.Buffer{}, 0, 1), "only the name")
 			lostPaths = append(lostPaths, path)
 		}
 		require.NotContains(t, lostPaths, "/cases/old")

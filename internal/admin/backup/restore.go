@@ -134,6 +134,7 @@ func (r *importer) settleWindow(ctx context.Context, window *wire.BackupWindow) 
 	ctx, cancel := context.WithTimeout(ctx, orphanTimeout)
 	defer cancel()
 	lookup := &wire.LookupRequest{Volume: r.id.Volume, File: window.File, Ranges: []*wire.BlockRange{{FirstBlock: window.Extents[0].FirstBlock, BlockCount: 1}}}
+	lookup.AllowIncomplete = true // An earlier attempt may have restored the inode, and a recovery lost windows.
 	backoff := retry.Backoff{Initial: 100 * time.Millisecond, Max: time.Second}
 	for remaining := window.Extents; len(remaining) > 0; {
 		reply, err := call(ctx, r.client, r.getShard(window), wire.Lookup, lookup)

@@ -115,7 +115,7 @@ func (f *file) lookUp(ctx context.Context, request *wire.LookupRequest) (*blockM
 		return nil, err
 	}
 	current, err := f.openMap(ctx, reply)
-	if err == nil && request.Pin == nil && request.Snapshot == 0 {
+	if err == nil && request.Pin == nil && request.Snapshot == 0 && !request.AllowIncomplete {
 		f.cacheLookup(request.Ranges, current)
 		if !request.AllowStale {
 			f.leaseMap(request.Ranges, current)

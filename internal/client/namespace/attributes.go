@@ -61,7 +61,7 @@ func (info Info) CheckContents() error {
 }
 
 func newLostContentsError(id format.FileID) error {
-	return errcode.New(errcode.DataMissing, "inode %s has no contents; remove or replace the file", id)
+	return errcode.New(errcode.DataMissing, "the contents of inode %s are lost or incomplete; save what remains with 'blindfs cat --incomplete', and remove or replace the file", id)
 }
 
 // AttributeChange lists attributes to set. A nil field is left unchanged.

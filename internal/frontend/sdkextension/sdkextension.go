@@ -17,6 +17,8 @@ import (
 type Volume interface {
 	// GetFile is Get, and describes the file that it has copied.
 	GetFile(ctx context.Context, path string, writer io.Writer) (fs.FileInfo, error)
+	// CopyIncomplete is content.Store.CopyIncomplete for the file at path, which Open refuses with blindfs.ErrDataMissing.
+	CopyIncomplete(ctx context.Context, path string, writer io.Writer, offset, length int64) error
 	ReplaceWithFile(ctx context.Context, path string, reader io.Reader, options blindfs.PutOptions) (int64, error)
 	ReplaceWithLink(ctx context.Context, oldPath, path string) error
 	ReplaceWithSymlink(ctx context.Context, linkTarget, path string) error

@@ -50,7 +50,11 @@ func (s *Server) handlePin(ctx context.Context, _ rpc.Peer, request *wire.PinReq
 	if err := session.Validate(request.Operation); err != nil {
 		return nil, err
 	}
-	return proposeCommand[wire.FileState](ctx, target, kindPin, request)
+	state, err := proposeCommand[wire.FileState](ctx, target, kindPin, request)
+	if err != nil {
+		return nil, err
+	}
+	return state, s.checkRecoveredFile(ctx, target, request.Volume, request.File)
 }
 
 func (s *Server) handleUnpin(ctx context.Context, _ rpc.Peer, request *wire.UnpinRequest) (*wire.Empty, error) {

@@ -9,6 +9,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 	"github.com/blindfs/blindfs/internal/server/meta/routing"
 )
@@ -35,13 +36,53 @@ func (s *Server) readShardHistories(ctx context.Context, index uint32, volume fo
 	for _, named := range files {
 		query.HistoryKeys = append(query.HistoryKeys, content.FileKey{Volume: volume, File: format.FileID(named.File)}.Encode())
 	}
-	facts, err := s.queryShardLinearizably(ctx, query)
-	// A redirect would send the client to the servers of the wrong shard, and another replica may still reach the leader.
-	if s.getShard(index).group.HasPermanentReplica() && errors.Is(err, errcode.Unavailable) || errors.Is(err, errcode.NotLeader) {
-		facts, err = routing.Call(ctx, s.router, index, wire.QueryShard, query)
-	}
+	facts, err := s.queryOtherShard(ctx, query)
 	for position, history := range facts.GetHistories() {
 		files[position].History = history
 	}
 	return err
+}
+
+// queryOtherShard is queryShardLinearizably during a client's request to another shard.
+func (s *Server) queryOtherShard(ctx context.Context, query *wire.ShardQuery) (*wire.ShardFacts, error) {
+	facts, err := s.queryShardLinearizably(ctx, query)
+	// A redirect would send the client to the servers of the wrong shard, and another replica may still reach the leader.
+	if s.getShard(query.Shard).group.HasPermanentReplica() && errors.Is(err, errcode.Unavailable) || errors.Is(err, errcode.NotLeader) {
+		return routing.Call(ctx, s.router, query.Shard, wire.QueryShard, query)
+	}
+	return facts, err
+}
+
+// checkRecoveredFile follows a read of a file's current contents. Until the repair of a recovered shard has marked the
+// incomplete files, it compares the file with its inode, which a client that has the file open does not read.
+func (s *Server) checkRecoveredFile(ctx context.Context, target *shard, volume uint64, file []byte) error {
+	if target.getRecoveryNumber() == 0 {
+		return nil
+	}
+	key := content.FileKey{Volume: format.VolumeID(volume), File: format.FileID(file)}
+	var isRepaired, isIncomplete bool
+	err := target.group.ReadLocal(func(reader kv.Reader) error {
+		isRepaired, isIncomplete = content.RepairCursor.Get(reader) > 0, content.IsMarkedIncomplete(reader, key)
+		return nil
+	})
+	if err == nil && !isRepaired && !isIncomplete {
+		isIncomplete, err = s.lacksMinContents(ctx, target, key)
+	}
+	if err == nil && isIncomplete {
+		return content.NewIncompleteError(key.File)
+	}
+	return err
+}
+
+func (s *Server) lacksMinContents(ctx context.Context, target *shard, key content.FileKey) (isLacking bool, err error) {
+	query := &wire.ShardQuery{Shard: format.GetVolumeShard(key.Volume, s.config.ShardCount), InodeKeys: [][]byte{key.Encode()}}
+	facts, err := s.queryOtherShard(ctx, query)
+	if err != nil {
+		return false, err
+	}
+	err = target.group.Read(ctx, func(reader kv.Reader) error {
+		isLacking = content.IsMarkedIncomplete(reader, key) || content.LacksVersion(reader, key, facts.MinContents[0])
+		return nil
+	})
+	return isLacking, err
 }

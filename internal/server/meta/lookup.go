@@ -18,6 +18,9 @@ func (s *Server) handleLookup(ctx context.Context, _ rpc.Peer, request *wire.Loo
 		return nil, err
 	}
 	current, err := target.serveLookup(ctx, request)
+	if err == nil && request.Snapshot == 0 && !request.AllowIncomplete {
+		err = s.checkRecoveredFile(ctx, target, request.Volume, request.File)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -23,6 +23,7 @@ const repairPageFiles = 256
 // Recover implements consensus.Recoverer.
 func (shardMachine) Recover(tx kv.Writer, entry consensus.Entry) {
 	content.RestartFeed(tx, entry.GetRecoveryNumber())
+	content.ResetRepair(tx)
 	namespace.RenumberTombstones(tx, entry.GetRecoveryNumber())
 }
 
@@ -150,7 +151,7 @@ func (l *shardLeader) repairFilePage(ctx context.Context, keys []content.FileKey
 		for index, key := range keys {
 			if !facts.HasInode[index] && isSettled[index] {
 				unnamed = append(unnamed, query.InodeKeys[index])
-			} else if content.GetState(reader, key) != nil && !content.IncludesVersion(content.GetHistory(reader, key), facts.MinContents[index]) {
+			} else if content.LacksVersion(reader, key, facts.MinContents[index]) {
 				incomplete = append(incomplete, query.InodeKeys[index])
 			}
 		}

@@ -16,7 +16,8 @@ const (
 	FenceCursor AccessCursor = iota
 	// PurgeCursor is the last entry through which the shard has purged the deleted volumes.
 	PurgeCursor
-	// RepairCursor is the last entry for a recovery after which the shard has completed a repair.
+	// RepairCursor is the last entry for a recovery after which the shard has completed a repair. The shard's own
+	// recovery resets it.
 	RepairCursor
 )
 

@@ -43,6 +43,11 @@ func IncludesVersion(history *wire.ContentsHistory, version *wire.ContentsVersio
 		!slices.ContainsFunc(history.GetSkippedGenerations(), isSkipped)
 }
 
+// LacksVersion reports whether a file exists, is not marked incomplete yet, and lacks a commit up to version.
+func LacksVersion(reader kv.Reader, key FileKey, version *wire.ContentsVersion) bool {
+	return GetState(reader, key) != nil && !IncludesVersion(GetHistory(reader, key), version)
+}
+
 // GetCompleteState is GetState, but returns nil if the contents lack minimum. A snapshot shares the record of a file
 // that has had no commit since, and can predate the name that made it incomplete.
 func GetCompleteState(reader kv.Reader, key FileKey, minimum *wire.ContentsVersion, isSnapshot bool) *wire.FileState {
@@ -76,5 +81,15 @@ func (f *file) checkComplete() error {
 	if err := f.checkExists(); err != nil || !f.record.Incomplete {
 		return err
 	}
-	return errcode.New(errcode.DataMissing, "force-rejoin has lost commits of file %s that preceded its name; remove or replace the file", f.key.File)
+	return NewIncompleteError(f.key.File)
+}
+
+// NewIncompleteError describes contents that lack the version of their inode.
+func NewIncompleteError(file format.FileID) error {
+	return errcode.New(errcode.DataMissing, "force-rejoin has lost commits of file %s that preceded its name; 'blindfs cat --incomplete' prints what remains", file)
+}
+
+// IsMarkedIncomplete reports whether a repair has found that the contents lack the version of their inode.
+func IsMarkedIncomplete(reader kv.Reader, key FileKey) bool {
+	return loadRecord(reader, key).Incomplete
 }

@@ -2,6 +2,7 @@ package content
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -34,7 +35,7 @@ func (s Shard) Lookup(reader kv.Reader, request *wire.LookupRequest) (*wire.Look
 	}
 	pin := request.Pin
 	if pin == nil {
-		if err := f.checkComplete(); err != nil {
+		if err := f.checkComplete(); err != nil && (!request.AllowIncomplete || !errors.Is(err, errcode.DataMissing)) {
 			return nil, err
 		}
 		return f.readMap(f.record.State, request.Ranges), nil

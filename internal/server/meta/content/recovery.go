@@ -16,6 +16,9 @@ func RestartFeed(tx kv.Writer, recoveryNumber uint32) {
 	totals.store(tx)
 }
 
+// ResetRepair makes RepairCursor 0 until a repair has compared the files with their inodes.
+func ResetRepair(tx kv.Writer) { tx.Delete(makeIntegerKey(prefixAccessCursor, uint64(RepairCursor))) }
+
 // ListTrimmedSequences returns up to MaxTrimRecords of the records above after that RestartFeed has left behind.
 func ListTrimmedSequences(reader kv.Reader, after uint64) (sequences []uint64) {
 	scanFeed(reader, after, loadSummary(reader).trimmedSequence, func(sequence uint64, _ []byte) bool {
