@@ -34,8 +34,8 @@ type laggingShardScenario struct {
 	// While dropsAppends is set, meta1 gets no entry of contentShard, which is the shard of the latest commit or window.
 	contentShard atomic.Uint32
 	dropsAppends atomic.Bool
-	// maxFeatureLevel, unless it is 0, applies to the metadata servers that start later.
-	maxFeatureLevel uint32
+	// maxFeatureLevel, unless it is nil, applies to the metadata servers that start later.
+	maxFeatureLevel *uint32
 }
 
 func runWithLaggingShard(t *testing.T, test func(s *laggingShardScenario)) {

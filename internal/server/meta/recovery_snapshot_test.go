@@ -90,11 +90,11 @@ func TestSnapshotThatPredatesARecoveredShardIsIntact(t *testing.T) {
 
 // A snapshot of feature level 1 has no shard count, so the added shard may have lost it.
 func TestDiffOfSnapshotWithoutShardCountComparesTrees(t *testing.T) {
-	(&laggingShardScenario{maxFeatureLevel: format.FeatureLevel1}).runTest(t, func(s *laggingShardScenario) {
+	(&laggingShardScenario{maxFeatureLevel: new(uint32(format.FeatureLevel1))}).runTest(t, func(s *laggingShardScenario) {
 		info, err := s.volume.CreateSnapshot(s.Context(), "old")
 		require.NoError(s, err)
 		require.Zero(s, info.ShardCount)
-		s.maxFeatureLevel = 0
+		s.maxFeatureLevel = nil
 		for _, node := range s.cluster.Meta {
 			node.Crash()
 			node.Start()
