@@ -25,10 +25,10 @@ The servers do all of this, so it covers `snapshot restore`, a write followed by
 A first version kept the mark in snapshots. A snapshot shares the record of a file without later commits, so it would have lost a file that was intact in it.
 
 **Cost.** A link, and a rename of a regular file whose contents are in another shard, take one more linearizable read, and fail while that shard has no quorum. The latency was not measured.
-A file whose last append before a rename is lost is now unreadable as a whole, where it was shorter before. Such an inode has about 7 more bytes.
+A file whose last append before a rename is lost needs [`cat --incomplete`](bug-tool4-incomplete-files.md), where it was shorter before. Such an inode has about 7 more bytes.
 
 **Limits.** Commits after a file's last link or rename, or before the rename of its directory, can be lost without a report: the file is then older, as documented.
-A descriptor that was open during the recovery can read the incomplete contents until the repair reaches its file. Names from before feature level 2 record no version.
+Names from before feature level 2 record no version.
 
 **Tests.** `TestRecoveryPublishesNoIntermediateStateOfFinishedPut`, `TestRecoveryPublishesNoIntermediateStateOfRenamedFile`, `TestRecoveryPublishesNoPartOfRestoredFile`,
 `TestFileWithoutNameIsNotLinkedAfterRecovery` and `TestCommitAfterRecoveryDoesNotReplaceLostGeneration`. On real processes, 3 of 14 uploads read as 36 MiB before the fix.
