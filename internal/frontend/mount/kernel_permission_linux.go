@@ -37,15 +37,15 @@ func (f *fileSystem) applyPermissions(ctx context.Context, n *node, threadID uin
 			n.probedChangeCount = changeCount
 		}
 	}
-	if err != nil && isCheckingPermission(threadID) {
+	if err != nil && isCheckingPermission(ctx, threadID) {
 		return errnoError(unix.ESTALE)
 	}
 	return nil
 }
 
 // isCheckingPermission reports whether a thread is in a call whose check no later request lets the mount repeat.
-func isCheckingPermission(threadID uint32) bool {
-	call, ok := readSystemCall(threadID)
+func isCheckingPermission(ctx context.Context, threadID uint32) bool {
+	call, ok := waitForSystemCall(ctx, threadID)
 	switch call.number {
 	case unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_CHDIR, unix.SYS_FCHDIR:
 		return ok

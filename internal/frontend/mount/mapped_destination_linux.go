@@ -34,7 +34,11 @@ func (f *fileSystem) storeIntoMappings(ctx context.Context, opened *openHandle, 
 	if !isTraced || call.offset > in.Offset {
 		return nil
 	}
-	regions := f.listSharedRegions(in.Pid, files)
+	maps, isKnown := readMaps(in.Pid)
+	if !isKnown { // The destination may be a mapping.
+		return errEndOfCall
+	}
+	regions := f.listSharedRegions(maps, files)
 	buffers, _ := call.readBuffers(in.Pid)
 	skippedSize := int(in.Offset - call.offset)
 	for _, buffer := range buffers {
@@ -62,9 +66,8 @@ func (f *fileSystem) storeIntoMappings(ctx context.Context, opened *openHandle, 
 
 type memoryRegion struct{ start, end uintptr }
 
-// listSharedRegions returns a thread's writable shared mappings of files, and those of other mounts.
-func (f *fileSystem) listSharedRegions(threadID uint32, files []format.FileID) (regions []memoryRegion) {
-	maps, _ := readMaps(threadID)
+// listSharedRegions returns the writable shared mappings in maps that are of files or of other mounts.
+func (f *fileSystem) listSharedRegions(maps string, files []format.FileID) (regions []memoryRegion) {
 	for line := range strings.Lines(maps) {
 		_, rest, _ := strings.Cut(line, " ")
 		if isShared := len(rest) > 3 && rest[1] == 'w' && rest[3] == 's'; !isShared {
