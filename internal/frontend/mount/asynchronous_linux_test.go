@@ -74,47 +74,63 @@ func newSubmitCall(opcode uint16) positionalCall {
 
 // ringOperation is struct io_uring_sqe.
 type ringOperation struct {
-	opcode, _       uint8
-	_               uint16
-	descriptor      int32
-	offset, address uint64
-	count, flags    uint32
-	_               [4]uint64
+	opcode, sqeFlags uint8
+	_                uint16
+	descriptor       int32
+	offset, address  uint64
+	count, flags     uint32
+	_                [4]uint64
 }
 
 // runRingOperation runs operation with buffer on a new io_uring.
 func runRingOperation(operation ringOperation, buffer []byte) (int, error) {
+	results, err := runRingOperations(operation, buffer)
+	if err != nil {
+		return 0, err
+	}
+	return decodeResult(results[0])
+}
+
+// runRingOperations submits operation once for each of buffers, in one call. The results are in the order of completion.
+func runRingOperations(operation ringOperation, buffers ...[]byte) (results []int64, err error) {
 	// These index the 32-bit fields of struct io_uring_params.
-	const submissionTailField, completionTailField, completionsField = 11, 21, 25
+	const submissionTailField, submissionsField, completionTailField, completionsField = 11, 16, 21, 25
 	const operationsOffset, getEventsFlag = 0x10000000, 1
 	var parameters [30]uint32
-	ring, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(&parameters)), 0)
+	count := uintptr(len(buffers))
+	ring, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, count, uintptr(unsafe.Pointer(&parameters)), 0)
 	if errno != 0 {
-		return 0, os.NewSyscallError("io_uring_setup", errno)
+		return nil, os.NewSyscallError("io_uring_setup", errno)
 	}
 	defer unix.Close(int(ring))
 	var mappings [2][]byte
 	for index := range mappings {
 		mapping, err := unix.Mmap(int(ring), int64(index)*operationsOffset, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		defer unix.Munmap(mapping) //nolint:errcheck // It fails only for an invalid mapping.
 		mappings[index] = mapping
 	}
 	var pinner runtime.Pinner
-	pinner.Pin(&buffer[0])
 	defer pinner.Unpin()
-	operation.address = uint64(uintptr(unsafe.Pointer(&buffer[0])))
-	*(*ringOperation)(unsafe.Pointer(&mappings[1][0])) = operation
 	queues := mappings[0]
-	binary.NativeEndian.PutUint32(queues[parameters[submissionTailField]:], 1)
-	for binary.NativeEndian.Uint32(queues[parameters[completionTailField]:]) == 0 {
-		if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, 1, 1, getEventsFlag, 0, 0); errno != 0 && errno != unix.EINTR {
-			return 0, errno
+	for index, buffer := range buffers {
+		pinner.Pin(&buffer[0])
+		operation.address = uint64(uintptr(unsafe.Pointer(&buffer[0])))
+		*(*ringOperation)(unsafe.Pointer(&mappings[1][index*int(unsafe.Sizeof(operation))])) = operation
+		binary.NativeEndian.PutUint32(queues[int(parameters[submissionsField])+4*index:], uint32(index))
+	}
+	binary.NativeEndian.PutUint32(queues[parameters[submissionTailField]:], uint32(count))
+	for binary.NativeEndian.Uint32(queues[parameters[completionTailField]:]) < uint32(count) {
+		if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, count, count, getEventsFlag, 0, 0); errno != 0 && errno != unix.EINTR {
+			return nil, errno
 		}
 	}
-	return decodeResult(int64(int32(binary.NativeEndian.Uint32(queues[parameters[completionsField]+8:]))))
+	for index := range uint32(count) {
+		results = append(results, int64(int32(binary.NativeEndian.Uint32(queues[parameters[completionsField]+16*index+8:]))))
+	}
+	return results, nil
 }
 
 func newRingCall(opcode uint8) positionalCall {

@@ -105,6 +105,10 @@ func (r dataRequest) readOperations(submit systemCall) (operations []systemCall)
 
 // isOtherFile reports whether a descriptor of the thread is known to have another inode number than the request's file.
 func (r dataRequest) isOtherFile(descriptor uint32) bool {
-	_, rest, isKnown := strings.Cut(readDescriptorInfo(r.threadID, descriptor), "\nino:\t")
-	return isKnown && !strings.HasPrefix(rest, strconv.FormatUint(getInodeNumber(r.file), 10)+"\n")
+	return hasOtherInode(r.threadID, descriptor, getInodeNumber(r.file))
+}
+
+func hasOtherInode(threadID, descriptor uint32, inodeNumber uint64) bool {
+	_, rest, isKnown := strings.Cut(readDescriptorInfo(threadID, descriptor), "\nino:\t")
+	return isKnown && !strings.HasPrefix(rest, strconv.FormatUint(inodeNumber, 10)+"\n")
 }

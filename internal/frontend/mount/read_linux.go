@@ -8,7 +8,27 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (result fuse.ReadResult, status fuse.Status) {
+func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	opened := f.handles.get(in.Fh)
+	return f.guardRead(&opened.readGuard, getInodeNumber(opened.fileID), in, func() (fuse.ReadResult, fuse.Status) { return f.serveRead(interrupt, in, buffer) })
+}
+
+// guardRead calls serve, which returns a result only if it succeeds, unless guard refuses the request.
+func (f *fileSystem) guardRead(guard *continuationGuard, inodeNumber uint64, in *fuse.ReadIn, serve func() (fuse.ReadResult, fuse.Status)) (result fuse.ReadResult, status fuse.Status) {
+	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
+		return serve()
+	}
+	status = fuse.Status(errEndOfCall)
+	guard.serveRequest(f.lifetime, directRequest{inodeNumber, in.Offset, in.Pid, in.Size, false, f.mayBeFull(in.Size)}, func() (int, bool) {
+		if result, status = serve(); result == nil {
+			return 0, true
+		}
+		return result.Size(), false
+	})
+	return result, status
+}
+
+func (f *fileSystem) serveRead(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (result fuse.ReadResult, status fuse.Status) {
 	var read *pageRead
 	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
 		pages := &f.nodes.get(in.NodeId).pages
@@ -39,9 +59,6 @@ func (f *fileSystem) readDirect(ctx context.Context, file *node, in *fuse.ReadIn
 	if err := f.checkAnonymousCaller(&in.InHeader); err != nil {
 		return 0, err
 	}
-	if opened.endedReads.takeContinuation(ctx, in.Pid, in.Offset) {
-		return 0, errEndOfCall
-	}
 	if joined := f.takeJoinedRead(ctx, opened, in); joined != nil {
 		return f.serveJoinedRead(opened, in, joined, buffer), nil
 	}
@@ -67,7 +84,7 @@ func (f *fileSystem) readDirect(ctx context.Context, file *node, in *fuse.ReadIn
 			var isUnchanged bool
 			if byteCount, generation, isUnchanged = f.readAfterDigests(ctx, opened, in, previous.digests, buffer); !isUnchanged {
 				f.recordReadPart(opened, in, previous, nil, 0, 0)
-				return 0, opened.endedReads.endCall(call.systemCall, in.Offset)
+				return 0, errEndOfCall
 			}
 		}
 	}

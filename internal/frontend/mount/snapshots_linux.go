@@ -51,6 +51,7 @@ type snapshotNode struct {
 	view                *client.Volume
 	info                namespace.Info
 	nodeID, lookupCount uint64
+	readGuard           continuationGuard
 }
 
 func (n *snapshotNode) getKey() snapshotNodeKey {
@@ -202,6 +203,11 @@ func (h *snapshotHandler) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffe
 	if !isSnapshotNode(in.NodeId) {
 		return h.probeHandler.Read(interrupt, in, buffer)
 	}
+	n := h.getNode(in.NodeId)
+	return h.guardRead(&n.readGuard, n.getKey().getInodeNumber(), in, func() (fuse.ReadResult, fuse.Status) { return h.readSnapshot(interrupt, in, buffer) })
+}
+
+func (h *snapshotHandler) readSnapshot(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	var byteCount int
 	status := h.handleNode(interrupt, &in.InHeader, func(ctx context.Context, n *snapshotNode) (err error) {
 		if byteCount, err = n.view.ReadAt(ctx, n.info.ID, buffer[:in.Size], int64(in.Offset)); err != nil {
@@ -209,6 +215,9 @@ func (h *snapshotHandler) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffe
 		}
 		return h.storeIntoMappings(ctx, &openHandle{fileID: n.info.ID}, in, buffer[:byteCount])
 	})
+	if status != fuse.OK {
+		return nil, status
+	}
 	return fuse.ReadResultData(buffer[:byteCount]), status
 }
 

@@ -206,8 +206,8 @@ type openHandle struct {
 	// joinedReads maps a thread to the *joinedRead of its call in progress.
 	joinedReads sync.Map
 	// shortRead is the last direct read that reached the end of the file.
-	shortRead  atomic.Pointer[readPart]
-	endedReads endedRingCalls
+	shortRead             atomic.Pointer[readPart]
+	readGuard, writeGuard continuationGuard
 	// isReadWrite is set if mappingTable counts the handle.
 	isReadWrite bool
 	// isAppender is set if the file was opened for writing with O_APPEND.

@@ -9,7 +9,6 @@ import (
 	"hash/maphash"
 	"os"
 	"slices"
-	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -55,30 +54,6 @@ func (p *readPart) mayContinue(call systemCall) bool {
 		return !p.isShort && p.mayBeFull
 	}
 	return !p.isShort && call == systemCall{}
-}
-
-// endedRingCalls has the offsets at which errEndOfCall has ended a call of io_uring on one handle. After a short count
-// on the submitting thread, io_uring continues on any thread, until a request fails without progress.
-type endedRingCalls struct{ offsets sync.Map }
-
-// endCall returns errEndOfCall for a request at offset, whose thread is in call.
-func (e *endedRingCalls) endCall(call systemCall, offset uint64) error {
-	if call.number == unix.SYS_IO_URING_ENTER && call != ringWorkerCall {
-		e.offsets.Store(offset, nil)
-	}
-	return errEndOfCall
-}
-
-// takeContinuation reports whether a request at offset may continue an ended call.
-func (e *endedRingCalls) takeContinuation(ctx context.Context, threadID uint32, offset uint64) bool {
-	if _, ok := e.offsets.Load(offset); !ok {
-		return false
-	}
-	if call, ok := waitForDataCall(ctx, threadID); ok && (call.isRead() || writeCall(call).isSynchronous() || call.number == unix.SYS_IO_SUBMIT) {
-		return false
-	}
-	e.offsets.Delete(offset)
-	return true
 }
 
 // readAfterDigests reads from a generation in which the bytes before the request match digests. ok is false if they do not.

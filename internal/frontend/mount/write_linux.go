@@ -14,6 +14,17 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		return uint32(len(data)), f.writeMappedPages(in, data)
 	}
+	opened, byteCount, status := f.handles.get(in.Fh), uint32(0), fuse.Status(errEndOfCall)
+	opened.writeGuard.serveRequest(f.lifetime, directRequest{getInodeNumber(opened.fileID), in.Offset, in.Pid, in.Size, true, f.mayBeFull(in.Size)}, func() (int, bool) {
+		if byteCount, status = f.writeDirect(interrupt, in, data); status != fuse.OK {
+			return 0, true
+		}
+		return int(byteCount), false
+	})
+	return byteCount, status
+}
+
+func (f *fileSystem) writeDirect(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	status := f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
 		var end uint64
 		var position requestPosition

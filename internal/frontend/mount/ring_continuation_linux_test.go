@@ -1,0 +1,156 @@
+package mount_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+)
+
+func TestShortRingCalls(t *testing.T) {
+	t.Parallel()
+	skipUnlessRingIsAvailable(t)
+	skipUnlessMountsMayTrace(t)
+	f := newFixture(t)
+	for name, test := range map[string]func(*fixture){
+		"ReadsPastEnd":         testRingReadsPastEnd,
+		"BatchPastEnd":         testRingBatchPastEnd,
+		"SynchronousRereads":   testSynchronousRereadsAreServed,
+		"LargeWrite":           testRingWriteKeepsOrderOfParts,
+		"WriteAtStaleSize":     testRingWriteAtStaleSize,
+		"CurrentOffset":        testRingCallsAtCurrentOffset,
+		"ReadAtStaleEndOfFile": testAsynchronousReadAtStaleSize,
+	} {
+		f.runCase(name, func(f *fixture) {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			test(f)
+		})
+	}
+}
+
+func newRandomBytes(size int) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	return data
+}
+
+func testRingReadsPastEnd(f *fixture) {
+	sizes := []int{10, 4096, 100_000, requestSize - 16, requestSize, requestSize + 10, 2 * requestSize, 5*requestSize/2 + 1}
+	for _, size := range sizes {
+		f.writeFile(f.onB(fmt.Sprint(size)), string(newRandomBytes(size)))
+	}
+	output, err := exec.Command(devclustertest.GetExecutable(f.T), "--config", f.cluster.ConfigPath(), "snapshot", "create", "ring").CombinedOutput()
+	require.NoError(f, err, "%s", output)
+	const forceWorkerFlag = 16 // IOSQE_ASYNC
+	for _, directory := range []string{f.onA(""), filepath.Join(f.rootA, ".snapshots/ring", f.directory)} {
+		for _, flags := range []int{0, unix.O_DIRECT, unix.O_NONBLOCK} {
+			for _, size := range sizes {
+				descriptor, err := unix.Open(filepath.Join(directory, fmt.Sprint(size)), flags|unix.O_CLOEXEC, 0)
+				require.NoError(f, err)
+				f.Cleanup(func() { unix.Close(descriptor) })
+				contents := newRandomBytes(size)
+				for _, bufferSize := range []int{size + 1, 2 * size, size + 3*requestSize} {
+					for _, read := range []struct{ misalignment, offset, sqeFlags int }{{0, 0, 0}, {0, 0, forceWorkerFlag}, {16, 0, 0}, {0, 5, 0}} {
+						buffer := make([]byte, read.misalignment+bufferSize)[read.misalignment:]
+						description := fmt.Sprintf("%d bytes of %s/%d with flags %#x and %+v", bufferSize, directory, size, flags, read)
+						byteCount, err := runRingOperation(ringOperation{opcode: ringReadOpcode, sqeFlags: uint8(read.sqeFlags), descriptor: int32(descriptor), offset: uint64(read.offset), count: uint32(bufferSize)}, buffer)
+						require.NoError(f, err, description)
+						require.Equal(f, size-read.offset, byteCount, description)
+						require.True(f, bytes.Equal(contents[read.offset:], buffer[:byteCount]), description)
+					}
+				}
+			}
+		}
+	}
+}
+
+// The second read arrives before the continuation of the first. If both are large, the two requests are equal.
+func testRingBatchPastEnd(f *fixture) {
+	const size = 4096
+	f.writeFile(f.onB("file"), repeatByte('a', size))
+	readTwice := func(bufferSize uint32) []int64 {
+		operation := ringOperation{opcode: ringReadOpcode, descriptor: int32(f.openFile(f.onA("file"), os.O_RDONLY).Fd()), count: bufferSize}
+		results, err := runRingOperations(operation, make([]byte, bufferSize), make([]byte, bufferSize))
+		require.NoError(f, err)
+		return results
+	}
+	require.Equal(f, []int64{size, size}, readTwice(4*size))
+	results := readTwice(2 * requestSize)
+	knownbug.ExpectIntermittentFailure(f, "ring1", func(t require.TestingT) { require.Equal(t, []int64{size, size}, results) })
+}
+
+// The second read of each pair has the offset and size of a continuation.
+func testSynchronousRereadsAreServed(f *fixture) {
+	for _, size := range []int{10, requestSize} {
+		f.writeFile(f.onB("file"), repeatByte('a', size))
+		descriptor := int(f.openFile(f.onA("file"), os.O_RDONLY).Fd())
+		for _, read := range []positionalCall{unix.Pread, newSubmitCall(submitReadOpcode)} {
+			for _, bufferSize := range []int{2 * size, size} {
+				byteCount, err := read(descriptor, make([]byte, bufferSize), 0)
+				require.NoError(f, err)
+				require.Equal(f, size, byteCount)
+			}
+		}
+	}
+}
+
+func testRingWriteKeepsOrderOfParts(f *fixture) {
+	data := newRandomBytes(7 * requestSize / 2)[1:]
+	for _, flags := range []int{0, unix.O_DIRECT} {
+		byteCount, err := newRingCall(ringWriteOpcode)(int(f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|flags).Fd()), data, 0)
+		require.NoError(f, err)
+		require.Equal(f, len(data), byteCount)
+		f.requireContents("file", string(data))
+	}
+}
+
+// The second request starts at the kernel's outdated size, so the mount refuses it.
+func testRingWriteAtStaleSize(f *fixture) {
+	for _, flags := range []int{0, unix.O_DIRECT} {
+		f.writeFile(f.onB("file"), repeatByte('.', requestSize))
+		descriptor := int(f.openFile(f.onA("file"), os.O_WRONLY|flags).Fd())
+		f.writeFile(f.onB("file"), repeatByte('.', 3*requestSize))
+		data := newRandomBytes(2 * requestSize)
+		byteCount, err := newRingCall(ringWriteOpcode)(descriptor, data, 0)
+		require.NoError(f, err)
+		f.requireContents("file", string(data[:byteCount])+repeatByte('.', 3*requestSize-byteCount))
+	}
+}
+
+// The result depends on the kernel's version.
+func testRingCallsAtCurrentOffset(f *fixture) {
+	descriptor := int(f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE).Fd())
+	for _, record := range []string{"one", "two"} {
+		byteCount, err := newRingCall(ringWriteOpcode)(descriptor, []byte(record), -1)
+		require.NoError(f, err)
+		require.Equal(f, len(record), byteCount)
+	}
+	stored := readFile(f.T, f.onB("file"))
+	knownbug.ExpectIntermittentFailure(f, "ring2", func(t require.TestingT) { require.Equal(t, "onetwo", stored) })
+}
+
+// The result depends on the kernel's version.
+func testAsynchronousReadAtStaleSize(f *fixture) {
+	a, b := f.openOnBothMounts("file")
+	for offset, read := range []positionalCall{newRingCall(ringReadOpcode), newSubmitCall(submitReadOpcode)} {
+		f.writeString(b, "b")
+		byteCount, err := read(int(a.Fd()), make([]byte, 1), int64(offset))
+		require.NoError(f, err)
+		knownbug.ExpectIntermittentFailure(f, "ring3", func(t require.TestingT) { require.Equal(t, 1, byteCount) })
+		f.statPath(a.Name())
+		byteCount, err = read(int(a.Fd()), make([]byte, 1), int64(offset))
+		require.NoError(f, err)
+		require.Equal(f, 1, byteCount)
+	}
+}
