@@ -14,3 +14,4 @@ get a link that had been removed: a wrong answer in place of a refusal.
 **Remains.** `ESTALE` needs a link that appears between `LOOKUP` and `CREATE`, lasts 1 s, is removed just before the retry's `LOOKUP`, and is followed by a second such link.
 
 **Test.** `TestKernelStateFollowsOtherMounts/CreationRacesWithSymlink`.
+Expected to fail: `TestCreationLosesTwoRacesToSymlinks`.

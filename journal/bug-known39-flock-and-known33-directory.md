@@ -3,6 +3,7 @@
 **Found by** the project's own list of limits, and shown by a model that tested those. An earlier analysis had rejected both fixes without building them.
 
 **Tests.** `TestLocksThatTheKernelDoesNotReport`, `TestSecondHolderOfDirectoryLockIsRefused`.
+Expected to fail: `TestFlockEndsAtCloseOnStalledMount`.
 
 ## A `flock` outlives `close`
 

@@ -13,3 +13,4 @@ Requiring a lease instead would stop administrators' reads in every outage of th
 **Cost.** One command per name. `revoke-admin` exits with 5 while a server is down.
 
 **Test.** `recover.txtar`, `TestAdministratorRevocationNamesSilentServers`.
+Expected to fail: `TestCutOffServerRefusesRevokedAdministrator`.

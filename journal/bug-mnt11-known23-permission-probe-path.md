@@ -15,3 +15,4 @@ If no probe succeeds, as for a regular file on such a mount, `access` and `chdir
 **Remains.** The mount recognizes those calls in `/proc`, so a caller that it may not trace keeps the race where no probe succeeds.
 
 **Tests.** `TestAccessUsesNewModeAfterRename`, `TestAccessUsesNewModeOnMovedMount`, `TestAccessUsesNewModeOnCoveredMount`, `TestKernelStateFollowsOtherMounts/SeekOnMovedMount`.
+Expected to fail: `TestUntracedAccessUsesNewModeOnCoveredMount`.

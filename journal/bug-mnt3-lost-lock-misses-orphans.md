@@ -22,3 +22,4 @@ A branch that is newer than the holder is fenced if that ancestor is an init, if
 **Remains.** `/proc` does not show which processes are subreapers. An orphan is missed if one adopts it within their common session, it has no descriptor of the locked file, and the holder is alive.
 
 **Tests.** `internal/frontend/mount/lock_scope_linux_test.go`.
+Expected to fail: `TestLostLockFencesAnOrphanOfASubreaper`.

@@ -1,0 +1,112 @@
+package mount_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+)
+
+// The test is not parallel, because this process would adopt the orphans of other tests.
+func TestLostLockFencesAnOrphanOfASubreaper(t *testing.T) {
+	f := newLockLossFixture(t)
+	require.NoError(t, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
+	t.Cleanup(func() { require.NoError(t, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 0, 0, 0, 0)) })
+	// The orphan lacks the descriptor. The holder lives until the orphan closes the pipe to cat.
+	_, write := f.startWriter(`exec 9>>"$0/lock" 8<&0; flock 9; (parent=$BASHPID; bash -c 'while [ -e /proc/$1 ]; do sleep 0.01; done; ` + writerScript + `' "$0" "$parent" <&8 9>&- &) | cat`)
+	require.Equal(t, "allowed", write())
+	f.takeLockOnB()
+	result := write()
+	knownbug.ExpectFailure(t, "mnt3", func(t require.TestingT) { require.Equal(t, "fenced", result) })
+}
+
+func TestUntracedAccessUsesNewModeOnCoveredMount(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("acting as other users needs root")
+	}
+	t.Parallel()
+	cluster := startCluster(t)
+	paused := startMountWithWrapper(t, cluster, 0, []string{"setpriv", "--bounding-set=-sys_ptrace"}, "--allow-other")
+	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}
+	descriptor := int(f.openFile(f.rootA, unix.O_PATH).Fd())
+	require.NoError(t, unix.Mount(t.TempDir(), f.rootA, "", unix.MS_BIND, ""))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(f.rootA, unix.MNT_DETACH)) })
+	wrongResults := listWrongAccessResults(f, paused, descriptor, f.rootB)
+	knownbug.ExpectIntermittentFailure(t, "known23", func(t require.TestingT) { require.Empty(t, wrongResults) })
+}
+
+// The test is not parallel, like TestLocks.
+func TestFlockEndsAtCloseOnStalledMount(t *testing.T) {
+	cluster := startCluster(t)
+	paused := startMount(t, cluster, "--write-back")
+	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}
+	holder, contender := f.openOnBothMounts("lock")
+	require.NoError(t, tryFlock(holder))
+	f.writeAt(f.openFile(f.onA("unrelated"), os.O_WRONLY|os.O_CREATE), repeatByte(1, 4<<20), 0) // The release waits for this commit.
+	require.NoError(t, errors.Join(holder.Close(), paused.command.Process.Signal(unix.SIGSTOP)))
+	err := tryFlock(contender)
+	require.NoError(t, paused.command.Process.Signal(unix.SIGCONT))
+	knownbug.ExpectIntermittentFailure(t, "known39-flock", func(t require.TestingT) { require.NoError(t, err) })
+	waitUntil(t, "the lock is free", func() bool { return tryFlock(contender) == nil })
+}
+
+func TestCreationLosesTwoRacesToSymlinks(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("reading a kernel stack needs root")
+	}
+	t.Parallel()
+	cluster := startCluster(t)
+	paused := startMount(t, cluster, "--leases", "off") // A lease would make mount B wait.
+	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}
+	var err error
+	for attempt := 0; attempt < 10 && err == nil; attempt++ {
+		err = f.createBetweenSymlinks(paused, fmt.Sprint("name", attempt))
+	}
+	if err != nil {
+		require.ErrorIs(t, err, unix.ESTALE)
+	}
+	knownbug.ExpectIntermittentFailure(t, "known39-creation", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+// createBetweenSymlinks opens name with O_CREAT on mount A, which runs in short steps. Between them, mount B
+// makes name a symbolic link if the call is in a CREATE, and removes it otherwise.
+func (f *fixture) createBetweenSymlinks(paused *mountProcess, name string) error {
+	signal := paused.command.Process.Signal
+	require.NoError(f, signal(unix.SIGSTOP))
+	defer func() { require.NoError(f, signal(unix.SIGCONT)) }()
+	threadIDs, result := make(chan int), make(chan error, 1)
+	go func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		threadIDs <- unix.Gettid()
+		descriptor, err := unix.Open(f.onA(name), unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o644)
+		if err == nil {
+			err = unix.Close(descriptor)
+		}
+		result <- err
+	}()
+	stackPath := fmt.Sprintf("/proc/%d/stack", <-threadIDs)
+	for deadline, hasLink := time.Now().Add(10*time.Second), false; len(result) == 0 && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+		stack, _ := os.ReadFile(stackPath)
+		if isCreating := strings.Contains(string(stack), "fuse_create_open"); isCreating && !hasLink {
+			hasLink = os.Symlink("target", f.onB(name)) == nil // Mount A can have created the file.
+		} else if !isCreating && hasLink {
+			require.NoError(f, unix.Unlink(f.onB(name)))
+			hasLink = false
+		}
+		require.NoError(f, signal(unix.SIGCONT))
+		_ = unix.Nanosleep(&unix.Timespec{Nsec: 1000}, nil) // The timer slack makes this about 50 microseconds.
+		require.NoError(f, signal(unix.SIGSTOP))
+	}
+	require.NoError(f, signal(unix.SIGCONT))
+	return <-result
+}
