@@ -206,7 +206,8 @@ func (g *Group) tickElection() {
 		g.writeRecord(nil) // An idle group has no other write that could show a slow disk.
 	case takeoverTicks:
 		g.healthyTickCount = 0
-		if g.getWriteAge() < probeWriteTicks {
+		// Over a slower link, the votes come after the election timeout, and each attempt would only end the leader's term.
+		if g.getWriteAge() < probeWriteTicks && g.node.getRoundTrip(g.leadership.Load().leader) < electionTicks*tickInterval {
 			g.raft.TransferLeader(g.node.self.id)
 		}
 	}

@@ -265,7 +265,7 @@ func (n *Node) isAnswering(ctx context.Context, member *peer) bool {
 	if member == n.self {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
+	ctx, cancel := context.WithTimeout(ctx, n.ExtendTimeout(livenessTimeout, 2))
 	defer cancel()
 	return len(n.QueryMembers(ctx, func(name string) bool { return name == member.name })) > 0
 }

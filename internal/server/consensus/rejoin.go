@@ -44,6 +44,8 @@ const (
 	surveyTimeout     = time.Second
 	minSurveyInterval = 5 * time.Millisecond
 	maxSurveyInterval = 200 * time.Millisecond
+	// surveyRoundTripCount covers the report, the request for a barrier and its commit, and a spare one.
+	surveyRoundTripCount = 4
 	// idleSurveyInterval is the period at which a server that knows no leader of group 0 asks for the topology.
 	idleSurveyInterval = time.Second
 	// rejoinWarningInterval spaces the log messages of a server that cannot rejoin.
@@ -337,7 +339,7 @@ func (s survey) hasAssignment(view *membershipView, g *Group) bool {
 // surveyPeers asks the holders of groups for their reports, and each leader among them for a barrier. For group 0 it
 // asks every peer, because the holders that this server knows may be gone. So it does for a recovery.
 func (n *Node) surveyPeers(view *membershipView, groups []*Group) survey {
-	ctx, cancel := context.WithTimeout(n.ctx, surveyTimeout)
+	ctx, cancel := context.WithTimeout(n.ctx, n.ExtendTimeout(surveyTimeout, surveyRoundTripCount))
 	defer cancel()
 	result := survey{view: view, responses: map[string]*wire.SurveyResponse{}, failures: map[string]error{}}
 	result.isOfAllPeers = len(n.listLostMembers()) > 0

@@ -75,22 +75,23 @@ func (s *Server) queryShard(ctx context.Context, query *wire.ShardQuery) (facts 
 	if target := s.getShard(query.Shard); target.group.HasPermanentReplica() {
 		return target.readLocalFacts(query)
 	}
-	return s.queryRemoteShard(ctx, query)
+	facts, _, err = s.queryRemoteShard(ctx, query)
+	return facts, err
 }
 
 // queryRemoteShard asks the shard's servers, and accepts a stale answer only if it gets no other.
-func (s *Server) queryRemoteShard(ctx context.Context, query *wire.ShardQuery) (facts *wire.ShardFacts, err error) {
+func (s *Server) queryRemoteShard(ctx context.Context, query *wire.ShardQuery) (facts *wire.ShardFacts, isStale bool, err error) {
 	// A linearizable read comes first, so that a replica that is partitioned from its group does not keep answering.
-	for _, allowStale := range []bool{false, true} {
+	for _, isStale = range []bool{false, true} {
 		request := proto.CloneOf(query)
-		request.AllowStale = allowStale
-		callContext, cancel := context.WithTimeout(ctx, queryTimeout)
+		request.AllowStale = isStale
+		callContext, cancel := context.WithTimeout(ctx, s.router.ExtendTimeout(queryTimeout))
 		facts, err = routing.Call(callContext, s.router, query.Shard, wire.QueryShard, request)
 		if cancel(); err == nil {
 			break
 		}
 	}
-	return facts, err
+	return facts, isStale, err
 }
 
 func (s *Server) queryShardLinearizably(ctx context.Context, query *wire.ShardQuery) (*wire.ShardFacts, error) {

@@ -8,9 +8,10 @@ package meta
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
-	"strconv"
+	"sync"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -19,20 +20,25 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/server/meta/combine"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 	"github.com/blindfs/blindfs/internal/server/meta/routing"
 )
 
-// shareTimeout bounds one request for a share. The client then resends its commit.
-const shareTimeout = 5 * time.Second
+const (
+	// shareTimeout bounds one request for a share. The client then resends its commit.
+	shareTimeout = 5 * time.Second
+	// shareRoundTripCount covers the request, the survey, the fences and the new division.
+	shareRoundTripCount = 4 * routing.CallRoundTripCount
+)
 
 // requestShare returns a division in which the growth fits. It fails with NoSpace or Unavailable.
 func (s *Server) requestShare(request *wire.QuotaShareRequest) (*wire.QuotaShares, error) {
-	ctx, cancel := context.WithTimeout(s.lifetime, shareTimeout)
+	ctx, cancel := context.WithTimeout(s.lifetime, s.node.ExtendTimeout(shareTimeout, shareRoundTripCount))
 	defer cancel()
 	shares, err := routing.Call(ctx, s.router, format.ClusterGroup, wire.RaiseQuotaShare, request)
 	if err != nil && !errors.Is(err, errcode.NoSpace) {
-		return nil, errcode.New(errcode.Unavailable, "raise the quota share of shard %d: %v", request.Shard, err)
+		return nil, fmt.Errorf("%w: %w", errcode.New(errcode.Unavailable, "shard %d: %v", request.Shard, err), combine.ErrShareUnavailable)
 	}
 	return shares, err
 }
@@ -54,91 +60,55 @@ func (s *Server) handleRaiseQuotaShare(ctx context.Context, caller rpc.Peer, req
 	}
 }
 
-// raiseShare fails with Conflict if another request has changed the division meanwhile.
-func (s *Server) raiseShare(ctx context.Context, request *wire.QuotaShareRequest) (shares *wire.QuotaShares, err error) {
-	var limit uint64
+func (s *Server) readQuota(ctx context.Context, volume uint64) (limit uint64, shares *wire.QuotaShares, err error) {
 	err = s.node.Group(format.ClusterGroup).Read(ctx, func(reader kv.Reader) error {
-		limit, shares = cluster.GetQuota(reader, request.Volume), cluster.GetQuotaShares(reader, request.Volume)
+		limit, shares = cluster.GetQuota(reader, volume), cluster.GetQuotaShares(reader, volume)
 		return nil
 	})
-	required := sumBlocks(request.UsedBlocks, request.GrowthBlocks)
-	missing := subtractBlocks(required, shares.GetShare(request.Shard))
+	return limit, shares, err
+}
+
+// raiseShare fails with Conflict if the request must be evaluated again.
+func (s *Server) raiseShare(ctx context.Context, request *wire.QuotaShareRequest) (*wire.QuotaShares, error) {
+	limit, shares, err := s.readQuota(ctx, request.Volume)
+	missing := subtractBlocks(sumBlocks(request.UsedBlocks, request.GrowthBlocks), shares.GetShare(request.Shard))
 	switch {
 	case err != nil:
 		return nil, err
 	case limit == 0, missing == 0 && shares.Version >= request.MinVersion:
 		return shares, nil
+	case int(request.Shard) <= len(shares.Blocks) && missing <= subtractBlocks(limit, sumBlocks(shares.Blocks...)):
+		return s.awaitDivision(ctx, request, nil)
 	}
-	unassigned := subtractBlocks(limit, sumBlocks(shares.Blocks...))
-	needsRedivision := len(shares.Blocks) < int(request.Shard) || missing > unassigned
-	if needsRedivision {
-		if err := s.checkGrowthFits(ctx, request, limit); err != nil {
-			return nil, err
-		}
-	}
-	// Only one change of a version can apply, so concurrent requests wait for the first and start again.
-	err = errcode.New(errcode.Conflict, "the quota shares of volume %016x have changed", request.Volume)
-	_, _, _ = s.shareChanges.Do(strconv.FormatUint(request.Volume, 16), func() (any, error) {
-		if !needsRedivision {
-			shares.Blocks[request.Shard-1] += missing + (unassigned-missing)/2
-		} else if err = s.redivideQuota(ctx, request, limit, shares); err != nil {
-			return nil, err
-		}
-		err = s.storeShares(ctx, shares, limit, request.MinVersion)
+	reachableFacts, usedBlocks := s.surveyUsage(ctx, request.Volume)
+	if err := content.CheckGrowth(request.GrowthBlocks, subtractBlocks(limit, usedBlocks)); err != nil {
 		return nil, err
-	})
-	return shares, err
-}
-
-// checkGrowthFits refuses growth beyond the quota without a log entry. For a shard without a quorum, it takes any replica's usage.
-func (s *Server) checkGrowthFits(ctx context.Context, request *wire.QuotaShareRequest, limit uint64) error {
-	factsByShard, _ := s.queryAllShards(ctx, &wire.ShardQuery{UsageVolumes: []uint64{request.Volume}}, s.queryRemoteShard)
-	for _, facts := range factsByShard {
-		limit = subtractBlocks(limit, sumBlocks(facts.GetUsedBlocks()...))
 	}
-	return content.CheckGrowth(request.GrowthBlocks, limit)
+	// Fences that cannot free enough blocks would only delay the growth of other files.
+	if _, free := lowerShares(limit, shares.Blocks, reachableFacts); free < request.GrowthBlocks {
+		return nil, errcode.New(errcode.Unavailable, "shard %d does not answer, and may use the rest of the quota", slices.Index(reachableFacts, nil)+1)
+	}
+	return s.awaitDivision(ctx, request, reachableFacts)
 }
 
-// redivideQuota lowers the share of each shard that answers to its usage. If the growth then fits, the requesting
-// shard gets it, and half of the remainder is spread over the shards.
-func (s *Server) redivideQuota(ctx context.Context, request *wire.QuotaShareRequest, limit uint64, shares *wire.QuotaShares) error {
-	fenceContext, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	factsByShard, fenceErr := s.queryAllShards(fenceContext, &wire.ShardQuery{}, func(ctx context.Context, query *wire.ShardQuery) (*wire.ShardFacts, error) {
-		return routing.Call(ctx, s.router, query.Shard, wire.FenceQuotaShare, &wire.QuotaFence{Volume: request.Volume, Shard: query.Shard, MinVersion: shares.Version + 1})
+// surveyUsage returns the facts of the shards that answer a linearizable read, and nil for the others.
+// For those, usedBlocks includes any replica's usage.
+func (s *Server) surveyUsage(ctx context.Context, volume uint64) (reachableFacts []*wire.ShardFacts, usedBlocks uint64) {
+	var staleShards sync.Map
+	reachableFacts, _ = s.queryAllShards(ctx, &wire.ShardQuery{UsageVolumes: []uint64{volume}}, func(ctx context.Context, query *wire.ShardQuery) (*wire.ShardFacts, error) {
+		facts, isStale, err := s.queryRemoteShard(ctx, query)
+		if isStale {
+			staleShards.Store(int(query.Shard), true)
+		}
+		return facts, err
 	})
-	// A shard that does not answer keeps its share. Before the first division nothing bounds its usage.
-	isBounded := len(shares.Blocks) > 0
-	blocks := make([]uint64, len(factsByShard))
-	copy(blocks, shares.Blocks)
-	for index, facts := range factsByShard {
-		if facts != nil {
-			blocks[index] = facts.UsedBlocks[0]
+	for index, facts := range reachableFacts {
+		usedBlocks = sumBlocks(usedBlocks, sumBlocks(facts.GetUsedBlocks()...))
+		if _, isStale := staleShards.Load(index + 1); isStale {
+			reachableFacts[index] = nil
 		}
 	}
-	free := subtractBlocks(limit, sumBlocks(blocks...))
-	switch {
-	case fenceErr != nil && (!isBounded || free < request.GrowthBlocks):
-		return errcode.New(errcode.Unavailable, "shard %d may use the rest of the quota: %v", slices.Index(factsByShard, nil)+1, fenceErr)
-	case free < request.GrowthBlocks:
-		return content.CheckGrowth(request.GrowthBlocks, free)
-	}
-	blocks[request.Shard-1] += request.GrowthBlocks
-	for index, facts := range factsByShard {
-		if facts != nil {
-			blocks[index] += (free - request.GrowthBlocks) / uint64(2*len(blocks))
-		}
-	}
-	shares.Blocks = blocks
-	return nil
-}
-
-// storeShares replaces the version that shares was read at, and sets the new one.
-func (s *Server) storeShares(ctx context.Context, shares *wire.QuotaShares, limit, minVersion uint64) error {
-	change := &wire.QuotaSharesChange{Shares: shares, ExpectedVersion: shares.Version, ExpectedLimitBlocks: limit}
-	// A fence is ahead of the cluster group after that group's recovery, or the restore of a purged volume.
-	shares.Version = max(shares.Version+1, minVersion)
-	return cluster.ProposeQuotaShares(ctx, s.node.Group(format.ClusterGroup), change)
+	return reachableFacts, usedBlocks
 }
 
 func (s *Server) handleFenceQuotaShare(ctx context.Context, caller rpc.Peer, fence *wire.QuotaFence) (*wire.ShardFacts, error) {

@@ -20,8 +20,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/singleflight"
-
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/base/workers"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -56,8 +54,7 @@ type Server struct {
 	usage       *usageCache
 	relay       *relay.Relay
 	commitTasks workers.Group
-	// shareChanges admits one change of a volume's quota shares at a time.
-	shareChanges singleflight.Group
+	shareQueues shareQueues
 
 	failed     chan error
 	lifetime   context.Context

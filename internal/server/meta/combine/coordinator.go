@@ -233,6 +233,11 @@ func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest, re
 
 func (c *Coordinator) finishLease(key content.FileKey, held *lease, response *wire.CommitResponse, err error, reply CommitReply) {
 	c.updateQueue(key, false, func(q *queue) {
+		if q.lease == held && errors.Is(err, ErrShareUnavailable) {
+			if held.isWaitingForShare = true; q.prioritizeNonGrowingEntries(held) {
+				return // The holder's next commit is redirected to the queue.
+			}
+		}
 		mustCheckName := held.owner != nil && response.GetActualFreezes() != nil
 		// A frozen file refuses commits with a transient error, and overlapping freezes would do so for ever.
 		if q.lease == held && (mustCheckName || retry.IsTransient(err) && time.Since(held.grantedAt) > LeaseTimeout) {

@@ -75,7 +75,7 @@ func (q *queue) isIdle() bool {
 // isProgressing reports whether, during the last progressInterval, a lease has committed, found no space or kept being renewed.
 func (q *queue) isProgressing() bool {
 	return time.Since(q.committedAt) < progressInterval || time.Since(q.refusedAt) < progressInterval ||
-		q.lease != nil && time.Since(q.lease.grantedAt) > progressInterval-LeaseTimeout
+		q.lease != nil && !q.lease.isWaitingForShare && time.Since(q.lease.grantedAt) > progressInterval-LeaseTimeout
 }
 
 // addEntry returns the entry of an operation, which it queues unless an earlier request has.

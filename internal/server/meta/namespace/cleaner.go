@@ -80,7 +80,7 @@ func (c *cleaner) releaseExpiredHolds(ctx context.Context) error {
 
 // releaseSession reads the service time linearizably, because an outdated one would shorten a retention.
 func (c *cleaner) releaseSession(ctx context.Context, sessionID uint64) error {
-	readContext, cancel := context.WithTimeout(ctx, deliveryTimeout)
+	readContext, cancel := context.WithTimeout(ctx, c.Router.ExtendTimeout(deliveryTimeout))
 	defer cancel()
 	now, err := readCleanupTime(func(read func(kv.Reader) error) error {
 		return c.node.Group(format.ClusterGroup).Read(readContext, read)
@@ -156,7 +156,7 @@ func (c *cleaner) deliverTombstones(ctx context.Context, target uint32, sequence
 		if err != nil || command.Cursor == 0 {
 			return sequence, err
 		}
-		callContext, cancel := context.WithTimeout(ctx, deliveryTimeout)
+		callContext, cancel := context.WithTimeout(ctx, c.Router.ExtendTimeout(deliveryTimeout))
 		_, err = routing.Call(callContext, c.Router, target, wire.DeliverTombstones, &wire.TombstoneDelivery{Shard: target, Command: command})
 		cancel()
 		if err != nil {

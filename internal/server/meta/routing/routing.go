@@ -4,6 +4,7 @@ package routing
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -14,6 +15,9 @@ import (
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/topology"
 )
+
+// CallRoundTripCount covers a Call that is redirected or forwarded, and the quorum of the group's leader.
+const CallRoundTripCount = 4
 
 // Router is safe for concurrent use.
 type Router struct {
@@ -32,6 +36,11 @@ func New(node *consensus.Node, pool *rpc.Pool) *Router {
 
 // GetShardCount returns the number of shards in the newest known topology.
 func (r *Router) GetShardCount() uint32 { return uint32(len(r.node.GetTopology().Groups) - 1) }
+
+// ExtendTimeout returns timeout plus the network delay of one Call.
+func (r *Router) ExtendTimeout(timeout time.Duration) time.Duration {
+	return r.node.ExtendTimeout(timeout, CallRoundTripCount)
+}
 
 // CheckShard fails with InvalidArgument if the cluster has no shard with the given index.
 func (r *Router) CheckShard(ctx context.Context, index uint32) error {
