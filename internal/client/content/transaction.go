@@ -1,9 +1,12 @@
 package content
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/client/session"
@@ -228,15 +231,36 @@ func (t *transaction) buildDraft(keys *session.FileKeys, start *base, queued []m
 			request.SealedResult = sealResult(keys, t.operation.ID, m.kind, offset)
 		}
 	}
-	for _, m := range queued {
+	results := make([]*wire.CombinedOperation, len(queued))
+	for _, index := range orderQueuedMutations(queued) {
+		m := queued[index]
 		if offset, err := d.apply(m); err == nil {
-			request.Combined = append(request.Combined, &wire.CombinedOperation{Operation: m.operation, SealedResult: sealResult(keys, m.operation, m.kind, offset)})
+			results[index] = &wire.CombinedOperation{Operation: m.operation, SealedResult: sealResult(keys, m.operation, m.kind, offset)}
 		}
 	}
+	// The leader expects the order of its batch.
+	request.Combined = slices.DeleteFunc(results, func(result *wire.CombinedOperation) bool { return result == nil })
 	if d.appliedCount == 0 {
 		return nil, nil, errcode.New(errcode.Conflict, "none of %d queued operations on file %v can be applied", len(queued), t.file.ID)
 	}
 	request.Create, request.Hole, request.Lease = t.isCreation, d.hole, t.lease.getID()
 	request.UseReserve = !t.isCreation && (d.isPureTruncate() || d.hole != nil)
 	return d, request, nil
+}
+
+// orderQueuedMutations returns the indices of concurrent mutations in the order in which they apply: first the truncates, by
+// ascending length. Then none leaves the file longer than the commit does, whose length is checked against the quota.
+func orderQueuedMutations(queued []mutation) []int {
+	indices := make([]int, len(queued))
+	for index := range indices {
+		indices[index] = index
+	}
+	getSortKey := func(index int) int64 {
+		if queued[index].kind == kindTruncate {
+			return queued[index].offset
+		}
+		return math.MaxInt64
+	}
+	slices.SortStableFunc(indices, func(a, b int) int { return cmp.Compare(getSortKey(a), getSortKey(b)) })
+	return indices
 }
