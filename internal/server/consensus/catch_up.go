@@ -96,6 +96,10 @@ func (g *Group) sendRuns(stream *chunkStream[wire.RaftBatch, wire.Empty], id, te
 		if err != nil {
 			return sent, fmt.Errorf("%w: %w", errSnapshotNeeded, err)
 		}
+		// A snapshot may have replaced this replica's discarded commits, but not its archive.
+		if len(run.Entries) > 0 && getRecoveryNumber(run.Entries[len(run.Entries)-1].Term) < getRecoveryNumber(term) {
+			return sent, fmt.Errorf("%w: the archived entries after %d predate a recovery", errSnapshotNeeded, index)
+		}
 		if err := g.checkLeaderOf(id, term); err != nil {
 			return sent, err
 		}

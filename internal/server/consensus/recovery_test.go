@@ -12,6 +12,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/topology"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 const recoveriesKey = "\x01recoveries"
@@ -183,5 +184,44 @@ func TestTopologyChangesAfterRecoveryLostItsEntry(t *testing.T) {
 		for _, s := range c.servers {
 			require.Equal(t, "second", topology.FindMember(s.node.Load().GetTopology(), survivor.name).FailureDomain)
 		}
+	})
+}
+
+// A replica with discarded commits can get a snapshot before any append that exposes them, and then keeps its archive.
+func TestArchivedEntriesFromBeforeARecoveryAreNotSent(t *testing.T) {
+	options := clusterOptions{serverCount: 5, retentionBytes: 16 << 10, archiveBytes: 1 << 30}
+	runCluster(t, options, func(t *testing.T, c *testCluster) {
+		survivor, diverged, behind, emptied := c.servers[1], c.servers[0], c.servers[2], c.servers[3:]
+		c.commit("a")
+		time.Sleep(time.Second)
+		c.crash(survivor, behind)
+		c.commit(makeCommands(100, 1000)...)
+		time.Sleep(4 * time.Second)
+		c.crash(diverged)
+		require.Greater(t, c.measureArchive(diverged), int64(50_000))
+
+		c.eraseDisks(emptied...)
+		c.archiveBytes = -1
+		c.start(survivor)
+		c.forceRejoin(c.listOthers(survivor)...)
+		expected := append([]string{"a"}, makeCommands(200, 999)...)
+		c.commit(expected[1:]...)
+		c.archiveBytes = 1 << 30
+		c.start(diverged)
+		c.waitUntil("the diverged server has a snapshot", func() bool { return diverged.getGroup(0).getStatus().AppliedIndex > 200 })
+		require.NoError(t, diverged.node.Load().ForceRejoin([]string{behind.name}))
+		c.waitUntil("the diverged server leads", func() bool { return findLeader(c.servers, 0) == diverged })
+
+		c.network.SetHostFaults(behind.name, simnet.Faults{BytesPerSecond: 200 << 10})
+		c.start(behind)
+		c.waitUntil("the last server has caught up", func() (isComplete bool) {
+			require.NoError(t, behind.getGroup(0).ReadLocal(func(reader kv.Reader) error {
+				list := getList(reader)
+				require.True(t, slices.Equal(expected[:len(list)], list), "it has applied discarded commands")
+				isComplete = len(list) == len(expected)
+				return nil
+			}))
+			return isComplete
+		})
 	})
 }
