@@ -354,7 +354,7 @@ func (x *RevokedAdministrators) GetNames() []string {
 type RecoveryNumber struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	// In a response: the metadata servers that the storage server has recorded.
+	// The metadata servers that the storage server has recorded or, in a request, must record before it answers.
 	MetaNames     []string `protobuf:"bytes,2,rep,name=meta_names,json=metaNames,proto3" json:"meta_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

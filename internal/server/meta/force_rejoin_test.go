@@ -209,8 +209,7 @@ func TestForceRejoinRefusesWithoutAddedServers(t *testing.T) {
 			callCluster(o, wire.AddMetaServer, &wire.MetaMember{Name: added.Name, Address: added.GetAddress()})
 			o.waitForStatus((*wire.ClusterStatus).GetHealthy)
 		}
-		s.writeFile("later")
-		time.Sleep(2 * time.Minute)
+		s.writeFile("later") // The disks are lost before the storage servers' next periodic refresh.
 
 		founders := cluster.Meta[:3]
 		cluster.CrashAll()

@@ -22,32 +22,50 @@ const recoveryNumberTimeout = 2 * time.Second
 
 // reserveRecoveryNumber is consensus.Config.ReserveRecoveryNumber.
 func (s *Server) reserveRecoveryNumber(ctx context.Context, minimum uint32, lostNames []string) (*wire.RecoveryNumber, error) {
+	servers, err := s.listStorageServers(lostNames)
+	if err != nil {
+		return nil, err
+	}
+	recorded, err := s.raiseRecoveryNumber(ctx, servers, &wire.RecoveryNumber{})
+	if err == nil {
+		recorded.Number = max(minimum, recorded.Number+1)
+		_, err = s.raiseRecoveryNumber(ctx, servers, &wire.RecoveryNumber{Number: recorded.Number})
+	}
+	if err != nil {
+		return nil, errcode.New(errcode.Unavailable, "record the number of this recovery: %v: start them, or name them in --lost-storage", err)
+	}
+	return recorded, nil
+}
+
+// recordMetaName is cluster.Config.RecordMetaName.
+func (s *Server) recordMetaName(ctx context.Context, name string) error {
+	servers, err := s.listStorageServers(nil)
+	if err != nil {
+		return err
+	}
+	if _, err := s.raiseRecoveryNumber(ctx, servers, &wire.RecoveryNumber{MetaNames: []string{name}}); err != nil {
+		return errcode.New(errcode.Unavailable, "record the added metadata server %q: %v: start them, and repeat the command", name, err)
+	}
+	return nil
+}
+
+func (s *Server) listStorageServers(lostNames []string) ([]*wire.StorageServer, error) {
 	placementMap, err := cluster.FindLastPlacement(s.node.Group(format.ClusterGroup))
-	if err != nil {
-		return nil, err
-	}
-	servers := slices.DeleteFunc(slices.Clone(placementMap.GetServers()), func(server *wire.StorageServer) bool {
+	return slices.DeleteFunc(slices.Clone(placementMap.GetServers()), func(server *wire.StorageServer) bool {
 		return server.Removed || server.Address == "" || slices.Contains(lostNames, server.Name)
-	})
-	recorded, err := s.raiseRecoveryNumber(ctx, servers, 0)
-	if err != nil {
-		return nil, err
-	}
-	recorded.Number = max(minimum, recorded.Number+1)
-	_, err = s.raiseRecoveryNumber(ctx, servers, recorded.Number)
-	return recorded, err
+	}), err
 }
 
 // raiseRecoveryNumber returns the highest number that the servers have afterwards, and all the names that they have
 // recorded. It needs a majority of them.
-func (s *Server) raiseRecoveryNumber(ctx context.Context, servers []*wire.StorageServer, minimum uint32) (merged *wire.RecoveryNumber, err error) {
+func (s *Server) raiseRecoveryNumber(ctx context.Context, servers []*wire.StorageServer, request *wire.RecoveryNumber) (merged *wire.RecoveryNumber, err error) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryNumberTimeout)
 	defer cancel()
 	responses, failures := make([]*wire.RecoveryNumber, len(servers)), make([]error, len(servers))
 	var calls sync.WaitGroup
 	for index, server := range servers {
 		calls.Go(func() {
-			responses[index], failures[index] = wire.RaiseRecoveryNumber.Call(ctx, s.pool, server.Address, &wire.RecoveryNumber{Number: minimum})
+			responses[index], failures[index] = wire.RaiseRecoveryNumber.Call(ctx, s.pool, server.Address, request)
 		})
 	}
 	calls.Wait()
@@ -62,8 +80,7 @@ func (s *Server) raiseRecoveryNumber(ctx context.Context, servers []*wire.Storag
 	}
 	merged.MetaNames = slices.Compact(slices.Sorted(slices.Values(merged.MetaNames)))
 	if len(failedNames) > 0 && 2*len(failedNames) >= len(servers) {
-		return nil, errcode.New(errcode.Unavailable, "a majority of the %d storage servers must record the number of this recovery, but %v failed (%v): start them, or name them in --lost-storage",
-			len(servers), failedNames, err)
+		return nil, fmt.Errorf("a majority of the %d storage servers is needed, but %v failed (%w)", len(servers), failedNames, err)
 	}
 	return merged, nil
 }

@@ -214,6 +214,7 @@ func (s *Server) registerServices() {
 		FindSessionRecords:  s.findSessionRecords,
 		IsAccessApplied:     s.isAccessApplied,
 		CountSnapshotBlocks: s.countSnapshotBlocks,
+		RecordMetaName:      s.recordMetaName,
 		WallClock:           config.WallClock,
 		Options:             config.Cluster,
 		IsRelayDisabled:     config.DisableRelay,

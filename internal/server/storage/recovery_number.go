@@ -26,6 +26,9 @@ func (s *Server) handleRaiseRecoveryNumber(ctx context.Context, _ rpc.Peer, requ
 	if request.Number > format.MaxRecoveryNumber {
 		return nil, errcode.New(errcode.InvalidArgument, "number is %d, limit %d", request.Number, format.MaxRecoveryNumber)
 	}
+	if err := s.requireMetaNames(ctx, request.MetaNames); err != nil {
+		return nil, err
+	}
 	if err := s.recoveryNumberLock.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}

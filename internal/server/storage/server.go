@@ -92,6 +92,8 @@ type Server struct {
 	damageLock    *semaphore.Weighted
 
 	recoveryNumberLock *semaphore.Weighted
+	// metaNamesByDrive has what recordMetaNames has written. recoveryNumberLock guards it.
+	metaNamesByDrive map[string]string
 }
 
 // Start opens the directory and begins to serve. It does not wait for the metadata servers. A
@@ -132,6 +134,7 @@ func Start(config Config) (*Server, error) {
 		damageLock:     semaphore.NewWeighted(1),
 
 		recoveryNumberLock: semaphore.NewWeighted(1),
+		metaNamesByDrive:   map[string]string{},
 	}
 	s.publishClusterID()
 	s.meta = metaclient.New(s.pool, config.MetaAddresses)
@@ -176,7 +179,7 @@ func (s *Server) startConvergence() {
 	}
 	s.tasks.Go(func() { s.meta.FollowCluster(s.ctx) })
 	s.startTask("save feed cursors", cursorSaveInterval, s.newCursorSaver())
-	s.startTask("record the metadata servers", s.config.MaintenanceInterval, s.newMetaNameRecorder())
+	s.startTask("record the metadata servers", s.config.MaintenanceInterval, s.recordMetaNames)
 	s.startTask("apply deletions", s.config.PollInterval, s.applyDueDeletions)
 	s.startTask("fetch missing blocks", s.config.PollInterval, s.repairMissing)
 	s.startTask("fetch without a shard", s.config.MaintenanceInterval, s.newPartialRepairer())

@@ -71,6 +71,8 @@ type Config struct {
 	FindSessionRecords func(ctx context.Context, volume uint64, sessions []uint64) ([]uint64, error)
 	// CountSnapshotBlocks returns the number of blocks that the snapshots of a volume retain, or of all for 0.
 	CountSnapshotBlocks func(ctx context.Context, volume uint64) (uint64, error)
+	// RecordMetaName, unless it is nil, makes a majority of the storage servers record an added metadata server.
+	RecordMetaName func(ctx context.Context, name string) error
 	// WallClock is the clock of the entries that this server proposes. The default is time.Now.
 	WallClock func() time.Time
 	Options

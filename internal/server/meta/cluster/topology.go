@@ -72,7 +72,7 @@ func (s *service) handleAddMetaServer(ctx context.Context, _ rpc.Peer, request *
 	if err := validateName("server name", request.Name); err != nil {
 		return nil, err
 	}
-	return &wire.Empty{}, s.updateTopology(ctx, func(next *wire.Topology) error {
+	err := s.updateTopology(ctx, func(next *wire.Topology) error {
 		added := &wire.MetaMember{Name: request.Name, Address: request.Address}
 		if existing := topology.FindMember(next, added.Name); existing != nil && !existing.Draining && existing.Address == added.Address && added.Address != "" {
 			return nil
@@ -83,6 +83,11 @@ func (s *service) handleAddMetaServer(ctx context.Context, _ rpc.Peer, request *
 		next.Members = append(next.Members, added)
 		return err
 	})
+	// The server gets its configuration only after the reply, so it holds no commit that a forced rejoin could overlook.
+	if err == nil && s.config.RecordMetaName != nil && s.features.HasLevel(format.FeatureLevel2) {
+		err = s.config.RecordMetaName(ctx, request.Name)
+	}
+	return &wire.Empty{}, err
 }
 
 // isMetaServer tells the two kinds of server apart in a request that names either.
