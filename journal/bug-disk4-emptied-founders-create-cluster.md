@@ -20,6 +20,7 @@ The first version asked each server once, and failed right after a start, becaus
 them, so each storage server records the names (`storage/meta_names.go`), and returns them with its recovery number. The command refuses until a given server knows each.
 `TestForceRejoinRefusesWithoutAddedServers` shows it. Waiting for the added servers to call was rejected, because they may be down.
 
-**Limit.** A storage server learns of a new name within a minute.
+**A third fix.** A storage server learned of a new name only within a minute. The addition now answers once a majority of them have recorded it, and the test no longer waits before the loss.
+So `cluster join` of a metadata server fails while half of the storage servers are down, and can be repeated. Recording the name first was rejected: a failed addition would then block a later recovery.
 
 **Tests.** `TestForceRejoinFindsAddedServers`, `TestForceRejoinCreatesNoCluster`.
