@@ -1,4 +1,4 @@
-# web3, web3-size, web2, fuse1, fuse5: rclone and the checksums
+# web3, web3-size, web2, fuse1, fuse5, retry4: rclone and the checksums
 
 **Found by** a model testing the WebDAV fixes (web2, web3), and a model testing the first fix of those (fuse1, fuse5).
 
@@ -13,8 +13,11 @@ verification are one operation, which precedes the edit. If two uploads of one p
 
 **Rejected.** Refusing the `DELETE`, or failing the verification: rclone then retries, and overwrites the edit.
 
-**Limits.** The server cannot tell rclone processes apart. If a second one looks the file up between an upload and its verification, it gets the upload's version instead, and the uploader the current one.
+**retry4.** That fix gave the answer to whichever rclone asked first, and I took the race for negligible. A model testing it lost 8 of 187 uploads beside a polling `rclone lsl`. Now only a connection
+that has carried an upload gets that answer. A lookup on any other gets the current version and, if that differs, makes the server refuse one `DELETE`. The same script then lost 0 of 185.
+
+**Limits.** If rclone verifies on a new connection, or a second uploading rclone takes the answer, the uploader can report a changed file. Its retry then overwrites the edit, as any later copy would.
 A file with over 1 GiB of holes has no checksum (known10); without that bound, listing a sparse file of 1 TiB would hash 1 TiB.
 
 **Tests.** `TestRcloneVerifiesNoUploadAgainstALaterWrite`, `TestUnverifiedUploadOfRcloneExpires`, `TestConcurrentUploadsOfRcloneKeepTheFile` and `TestRcloneGetsChecksumOfASingleFile` failed before.
-`TestListingHashesOnlySmallHoles` shows known10, and `TestLookupByAnotherRcloneKeepsEditedUpload` the first limit. The scripts of fuse1, fuse5 and known10 pass with rclone 1.60.1.
+`TestListingHashesOnlySmallHoles` shows known10. `TestLookupByAnotherRcloneKeepsEditedUpload` and `TestVerificationOnNewConnectionDeletesNoEdit` failed before retry4's fix. The scripts of fuse1, fuse5 and known10 pass with rclone 1.60.1.

@@ -62,6 +62,9 @@ func (e *exchange) addChecksums(properties []property, name string, info fs.File
 	if isMissing(err) || errcode.IsDamage(err) {
 		return properties, nil
 	}
+	if name == e.path {
+		e.ownChecksums = &sums
+	}
 	const template = `<checksums xmlns="%s"><checksum>SHA1:%x MD5:%x</checksum></checksums>`
 	return append(properties, property{checksumsName, fmt.Sprintf(template, checksumsName.Space, sums.sha1Digest, sums.md5Digest)}), err
 }

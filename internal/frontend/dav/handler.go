@@ -38,6 +38,10 @@ const (
 	// maxReadAheadCount bounds the downloads that buffer more than minReadAheadBytes. A download never waits, because
 	// its client may feed it to an upload.
 	maxReadAheadCount = 32
+	// maxRcloneRecords bounds each kind of record that one request of rclone leaves for a later one.
+	maxRcloneRecords = 1 << 16
+	// maxUploadConnections is small, because the ports of closed connections are used again.
+	maxUploadConnections = 64
 	// maxPathDepth bounds the byte-range locks of one mutation.
 	maxPathDepth   = 1024
 	allowedMethods = "OPTIONS, GET, HEAD, PUT, DELETE, MKCOL, COPY, MOVE, PROPFIND, PROPPATCH, LOCK, UNLOCK"
@@ -58,9 +62,11 @@ type handler struct {
 	failedUploads   failedUploads
 	// emptyListings has, by path, when rclone last saw no entry in a directory.
 	emptyListings *lru.Cache[string, time.Time]
-	// unverifiedUploads and refusedDeletions are those of rclone.
-	unverifiedUploads pendingSteps[*uploadedVersion]
-	refusedDeletions  pendingSteps[bool]
+	// unverifiedUploads are rclone's, by path. uploadConnections has the remote addresses from which it has uploaded.
+	unverifiedUploads *lru.Cache[string, *uploadedVersion]
+	uploadConnections *lru.Cache[string, struct{}]
+	// refusalTimes has, by path, when the last cleanup of rclone was refused.
+	refusalTimes *lru.Cache[string, time.Time]
 }
 
 // exchange is one authenticated request and its response.
@@ -101,6 +107,8 @@ type exchange struct {
 	resolvedPath string
 	// uploaded is set for the PROPFIND of a file by which rclone verifies an upload.
 	uploaded *uploadedVersion
+	// ownChecksums are those that a PROPFIND has reported for path.
+	ownChecksums *checksums
 	// expectsEmptyDirectory is set on the arrival of a DELETE, which can then wait for an upload.
 	expectsEmptyDirectory bool
 }
@@ -108,13 +116,18 @@ type exchange struct {
 // NewHandler returns a handler that serves volume to UserName with password, by Basic authentication.
 // Serve it with httpserver.Serve on a loopback address, which refuses DNS rebinding.
 func NewHandler(volume *blindfs.Volume, password string, logger *slog.Logger) http.Handler {
-	cachedChecksums, _ := lru.New[string, checksums](maxCachedChecksums) // It fails only for a size below 1.
-	emptyListings, _ := lru.New[string, time.Time](maxEmptyListings)
 	return &handler{
 		volume: volume, password: password, logger: logger,
 		transfers: semaphore.NewWeighted(maxTransferCount), bufferedBytes: semaphore.NewWeighted(blindfs.MaxWriteSize),
-		readAheadSlots: semaphore.NewWeighted(maxReadAheadCount), cachedChecksums: cachedChecksums, emptyListings: emptyListings,
+		readAheadSlots: semaphore.NewWeighted(maxReadAheadCount), cachedChecksums: newCache[checksums](maxCachedChecksums),
+		emptyListings: newCache[time.Time](maxRcloneRecords), unverifiedUploads: newCache[*uploadedVersion](maxRcloneRecords),
+		uploadConnections: newCache[struct{}](maxUploadConnections), refusalTimes: newCache[time.Time](maxRcloneRecords),
 	}
+}
+
+func newCache[Value any](size int) *lru.Cache[string, Value] {
+	cache, _ := lru.New[string, Value](size) // It fails only for a size below 1.
+	return cache
 }
 
 func cleanPath(name string) string { return path.Clean("/" + name) }

@@ -94,12 +94,9 @@ func (e *exchange) servePropfind() error {
 	if err := e.loadCapacity(query); err != nil {
 		return err
 	}
-	if e.isFromRclone() && info.Mode().IsRegular() {
-		e.uploaded = e.unverifiedUploads.takeValue(e.path)
-	}
 	var own string
 	if err := e.runWithKeepalive(func() (err error) {
-		own, err = e.describeResource(e.path, info, query)
+		own, err = e.describeOwnResource(info, query)
 		return err
 	}); err != nil {
 		return err

@@ -68,11 +68,11 @@ func (e *exchange) checkRcloneCleanup() error {
 	if !e.isFromRclone() {
 		return nil
 	}
-	if !e.refusedDeletions.hasValue(e.path) {
+	if refusalTime, isFound := e.refusalTimes.Peek(e.path); !isFound || time.Since(refusalTime) >= verificationTimeout {
 		if !e.failedUploads.removeFirstMatch(e.path, func(uint64) bool { return true }) {
 			return nil
 		}
-		e.refusedDeletions.storeValue(e.path, true)
+		e.refusalTimes.Add(e.path, time.Now())
 	}
 	return newStatusError(http.StatusConflict, "the failed upload of %q has left no partial file; repeat the DELETE in %v to remove the complete one", e.path, verificationTimeout)
 }

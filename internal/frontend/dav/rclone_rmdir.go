@@ -10,9 +10,6 @@ import (
 	"github.com/blindfs/blindfs"
 )
 
-// maxEmptyListings bounds the directories that rclone is known to take for empty.
-const maxEmptyListings = 1 << 16
-
 // recordListing keeps an empty listing on record until a much later one has entries. An earlier one can be another
 // process's, while the DELETE of the first is on its way.
 func (e *exchange) recordListing(entryCount int) {

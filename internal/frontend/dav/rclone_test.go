@@ -204,16 +204,40 @@ func TestSlowListingSendsKeepalives(t *testing.T) {
 	})
 }
 
-// A second rclone gets the answer that is meant for the first, which then deletes its upload.
+func (s *testServer) describeOnOtherConnection(path string) string {
+	request := s.newRequest("PROPFIND", path, strings.NewReader(owncloudQuery), "User-Agent", rcloneAgent)
+	request.RemoteAddr = "127.0.0.1:2"
+	body, _ := s.requireResponse(http.StatusMultiStatus, request)
+	return body
+}
+
 func TestLookupByAnotherRcloneKeepsEditedUpload(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		s.requireStatus(http.StatusCreated, "PUT", "/job", "TODO", "User-Agent", rcloneAgent)
-		s.describeForRclone("/job")
+		require.Contains(s, s.describeOnOtherConnection("/job"), formatSHA1("TODO"))
 		s.appendOutsideWebDAV("/job", " comment")
-		if !strings.Contains(s.describeForRclone("/job"), formatSHA1("TODO")) {
-			<-s.startRequest("DELETE", "/job", http.NoBody, "User-Agent", rcloneAgent)
+		require.Contains(s, s.describeOnOtherConnection("/job"), formatSHA1("TODO comment"))
+		require.Contains(s, s.describeForRclone("/job"), formatSHA1("TODO"))
+
+		// A second uploading rclone gets the answer that is meant for the first.
+		s.requireStatus(http.StatusCreated, "PUT", "/other", "TODO", "User-Agent", rcloneAgent)
+		s.describeForRclone("/other")
+		s.appendOutsideWebDAV("/other", " comment")
+		s.describeForRclone("/other")
+		s.requireStatus(http.StatusConflict, "DELETE", "/other", "", "User-Agent", rcloneAgent)
+	})
+}
+
+func TestVerificationOnNewConnectionDeletesNoEdit(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		for name, expectedStatus := range map[string]int{"/unchanged": http.StatusNoContent, "/edited": http.StatusConflict} {
+			s.requireStatus(http.StatusCreated, "PUT", name, "TODO", "User-Agent", rcloneAgent)
+			if name == "/edited" {
+				require.NoError(s, s.volume.WriteFile(s.Context(), name, []byte("DONE"), 0o644))
+			}
+			time.Sleep(time.Minute)
+			s.describeOnOtherConnection(name)
+			s.requireStatus(expectedStatus, "DELETE", name, "", "User-Agent", rcloneAgent)
 		}
-		_, err := s.volume.Stat(s.Context(), "/job")
-		knownbug.ExpectFailure(t, "web3", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
