@@ -51,6 +51,8 @@ type fsckAuthentication struct {
 	EntryCount int64 `json:"entry_count"`
 	// DamagedFiles are the paths of the files that have an unreadable block, or no contents.
 	DamagedFiles []string `json:"damaged_files"`
+	// UnnamedFileCount counts the files with an unreadable block that only a client keeps.
+	UnnamedFileCount int `json:"damaged_files_without_name,omitempty"`
 	// DamagedSnapshots are those that have an unreadable block.
 	DamagedSnapshots []string `json:"damaged_snapshots"`
 	// ReadableSnapshots repeats the DamagedSnapshots whose unreadable blocks all belong to files without a name.
@@ -354,6 +356,9 @@ func (r *fsckReport) print(output io.Writer) error {
 	}
 	for _, filePath := range r.DamagedFiles {
 		fmt.Fprintln(output, "damaged file:", escapeText(filePath))
+	}
+	if r.UnnamedFileCount > 0 {
+		fmt.Fprintf(output, "%d damaged files have no name. Each is deleted within 2 minutes, or once the client that has it open closes it.\n", r.UnnamedFileCount)
 	}
 	for _, name := range r.DamagedSnapshots {
 		var detail string

@@ -51,7 +51,7 @@ func countDamagedLinks(ctx context.Context, view *client.Volume, file string, lo
 // nameDamage fills DamagedFiles and DamagedSnapshots from the paths that the traversal has found. It reports
 // false if a damaged file has a name that the traversal has missed.
 func (s *fsckState) nameDamage(ctx context.Context, volumes fsckVolumes) (isComplete bool, err error) {
-	s.DamagedFiles, s.DamagedSnapshots, s.ReadableSnapshots, isComplete = nil, nil, nil, true
+	s.DamagedFiles, s.DamagedSnapshots, s.ReadableSnapshots, s.UnnamedFileCount, isComplete = nil, nil, nil, 0, true
 	for _, found := range s.PathsWithoutContents {
 		s.DamagedFiles = append(s.DamagedFiles, string(found))
 	}
@@ -64,11 +64,14 @@ func (s *fsckState) nameDamage(ctx context.Context, volumes fsckVolumes) (isComp
 			continue
 		}
 		filesByVolume[id] = append(filesByVolume[id], file)
-		linkCount, _, err := countDamagedLinks(ctx, volume, file, lost)
+		linkCount, isDamaged, err := countDamagedLinks(ctx, volume, file, lost)
 		if err != nil {
 			return false, err
 		}
 		if linkCount == 0 {
+			if isDamaged {
+				s.UnnamedFileCount++
+			}
 			continue
 		}
 		paths, err := s.listCurrentPaths(ctx, volume, file)

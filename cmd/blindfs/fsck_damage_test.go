@@ -124,3 +124,24 @@ func TestFsckNamesEachOwnerOfLostBlocks(t *testing.T) {
 		require.Contains(t, output, "damaged deleted volume: old\n")
 	})
 }
+
+// A mount keeps files without a name: those that are open, and spare contents for its next creations.
+func TestFilesWithoutNameDoNotHideLostBlocks(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+		host, mount := simulatedHost{cluster: cluster, name: "operator", directory: t.TempDir()}, cluster.OpenVolume("mount")
+		mount.EnableSpareFiles()
+		_, handle, err := mount.CreateUnlinked(t.Context(), namespace.NewInode{})
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		emptyStorageServers(cluster)
+		output, err := host.runCommand(t.Context(), "fsck")
+		require.ErrorIs(t, err, errcode.Corrupt)
+		assert.Contains(t, output, "5 damaged files have no name")
+		handle.Close()
+		time.Sleep(2 * time.Minute)
+		_, err = mount.Create(t.Context(), format.RootID, "new", namespace.NewInode{})
+		require.NoError(t, err)
+		output, err = host.runCommand(t.Context(), "fsck")
+		require.NoError(t, err, output)
+	})
+}

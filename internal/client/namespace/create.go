@@ -93,6 +93,8 @@ type creation struct {
 	inode     NewInode
 	name      *entryName // nil for CreateUnlinked
 	holdToken uint64
+	// spare is set for the creation that deletes it.
+	spare *spareFile
 
 	// The file ID and the session of the current attempt.
 	id        format.FileID
@@ -126,6 +128,12 @@ func (t *Tree) prepareContents(ctx context.Context, c *creation) (content.Info, 
 	c.id, c.keyEpoch = t.volume.Client.NewFileID(), t.volume.Keys().Epoch()
 	if !c.inode.Mode.IsRegular() {
 		return content.Info{}, nil
+	}
+	if c.spare != nil {
+		if c.id = c.spare.id; c.spare.sessionID != c.sessionID {
+			return content.Info{}, errCreatorReplaced
+		}
+		return c.spare.contents, nil
 	}
 	if len(c.inode.Data) == 0 {
 		if spare, ok := t.takeSpareFile(c.sessionID, c.keyEpoch); ok {

@@ -2,9 +2,14 @@ package namespace
 
 import (
 	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -14,6 +19,9 @@ const (
 	minSpareFiles = 4
 	maxSpareFiles = 32
 )
+
+// spareFileLifetime bounds how long a spare file whose block was lost can damage a new file, and keep the cluster unhealthy.
+const spareFileLifetime = 90 * time.Second
 
 // spareFile is the committed, empty contents of a file that has no inode yet. Its shard deletes it
 // unless it gets one before its session ends.
@@ -70,5 +78,22 @@ func (t *Tree) addSpareFile(ctx context.Context, sessionID uint64) {
 	defer s.mutex.Unlock()
 	if s.pendingCount--; err == nil {
 		s.ready = append(s.ready, spareFile{id, sessionID, keyEpoch, contents})
+		time.AfterFunc(spareFileLifetime, func() { t.volume.Client.StartTask(func(ctx context.Context) { t.deleteSpareFile(ctx, id) }) })
+	}
+}
+
+// deleteSpareFile gives an unused spare file an inode without a name, and closes that. After a failure, it ends with the session.
+func (t *Tree) deleteSpareFile(ctx context.Context, id format.FileID) {
+	c, s := &creation{holdToken: rand.Uint64()}, &t.spares
+	s.mutex.Lock()
+	if index := slices.IndexFunc(s.ready, func(spare spareFile) bool { return spare.id == id }); index >= 0 {
+		c.spare = new(s.ready[index])
+		s.ready = slices.Delete(s.ready, index, index+1)
+	}
+	s.mutex.Unlock()
+	if c.spare != nil {
+		if _, err := t.attemptCreation(ctx, c); err == nil || errors.Is(err, errcode.OutcomeUnknown) {
+			t.openHandle(c.id, c.holdToken, c.sessionID).Close()
+		}
 	}
 }
