@@ -2,6 +2,7 @@ package buffered
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/blindfs/blindfs/internal/client/content"
@@ -133,5 +134,10 @@ func (f *File) Close() error {
 		return nil
 	}
 	defer f.volume.releaseBuffer(f.buffer)
-	return f.buffer.syncWriter(f.volume.lifetime, f.number)
+	hadFailed := f.buffer.getError() != nil
+	err := f.buffer.syncWriter(f.volume.lifetime, f.number)
+	if err != nil && !hadFailed && f.isUninformed() { // No call of its writer is left to return this.
+		f.volume.RecordUnreportedLoss(fmt.Errorf("the last writes to file %v: %w", f.id, err))
+	}
+	return err
 }

@@ -119,6 +119,14 @@ func (f *File) reportError(err error) error {
 	return err
 }
 
+// isUninformed reports whether f has lost changes of its own, and has returned no error but that of Flush.
+func (f *File) isUninformed() bool {
+	f.volume.mutex.Lock()
+	defer f.volume.mutex.Unlock()
+	failure, isIncomplete := f.volume.incompleteFiles.Peek(f.id)
+	return isIncomplete && slices.Contains(failure.uninformedFiles, f.number)
+}
+
 // reportToWriter returns err, which is the result of a change.
 func (f *File) reportToWriter(err error) error {
 	if err != nil && errors.Is(err, f.buffer.getError()) {

@@ -55,6 +55,7 @@ type Volume struct {
 
 	// incompleteFiles has each failed commit whose error one of its writers has not got from a change or File.Sync.
 	incompleteFiles *lru.Cache[format.FileID, *commitFailure]
+	unreportedLoss  atomic.Pointer[error]
 	// openCount numbers the Files.
 	openCount atomic.Uint64
 
@@ -84,11 +85,18 @@ func New(volume *client.Volume, isWriteBack bool) *Volume {
 	return v
 }
 
-// Close commits the changes of the Files that are still open, and stops when ctx ends.
+// Close commits the changes of the Files that are still open, and stops when ctx ends. It also fails after RecordUnreportedLoss.
 func (v *Volume) Close(ctx context.Context) error {
 	defer v.endLifetime()
-	return v.SyncAll(ctx)
+	err := v.SyncAll(ctx)
+	if loss := v.unreportedLoss.Load(); loss != nil {
+		err = errors.Join(err, *loss)
+	}
+	return err
 }
+
+// RecordUnreportedLoss keeps the first failure of a commit whose writer has ended before it, for Close to return.
+func (v *Volume) RecordUnreportedLoss(err error) { v.unreportedLoss.CompareAndSwap(nil, &err) }
 
 // SyncAll commits the buffered changes of every file. It also fails if an open File has lost changes earlier.
 func (v *Volume) SyncAll(ctx context.Context) (err error) {

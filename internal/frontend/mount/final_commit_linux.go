@@ -31,6 +31,13 @@ func (f *fileSystem) commitFinalStores(ctx context.Context) error {
 	return err
 }
 
+// recordLastStoreFailure ends a RELEASE, at whose start file had the failure previous. Without a handle, no call reports a newer one.
+func (f *fileSystem) recordLastStoreFailure(file *node, previous *storeFailure) {
+	if failure := file.storeFailure.Load(); failure != previous && f.mappings.findPages(file.id) == nil {
+		f.volume.RecordUnreportedLoss(fmt.Errorf("the last stores into a mapping of file %v: %w", file.id, failure.err))
+	}
+}
+
 // listMappableFiles returns the handles with O_RDWR of each file that has some.
 func (f *fileSystem) listMappableFiles() map[*node][]*openHandle {
 	handles := map[format.FileID][]*openHandle{}

@@ -7,12 +7,16 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/admin/devcluster"
 )
 
 // writerPathVariable makes the test binary call runBufferedWriter with its value.
@@ -22,18 +26,36 @@ const writerPathVariable = "BLINDFS_TEST_WRITER_PATH"
 func TestKilledWriterExitsBeforeItsCommit(t *testing.T) {
 	root := newFixture(t, "--write-back")
 	root.runCase("WithoutLock", func(f *fixture) {
-		f.killBufferedWriter("file")
+		f.killBufferedWriter("file", f.cluster.StorageNodes())()
 		waitUntil(f.T, "the write is committed", func() bool { return readFile(f.T, f.onA("file")) == "record" })
 	})
 	root.runCase("WithLock", func(f *fixture) {
-		f.killBufferedWriter("file.locked")
+		f.killBufferedWriter("file.locked", f.cluster.StorageNodes())()
 		file := f.openFile(f.onA("file.locked"), os.O_RDWR)
 		require.NoError(f, unix.FcntlFlock(file.Fd(), unix.F_SETLKW, &unix.Flock_t{Type: unix.F_WRLCK}))
 		require.Equal(f, "record", readFile(f.T, file.Name()), "the lock ended before the commit")
 	})
 }
 
-// runBufferedWriter creates a file and locks it if path ends in ".locked". It exchanges a line with its parent before and after one write.
+func TestUnmountReportsLossOfKilledWriter(t *testing.T) {
+	t.Parallel() // This process opens no file of a mount.
+	const timeout = 15 * time.Second
+	for _, name := range []string{"file", "file.mapped"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t)
+			m := startMount(t, cluster, "--write-back", "--timeout", timeout.String())
+			f := &fixture{T: t, cluster: cluster, rootB: m.path}
+			// Without the metadata servers the lease of the pages ends, which defers their commit.
+			f.killBufferedWriter(name, slices.Concat(cluster.StorageNodes(), cluster.MetaNodes()))
+			time.Sleep(timeout - 3*time.Second) // The unmount waits up to 5 s for the RELEASE, during which the commit fails.
+			f.requireFailedStop(m, "exit status 1", "blindfs mount: commit the buffered writes")
+		})
+	}
+}
+
+// runBufferedWriter creates a file, locks it if path ends in ".locked", and maps it if path ends in ".mapped". It exchanges a
+// line with its parent before and after one write or store.
 func runBufferedWriter(path string) error {
 	file, err := os.Create(path)
 	if err != nil {
@@ -48,6 +70,9 @@ func runBufferedWriter(path string) error {
 	if filepath.Ext(path) == ".locked" {
 		err = unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
 	}
+	if filepath.Ext(path) == ".mapped" {
+		return storeIntoMapping(file, waitForLine)
+	}
 	if err := errors.Join(err, waitForLine()); err != nil {
 		return err
 	}
@@ -55,8 +80,20 @@ func runBufferedWriter(path string) error {
 	return errors.Join(err, waitForLine())
 }
 
-// killBufferedWriter starts a process that writes a file on mount B while the storage servers are paused, and kills it.
-func (f *fixture) killBufferedWriter(name string) {
+func storeIntoMapping(file *os.File, waitForLine func() error) error {
+	if err := errors.Join(file.Truncate(1), file.Sync()); err != nil {
+		return err
+	}
+	mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return err
+	}
+	mapping[0] = 1
+	return errors.Join(waitForLine(), waitForLine())
+}
+
+// killBufferedWriter starts a process that writes a file on mount B while nodes are paused, and kills it.
+func (f *fixture) killBufferedWriter(name string, nodes []devcluster.Node) (resume func()) {
 	writer := exec.Command(os.Args[0])
 	writer.Env = append(os.Environ(), writerPathVariable+"="+f.onB(name))
 	input, inputErr := writer.StdinPipe()
@@ -64,7 +101,7 @@ func (f *fixture) killBufferedWriter(name string) {
 	require.NoError(f, errors.Join(inputErr, outputErr, writer.Start()))
 	_, err := output.Read(make([]byte, 1))
 	require.NoError(f, err)
-	defer f.pauseNodes(f.cluster.StorageNodes())()
+	resume = f.pauseNodes(nodes)
 	_, err = io.WriteString(input, "\n")
 	require.NoError(f, err)
 	_, err = output.Read(make([]byte, 1))
@@ -75,6 +112,7 @@ func (f *fixture) killBufferedWriter(name string) {
 	go func() { result <- writer.Wait() }()
 	waitUntil(f.T, "the writer has exited", func() bool { return len(result) > 0 })
 	require.ErrorContains(f, <-result, "killed")
+	return resume
 }
 
 func TestCallerCanBeKilledAmongManyBlockedCalls(t *testing.T) {

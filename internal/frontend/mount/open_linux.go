@@ -162,6 +162,7 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	file, opened := f.nodes.get(in.NodeId), f.handles.get(in.Fh)
 	file.newHandles.CompareAndDelete(opened.openerID, opened)
 	file.pages.removeReader(in.Fh)
+	defer f.recordLastStoreFailure(file, file.storeFailure.Load())
 	_ = f.stores.waitForFile(f.stores.lifetime, file.id) // Their commits use the handle, and end with the same context.
 	if opened.displacedSize.Load() != 0 {                // A write through this handle has got EINTR.
 		releaseEndLease(file.endLease.Swap(nil))
