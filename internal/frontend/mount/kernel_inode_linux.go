@@ -39,8 +39,10 @@ type kernelInode struct {
 	raiseCount atomic.Int32
 
 	mutex sync.Mutex
-	// maxExposedSize is the largest size that a reply can have shown to a caller.
+	// maxExposedSize is the largest size that a reply can have shown to a caller while a page with an older size stayed cached.
+	// exposureTime is that of the last such reply.
 	maxExposedSize uint64
+	exposureTime   logicalTime
 	// sizes has every value that the size has now, or can get from a recorded reply.
 	sizes sizeSet
 	// formerSizes has the values that the holder of the inode's lock can have read before they left sizes, with
@@ -241,6 +243,9 @@ func (k *kernelInode) recordProbe(since logicalTime, size uint64, current permis
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.permissions = current
+	if k.exposureTime < since { // The kernel writes back no store past its size, so a former size protects none.
+		k.maxExposedSize = min(k.maxExposedSize, max(size, k.pendingWriteEnds.high))
+	}
 	// After a notification has raised the size, it can wait for a page that the probe's request has locked.
 	for _, raise := range k.pendingRaises {
 		raise.isReached = raise.isReached || raise.startTime < since && raise.size <= size

@@ -52,7 +52,7 @@ func (k *kernelInode) listPendingShrinks() []sizeReply {
 func (k *kernelInode) recordExposedSize(size uint64) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	k.maxExposedSize = max(k.maxExposedSize, size)
+	k.maxExposedSize, k.exposureTime = max(k.maxExposedSize, size), advanceClock()
 }
 
 func (k *kernelInode) getMaxExposedSize() uint64 {

@@ -90,6 +90,7 @@ func (f *fileSystem) limitToKernelSize(ctx context.Context, file *node, end uint
 	size, err := f.readKernelSize(ctx, file)
 	if err != nil {
 		size = file.kernel.getMinimumSize()
+		file.kernel.recordExposedSize(end)
 	}
 	return min(end, size)
 }
@@ -219,7 +220,9 @@ func (f *fileSystem) finishSetAttr(file *node, origin requestOrigin, out *fuse.A
 			file.lowerings.addToCount(-1)
 		}
 	}
-	file.kernel.recordExposedSize(out.Size)
+	if !isTruncate { // A truncate that changes the kernel's size writes back and drops every older page before it returns.
+		file.kernel.recordExposedSize(out.Size)
+	}
 }
 
 // dropLastPage precedes a reply that can raise the kernel's size to size, and so expose the zeros that fill the

@@ -131,7 +131,8 @@ func (f *fileSystem) commitStores(ctx context.Context, w *writeback, firstBlock 
 			return fmt.Errorf("the kernel wrote back block %d without having read it", index)
 		}
 		if found.cutOffset > 0 { // No program has seen the file extend past exposedSize, so zeros there are the kernel's.
-			found.intactSize = max(found.cutOffset, lowerCutOffset(found.intactSize, index, exposedSize))
+			exposedOffset := exposedSize - min(exposedSize, index*format.BlockSize)
+			found.intactSize = max(found.cutOffset, uint16(min(uint64(found.intactSize), exposedOffset)))
 		}
 		for _, shrink := range shrinks {
 			found.cutOffset = lowerCutOffset(found.cutOffset, index, shrink.size)
