@@ -16,6 +16,8 @@ import (
 const (
 	// maxProbeAttempts bounds the probes for one request, which concurrent replies can each defeat.
 	maxProbeAttempts = 100
+	// maxFaultProbeAttempts replaces it for a page fault, which then does without the lower size.
+	maxFaultProbeAttempts = 10
 	// probePollInterval, times the attempt's number, is the delay between two probes.
 	probePollInterval = 500 * time.Microsecond
 )
@@ -118,6 +120,9 @@ func (f *fileSystem) restoreKernelSize(ctx context.Context, file *node, threadID
 // errOutdatedSize asks the caller of lowerKernelSize to fetch the size again.
 var errOutdatedSize = errors.New("a larger size was recorded during the request")
 
+// errSizeDropped means that the kernel has applied no probe of lowerKernelSize.
+var errSizeDropped = errors.New("the kernel dropped the size of the file")
+
 // retryOutdatedSize repeats attempt while it fails with errOutdatedSize.
 func retryOutdatedSize(maxAttempts int, attempt func() error) (err error) {
 	for range maxAttempts {
@@ -131,6 +136,10 @@ func retryOutdatedSize(maxAttempts int, attempt func() error) (err error) {
 // lowerKernelSize makes the kernel's size at most one that was fetched after since. A request that holdsPages
 // locked cannot wait for the probe that sets the size, since that waits for those pages next.
 func (f *fileSystem) lowerKernelSize(ctx context.Context, file *node, since logicalTime, size uint64, holdsPages bool) error {
+	return f.lowerKernelSizeWithLimit(ctx, file, since, size, holdsPages, maxProbeAttempts)
+}
+
+func (f *fileSystem) lowerKernelSizeWithLimit(ctx context.Context, file *node, since logicalTime, size uint64, holdsPages bool, maxAttempts int) error {
 	file.kernel.recordCeiling(since, size)
 	if !file.kernel.mayExceed(size, 0) {
 		return nil
@@ -140,7 +149,7 @@ func (f *fileSystem) lowerKernelSize(ctx context.Context, file *node, since logi
 	}
 	release := func() {}
 	defer func() { release() }()
-	for attempt := range time.Duration(maxProbeAttempts) {
+	for attempt := range time.Duration(maxAttempts) {
 		readTime := advanceClock()
 		kernelSize, err := f.readKernelSize(ctx, file)
 		switch {
@@ -160,7 +169,7 @@ func (f *fileSystem) lowerKernelSize(ctx context.Context, file *node, since logi
 		}
 		f.offerAttributes(ctx, file, timeout, func() (uint64, bool) { return size, file.kernel.recordLowering(since, readTime, size) })
 	}
-	return fmt.Errorf("the kernel dropped the size of the file %d times", maxProbeAttempts)
+	return fmt.Errorf("%w %d times", errSizeDropped, maxAttempts)
 }
 
 // prepareSeekToEnd follows reportAttributes for SEEK_END, which returns the kernel's size whatever the reply says.

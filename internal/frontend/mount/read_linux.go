@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -106,21 +107,37 @@ func (f *fileSystem) readPages(ctx context.Context, file *node, read *pageRead, 
 	defer endRead()
 	file.kernel.hasCachedPages.Store(true)
 	defer func() { file.pageReadTime.Store(uint64(advanceClock())) }()
+	maxAttempts := maxFaultProbeAttempts
+	if read.isSplice {
+		maxAttempts = maxProbeAttempts
+	}
 	fetch := func() (err error) {
 		startTime := advanceClock()
 		if byteCount, err = f.handles.get(in.Fh).file.ReadAt(ctx, buffer, int64(in.Offset)); err != nil || byteCount == len(buffer) {
 			return err
 		}
-		return f.lowerKernelSize(ctx, file, startTime, in.Offset+uint64(byteCount), true)
+		end := in.Offset + uint64(byteCount)
+		if read.isSplice {
+			return f.lowerKernelSize(ctx, file, startTime, end, true)
+		}
+		return f.lowerKernelSizeWithLimit(ctx, file, startTime, end, true, maxAttempts)
 	}
+	var isSizeTooLarge bool
 	err = f.readUnderLease(ctx, file, read, func() error {
-		if err := retryOutdatedSize(maxProbeAttempts, fetch); err != nil {
+		err := retryOutdatedSize(maxAttempts, fetch)
+		// A truncate or a raise that waits for the pages of this READ keeps the size from being lowered. An error would be SIGBUS.
+		if isSizeTooLarge = !read.isSplice && (errors.Is(err, errSizeDropped) || errors.Is(err, errOutdatedSize)); err != nil && !isSizeTooLarge {
 			return err
 		}
 		return f.volume.CheckLocks(ctx, file.id)
 	})
 	if err == nil {
 		f.recordCachedRead(ctx, file, in.Offset, len(buffer), buffer[:byteCount])
+	}
+	if err == nil && isSizeTooLarge {
+		f.dropReports(file) // Otherwise the short reply could lower the size without a record.
+		// This drops the pages with zeros past the end as soon as the reply has unlocked them.
+		go f.kernel.InodeNotify(file.nodeID, int64(in.Offset)+int64(byteCount), int64(len(buffer)-byteCount))
 	}
 	return byteCount, err
 }

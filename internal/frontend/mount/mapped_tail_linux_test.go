@@ -1,0 +1,162 @@
+package mount_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime/debug"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+)
+
+// fixedSize is the part of a file that the truncates of these tests keep. It ends within a page.
+const fixedSize = 9000
+
+func TestMappingBesideChangesOfTail(t *testing.T) {
+	t.Parallel()
+	for name, flags := range map[string][]string{"Default": nil, "WriteBack": {"--write-back"}} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t)
+			m := startMount(t, cluster, flags...)
+			f := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: m.path}
+			f.runCase("Stores", testStoresBesideTruncates)
+			f.runCase("Loads", testLoadsBesideTruncates)
+			f.runCase("ZerosAfterExtension", testStoreOfZerosAfterExtension)
+			m.waitUntilUnused()
+			require.NoError(t, m.stop())
+			// The kernel repeats a READ that has failed, so only some failures give SIGBUS.
+			require.NotContains(t, fmt.Sprint(m.command.Stderr), "request failed")
+		})
+	}
+}
+
+func TestTruncatesOfMappedFileDoNotStall(t *testing.T) {
+	t.Parallel()
+	root := newFixture(t)
+	for index := range 4 {
+		root.runCase(fmt.Sprint("File", index), testTruncatesDoNotStall)
+	}
+}
+
+func testTruncatesDoNotStall(f *fixture) {
+	f.Parallel()
+	file, mapping := f.mapOnB(repeatByte(0, fixedSize), fixedSize)
+	var maxDuration time.Duration
+	truncateOnA := newTailTruncater(f.openFile(f.onA("file"), os.O_WRONLY), 2)
+	measureTruncate := func() error {
+		defer func(startTime time.Time) { maxDuration = max(maxDuration, time.Since(startTime)) }(time.Now())
+		return truncateOnA()
+	}
+	statFile := func() error {
+		time.Sleep(4 * time.Millisecond)
+		_, err := unix.Seek(int(file.Fd()), 0, unix.SEEK_END)
+		return errors.Join(err, unix.Stat(file.Name(), new(unix.Stat_t)))
+	}
+	random := rand.New(rand.NewPCG(3, 0))
+	store := func() error {
+		if mapping[random.IntN(fixedSize)]++; random.IntN(4) != 0 {
+			return nil
+		}
+		return unix.Msync(mapping, unix.MS_SYNC)
+	}
+	err := repeatDuringTruncates(file, measureTruncate, f.newTailAppender(f.onA("file")), statFile, store)
+	knownbug.ExpectIntermittentFailure(f, "fuse4-stall", func(t require.TestingT) {
+		require.Less(t, maxDuration, 5*time.Second)
+		require.NoError(t, err)
+	})
+}
+
+// repeatDuringTruncates repeats each step in a goroutine of its own while file is truncated 150 times. A fault is an error.
+func repeatDuringTruncates(file *os.File, steps ...func() error) error {
+	var isDone atomic.Bool
+	var workers errgroup.Group
+	for _, step := range steps {
+		workers.Go(func() (err error) {
+			debug.SetPanicOnFault(true)
+			defer func() {
+				if fault := recover(); fault != nil {
+					err = fmt.Errorf("access to the mapping: %v", fault)
+				}
+			}()
+			for ; err == nil && !isDone.Load(); time.Sleep(time.Millisecond) {
+				err = step()
+			}
+			return err
+		})
+	}
+	var err error
+	for truncate, count := newTailTruncater(file, 1), 0; err == nil && count < 150; count++ {
+		err = truncate()
+	}
+	isDone.Store(true)
+	return errors.Join(err, workers.Wait())
+}
+
+func newTailTruncater(file *os.File, seed uint64) func() error {
+	random := rand.New(rand.NewPCG(seed, 0))
+	return func() error {
+		time.Sleep(time.Duration(random.IntN(20)) * time.Millisecond)
+		if err := file.Truncate(fixedSize + random.Int64N(5000)); err != nil {
+			return err
+		}
+		return file.Sync()
+	}
+}
+
+func (f *fixture) newTailAppender(path string) func() error {
+	log := f.openFile(path, os.O_WRONLY|os.O_APPEND)
+	return func() error {
+		time.Sleep(10 * time.Millisecond)
+		_, err := log.WriteString(repeatByte('x', 300))
+		return err
+	}
+}
+
+func testStoresBesideTruncates(f *fixture) {
+	file, mapping := f.mapOnB(repeatByte(0, fixedSize), fixedSize)
+	counter, expected := mapping[fixedSize-8:], uint64(0)
+	err := repeatDuringTruncates(file, f.newTailAppender(f.onA("file")), func() error {
+		if actual := binary.LittleEndian.Uint64(counter); actual != expected {
+			return fmt.Errorf("the counter is %d, expected %d", actual, expected)
+		}
+		expected++
+		if binary.LittleEndian.PutUint64(counter, expected); expected%4 != 0 {
+			return nil
+		}
+		return unix.Msync(mapping, unix.MS_SYNC)
+	})
+	require.NoError(f, err)
+	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+	require.Equal(f, expected, binary.LittleEndian.Uint64([]byte(readFile(f.T, f.onA("file")))[fixedSize-8:]))
+}
+
+func testLoadsBesideTruncates(f *fixture) {
+	file, mapping := f.mapOnB(repeatByte('s', fixedSize), fixedSize)
+	err := repeatDuringTruncates(file, newTailTruncater(f.openFile(f.onA("file"), os.O_WRONLY), 2), f.newTailAppender(f.onA("file")), f.newTailAppender(f.onB("file")), func() error {
+		if value := mapping[fixedSize-1]; value != 's' {
+			return fmt.Errorf("loaded %q, expected 's'", value)
+		}
+		return nil
+	})
+	require.NoError(f, err)
+}
+
+// The page is first read with a record past the kernel's size.
+func testStoreOfZerosAfterExtension(f *fixture) {
+	file, mapping := f.mapOnB("header,", 13)
+	f.writeString(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND), "record")
+	mapping[0] = 'H'
+	require.NoError(f, file.Truncate(13))
+	clear(mapping[7:10])
+	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+	f.requireContents("file", "Header,\x00\x00\x00ord")
+}
