@@ -9,4 +9,6 @@ and only one record can be there. The other call can only return a wrong positio
 **Not built.** Appends that do not overlap could be exact, if each commit first raised the size on every mount that has the file open for appending. That is a round trip to each of a
 log's 2,000 writers per commit, and a program could still not tell whether its position is right.
 
+[The padding of known5](bug-known5-false-end-of-file.md) does not apply: it needs only a size that is large enough, and an offset needs the exact one.
+
 **Test.** `TestKernelStateFollowsOtherMounts/OffsetAfterAppend`, marked as a known bug.

@@ -1,4 +1,4 @@
-# strict3, known40-sendfile, known5: `sendfile` and the kernel's size
+# strict3, known40-sendfile: `sendfile` and the kernel's size
 
 **Found by** `blindfs chaos` (strict3), and by a model that ran the documented limits as scripts.
 
@@ -29,7 +29,6 @@ but needs an `EINTR`, which fails programs that fall back only on `EINVAL`.
 
 **Tests.** `TestCachedPagesAndSizeAreCoherent/Sendfile*`, and `TestUnrefusedSendfileReturnsNoZerosDuringTruncates`.
 
-## known5: a false end of file (open)
+## The padding of known5
 
-No fix was built. The kernel sends no request at its size, so that size would have to be raised before each other client's append. That needs a lease for every open descriptor, and again after
-each `fstat`: a recall per follower and poll on a shared log. A size that is always too large would be the offset after each append, and `SEEK_END` has to lower it.
+[It](bug-known5-false-end-of-file.md) helps neither bug. Both come from `filemap_splice_read`, which `do_splice_read` skips only for `O_DIRECT` and DAX, and `fuse_splice_read` only on some kernels.
