@@ -1,4 +1,4 @@
-# known5: copies reported a false end of file (partly fixed)
+# known5: copies reported a false end of file (open)
 
 **Found by** a model that ran the documented limits as scripts.
 
@@ -17,7 +17,9 @@
 | A size that is always too large (reasoned) | It would be the offset of each append, and each mapping and `SEEK_END` would have to lower it. |
 | **A size that is too large while a read-only descriptor is at the end** | It needs no server, so it also holds while the mount is stopped or cut off. |
 
-## Fix
+## The attempt
+
+The commit "Pad the kernel's size for descriptors at the end of a file" has it, and the next one reverts it.
 
 The mount pads the kernel's size by 4 GiB before it answers a read or copy that reaches the end. Each later call then sends a request. A size that is too large
 is a state that the mount already handled, after another client's truncate.
@@ -40,7 +42,7 @@ is a state that the mount already handled, after another client's truncate.
 
 ## Tests
 
-`TestCopiesFollowAnotherMountsAppends`. `TestCopyOfGrowingLogEnds` no longer excuses a stale end for another mount's appends.
+The script of known5 and seven new cases passed, as did fsx in four modes.
 On real processes, 827 calls of `sendfile` that removed a padding during appends returned no zeros, and 1,456 seeks, appends, truncates and `chmod` calls beside a follower gave exact sizes.
 
 ## Cost
@@ -60,7 +62,22 @@ An idle mount does not prune the inode of a file that it has probed.
 While a file is padded, `statx` with `AT_STATX_DONT_SYNC` shows the padded size. So does a driver that reads the inode's size itself; the loop device of Linux 7.3 does not.
 On a mount that no path leads to, the padding cannot be removed by a probe, so `SEEK_END` and mappings can fail as after a truncate.
 
-## What remains
+## Why it was undone
+
+A model testing the commit found five regressions within 20 minutes, each on files that had merely been read to their end:
+
+| ID | Regression |
+| --- | --- |
+| pad3 | `link` of an existing file got `ENOENT` in 23 of 220 calls. The dropped replies also carry the link count. |
+| pad2 | On a detached mount, a program that had been read got `SIGSEGV`, and an append's offset was 4 GiB too large. |
+| pad5 | A 32-bit `open` got `EOVERFLOW`, and `truncate` ignored `RLIMIT_FSIZE`. |
+| pad1 | `cat f; mv f g` blocked the root directory for 20 s once the kernel had dropped its cached names. |
+| pad4 | A copy of a busy log that paused 25 ms between calls never ended. |
+
+The kernel uses its size in more places than a daemon can intercept. These wrong answers in plain use are worse than an end of file that is out of date.
+`TestCachedPagesAndSizeAreCoherent` shows known5 as an expected failure.
+
+## What the attempt left
 
 | Case | Why |
 | --- | --- |

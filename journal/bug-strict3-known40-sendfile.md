@@ -31,4 +31,4 @@ but needs an `EINTR`, which fails programs that fall back only on `EINVAL`.
 
 ## The padding of known5
 
-[It](bug-known5-false-end-of-file.md) helps neither bug. Both come from `filemap_splice_read`, which `do_splice_read` skips only for `O_DIRECT` and DAX, and `fuse_splice_read` only on some kernels.
+[That attempt](bug-known5-false-end-of-file.md) helped neither bug. Both come from `filemap_splice_read`, which `do_splice_read` skips only for `O_DIRECT` and DAX, and `fuse_splice_read` only on some kernels.

@@ -24,5 +24,5 @@ The copy of an idle log that is open is now refused too.
 **Test.** `TestCachedPagesAndSizeAreCoherent/CopyOfLargeGrowingLog`.
 
 **Remains.** Appenders that open the file during the copy, or lack `O_APPEND`, still cause the late refusal. Without it that copy would not end.
-Pausing this mount's appends, as [a lease does](bug-known5-false-end-of-file.md) for other clients', cannot replace it (by reading Linux 6.12.124). A call's count is cut to the kernel's size before
+Pausing this mount's appends, as [a lease did in an attempt](bug-known5-false-end-of-file.md) for other clients', cannot replace it (by reading Linux 6.12.124). A call's count is cut to the kernel's size before
 `__fuse_copy_file_range` waits for the source's lock, and a larger reply gives `EIO`. A paused append holds that lock, and the appends that are queued ahead of the copy raise the size again.

@@ -92,7 +92,7 @@ The minimal daemon logged the requests for each of these, at a kernel's size of 
 
 | Call | Requests | Why |
 | --- | --- | --- |
-| `sendfile`, `copy_file_range` or an asynchronous read at offset 5 | None | Each compares the offset with the inode's size first. A huge size would force a request, but also be the offset after every append. So only [a file without local writers](bug-known5-false-end-of-file.md) gets one. |
+| `sendfile`, `copy_file_range` or an asynchronous read at offset 5 | None | Each compares the offset with the inode's size first. A huge size would force a request, but also be the offset after every append. |
 | `lseek(SEEK_CUR)` after an append | None | The position is the request's offset plus the reply's count. |
 | `RWF_APPEND`, and `pwrite` at 5 | Equal bodies | `fuse_write_flags` sends the descriptor's flags. Hence the `EINTR`. |
 | `RWF_NOAPPEND` at 5, and `O_APPEND` | Equal bodies | The same. Telling them apart would cost an `EINTR` for most appends to a shared log. |

@@ -85,7 +85,6 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		hasHandle := in.Flags()&fuse.FUSE_GETATTR_FH != 0 // This is SEEK_END, or precedes a SETATTR.
 		if hasHandle {
 			n.kernel.recordExclusiveLock()
-			f.recordSeekToEnd(n, f.handles.get(in.Fh()), in.Pid)
 		} else {
 			n.newHandles.Delete(in.Pid)
 		}
@@ -115,7 +114,6 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, n *node) (err error) {
 		n.kernel.recordExclusiveLock()
-		f.recordExactUse(n, func(p *sizePadding) { p.needsReset = true })
 		n.lastAppend.Store(nil) // An append holds the same lock until it returns.
 		origin, isTruncate := newOrigin(in.Pid), in.Valid&fuse.FATTR_SIZE != 0
 		isAnnounced := n.hasLostCapability.Swap(false)

@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -21,7 +20,6 @@ const (
 func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileRangeIn) (copiedBytes uint32, status fuse.Status) {
 	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, source *node) error {
 		var end uint64
-		startTime := time.Now()
 		destination := f.nodes.get(in.NodeIdOut)
 		defer destination.changes.recordLocalChange()
 		destination.kernel.recordExclusiveLock()
@@ -41,21 +39,9 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 			progress = copyProgress{}
 			return errnoError(syscall.EINVAL) // After EOPNOTSUPP or EXDEV, the kernel would copy by splice.
 		}
-		endCall, err := f.delayRemoteAppends(ctx, source, &progress)
-		if err != nil {
-			return err
-		}
-		defer endCall()
-		length, err := f.getCopyLength(ctx, source, in)
-		if err != nil {
-			return err
-		}
 		// The kernel ends a copy at its size of the source. One more byte shows whether that is stale.
-		buffer := make([]byte, length+1)
+		buffer := make([]byte, min(in.Len, copyChunkSize)+1)
 		byteCount, err := opened.file.ReadAt(ctx, buffer, int64(in.OffIn))
-		if err == nil {
-			f.recordReadEnd(source, opened, in.Pid, in.OffIn+min(uint64(byteCount), length))
-		}
 		if err == nil && byteCount == len(buffer) {
 			if byteCount--; !progress.isSizeRefreshed && source.kernel.mayEqual(opened.getOrigin(in.Pid), in.OffIn+uint64(byteCount)) {
 				_, err = f.refreshKernelSize(ctx, source, in.Pid)
@@ -70,7 +56,6 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 			err = f.clearSetID(ctx, destination)
 		}
 		if err != nil || byteCount == 0 {
-			progress.chasingCount = 0
 			return err
 		}
 		output := f.handles.get(in.FhOut)
@@ -80,19 +65,9 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 		if err == nil {
 			copiedBytes = uint32(byteCount)
 			progress.recordCall(byteCount, isOutpaced(source, in))
-			progress.recordEnd(startTime, uint64(byteCount) < min(in.Len, copyChunkSize))
 			end = in.OffOut + uint64(byteCount)
 		}
 		return err
 	})
 	return copiedBytes, status
-}
-
-// getCopyLength returns the most bytes that a call copies. The kernel does not cut a call at the end of a padded source.
-func (f *fileSystem) getCopyLength(ctx context.Context, source *node, in *fuse.CopyFileRangeIn) (uint64, error) {
-	if !source.isPadded() {
-		return min(in.Len, copyChunkSize), nil
-	}
-	info, err := f.volume.Stat(ctx, source.id)
-	return min(in.Len, copyChunkSize, max(uint64(info.Size), in.OffIn)-in.OffIn), err
 }

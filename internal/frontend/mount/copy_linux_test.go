@@ -65,7 +65,9 @@ func testCopyEnds(f *fixture, getAppenderPath, getCopierPath func(string) string
 			if byteCount == 0 {
 				copiedSize := f.statPath(destination.Name()).Size
 				require.GreaterOrEqual(f, copiedSize, initialSize)
-				require.GreaterOrEqual(f, copiedSize, sizeBeforeCall)
+				if getAppenderPath("") == getCopierPath("") { // Otherwise the kernel can answer from an outdated size.
+					require.GreaterOrEqual(f, copiedSize, sizeBeforeCall)
+				}
 			}
 		}
 		require.NoError(f, destination.Close())

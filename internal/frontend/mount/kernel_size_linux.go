@@ -33,10 +33,6 @@ func (f *fileSystem) reportAttributes(n *node, origin requestOrigin, attributes 
 	if !attributes.IsRegular() {
 		return false, false
 	}
-	if f.updatePadding(n, origin, attributes) != 0 {
-		f.dropReports(n)
-		return true, false
-	}
 	f.waitUntilAppendReturns(n, attributes.Size)
 	isDropped = n.kernel.recordReport(origin, attributes.Size, getPermissions(attributes))
 	if isDropped {

@@ -63,11 +63,7 @@ func (f *fileSystem) addEntry(origin requestOrigin, parent *node, name string, e
 			go f.waitForRenames(added)
 		}
 	}
-	if paddedSize := f.updatePadding(n, origin, &out.Attr); paddedSize != 0 {
-		out.Size = paddedSize // No caller sees it, and the kernel needs the other attributes.
-	} else {
-		f.reportAttributes(n, origin, &out.Attr)
-	}
+	f.reportAttributes(n, origin, &out.Attr)
 	if strings.HasSuffix(name, sharedMemorySuffix) {
 		n.isSharedMemory.Store(true)
 	}

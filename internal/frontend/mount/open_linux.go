@@ -25,7 +25,7 @@ func (f *fileSystem) openFile(id format.FileID, hold *namespace.Handle, flags, t
 	if isReadWrite {
 		f.mappings.addHandle(id)
 	}
-	return fuse.OpenOut{Fh: f.handles.add(&openHandle{fileID: id, isReadWrite: isReadWrite, isWriter: isOpenForWriting(flags), isAppender: isOpenForWriting(flags) && flags&syscall.O_APPEND != 0, isSynchronous: flags&syscall.O_DSYNC != 0, openerID: threadID, openTime: advanceClock(), hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
+	return fuse.OpenOut{Fh: f.handles.add(&openHandle{fileID: id, isReadWrite: isReadWrite, isAppender: isOpenForWriting(flags) && flags&syscall.O_APPEND != 0, isSynchronous: flags&syscall.O_DSYNC != 0, openerID: threadID, openTime: advanceClock(), hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
 }
 
 // Open never has O_TRUNC, which follows as a SETATTR without a handle.
@@ -51,13 +51,12 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		}
 		*out = f.openFile(file.id, hold, in.Flags, in.Pid)
 		f.recordOpen(file, in, f.handles.get(out.Fh))
-		f.addPaddingHandle(ctx, file, f.handles.get(out.Fh))
 		return nil
 	})
 }
 
 func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	return f.handleCreation(interrupt, &in.InHeader, name, out, func(ctx context.Context, parent *node) (namespace.Info, error) {
+	return f.handleEntry(interrupt, &in.InHeader, name, &out.EntryOut, func(ctx context.Context, parent *node) (namespace.Info, error) {
 		var occupant nameOccupant
 		for {
 			info, err := f.volume.Create(ctx, parent.id, name, describeInode(parent, in.Caller, in.Mode))
@@ -79,15 +78,6 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 			return info, err
 		}
 	})
-}
-
-// handleCreation is handleEntry for a request that also opens the entry.
-func (f *fileSystem) handleCreation(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.CreateOut, create func(context.Context, *node) (namespace.Info, error)) fuse.Status {
-	status := f.handleEntry(interrupt, header, name, &out.EntryOut, create)
-	if status.Ok() {
-		f.addPaddingHandle(f.lifetime, f.nodes.get(out.NodeId), f.handles.get(out.Fh))
-	}
-	return status
 }
 
 const (
@@ -145,7 +135,7 @@ func (f *fileSystem) openExisting(ctx context.Context, parent *node, name string
 }
 
 func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
-	return f.handleCreation(interrupt, &in.InHeader, "", out, func(ctx context.Context, parent *node) (namespace.Info, error) {
+	return f.handleEntry(interrupt, &in.InHeader, "", &out.EntryOut, func(ctx context.Context, parent *node) (namespace.Info, error) {
 		info, hold, err := f.volume.CreateUnlinked(ctx, describeInode(parent, in.Caller, in.Mode))
 		if err == nil {
 			out.OpenOut = f.openFile(info.ID, hold, in.Flags, in.Pid)
@@ -173,7 +163,6 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	file.newHandles.CompareAndDelete(opened.openerID, opened)
 	file.pages.removeReader(in.Fh)
 	defer f.recordLastStoreFailure(file, file.storeFailure.Load())
-	f.removePaddingHandle(file, opened)
 	_ = f.stores.waitForFile(f.stores.lifetime, file.id) // Their commits use the handle, and end with the same context.
 	if opened.displacedSize.Load() != 0 {                // A write through this handle has got EINTR.
 		releaseEndLease(file.endLease.Swap(nil))

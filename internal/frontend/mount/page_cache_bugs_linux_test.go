@@ -28,6 +28,7 @@ func TestCachedPagesAndSizeAreCoherent(t *testing.T) {
 	f.runCase("StoreOfCachedValue", testStoreOfCachedValue)
 	f.runCase("StoreAfterOverwrite", testStoreAfterOverwrite)
 	f.runCase("MutexInSharedMapping", testMutexInSharedMapping)
+	f.runCase("CopyAfterAppend", testCopyAfterAppend)
 	f.runCase("CopyOfLargeGrowingLog", testCopyOfLargeGrowingLog)
 	f.runCase("CopyOfLogThatStartsToGrow", testCopyOfLogThatStartsToGrow)
 	// The bugs of these cases do not show on a kernel whose sendfile bypasses the page cache, such as 6.12.124.
@@ -120,6 +121,27 @@ func testMutexInSharedMapping(f *fixture) {
 	}
 	require.Positive(f, holderCount)
 	require.Equal(f, 1, holderCount)
+}
+
+func testCopyAfterAppend(f *fixture) {
+	destination := int(f.openFile(f.onB("copy"), os.O_WRONLY|os.O_CREATE).Fd())
+	checkCopy := func(name string, copyRecord func(source int) (int, error)) func(require.TestingT) {
+		f.writeFile(f.onA(name), "first\n")
+		source := f.openFile(f.onB(name), os.O_RDONLY)
+		_, err := io.ReadFull(source, make([]byte, 6))
+		require.NoError(f, err)
+		f.writeString(f.openFile(f.onA(name), os.O_WRONLY|os.O_APPEND), "second\n")
+		byteCount, err := copyRecord(int(source.Fd()))
+		return func(t require.TestingT) {
+			require.True(t, err != nil || byteCount == 7, "%s returned %d, expected 7 or an error", name, byteCount)
+		}
+	}
+	knownbug.ExpectFailure(f, "known5", checkCopy("copy_file_range", func(source int) (int, error) {
+		return unix.CopyFileRange(source, nil, destination, nil, 100, 0)
+	}))
+	knownbug.ExpectIntermittentFailure(f, "known5", checkCopy("sendfile", func(source int) (int, error) {
+		return unix.Sendfile(destination, source, nil, 100)
+	}))
 }
 
 // copyLargeLog copies a log that is larger than what one call copies, and starts its appenders after startCallCount

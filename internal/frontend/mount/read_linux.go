@@ -41,7 +41,6 @@ func (f *fileSystem) serveRead(interrupt <-chan struct{}, in *fuse.ReadIn, buffe
 		if read != nil {
 			byteCount, err = f.readPages(ctx, file, read, in, buffer[:in.Size])
 		} else if byteCount, err = f.readAndCatchUp(ctx, file, in, buffer[:in.Size]); err == nil {
-			f.recordReadEnd(file, f.handles.get(in.Fh), in.Pid, in.Offset+uint64(byteCount))
 			err = f.volume.CheckLocks(ctx, file.id)
 		}
 		if err == nil {

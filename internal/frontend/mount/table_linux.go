@@ -58,7 +58,6 @@ type node struct {
 	pageReadTime atomic.Uint64
 	pages        pageGate
 	lowerings    loweringProbes
-	padding      sizePadding
 	// releaseTruncateHold is set from prepareTruncate until that truncate arrives.
 	releaseTruncateHold atomic.Pointer[func()]
 	storeFailure        atomic.Pointer[storeFailure]
@@ -211,9 +210,6 @@ type openHandle struct {
 	readGuard, writeGuard continuationGuard
 	// isReadWrite is set if mappingTable counts the handle.
 	isReadWrite bool
-	isWriter    bool
-	// isFollower is set if sizePadding.followerCount includes the handle.
-	isFollower atomic.Bool
 	// isAppender is set if the file was opened for writing with O_APPEND.
 	isAppender bool
 	// chasingReadCount is the number of consecutive reads that have returned the last bytes of the file.
