@@ -272,7 +272,7 @@ func (s *service) handleDrainServer(ctx context.Context, _ rpc.Peer, request *wi
 		return true, nil
 	})
 	if err == nil && !request.Cancel {
-		err = s.evictIfDead(ctx, request.Name)
+		err = s.evictIfDead(rpc.WithoutMutationID(ctx), request.Name) // The ID has been used, and a late copy evicts only a draining server.
 	}
 	return &wire.Empty{}, err
 }
