@@ -64,14 +64,16 @@ On a mount that no path leads to, the padding cannot be removed by a probe, so `
 
 ## Why it was undone
 
-A model testing the commit found five regressions within 20 minutes, each on files that had merely been read to their end:
+A model testing the commit found seven regressions, each on files that had merely been read to their end:
 
 | ID | Regression |
 | --- | --- |
+| pad7 | An `open` with `O_CREAT` that raced a rename kept the padded size. With `--write-back`, an append of 1 byte then committed a file of 4 GiB. |
 | pad3 | `link` of an existing file got `ENOENT` in 23 of 220 calls. The dropped replies also carry the link count. |
 | pad2 | On a detached mount, a program that had been read got `SIGSEGV`, and an append's offset was 4 GiB too large. |
 | pad5 | A 32-bit `open` got `EOVERFLOW`, and `truncate` ignored `RLIMIT_FSIZE`. |
 | pad1 | `cat f; mv f g` blocked the root directory for 20 s once the kernel had dropped its cached names. |
+| pad8 | A `truncate` that raced an open for writing stalled the file for up to 8 s. |
 | pad4 | A copy of a busy log that paused 25 ms between calls never ended. |
 
 The kernel uses its size in more places than a daemon can intercept. These wrong answers in plain use are worse than an end of file that is out of date.

@@ -38,6 +38,7 @@ type pageReport struct {
 // watchdog sends reports to the child. The zero value discards them.
 type watchdog struct {
 	input *os.File
+	child *exec.Cmd
 	// exited is closed once the child has exited.
 	exited chan struct{}
 }
@@ -68,7 +69,7 @@ func startWatchdog(device *fuseDevice, connectionID uint32) (watchdog, error) {
 		started <- runWithoutAmbientCapabilities(child.Start)
 		_ = child.Wait() // The mount can run without it.
 	}()
-	return watchdog{writer, exited}, <-started
+	return watchdog{writer, child, exited}, <-started
 }
 
 // stop waits for the child, whose descriptor would keep the connection open after the mount's exit.
@@ -79,7 +80,12 @@ func (w watchdog) stop() {
 	}
 }
 
+// sendReport continues a child that was stopped, whose full pipe would block every page fault.
 func (w watchdog) sendReport(report pageReport) {
+	if w.input == nil {
+		return
+	}
+	defer time.AfterFunc(watchdogMargin, func() { _ = w.child.Process.Signal(syscall.SIGCONT) }).Stop()
 	_ = binary.Write(w.input, binary.NativeEndian, report) // One write, which a pipe keeps atomic. It fails if there is no child.
 }
 

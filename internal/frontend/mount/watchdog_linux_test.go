@@ -22,6 +22,7 @@ func TestWatchdogEvictsPages(t *testing.T) {
 		"StoppedMountWithDirtyPages": func(f *fixture, m *mountProcess) { testEvictionForStoppedMount(f, m, 0, 1, 40) },
 		"KilledMount":                func(f *fixture, m *mountProcess) { testEvictionForKilledMount(f, m) },
 		"KilledMountWithDirtyPages":  func(f *fixture, m *mountProcess) { testEvictionForKilledMount(f, m, 0, 1, 40) },
+		"StoppedWatchdog":            testStoppedWatchdogBlocksNoFault,
 		"RunningMount":               testRunningMountKeepsPages,
 	} {
 		m := startMount(t, cluster)
@@ -101,6 +102,26 @@ func testEvictionForKilledMount(f *fixture, holder *mountProcess, dirtyPages ...
 	for index := range watchedPageCount {
 		require.Empty(f, <-startLoad(mapping, index), "page %d", index)
 	}
+}
+
+// The reports of these faults overflow the watchdog's pipe.
+func testStoppedWatchdogBlocksNoFault(f *fixture, holder *mountProcess) {
+	const pageCount = 2500
+	require.NoError(f, os.WriteFile(f.onA("file"), bytes.Repeat([]byte("o"), pageCount*os.Getpagesize()), 0o644))
+	mapping, err := unix.Mmap(int(f.openFile(f.onB("file"), os.O_RDONLY).Fd()), 0, pageCount*os.Getpagesize(), unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(f, err)
+	defer func() { require.NoError(f, unix.Munmap(mapping)) }()
+	require.NoError(f, unix.Madvise(mapping, unix.MADV_RANDOM))
+	f.runWhileStopped(holder.findWatchdog(f.T), func() {
+		for index := range pageCount {
+			select {
+			case loaded := <-startLoad(mapping, index):
+				require.Equal(f, "o", loaded)
+			case <-time.After(time.Minute):
+				require.Fail(f, "the fault is blocked", "page %d", index)
+			}
+		}
+	})
 }
 
 // Each renewal must reach the watchdog. A late renewal also evicts the pages, so the test repeats.
