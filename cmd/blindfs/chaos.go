@@ -20,7 +20,7 @@ import (
 )
 
 func newChaosCommand(app *application) *cobra.Command {
-	var options chaos.Options
+	options := chaos.Options{MetaCount: 5, StorageCount: 40, ClientCount: 160, Duration: time.Minute}
 	var asJSON bool
 	command := &cobra.Command{
 		Use:   "chaos",
@@ -33,41 +33,67 @@ It then checks the records as 'chaos check' does. After a failure it keeps the c
 with all logs and histories.`,
 		Example: "  blindfs chaos\n  blindfs chaos --seed 7 --meta 3 --storage 4 --clients 16 --duration 20s",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Executable, err = os.Executable(); err != nil {
-				return err
-			}
-			isTemporary := options.Directory == ""
-			if isTemporary {
-				if options.Directory, err = os.MkdirTemp("", "blindfs-chaos-"); err != nil {
-					return err
-				}
-			}
-			options.Progress = command.ErrOrStderr()
-			report, err := chaos.Run(command.Context(), options)
-			if err == nil {
-				err = printChaosReport(command.OutOrStdout(), report, asJSON)
-			}
-			if err != nil && command.Context().Err() == nil && !errors.Is(err, errcode.InvalidArgument) {
-				return fmt.Errorf("%w; logs and histories are in %s", err, options.Directory)
-			}
-			if isTemporary {
-				err = errors.Join(err, os.RemoveAll(options.Directory))
-			}
-			return err
-		},
+		RunE:    func(command *cobra.Command, _ []string) error { return runChaos(command, options, asJSON) },
 	}
+	addChaosFlags(command, &options, &asJSON)
+	command.AddCommand(newChaosLastingCommand(), newChaosLoadCommand(app), newChaosCheckCommand(app))
+	return command
+}
+
+func newChaosLastingCommand() *cobra.Command {
+	options := chaos.Options{MetaCount: 3, StorageCount: 4, ClientCount: 8, Lasting: &chaos.LastingOptions{}}
+	var asJSON bool
+	command := &cobra.Command{
+		Use:   "lasting",
+		Short: "Check the promises under faults that outlast the clients' timeout",
+		Long: `Lasting is 'chaos' with faults of 38 s each, on one metadata server and one storage server at a time, or
+on one of their links. Quorums remain, so no call may fail or take more than 30 s. The load is that of
+'chaos load --extended', and two of three SDK clients have a wrong clock. It needs Linux.`,
+		Example: "  blindfs chaos lasting\n  blindfs chaos lasting --meta-faults broken-link --storage-faults paused",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return runChaos(command, options, asJSON) },
+	}
+	addChaosFlags(command, &options, &asJSON)
+	command.Flags().StringSliceVar(&options.Lasting.MetaKinds, "meta-faults", chaos.ListLastingKinds(), "`kinds` of fault of the metadata servers")
+	command.Flags().StringSliceVar(&options.Lasting.StorageKinds, "storage-faults", chaos.ListLastingKinds(), "`kinds` of fault of the storage servers")
+	return command
+}
+
+// addChaosFlags takes the flags' defaults from options.
+func addChaosFlags(command *cobra.Command, options *chaos.Options, asJSON *bool) {
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "an empty `directory` for the cluster and the histories (default: a temporary one)")
-	flags.IntVar(&options.MetaCount, "meta", 5, "number of metadata servers")
-	flags.IntVar(&options.StorageCount, "storage", 40, "number of storage servers")
-	flags.IntVar(&options.ClientCount, "clients", 160, "number of client processes")
+	flags.IntVar(&options.MetaCount, "meta", options.MetaCount, "number of metadata servers")
+	flags.IntVar(&options.StorageCount, "storage", options.StorageCount, "number of storage servers")
+	flags.IntVar(&options.ClientCount, "clients", options.ClientCount, "number of client processes")
 	flags.StringVar(&options.FrontEndExecutable, "front-end-binary", "", "blindfs `executable` of the mounts and WebDAV servers, to check another version (default: this one)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "selects the faults and the calls")
-	flags.DurationVar(&options.Duration, "duration", time.Minute, "how long to inject faults at least")
-	flags.BoolVar(&asJSON, "json", false, "print JSON")
-	command.AddCommand(newChaosLoadCommand(app), newChaosCheckCommand(app))
-	return command
+	flags.DurationVar(&options.Duration, "duration", options.Duration, "how long to inject faults at least")
+	flags.BoolVar(asJSON, "json", false, "print JSON")
+}
+
+func runChaos(command *cobra.Command, options chaos.Options, asJSON bool) (err error) {
+	if options.Executable, err = os.Executable(); err != nil {
+		return err
+	}
+	isTemporary := options.Directory == ""
+	if isTemporary {
+		if options.Directory, err = os.MkdirTemp("", "blindfs-chaos-"); err != nil {
+			return err
+		}
+	}
+	options.Progress = command.ErrOrStderr()
+	report, err := chaos.Run(command.Context(), options)
+	if err == nil {
+		err = printChaosReport(command.OutOrStdout(), report, asJSON)
+	}
+	if err != nil && command.Context().Err() == nil && !errors.Is(err, errcode.InvalidArgument) {
+		return fmt.Errorf("%w; logs and histories are in %s", err, options.Directory)
+	}
+	if isTemporary {
+		err = errors.Join(err, os.RemoveAll(options.Directory))
+	}
+	return err
 }
 
 func newChaosLoadCommand(app *application) *cobra.Command {
@@ -128,6 +154,8 @@ six such processes among themselves, and give a --write-back mount --clients 1.`
 	flags.StringVar(&options.Mountpoint, "mount", "", "make system calls on the mount at this `directory`")
 	flags.BoolVar(&options.IsUntraceable, "untraceable", false, "hide the system calls from a mount that lacks CAP_SYS_PTRACE")
 	flags.BoolVar(&usesWebDAV, "webdav", false, "send requests to the URL in $"+chaos.WebDAVVariable+", which includes the user and password")
+	flags.BoolVar(&options.IsExtended, "extended", false, "add zeros and repeated bytes, locks, conditional calls and new connections")
+	flags.DurationVar(&options.ClockOffset, "clock-offset", 0, "error of the SDK clients' wall clocks")
 	command.MarkFlagsMutuallyExclusive("mount", "webdav")
 	requireFlags(command, "name", "history")
 	return command
@@ -185,7 +213,7 @@ func printChaosReport(output io.Writer, report *chaos.Report, asJSON bool) (err 
 	fmt.Fprintf(table, "Successful calls\t%d appends, %d writes, %d truncates, %d reads, %d stats\n",
 		counts[history.Append], counts[history.Write], counts[history.Truncate], counts[history.Read], counts[history.Stat])
 	if len(report.MethodCounts) > 0 {
-		fmt.Fprintf(table, "Through front ends\t%s\n", formatCounts(report.MethodCounts))
+		fmt.Fprintf(table, "By method\t%s\n", formatCounts(report.MethodCounts))
 		fmt.Fprintf(table, "  refused in a race\t%s\n", formatCounts(report.RefusalCounts))
 	}
 	fmt.Fprintf(table, "Other calls\t%d returned an error, %d never returned\n", report.ErrorCount, report.InterruptedCount)
@@ -204,7 +232,7 @@ func printChaosReport(output io.Writer, report *chaos.Report, asJSON bool) (err 
 		}
 	}
 	if err == nil {
-		fmt.Fprintln(table, "PASSED linearizability, read-back, availability, delay, convergence and fsck")
+		fmt.Fprintln(table, "PASSED linearizability, read-back, locks, availability, delay, convergence and fsck")
 	}
 	return errors.Join(err, table.Flush())
 }

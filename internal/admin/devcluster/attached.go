@@ -36,6 +36,9 @@ func StartProcess(command *exec.Cmd) (*Process, error) {
 	return p, nil
 }
 
+// GetID returns the process ID.
+func (p *Process) GetID() int { return p.command.Process.Pid }
+
 // Pause freezes the process.
 func (p *Process) Pause() error { return p.command.Process.Signal(signalPause) }
 

@@ -29,6 +29,24 @@ const (
 
 func TestMain(m *testing.M) { os.Exit(devclustertest.Run(m)) }
 
+func requireOnlyKnownViolations(t *testing.T, report *chaos.Report) {
+	violations := slices.Clone(report.Violations)
+	extractViolations := func(prefix string) (extracted []string) {
+		violations = slices.DeleteFunc(violations, func(violation string) bool {
+			if strings.HasPrefix(violation, prefix) {
+				extracted = append(extracted, violation)
+				return true
+			}
+			return false
+		})
+		return extracted
+	}
+	zeroedTails, committedStores := extractViolations(chaos.ZeroedPageTailCheck+": mount-untraceable-"), extractViolations(chaos.CommittedStoreCheck)
+	require.Empty(t, violations)
+	knownbug.ExpectIntermittentFailure(t, "strict3", func(t require.TestingT) { require.Empty(t, zeroedTails) })
+	knownbug.ExpectIntermittentFailure(t, "chaos1", func(t require.TestingT) { require.Empty(t, committedStores) })
+}
+
 func TestRacingClientProcessesAreLinearizableUnderFaults(t *testing.T) {
 	t.Parallel()
 	report, err := chaos.Run(t.Context(), chaos.Options{
@@ -36,11 +54,7 @@ func TestRacingClientProcessesAreLinearizableUnderFaults(t *testing.T) {
 		MetaCount: 3, StorageCount: 4, ClientCount: clientCount, Seed: 1, Progress: t.Output(),
 	})
 	require.NoError(t, err)
-	otherViolations := slices.DeleteFunc(slices.Clone(report.Violations), func(violation string) bool {
-		return strings.HasPrefix(violation, chaos.ZeroedPageTailCheck+": mount-untraceable-")
-	})
-	require.Empty(t, otherViolations)
-	knownbug.ExpectIntermittentFailure(t, "strict3", func(t require.TestingT) { require.NoError(t, report.Err()) })
+	requireOnlyKnownViolations(t, report)
 	for _, kind := range []history.Kind{history.Write, history.Append, history.Truncate, history.Read, history.Stat} {
 		require.Positive(t, report.CallCounts[kind], kind)
 	}

@@ -70,6 +70,7 @@ func Check(ctx context.Context, options CheckOptions) (*Report, error) {
 
 	report := newReport(operations, options.Faults)
 	report.checkCalls(operations, cmp.Or(options.MaxDelay, PromisedDelay), options.AllowErrors)
+	report.addViolation("locks", checkLockedWrites(operations))
 	report.addViolation("convergence", waitForStatus(ctx, connection, (*wire.ClusterStatus).GetHealthy))
 	// The reads must follow every recorded call by any clock.
 	if err := sleep(ctx, options.ClockSkew); err != nil {
@@ -78,7 +79,7 @@ func Check(ctx context.Context, options CheckOptions) (*Report, error) {
 	operations = report.checkZeroedPageTails(operations)
 	reads, err := readBack(ctx, volume, operations)
 	report.addViolation("read-back", err)
-	report.addViolation("linearizability", history.Check(append(operations, reads...), history.Options{ClockSkew: options.ClockSkew}))
+	report.checkLinearizability(append(operations, reads...), history.Options{ClockSkew: options.ClockSkew})
 	report.addViolation("fsck", report.runFsck(ctx, options))
 	return report, context.Cause(ctx)
 }

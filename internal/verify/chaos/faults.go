@@ -67,6 +67,9 @@ type injector struct {
 // injectFaults starts with client faults alone, to measure the delay that they cause. It then adds
 // front end, metadata and storage faults, all at once, and ends by killing every server.
 func (r *runner) injectFaults(ctx context.Context) error {
+	if r.Lasting != nil {
+		return r.injectLastingFaults(ctx)
+	}
 	newInjector := func(role string, stream uint64) *injector {
 		return &injector{runner: r, role: role, random: rand.New(rand.NewPCG(r.Seed, stream))}
 	}
@@ -186,6 +189,9 @@ func (i *injector) injectClientFault(ctx context.Context, kind string) (targets 
 // injectServerFault affects one storage server or as many metadata servers as are a minority of a shard's, and
 // waits until all servers of the role have caught up.
 func (i *injector) injectServerFault(ctx context.Context, kind string) (targets []string, err error) {
+	if i.Lasting != nil {
+		return i.injectLastingFault(ctx, kind)
+	}
 	nodes, addServer, count := i.cluster.StorageNodes(), i.cluster.AddStorage, 1
 	if i.role == process.RoleMeta {
 		nodes, addServer, count = i.cluster.MetaNodes(), i.cluster.AddMeta, 1+i.random.IntN(i.getReplicaCount()/2)

@@ -24,6 +24,8 @@ type frontEndClient interface {
 	callEntries(operation history.Operation)
 	// callFiles records one burst of calls on contents.
 	callFiles(now time.Time)
+	// callExtended records one burst of the calls that LoadOptions.IsExtended adds.
+	callExtended(now time.Time)
 	closeFiles()
 }
 
@@ -37,6 +39,9 @@ func (w *worker) runFrontEndClient(ctx context.Context, client frontEndClient) e
 			client.callFiles(now)
 		} else if w.isMutator() {
 			w.raceOnEntries(client, w.getRoundName("entries", now, edgeFileLifetime), uint64(burst))
+		}
+		if w.options.IsExtended && w.isMutator() {
+			client.callExtended(now)
 		}
 	}
 	return w.recorder.Err()

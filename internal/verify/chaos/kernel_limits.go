@@ -1,6 +1,7 @@
 package chaos
 
-// This file has the two results of the kernel's page cache that the checks accept. docs/posix.md lists both.
+// This file has the two results of the kernel's page cache that the checks accept, which docs/posix.md lists, and the
+// violations that resemble them.
 
 import (
 	"bytes"
@@ -59,10 +60,36 @@ func maskZeroedPageTails(operations []history.Operation, shouldMask func(read, t
 // isReadDuringRefusedStore reports whether a read may have got EIO because the kernel first wrote back a store
 // that its mount refused.
 func isReadDuringRefusedStore(read *history.Operation, operations []history.Operation) bool {
-	return read.Method == "pread" && hasIOError(read) && slices.ContainsFunc(operations, func(store history.Operation) bool {
-		return store.Kind == history.Store && store.Outcome == history.Refused && hasIOError(&store) &&
-			store.File == read.File && isOnSameMount(read, &store) && isOverlapping(read, &store)
-	})
+	return slices.ContainsFunc(operations, func(store history.Operation) bool { return haveSameIOError(read, &store) })
+}
+
+// haveSameIOError reports whether a pread and a store have overlapped on one file of one mount, and have both got EIO.
+func haveSameIOError(read, store *history.Operation) bool {
+	return read.Method == "pread" && hasIOError(read) && store.Kind == history.Store && store.Outcome == history.Refused && hasIOError(store) &&
+		store.File == read.File && isOnSameMount(read, store) && isOverlapping(read, store)
+}
+
+// CommittedStoreCheck is the prefix of the violation that a store has taken effect although its msync has failed.
+const CommittedStoreCheck = "store committed despite EIO"
+
+// checkLinearizability reports a history that is not linearizable. It names the violation CommittedStoreCheck if
+// it is explained by stores whose msync has only repeated the error of a pread's writeback.
+func (r *Report) checkLinearizability(operations []history.Operation, options history.Options) {
+	err := history.Check(operations, options)
+	if err == nil {
+		return
+	}
+	check, relaxed := "linearizability", slices.Clone(operations)
+	for index := range relaxed {
+		if store := &relaxed[index]; store.Outcome == history.Refused && store.Kind == history.Store &&
+			slices.ContainsFunc(operations, func(read history.Operation) bool { return haveSameIOError(&read, store) }) {
+			check, store.Outcome = CommittedStoreCheck, history.Unknown
+		}
+	}
+	if check == CommittedStoreCheck && history.Check(relaxed, options) != nil {
+		check = "linearizability"
+	}
+	r.addViolation(check, err)
 }
 
 func hasIOError(operation *history.Operation) bool {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -51,6 +52,11 @@ type LoadOptions struct {
 	Mountpoint, WebDAVURL string
 	// IsUntraceable hides this process's system calls from a mount that lacks CAP_SYS_PTRACE.
 	IsUntraceable bool
+	// IsExtended adds payloads of zeros and of one repeated byte, locks that close releases, conditional calls beside plain
+	// ones, and new connections.
+	IsExtended bool
+	// ClockOffset is added to the wall clock of the SDK's clients. The history keeps the true time.
+	ClockOffset time.Duration
 }
 
 // DefaultClientName is the default of LoadOptions.ClientName.
@@ -64,6 +70,9 @@ func RunLoad(ctx context.Context, config client.Config, recorder *history.Record
 			options.Name, options.ClientCount, options.ProcessIndex, options.ProcessCount)
 	}
 	config.DefragmentDelay = burstInterval // Merges then race with the next writes.
+	if options.ClockOffset != 0 {
+		config.WallClock = func() time.Time { return time.Now().Add(options.ClockOffset) }
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for localIndex := range options.ClientCount {
 		group.Go(func() error {
@@ -93,12 +102,19 @@ func (w *worker) runSDKClient(ctx context.Context, config client.Config) error {
 	if w.volume, err = connection.OpenVolume(callContext, w.options.Volume); err != nil {
 		return err
 	}
+	if w.options.IsExtended {
+		if w.sdk, err = openSDKVolume(callContext, connection, w.options.Volume); err != nil {
+			return err
+		}
+	}
 	if w.options.ProcessIndex%2 == 0 {
 		start := time.Now()
 		w.volume.EnableReadLeases(func() time.Duration { return time.Since(start) }) // This clock counts a SIGSTOP.
 	}
 	for waitForBurst(ctx) == nil && w.recorder.Err() == nil {
-		w.runBurst(callContext)
+		if w.runBurst(callContext); w.options.IsExtended {
+			w.runExtendedBurst(callContext, config)
+		}
 	}
 	return w.recorder.Err()
 }
@@ -125,6 +141,7 @@ type worker struct {
 	index    int
 	name     string
 	volume   *client.Volume
+	sdk      *blindfs.Volume
 	random   *rand.Rand
 
 	edge, log, private, fragmented openFile
@@ -212,9 +229,12 @@ func (w *worker) callPrivateFile(ctx context.Context) {
 }
 
 // newPayload returns 8 to 8+sizeRange bytes. They do not come from the seed, so that a restarted client
-// never repeats one.
+// never repeats one, except for a third of an extended load's payloads.
 func (w *worker) newPayload(sizeRange int) []byte {
 	payload := make([]byte, 8+w.random.IntN(sizeRange))
+	if w.options.IsExtended && w.random.IntN(3) == 0 {
+		return bytes.Repeat([]byte{chooseRandom[byte](w.random, 0, 'a')}, len(payload))
+	}
 	for index := range payload {
 		payload[index] = byte(rand.Uint32())
 	}

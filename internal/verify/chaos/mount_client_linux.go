@@ -122,6 +122,32 @@ func (c *mountClient) callFiles(now time.Time) {
 	c.callPatternFile(c.getRoundName("pattern", now, edgeFileLifetime))
 }
 
+// callExtended writes under an fcntl lock, which the SDK's clients take too, or under a flock.
+func (c *mountClient) callExtended(now time.Time) {
+	if c.random.IntN(lockPeriod) != 0 {
+		return
+	}
+	method := chooseRandom(c.random, "fcntl", "flock")
+	name := c.getRoundName(method, now, logFileLifetime)
+	c.writeUnderLock(name, method, func() (lockedFile, error) {
+		descriptor, err := c.openFile(name, 0)
+		if err != nil {
+			return nil, err
+		}
+		for err = unix.EINTR; errors.Is(err, unix.EINTR); { // The Go runtime's signals interrupt the wait.
+			if method == "flock" {
+				err = unix.Flock(descriptor, unix.LOCK_EX)
+			} else {
+				err = unix.FcntlFlock(uintptr(descriptor), unix.F_SETLKW, &unix.Flock_t{Type: unix.F_WRLCK})
+			}
+		}
+		if err != nil {
+			return nil, errors.Join(os.NewSyscallError(method, err), unix.Close(descriptor))
+		}
+		return os.NewFile(uintptr(descriptor), name), nil
+	})
+}
+
 func (c *mountClient) mutateFile(name string) {
 	switch position := c.getEdgePosition(); c.random.IntN(7) {
 	case 0, 1:

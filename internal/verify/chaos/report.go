@@ -16,7 +16,7 @@ type Report struct {
 	FileCount   int `json:"file_count"`
 	// CallCounts counts the successful calls.
 	CallCounts map[history.Kind]int `json:"call_counts"`
-	// MethodCounts counts those through a front end, by system call or HTTP method.
+	// MethodCounts counts those that have a history.Operation.Method.
 	MethodCounts map[string]int `json:"method_counts"`
 	// RefusalCounts counts the documented refusals of racing calls likewise. They must have changed nothing.
 	RefusalCounts map[string]int `json:"refusal_counts"`

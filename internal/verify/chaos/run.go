@@ -42,6 +42,8 @@ type Options struct {
 	Seed uint64
 	// Duration is how long faults are injected at least. The run goes on until each kind has occurred.
 	Duration time.Duration
+	// Lasting replaces the short faults by lasting ones, and extends the load.
+	Lasting *LastingOptions
 	// Progress receives a line per fault.
 	Progress io.Writer
 }
@@ -55,9 +57,12 @@ type runner struct {
 	// clients and frontEnds each belong to the goroutine that injects their faults.
 	clients   []*devcluster.Process
 	frontEnds []*frontEnd
-	omissions []string
+	// Only lasting faults use proxy and foreignCluster.
+	proxy          proxy
+	foreignCluster *devcluster.Cluster
 
 	mutex        sync.Mutex
+	omissions    []string
 	faults       []Fault
 	historyPaths []string
 }
@@ -69,6 +74,11 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 		return nil, errcode.New(errcode.InvalidArgument, "%d metadata servers, %d storage servers and %d clients requested, expected at least 3, at least %d, and 2 to %d",
 			options.MetaCount, options.StorageCount, options.ClientCount, minStorageCount, maxClientCount)
 	}
+	if options.Lasting != nil {
+		if err := options.Lasting.validateKinds(); err != nil {
+			return nil, err
+		}
+	}
 	if entries, _ := os.ReadDir(options.Directory); len(entries) > 0 {
 		return nil, errcode.New(errcode.InvalidArgument, "directory %s is not empty; a run erases and replaces data directories", options.Directory)
 	}
@@ -78,6 +88,13 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.cluster.KillAll()) }()
+	ctx, stopProxy := context.WithCancel(ctx)
+	defer stopProxy()
+	if options.Lasting != nil {
+		if err := r.prepareLastingFaults(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if r.connection, _, err = dial(ctx, r.cluster.ConfigPath()); err != nil {
 		return nil, err
 	}
@@ -93,10 +110,14 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 }
 
 func (r *runner) getClusterOptions(metaCount, storageCount int) devcluster.Options {
-	return devcluster.Options{
+	options := devcluster.Options{
 		Directory: r.Directory, Executable: r.Executable, MetaCount: metaCount, StorageCount: storageCount, Attached: true, Environment: getEnvironment(),
 		Layout: deployment.Layout{DriveCount: 2, CacheBytes: serverCacheBytes, SessionTimeout: sessionTimeout, EvictionDelay: evictionDelay},
 	}
+	if r.Lasting != nil {
+		options.Layout.SessionTimeout = 0 // A slow link can end a session that has the short timeout.
+	}
+	return options
 }
 
 func (r *runner) runLoadWithFaults(ctx context.Context) error {
@@ -155,7 +176,11 @@ func (r *runner) waitUntilLoadRuns(ctx context.Context) error {
 }
 
 func (r *runner) startClient(index int) (err error) {
-	r.clients[index], err = r.startLoad(getClientName(index), []string{"--clients", "1", "--process-index", strconv.Itoa(index), "--process-count", strconv.Itoa(r.ClientCount)})
+	arguments := []string{"--clients", "1", "--process-index", strconv.Itoa(index), "--process-count", strconv.Itoa(r.ClientCount)}
+	if r.Lasting != nil {
+		arguments = append(arguments, "--clock-offset="+(time.Duration(index%3-1)*wrongClockOffset).String())
+	}
+	r.clients[index], err = r.startLoad(getClientName(index), arguments)
 	return err
 }
 
@@ -178,6 +203,9 @@ func (r *runner) startLoad(name string, arguments []string, environment ...strin
 	command := exec.Command(r.Executable, "chaos", "load", "--config", r.cluster.ConfigPath(), "--name", "chaos", "--history", historyPath,
 		"--seed", strconv.FormatUint(r.Seed+uint64(historyIndex), 10), "--duration", "0", "--exit-on-stdin-close")
 	command.Args = append(command.Args, arguments...)
+	if r.Lasting != nil {
+		command.Args = append(command.Args, "--extended")
+	}
 	command.Stdout, command.Stderr, command.Env = output, output, slices.Concat(os.Environ(), getEnvironment(), environment)
 	return devcluster.StartProcess(command)
 }

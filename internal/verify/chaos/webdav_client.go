@@ -64,6 +64,29 @@ func (c *webDAVClient) callFiles(now time.Time) {
 	_, _ = c.getFile(c.getRoundName("edge", now, edgeFileLifetime))
 }
 
+// callExtended races a conditional PUT or DELETE with the SDK's calls on the register.
+func (c *webDAVClient) callExtended(now time.Time) {
+	var version webDAVResult
+	lookup := c.newRegisterCall(now, history.Lookup, http.MethodGet, nil)
+	name := getEntryName(lookup.File, lookup.Entry)
+	_ = c.recordFrontEndCall(lookup, func(operation *history.Operation) (err error) {
+		version, err = c.sendRequest(http.MethodGet, name, nil, nil)
+		operation.Data = version.body
+		return err
+	})
+	if len(version.body) == 0 {
+		return
+	}
+	kind, method := history.Publish, http.MethodPut
+	if c.random.IntN(3) == 0 {
+		kind, method = history.Remove, http.MethodDelete
+	}
+	_ = c.recordFrontEndCall(c.newRegisterCall(now, kind, method+" If-Match", version.body), func(operation *history.Operation) error {
+		_, err := c.sendRequest(method, name, http.Header{"If-Match": {version.tag}}, operation.Data)
+		return err
+	})
+}
+
 // getFile creates a file unless it exists, records a read of all of it, and returns its ETag.
 func (c *webDAVClient) getFile(name string) (tag string, err error) {
 	err = c.recordFrontEndCall(history.Operation{File: name, Kind: history.Read, Method: http.MethodGet, Length: format.MaxFileSize}, func(operation *history.Operation) error {

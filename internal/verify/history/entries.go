@@ -26,6 +26,8 @@ func (e entries) apply(operation *Operation) (next entries, isLegal bool) {
 		return e, false
 	case isMissing:
 		return e, true
+	case len(operation.Expected) > 0 && source != string(operation.Expected):
+		return e, operation.Outcome != Succeeded
 	case operation.Kind == Lookup:
 		return e, source == string(operation.Data)
 	}

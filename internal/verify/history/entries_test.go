@@ -13,10 +13,12 @@ func TestCheckJudgesEntries(t *testing.T) {
 	publishA, publishB := Operation{Kind: Publish, Entry: "a", Data: []byte("1")}, Operation{Kind: Publish, Entry: "b", Data: []byte("2")}
 	rename, exchange := Operation{Kind: Rename, Entry: "a", Target: "b"}, Operation{Kind: Exchange, Entry: "a", Target: "b"}
 	missingRename, unknownRename, remove := rename, rename, Operation{Kind: Remove, Entry: "a"}
+	replaceA, removeA := Operation{Kind: Publish, Entry: "a", Data: []byte("3"), Expected: []byte("1")}, Operation{Kind: Remove, Entry: "a", Expected: []byte("1")}
 	missingRename.IsMissing, unknownRename.Outcome = true, Unknown
 
 	for name, operations := range map[string][]Operation{
 		"one rename succeeds":  {publishA, publishB, rename, missingRename, makeLookup("a", ""), makeLookup("b", "1")},
+		"true conditions":      {publishA, replaceA, publishA, removeA, makeLookup("a", "")},
 		"two exchanges":        {publishA, publishB, exchange, makeLookup("a", "2"), exchange, makeLookup("a", "1")},
 		"rename applied late":  {publishA, unknownRename, makeLookup("a", "1"), makeLookup("b", "1")},
 		"rename never applied": {publishA, unknownRename, remove, makeLookup("b", "")},
@@ -25,12 +27,14 @@ func TestCheckJudgesEntries(t *testing.T) {
 		require.ErrorIs(t, Check(operations, Options{MaxStates: 1}), ErrInconclusive, name)
 	}
 	for name, operations := range map[string][]Operation{
-		"two renames succeed":     {publishA, rename, rename},
-		"lost exchange":           {publishA, publishB, exchange, exchange, makeLookup("a", "2")},
-		"exchange without target": {publishA, exchange},
-		"source reported missing": {publishA, missingRename},
-		"removed entry returns":   {publishA, remove, makeLookup("a", "1")},
-		"unknown rename reverted": {publishA, unknownRename, makeLookup("b", "1"), makeLookup("a", "1")},
+		"two renames succeed":           {publishA, rename, rename},
+		"removal of a newer version":    {publishA, replaceA, removeA},
+		"replacement of a removed file": {publishA, remove, replaceA},
+		"lost exchange":                 {publishA, publishB, exchange, exchange, makeLookup("a", "2")},
+		"exchange without target":       {publishA, exchange},
+		"source reported missing":       {publishA, missingRename},
+		"removed entry returns":         {publishA, remove, makeLookup("a", "1")},
+		"unknown rename reverted":       {publishA, unknownRename, makeLookup("b", "1"), makeLookup("a", "1")},
 	} {
 		require.ErrorIs(t, Check(makeSequence(operations...), Options{}), ErrNotLinearizable, name)
 	}

@@ -22,7 +22,7 @@ const (
 	Replace Kind = "replace"
 )
 
-// The kinds of operation on a group of directory entries. Each entry's file has unique, constant contents.
+// The kinds of operation on a group of directory entries. The contents of an entry's file identify its version.
 const (
 	// Publish makes Entry refer to a new file that holds Data.
 	Publish  Kind = "publish"
@@ -70,11 +70,13 @@ type Operation struct {
 	// File names the file, or the group of entries.
 	File string `json:"file,omitempty"`
 	Kind Kind   `json:"kind,omitempty"`
-	// Method is the system call or HTTP method. It is empty for a call of the SDK.
+	// Method is the system call, HTTP method or method of package blindfs. It is empty for a call of File.
 	Method string `json:"method,omitempty"`
 	// Entry is the argument of an operation on entries, and Target the second one of a rename or an exchange.
 	Entry  string `json:"entry,omitempty"`
 	Target string `json:"target,omitempty"`
+	// Expected, unless it is empty, makes a mutation of entries conditional: it takes effect only if Entry's file holds these bytes.
+	Expected []byte `json:"expected,omitempty"`
 	// IsMissing is the result of an operation that changed nothing because an entry did not exist.
 	IsMissing bool `json:"missing,omitempty"`
 	// IsOffsetUnknown marks an append that returns no offset, as with O_APPEND.
@@ -110,7 +112,10 @@ func (o *Operation) String() string {
 	case Rename, Exchange:
 		call = fmt.Sprintf("%s(%s, %s)", o.Kind, o.Entry, o.Target)
 	case Publish, Remove, Lookup:
-		call = fmt.Sprintf("%s(%s) %x", o.Kind, o.Entry, o.Data)
+		call = fmt.Sprintf("%s(%s) %s", o.Kind, o.Entry, describeContents(o.Data))
+	}
+	if len(o.Expected) > 0 {
+		call += fmt.Sprintf(" if it holds %s", describeContents(o.Expected))
 	}
 	if o.IsMissing {
 		call += " = missing"
@@ -119,6 +124,14 @@ func (o *Operation) String() string {
 		call += " by " + o.Method
 	}
 	return fmt.Sprintf("%s: %s on %s, %s, [%d, %d]", o.Client, call, o.File, o.Outcome, o.CallTime, o.ReturnTime)
+}
+
+// describeContents abbreviates contents of more than 8 bytes.
+func describeContents(data []byte) string {
+	if len(data) > 8 {
+		return fmt.Sprintf("%.8x... (%d bytes)", data, len(data))
+	}
+	return fmt.Sprintf("%x", data)
 }
 
 // isRelevant reports whether the operation returned a result or may have changed something.
