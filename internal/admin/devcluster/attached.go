@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"syscall"
 )
 
 // Process is a child process that is not a node, such as a client under test.
@@ -44,6 +45,9 @@ func (p *Process) Pause() error { return p.command.Process.Signal(signalPause) }
 
 // Resume undoes Pause.
 func (p *Process) Resume() error { return p.command.Process.Signal(signalResume) }
+
+// Quit makes a Go program print the stacks of its goroutines and exit.
+func (p *Process) Quit() error { return p.command.Process.Signal(syscall.SIGQUIT) }
 
 // Kill sends SIGKILL and waits until the process is gone. It fails if the process had exited.
 func (p *Process) Kill() error {

@@ -145,8 +145,7 @@ func (r *runner) runLoadWithFaults(ctx context.Context) error {
 	}
 
 	// A client whose call hangs is killed, and so reported below.
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
+	defer time.AfterFunc(recoveryTimeout, r.killHungClients).Stop()
 	defer context.AfterFunc(ctx, r.killClients)()
 	names, loads := r.getLoads()
 	for _, process := range loads {
@@ -154,7 +153,7 @@ func (r *runner) runLoadWithFaults(ctx context.Context) error {
 	}
 	for index, process := range loads {
 		if err := process.Wait(); err != nil {
-			return r.describeClientError(names[index], err)
+			return r.describeClientError(names[index], errors.Join(err, r.describeHungCalls(names[index])))
 		}
 	}
 	return nil
