@@ -21,7 +21,8 @@ const (
 	rebalanceTicks = 60
 	rankDelayTicks = 20
 	// firstGroupDelayTicks is added to both for group 0, whose leader counts no silence of a session below 5 s. A server that
-	// keeps failing and returning would otherwise keep every term shorter than that.
+	// keeps failing and returning would otherwise keep every term shorter than that. It is not added after an outage
+	// of that length, because the later takeover would only prolong the sessions that fall silent before it.
 	firstGroupDelayTicks = 100
 	// electionWaitTimeout is how long AwaitLeader waits for an election.
 	electionWaitTimeout = 2 * electionTicks * tickInterval
@@ -53,6 +54,10 @@ type electionState struct {
 	isLagging atomic.Bool
 	// healthyTickCount is the number of consecutive ticks as a follower on a server where no replica lags.
 	healthyTickCount int
+	// leaderlessTickCount is the number of consecutive ticks without a known leader.
+	leaderlessTickCount int
+	// hadLongOutage is set from when leaderlessTickCount reaches firstGroupDelayTicks until this server leads.
+	hadLongOutage bool
 }
 
 // Leadership returns the current term, and whether this server believes that it leads in it.
@@ -183,6 +188,7 @@ func (g *Group) tickElection() {
 		_ = g.raft.Campaign()
 	}
 
+	g.trackOutage()
 	isDiskStalled := g.getWriteAge() >= stalledWriteTicks
 	if g.isLeader() && isDiskStalled {
 		g.transferToFastestFollower()
@@ -198,7 +204,7 @@ func (g *Group) tickElection() {
 		g.node.goroutines.Go(g.node.requestCommitIndices)
 	}
 	takeoverTicks := cmp.Or(rank*rankDelayTicks, rebalanceTicks)
-	if g.index == 0 {
+	if g.index == 0 && !g.hadLongOutage {
 		takeoverTicks += firstGroupDelayTicks
 	}
 	switch g.healthyTickCount++; g.healthyTickCount {
@@ -211,6 +217,14 @@ func (g *Group) tickElection() {
 			g.raft.TransferLeader(g.node.self.id)
 		}
 	}
+}
+
+func (g *Group) trackOutage() {
+	g.leaderlessTickCount++
+	if g.softState.Lead != raft.None {
+		g.leaderlessTickCount = 0
+	}
+	g.hadLongOutage = !g.isLeader() && (g.hadLongOutage || g.leaderlessTickCount >= firstGroupDelayTicks)
 }
 
 // requestCommitIndices lets each replica find out whether it lags. One that waits for a snapshot gets only

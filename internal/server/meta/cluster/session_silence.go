@@ -28,7 +28,7 @@ func (s *service) getGracePeriod(silence *wire.SessionSilences_Silence) time.Dur
 	case remaining > 0:
 		return max(remaining, s.getRenewalPeriod())
 	default:
-		return s.config.SessionTimeout * 3 / 4
+		return s.config.SessionTimeout * 4 / 5
 	}
 }
 

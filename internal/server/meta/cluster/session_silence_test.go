@@ -119,3 +119,14 @@ func TestRenewalBegunDuringOutageSucceeds(t *testing.T) {
 		mustCall(g, alice, wire.RenewSession, session)
 	})
 }
+
+// A takeover gives a full timeout to each session that has been silent for less than 5 s, so a late one adds that much.
+func TestTakeoverAfterLongOutageIsNotDelayed(t *testing.T) {
+	runGroup(t, cluster.Options{}, func(g *testGroup) {
+		g.net.Isolate("m0")
+		time.Sleep(20 * time.Second)
+		g.net.Heal()
+		time.Sleep(6 * time.Second)
+		require.Equal(g, "m0", g.findLeader())
+	})
+}
