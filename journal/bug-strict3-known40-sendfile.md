@@ -21,6 +21,8 @@ Eight processes opened and copied a file for 25 s, without the refusal below, wh
 The second row is too few to show a gain. The end of a program's own `chmod`, or of a `stat` before the file's first page, is still not known to the mount. And the kernel takes a page before it reads the
 size, without a lock. That race alone gave no zero in 55 million calls of `splice` by idle-priority processes during 16,000 appends, but a kernel with full preemption was not tried.
 
+A run of `chaos lasting` by a user other than root showed it three times in 57 s, on the mount that may not trace. One copy had zeros from the truncate's length through the next page.
+
 ## known40-sendfile: every `sendfile` was refused (partly fixed)
 
 Its pages are now under a lease, so it is refused only where strict3 is likely: while the mount has the file open with `O_APPEND`, or has seen its size change twice in 5 s. That also keeps

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -250,7 +251,7 @@ func (w *worker) ensureOpen(ctx context.Context, file *openFile, name string) bo
 	return nil == w.recorder.Record(history.Operation{Client: w.name, File: name, Kind: history.Stat}, func(operation *history.Operation) error {
 		info, err := w.volume.Lookup(ctx, format.RootID, name)
 		if errors.Is(err, fs.ErrNotExist) {
-			if info, err = w.volume.Create(ctx, format.RootID, name, namespace.NewInode{Mode: 0o600}); errors.Is(err, fs.ErrExist) {
+			if info, err = w.volume.Create(ctx, format.RootID, name, namespace.NewInode{Mode: 0o600, UID: uint32(max(0, os.Getuid()))}); errors.Is(err, fs.ErrExist) {
 				info, err = w.volume.Lookup(ctx, format.RootID, name)
 			}
 		}
