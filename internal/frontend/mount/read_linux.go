@@ -11,19 +11,25 @@ import (
 
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	opened := f.handles.get(in.Fh)
-	return f.guardRead(&opened.readGuard, getInodeNumber(opened.fileID), in, func() (fuse.ReadResult, fuse.Status) { return f.serveRead(interrupt, in, buffer) })
+	return f.guardRead(&opened.readGuard, &opened.transfers, getInodeNumber(opened.fileID), in, func() (fuse.ReadResult, fuse.Status) { return f.serveRead(interrupt, in, buffer) })
 }
 
-// guardRead calls serve, which returns a result only if it succeeds, unless guard refuses the request.
-func (f *fileSystem) guardRead(guard *continuationGuard, inodeNumber uint64, in *fuse.ReadIn, serve func() (fuse.ReadResult, fuse.Status)) (result fuse.ReadResult, status fuse.Status) {
+// guardRead calls serve, which returns a result only if it succeeds, unless guard or checkRingOffset refuses the request.
+func (f *fileSystem) guardRead(guard *continuationGuard, history *transferHistory, inodeNumber uint64, in *fuse.ReadIn, serve func() (fuse.ReadResult, fuse.Status)) (result fuse.ReadResult, status fuse.Status) {
 	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
 		return serve()
 	}
 	status = fuse.Status(errEndOfCall)
-	guard.serveRequest(f.lifetime, directRequest{inodeNumber, in.Offset, in.Pid, in.Size, false, f.mayBeFull(in.Size)}, func() (int, bool) {
+	request := directRequest{inodeNumber, in.Offset, in.Pid, in.Size, false, f.mayBeFull(in.Size)}
+	guard.serveRequest(f.lifetime, request, func() (int, bool) {
+		if err := f.checkRingOffset(f.lifetime, history, request); err != nil {
+			status = fuse.Status(getErrno(err))
+			return 0, true
+		}
 		if result, status = serve(); result == nil {
 			return 0, true
 		}
+		history.recordTransfer(in.Offset, result.Size())
 		return result.Size(), false
 	})
 	return result, status

@@ -52,6 +52,7 @@ type snapshotNode struct {
 	info                namespace.Info
 	nodeID, lookupCount uint64
 	readGuard           continuationGuard
+	transfers           transferHistory
 }
 
 func (n *snapshotNode) getKey() snapshotNodeKey {
@@ -204,7 +205,7 @@ func (h *snapshotHandler) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffe
 		return h.probeHandler.Read(interrupt, in, buffer)
 	}
 	n := h.getNode(in.NodeId)
-	return h.guardRead(&n.readGuard, n.getKey().getInodeNumber(), in, func() (fuse.ReadResult, fuse.Status) { return h.readSnapshot(interrupt, in, buffer) })
+	return h.guardRead(&n.readGuard, &n.transfers, n.getKey().getInodeNumber(), in, func() (fuse.ReadResult, fuse.Status) { return h.readSnapshot(interrupt, in, buffer) })
 }
 
 func (h *snapshotHandler) readSnapshot(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {

@@ -208,6 +208,7 @@ type openHandle struct {
 	// shortRead is the last direct read that reached the end of the file.
 	shortRead             atomic.Pointer[readPart]
 	readGuard, writeGuard continuationGuard
+	transfers             transferHistory
 	// isReadWrite is set if mappingTable counts the handle.
 	isReadWrite bool
 	// isAppender is set if the file was opened for writing with O_APPEND.

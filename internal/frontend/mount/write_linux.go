@@ -15,16 +15,18 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		return uint32(len(data)), f.writeMappedPages(in, data)
 	}
 	opened, byteCount, status := f.handles.get(in.Fh), uint32(0), fuse.Status(errEndOfCall)
-	opened.writeGuard.serveRequest(f.lifetime, directRequest{getInodeNumber(opened.fileID), in.Offset, in.Pid, in.Size, true, f.mayBeFull(in.Size)}, func() (int, bool) {
-		if byteCount, status = f.writeDirect(interrupt, in, data); status != fuse.OK {
+	request := directRequest{getInodeNumber(opened.fileID), in.Offset, in.Pid, in.Size, true, f.mayBeFull(in.Size)}
+	opened.writeGuard.serveRequest(f.lifetime, request, func() (int, bool) {
+		if byteCount, status = f.writeDirect(interrupt, in, request, data); status != fuse.OK {
 			return 0, true
 		}
+		opened.transfers.recordTransfer(in.Offset, int(byteCount))
 		return int(byteCount), false
 	})
 	return byteCount, status
 }
 
-func (f *fileSystem) writeDirect(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+func (f *fileSystem) writeDirect(interrupt <-chan struct{}, in *fuse.WriteIn, request directRequest, data []byte) (uint32, fuse.Status) {
 	status := f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
 		var end uint64
 		var position requestPosition
@@ -47,6 +49,11 @@ func (f *fileSystem) writeDirect(interrupt <-chan struct{}, in *fuse.WriteIn, da
 			}
 			f.finishDirectWrite(file, in.Pid, end, position.mayBeAtEnd)
 		}()
+		if in.Flags&syscall.O_APPEND == 0 { // This follows beginWrite, which prepares for the kernel's rollback.
+			if err := f.checkRingOffset(ctx, &opened.transfers, request); err != nil {
+				return err
+			}
+		}
 		if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 			if err := f.clearSetID(ctx, file); err != nil {
 				return err
