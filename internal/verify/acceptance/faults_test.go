@@ -55,6 +55,9 @@ func TestRacingClientProcessesAreLinearizableUnderFaults(t *testing.T) {
 	})
 	require.NoError(t, err)
 	requireOnlyKnownViolations(t, report)
+	for _, violation := range report.Violations {
+		require.NotContains(t, violation, chaos.CommittedStoreCheck, "only lasting faults have shown chaos1")
+	}
 	for _, kind := range []history.Kind{history.Write, history.Append, history.Truncate, history.Read, history.Stat} {
 		require.Positive(t, report.CallCounts[kind], kind)
 	}
