@@ -23,14 +23,12 @@ func (e *exchange) recordListing(entryCount int) {
 	}
 }
 
-// removeEmptyDirectory serves the DELETE of a directory that rclone takes for empty.
+// removeEmptyDirectory serves the DELETE of a directory that rclone takes for empty. The record stays, for other
+// processes that have listed it too.
 func (e *exchange) removeEmptyDirectory() error {
 	err := e.volume.Remove(e.ctx, e.path)
 	if errors.Is(err, blindfs.ErrNotEmpty) {
-		return newStatusError(http.StatusConflict, "%q has entries that rclone has not listed; to remove them too, run rclone purge in %v", e.path, verificationTimeout)
-	}
-	if err == nil {
-		e.emptyListings.Remove(e.path)
+		return newStatusError(http.StatusConflict, "%q has entries that rclone has not listed; to remove them too, run blindfs rm -r, or rclone purge in %v if rclone can list one", e.path, verificationTimeout)
 	}
 	return err
 }

@@ -154,6 +154,9 @@ func TestRcloneRemovesOnlyEmptyDirectory(t *testing.T) {
 		require.NoError(s, s.volume.Symlink(s.Context(), "target", "/links/link"))
 		doNothing := func() error { return nil }
 		listAndDelete("/empty", http.StatusNoContent, doNothing)
+		s.requireStatus(http.StatusCreated, "MKCOL", "/empty", "")
+		s.requireStatus(http.StatusCreated, "PUT", "/empty/new", "")
+		s.requireStatus(http.StatusConflict, "DELETE", "/empty/", "", "User-Agent", rcloneAgent) // Another rclone has listed it too.
 		listAndDelete("/links", http.StatusConflict, doNothing)
 		listAndDelete("/raced", http.StatusConflict, func() error { return s.volume.WriteFile(s.Context(), "/raced/new", nil, 0o644) })
 		listAndDelete("/raced", http.StatusConflict, doNothing) // The listing can be another process's.
