@@ -317,7 +317,9 @@ func (g *Group) acknowledgeCommitIndex() {
 
 func (g *Group) tick() {
 	g.tickCount++
-	g.raft.Tick()
+	if !g.isElectionAwaitingSync() {
+		g.raft.Tick()
+	}
 	g.drainRaft()
 	g.isTransferring = false
 	g.tickConfiguration()

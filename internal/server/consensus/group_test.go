@@ -163,6 +163,21 @@ func TestSlowSyncDelaysNeitherReadsNorHeartbeats(t *testing.T) {
 	})
 }
 
+func TestElectionEndsWithSyncsAboveElectionTimeout(t *testing.T) {
+	for _, syncDelay := range []time.Duration{1200 * time.Millisecond, 3 * time.Second} {
+		t.Run(syncDelay.String(), func(t *testing.T) {
+			runCluster(t, clusterOptions{serverCount: 3}, func(_ *testing.T, c *testCluster) {
+				leader := c.waitForLeader(c.servers, 0)
+				for _, s := range c.servers {
+					s.syncDelay.Store(int64(syncDelay))
+				}
+				c.network.Isolate(leader.name)
+				c.waitForLeader(c.listOthers(leader), 0)
+			})
+		})
+	}
+}
+
 func TestSlowApplyCausesNoElection(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 3}, func(t *testing.T, c *testCluster) {
 		leader := c.waitForLeader(c.servers, 0)

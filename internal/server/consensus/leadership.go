@@ -31,6 +31,9 @@ const (
 	// probeWriteTicks is the time within which a preferred leader must sync a record before it takes
 	// over. The group accepts no command until it has synced the log and its vote.
 	probeWriteTicks = 4
+	// maxVoteWriteTicks bounds the time for which a write suspends the election timeout. A candidate with a hung disk
+	// must step down, because it blocks the surveys of rejoining servers.
+	maxVoteWriteTicks = 100
 )
 
 // leadership is an immutable view of who leads a group.
@@ -177,6 +180,12 @@ func (g *Group) getRank(member *peer) int {
 // The delay lets the other servers finish their surveys, and lets the preferred leader go first.
 func (g *Group) scheduleEarlyCampaign() {
 	g.earlyCampaignTick = g.tickCount + 2 + 3*uint64(g.getRank(g.node.self))
+}
+
+// isElectionAwaitingSync reports whether the election timeout is suspended. A vote counts only once it is durable, so a
+// timeout that included the sync would end every election on slow disks.
+func (g *Group) isElectionAwaitingSync() bool {
+	return g.softState.Lead == raft.None && len(g.pendingWrites) > 0 && g.getWriteAge() < maxVoteWriteTicks
 }
 
 func (g *Group) tickElection() {
