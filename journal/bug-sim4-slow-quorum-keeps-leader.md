@@ -14,4 +14,5 @@ not apply to the cluster group itself.
 risk is an overloaded leader, whose followers see the same delay: elections would then add to the overload. A follower would first have to show that its
 link to another follower is fast.
 
-**Test.** `TestLeaderBehindCongestedLinksIsReplaced`. `admitLinkFault` keeps the case out of the seeded runs, and goes with the fix.
+**Test.** `TestLeaderBehindCongestedLinksIsReplaced` showed it in 11 of 21 runs after the timeouts began to [follow the round trip](bug-core2-fixed-timeouts-on-slow-links.md).
+`admitLinkFault` keeps the case out of the seeded runs, and goes with the fix.

@@ -10,7 +10,9 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 func TestAddedShardsElectLeadersWithoutFailedServer(t *testing.T) {
@@ -28,4 +30,21 @@ func TestAddedShardsElectLeadersWithoutFailedServer(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The round trip of 12 s exceeds the longest timeout of a survey.
+func TestMovedNewShardElectsLeaderBesideUnusableLink(t *testing.T) {
+	options := simcluster.Options{MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ShardCount = 2 }}
+	runSnapshotTest(t, options, func(t *testing.T, f snapshotFixture) {
+		time.Sleep(5 * time.Second)
+		f.Net.SetLinkFaults(f.Meta[1].Name, f.Meta[3].Name, simnet.Faults{MinDelay: 6 * time.Second})
+		time.Sleep(5 * time.Second)
+		_, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.ResizeMetadata, &wire.ResizeMetadataRequest{ShardCount: 5, ReplicaCount: 3})
+		require.NoError(t, err)
+		_, err = client.CallSnapshotMethod(t.Context(), f.administrator, wire.DrainServer, &wire.DrainServerRequest{Name: f.Meta[2].Name})
+		require.NoError(t, err)
+		time.Sleep(5 * time.Second)
+		_, err = f.volume.CreateSnapshot(t.Context(), "monday")
+		knownbug.ExpectIntermittentFailure(t, "sim5", func(t require.TestingT) { require.NoError(t, err) })
+	})
 }

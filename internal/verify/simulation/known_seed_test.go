@@ -6,13 +6,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 // The seed runs in a child process, because a simulation reports to its own testing.T.
 func TestMovedNewShardElectsLeaderBesideSlowLink(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSeedsWithLastingFaults$/^1184$", "-test.v", "-test.timeout=3m", "-first-seed=1184", "-seeds=1").CombinedOutput()
 	require.Contains(t, string(output), "TestSeedsWithLastingFaults/1184")
-	knownbug.ExpectIntermittentFailure(t, "sim5", func(t require.TestingT) { require.NoError(t, err, "%s", output) })
+	require.NoError(t, err, "%s", output)
 }
