@@ -103,6 +103,10 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 			if isCapped && !hasHandle {
 				return errOutdatedSize // stat must not exceed the kernel's size, which limits copies and stores.
 			}
+			if !hasHandle && n.kernel.maySetAttrUndoRaise(origin.time, out.Size) {
+				f.repeatRaiseAfterSetAttr(ctx, n, origin, out.Size)
+				isDropped = true
+			}
 			if err = f.applyPermissions(ctx, n, in.Pid, isDropped); err == nil && hasHandle {
 				err = f.prepareSeekToEnd(ctx, n, origin, out.Size)
 			}

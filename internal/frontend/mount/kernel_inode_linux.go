@@ -55,6 +55,8 @@ type kernelInode struct {
 	pendingShrinks []sizeReply
 	// pendingSetAttr is the last reply to SETATTR, until it has certainly been applied.
 	pendingSetAttr *sizeReply
+	// setAttrEndTime is when such a reply last stopped being pending.
+	setAttrEndTime logicalTime
 	// pendingWriteEnds spans the ends of the writes that may not have been applied. Its high is 0 if there are none.
 	pendingWriteEnds sizeRange
 	// lastExtension is the end of the last write, if the size could not be that large before its time.
@@ -311,7 +313,7 @@ func (k *kernelInode) confirmSetAttr() {
 	k.confirmationTime, k.sizeBeforeWrite = advanceClock(), nil
 	if reply := k.pendingSetAttr; reply != nil {
 		k.sizes.remove(func(r sizeRange) bool { return r.time < reply.time })
-		k.pendingSetAttr = nil
+		k.pendingSetAttr, k.setAttrEndTime = nil, k.confirmationTime
 	}
 }
 
