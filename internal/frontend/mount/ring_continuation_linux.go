@@ -104,8 +104,11 @@ func (g *continuationGuard) recordShortCall(call *shortCall) {
 // takeContinuation removes the shortCall that a request may continue, and reports whether to refuse the request.
 func (g *continuationGuard) takeContinuation(request directRequest, isFirstPart bool, getCaller func() callerKind) bool {
 	for _, call := range g.listContinuedCalls(request, isFirstPart) {
-		if call.threadID != request.threadID && getCaller() != ringWorker || !g.removeShortCall(call) {
+		if call.threadID != request.threadID && getCaller() != ringWorker {
 			continue
+		}
+		if !g.removeShortCall(call) { // The worker that took it can have recorded an equal call, which is not in this list.
+			return g.takeContinuation(request, isFirstPart, getCaller)
 		}
 		if request.offset != call.end || call.refusesEnd {
 			return getCaller() != synchronousCaller
@@ -172,8 +175,20 @@ func classifyCaller(ctx context.Context, request directRequest) callerKind {
 	case unix.SYS_IO_SUBMIT, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE, unix.SYS_EXECVE, unix.SYS_EXECVEAT:
 		return synchronousCaller
 	}
-	if (call.isRead() || writeCall(call).isSynchronous()) && !hasOtherInode(request.threadID, uint32(call.arguments[0]), request.inodeNumber) {
+	isSender := request.isWrite && writeCall(call).isSynchronous() || !request.isWrite && call.isRead() && call.mayHaveSent(request)
+	if isSender && !hasOtherInode(request.threadID, uint32(call.arguments[0]), request.inodeNumber) {
 		return synchronousCaller
 	}
 	return unknownCaller
+}
+
+// mayHaveSent reports false if the range of a read call excludes request, which io_uring then sends as the call returns.
+func (c systemCall) mayHaveSent(request directRequest) bool {
+	buffers, size := c.readBuffers(request.threadID)
+	start, ok := c.readOffset(request.threadID)
+	if !ok || len(buffers) == 0 {
+		return true
+	}
+	end, requestEnd := start+size, request.offset+uint64(request.size)
+	return start <= request.offset && (requestEnd == end || requestEnd < end && (request.mayBeFull || len(buffers) > 1))
 }
