@@ -127,6 +127,13 @@ func (f *File) isUninformed() bool {
 	return isIncomplete && slices.Contains(failure.uninformedFiles, f.number)
 }
 
+// RecordLossOfKilledWriter follows a failed Flush whose caller is killed, and so gets no error.
+func (f *File) RecordLossOfKilledWriter() {
+	if f.HasUnreportedLoss() && f.isUninformed() {
+		f.volume.RecordUnreportedLoss(fmt.Errorf("the writes of a killed process to file %v: %w", f.id, f.buffer.getError()))
+	}
+}
+
 // reportToWriter returns err, which is the result of a change.
 func (f *File) reportToWriter(err error) error {
 	if err != nil && errors.Is(err, f.buffer.getError()) {

@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -24,6 +25,7 @@ func TestEndOfMount(t *testing.T) {
 		"CommitsStores":       testUnmountCommitsStores,
 		"ReportsLostStores":   testUnmountReportsLostStores,
 		"ReportsEarlierLoss":  testUnmountReportsEarlierLoss,
+		"ReportsKilledWriter": testUnmountReportsLossBeforeKill,
 		"LargeOverwrite":      testLargeOverwriteOutlivesMount,
 		"SyncOfTheFileSystem": testSyncfsCommitsBufferedWrites,
 	} {
@@ -71,6 +73,22 @@ func testUnmountReportsEarlierLoss(f *fixture, m *mountProcess) {
 	require.NoError(f, os.Truncate(f.onA("log"), 1)) // This waits for the commit, and does not report its failure.
 	f.openFile(f.onA("log"), os.O_WRONLY)
 	f.requireFailedStop(m, "exit status 1", "commit the buffered writes to open files: file")
+}
+
+func testUnmountReportsLossBeforeKill(f *fixture, m *mountProcess) {
+	f.writeFile(f.onB("log"), "")
+	writer := exec.Command("sh", "-c", `exec 3>&1 >>"$0"; echo >&3; read line; echo record; echo >&3; read line`, f.onA("log"))
+	input, inputErr := writer.StdinPipe()
+	output, outputErr := writer.StdoutPipe()
+	require.NoError(f, errors.Join(inputErr, outputErr, writer.Start()))
+	_, err := output.Read(make([]byte, 1))
+	require.NoError(f, errors.Join(err, os.Truncate(f.onB("log"), 1<<60))) // The commit of an append now fails.
+	_, writeErr := input.Write([]byte("\n"))
+	_, readErr := output.Read(make([]byte, 1))
+	require.NoError(f, errors.Join(writeErr, readErr, writer.Process.Kill()))
+	require.ErrorContains(f, writer.Wait(), "killed")
+	m.waitUntilUnused()
+	f.requireFailedStop(m, "exit status 1", "commit the buffered writes")
 }
 
 func testLargeOverwriteOutlivesMount(f *fixture, m *mountProcess) {

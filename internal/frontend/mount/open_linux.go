@@ -154,7 +154,11 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 	}
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, _ *node) error {
 		opened := f.handles.get(in.Fh)
-		return cmp.Or(opened.file.Flush(ctx), opened.checkDeferredStores(file, false))
+		err := opened.file.Flush(ctx)
+		if err != nil && isProcessKilled(in.Pid) {
+			opened.file.RecordLossOfKilledWriter()
+		}
+		return cmp.Or(err, opened.checkDeferredStores(file, false))
 	})
 }
 
