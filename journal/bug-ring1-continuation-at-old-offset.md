@@ -32,7 +32,8 @@ The tests of these are expected to fail only on some kernels.
 | ID | Gap | Why |
 | --- | --- | --- |
 | ring1 | Overlapping calls of over 256 pages that are in flight together. Of 720 reads past the end of a file, 74 were wrong or short, all in batches of four such calls. | The other call's request can equal the continuation and use up its refusal. No request marks the end of a batch. |
-| ring1 | Such a call with over four buffers, or of a process that may not be traced. | Its continuation has no known size, and equals a synchronous caller's second read of the file. |
+| ring1 | Overlapping small calls too, and [some that start during another system call](bug-page2-small-ring-reads.md#what-remains). | The requests are equal. |
+| ring1 | A large call with over four buffers, or of a process that may not be traced. | Its continuation has no known size, and equals a synchronous caller's second read of the file. |
 | ring2 | Calls at offset -1 leave the descriptor's offset unchanged, so writes overwrite each other. | The mount cannot set that offset, and the requests equal those of a program that rewrites a header. The mount now [refuses most of them](bug-ring2-current-offset.md). |
 | ring3 | An asynchronous read at the kernel's outdated size returns 0. | The kernel sends no request. |
 

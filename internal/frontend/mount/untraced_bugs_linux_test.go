@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -37,6 +38,7 @@ func TestUntracedCallsMatchTracedOnes(t *testing.T) {
 	pager := startMount(t, cluster)
 	f.runCase("WriteAfterTruncate", testWriteAfterTruncate)
 	f.runCase("NoAppendFlagAtStaleSize", testNoAppendFlagAtStaleSize)
+	f.runCase("RereadAfterShortCount", testRereadAfterShortCount)
 	f.runCase("LargeOverwrite", func(f *fixture) { testBlockedOverwriteIsInvisible(f, pager, unix.Pwrite) })
 	f.runCase("LargeAppend", func(f *fixture) { testBlockedAppendIsWhole(f, pager) })
 	f.runCase("LargeRead", func(f *fixture) { testBlockedReadHasOneGeneration(f, pager, f.onB("file"), unix.Pread) })
@@ -82,6 +84,23 @@ func testNoAppendFlagAtStaleSize(f *fixture) {
 	}
 	stored := readFile(f.T, f.onB("file"))
 	knownbug.ExpectFailure(f, "known12", func(t require.TestingT) { require.Equal(t, "12345X78", stored) })
+}
+
+// The second read has the thread, offset and size of a continuation by io_uring.
+func testRereadAfterShortCount(f *fixture) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	const size = 2048
+	f.writeFile(f.onB("file"), repeatByte('a', size))
+	descriptor := int(f.openFile(f.onA("file"), os.O_RDONLY).Fd())
+	requireRead := func(t require.TestingT, bufferSize int) {
+		byteCount, err := unix.Pread(descriptor, make([]byte, bufferSize), 0)
+		require.NoError(t, err)
+		require.Equal(t, size, byteCount)
+	}
+	requireRead(f, 2*size)
+	knownbug.ExpectFailure(f, "page4", func(t require.TestingT) { requireRead(t, size) })
+	requireRead(f, size)
 }
 
 func testEqualRenamesWithoutReplacement(f *fixture) {
