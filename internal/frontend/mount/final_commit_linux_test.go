@@ -35,8 +35,8 @@ func TestEndOfMount(t *testing.T) {
 }
 
 // requireFailedStop stops a mount, and checks its exit status and its output.
-func (f *fixture) requireFailedStop(m *mountProcess, status, message string) {
-	require.EqualError(f, m.stop(), status)
+func (f *fixture) requireFailedStop(m *mountProcess, message string) {
+	require.EqualError(f, m.stop(), "exit status 1")
 	require.Contains(f, fmt.Sprint(m.command.Stderr), message)
 	m.exitError = nil
 }
@@ -65,14 +65,14 @@ func testUnmountReportsLostStores(f *fixture, m *mountProcess) {
 	require.ErrorIs(f, f.openWithFailingWrite("file").Sync(), unix.EFBIG) // Every later commit through file fails too.
 	require.ErrorIs(f, file.Close(), unix.EFBIG)
 	copy(mapping, "new")
-	f.requireFailedStop(m, "exit status 1", "stores into a mapping of file")
+	f.requireFailedStop(m, "stores into a mapping of file")
 }
 
 func testUnmountReportsEarlierLoss(f *fixture, m *mountProcess) {
 	f.openWithFailingWrite("log")
 	require.NoError(f, os.Truncate(f.onA("log"), 1)) // This waits for the commit, and does not report its failure.
 	f.openFile(f.onA("log"), os.O_WRONLY)
-	f.requireFailedStop(m, "exit status 1", "commit the buffered writes to open files: file")
+	f.requireFailedStop(m, "commit the buffered writes to open files: file")
 }
 
 func testUnmountReportsLossBeforeKill(f *fixture, m *mountProcess) {
@@ -88,7 +88,7 @@ func testUnmountReportsLossBeforeKill(f *fixture, m *mountProcess) {
 	require.NoError(f, errors.Join(writeErr, readErr, writer.Process.Kill()))
 	require.ErrorContains(f, writer.Wait(), "killed")
 	m.waitUntilUnused()
-	f.requireFailedStop(m, "exit status 1", "commit the buffered writes")
+	f.requireFailedStop(m, "commit the buffered writes")
 }
 
 func testLargeOverwriteOutlivesMount(f *fixture, m *mountProcess) {

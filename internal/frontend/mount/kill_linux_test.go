@@ -49,7 +49,7 @@ func TestUnmountReportsLossOfKilledWriter(t *testing.T) {
 			// Without the metadata servers the lease of the pages ends, which defers their commit.
 			f.killBufferedWriter(name, slices.Concat(cluster.StorageNodes(), cluster.MetaNodes()))
 			time.Sleep(timeout - 3*time.Second) // The unmount waits up to 5 s for the RELEASE, during which the commit fails.
-			f.requireFailedStop(m, "exit status 1", "blindfs mount: commit the buffered writes")
+			f.requireFailedStop(m, "blindfs mount: commit the buffered writes")
 		})
 	}
 }
