@@ -53,7 +53,7 @@ type fsckAuthentication struct {
 	DamagedFiles []string `json:"damaged_files"`
 	// UnnamedFileCount counts the files with an unreadable block that only a client keeps.
 	UnnamedFileCount int `json:"damaged_files_without_name,omitempty"`
-	// DamagedSnapshots are those that have an unreadable block.
+	// DamagedSnapshots are those that have an unreadable block, or a file whose contents are lost or incomplete.
 	DamagedSnapshots []string `json:"damaged_snapshots"`
 	// ReadableSnapshots repeats the DamagedSnapshots whose unreadable blocks all belong to files without a name.
 	ReadableSnapshots []string `json:"damaged_snapshots_with_intact_paths,omitempty"`
@@ -257,8 +257,10 @@ func (c *connection) checkCluster(ctx context.Context, state *fsckState, checkpo
 				return err
 			}
 		}
-		if isComplete, err := state.nameDamage(ctx, volumes); isComplete || err != nil {
+		if isComplete, err := state.nameDamage(ctx, volumes); err != nil {
 			return err
+		} else if isComplete {
+			return state.checkSnapshotContents(ctx, c, volumes)
 		}
 		state.EntryCount, state.PendingPages = 0, slices.Clone(roots)
 	}

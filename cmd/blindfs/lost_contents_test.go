@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/sdkclient"
@@ -43,6 +45,24 @@ func selectShardWithoutTree(t *testing.T, cluster *simcluster.Cluster) (nodes []
 	return nodes
 }
 
+// loseShardMajority recovers the shard of selectShardWithoutTree from its first server.
+func loseShardMajority(t *testing.T, cluster *simcluster.Cluster, admin *client.Client, nodes []*simcluster.Node) {
+	time.Sleep(time.Second)
+	for _, node := range nodes[1:] {
+		node.Crash()
+		node.Disk = vfs.NewCrashableMem()
+	}
+	for _, node := range nodes {
+		node.Start()
+	}
+	time.Sleep(5 * time.Second)
+	for _, node := range cluster.Meta {
+		_, err := wire.ForceRejoin.Call(t.Context(), admin.Pool(), node.GetAddress(), &wire.ForceRejoinRequest{LostMembers: []string{nodes[1].Name, nodes[2].Name}})
+		require.NoError(t, err)
+	}
+	time.Sleep(30 * time.Second)
+}
+
 func TestFilesWhoseContentsAreLost(t *testing.T) {
 	options := simcluster.Options{MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ReplicaCount = 3 }}
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
@@ -70,20 +90,7 @@ func TestFilesWhoseContentsAreLost(t *testing.T) {
 			require.NoError(t, volume.WriteFile(ctx, fmt.Sprint("/cases/new", index), []byte("new"), 0o644))
 		}
 		require.NoError(t, volume.CreateSnapshot(ctx, "new"))
-		time.Sleep(time.Second)
-		for _, node := range nodes[1:] {
-			node.Crash()
-			node.Disk = vfs.NewCrashableMem()
-		}
-		for _, node := range nodes {
-			node.Start()
-		}
-		time.Sleep(5 * time.Second)
-		for _, node := range cluster.Meta {
-			_, err := wire.ForceRejoin.Call(ctx, admin.Pool(), node.GetAddress(), &wire.ForceRejoinRequest{LostMembers: []string{nodes[1].Name, nodes[2].Name}})
-			require.NoError(t, err)
-		}
-		time.Sleep(30 * time.Second)
+		loseShardMajority(t, cluster, admin, nodes)
 
 		entries, err := volume.ReadDir(ctx, "/cases")
 		require.NoError(t, err)
@@ -140,5 +147,55 @@ func TestFilesWhoseContentsAreLost(t *testing.T) {
 		require.NoError(t, volume.RemoveAll(ctx, "/cases"))
 		require.NoError(t, volume.DeleteSnapshot(ctx, "new"))
 		require.Empty(t, runFsck().MetadataProblems)
+	})
+}
+
+func TestIncompleteFilesAreRestoredAndTheirSnapshotIsNamed(t *testing.T) {
+	options := simcluster.Options{MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ReplicaCount = 3 }}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		const fileCount = 30
+		ctx, admin := t.Context(), cluster.Dial("admin", nil)
+		volume, err := (*blindfs.Client)(sdkclient.New(admin, simcluster.VolumeName)).Volume(ctx, "")
+		require.NoError(t, err)
+		require.NoError(t, volume.Mkdir(ctx, "/rotated", 0o755))
+		for index := range fileCount {
+			require.NoError(t, volume.WriteFile(ctx, fmt.Sprint("/log", index), []byte("old"), 0o644))
+		}
+		require.NoError(t, volume.CreateSnapshot(ctx, "before"))
+		time.Sleep(time.Minute) // The groups reach their servers.
+		nodes := selectShardWithoutTree(t, cluster)
+		nodes[0].Crash()
+		for index := range fileCount {
+			require.NoError(t, volume.Truncate(ctx, fmt.Sprint("/log", index), 10))
+			require.NoError(t, volume.Rename(ctx, fmt.Sprint("/log", index), fmt.Sprint("/rotated/", index)))
+		}
+		loseShardMajority(t, cluster, admin, nodes)
+		require.NoError(t, volume.CreateSnapshot(ctx, "after"))
+
+		before, err := volume.OpenSnapshot(ctx, "before")
+		require.NoError(t, err)
+		command := &cobra.Command{}
+		addConfirmationFlag(command)
+		command.SetContext(ctx)
+		require.NoError(t, command.ParseFlags([]string{"--yes"}))
+		incompleteCount := 0
+		for index := range fileCount {
+			target := location{volume: volume, path: fmt.Sprint("/rotated/", index)}
+			if _, err := volume.Stat(ctx, target.path); errors.Is(err, blindfs.ErrDataMissing) {
+				incompleteCount++
+			}
+			require.NoError(t, restoreAfterConfirmation(command, location{volume: before, snapshotName: "before", path: fmt.Sprint("/log", index)}, target))
+			data, err := volume.ReadFile(ctx, target.path)
+			require.NoError(t, err)
+			require.Equal(t, "old", string(data))
+		}
+		require.NotZero(t, incompleteCount)
+		require.NoError(t, volume.CreateSnapshot(ctx, "repaired"))
+
+		state := &fsckState{}
+		require.NoError(t, (&connection{Client: admin, config: cluster.NewClientConfig("fsck")}).checkCluster(ctx, state, ""))
+		require.Empty(t, state.DamagedFiles)
+		require.Equal(t, []string{"default:@after"}, state.DamagedSnapshots)
+		require.ErrorIs(t, state.newReport(true).getError(), blindfs.ErrCorrupt)
 	})
 }

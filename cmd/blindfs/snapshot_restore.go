@@ -46,17 +46,22 @@ interrupted, run it again.`,
 			if source.volumeName != target.volumeName {
 				return errcode.New(errcode.InvalidArgument, "the snapshot is of volume %q, but the target is in volume %q, which can have other members", source.volumeName, target.volumeName)
 			}
-			if _, err = target.volume.Lstat(ctx, target.path); err == nil {
-				err = confirmDestruction(command, fmt.Sprintf("replacing the files that have changed at %q", target.path), source.snapshotName)
-			}
-			if err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-			return target.volume.Restore(ctx, source.volume, source.path, target.path)
+			return restoreAfterConfirmation(command, source, target)
 		}),
 	}
 	addConfirmationFlag(command)
 	return command
+}
+
+func restoreAfterConfirmation(command *cobra.Command, source, target location) error {
+	info, err := target.volume.Lstat(command.Context(), target.path)
+	if info != nil { // A file whose contents are lost has both an info and an error.
+		err = confirmDestruction(command, fmt.Sprintf("replacing the files that have changed at %q", target.path), source.snapshotName)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return target.volume.Restore(command.Context(), source.volume, source.path, target.path)
 }
 
 func newSnapshotDiffCommand(app *application) *cobra.Command {
