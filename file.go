@@ -39,6 +39,7 @@ type fileDescription struct {
 	flag     int
 	isClosed atomic.Bool
 	endReads content.EndReads
+	history  content.WriteHistory
 
 	// positionLock guards offset and cursor. It is held across requests, so waiting honors the context.
 	positionLock *semaphore.Weighted
@@ -197,7 +198,7 @@ func (f *File) WriteAt(data []byte, offset int64) (_ int, err error) {
 	if f.flag&os.O_APPEND != 0 {
 		return 0, errcode.New(errcode.InvalidArgument, "WriteAt on a file opened with O_APPEND")
 	}
-	if err := f.tree.WriteAt(f.ctx, f.id, data, offset); err != nil {
+	if err := f.tree.WriteAt(f.getWriteContext(), f.id, data, offset); err != nil {
 		return 0, err
 	}
 	return len(data), nil
@@ -215,9 +216,9 @@ func (f *File) Write(data []byte) (_ int, err error) {
 	defer f.unlockPosition()
 	offset := f.offset
 	if f.flag&os.O_APPEND != 0 {
-		offset, err = f.tree.Append(f.ctx, f.id, data)
+		offset, err = f.tree.Append(f.getWriteContext(), f.id, data)
 	} else {
-		err = f.tree.WriteAt(f.ctx, f.id, data, offset)
+		err = f.tree.WriteAt(f.getWriteContext(), f.id, data, offset)
 	}
 	if err != nil {
 		return 0, err
@@ -235,10 +236,14 @@ func (f *File) ReadFrom(reader io.Reader) (int64, error) {
 	return io.CopyBuffer(struct{ io.Writer }{f}, struct{ io.Reader }{reader}, make([]byte, content.ChunkSize))
 }
 
-// Sync does nothing on an open file, because every write is durable when it returns.
+// Sync commits nothing, because every write is durable when it returns. Like a write and Close, it fails if
+// the client has learned of a recovery by force-rejoin that may have lost an earlier write through f.
 func (f *File) Sync() (err error) {
 	defer wrapPathError(f.ctx, "sync", f.path, &err)
-	return f.checkOpen()
+	if err := f.checkOpen(); err != nil {
+		return err
+	}
+	return f.tree.CheckWriteHistory(f.ctx, f.id, &f.history)
 }
 
 // Chmod is like [Volume.Chmod].
@@ -271,7 +276,7 @@ func (f *File) Append(data []byte) (offset int64, err error) {
 	if err := f.prepareMutation(); err != nil {
 		return 0, err
 	}
-	return f.tree.Append(f.ctx, f.id, data)
+	return f.tree.Append(f.getWriteContext(), f.id, data)
 }
 
 // Truncate sets the length of the file. An extension reads as zeros and takes no space.
@@ -280,7 +285,7 @@ func (f *File) Truncate(size int64) (err error) {
 	if err := f.prepareMutation(); err != nil {
 		return err
 	}
-	return f.tree.Truncate(f.ctx, f.id, size)
+	return f.tree.Truncate(f.getWriteContext(), f.id, size)
 }
 
 // PunchHole replaces length bytes at offset with zeros, and keeps the size of the file. It frees all
@@ -290,7 +295,7 @@ func (f *File) PunchHole(offset, length int64) (err error) {
 	if err := f.prepareMutation(); err != nil {
 		return err
 	}
-	return f.tree.ZeroRange(f.ctx, f.id, offset, length, false)
+	return f.tree.ZeroRange(f.getWriteContext(), f.id, offset, length, false)
 }
 
 // Seek implements [io.Seeker]. It also restarts the listing of a directory.
@@ -334,7 +339,11 @@ func (f *File) Close() (err error) {
 	f.tree.PadEndReads(&f.endReads, func(ctx context.Context, buffer []byte, offset int64) {
 		_, _ = f.tree.ReadAt(ctx, f.id, buffer, offset)
 	})
-	return f.releaseLocks()
+	return cmp.Or(f.tree.CheckWriteHistory(f.ctx, f.id, &f.history), f.releaseLocks())
+}
+
+func (f *File) getWriteContext() context.Context {
+	return content.WithWriteHistory(f.ctx, f.id, &f.history)
 }
 
 // readAt reads from one generation, and fails if the file's locks were lost meanwhile.

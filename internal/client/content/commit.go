@@ -20,6 +20,7 @@ func (t *transaction) commitDraft(ctx context.Context, keys *session.FileKeys, d
 	request.Edge = t.buildEdgeChange(keys, d, request.Extents)
 	reply, err := t.sendCheckedCommit(ctx, request)
 	if err == nil && reply.Status == wire.CommitResponse_COMMITTED {
+		t.committedGeneration = reply.State.GetGeneration()
 		t.file.cacheCommit(d, request.Extents, reply.State)
 		t.file.scheduleMerge(reply)
 		reply.SealedResult = request.SealedResult

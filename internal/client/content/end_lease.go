@@ -47,10 +47,15 @@ func (l *EndLease) Extend(ctx context.Context, data []byte, offset int64) error 
 		return err
 	}
 	t.operation, t.retrier, t.isSolo = l.transaction.operation, t.file.Volume.NewRetrier(), true
+	if err := t.checkHistory(ctx); err != nil {
+		l.Release()
+		return err
+	}
 	result, err := t.commitGrant(ctx, l.held, l.grant, nil)
 	l.held.stop(!result.isApplied)
 	if err == nil && result.isApplied {
 		t.operation.Finish()
+		t.extendHistory(ctx)
 		return nil
 	}
 	_, err = t.runAttempts(ctx) // It continues the same operation, which applies at most once.

@@ -33,6 +33,8 @@ type transaction struct {
 	expectedPlaintextGeneration uint64
 	// expectedFreezes is set under WithNameCheck. The path has led to the file since that many freezes had ended.
 	expectedFreezes *wire.FreezeCount
+	// requiredGeneration is that of the WriteHistory, and committedGeneration that of a COMMITTED reply.
+	requiredGeneration, committedGeneration uint64
 
 	operation   *session.Operation
 	retrier     session.Retrier
@@ -117,6 +119,7 @@ func (t *transaction) runAttempts(ctx context.Context) (offset int64, err error)
 		}
 		t.operation = nil // No shard has seen it, so a new operation cannot apply the mutations twice.
 	}
+	t.extendHistory(ctx)
 	return t.file.openResult(ctx, t.operation.ID, &t.mutations[0], sealedResult)
 }
 
@@ -134,6 +137,9 @@ func (t *transaction) prepareRetry(ctx context.Context, cause error) error {
 // apply is one attempt. It commits directly if it expects no other writer. Otherwise, or after a conflict, it goes
 // through the file's queue, because repeated direct commits would lose to nearer clients every time.
 func (t *transaction) apply(ctx context.Context) (sealedResult []byte, err error) {
+	if err := t.checkHistory(ctx); err != nil {
+		return nil, err
+	}
 	start, err := t.selectBase(ctx)
 	if err != nil {
 		return nil, err
@@ -222,6 +228,7 @@ func (t *transaction) buildDraft(keys *session.FileKeys, start *base, queued []m
 	}
 	d, request := newDraft(start), t.file.newCommit(t.operation, start.getReadSet())
 	request.ExpectedGeneration, request.ExpectedFreezes = t.expectedPlaintextGeneration, t.expectedFreezes
+	request.RequiredGeneration = t.requiredGeneration
 	for index, m := range t.mutations {
 		offset, err := d.apply(m)
 		if err != nil {

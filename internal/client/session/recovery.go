@@ -22,3 +22,11 @@ func checkRecovery(ctx context.Context, sessionID uint64) error {
 	}
 	return nil
 }
+
+// GetLastSessionID returns the ID of the newest session, which may have expired, or 0. It sends no request.
+func (c *Client) GetLastSessionID() uint64 {
+	if current := c.sessions.current.Load(); current != nil {
+		return current.id
+	}
+	return 0
+}

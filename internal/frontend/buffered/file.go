@@ -2,6 +2,7 @@ package buffered
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -16,7 +17,9 @@ type File struct {
 	// number is Volume.openCount at the open.
 	number uint64
 	// buffer is nil if changes are written through.
-	buffer    *writeBuffer
+	buffer *writeBuffer
+	// history is that of buffer, if there is one.
+	history   *content.WriteHistory
 	readAhead readAhead
 	endReads  content.EndReads
 	// reportedFailure is the last one that ReportEarlierFailure has returned.
@@ -31,8 +34,16 @@ func (v *Volume) OpenFile(id format.FileID, isWritable bool) *File {
 	f := &File{volume: v, id: id, number: v.openCount.Add(1), readAhead: readAhead{volume: v, id: id}}
 	if v.isWriteBack && isWritable {
 		f.buffer = v.acquireBuffer(id)
+		f.history = &f.buffer.history
+	} else {
+		f.history = &content.WriteHistory{}
 	}
 	return f
+}
+
+// WithWriteHistory is content.WithWriteHistory, for a change through f that bypasses Apply.
+func (f *File) WithWriteHistory(ctx context.Context) context.Context {
+	return content.WithWriteHistory(ctx, f.id, f.history)
 }
 
 // ReadAt is client.Volume.ReadAt, with the buffered changes applied.
@@ -72,7 +83,7 @@ func (f *File) HasBeenRead() bool { return f.hasBeenRead.Load() }
 // Apply buffers or commits a change. It does not keep the change's data.
 func (f *File) Apply(ctx context.Context, change content.Change) error {
 	if f.buffer == nil {
-		return f.volume.Commit(ctx, f.id, content.Batch{change})
+		return f.volume.Commit(f.WithWriteHistory(ctx), f.id, content.Batch{change})
 	}
 	if !f.volume.HasLostLocks() && change.GetBlockCount() <= maxBatchBlocks {
 		if err := f.reportError(f.buffer.add(ctx, f.number, change)); err != nil || change.IsTruncate() {
@@ -86,7 +97,7 @@ func (f *File) Apply(ctx context.Context, change content.Change) error {
 	}
 	f.volume.addedBlocks.Add(uint64(change.GetBlockCount()))
 	defer f.volume.finishedBlocks.Add(uint64(change.GetBlockCount()))
-	return f.volume.commitBatch(ctx, f.id, content.Batch{change}, f.volume.Commit)
+	return f.volume.commitBatch(f.WithWriteHistory(ctx), f.id, content.Batch{change}, f.volume.Commit)
 }
 
 // TryJoinBatch buffers a change only if it will be committed together with the previous one, and reports whether it did.
@@ -107,17 +118,24 @@ func (f *File) GetPendingSize() (size int64, isKnown bool) {
 // Sync returns once every change that was made through f is durable.
 func (f *File) Sync(ctx context.Context) error {
 	if f.buffer == nil {
-		return nil
+		return f.Flush(ctx)
 	}
-	return f.reportError(f.buffer.sync(ctx))
+	return f.reportError(f.Flush(ctx))
 }
 
 // Flush is Sync for a caller that may ignore the error, as most callers of close(2) do.
 func (f *File) Flush(ctx context.Context) error {
 	if f.buffer == nil {
-		return nil
+		return f.volume.CheckWriteHistory(ctx, f.id, f.history)
 	}
-	return f.buffer.sync(ctx)
+	if err := f.buffer.sync(ctx); err != nil {
+		return err
+	}
+	err := f.volume.CheckWriteHistory(ctx, f.id, f.history)
+	if errors.Is(err, content.ErrWritesLost) {
+		f.buffer.finishCommit([]uint64{f.number}, err)
+	}
+	return err
 }
 
 // Close is Flush if f has buffered changes, and releases the File. The kernel sends RELEASE after close(2) has returned,

@@ -46,6 +46,8 @@ type writeBuffer struct {
 	// concurrent commit has applied.
 	access *semaphore.Weighted
 	timer  *time.Timer
+	// history is shared by the writable Files.
+	history content.WriteHistory
 
 	mutex   sync.Mutex
 	pending pendingChanges
@@ -173,7 +175,8 @@ func (b *writeBuffer) startCommit(ctx context.Context) error {
 	go func() {
 		defer b.access.Release(exclusive)
 		defer b.volume.releaseBlocks(pending.blockCount)
-		b.finishCommit(pending.writers, b.volume.commitBatch(b.volume.lifetime, b.id, pending.batch, b.volume.Commit))
+		ctx := content.WithWriteHistory(b.volume.lifetime, b.id, &b.history)
+		b.finishCommit(pending.writers, b.volume.commitBatch(ctx, b.id, pending.batch, b.volume.Commit))
 	}()
 	return nil
 }

@@ -40,7 +40,7 @@ func extendUnderLease(ctx context.Context, opened *openHandle, lease *content.En
 		lease.Release()
 		return err
 	}
-	err := lease.Extend(ctx, data, offset)
+	err := lease.Extend(opened.file.WithWriteHistory(ctx), data, offset)
 	if errors.Is(err, errcode.Conflict) {
 		return errNotAtEnd
 	}

@@ -110,6 +110,7 @@ func (f *fileSystem) commitWriteback(ctx context.Context, opened *openHandle, w 
 	if err := opened.file.Sync(ctx); err != nil { // The baselines include buffered changes.
 		return err
 	}
+	ctx = opened.file.WithWriteHistory(ctx)
 	firstBlock := w.firstBlock
 	for part := range slices.Chunk(w.data, content.MaxBatchLength*format.BlockSize) {
 		if err := f.commitStores(ctx, w, firstBlock, part); err != nil {

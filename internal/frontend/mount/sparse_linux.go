@@ -29,6 +29,7 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 				return err
 			}
 		}
+		ctx = f.handles.get(in.Fh).file.WithWriteHistory(ctx)
 		offset, length, mayExtend := int64(in.Offset), int64(in.Length), in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0
 		switch mode := in.Mode &^ unix.FALLOC_FL_KEEP_SIZE; {
 		case mode == unix.FALLOC_FL_PUNCH_HOLE || mode == unix.FALLOC_FL_ZERO_RANGE:

@@ -107,14 +107,14 @@ func (f *fileSystem) applyUntracedAppend(ctx context.Context, file *node, opened
 		if err = opened.file.Sync(ctx); err != nil {
 			return err
 		}
-		if err = f.volume.Commit(ctx, file.id, content.Batch{content.NewExtension(data, previous.fileEnd)}); errors.Is(err, errcode.Conflict) {
+		if err = f.volume.Commit(opened.file.WithWriteHistory(ctx), file.id, content.Batch{content.NewExtension(data, previous.fileEnd)}); errors.Is(err, errcode.Conflict) {
 			return errnoError(syscall.EINTR)
 		}
 		return err
 	case f.options.WriteBack:
 		return opened.file.Apply(ctx, content.NewAppend(data))
 	}
-	offset, err := f.volume.Append(ctx, file.id, data)
+	offset, err := f.volume.Append(opened.file.WithWriteHistory(ctx), file.id, data)
 	part.fileEnd = offset + int64(len(data))
 	return err
 }

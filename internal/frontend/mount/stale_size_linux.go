@@ -124,7 +124,7 @@ func (f *fileSystem) applyExtension(ctx context.Context, file *node, opened *ope
 	if err := opened.file.Sync(ctx); err != nil {
 		return err
 	}
-	err := f.volume.Commit(ctx, file.id, content.Batch{content.NewExtension(data, offset)})
+	err := f.volume.Commit(opened.file.WithWriteHistory(ctx), file.id, content.Batch{content.NewExtension(data, offset)})
 	if errors.Is(err, errcode.Conflict) {
 		return errNotAtEnd
 	}

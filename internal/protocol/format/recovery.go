@@ -11,3 +11,11 @@ const MaxRecoveryNumber = 1 << 22
 func IsRecoveryBetween(first, second uint64) bool {
 	return first/GetRecoveryBase(1) != second/GetRecoveryBase(1)
 }
+
+// GenerationsPerRecovery exceeds the number of commits that one file can have lost.
+const GenerationsPerRecovery = 1 << 32
+
+// IsRecoveryBetweenGenerations reports whether a recovery separates two generations of a file.
+func IsRecoveryBetweenGenerations(first, second uint64) bool {
+	return first/GenerationsPerRecovery != second/GenerationsPerRecovery
+}

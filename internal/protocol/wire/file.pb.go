@@ -891,8 +891,10 @@ type CommitRequest struct {
 	// Set only by the shard's leader, from feature level 2 on. The commit fails if the shard already references one
 	// of its blocks under the same write ID.
 	RefuseReusedWriteIds bool `protobuf:"varint,57,opt,name=refuse_reused_write_ids,json=refuseReusedWriteIds,proto3" json:"refuse_reused_write_ids,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// If not 0, the commit fails if a recovery has lost this plaintext generation. It needs feature level 2.
+	RequiredGeneration uint64 `protobuf:"varint,75,opt,name=required_generation,json=requiredGeneration,proto3" json:"required_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -1056,6 +1058,13 @@ func (x *CommitRequest) GetRefuseReusedWriteIds() bool {
 		return x.RefuseReusedWriteIds
 	}
 	return false
+}
+
+func (x *CommitRequest) GetRequiredGeneration() uint64 {
+	if x != nil {
+		return x.RequiredGeneration
+	}
+	return 0
 }
 
 // FreezeCount is a value of FileRecord.freeze_count.
@@ -2042,7 +2051,7 @@ const file_file_proto_rawDesc = "" +
 	"\fUnpinRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12 \n" +
-	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\x91\x06\n" +
+	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xc2\x06\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
@@ -2065,7 +2074,8 @@ const file_file_proto_rawDesc = "" +
 	"\x10expected_freezes\x18\x19 \x01(\v2\x14.blindfs.FreezeCountR\x0fexpectedFreezes\x125\n" +
 	"\n" +
 	"own_leases\x18( \x01(\v2\x16.blindfs.OwnReadLeasesR\townLeases\x125\n" +
-	"\x17refuse_reused_write_ids\x189 \x01(\bR\x14refuseReusedWriteIds\"#\n" +
+	"\x17refuse_reused_write_ids\x189 \x01(\bR\x14refuseReusedWriteIds\x12/\n" +
+	"\x13required_generation\x18K \x01(\x04R\x12requiredGeneration\"#\n" +
 	"\vFreezeCount\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\"\xb2\x01\n" +
 	"\n" +

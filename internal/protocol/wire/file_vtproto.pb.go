@@ -668,6 +668,13 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequiredGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredGeneration))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.RefuseReusedWriteIds {
 		i--
 		if m.RefuseReusedWriteIds {
@@ -2011,6 +2018,9 @@ func (m *CommitRequest) SizeVT() (n int) {
 	}
 	if m.RefuseReusedWriteIds {
 		n += 3
+	}
+	if m.RequiredGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4332,6 +4342,25 @@ func (m *CommitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RefuseReusedWriteIds = bool(v != 0)
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredGeneration", wireType)
+			}
+			m.RequiredGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,9 +22,9 @@ func (s *Server) handleCommit(_ rpc.Peer, request *wire.CommitRequest, reply fun
 	if err == nil {
 		err = relay.ValidateBlocks(request)
 	}
-	if err == nil && request.ExpectedFreezes != nil && !s.features.HasLevel(format.FeatureLevel2) {
+	if err == nil && (request.ExpectedFreezes != nil || request.RequiredGeneration != 0) && !s.features.HasLevel(format.FeatureLevel2) {
 		// The client has seen the level before this server's replica has, and sends the request again.
-		err = errcode.New(errcode.Unavailable, "expected_freezes needs feature level %d", format.FeatureLevel2)
+		err = errcode.New(errcode.Unavailable, "expected_freezes and required_generation need feature level %d", format.FeatureLevel2)
 	}
 	if err == nil && !request.UseReserve {
 		err = s.getFileShard(key.File).group.CheckSpace()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
@@ -35,4 +36,22 @@ func TestCommitAfterRecoveryDoesNotReplaceLostGeneration(t *testing.T) {
 	require.True(t, isComplete(1))
 	require.False(t, isComplete(2))
 	require.True(t, isComplete(getHistory().Current.Generation))
+}
+
+// A recovered shard accepts the old sessions for a while, so their clients cannot know of the recovery.
+func TestCommitRequiresGenerationThatRecoveryHasKept(t *testing.T) {
+	f := newFixture(t)
+	key := f.createFile(2)
+	commit := func(requiredGeneration uint64) (err error) {
+		f.update(func(b *Batch) {
+			request := f.newWrite(key, 0, 1)
+			b.RecoveryNumber, request.RequiredGeneration = 1, requiredGeneration
+			_, err = b.Commit(request)
+		})
+		return err
+	}
+	require.ErrorIs(t, commit(2), errcode.DataMissing)
+	require.NoError(t, commit(1))
+	require.ErrorIs(t, commit(2), errcode.DataMissing, "generation 2 was skipped")
+	require.NoError(t, commit(1))
 }

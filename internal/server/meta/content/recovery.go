@@ -74,13 +74,10 @@ func (b *Batch) Repair(command *wire.RepairCommand) error {
 	return nil
 }
 
-// generationsPerRecovery exceeds the number of commits that one file can have lost.
-const generationsPerRecovery = 1 << 32
-
 // skipLostGenerations precedes a commit, so that no generation of a file ever names two contents.
 func (e *editor) skipLostGenerations() {
 	if state := e.record.State; state.Generation > 0 {
-		skippedCount := uint64(e.batch.RecoveryNumber-e.record.RecoveryNumber) * generationsPerRecovery
+		skippedCount := uint64(e.batch.RecoveryNumber-e.record.RecoveryNumber) * format.GenerationsPerRecovery
 		if skippedCount > 0 {
 			e.record.SkippedGenerations = append(e.record.SkippedGenerations, &wire.GenerationRange{First: state.Generation + 1, Last: state.Generation + skippedCount})
 		}

@@ -1,0 +1,126 @@
+package content
+
+// A recovery by force-rejoin can lose acknowledged commits. A descriptor that wrote on would leave a hole in their
+// place, and its program would publish that. So each of its commits requires the generation of the previous one.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// ErrWritesLost means that a recovery may have lost a commit of a WriteHistory.
+var ErrWritesLost error = errcode.New(errcode.DataMissing, "force-rejoin may have lost earlier writes through this descriptor; open the file and write it again")
+
+// WriteHistory records the acknowledged commits of one descriptor. The zero value has none.
+type WriteHistory struct {
+	mutex sync.Mutex
+	state historyState
+}
+
+type historyState struct {
+	// generation is the highest that a reply has named, or 0.
+	generation uint64
+	// sessionID is the session of the first commit or of the last successful check, or 0.
+	sessionID uint64
+	// hasUnknownGeneration is set once a reply has named none, as for a duplicate or a combined operation.
+	hasUnknownGeneration bool
+	isLost               bool
+}
+
+type writeHistoryKey struct{ file format.FileID }
+
+// WithWriteHistory returns a context whose mutations of a file extend history, and fail with DataMissing if a
+// recovery may have lost a part of it.
+func WithWriteHistory(ctx context.Context, id format.FileID, history *WriteHistory) context.Context {
+	return context.WithValue(ctx, writeHistoryKey{id}, history)
+}
+
+// getWriteHistory returns the history of an enclosing WithWriteHistory, or an empty one.
+func getWriteHistory(ctx context.Context, id format.FileID) *WriteHistory {
+	if history, found := ctx.Value(writeHistoryKey{id}).(*WriteHistory); found {
+		return history
+	}
+	return &WriteHistory{}
+}
+
+// CheckWriteHistory fails with ErrWritesLost if a recovery may have lost a part of history. It sends a request only
+// if the client has learned of a recovery since the last check.
+func (s *Store) CheckWriteHistory(ctx context.Context, id format.FileID, history *WriteHistory) error {
+	return history.check(ctx, s, id, s.volume.Client.GetLastSessionID())
+}
+
+func (h *WriteHistory) getState() historyState {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.state
+}
+
+// check compares the history with the file if a recovery precedes sessionID. A file that has had a commit since the
+// recovery counts as lost, because its state does not tell which generations were skipped.
+func (h *WriteHistory) check(ctx context.Context, store *Store, id format.FileID, sessionID uint64) error {
+	recorded := h.getState()
+	isLost := recorded.isLost
+	if !isLost && recorded.sessionID != 0 && sessionID > recorded.sessionID && format.IsRecoveryBetween(recorded.sessionID, sessionID) {
+		current, err := store.getFile(id).lookUp(ctx, &wire.LookupRequest{})
+		if err != nil && !errors.Is(err, errcode.DataMissing) {
+			return err
+		}
+		isLost = err != nil || recorded.hasUnknownGeneration || current.state.Generation < recorded.generation ||
+			format.IsRecoveryBetweenGenerations(recorded.generation, current.state.Generation)
+		h.mutex.Lock()
+		h.state.sessionID, h.state.isLost = max(h.state.sessionID, sessionID), h.state.isLost || isLost
+		h.mutex.Unlock()
+	}
+	if isLost {
+		return fmt.Errorf("file %v: %w", id, ErrWritesLost)
+	}
+	return nil
+}
+
+// recordCommit adds a commit that has required requiredGeneration. generation is 0 if it is unknown.
+func (h *WriteHistory) recordCommit(sessionID, requiredGeneration, generation uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	state := &h.state
+	if state.sessionID == 0 || sessionID < state.sessionID {
+		state.sessionID = sessionID
+	}
+	if generation == 0 {
+		state.hasUnknownGeneration = true
+		return
+	}
+	// The shard has not checked a concurrent commit, or one with an unknown generation.
+	isUnchecked := state.hasUnknownGeneration || state.generation != requiredGeneration
+	if isUnchecked && state.generation != 0 && format.IsRecoveryBetweenGenerations(state.generation, generation) {
+		state.isLost = true
+	}
+	state.generation = max(state.generation, generation)
+}
+
+// checkHistory precedes an attempt. A recovered shard accepts the old sessions for a while, so the commit repeats the check.
+func (t *transaction) checkHistory(ctx context.Context) error {
+	history := getWriteHistory(ctx, t.file.ID)
+	if err := history.check(ctx, t.file.store, t.file.ID, t.operation.ID.Session); err != nil {
+		return err
+	}
+	generation := history.getState().generation
+	if generation == 0 {
+		return nil
+	}
+	isSupported, err := t.file.Volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel2)
+	if isSupported {
+		t.requiredGeneration = generation
+	}
+	return err
+}
+
+// extendHistory follows the attempt that has applied.
+func (t *transaction) extendHistory(ctx context.Context) {
+	getWriteHistory(ctx, t.file.ID).recordCommit(t.operation.ID.Session, t.requiredGeneration, t.committedGeneration)
+}

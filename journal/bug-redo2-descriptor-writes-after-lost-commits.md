@@ -1,0 +1,28 @@
+# redo2: a descriptor wrote on after a recovery had lost its commits
+
+**Found by** a model testing the fixes of force-rejoin.
+
+**Symptom.** `rsync` into a mount across a `force-rejoin` exited with 0, and published 12 MiB with over 4 MiB of zeros. `fsck` exited with 0.
+
+**Cause.** The mount resumed its descriptors, and the next write extended the file over the lost range. The rename then recorded the version from after the recovery,
+so the check of [rack1](bug-rack1-recovery-publishes-partial-upload.md) passed.
+
+**Fix.** Each descriptor of the mount and of the SDK records the generation of its last commit (`internal/client/content/write_history.go`). With write-back, the descriptors of a file share the record.
+
+- At feature level 2 its next commit names that generation, and the shard refuses the commit if a recovery has lost it.
+- Once the client has a session from after a recovery, a write, `fsync` or `close` first compares the record with the file. This also covers a write that a combiner applies, and feature level 1.
+
+| Rejected, without building it | Why |
+| --- | --- |
+| Only compare session IDs, as `put` does | A recovered shard accepts the old sessions for a while, and every descriptor would fail, even in other shards. |
+| `close` renews the session first | It would block during every outage, with nothing to commit. |
+
+**Cost.** A commit has 4 to 11 more bytes, and a descriptor makes one lookup after a recovery. A descriptor also fails after a recovery that lost none of its commits,
+if the reply to one of them named no generation (a duplicate or a combined write), or if another writer has changed the file first.
+In two control runs, which lose nothing, 2 and 1 of 10 `rsync` processes failed.
+
+**Limits.** `fsync` and `close` succeed until the client has the new session. Nothing checks the commits of a descriptor that was closed before that, so a later rename can publish an older state.
+Clients of earlier releases are not protected.
+
+**Tests.** `TestDescriptorFailsAfterRecoveryHasLostItsCommit` and `TestCommitRequiresGenerationThatRecoveryHasKept`; both fail with their check disabled.
+On real processes, 4 and 6 of 10 files were wrong before the fix. In two runs after it none was, and 9 and 5 `rsync` processes failed with `EIO`.
