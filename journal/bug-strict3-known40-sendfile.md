@@ -21,7 +21,8 @@ Eight processes opened and copied a file for 25 s, without the refusal below, wh
 The second row is too few to show a gain. The end of a program's own `chmod`, or of a `stat` before the file's first page, is still not known to the mount. And the kernel takes a page before it reads the
 size, without a lock. That race alone gave no zero in 55 million calls of `splice` by idle-priority processes during 16,000 appends, but a kernel with full preemption was not tried.
 
-A run of `chaos lasting` by a user other than root showed it three times in 57 s, on the mount that may not trace. One copy had zeros from the truncate's length through the next page.
+A run of `chaos lasting` by a user other than root showed it three times in 57 s, on the mount that may not trace. One copy had zeros from the truncate's length through the next page. `chaos` first reported that as a violation of
+linearizability, and now as `zeroed page tail`. The cause of the second page's zeros was not examined.
 
 ## known40-sendfile: every `sendfile` was refused (partly fixed)
 

@@ -19,17 +19,19 @@ import (
 const ZeroedPageTailCheck = "zeroed page tail"
 
 // checkZeroedPageTails accepts the zeros of a truncate on the reader's own mount, which local file systems return too.
-// It reports those of another mount's truncate. It returns operations without either, so that all other bytes are checked.
+// It reports those of another mount's truncate, which can fill the next page too. It returns operations without either, so
+// that all other bytes are checked.
 func (r *Report) checkZeroedPageTails(operations []history.Operation) []history.Operation {
-	return maskZeroedPageTails(maskZeroedPageTails(operations, isOnSameMount), func(read, truncate *history.Operation) bool {
+	return maskZeroedPageTails(maskZeroedPageTails(operations, false, isOnSameMount), true, func(read, truncate *history.Operation) bool {
 		r.addViolation(ZeroedPageTailCheck, fmt.Errorf("%v has zeros from %v", read, truncate))
 		return true
 	})
 }
 
 // maskZeroedPageTails finds each sendfile that has zeros from the length of an overlapping truncate to the end of that
-// page. If shouldMask accepts the two, it removes the zeros, and the bytes after them become another read.
-func maskZeroedPageTails(operations []history.Operation, shouldMask func(read, truncate *history.Operation) bool) []history.Operation {
+// page. If shouldMask accepts the two, it removes the zeros, and the bytes after them become another read. With
+// includesNextPage it also removes the next page, if that has only zeros.
+func maskZeroedPageTails(operations []history.Operation, includesNextPage bool, shouldMask func(read, truncate *history.Operation) bool) []history.Operation {
 	truncatesByFile := map[string][]history.Operation{}
 	for _, operation := range operations {
 		if operation.Kind == history.Truncate {
@@ -47,6 +49,9 @@ func maskZeroedPageTails(operations []history.Operation, shouldMask func(read, t
 			end := min(int64(len(read.Data)), start+(pageSize-truncate.Length%pageSize)%pageSize)
 			if start < 0 || start >= end || !isOverlapping(&read, &truncate) || len(bytes.Trim(read.Data[start:end], "\x00")) > 0 || !shouldMask(&read, &truncate) {
 				continue
+			}
+			if nextEnd := min(int64(len(read.Data)), end+pageSize); includesNextPage && len(bytes.Trim(read.Data[end:nextEnd], "\x00")) == 0 {
+				end = nextEnd
 			}
 			operations[index].Data, operations[index].Length = read.Data[:start], start
 			if read.Offset, read.Data, read.Length = read.Offset+end, read.Data[end:], int64(len(read.Data))-end; read.Length > 0 {

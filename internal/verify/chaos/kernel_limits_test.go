@@ -33,6 +33,9 @@ func TestOnlyZerosOfAnOverlappingTruncateAreMasked(t *testing.T) {
 		"data after the zeros": {sameMountClient, "sendfile", "ab\x00d", 15, 2, nil},
 		"another method":       {sameMountClient, "pread", "ab\x00\x00", 15, 2, nil},
 		"another mount":        {otherMountClient, "sendfile", "ab\x00\x00", 15, 2, map[int64]string{0: "ab"}},
+		"next page":            {sameMountClient, "sendfile", zeroedPage + "\x00\x00", 15, 2, map[int64]string{0: "ab", pageSize: "\x00\x00"}},
+		"remote, next page":    {otherMountClient, "sendfile", zeroedPage + "\x00\x00", 15, 2, map[int64]string{0: "ab"}},
+		"remote, later data":   {otherMountClient, "sendfile", zeroedPage + "\x00cd", 15, 2, map[int64]string{0: "ab", pageSize: "\x00cd"}},
 		"aligned truncate":     {sameMountClient, "sendfile", zeroedPage + "\x00\x00", 15, pageSize, nil},
 	} {
 		actual, report := map[int64]string{}, &Report{}
