@@ -129,11 +129,25 @@ func (f *fileSystem) runOwnership(ctx context.Context, file *node, o *ownership)
 		return
 	}
 	file.pages.workingSet.finishTurn(ctx, func() bool { return true })
-	for dropped, ok := o.beginNextDrop(); ok; dropped, ok = o.beginNextDrop() {
-		f.kernel.InodeNotify(file.nodeID, dropped.offset, dropped.size)
-	}
+	f.dropOwnedPages(ctx, file, o)
 	_ = f.stores.waitForAll(f.lifetime) // No lock is released after that context has ended.
 	_ = f.volume.SyncAll(f.lifetime)    // A mutex in the mapping can guard other files. Their handles report a failed commit.
+}
+
+// dropOwnedPages does not wait for an invalidation once ctx has ended. After another open, the page can be locked by a READ
+// of the next ownership, which waits for the lock of o (journal/bug-chaos2-sendfile-hangs.md).
+func (f *fileSystem) dropOwnedPages(ctx context.Context, file *node, o *ownership) {
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		for dropped, ok := o.beginNextDrop(); ok && ctx.Err() == nil; dropped, ok = o.beginNextDrop() {
+			f.kernel.InodeNotify(file.nodeID, dropped.offset, dropped.size)
+		}
+	}()
+	select {
+	case <-finished:
+	case <-ctx.Done():
+	}
 }
 
 func (o *ownership) newLock(mode lock.Mode, offset int64) lock.Lock {

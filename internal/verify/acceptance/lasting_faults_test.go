@@ -3,14 +3,12 @@
 package acceptance
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
 	"github.com/blindfs/blindfs/internal/verify/chaos"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 // Each pair of faults takes a cluster for 38 s, so only two run here. 'blindfs chaos lasting' runs all kinds.
@@ -23,10 +21,6 @@ func TestNoCallFailsOrStallsUnderLastingFaults(t *testing.T) {
 				Executable: devclustertest.GetExecutable(t), Directory: t.TempDir(), MetaCount: 3, StorageCount: 4, ClientCount: 4, Seed: 1, Progress: t.Output(),
 				Lasting: &chaos.LastingOptions{MetaKinds: []string{metaKind}, StorageKinds: []string{storageKind}},
 			})
-			if errors.Is(err, chaos.ErrSendfileHung) {
-				knownbug.ExpectIntermittentFailure(t, "chaos2", func(t require.TestingT) { require.NoError(t, err) })
-				return
-			}
 			require.NoError(t, err)
 			requireOnlyKnownViolations(t, report)
 			require.Len(t, report.Faults, 2)

@@ -8,9 +8,6 @@ import (
 	"time"
 )
 
-// ErrSendfileHung means that a sendfile from a mount has not returned, long after all faults have ended.
-var ErrSendfileHung = errors.New("sendfile hangs")
-
 // stackDumpDelay is how long a daemon may take to write its stacks.
 const stackDumpDelay = time.Second
 
@@ -32,15 +29,10 @@ func (r *runner) describeHungCalls(name string) error {
 	paths := slices.DeleteFunc(slices.Clone(r.historyPaths), func(path string) bool { return !strings.HasPrefix(path, prefix) })
 	operations, _ := ReadHistories(paths[len(paths)-1:]) // The caller reports the load's failure in any case.
 	var err error
-	hasSendfile := false
 	for _, operation := range operations {
 		if operation.ReturnTime == 0 {
 			err = errors.Join(err, fmt.Errorf("%v has not returned", &operation))
-			hasSendfile = hasSendfile || operation.Method == "sendfile"
 		}
-	}
-	if hasSendfile {
-		return fmt.Errorf("%w: %w", ErrSendfileHung, err)
 	}
 	return err
 }
