@@ -1,7 +1,11 @@
 package compatibility
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,9 +19,11 @@ const (
 	level2Path, level2Text = "/renamed", "frozen by a conditional rename"
 )
 
-// writeDeletedVolume leaves a deletion with its service time and a file with a freeze count.
+// writeDeletedVolume leaves a deletion with its service time, a quota's shares and a file with a freeze count.
 func writeDeletedVolume(t *testing.T, cluster testCluster) {
 	cluster.run(administrator, "", "volume", "create", level2Volume)
+	cluster.run(administrator, "", "quota", level2Volume, "--limit", "1MiB")
+	time.Sleep(3 * time.Second) // The shards learn of the quota.
 	connected, err := blindfs.Connect(t.Context(), cluster.ConfigPath())
 	require.NoError(t, err)
 	defer connected.Close()
@@ -41,4 +47,7 @@ func TestFeatureLevel2RecordsOpen(t *testing.T) {
 	cluster.run(administrator, "!", "append", level2Volume+":"+level2Path)
 	require.Equal(t, level2Text+"!", cluster.run(administrator, "", "cat", level2Volume+":"+level2Path))
 	require.Equal(t, level2Text, cluster.run(administrator, "", "cat", level2Volume+":@last"+level2Path))
+	largePath := filepath.Join(t.TempDir(), "large")
+	require.NoError(t, os.WriteFile(largePath, bytes.Repeat([]byte("x"), 2<<20), 0o600))
+	require.Contains(t, cluster.runFailing(administrator, "put", largePath, level2Volume+":/large"), "quota")
 }
