@@ -21,6 +21,7 @@
 | Reserve space | It needs a new record, which must expire with its client. |
 
 **Limit.** If the estimate misses, a program that ignores both `fsync` and `close` can still remove its source by name.
+`TestWriteFailsIfHolesOrAnotherClientHaveUsedTheQuota` shows both misses, and is expected to fail.
 
 **Cost.** While it writes, a mount with `--write-back` waits for one request per second for the quota, and one per 30 s for the capacity, which involves every server. Both are
 up to ten times as frequent once the estimate is exceeded, and each wait ends after 1 s. Writes are then as slow as on a default mount, and a rewrite can take several generations.

@@ -25,5 +25,6 @@ traverses what it would replace, and gets 412 at a file that is not on record. C
 leaders, and a rename changes none of the files below it. The record is limited to 1,024 files, so that a lock takes at most 16 KiB; a further file needs `If-Match`.
 
 **Remains.** A write that arrives while a directory is being removed goes with it. A `COPY`, a `MOVE` or a streamed `PUT` links a new file, so a program that has the old one open keeps writing to that.
+That is the documented meaning of a replacement, as with `rename`, and breaks no promise.
 
 **Tests.** `internal/frontend/dav/lock_version_test.go` and `lock_directory_test.go`.

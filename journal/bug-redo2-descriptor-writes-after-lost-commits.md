@@ -21,7 +21,8 @@ so the check of [rack1](bug-rack1-recovery-publishes-partial-upload.md) passed.
 if the reply to one of them named no generation (a duplicate or a combined write), or if another writer has changed the file first.
 In two control runs, which lose nothing, 2 and 1 of 10 `rsync` processes failed.
 
-**Limits.** `fsync` and `close` succeed until the client has the new session. Nothing checks the commits of a descriptor that was closed before that, so a later rename can publish an older state.
+**Limits.** `fsync` and `close` succeed until the client has the new session. Nothing checks the commits of a descriptor that was closed before that, so a later rename can publish an older state
+(`TestRenameAfterRecoveryPublishesNoOlderStateOfClosedFile`, expected to fail).
 Clients of earlier releases are not protected.
 
 **Tests.** `TestDescriptorFailsAfterRecoveryHasLostItsCommit` and `TestCommitRequiresGenerationThatRecoveryHasKept`; both fail with their check disabled.

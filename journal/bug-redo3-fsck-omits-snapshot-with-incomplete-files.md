@@ -11,6 +11,6 @@
 
 **Cost.** From the first recovery on, `fsck` lists every directory of every snapshot, sequentially, and a checkpoint does not cover that part. The time was not measured.
 
-**Limits.** `snapshot diff` still exits with 7 at an incomplete file, and names only its inode. `fsck` gives the path.
+**Limits.** `snapshot diff` still exits with 7 at an incomplete file, and names only its inode (`TestDiffNamesIncompleteFile`, expected to fail). `fsck` gives the path.
 
 **Test.** `TestIncompleteFilesAreRestoredAndTheirSnapshotIsNamed`, which fails without either part. The finder's script passes on real processes.
