@@ -19,3 +19,5 @@ The first version of the comparison passed a file that the repair marked between
 **Cost.** Until its repair ends, each lookup in a recovered shard takes two more linearizable reads, and needs the quorum of the volume's shard. Afterwards it takes one more local read. Neither was measured.
 
 **Limit.** An overwrite that needs no lookup can be committed to an incomplete file before the repair. `cat --incomplete` shows it.
+`TestIncompleteFileIsNotOverwrittenBeforeTheRepair` delays the repair, and is expected to fail. The overwrite was refused whenever the cluster group had lost its majority too:
+the writer then starts a key epoch first, which waits for every shard.
