@@ -55,6 +55,16 @@ func (s *Store) CheckWriteHistory(ctx context.Context, id format.FileID, history
 	return history.check(ctx, s, id, s.volume.Client.GetLastSessionID())
 }
 
+// MayHaveLostWrites reports whether CheckWriteHistory can fail. It sends no request.
+func (s *Store) MayHaveLostWrites(history *WriteHistory) bool {
+	recorded := history.getState()
+	return recorded.isLost || recorded.hasRecoveryBefore(s.volume.Client.GetLastSessionID())
+}
+
+func (s historyState) hasRecoveryBefore(sessionID uint64) bool {
+	return s.sessionID != 0 && sessionID > s.sessionID && format.IsRecoveryBetween(s.sessionID, sessionID)
+}
+
 func (h *WriteHistory) getState() historyState {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -66,7 +76,7 @@ func (h *WriteHistory) getState() historyState {
 func (h *WriteHistory) check(ctx context.Context, store *Store, id format.FileID, sessionID uint64) error {
 	recorded := h.getState()
 	isLost := recorded.isLost
-	if !isLost && recorded.sessionID != 0 && sessionID > recorded.sessionID && format.IsRecoveryBetween(recorded.sessionID, sessionID) {
+	if !isLost && recorded.hasRecoveryBefore(sessionID) {
 		current, err := store.getFile(id).lookUp(ctx, &wire.LookupRequest{})
 		if err != nil && !errors.Is(err, errcode.DataMissing) {
 			return err

@@ -138,6 +138,9 @@ func (f *File) Flush(ctx context.Context) error {
 	return err
 }
 
+// MayHaveLostWrites reports whether a recovery can make Flush fail.
+func (f *File) MayHaveLostWrites() bool { return f.volume.MayHaveLostWrites(f.history) }
+
 // Close is Flush if f has buffered changes, and releases the File. The kernel sends RELEASE after close(2) has returned,
 // when the batch can be the unfinished one of a later File.
 func (f *File) Close() error {

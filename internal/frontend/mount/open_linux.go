@@ -149,7 +149,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 	defer f.releaseProcessLocks(in)
 	file := f.nodes.get(in.NodeId)
 	file.kernel.recordClose(in.Pid)
-	if !f.options.WriteBack && !file.kernel.hasCachedPages.Load() {
+	if !f.options.WriteBack && !file.kernel.hasCachedPages.Load() && !f.handles.get(in.Fh).file.MayHaveLostWrites() {
 		return fuse.OK
 	}
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, _ *node) error {
