@@ -31,6 +31,7 @@ one entry, `IOSQE_ASYNC`, `O_DIRECT`, `SQPOLL` and `DEFER_TASKRUN`, and none in 
 
 ## What remains
 
+- A model testing this fix found that a first, correct call is refused after a `pread` of its range (late1). The guard stays, because a refusal is better than a silent overwrite. `TestRingOffsets/*/FirstCallAfterRead` shows it.
 - The first call succeeds and leaves the old offset, so a `read`, `write` or relative `lseek` after it uses that. `TestShortRingCalls/CurrentOffset` shows it.
 - The mount finds no entry for a registered file (measured), a ring with `IORING_SETUP_NO_MMAP`, a process that it may not trace, or a slot that the program has already reused.
 - It serves the call if an old entry has the same offset explicitly, or if eight other ranges were transferred in between.

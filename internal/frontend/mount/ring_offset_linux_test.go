@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 // Each case accepts the result of a kernel that advances the descriptor's offset, and otherwise only a refusal.
@@ -25,6 +26,7 @@ func TestRingOffsets(t *testing.T) {
 			f.runCase("Reads", testRingReadsAtCurrentOffset)
 			f.runCase("RefusalAtStaleSize", testRingRefusalKeepsAppendedData)
 			f.runCase("ExplicitOffsets", testRingRepeatsExplicitOffset)
+			f.runCase("FirstCallAfterRead", testFirstRingCallAfterRead)
 			f.runCase("Appends", testRingAppendsAtCurrentOffset)
 		})
 	}
@@ -105,4 +107,14 @@ func testRingAppendsAtCurrentOffset(f *fixture) {
 		require.NoError(f, file.Sync())
 		f.requireContents("file", "onetwo")
 	}
+}
+
+// The descriptor's offset is correct, because no earlier call has used io_uring. Only Linux 7.3 and later get the refusal.
+func testFirstRingCallAfterRead(f *fixture) {
+	f.writeFile(f.onB("file"), "header")
+	file, buffer := f.openFile(f.onA("file"), os.O_RDONLY), make([]byte, 6)
+	_, err := file.ReadAt(buffer, 0)
+	require.NoError(f, err)
+	received := runUnlessRefused(f, ringReadOpcode, file, buffer)
+	knownbug.ExpectIntermittentFailure(f, "late1", func(t require.TestingT) { require.Equal(t, "header", received) })
 }
