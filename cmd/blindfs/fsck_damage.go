@@ -37,9 +37,9 @@ func countDamagedLinks(ctx context.Context, view *client.Volume, file string, lo
 		isDamaged, err = view.ReferencesVersion(ctx, id, &wire.BlockRange{FirstBlock: run.FirstBlock, BlockCount: run.BlockCount}, run.WriteID)
 	}
 	if isDamaged {
-		info, statErr := view.Stat(ctx, id)
-		if err = statErr; err == nil {
-			return int(info.LinkCount), true, nil
+		count, countErr := view.GetLinkCount(ctx, id)
+		if err = countErr; err == nil {
+			return int(count), true, nil
 		}
 	}
 	if isRemoved(err) {

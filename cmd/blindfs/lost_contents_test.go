@@ -199,3 +199,47 @@ func TestIncompleteFilesAreRestoredAndTheirSnapshotIsNamed(t *testing.T) {
 		require.ErrorIs(t, state.newReport(true).getError(), blindfs.ErrCorrupt)
 	})
 }
+
+func TestFsckCompletesBesideIncompleteFilesWithLostBlocks(t *testing.T) {
+	options := simcluster.Options{MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ReplicaCount = 3 }}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		const fileCount = 60
+		ctx, admin := t.Context(), cluster.Dial("admin", nil)
+		volume, err := (*blindfs.Client)(sdkclient.New(admin, simcluster.VolumeName)).Volume(ctx, "")
+		require.NoError(t, err)
+		paths := make([]string, fileCount)
+		for index := range paths {
+			paths[index] = fmt.Sprint("/log", index)
+			require.NoError(t, volume.WriteFile(ctx, paths[index], bytes.Repeat([]byte("old"), 10_000), 0o644))
+		}
+		time.Sleep(time.Minute) // The groups reach their servers.
+		nodes := selectShardWithoutTree(t, cluster)
+		nodes[0].Crash()
+		for index, path := range paths {
+			require.NoError(t, volume.Truncate(ctx, path, 0))
+			if index%2 == 0 {
+				paths[index] += ".1"
+				require.NoError(t, volume.Rename(ctx, path, paths[index]))
+			}
+		}
+		time.Sleep(10 * time.Minute) // The storage servers erase the truncated blocks.
+		loseShardMajority(t, cluster, admin, nodes)
+		require.NoError(t, volume.CreateSnapshot(ctx, "after"))
+
+		reader, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("reader", nil), simcluster.VolumeName)).Volume(ctx, "")
+		require.NoError(t, err)
+		var expected []string
+		for _, path := range paths {
+			if _, err := reader.ReadFile(ctx, path); err != nil {
+				expected = append(expected, "default:"+path)
+			}
+		}
+		require.NotEmpty(t, expected)
+		state := &fsckState{}
+		require.NoError(t, (&connection{Client: admin, config: cluster.NewClientConfig("fsck")}).checkCluster(ctx, state, ""))
+		require.NotEmpty(t, state.PathsWithoutContents)
+		require.NotEmpty(t, state.Blocks.Report.LostFiles)
+		require.ElementsMatch(t, expected, state.DamagedFiles)
+		require.Equal(t, []string{"default:@after"}, state.DamagedSnapshots)
+	})
+}

@@ -9,9 +9,14 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// ReferencesVersion reports whether the file's map names writeID for one of blocks. It reads no block.
+// ReferencesVersion reports whether the file's map names writeID for one of blocks. It reads no block, and
+// accepts an incomplete file.
 func (s *Store) ReferencesVersion(ctx context.Context, id format.FileID, blocks *wire.BlockRange, writeID []byte) (bool, error) {
-	current, err := s.getFile(id).lookUp(ctx, &wire.LookupRequest{Ranges: []*wire.BlockRange{blocks}})
+	allowsIncomplete, err := s.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel2)
+	if err != nil {
+		return false, err
+	}
+	current, err := s.getFile(id).lookUp(ctx, &wire.LookupRequest{Ranges: []*wire.BlockRange{blocks}, AllowIncomplete: allowsIncomplete})
 	if err != nil {
 		return false, err
 	}

@@ -39,6 +39,16 @@ func (t *Tree) Stat(ctx context.Context, id format.FileID) (Info, error) {
 	return t.openInfo(ctx, id, view)
 }
 
+// GetLinkCount returns the number of names of an inode, even if its contents are lost.
+func (t *Tree) GetLinkCount(ctx context.Context, id format.FileID) (uint32, error) {
+	view, err := t.fetchInode(ctx, &wire.GetInodeRequest{File: id[:], OmitState: true})
+	if err != nil {
+		return 0, err
+	}
+	info, err := t.openChildInfo(ctx, id, view)
+	return info.LinkCount, err
+}
+
 func (t *Tree) fetchInode(ctx context.Context, request *wire.GetInodeRequest) (*wire.InodeView, error) {
 	request.Volume, request.Snapshot = uint64(t.volume.ID), t.volume.SnapshotID
 	return session.Call(ctx, t.volume.Client, t.volume.Shard, wire.GetInode, request)
