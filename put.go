@@ -97,19 +97,13 @@ func (v *Volume) WriteFileIfUnchanged(ctx context.Context, path string, data []b
 	return err
 }
 
-// buildReplacement returns the changes that make data the whole contents of a file. They write the whole
-// edge block, so that servers cannot tell whether it is empty.
+// buildReplacement returns the changes that make data the whole contents of a file.
 func buildReplacement(data []byte) (content.Batch, error) {
 	size := int64(len(data))
 	if size >= MaxWriteSize {
 		return nil, errcode.New(errcode.TooLarge, "data has %d bytes, expected fewer than %d; use Put", size, int64(MaxWriteSize))
 	}
-	batch, edgeOffset, edgeBlock := content.Batch{content.NewTruncate(0)}, content.GetPaddedSize(size)-format.BlockSize, make([]byte, format.BlockSize)
-	if edgeOffset > 0 {
-		batch = append(batch, content.NewWrite(data[:edgeOffset], 0))
-	}
-	copy(edgeBlock, data[edgeOffset:])
-	return append(batch, content.NewWrite(edgeBlock, edgeOffset), content.NewTruncate(size)), nil
+	return append(content.Batch{content.NewTruncate(0)}, content.NewFinalWrite(data, 0)...), nil
 }
 
 // Put creates a file from reader, links it at path in one atomic step, and returns its size. If Put
@@ -213,12 +207,8 @@ func (v *Volume) upload(ctx context.Context, id format.FileID, source *sparse.Re
 	if !chunk.IsLast && !v.tree.MayHaveQuota(ctx) {
 		extension = extensionSize
 	}
-	for err == nil && writersContext.Err() == nil {
+	for err == nil && !chunk.IsLast && writersContext.Err() == nil {
 		offset, data := chunk.Offset, chunk.Data
-		size = offset + int64(len(data))
-		if chunk.IsLast {
-			data = append(data, make([]byte, max(0, min(content.GetPaddedSize(size), MaxFileSize)-size))...)
-		}
 		if end := offset + int64(len(data)); end > extendedSize {
 			if extendedSize, err = v.extendPast(writersContext, id, end, extension); err != nil {
 				break
@@ -228,9 +218,6 @@ func (v *Volume) upload(ctx context.Context, id format.FileID, source *sparse.Re
 			defer func() { buffers <- data }()
 			return v.tree.WriteAt(writersContext, id, data, offset)
 		})
-		if chunk.IsLast {
-			break
-		}
 		var buffer []byte
 		select {
 		case buffer = <-buffers:
@@ -242,7 +229,7 @@ func (v *Volume) upload(ctx context.Context, id format.FileID, source *sparse.Re
 	if err := cmp.Or(writers.Wait(), err, ctx.Err()); err != nil {
 		return 0, err
 	}
-	return size, v.tree.Truncate(ctx, id, size)
+	return chunk.Offset + int64(len(chunk.Data)), v.tree.Commit(ctx, id, content.NewFinalWrite(chunk.Data, chunk.Offset))
 }
 
 // extendPast extends a file to end, and by extension more if there is space. It returns the size.

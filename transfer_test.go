@@ -59,6 +59,24 @@ func TestPutFitsAQuota(t *testing.T) {
 	requireContents(t, volume, "/file", data)
 }
 
+func TestPutAndRestoreFillAQuota(t *testing.T) {
+	const limitMiB = 13
+	// The probe of createVolumeWithQuota has one block.
+	data := generateData(limitMiB<<20 - 2*4096 + 5)
+	ctx, volume := createVolumeWithQuota(t, limitMiB)
+	_, err := volume.Put(ctx, "/file", strings.NewReader(data), blindfs.PutOptions{})
+	require.NoError(t, err)
+	requireContents(t, volume, "/file", data)
+
+	require.NoError(t, volume.CreateSnapshot(ctx, "full"))
+	snapshot, err := volume.OpenSnapshot(ctx, "full")
+	require.NoError(t, err)
+	require.NoError(t, volume.Remove(ctx, "/file"))
+	// The blocks are free once the file is reclaimed.
+	require.Eventually(t, func() bool { return volume.Restore(ctx, snapshot, "/file", "/file") == nil }, 2*time.Minute, time.Second)
+	requireContents(t, volume, "/file", data)
+}
+
 func TestPutLeavesTheRestOfAQuotaToOthers(t *testing.T) {
 	ctx, volume := createVolumeWithQuota(t, 45)
 	var otherErr error

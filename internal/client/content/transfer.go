@@ -29,6 +29,23 @@ func GetPaddedSize(size int64) int64 {
 	return int64(format.GetBlockCount(size)) * format.BlockSize
 }
 
+// NewFinalWrite returns the changes that write data at offset and end the file there. They write the rest of the edge
+// block too, so that servers cannot tell whether it is empty. In one commit, that needs no further block of a quota.
+func NewFinalWrite(data []byte, offset int64) (batch Batch) {
+	size := offset + int64(len(data))
+	edgeOffset := max(offset, GetPaddedSize(size)-format.BlockSize)
+	if edgeOffset > offset {
+		batch = append(batch, NewWrite(data[:edgeOffset-offset], offset))
+	}
+	// The edge block of the largest file cannot be written.
+	if end := max(size, min(GetPaddedSize(size), format.MaxFileSize)); end > edgeOffset {
+		edgeData := make([]byte, end-edgeOffset)
+		copy(edgeData, data[edgeOffset-offset:])
+		batch = append(batch, NewWrite(edgeData, edgeOffset))
+	}
+	return append(batch, NewTruncate(size))
+}
+
 // MeasureHole returns the size of the hole at offset, up to end. The edge block never counts.
 func MeasureHole(ctx context.Context, version Version, offset, end int64) (int64, error) {
 	next, err := version.Seek(ctx, offset, SeekData)

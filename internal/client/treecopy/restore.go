@@ -220,14 +220,14 @@ func (r *restorer) copyFile(ctx context.Context, source *Node, target Target) (i
 	return info.ID, err
 }
 
-// copyContents writes whole blocks into a file that is longer than the data, as upload does.
+// copyContents writes the blocks before the edge block in parallel, as interior writes, and then the edge block.
 func (r *restorer) copyContents(ctx context.Context, source *Node, id format.FileID) error {
 	pin, err := source.tree.OpenVersion(ctx, source.ID)
 	if err != nil {
 		return err
 	}
 	defer pin.Close()
-	end := min(content.GetPaddedSize(source.Size), format.MaxFileSize)
+	end := content.GetPaddedSize(source.Size) - format.BlockSize
 	writers, writersContext := errgroup.WithContext(ctx)
 	writers.SetLimit(content.TransferConcurrency)
 	err = r.tree.Truncate(ctx, id, end)
@@ -236,7 +236,7 @@ func (r *restorer) copyContents(ctx context.Context, source *Node, id format.Fil
 			offset, dataEnd, err = content.FindData(ctx, pin, offset)
 			continue
 		}
-		start, size := offset, min(dataEnd-offset, content.ChunkSize-offset%content.ChunkSize)
+		start, size := offset, min(end-offset, dataEnd-offset, content.ChunkSize-offset%content.ChunkSize)
 		writers.Go(func() error {
 			chunk := make([]byte, size)
 			if _, err := pin.ReadAt(writersContext, chunk, start); err != nil {
@@ -249,7 +249,11 @@ func (r *restorer) copyContents(ctx context.Context, source *Node, id format.Fil
 	if err := cmp.Or(writers.Wait(), err, ctx.Err()); err != nil {
 		return err
 	}
-	return r.tree.Truncate(ctx, id, source.Size)
+	edgeBlock := make([]byte, min(format.BlockSize, format.MaxFileSize-end))
+	if _, err := pin.ReadAt(ctx, edgeBlock, end); err != nil {
+		return err
+	}
+	return r.tree.Commit(ctx, id, content.NewFinalWrite(edgeBlock[:source.Size-end], end))
 }
 
 // restoreAttributesAt is restoreAttributes for the inode at target, as long as it is there.

@@ -9,17 +9,21 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/sdkclient"
 	"github.com/blindfs/blindfs/internal/frontend/dav"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -112,6 +116,43 @@ func traceVersions(t *testing.T, length int64) map[string]string {
 		recordCall("Diff", func() error { return snapshot.Diff(ctx, volume, "/", func(blindfs.Difference) error { return nil }) })
 	})
 	return trace
+}
+
+// traceCopies uploads and restores a file of the given length, and returns the commit of each that has the edge block.
+func traceCopies(t *testing.T, length int64) (trace [2]string) {
+	var lastCommit atomic.Pointer[string]
+	takeLastCommit := func() string { return *lastCommit.Swap(nil) }
+	options := simcluster.Options{MetaCount: 1, StorageCount: 3, Observe: func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		if commit, isCommit := request.(*wire.CommitRequest); isCommit {
+			commit = proto.CloneOf(commit)
+			commit.Operation, commit.Lease = nil, 0 // These depend on the order of the earlier, parallel writes.
+			lastCommit.Store(new(describeMessage(commit.ProtoReflect())))
+		}
+	}}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx := t.Context()
+		volume, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), simcluster.VolumeName)).Volume(ctx, "")
+		require.NoError(t, err)
+		_, err = volume.Put(ctx, "/file", bytes.NewReader(make([]byte, length)), blindfs.PutOptions{})
+		require.NoError(t, err)
+		trace[0] = takeLastCommit()
+		require.NoError(t, volume.CreateSnapshot(ctx, "earlier"))
+		snapshot, err := volume.OpenSnapshot(ctx, "earlier")
+		require.NoError(t, err)
+		require.NoError(t, volume.Restore(ctx, snapshot, "/file", "/copy"))
+		trace[1] = takeLastCommit()
+	})
+	return trace
+}
+
+func TestCopiesHideLengthWithinEdgeBlock(t *testing.T) {
+	t.Parallel()
+	for _, edge := range []int64{format.StripeBlocks, format.StripeBlocks + 1, 2*format.StripeBlocks - 1} {
+		expected := traceCopies(t, edge*format.BlockSize)
+		for _, remainder := range []int64{1, format.BlockSize - 1} {
+			assert.Equal(t, expected, traceCopies(t, edge*format.BlockSize+remainder), "edge block %d with %d bytes", edge, remainder)
+		}
+	}
 }
 
 func TestRequestsHideLengthsOfTwoVersions(t *testing.T) {
