@@ -31,7 +31,7 @@ If it is interrupted, run it again.`,
 				return err
 			}
 			defer input.Close()
-			volume, targetPath, err := openExtractionTarget(command, c, arguments[2])
+			volume, targetPath, wasAsked, err := openExtractionTarget(command, c, arguments[2])
 			if err != nil {
 				return err
 			}
@@ -40,7 +40,7 @@ If it is interrupted, run it again.`,
 				return err
 			}
 			defer archive.Close()
-			return archive.Extract(command.Context(), arguments[1], volume, targetPath)
+			return archive.Extract(limitToConfirmed(command, wasAsked), arguments[1], volume, targetPath)
 		}),
 	}
 	addConfirmationFlag(command)
@@ -48,20 +48,20 @@ If it is interrupted, run it again.`,
 }
 
 // openExtractionTarget refuses a target, or asks about it, before the backup is read.
-func openExtractionTarget(command *cobra.Command, c *connection, argument string) (volume *client.Volume, path string, err error) {
+func openExtractionTarget(command *cobra.Command, c *connection, argument string) (volume *client.Volume, path string, wasAsked bool, err error) {
 	parsed, err := parseLocation(argument)
 	if err != nil {
-		return nil, "", err
+		return nil, "", false, err
 	}
 	if parsed.snapshotName != "" {
-		return nil, "", errcode.New(errcode.PermissionDenied, "snapshot %q is read-only", parsed.snapshotName)
+		return nil, "", false, errcode.New(errcode.PermissionDenied, "snapshot %q is read-only", parsed.snapshotName)
 	}
 	if volume, err = c.OpenVolume(command.Context(), cmp.Or(parsed.volumeName, c.defaultVolume)); err != nil {
-		return nil, "", err
+		return nil, "", false, err
 	}
 	target, err := backup.ResolveTarget(command.Context(), volume, parsed.path)
 	if err = cmp.Or(err, volume.CheckWritable(command.Context())); err == nil && target.Exists {
 		err = confirmDestruction(command, fmt.Sprintf("replacing the files that differ at %q", parsed.path), "yes")
 	}
-	return volume, parsed.path, err
+	return volume, parsed.path, target.Exists, err
 }

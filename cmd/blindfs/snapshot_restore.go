@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/treecopy"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -61,7 +62,16 @@ func restoreAfterConfirmation(command *cobra.Command, source, target location) e
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return target.volume.Restore(command.Context(), source.volume, source.path, target.path)
+	return target.volume.Restore(limitToConfirmed(command, info != nil), source.volume, source.path, target.path)
+}
+
+// limitToConfirmed returns the context of a restore. Unless the user has confirmed, it replaces no target that has
+// appeared since the check.
+func limitToConfirmed(command *cobra.Command, wasAsked bool) context.Context {
+	if isConfirmed, _ := command.Flags().GetBool("yes"); isConfirmed || wasAsked {
+		return command.Context()
+	}
+	return treecopy.ForbidReplacement(command.Context())
 }
 
 func newSnapshotDiffCommand(app *application) *cobra.Command {

@@ -41,9 +41,19 @@ func (t Target) listEntries(id format.FileID) namespace.Ancestry {
 	return t.ancestry.AppendEntry(t.Parent, t.Name, id)
 }
 
+type noReplacementKey struct{}
+
+// ForbidReplacement returns a context in which Restore fails with Exists if its target exists.
+func ForbidReplacement(ctx context.Context) context.Context {
+	return context.WithValue(ctx, noReplacementKey{}, true)
+}
+
 // Restore copies source and all below it to target in volume, as blindfs.Volume.Restore describes. path names
 // target in errors.
 func Restore(ctx context.Context, volume *client.Volume, source *Node, target Target, path string) error {
+	if target.Exists && ctx.Value(noReplacementKey{}) != nil {
+		return &fs.PathError{Op: "restore", Path: path, Err: errcode.New(errcode.Exists, "the target exists now, and its replacement was not confirmed")}
+	}
 	ctx = namespace.AllowReservedName(ctx)
 	r := &restorer{tree: volume, foreignInodes: map[format.FileID]bool{}}
 	for {
