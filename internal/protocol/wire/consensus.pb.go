@@ -344,8 +344,10 @@ type RaftMessage struct {
 	Lagging bool `protobuf:"varint,30,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	// In a heartbeat response: the server's replica of group 0 is current.
 	FollowsClusterGroup bool `protobuf:"varint,31,opt,name=follows_cluster_group,json=followsClusterGroup,proto3" json:"follows_cluster_group,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// In a heartbeat response: the ticks that the replica's last write took, or that a pending one has waited, if more.
+	WriteTicks    uint64 `protobuf:"varint,32,opt,name=write_ticks,json=writeTicks,proto3" json:"write_ticks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -481,6 +483,13 @@ func (x *RaftMessage) GetFollowsClusterGroup() bool {
 		return x.FollowsClusterGroup
 	}
 	return false
+}
+
+func (x *RaftMessage) GetWriteTicks() uint64 {
+	if x != nil {
+		return x.WriteTicks
+	}
+	return 0
 }
 
 type RaftEntry struct {
@@ -2035,7 +2044,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x0fgroups_with_log\x18( \x03(\rR\rgroupsWithLog\"j\n" +
 	"\tRaftBatch\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x120\n" +
-	"\bmessages\x18\x02 \x03(\v2\x14.blindfs.RaftMessageR\bmessages\"\xbc\x03\n" +
+	"\bmessages\x18\x02 \x03(\v2\x14.blindfs.RaftMessageR\bmessages\"\xdd\x03\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -2053,7 +2062,9 @@ const file_consensus_proto_rawDesc = "" +
 	"\aentries\x18\f \x03(\v2\x12.blindfs.RaftEntryR\aentries\x123\n" +
 	"\x15candidate_incarnation\x18\r \x01(\x06R\x14candidateIncarnation\x12\x18\n" +
 	"\alagging\x18\x1e \x01(\bR\alagging\x122\n" +
-	"\x15follows_cluster_group\x18\x1f \x01(\bR\x13followsClusterGroup\"I\n" +
+	"\x15follows_cluster_group\x18\x1f \x01(\bR\x13followsClusterGroup\x12\x1f\n" +
+	"\vwrite_ticks\x18  \x01(\x04R\n" +
+	"writeTicks\"I\n" +
 	"\tRaftEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

@@ -339,6 +339,13 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WriteTicks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteTicks))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.FollowsClusterGroup {
 		i--
 		if m.FollowsClusterGroup {
@@ -2049,6 +2056,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.FollowsClusterGroup {
 		n += 3
 	}
+	if m.WriteTicks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WriteTicks))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3678,6 +3688,25 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FollowsClusterGroup = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteTicks", wireType)
+			}
+			m.WriteTicks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteTicks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,6 +26,8 @@ type writeState struct {
 	deferredMessageCount     int
 	lastSegment              uint64
 	recordBuffer             []byte
+	// lastWriteTicks is the duration of the last finished write.
+	lastWriteTicks uint64
 }
 
 type pendingWrite struct {
@@ -144,6 +146,7 @@ func (g *Group) finishWrite(at segmentlog.Position, err error) {
 		return
 	}
 	defer g.unlockWithoutFlush() // the log flushes after the last callback of a sync
+	g.lastWriteTicks = g.getWriteAge()
 	write := g.pendingWrites[0]
 	g.pendingWrites[0] = pendingWrite{}
 	g.pendingWrites = g.pendingWrites[1:]

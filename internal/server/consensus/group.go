@@ -237,6 +237,7 @@ func (g *Group) dispatchMessage(m *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		encoded := encodeMessage(g.index, m)
 		encoded.Lagging, encoded.FollowsClusterGroup = g.isLagging.Load(), !g.node.isFirstGroupStale.Load()
+		encoded.WriteTicks = max(g.lastWriteTicks, g.getWriteAge())
 		g.send(encoded)
 	default:
 		g.send(encodeMessage(g.index, m))
@@ -261,7 +262,7 @@ func (g *Group) receive(from *peer, incarnation uint64, m *wire.RaftMessage) {
 	}
 	switch getType(m) {
 	case raftpb.MsgHeartbeatResp:
-		sender.isLagging, sender.followsClusterGroup = m.Lagging, m.FollowsClusterGroup
+		sender.isLagging, sender.followsClusterGroup, sender.writeTicks = m.Lagging, m.FollowsClusterGroup, m.WriteTicks
 	case raftpb.MsgHeartbeat, raftpb.MsgReadIndex,
 		raftpb.MsgReadIndexResp, raftpb.MsgPreVoteResp, raftpb.MsgTransferLeader, raftpb.MsgTimeoutNow:
 	case raftpb.MsgAppResp:

@@ -28,6 +28,9 @@ const (
 	electionWaitTimeout = 2 * electionTicks * tickInterval
 	// stalledWriteTicks is the age of a pending write at which a leader gives way to a faster follower.
 	stalledWriteTicks = 20
+	// minWriteSpeedup is how much faster that follower must write. On equal disks the ratio reaches 2, because a write
+	// can wait for the sync before its own.
+	minWriteSpeedup = 3
 	// probeWriteTicks is the time within which a preferred leader must sync a record before it takes
 	// over. The group accepts no command until it has synced the log and its vote.
 	probeWriteTicks = 4
@@ -253,12 +256,14 @@ func (n *Node) hasLaggingGroup() bool {
 	return slices.ContainsFunc(n.getGroups(), func(g *Group) bool { return g.isLagging.Load() })
 }
 
-// transferToFastestFollower hands the group to the voter that has synced the most, unless that is the leader.
+// transferToFastestFollower hands the group to the voter that has synced the most, unless that is the leader. A voter
+// with a similarly slow disk does not count, because the election would cost several syncs and gain nothing.
 func (g *Group) transferToFastestFollower() {
 	var fastestID, highestMatch uint64
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		isSelf := id == g.node.self.id
-		if isSelf && progress.Match >= highestMatch || !progress.IsLearner && progress.Match > highestMatch && g.isResponding(id) {
+		if isSelf && progress.Match >= highestMatch || !progress.IsLearner && progress.Match > highestMatch && g.isResponding(id) &&
+			g.findFollower(id).writeTicks <= g.getWriteAge()/minWriteSpeedup {
 			fastestID, highestMatch = id, progress.Match
 		}
 	})

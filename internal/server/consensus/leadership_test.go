@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -98,4 +99,35 @@ func TestServerAwaitingSnapshotDoesNotTakeOver(t *testing.T) {
 		require.NotEqual(t, preferred.name, findLeader(c.servers, 1).name)
 		c.waitUntil("the preferred server leads", func() bool { return findLeader(c.servers, 1) == preferred })
 	})
+}
+
+func TestLeaderWithSlowDiskGivesWayOnlyToFasterDisk(t *testing.T) {
+	for _, scenario := range []struct {
+		leaderDelay, followerDelay time.Duration
+		expectsHandover            bool
+	}{
+		{950 * time.Millisecond, 950 * time.Millisecond, false},
+		{2 * time.Second, 1700 * time.Millisecond, false},
+		{1500 * time.Millisecond, 100 * time.Millisecond, true},
+		{20 * time.Second, 1100 * time.Millisecond, true},
+	} {
+		t.Run(fmt.Sprint(scenario), func(t *testing.T) {
+			runCluster(t, clusterOptions{serverCount: 3, segmentBytes: 1 << 20}, func(t *testing.T, c *testCluster) {
+				c.commit("first")
+				leader := c.waitForLeader(c.servers, 0)
+				firstTerm, _ := leader.getGroup(0).Leadership()
+				for _, s := range c.servers {
+					s.syncDelay.Store(int64(scenario.followerDelay))
+				}
+				leader.syncDelay.Store(int64(scenario.leaderDelay))
+				for range 100 {
+					c.waitForLeader(c.servers, 0).getGroup(0).ProposeAsync([]byte("command"), func(any, error) {})
+					time.Sleep(300 * time.Millisecond)
+				}
+				term, isLeader := leader.getGroup(0).Leadership()
+				require.Equal(t, scenario.expectsHandover, !isLeader)
+				require.Equal(t, scenario.expectsHandover, term != firstTerm)
+			})
+		})
+	}
 }

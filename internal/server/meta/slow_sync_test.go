@@ -9,7 +9,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/server/meta"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -27,6 +26,6 @@ func TestQuotaIsDividedWithSlowSyncsOnAllServers(t *testing.T) {
 		for index, blockCount := range []int64{1, 990, 2} {
 			err = errors.Join(err, f.Truncate(t.Context(), files[index], blockCount*format.BlockSize))
 		}
-		knownbug.ExpectIntermittentFailure(t, "sync1", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, err)
 	})
 }
