@@ -31,8 +31,11 @@ func (g *Group) hasLeaderContact() bool {
 		return current.isLeader
 	}
 	leader := g.findFollower(current.leader.id)
-	return leader != nil && g.tickCount-leader.contact.tickCount <= electionTicks &&
-		g.unconfirmedTickCount <= unconfirmedReadTicks && !g.wasConfirmationLate
+	return leader != nil && g.tickCount-leader.contact.tickCount <= electionTicks && !g.isConfirmationLate()
+}
+
+func (g *Group) isConfirmationLate() bool {
+	return g.unconfirmedTickCount > unconfirmedReadTicks || g.wasConfirmationLate
 }
 
 func (g *Group) recordConfirmation() {

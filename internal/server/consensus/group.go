@@ -56,6 +56,7 @@ type Group struct {
 	voterState
 	lagState
 	contactState
+	slowLeaderState
 	deferralState
 
 	// prefetch belongs to runApply.
@@ -282,6 +283,7 @@ func (g *Group) receive(from *peer, incarnation uint64, m *wire.RaftMessage) {
 			return
 		}
 		sender.candidateIncarnation = incarnation
+		g.forgetSlowLeader()
 	case raftpb.MsgVoteResp:
 		// An earlier incarnation may have campaigned in the same term with another log.
 		if m.CandidateIncarnation != g.node.sender.Incarnation {
@@ -330,6 +332,7 @@ func (g *Group) tick() {
 		g.demoteSilentFollowers()
 	}
 	g.tickElection()
+	g.tickSlowLeader()
 	g.tickHandover()
 	g.sampleLag()
 	g.compactLog()

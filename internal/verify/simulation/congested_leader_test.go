@@ -10,7 +10,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -33,7 +32,6 @@ func TestLeaderBehindCongestedLinksIsReplaced(t *testing.T) {
 			})
 			time.Sleep(50 * time.Millisecond)
 		}
-		err := calls.Wait()
-		knownbug.ExpectIntermittentFailure(t, "sim4", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, calls.Wait())
 	})
 }

@@ -65,9 +65,6 @@ type lastingInjector struct {
 	supervised map[*simcluster.Node]bool
 	// pulses switch transient faults on and off. Each runs once per restartDelay.
 	pulses []func()
-	// faultyMetaPeers have a faulty link to the metadata victim, and hasSlowMetaLink is set if one of those is slow.
-	faultyMetaPeers []string
-	hasSlowMetaLink bool
 }
 
 // A victimFault returns a function that ends it.
@@ -288,24 +285,8 @@ func (i *lastingInjector) choosePeer(victim *simcluster.Node) string {
 	}
 }
 
-// admitLinkFault refuses a fault that would leave a metadata victim only slow links to a quorum. That is known bug sim4,
-// which TestLeaderBehindCongestedLinksIsReplaced shows.
-func (i *lastingInjector) admitLinkFault(victim *simcluster.Node, peer string, isSlow bool) bool {
-	if victim != i.victims[0] || !slices.ContainsFunc(i.cluster.Meta, func(node *simcluster.Node) bool { return node.Name == peer }) {
-		return true
-	}
-	if (isSlow || i.hasSlowMetaLink) && slices.ContainsFunc(i.faultyMetaPeers, func(other string) bool { return other != peer }) {
-		return false
-	}
-	i.faultyMetaPeers, i.hasSlowMetaLink = append(i.faultyMetaPeers, peer), i.hasSlowMetaLink || isSlow
-	return true
-}
-
 func (i *lastingInjector) breakLink(victim *simcluster.Node) func() {
 	ends := []string{victim.Name, i.choosePeer(victim)}
-	if !i.admitLinkFault(victim, ends[1], false) {
-		return func() {}
-	}
 	if i.random.IntN(2) == 0 {
 		i.logEvent("break the link between %s and %s", ends[0], ends[1])
 		i.cluster.Net.Partition(ends[:1], ends[1:])
@@ -321,9 +302,6 @@ func (i *lastingInjector) breakLink(victim *simcluster.Node) func() {
 
 func (i *lastingInjector) slowLink(victim *simcluster.Node) func() {
 	peer, delay := i.choosePeer(victim), choose(i.random, []time.Duration{time.Millisecond, 100 * time.Millisecond, 400 * time.Millisecond, 2 * time.Second})
-	if !i.admitLinkFault(victim, peer, true) {
-		return func() {}
-	}
 	rate := choose(i.random, []int64{4 << 10, 64 << 10, 1 << 20})
 	if slices.ContainsFunc(i.workers, func(w *worker) bool { return w.host == peer }) {
 		// A client's blocks and round trips must fit into maxCallDuration: nothing is promised about the speed of a working link.
@@ -337,9 +315,6 @@ func (i *lastingInjector) slowLink(victim *simcluster.Node) func() {
 
 func (i *lastingInjector) resetLink(victim *simcluster.Node) func() {
 	peer, faults := i.choosePeer(victim), baseNetwork
-	if !i.admitLinkFault(victim, peer, false) {
-		return func() {}
-	}
 	faults.ResetRate = choose(i.random, []float64{0.02, 0.3, 1})
 	i.logEvent("reset the connections between %s and %s at a rate of %v per frame", victim.Name, peer, faults.ResetRate)
 	i.cluster.Net.SetLinkFaults(victim.Name, peer, faults)
