@@ -34,5 +34,19 @@ func (n *Node) findFirstNewGroup() {
 // replica, and a recovery can have lost the topology that added g.
 func (s survey) isOfNewGroup(g *Group) bool {
 	first := g.node.rejoin.firstNewGroup.Load()
-	return first != 0 && g.index >= first && s.view.Groups[g.index].Version == 0 && len(s.view.Forks) == 0 && !s.isOfAllPeers
+	if first == 0 || g.index < first || len(s.view.Forks) > 0 || s.isOfAllPeers {
+		return false
+	}
+	return s.view.Groups[g.index].Version == 0 || !g.wasRetired.Load() && !s.hasEntries(g)
+}
+
+// hasEntries reports whether a peer's log of g shows that the group has had a leader. That may be the server which did
+// not answer, and a new term would depose it.
+func (s survey) hasEntries(g *Group) bool {
+	for _, response := range s.responses {
+		if response.Groups[g.index].LastIndex > 0 {
+			return true
+		}
+	}
+	return false
 }

@@ -29,3 +29,25 @@ func TestOldDiskDoesNotMakeAddedGroupNew(t *testing.T) {
 		require.True(t, findLeader(holders[1:], 2) == nil, "a server without X leads")
 	})
 }
+
+// The first holders have deleted their replicas, so their empty logs do not show that the group has X.
+func TestDeletedReplicasDoNotMakeAddedGroupNew(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 9, replicaCount: 3, groupCount: 1}, func(t *testing.T, c *testCluster) {
+		others := c.servers[3:] // They do not vote in group 0.
+		founders, successors := others[:3], others[3:]
+		time.Sleep(5 * time.Second)
+		c.waitUntil("the group is added", func() bool {
+			return c.updateTopology(func(next *wire.Topology) {
+				next.Groups = append(next.Groups[:1], &wire.Assignment{Servers: listServerNames(founders), Founders: listServerNames(founders)})
+			})
+		})
+		c.commitToShard("X")
+		c.startMove(1, successors)
+		c.finishMoves()
+		c.requireShard(successors, "X")
+		c.crash(successors...)
+		c.startMove(1, founders)
+		time.Sleep(30 * time.Second)
+		require.True(t, findLeader(founders, 1) == nil, "a server without X leads")
+	})
+}

@@ -27,6 +27,8 @@ type replicaState struct {
 	isReadable atomic.Bool
 	// isRetired is set while the replica exists but is not assigned, and isSuperseded once it may be deleted.
 	isRetired, isSuperseded bool
+	// wasRetired is set once this incarnation has retired a replica of the group.
+	wasRetired atomic.Bool
 	// deletedIndex is the highest applied index at which the replica was deleted.
 	deletedIndex uint64
 	// learnerID is the replica's Raft ID until it has rejoined. Each replica has its own, because a leader
@@ -95,6 +97,7 @@ func (g *Group) followTopology() error {
 // retireReplica makes the replica a learner that no leader knows.
 func (g *Group) retireReplica() {
 	g.isReadable.Store(false)
+	g.wasRetired.Store(true)
 	g.isRetired, g.learnerID, g.voterState = true, newLearnerID(), voterState{isEmpty: g.isEmpty}
 	g.restartRaft()
 	g.rejectProposals(0, g.newNotLeaderError())

@@ -10,7 +10,6 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -45,6 +44,6 @@ func TestMovedNewShardElectsLeaderBesideUnusableLink(t *testing.T) {
 		require.NoError(t, err)
 		time.Sleep(5 * time.Second)
 		_, err = f.volume.CreateSnapshot(t.Context(), "monday")
-		knownbug.ExpectIntermittentFailure(t, "sim5", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, err)
 	})
 }
