@@ -46,6 +46,8 @@ type configurationState struct {
 	voterCount  int
 	// nextHandoverTick spaces a leaving leader's attempts, during which the group accepts no command.
 	nextHandoverTick uint64
+	// triedSuccessors are the targets of those attempts. One that reaches only the leader loses every election.
+	triedSuccessors []string
 }
 
 // getSettledVersion returns the version of the assignment that the configuration completes, or 0.
@@ -115,6 +117,7 @@ func (g *Group) observeEntries(entries []*raftpb.Entry) {
 	}) {
 		g.findLastConfiguration()
 		g.reconfigureRaft()
+		g.triedSuccessors = nil
 	}
 }
 
@@ -214,10 +217,16 @@ func (g *Group) selectNextVoters(voters, servers []string) []string {
 		}
 	}
 	canLead := func(name string) bool { return g.isUpToDate(name) && g.canLead(g.node.getMemberID(name)) }
-	if index := slices.IndexFunc(servers, canLead); index >= 0 && slices.Contains(leaving, self) && g.tickCount >= g.nextHandoverTick {
-		g.nextHandoverTick = g.tickCount + rebalanceTicks
-		g.raft.TransferLeader(g.node.getMemberID(servers[index]))
+	if !slices.ContainsFunc(servers, canLead) || !slices.Contains(leaving, self) || g.tickCount < g.nextHandoverTick {
+		return nil
 	}
+	if !slices.ContainsFunc(topology.Exclude(servers, g.triedSuccessors...), canLead) {
+		g.triedSuccessors = nil
+	}
+	untried := topology.Exclude(servers, g.triedSuccessors...)
+	successor := untried[slices.IndexFunc(untried, canLead)]
+	g.nextHandoverTick, g.triedSuccessors = g.tickCount+rebalanceTicks, append(g.triedSuccessors, successor)
+	g.raft.TransferLeader(g.node.getMemberID(successor))
 	return nil
 }
 

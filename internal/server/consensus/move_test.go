@@ -229,3 +229,19 @@ func FuzzDecodeConfiguration(f *testing.F) {
 		require.Equal(t, batch.Configuration.Voters, decodeConfiguration(wire.MustMarshal(batch)).GetVoters())
 	})
 }
+
+// The preferred successor reaches only the leader, so it loses every election among the four voters. In group 0, the
+// attempts come too often for another server to take over by its rank.
+func TestLeavingLeaderTriesAnotherSuccessor(t *testing.T) {
+	runCluster(t, sevenServers, func(t *testing.T, c *testCluster) {
+		leader, remaining, successor := c.servers[0], c.servers[1:3], c.servers[4]
+		holders := append([]*testServer{successor}, remaining...)
+		c.startMove(0, append([]*testServer{leader}, holders...))
+		c.finishMoves()
+		require.Equal(t, leader.name, c.waitForLeader(c.servers, 0).name)
+		c.partition(holders[:1], remaining)
+		c.startMove(0, holders)
+		time.Sleep(8 * time.Second)
+		require.Contains(t, listServerNames(remaining), c.waitForLeader(c.servers, 0).name)
+	})
+}
