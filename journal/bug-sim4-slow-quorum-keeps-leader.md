@@ -1,4 +1,4 @@
-# sim4: a leader with only slow links to its quorum keeps leading (open)
+# sim4: a leader with only slow links to its quorum keeps leading
 
 **Found by** a model running the simulation with lasting faults (seeds 176 and 182 of its first version). It was not tried on real processes.
 
@@ -10,9 +10,14 @@ some creations of snapshots.
 both sides. The handover in `consensus/handover.go` covers a slow link to the cluster group's leader, but it needs a follower that has caught up, and does
 not apply to the cluster group itself.
 
-**Not tried.** A follower whose read indices have been late for several seconds could ignore its leader, so that two such followers elect another. The
-risk is an overloaded leader, whose followers see the same delay: elections would then add to the overload. A follower would first have to show that its
-link to another follower is fast.
+**Fix** (`consensus/slow_leader.go`). A voter whose read indices have been late (1.2 s) for another 2 s pings the other voters. If a quorum without the leader answers within 200 ms,
+it starts a pre-vote, and grants others' requests for votes although it hears from the leader. It keeps following the leader meanwhile, so a lone attempt changes nothing.
+A term's first commit gets 10 s, because a leader with slow syncs grants no read index before it.
 
-**Test.** `TestLeaderBehindCongestedLinksIsReplaced` showed it in 11 of 21 runs after the timeouts began to [follow the round trip](bug-core2-fixed-timeouts-on-slow-links.md).
-`admitLinkFault` keeps the case out of the seeded runs, and goes with the fix.
+**Rejected, reasoned only.** A leader that steps down: its queued messages keep resetting the followers' timeouts. A follower that ignores its leader: that ends slow but working
+quorums. The smoothed round trip as the signal: it grows by a quarter per sample, and misses a queue on the leader's own connection.
+
+**Cost.** A leader that is so overloaded that it answers nothing within 1.2 s for over 3 s is replaced too, if its followers are not. Links that are slow but have shorter delays change no leader.
+
+**Tests.** `TestLeaderBehindCongestedLinksIsReplaced` failed in 6 of 12 runs before, and in none of 25 after. `TestLeaderIsReplacedOnlyByQuorumWithFasterLinks` also has the cases that must cause
+no election. The seeded lasting faults no longer leave this case out.

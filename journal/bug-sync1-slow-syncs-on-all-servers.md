@@ -1,4 +1,4 @@
-# sync1: slow syncs on every metadata server (partly open)
+# sync1: slow syncs on every metadata server
 
 **Found by** a model fixing the quotas. It was not tried on real processes.
 
@@ -11,9 +11,12 @@ is durable, and the election timeout of 0.6 to 1.15 s included that sync, so eac
 **Fix.** A replica that knows no leader suspends its election timeout while it has a pending write. That ends after 5 s, because a candidate with a hung disk
 would otherwise block the surveys of rejoining servers. The first version lacked that bound.
 
-**Cost.** Such a candidate blocks them 5 s longer.
+Heartbeat responses carry the duration of the follower's last or pending write. A leader gives way only to a follower whose duration is at most a third of the age of its own write.
+On equal disks the ratio reaches 2, because a write can wait for the sync before its own. An older release reports 0, and so counts as fast.
 
-**Open.** The needless handovers remain. With a quota, single truncates took up to 15 s at syncs of 1.1 s, and some failed at 950 ms and at 2 s. The leader would need
-to know its followers' sync times, which no message carries. By the code, syncs of over 6 s still end no election.
+**Cost.** A candidate with a hung disk blocks surveys 5 s longer. A leader with a slow disk stays if no follower's is three times as fast.
 
-**Tests.** `TestElectionEndsWithSyncsAboveElectionTimeout` failed before. `TestQuotaIsDividedWithSlowSyncsOnAllServers` showed the open part in 23 of 25 runs.
+**Limits.** An election on such disks can take several rounds, because a voter's sync can end later than the candidate's. By the code, syncs of over 6 s end no election.
+
+**Tests.** `TestElectionEndsWithSyncsAboveElectionTimeout` and `TestLeaderWithSlowDiskGivesWayOnlyToFasterDisk` failed before their fixes.
+`TestQuotaIsDividedWithSlowSyncsOnAllServers` failed in 23 of 25 runs with the first fix alone, and in none of 25 with both.
