@@ -1,6 +1,6 @@
 # sim4: a leader with only slow links to its quorum keeps leading
 
-**Found by** a model running the simulation with lasting faults (seeds 176 and 182 of its first version). It was not tried on real processes.
+**Found by** a model running the simulation with lasting faults (seeds 176 and 182 of its first version).
 
 **Symptom.** All links of one metadata server to the others carry 4 KB/s, or one does and the other is broken. Calls to the groups that it leads
 fail after 30 s, although the other two servers are a quorum with a fast link. If it leads the cluster group, a round trip of 0.7 s is enough to fail
@@ -21,3 +21,6 @@ quorums. The smoothed round trip as the signal: it grows by a quarter per sample
 
 **Tests.** `TestLeaderBehindCongestedLinksIsReplaced` failed in 6 of 12 runs before, and in none of 25 after. `TestLeaderIsReplacedOnlyByQuorumWithFasterLinks` also has the cases that must cause
 no election. The seeded lasting faults no longer leave this case out.
+
+On real processes under load, with a proxy that limited the cluster leader's connections to 4 KB/s, 48 of 50 creations failed before and none after (longest 5.4 s; one run each).
+With a shard's leader as the victim, both builds passed.

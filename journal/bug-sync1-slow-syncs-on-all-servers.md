@@ -1,6 +1,6 @@
 # sync1: slow syncs on every metadata server
 
-**Found by** a model fixing the quotas. It was not tried on real processes.
+**Found by** a model fixing the quotas.
 
 **Symptom.** With simulated syncs of 950 ms or more on all three servers and a quota, the cluster group lost its leader and elected no other, so every call failed after 30 s.
 The finder also saw timeouts at 800 ms, and at 1.1 s without a quota. The reproduction did not: its few truncates caused no leader change there.
@@ -20,3 +20,4 @@ On equal disks the ratio reaches 2, because a write can wait for the sync before
 
 **Tests.** `TestElectionEndsWithSyncsAboveElectionTimeout` and `TestLeaderWithSlowDiskGivesWayOnlyToFasterDisk` failed before their fixes.
 `TestQuotaIsDividedWithSlowSyncsOnAllServers` failed in 23 of 25 runs with the first fix alone, and in none of 25 with both.
+On real processes with each `fdatasync` delayed by 1.5 s, four truncates under a quota caused 14 elections and took up to 31.5 s before, and none and up to 14.6 s after (one run each).
