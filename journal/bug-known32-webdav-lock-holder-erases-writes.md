@@ -9,7 +9,7 @@ One server with a fast clock ended every lock of the volume.
 
 **Fix.** A lock on a file records the file's ETag. A mutation with its token is conditional on that, and records the ETag of its own result. It learns that from the new file before
 the link, from the source of a `MOVE`, or by reading back a write in place: a `Stat` afterwards could include a mount's write. A `PUT` writes in place if the file has hard links,
-or if it is locked and the body has at most 32 MiB. The expiry is in the cluster's service time.
+or if it is locked and the body has at most 32 MiB. The expiry is in the cluster's service time. Since [api3](bug-api3-put-overwrites-hard-links.md), hard links count only with a lock token.
 
 | Rejected | Why |
 | --- | --- |

@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -86,12 +87,16 @@ func TestLockHolderErasesNoConcurrentAppend(t *testing.T) {
 	})
 }
 
-func TestPutReachesEveryHardLink(t *testing.T) {
+func TestPutWithConditionOrTokenReachesEveryHardLink(t *testing.T) {
 	s := startServerWithLinks(t)
-	s.requireStatus(http.StatusNoContent, "PUT", "/hard", "first")
+	s.requireStatus(http.StatusNoContent, "PUT", "/hard", "first", "If-Match", s.getTag("/hard"))
 	s.requireContent("/dir/f", "first")
 	token := s.acquireLock(http.StatusOK, "/dir/f", lockInfo)
 	s.requireStatus(http.StatusNoContent, "PUT", "/hard", "second", "If", token)
+	s.requireContent("/dir/f", "second")
+	s.url = "" // Called directly, the handler gets no Content-Length, so the body does not count as small.
+	require.Equal(t, http.StatusNoContent, <-s.startRequest("PUT", "/dir/f", iotest.OneByteReader(strings.NewReader("chunked")), "If", token))
+	s.requireContent("/hard", "chunked")
 	s.requireStatus(http.StatusNoContent, "PUT", "/dir/f", "third", "If", token)
 	s.appendOutsideWebDAV("/dir/f", " comment")
 	s.requireStatus(http.StatusPreconditionFailed, "PUT", "/hard", "fourth", "If", token)

@@ -43,7 +43,8 @@ func (e *exchange) servePut() error {
 		return err
 	}
 	isSmall := e.request.ContentLength >= 0 && e.request.ContentLength <= maxLockedBodyBytes
-	if isConditional := e.hasVersionCondition(); !isCreated && (isConditional || e.hasHardLinks || isSmall && e.observed[e.path] != nil) {
+	holdsLock := e.observed[e.path] != nil // Without a condition, only the token of a lock makes the request observe its file.
+	if isConditional := e.hasVersionCondition(); !isCreated && (isConditional || holdsLock && (isSmall || e.hasHardLinks)) {
 		if isCreated, err = e.overwriteIfUnchanged(); err == nil {
 			err = e.applyModifyTime(e.path)
 		}

@@ -108,8 +108,17 @@ func TestInPlacePutToRenamedFileEvaluatesItsConditions(t *testing.T) {
 		}
 		require.Equal(t, http.StatusPreconditionFailed, putDuringRename("/any", "If-Match", "*"))
 		require.Equal(t, http.StatusPreconditionFailed, putDuringRename("/tag", "If-Match", s.getTag("/link")))
-		require.Equal(t, http.StatusCreated, putDuringRename("/brief"))
+		require.Equal(t, http.StatusCreated, putDuringRename("/brief", "If-None-Match", `"other"`))
 		s.requireContent("/brief", "new")
+		token := s.acquireLock(http.StatusCreated, "/locked", lockInfo)
+		require.NoError(t, s.volume.Remove(t.Context(), "/locked"))
+		require.NoError(t, s.volume.Link(t.Context(), "/link", "/locked"))
+		s.requireStatus(http.StatusNoContent, "PUT", "/locked", "old", "If", token, "If-Match", s.getTag("/link"))
+		require.NoError(t, s.volume.Remove(t.Context(), "/locked"))
+		require.Equal(t, http.StatusCreated, putDuringRename("/locked", "If", token))
+		s.requireContent("/locked", "new")
+		require.Contains(t, []int{http.StatusCreated, http.StatusNoContent}, putDuringRename("/plain"))
+		s.requireContent("/plain", "new")
 		s.requireContent("/link", "old")
 	})
 }
