@@ -60,6 +60,9 @@ func (e *exchange) fetchTag(name string) (string, error) {
 // beginMutation waits until no other mutation overlaps the request's, and then checks its
 // preconditions and that it has the tokens of the locks there. The caller calls end when it is done.
 func (e *exchange) beginMutation() (end func(), err error) {
+	if err := e.checkRcloneOutputPath(); err != nil {
+		return nil, err
+	}
 	changed, end, err := e.acquireTarget()
 	if err != nil {
 		return nil, err

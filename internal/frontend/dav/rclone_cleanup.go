@@ -68,11 +68,12 @@ func (e *exchange) checkRcloneCleanup() error {
 	if !e.isFromRclone() {
 		return nil
 	}
-	if refusalTime, isFound := e.refusalTimes.Peek(e.path); !isFound || time.Since(refusalTime) >= verificationTimeout {
-		if !e.failedUploads.removeFirstMatch(e.path, func(uint64) bool { return true }) {
+	name := cleanPath(e.request.URL.Path) // The upload is on record under this path, and e.path is resolved by now.
+	if refusalTime, isFound := e.refusalTimes.Peek(name); !isFound || time.Since(refusalTime) >= verificationTimeout {
+		if !e.failedUploads.removeFirstMatch(name, func(uint64) bool { return true }) {
 			return nil
 		}
-		e.refusalTimes.Add(e.path, time.Now())
+		e.refusalTimes.Add(name, time.Now())
 	}
-	return newStatusError(http.StatusConflict, "the failed upload of %q has left no partial file; repeat the DELETE in %v to remove the complete one", e.path, verificationTimeout)
+	return newStatusError(http.StatusConflict, "the failed upload of %q has left no partial file; repeat the DELETE in %v to remove the complete one", name, verificationTimeout)
 }
