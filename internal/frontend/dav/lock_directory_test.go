@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 func TestHolderOfADirectoryLockKeepsWritesFromOutsideWebDAV(t *testing.T) {
@@ -79,15 +81,27 @@ func TestHolderOfADirectoryLockReplacesItsOwnWrites(t *testing.T) {
 	})
 }
 
+func (s *testServer) lockTreeBeyondItsRecord() (token, unrecordedPath string) {
+	for index := range maxRecordedFiles + 1 {
+		require.NoError(s, s.volume.WriteFile(s.Context(), fmt.Sprintf("/%04d", index), nil, 0o644))
+	}
+	return s.acquireLock(http.StatusOK, "/", lockInfo), fmt.Sprint("/", maxRecordedFiles)
+}
+
 func TestFileBeyondTheRecordOfADirectoryLockNeedsItsTag(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
-		for index := range maxRecordedFiles + 1 {
-			require.NoError(s, s.volume.WriteFile(s.Context(), fmt.Sprintf("/%04d", index), nil, 0o644))
-		}
-		token, lastPath := s.acquireLock(http.StatusOK, "/", lockInfo), fmt.Sprint("/", maxRecordedFiles)
+		token, lastPath := s.lockTreeBeyondItsRecord()
 		s.requireStatus(http.StatusPreconditionFailed, "PUT", lastPath, "edit", "If", token)
 		s.requireStatus(http.StatusNoContent, "DELETE", "/0000", "", "If", token) // This frees a record.
 		s.requireStatus(http.StatusNoContent, "PUT", lastPath, "edit", "If", token, "If-Match", s.getTag(lastPath))
 		s.requireStatus(http.StatusNoContent, "PUT", lastPath, "edit", "If", token)
+	})
+}
+
+func TestLockHolderSavesUnchangedFileOfALargeTree(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		token, lastPath := s.lockTreeBeyondItsRecord()
+		status := <-s.startRequest("PUT", lastPath, http.NoBody, "If", token)
+		knownbug.ExpectFailure(t, "dav4", func(t require.TestingT) { require.Equal(t, http.StatusNoContent, status) })
 	})
 }
