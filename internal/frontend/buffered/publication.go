@@ -134,6 +134,15 @@ func (f *File) RecordLossOfKilledWriter() {
 	}
 }
 
+// RecordFlushError follows a failed Flush. isDropped is set if no program gets its error.
+func (f *File) RecordFlushError(isDropped bool) {
+	if isDropped {
+		f.hasDroppedFlushError.Store(true)
+	} else {
+		f.hasReturnedFlushError.Store(true)
+	}
+}
+
 // reportToWriter returns err, which is the result of a change.
 func (f *File) reportToWriter(err error) error {
 	if err != nil && errors.Is(err, f.buffer.getError()) {

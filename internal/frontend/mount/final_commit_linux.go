@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -36,6 +38,15 @@ func (f *fileSystem) recordLastStoreFailure(file *node, previous *storeFailure) 
 	if failure := file.storeFailure.Load(); failure != previous && f.mappings.findPages(file.id) == nil {
 		f.volume.RecordUnreportedLoss(fmt.Errorf("the last stores into a mapping of file %v: %w", file.id, failure.err))
 	}
+}
+
+// isFlushResultDropped reports whether a thread is known to close a descriptor implicitly, as in an exit, execve or dup2.
+func isFlushResultDropped(threadID uint32) bool {
+	const compatClose = 6 // This is close on i386 and 32-bit ARM. No native call with that number closes a descriptor.
+	if call, isTraced := readSystemCall(threadID); isTraced {
+		return call.number != unix.SYS_CLOSE && call.number != compatClose && call.number != unix.SYS_IO_URING_ENTER
+	}
+	return isKernelThread(threadID) // An exit releases the address space before the descriptors.
 }
 
 // listMappableFiles returns the handles with O_RDWR of each file that has some.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"slices"
@@ -26,6 +27,9 @@ func TestEndOfMount(t *testing.T) {
 		"ReportsLostStores":   testUnmountReportsLostStores,
 		"ReportsEarlierLoss":  testUnmountReportsEarlierLoss,
 		"ReportsKilledWriter": testUnmountReportsLossBeforeKill,
+		"ReportsExitedWriter": testUnmountReportsLossAtExit,
+		"ReportsRedirection":  testUnmountReportsLossAtEndOfRedirection,
+		"ReportsExitedMapper": testUnmountReportsStoresLostAtExit,
 		"LargeOverwrite":      testLargeOverwriteOutlivesMount,
 		"SyncOfTheFileSystem": testSyncfsCommitsBufferedWrites,
 	} {
@@ -75,20 +79,65 @@ func testUnmountReportsEarlierLoss(f *fixture, m *mountProcess) {
 	f.requireFailedStop(m, "commit the buffered writes to open files: file")
 }
 
-func testUnmountReportsLossBeforeKill(f *fixture, m *mountProcess) {
+// startFailingWriter runs a script that opens "$0" for appending, prints a line and reads one. Its commits fail from then on.
+func (f *fixture) startFailingWriter(script string) (writer *exec.Cmd, output io.Reader) {
 	f.writeFile(f.onB("log"), "")
-	writer := exec.Command("sh", "-c", `exec 3>&1 >>"$0"; echo >&3; read line; echo record; echo >&3; read line`, f.onA("log"))
+	writer = exec.Command("sh", "-c", script, f.onA("log"))
 	input, inputErr := writer.StdinPipe()
 	output, outputErr := writer.StdoutPipe()
 	require.NoError(f, errors.Join(inputErr, outputErr, writer.Start()))
 	_, err := output.Read(make([]byte, 1))
-	require.NoError(f, errors.Join(err, os.Truncate(f.onB("log"), 1<<60))) // The commit of an append now fails.
-	_, writeErr := input.Write([]byte("\n"))
+	require.NoError(f, errors.Join(err, os.Truncate(f.onB("log"), 1<<60)))
+	_, err = input.Write([]byte("\n"))
+	require.NoError(f, err)
+	return writer, output
+}
+
+func testUnmountReportsLossBeforeKill(f *fixture, m *mountProcess) {
+	writer, output := f.startFailingWriter(`exec 3>&1 >>"$0"; echo >&3; read line; echo record; echo >&3; read line`)
 	_, readErr := output.Read(make([]byte, 1))
-	require.NoError(f, errors.Join(writeErr, readErr, writer.Process.Kill()))
+	require.NoError(f, errors.Join(readErr, writer.Process.Kill()))
 	require.ErrorContains(f, writer.Wait(), "killed")
 	m.waitUntilUnused()
 	f.requireFailedStop(m, "commit the buffered writes")
+}
+
+func testUnmountReportsLossAtExit(f *fixture, m *mountProcess) {
+	writer, _ := f.startFailingWriter(`exec 3>&1 >>"$0"; echo >&3; read line; echo record`)
+	require.NoError(f, writer.Wait())
+	m.waitUntilUnused()
+	f.requireFailedStop(m, "the last writes to file")
+}
+
+// The shell restores its output with dup2, which drops the error of the implicit close.
+func testUnmountReportsLossAtEndOfRedirection(f *fixture, m *mountProcess) {
+	if os.Geteuid() != 0 {
+		f.Skip("the mount may not trace the shell")
+	}
+	writer, _ := f.startFailingWriter(`exec 3>&1; { echo >&3; read line; echo record; } >>"$0"; :`)
+	require.NoError(f, writer.Wait())
+	m.waitUntilUnused()
+	f.requireFailedStop(m, "the last writes to file")
+}
+
+// munmap ends the last reference to the file as an exit does: it writes the page back, and returns no error.
+func testUnmountReportsStoresLostAtExit(f *fixture, m *mountProcess) {
+	f.writeFile(f.onB("file"), "old")
+	file := f.openFile(f.onA("file"), os.O_RDWR)
+	mapping, err := unix.Mmap(int(file.Fd()), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(f, err)
+	writer := f.openWithFailingWrite("file")
+	require.ErrorIs(f, writer.Sync(), unix.EFBIG) // Every later commit through file fails too.
+	require.ErrorIs(f, writer.Close(), unix.EFBIG)
+	require.ErrorIs(f, file.Close(), unix.EFBIG)
+	require.NoError(f, os.Truncate(f.onB("file"), 3))
+	copy(mapping, "new")
+	require.NoError(f, unix.Munmap(mapping))
+	m.waitUntilUnused()
+	err = m.stop()
+	m.exitError = nil
+	require.Equal(f, "old", readFile(f.T, f.onB("file")))
+	knownbug.ExpectIntermittentFailure(f, "page3", func(t require.TestingT) { require.Error(t, err) })
 }
 
 func testLargeOverwriteOutlivesMount(f *fixture, m *mountProcess) {

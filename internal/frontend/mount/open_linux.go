@@ -157,6 +157,8 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 		err := opened.file.Flush(ctx)
 		if err != nil && isProcessKilled(in.Pid) {
 			opened.file.RecordLossOfKilledWriter()
+		} else if err != nil {
+			opened.file.RecordFlushError(isFlushResultDropped(in.Pid))
 		}
 		return cmp.Or(err, opened.checkDeferredStores(file, false))
 	})
