@@ -50,33 +50,33 @@ func (f *File) WithWriteHistory(ctx context.Context) context.Context {
 
 // ReadAt is client.Volume.ReadAt, with the buffered changes applied.
 func (f *File) ReadAt(ctx context.Context, destination []byte, offset int64) (int, error) {
-	byteCount, _, err := f.readWithChanges(ctx, destination, offset)
+	byteCount, _, _, err := f.readWithChanges(ctx, destination, offset)
 	return byteCount, err
 }
 
 // ReadWithGeneration is like ReadAt, and also returns the plaintext generation of the data,
-// or 0 if that is unknown or buffered changes apply. It is for a program's own reads, whose number Close pads.
-func (f *File) ReadWithGeneration(ctx context.Context, destination []byte, offset int64) (byteCount int, plaintextGeneration uint64, err error) {
-	if byteCount, plaintextGeneration, err = f.readWithChanges(ctx, destination, offset); err == nil {
+// or 0 if that is unknown or buffered changes apply, and the file's size. It is for a program's own reads, whose number Close pads.
+func (f *File) ReadWithGeneration(ctx context.Context, destination []byte, offset int64) (byteCount int, plaintextGeneration uint64, size int64, err error) {
+	if byteCount, plaintextGeneration, size, err = f.readWithChanges(ctx, destination, offset); err == nil {
 		f.endReads.RecordRead(offset, len(destination), byteCount)
 	}
-	return byteCount, plaintextGeneration, err
+	return byteCount, plaintextGeneration, size, err
 }
 
-func (f *File) readWithChanges(ctx context.Context, destination []byte, offset int64) (byteCount int, plaintextGeneration uint64, err error) {
+func (f *File) readWithChanges(ctx context.Context, destination []byte, offset int64) (byteCount int, plaintextGeneration uint64, size int64, err error) {
 	f.hasBeenRead.Store(true)
 	pending, release, err := f.volume.holdPending(ctx, f.id)
 	if err != nil {
-		return 0, 0, err
+		return 0, 0, 0, err
 	}
 	defer release()
 	byteCount, info, err := f.readAhead.readAt(ctx, destination, offset)
 	if err != nil || len(pending.batch) == 0 {
-		return byteCount, info.GetPlaintextGeneration(), err
+		return byteCount, info.GetPlaintextGeneration(), info.Size, err
 	}
 	clear(destination[byteCount:])
-	size := pending.batch.Overlay(destination, offset, info.Size)
-	return int(min(max(size-offset, 0), int64(len(destination)))), 0, nil
+	size = pending.batch.Overlay(destination, offset, info.Size)
+	return int(min(max(size-offset, 0), int64(len(destination)))), 0, size, nil
 }
 
 // HasBeenRead reports whether a read of f has started.

@@ -7,3 +7,5 @@ func getArchitecturePathArguments(uint64) []int { return nil }
 func isArchitectureOpen(uint64) bool { return false }
 
 func isArchitectureAccess(uint64) bool { return false }
+
+func isArchitectureStat(uint64) bool { return false }

@@ -1,16 +1,22 @@
 package mount_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"runtime"
 	"runtime/debug"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 func TestStoresBesideAttributeChanges(t *testing.T) {
@@ -51,4 +57,93 @@ func testStoresBesideAttributeChanges(f *fixture) {
 		require.NoError(f, err)
 		require.Equal(f, "y", string(stored), "round %d", round)
 	}
+}
+
+// Each case stores into the mapping's last page, past the size that the kernel had before another mount's append.
+func TestStoreIntoAppendedBytes(t *testing.T) {
+	t.Parallel()
+	root := newFixture(t)
+	storeAfter := func(f *fixture, findRecord func(file *os.File, mapping []byte) string) (contents string) {
+		file, mapping := f.mapOnB("header,", 4096)
+		f.writeString(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND), "record")
+		require.Equal(f, "record", findRecord(file, mapping))
+		mapping[7] = 'R'
+		require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+		return readFile(f.T, f.onA("file"))
+	}
+	root.runCase("AfterRead", func(f *fixture) {
+		if os.Geteuid() != 0 {
+			f.Skip("the mount may not trace this process")
+		}
+		require.Equal(f, "header,Record", storeAfter(f, func(file *os.File, _ []byte) string {
+			record := make([]byte, 6)
+			_, err := file.ReadAt(record, 7)
+			require.NoError(f, err)
+			return string(record)
+		}))
+	})
+	root.runCase("AfterLoad", func(f *fixture) {
+		defer blockForks()() // The close of a child would write the page back, which zeroes the record.
+		contents := storeAfter(f, func(_ *os.File, mapping []byte) string { return string(mapping[7:13]) })
+		knownbug.ExpectIntermittentFailure(f, "page1", func(t require.TestingT) { require.Equal(t, "header,Record", contents) })
+	})
+}
+
+// The thread of fchmod gets its reply, and then no CPU for longer than the mount's timeout of 2 s. The test is not
+// parallel, because that thread can delay this process's garbage collection.
+func TestStoreBesideStalledAttributeChange(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("the mount may not trace this process")
+	}
+	cluster := startCluster(t)
+	mountB := startMount(t, cluster)
+	f := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: mountB.path}
+	file, mapping := f.mapOnB("header,", 4096)
+	descriptor, appender := int(file.Fd()), f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND)
+	cpuSet := startBusyLoops(t, 4*time.Second)
+
+	require.NoError(t, mountB.command.Process.Signal(syscall.SIGSTOP))
+	threadIDs, changeResult := make(chan int), make(chan error, 1)
+	go func() {
+		runtime.LockOSThread() // The thread ends with the goroutine.
+		threadIDs <- unix.Gettid()
+		changeResult <- unix.Fchmod(descriptor, 0o600)
+	}()
+	threadID := <-threadIDs
+	time.Sleep(100 * time.Millisecond)
+	err := errors.Join(unix.SchedSetaffinity(threadID, cpuSet), unix.SchedSetAttr(threadID, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0))
+	require.NoError(t, errors.Join(err, mountB.command.Process.Signal(syscall.SIGCONT)))
+	waitUntil(t, "the mode has changed", func() bool { return f.statPath(f.onA("file")).Mode&0o777 == 0o600 })
+	time.Sleep(50 * time.Millisecond)
+
+	f.writeString(appender, "record")
+	var status unix.Stat_t
+	require.NoError(t, unix.Fstat(descriptor, &status))
+	require.EqualValues(t, 13, status.Size)
+	mapping[7] = 'R'
+	require.NoError(t, <-changeResult)
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	require.Equal(t, "header,Record", readFile(t, f.onA("file")))
+}
+
+// startBusyLoops occupies one CPU for duration, and returns it. With fewer loops, the scheduler would soon run an idle thread.
+func startBusyLoops(t *testing.T, duration time.Duration) *unix.CPUSet {
+	const loopCount = 16
+	var allowed, selected unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
+	for index := 0; selected.Count() == 0; index++ {
+		if allowed.IsSet(index) {
+			selected.Set(index)
+		}
+	}
+	for range loopCount {
+		loop := exec.Command("sh", "-c", "while :; do :; done")
+		loop.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		require.NoError(t, loop.Start())
+		stop := func() { _ = loop.Process.Kill() }
+		time.AfterFunc(duration, stop)
+		t.Cleanup(func() { stop(); _ = loop.Wait() })
+		require.NoError(t, unix.SchedSetaffinity(loop.Process.Pid, &selected))
+	}
+	return &selected
 }

@@ -74,10 +74,12 @@ func (f *fileSystem) readDirect(ctx context.Context, file *node, in *fuse.ReadIn
 		f.prefetcher.WaitForPrefetch(ctx, opened.fileID)
 	}
 	previous, writeCount := f.findPreviousRead(opened, in), file.finishedWriteCount.Load()
-	byteCount, generation, err := opened.file.ReadWithGeneration(ctx, buffer, int64(in.Offset))
+	origin := newOrigin(in.Pid)
+	byteCount, generation, size, err := opened.file.ReadWithGeneration(ctx, buffer, int64(in.Offset))
 	if err != nil {
 		return 0, err
 	}
+	f.raiseSizeForRead(ctx, in, origin, in.Offset+uint64(byteCount), uint64(size))
 	if previous != nil && byteCount > 0 && (generation == 0 || generation != previous.generation) {
 		call, isTraced := traceRead(ctx, opened, in)
 		if isTraced && call.offset < in.Offset {
@@ -97,6 +99,28 @@ func (f *fileSystem) readDirect(ctx context.Context, file *node, in *fuse.ReadIn
 	}
 	f.recordReadPart(opened, in, previous, buffer[:byteCount], generation, writeCount)
 	return byteCount, nil
+}
+
+// raiseSizeForRead precedes a reply with the bytes up to end, because the kernel drops a store into a mapping past its size.
+// size was fetched after origin. A raise evicts pages, so it needs a traced call, whose destination storeIntoMappings protects.
+func (f *fileSystem) raiseSizeForRead(ctx context.Context, in *fuse.ReadIn, origin requestOrigin, end, size uint64) {
+	file := f.nodes.get(in.NodeId)
+	if end <= in.Offset || !file.kernel.mayBeBelow(end) || f.mappings.findPages(file.id) == nil {
+		return
+	}
+	if call, isTraced := traceRead(ctx, f.handles.get(in.Fh), in); !isTraced || call.isSubmitted {
+		return
+	}
+	file.kernel.recordClose(in.Pid) // A synchronous read also follows the thread's earlier calls.
+	if !file.kernel.mayBeBelow(end) {
+		return
+	}
+	f.waitUntilAppendReturns(file, size)
+	size, _ = f.raiseKernelSize(file, origin, size)
+	file.kernel.recordExposedSize(size)
+	if file.kernel.maySetAttrUndoRaise(origin.time, size) {
+		f.repeatRaiseAfterSetAttr(ctx, file, origin, size)
+	}
 }
 
 // readPages reads for the page cache. The kernel fills

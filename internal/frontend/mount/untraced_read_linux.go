@@ -67,7 +67,7 @@ func (f *fileSystem) readAfterDigests(ctx context.Context, opened *openHandle, i
 	}
 	defer f.joinedReadBytes.Release(int64(size))
 	data := make([]byte, size)
-	byteCount, generation, err := opened.file.ReadWithGeneration(ctx, data, int64(in.Offset)-int64(size-len(buffer)))
+	byteCount, generation, _, err := opened.file.ReadWithGeneration(ctx, data, int64(in.Offset)-int64(size-len(buffer)))
 	if err != nil {
 		return 0, 0, false
 	}
