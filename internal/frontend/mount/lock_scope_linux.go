@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -19,7 +18,7 @@ import (
 // can be acting. Only lost locks are ever tested.
 func newLockScope(target *node, threadID uint32) lock.Scope {
 	return func(file format.FileID, held lock.Lock) bool {
-		return file == target.id || !isUnrelated(listAncestry(uint32(readStatusField(threadID, "Tgid", 10))), listHolderAncestry(held), file)
+		return file == target.id || !isUnrelated(listAncestry(uint32(readStatusField(threadID, "Tgid", 10))), listHolderAncestry(held))
 	}
 }
 
@@ -28,7 +27,7 @@ func dependOnEveryLock(format.FileID, lock.Lock) bool { return true }
 
 // processIdentity differs between two processes that have had the same ID.
 type processIdentity struct {
-	id, sessionID uint32
+	id uint32
 	// startTime is in clock ticks since boot.
 	startTime uint64
 }
@@ -37,13 +36,13 @@ type processIdentity struct {
 func readProcess(id uint32) (process processIdentity, parentID uint32) {
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", id))
 	// These are the fields from the third on. The name before them can have any bytes.
-	const parentIndex, sessionIndex, startTimeIndex = 1, 3, 19
+	const parentIndex, startTimeIndex = 1, 19
 	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
 	if len(fields) <= startTimeIndex {
 		return processIdentity{}, 0
 	}
-	numbers := fmt.Sprintf("%s %s %s", fields[parentIndex], fields[sessionIndex], fields[startTimeIndex])
-	if _, err := fmt.Sscan(numbers, &parentID, &process.sessionID, &process.startTime); err != nil {
+	numbers := fmt.Sprintf("%s %s", fields[parentIndex], fields[startTimeIndex])
+	if _, err := fmt.Sscan(numbers, &parentID, &process.startTime); err != nil {
 		return processIdentity{}, 0
 	}
 	process.id = id
@@ -66,9 +65,9 @@ func listHolderAncestry(held lock.Lock) []processIdentity {
 	return nil
 }
 
-// isUnrelated reports whether the caller is neither the holder of a lock on file nor its descendant. Both are
-// ancestries. An orphan is adopted by an ancestor of the holder, and cannot be older than the holder.
-func isUnrelated(caller, holder []processIdentity, file format.FileID) bool {
+// isUnrelated reports whether the caller is neither the holder of a lock nor its descendant. Both are ancestries. An orphan
+// is adopted by an ancestor of the holder, and cannot be older than the holder. No file shows which ancestors adopt orphans.
+func isUnrelated(caller, holder []processIdentity) bool {
 	for callerIndex, ancestor := range caller {
 		holderIndex := slices.Index(holder, ancestor)
 		if holderIndex < 0 {
@@ -77,29 +76,9 @@ func isUnrelated(caller, holder []processIdentity, file format.FileID) bool {
 		if holderIndex == 0 || callerIndex == 0 {
 			return holderIndex > 0
 		}
-		branch := caller[:callerIndex]
-		top := branch[len(branch)-1]
-		return top.startTime < holder[0].startTime ||
-			!mayBeAdopted(top, ancestor) && !slices.ContainsFunc(branch, func(process processIdentity) bool { return mayHaveOpen(process, file) })
+		return caller[callerIndex-1].startTime < holder[0].startTime
 	}
 	return false
-}
-
-// mayBeAdopted reports whether parent is the init of a PID namespace, or child is in another session, as an orphan is from a
-// service manager. No file shows whether any other process adopts orphans.
-func mayBeAdopted(child, parent processIdentity) bool {
-	namespaceIDs, _ := readStatusLine(parent.id, "NSpid")
-	return strings.HasSuffix("\t"+namespaceIDs, "\t1") || child.sessionID != parent.sessionID
-}
-
-// mayHaveOpen reports whether a process has a descriptor of file, or hides its descriptors.
-func mayHaveOpen(process processIdentity, file format.FileID) bool {
-	directory := fmt.Sprintf("/proc/%d/fdinfo/", process.id)
-	descriptors, err := os.ReadDir(directory)
-	return err != nil || slices.ContainsFunc(descriptors, func(descriptor os.DirEntry) bool {
-		info, err := os.ReadFile(directory + descriptor.Name())
-		return os.IsPermission(err) || bytes.Contains(info, fmt.Appendf(nil, "\nino:\t%d\n", getInodeNumber(file)))
-	})
 }
 
 // rejectFencedStores precedes the release of a lock. If that was lost, stores into mappings must fail now, because they

@@ -109,14 +109,16 @@ func TestLostLockFencesAnOrphanButNoUnrelatedProcess(t *testing.T) {
 	t.Parallel()
 	f := newLockLossFixture(t)
 	_, writeAsOlderProcess := f.startWriter(writerScript)
+	_, writeAsNewChildOfOlderProcess := f.startWriter(`echo ready; while read -r; do (echo changed >"$0/guarded") && echo allowed || echo fenced; done`)
 	time.Sleep(20 * time.Millisecond) // Start times are in ticks of 10 ms.
 	// The orphan lacks the descriptor. The holder lives until the orphan closes the pipe to cat.
 	_, writeAsOrphan := f.startWriter(`exec 9>>"$0/lock" 8<&0; flock 9; (parent=$BASHPID; setsid bash -c 'while [ -e /proc/$1 ]; do sleep 0.01; done; ` + writerScript + `' "$0" "$parent" <&8 9>&- &) | cat`)
 	f.takeLockOnB()
 	require.Equal(t, "fenced", writeAsOrphan())
 	require.Equal(t, "allowed", writeAsOlderProcess())
-	_, writeAsNewProcess := f.startWriter(writerScript)
-	require.Equal(t, "allowed", writeAsNewProcess())
+	require.Equal(t, "allowed", writeAsNewChildOfOlderProcess())
+	_, writeAsNewSibling := f.startWriter(writerScript) // It looks like an orphan that this process has adopted.
+	require.Equal(t, "fenced", writeAsNewSibling())
 	_, writeWithDescriptor := f.startWriter(`exec 9<"$0/lock"; ` + writerScript)
 	require.Equal(t, "fenced", writeWithDescriptor())
 	f.writeFile(f.onA("guarded"), "from an ancestor of the holder")

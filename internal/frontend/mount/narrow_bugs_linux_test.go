@@ -24,8 +24,7 @@ func TestLostLockFencesAnOrphanOfASubreaper(t *testing.T) {
 	_, write := f.startWriter(`exec 9>>"$0/lock" 8<&0; flock 9; (parent=$BASHPID; bash -c 'while [ -e /proc/$1 ]; do sleep 0.01; done; ` + writerScript + `' "$0" "$parent" <&8 9>&- &) | cat`)
 	require.Equal(t, "allowed", write())
 	f.takeLockOnB()
-	result := write()
-	knownbug.ExpectFailure(t, "mnt3", func(t require.TestingT) { require.Equal(t, "fenced", result) })
+	require.Equal(t, "fenced", write())
 }
 
 func TestUntracedAccessUsesNewModeOnCoveredMount(t *testing.T) {

@@ -241,6 +241,12 @@ func TestLostLockFailsNoBufferedWriteOfAnotherProcess(t *testing.T) {
 	paused := startMount(t, cluster, "--write-back")
 	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}
 	f.writeFile(f.onA("file"), "v1")
+	// A newer sibling of the holder would be fenced, because it may be an adopted orphan.
+	writer := exec.Command("sh", "-c", `read line; printf v2 > "$0" && mv "$0" "$1"`, f.onA("temporary"), f.onA("file"))
+	writerInput, err := writer.StdinPipe()
+	require.NoError(f, errors.Join(err, writer.Start()))
+	defer writerInput.Close()
+	time.Sleep(20 * time.Millisecond) // Start times are in ticks of 10 ms.
 	holder := exec.Command("flock", "--no-fork", f.onA("lock"), "sh", "-c", "echo; exec sleep infinity")
 	output, err := holder.StdoutPipe()
 	require.NoError(f, errors.Join(err, holder.Start()))
@@ -253,6 +259,6 @@ func TestLostLockFailsNoBufferedWriteOfAnotherProcess(t *testing.T) {
 	err = unix.Flock(int(lock.Fd()), unix.LOCK_EX)
 	require.NoError(f, errors.Join(err, paused.command.Process.Signal(syscall.SIGCONT)))
 
-	require.NoError(f, exec.Command("sh", "-c", `printf v2 > "$0" && mv "$0" "$1"`, f.onA("temporary"), f.onA("file")).Run())
+	require.NoError(f, errors.Join(writerInput.Close(), writer.Wait()))
 	f.requireContents("file", "v2")
 }
