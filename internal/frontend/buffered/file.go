@@ -88,7 +88,8 @@ func (f *File) Apply(ctx context.Context, change content.Change) error {
 		return f.volume.Commit(f.WithWriteHistory(ctx), f.id, content.Batch{change})
 	}
 	if !f.volume.HasLostLocks() && change.GetBlockCount() <= maxBatchBlocks {
-		if err := f.reportError(f.buffer.add(ctx, f.number, change)); err != nil || change.IsTruncate() {
+		needsSpace := !change.IsTruncate() || f.buffer.mayLeaveHole(change)
+		if err := f.reportError(f.buffer.add(ctx, f.number, change)); err != nil || !needsSpace {
 			return f.reportToWriter(err)
 		}
 		return f.SyncIfSpaceIsLow(ctx)
@@ -97,7 +98,13 @@ func (f *File) Apply(ctx context.Context, change content.Change) error {
 	if err := f.Sync(ctx); err != nil {
 		return f.reportToWriter(err)
 	}
-	f.volume.addedBlocks.Add(uint64(change.GetBlockCount()))
+	if err := change.Validate(); err != nil {
+		return err
+	}
+	f.buffer.mutex.Lock()
+	holeBlockCount := f.buffer.countChange(change)
+	f.buffer.mutex.Unlock()
+	defer f.volume.finishedHoleBlocks.Add(holeBlockCount)
 	defer f.volume.finishedBlocks.Add(uint64(change.GetBlockCount()))
 	return f.volume.commitBatch(f.WithWriteHistory(ctx), f.id, content.Batch{change}, f.volume.Commit)
 }

@@ -8,6 +8,9 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 const (
@@ -20,7 +23,9 @@ const (
 
 // spaceLimit is a cached bound on Volume.addedBlocks. Every written block counts, even one that replaces another.
 type spaceLimit struct {
-	volume          *Volume
+	volume *Volume
+	// countsHoles adds Volume.addedHoleBlocks.
+	countsHoles     bool
 	fetchFreeBlocks func(context.Context) (uint64, error)
 	lifetime        time.Duration
 
@@ -40,7 +45,7 @@ func (v *Volume) newSpaceLimits() []*spaceLimit {
 		return capacity.AvailableBlocks, err
 	}
 	return []*spaceLimit{
-		{volume: v, fetchFreeBlocks: v.GetFreeQuotaBlocks, lifetime: quotaLifetime, maxBlocks: math.MaxInt64},
+		{volume: v, countsHoles: true, fetchFreeBlocks: v.GetFreeQuotaBlocks, lifetime: quotaLifetime, maxBlocks: math.MaxInt64},
 		{volume: v, fetchFreeBlocks: fetchAvailableBlocks, lifetime: capacityLifetime, maxBlocks: math.MaxInt64},
 	}
 }
@@ -50,7 +55,7 @@ func (l *spaceLimit) refreshLimit() context.Context {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	lifetime := l.lifetime
-	if l.volume.addedBlocks.Load() > l.maxBlocks {
+	if l.getExcess() > 0 {
 		lifetime /= 10
 	}
 	if l.fetched != nil || time.Since(l.fetchTime) < lifetime {
@@ -61,6 +66,9 @@ func (l *spaceLimit) refreshLimit() context.Context {
 	go func() {
 		defer endWait()
 		finishedBlocks := l.volume.finishedBlocks.Load()
+		if l.countsHoles {
+			finishedBlocks += l.volume.finishedHoleBlocks.Load()
+		}
 		freeBlocks, err := l.fetchFreeBlocks(l.volume.lifetime)
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -74,7 +82,52 @@ func (l *spaceLimit) refreshLimit() context.Context {
 func (l *spaceLimit) isExceeded() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.volume.addedBlocks.Load() > l.maxBlocks
+	return l.getExcess() > 0
+}
+
+// getExcess is right even after large holes have made the counters wrap. The caller holds l.mutex.
+func (l *spaceLimit) getExcess() int64 {
+	addedBlocks := l.volume.addedBlocks.Load()
+	if l.countsHoles {
+		addedBlocks += l.volume.addedHoleBlocks.Load()
+	}
+	return int64(addedBlocks - l.maxBlocks)
+}
+
+// RecordSize gives the estimate of holes a size that the caller has just fetched.
+func (f *File) RecordSize(size int64) {
+	if f.buffer != nil {
+		f.buffer.recordSize(size)
+	}
+}
+
+func (b *writeBuffer) recordSize(size int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.pending.batch) == 0 {
+		b.estimatedSize = size
+	}
+}
+
+// getHoleBlockCount estimates the blocks by which change extends a file of size without touching them, and returns the new size.
+func getHoleBlockCount(change content.Change, size int64) (blockCount uint64, newSize int64) {
+	newSize = min(content.Batch{change}.Overlay(nil, 0, size), format.MaxFileSize)
+	return uint64(max(newSize/format.BlockSize-size/format.BlockSize-change.GetBlockCount(), 0)), newSize
+}
+
+func (b *writeBuffer) mayLeaveHole(change content.Change) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	blockCount, _ := getHoleBlockCount(change, b.estimatedSize)
+	return blockCount > 0
+}
+
+// countChange adds a valid change to the counters. The caller holds b.mutex, and later adds the result to finishedHoleBlocks.
+func (b *writeBuffer) countChange(change content.Change) (holeBlockCount uint64) {
+	holeBlockCount, b.estimatedSize = getHoleBlockCount(change, b.estimatedSize)
+	b.volume.addedBlocks.Add(uint64(change.GetBlockCount()))
+	b.volume.addedHoleBlocks.Add(holeBlockCount)
+	return holeBlockCount
 }
 
 // SyncIfSpaceIsLow is Sync if the buffered changes of all files may exceed the quota or the cluster's capacity.

@@ -57,25 +57,60 @@ func TestOverwritesSucceedAtFullQuota(t *testing.T) {
 	})
 }
 
-func TestWriteFailsIfHolesOrAnotherClientHaveUsedTheQuota(t *testing.T) {
-	const limitBlocks = 100
-	for name, useQuota := range map[string]func(*fixture) (offset int64){
-		"hole": func(*fixture) int64 { return limitBlocks * format.BlockSize },
-		"other client": func(f *fixture) int64 {
-			_, err := f.other.Create(f.Context(), format.RootID, "other", namespace.NewInode{Data: f.drawBytes(60 * format.BlockSize)})
-			require.NoError(f, err)
-			return 0
-		},
+const limitBlocks = 100
+
+// runWithKnownQuota runs test while the estimate of the free quota is new.
+func runWithKnownQuota(t *testing.T, test func(*fixture)) {
+	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+		f.apply(content.NewAppend([]byte("fetches the capacity")))
+		f.setQuota(limitBlocks)
+		f.apply(content.NewAppend([]byte("fetches the free quota")))
+		test(f)
+	})
+}
+
+func TestChangeFailsIfItsHoleExceedsTheQuota(t *testing.T) {
+	write := func(block int64) content.Change { return content.NewWrite([]byte("x"), block*format.BlockSize) }
+	for name, changes := range map[string]content.Batch{
+		"write":          {write(limitBlocks)},
+		"truncate":       {content.NewTruncate(limitBlocks * format.BlockSize)},
+		"several holes":  {write(40), write(80), write(120)},
+		"after truncate": {content.NewTruncate(80 * format.BlockSize), content.NewAppend(make([]byte, 40*format.BlockSize))},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runFixture(t, simcluster.Options{}, true, func(f *fixture) {
-				f.apply(content.NewAppend([]byte("fetches the capacity")))
-				f.setQuota(limitBlocks)
-				f.apply(content.NewAppend([]byte("fetches the free quota")))
-				writeErr := f.file.Apply(f.Context(), content.NewWrite(f.drawBytes(60*format.BlockSize), useQuota(f)))
-				require.ErrorIs(f, errors.Join(writeErr, f.file.Sync(f.Context())), errcode.NoSpace)
-				knownbug.ExpectFailure(f, "fuse6", func(t require.TestingT) { require.ErrorIs(t, writeErr, errcode.NoSpace) })
+			runWithKnownQuota(t, func(f *fixture) {
+				for _, change := range changes[:len(changes)-1] {
+					f.apply(change)
+				}
+				require.ErrorIs(f, f.file.Apply(f.Context(), changes[len(changes)-1]), errcode.NoSpace)
+				f.requireCommitted(nil)
 			})
 		})
 	}
+}
+
+func TestHolesWithoutQuotaAndOverwritesAreBuffered(t *testing.T) {
+	const size = 1 << 50
+	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+		f.apply(content.NewTruncate(size))
+		f.apply(content.NewAppend([]byte("x")))
+		require.Zero(f, f.statCommitted().Size)
+		require.NoError(f, errors.Join(f.file.Sync(f.Context()), f.file.Close()))
+
+		f.setQuota(size/format.BlockSize + limitBlocks)
+		f.file = f.volume.OpenFile(f.id, true)
+		f.file.RecordSize(size + 1)
+		f.apply(content.NewWrite([]byte("yy"), size))
+		require.EqualValues(f, size+1, f.statCommitted().Size)
+	})
+}
+
+func TestWriteFailsIfAnotherClientHasUsedTheQuota(t *testing.T) {
+	runWithKnownQuota(t, func(f *fixture) {
+		_, err := f.other.Create(f.Context(), format.RootID, "other", namespace.NewInode{Data: f.drawBytes(60 * format.BlockSize)})
+		require.NoError(f, err)
+		writeErr := f.file.Apply(f.Context(), content.NewWrite(f.drawBytes(60*format.BlockSize), 0))
+		require.ErrorIs(f, errors.Join(writeErr, f.file.Sync(f.Context())), errcode.NoSpace)
+		knownbug.ExpectFailure(f, "fuse6", func(t require.TestingT) { require.ErrorIs(t, writeErr, errcode.NoSpace) })
+	})
 }

@@ -51,7 +51,9 @@ type Volume struct {
 
 	// addedBlocks counts the blocks of all changes so far, and finishedBlocks those that are committed or discarded.
 	addedBlocks, finishedBlocks atomic.Uint64
-	spaceLimits                 []*spaceLimit
+	// addedHoleBlocks and finishedHoleBlocks do the same for the holes that they leave, which use only quota.
+	addedHoleBlocks, finishedHoleBlocks atomic.Uint64
+	spaceLimits                         []*spaceLimit
 
 	// incompleteFiles has each failed commit whose error one of its writers has not got from a change or File.Sync.
 	incompleteFiles *lru.Cache[format.FileID, *commitFailure]
@@ -131,7 +133,11 @@ func (v *Volume) Truncate(ctx context.Context, id format.FileID, length int64) e
 	if err := v.WaitForCommit(ctx, id); err != nil {
 		return err
 	}
-	return v.commitBatch(ctx, id, content.Batch{content.NewTruncate(length)}, v.Commit)
+	err := v.commitBatch(ctx, id, content.Batch{content.NewTruncate(length)}, v.Commit)
+	if buffer := v.findBuffer(id); buffer != nil && err == nil {
+		buffer.recordSize(length)
+	}
+	return err
 }
 
 // Link is client.Volume.Link. It commits the buffered changes first, so that a temporary file gets its

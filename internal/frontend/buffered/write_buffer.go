@@ -27,9 +27,10 @@ const (
 
 // pendingChanges is a batch whose commit has not started.
 type pendingChanges struct {
-	batch      content.Batch
-	blockCount int64
-	changeTime time.Time
+	batch          content.Batch
+	blockCount     int64
+	holeBlockCount uint64
+	changeTime     time.Time
 	// writers has the File.number of each change.
 	writers []uint64
 	// isModeChecked is set by MarkModeChecked.
@@ -51,6 +52,8 @@ type writeBuffer struct {
 
 	mutex   sync.Mutex
 	pending pendingChanges
+	// estimatedSize is the size after pending, if no other client has changed the file.
+	estimatedSize int64
 	// err is the failure of a commit.
 	err error
 }
@@ -149,8 +152,7 @@ func (b *writeBuffer) tryAdd(writer uint64, change content.Change, blockCount in
 		}
 		b.timer.Reset(maxBatchAge)
 	}
-	b.pending = pendingChanges{append(b.pending.batch, change), b.pending.blockCount + blockCount, time.Now(), append(b.pending.writers, writer), b.pending.isModeChecked}
-	b.volume.addedBlocks.Add(uint64(blockCount))
+	b.pending = pendingChanges{append(b.pending.batch, change), b.pending.blockCount + blockCount, b.pending.holeBlockCount + b.countChange(change), time.Now(), append(b.pending.writers, writer), b.pending.isModeChecked}
 	return true, nil
 }
 
@@ -174,7 +176,7 @@ func (b *writeBuffer) startCommit(ctx context.Context) error {
 	}
 	go func() {
 		defer b.access.Release(exclusive)
-		defer b.volume.releaseBlocks(pending.blockCount)
+		defer b.volume.releaseBlocks(pending)
 		ctx := content.WithWriteHistory(b.volume.lifetime, b.id, &b.history)
 		b.finishCommit(pending.writers, b.volume.commitBatch(ctx, b.id, pending.batch, b.volume.Commit))
 	}()
@@ -197,13 +199,14 @@ func (b *writeBuffer) finishCommit(writers []uint64, err error) {
 	b.mutex.Unlock()
 	discarded := b.takePending()
 	v.recordFailure(b.id, err, slices.Concat(writers, discarded.writers))
-	v.releaseBlocks(discarded.blockCount)
+	v.releaseBlocks(discarded)
 }
 
 // releaseBlocks follows the commit or the loss of a batch.
-func (v *Volume) releaseBlocks(blockCount int64) {
-	v.finishedBlocks.Add(uint64(blockCount))
-	v.bufferedBlocks.Release(blockCount)
+func (v *Volume) releaseBlocks(finished pendingChanges) {
+	v.finishedBlocks.Add(uint64(finished.blockCount))
+	v.finishedHoleBlocks.Add(finished.holeBlockCount)
+	v.bufferedBlocks.Release(finished.blockCount)
 }
 
 func (b *writeBuffer) sync(ctx context.Context) error {

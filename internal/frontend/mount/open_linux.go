@@ -50,6 +50,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 			return err
 		}
 		*out = f.openFile(file.id, hold, in.Flags, in.Pid)
+		f.handles.get(out.Fh).file.RecordSize(int64(file.lastSeen.Load().encoded.Size))
 		f.recordOpen(file, in, f.handles.get(out.Fh))
 		return nil
 	})
