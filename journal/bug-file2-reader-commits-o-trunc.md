@@ -23,6 +23,9 @@ The trace now also knows the calls with which i386 programs open a file. No test
 **Still open.** Threads outside the mount's PID namespace all have the ID 0, so one's GETATTR cannot be told from another's. Their `O_TRUNC` is committed at once, because a buffered
 `truncate(2)` loses data. They can now open files [only with `--allow-untraced`](bug-known11-untraced-callers.md).
 
+No request tells them apart. On Linux 7.3, `--debug` showed the same requests with the same printed fields for an `open` with `O_TRUNC`, and for an `open` followed by `truncate("/proc/self/fd/N", 0)`: LOOKUP, OPEN without `O_TRUNC`,
+two GETXATTR, REMOVEXATTR, and SETATTR with only a size. `default_permissions` adds a GETATTR before the `truncate`, but any earlier `stat` of the file can be that of a caller that has stalled since.
+
 The `O_TRUNC` of an `io_uring` open on root's mount was committed at once too. `io_uring` has no truncate by path, so the trace now takes it for an open (`testRingTruncateIsBuffered`).
 
 **Cost.** Root's `--write-back` mount without `CAP_SYS_PTRACE` now uses `default_permissions`, as every other user's mount does, and pays its GETATTR for each directory of a path.

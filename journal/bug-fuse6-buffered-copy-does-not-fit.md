@@ -10,7 +10,9 @@
 
 - The mount compares the blocks that it has accepted with the free quota and the cluster's free space. A write that may not fit joins its batch, and commits it before it returns.
   That also protects a source on another file system, and a program that ignores `close`.
-- That estimate misses holes, other clients' latest writes, and failures that have another cause. So an `ftruncate` through a descriptor that has been read
+- A hole uses quota but no disk, so it counts against the quota alone, and an extending `ftruncate` is checked like a write. The mount derives holes from the size at the last `open` and its own changes since.
+  The first fix missed them.
+- That estimate misses other clients' latest changes, and failures that have another cause. So an `ftruncate` through a descriptor that has been read
   reports a failed commit of another file that its process has open, unless a write has done so. It does that once, and changes nothing.
 
 | Rejected, reasoned only | Why |
@@ -21,9 +23,10 @@
 | Reserve space | It needs a new record, which must expire with its client. |
 
 **Limit.** If the estimate misses, a program that ignores both `fsync` and `close` can still remove its source by name.
-`TestWriteFailsIfHolesOrAnotherClientHaveUsedTheQuota` shows both misses, and is expected to fail.
+`TestWriteFailsIfAnotherClientHasUsedTheQuota` is expected to fail. No estimate can fix that: another client can use the space between a `write` and its commit, at any distance from the limit.
+Only a reservation or a commit per `write` excludes it, and the latter is the default mount.
 
 **Cost.** While it writes, a mount with `--write-back` waits for one request per second for the quota, and one per 30 s for the capacity, which involves every server. Both are
 up to ten times as frequent once the estimate is exceeded, and each wait ends after 1 s. Writes are then as slow as on a default mount, and a rewrite can take several generations.
 
-**Tests.** `TestWriteThatExceedsQuotaFails`, `TestOverwritesSucceedAtFullQuota`, `testTruncateAfterLostCopy`.
+**Tests.** `TestWriteThatExceedsQuotaFails`, `TestOverwritesSucceedAtFullQuota`, `TestChangeFailsIfItsHoleExceedsTheQuota`, whose four cases failed with the first fix, `TestHolesWithoutQuotaAndOverwritesAreBuffered`, `testTruncateAfterLostCopy`.

@@ -26,4 +26,7 @@ That first applied only to a file that was already mapped, and 3 of 3 runs still
 would block the file for ever. The watchdog now [blocks a stopped mount's programs](bug-known18-stale-mappings.md#a-mount-that-does-not-run) at their next access. It cannot commit their stores,
 so the next mount still finds a held mutex free.
 
+No other mechanism is left. The compare-and-swap that takes the mutex sends no request, so a mount that stops after it and one that dies before it show the cluster the same messages. The next mount must treat
+both alike: it waits or refuses for ever in both cases, or proceeds in both. Only a request for each store would differ, and FUSE has none, not even for the first store into a clean page.
+
 **Tests.** `TestMappingsOnTwoMountsAreSharedMemory`, `TestCachedPagesAndSizeAreCoherent/MutexInSharedMapping`, and `TestMappingPassesOnFromPausedMount` with the expected failure.

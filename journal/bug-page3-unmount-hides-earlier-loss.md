@@ -8,8 +8,24 @@
 
 **Fix.** If a `FLUSH` fails, its process is killed, and no write or `fsync` through the handle has returned the error, the mount keeps the error for its exit status.
 
-**Limit.** A process that exits by itself without `close` is not covered, and neither is one outside the mount's PID namespace.
-
 **Cost.** A failed `FLUSH` reads the process's status from `/proc`.
 
 **Test.** `TestEndOfMount/ReportsKilledWriter`, which failed without the fix.
+
+## An implicit close
+
+A model found by reading that the same holds for a process that exits by itself without `close`. Real mounts confirmed it, and showed it for a shell's redirection too, which ends with `dup2`.
+
+**Fix.** A failed `FLUSH` reads its caller's system call. Any call but `close` drops the error. An untraced thread without an address space is exiting. `RELEASE` keeps the error for the
+exit status if some `FLUSH` was dropped and none was returned. Deciding at the `FLUSH` would be wrong, because a child that exits or calls `execve` closes its copy before its parent's `close` gets the error.
+
+**Cost.** One trace per failed `FLUSH`. A mount now exits with 1 after a loss that a shell has ignored in that way.
+
+**Tests.** `TestEndOfMount/ReportsExitedWriter` and `ReportsRedirection`, which failed without the fix.
+
+## Still open
+
+- Stores into a mapping that are lost at an exit or `munmap` are only logged. The kernel keeps a writeback's error itself, and gives it to the next `msync`, `fsync` or `close` without a request. So the
+  mount sees a failed `WRITE` and a `RELEASE`, whether or not a program got the error. Exiting with 1 after every refused store would also fail each mount whose programs have handled their conflicts.
+  `TestEndOfMount/ReportsExitedMapper` is expected to fail.
+- An untraced `dup2` or `execve`, and any caller outside the mount's PID namespace, look like `close`.
