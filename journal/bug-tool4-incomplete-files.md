@@ -18,6 +18,15 @@ The first version of the comparison passed a file that the repair marked between
 
 **Cost.** Until its repair ends, each lookup in a recovered shard takes two more linearizable reads, and needs the quorum of the volume's shard. Afterwards it takes one more local read. Neither was measured.
 
-**Limit.** An overwrite that needs no lookup can be committed to an incomplete file before the repair. `cat --incomplete` shows it.
-`TestIncompleteFileIsNotOverwrittenBeforeTheRepair` delays the repair, and is expected to fail. The overwrite was refused whenever the cluster group had lost its majority too:
-the writer then starts a key epoch first, which waits for every shard.
+## An overwrite before the repair
+
+**Symptom and cause.** An overwrite of cached blocks needs no lookup, so it was committed to an incomplete file before the repair. Only `cat --incomplete` then showed it.
+It was refused whenever the cluster group had lost its majority too: the writer then starts a key epoch first, which waits for every shard.
+
+**Fix.** Until the repair ends, the leader makes the same comparison before it proposes a commit (`checkRecoveredCommit`). It reads the repair cursor linearizably, because a new leader
+may not have applied the recovery yet. No command changes.
+
+**Cost.** Until then each commit in a recovered shard takes three more linearizable reads, and needs the quorum of the volume's shard. Otherwise it takes two atomic loads. Neither was measured.
+
+**Test.** `TestIncompleteFileIsNotOverwrittenBeforeTheRepair` delays the repair, and failed before. It also overwrites an intact file.
+On real processes, with writes that waited in a mount during the recovery, 7 of 7 overwrites of incomplete files succeeded before the fix. After it, 31 of 31 got `EIO`, and those of intact files succeeded.

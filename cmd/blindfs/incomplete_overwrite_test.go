@@ -15,7 +15,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -40,15 +39,17 @@ func TestIncompleteFileIsNotOverwrittenBeforeTheRepair(t *testing.T) {
 		if hasRun = format.GetVolumeShard(format.VolumeID(stored.Id), admin.ShardCount()) == treeShard; !hasRun {
 			return
 		}
-		var id format.FileID
-		for {
-			id = clienttest.CreateInode(t, volume, format.RootID, "log", namespace.NewInode{Data: make([]byte, 3*format.BlockSize)}).ID
-			if format.GetFileShard(id, admin.ShardCount()) == contentShard {
-				break
+		createCachedFile := func(name string) format.FileID {
+			for {
+				id := clienttest.CreateInode(t, volume, format.RootID, name, namespace.NewInode{Data: make([]byte, 3*format.BlockSize)}).ID
+				if format.GetFileShard(id, admin.ShardCount()) == contentShard {
+					require.NoError(t, writer.WriteAt(ctx, id, block, 0))
+					return id
+				}
+				require.NoError(t, volume.Unlink(ctx, format.RootID, name))
 			}
-			require.NoError(t, volume.Unlink(ctx, format.RootID, "log"))
 		}
-		require.NoError(t, writer.WriteAt(ctx, id, block, 0))
+		id, intactID := createCachedFile("log"), createCachedFile("intact")
 		time.Sleep(time.Minute) // The groups reach their servers.
 		nodes := selectShardWithoutTree(t, cluster)
 		nodes[0].Crash()
@@ -57,14 +58,16 @@ func TestIncompleteFileIsNotOverwrittenBeforeTheRepair(t *testing.T) {
 
 		isStalled.Store(true)
 		time.AfterFunc(20*time.Second, func() { isStalled.Store(false) })
-		overwritten := make(chan error, 1)
+		overwritten, intactOverwritten := make(chan error, 1), make(chan error, 1)
 		// loseShardMajority crashes the servers after 1 s.
 		time.AfterFunc(2*time.Second, func() { overwritten <- writer.WriteAt(ctx, id, block, 0) })
+		time.AfterFunc(2*time.Second, func() { intactOverwritten <- writer.WriteAt(ctx, intactID, block, 0) })
 		loseShardMajority(t, cluster, admin, nodes)
+		require.NoError(t, <-intactOverwritten)
 		overwriteErr := <-overwritten
 		_, err = cluster.OpenVolume("reader").ReadAt(ctx, id, block, 0)
 		require.ErrorIs(t, err, errcode.DataMissing)
-		knownbug.ExpectFailure(t, "tool4", func(t require.TestingT) { require.Error(t, overwriteErr) })
+		require.ErrorIs(t, overwriteErr, errcode.DataMissing)
 	}
 	for !hasRun && !t.Failed() { // A random ID decides the volume's shard.
 		simcluster.Run(t, options, runScenario)

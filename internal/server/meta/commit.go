@@ -105,9 +105,24 @@ func (s *Server) retryWithShare(target *shard, request *wire.CommitRequest, need
 	}
 }
 
-// proposeCommit calls finish once a quorum has logged the commit and shardMachine.Apply has checked it.
-// It proposes the commit again after recalling the file's read leases, or raising the shard's share of a quota.
+// proposeCommit is proposeCheckedCommit, preceded by checkRecoveredCommit until a recovered shard is repaired.
 func (s *Server) proposeCommit(target *shard, request *wire.CommitRequest, answer shareAnswer, finish func(*wire.CommitResponse, error)) {
+	if request.Create || target.repairedRecoveryNumber.Load() == target.getRecoveryNumber() {
+		s.proposeCheckedCommit(target, request, answer, finish)
+		return
+	}
+	s.commitTasks.Go(func() {
+		if err := s.checkRecoveredCommit(target, request); err != nil {
+			finish(nil, err)
+			return
+		}
+		s.proposeCheckedCommit(target, request, answer, finish)
+	})
+}
+
+// proposeCheckedCommit calls finish once a quorum has logged the commit and shardMachine.Apply has checked it.
+// It proposes the commit again after recalling the file's read leases, or raising the shard's share of a quota.
+func (s *Server) proposeCheckedCommit(target *shard, request *wire.CommitRequest, answer shareAnswer, finish func(*wire.CommitResponse, error)) {
 	request.RefuseReusedWriteIds = s.features.HasLevel(format.FeatureLevel2)
 	s.encodeCommit(target, request, answer.shares, func(command []byte, err error) {
 		if err != nil {

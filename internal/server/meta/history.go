@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -70,6 +71,30 @@ func (s *Server) checkRecoveredFile(ctx context.Context, target *shard, volume u
 	}
 	if err == nil && isIncomplete {
 		return content.NewIncompleteError(key.File)
+	}
+	return err
+}
+
+// recoveredCommitTimeout bounds checkRecoveredCommit, which has no request context. The client then repeats the commit.
+const recoveredCommitTimeout = 10 * time.Second
+
+// checkRecoveredCommit is checkRecoveredFile for a commit, whose client may have cached the file before the recovery.
+func (s *Server) checkRecoveredCommit(target *shard, request *wire.CommitRequest) error {
+	ctx, cancel := context.WithTimeout(s.lifetime, recoveredCommitTimeout)
+	defer cancel()
+	recoveryNumber := target.getRecoveryNumber()
+	// The local state of a new leader can predate the recovery, and have the cursor of an earlier repair.
+	err := target.group.Read(ctx, func(reader kv.Reader) error {
+		if content.RepairCursor.Get(reader) > 0 {
+			target.repairedRecoveryNumber.Store(recoveryNumber)
+		}
+		return nil
+	})
+	if err == nil {
+		err = s.checkRecoveredFile(ctx, target, request.Volume, request.File)
+	}
+	if err != nil && ctx.Err() != nil {
+		return errcode.New(errcode.Unavailable, "compare file %x with its inode after a recovery: %v", request.File, err)
 	}
 	return err
 }

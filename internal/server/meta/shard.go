@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -26,6 +27,9 @@ type shard struct {
 	feedCache        *content.FeedCache
 	lockWatchers     lock.Watchers
 	lockReservations reservation.Table[content.FileKey]
+
+	// repairedRecoveryNumber is that of the last recovery whose repair a commit has found complete, or 0.
+	repairedRecoveryNumber atomic.Uint32
 }
 
 func (s *Server) getShardLayout(index uint32) content.Shard {
