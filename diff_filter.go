@@ -35,6 +35,9 @@ func newChangeFilter(ctx context.Context, trees [2]*client.Volume) (*changeFilte
 	}
 	f := &changeFilter{directories: [2]map[format.FileID]bool{{}, {}}, unseenLinks: map[format.FileID]uint32{}}
 	err = session.RunParallel(ctx, ids, func(ctx context.Context, id format.FileID) error { return f.addInode(ctx, trees, id) })
+	if errors.Is(err, errcode.DataMissing) {
+		return nil, nil // Stat refuses a file whose contents are lost or incomplete, but the listing of its directory has it.
+	}
 	return f, cmp.Or(err, trees[0].CheckSnapshotExists(ctx), trees[1].CheckSnapshotExists(ctx))
 }
 

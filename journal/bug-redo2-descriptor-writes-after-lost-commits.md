@@ -21,8 +21,7 @@ so the check of [rack1](bug-rack1-recovery-publishes-partial-upload.md) passed.
 if the reply to one of them named no generation (a duplicate or a combined write), or if another writer has changed the file first.
 In two control runs, which lose nothing, 2 and 1 of 10 `rsync` processes failed.
 
-**Limits.** `fsync` and `close` succeed until the client has the new session. Nothing checks the commits of a descriptor that was closed before that, so a later rename can publish an older state
-(`TestRenameAfterRecoveryPublishesNoOlderStateOfClosedFile`, expected to fail).
+**Limits.** `fsync` and `close` succeed until the client has the new session. For a descriptor that was closed before that, see [the last section](#a-rename-after-close).
 Clients of earlier releases are not protected.
 
 **Tests.** `TestDescriptorFailsAfterRecoveryHasLostItsCommit` and `TestCommitRequiresGenerationThatRecoveryHasKept`; both fail with their check disabled.
@@ -32,3 +31,26 @@ On real processes, 4 and 6 of 10 files were wrong before the fix. In two runs af
 
 A model testing this fix closed and renamed files after a recovery: 7 and 8 of 16 were published short. Without `--write-back`, the mount answered `FLUSH` before it reached the check. It now takes that
 shortcut only if no recovery follows the descriptor's commits. `TestCloseReportsWriteThatRecoveryHasLost` failed before, and the tester's script passes.
+
+## A rename after `close`
+
+**Cause.** The record ended with its descriptor. A rename after the recovery stored the surviving version in the inode, and published it.
+
+**Fix.** The client keeps the generations of its own commits to the 16,384 files that it wrote last, one for each period between recoveries (`internal/client/content/own_commits.go`).
+At feature level 2 a link or rename names them. The shard refuses it without effect if it has been recovered and the file lacks one (`internal/server/meta/namespace/required_generations.go`).
+The refusal lasts until the client truncates the file into its first block, or exits.
+
+| Rejected, without building it | Why |
+| --- | --- |
+| The client compares once it has a new session | A rename that waits during the outage arrives with the old session. |
+| Refuse once | A program that retries would publish the file. |
+| Only a truncate to 0 ends the refusal | The next request would tell the servers that the length was exactly 0. |
+| Refuse every file that predates the recovery | No intact file could be renamed. |
+
+**Cost.** Each commit updates an LRU cache, and such a link or rename has about 25 more bytes. Neither was measured. A client cannot rename a file whose write it has lost, even to set it aside; another client can.
+
+**What remains.** No surviving server knows the lost commits, so nothing protects a rename by another client or after a restart (`TestRenameByAnotherClientPublishesNoOlderStateOfClosedFile`, expected to fail).
+Neither is the rename of a directory checked, nor a file that the cache has evicted, nor a commit whose reply named no generation (a duplicate, or one that another client combined).
+
+**Tests.** `TestRenameAfterRecoveryPublishesNoOlderStateOfClosedFile` failed before. `TestNewNameRequiresOwnCommits` covers links, exchanges, both shards and the end of the refusal.
+On real processes, mounts published 19 of 48 files empty before the fix. In two runs after it, none of 96 was: 51 renames got `EIO`, and succeeded after a rewrite.

@@ -11,6 +11,9 @@
 
 **Cost.** From the first recovery on, `fsck` lists every directory of every snapshot, sequentially, and a checkpoint does not cover that part. The time was not measured.
 
-**Limits.** `snapshot diff` still exits with 7 at an incomplete file, and names only its inode (`TestDiffNamesIncompleteFile`, expected to fail). `fsck` gives the path.
-
 **Test.** `TestIncompleteFilesAreRestoredAndTheirSnapshotIsNamed`, which fails without either part. The finder's script passes on real processes.
+
+## `snapshot diff`
+
+It exited with 7 at an incomplete file, and named only its inode. Its filter of unchanged directories calls `Stat` for each changed inode, which refuses such a file.
+It now compares without the filter then, and prints the file as added or modified. That costs a traversal of both trees. `TestDiffNamesIncompleteFile` failed before.

@@ -21,6 +21,7 @@ func (t *transaction) commitDraft(ctx context.Context, keys *session.FileKeys, d
 	reply, err := t.sendCheckedCommit(ctx, request)
 	if err == nil && reply.Status == wire.CommitResponse_COMMITTED {
 		t.committedGeneration = reply.State.GetGeneration()
+		t.file.recordOwnCommit(request, t.committedGeneration)
 		t.file.cacheCommit(d, request.Extents, reply.State)
 		t.file.scheduleMerge(reply)
 		reply.SealedResult = request.SealedResult

@@ -23,6 +23,7 @@ type Engine struct {
 	maps        *mapCache
 	merges      mergeQueue
 	uploadLimit uploadLimit
+	ownCommits  ownCommits
 	// combinerCount is the number of files that this client is combining for.
 	combinerCount atomic.Int32
 }
@@ -37,6 +38,7 @@ func NewEngine(client *session.Client) *Engine {
 		distantRoundTrip: cmp.Or(config.DistantRoundTrip, defaultDistantRoundTrip),
 		blocks:           newBlockCache(cacheBytes),
 		maps:             newMapCache(max(cacheBytes/4, minMapCacheBytes)),
+		ownCommits:       ownCommits{generations: session.NewCache[ownCommitKey, []uint64](session.MaxCachedFiles)},
 	}
 }
 

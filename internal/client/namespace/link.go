@@ -31,7 +31,7 @@ func (t *Tree) Link(ctx context.Context, id, parent format.FileID, name string, 
 		key, err := t.buildChangeKey(ctx, keys, entry)
 		link := &wire.ChangeNamespaceRequest_Link{Key: key, Value: entry.buildValue(keys, id), Replace: replace}
 		request.Change = &wire.ChangeNamespaceRequest_Link_{Link: link}
-		return err
+		return cmp.Or(err, t.contents.RequireOwnCommits(ctx, request, id))
 	}, entry)
 	if err != nil {
 		return Info{}, err
@@ -97,7 +97,7 @@ func (t *Tree) Rename(ctx context.Context, oldParent format.FileID, oldName stri
 				rename.SourceValue = source.buildValue(keys, destinationChild)
 			}
 			request.Change = &wire.ChangeNamespaceRequest_Rename_{Rename: rename}
-			return err
+			return cmp.Or(err, t.contents.RequireOwnCommits(ctx, request, sourceChild, destinationChild))
 		}, source, destination)
 		return err
 	})

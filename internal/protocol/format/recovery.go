@@ -19,3 +19,6 @@ const GenerationsPerRecovery = 1 << 32
 func IsRecoveryBetweenGenerations(first, second uint64) bool {
 	return first/GenerationsPerRecovery != second/GenerationsPerRecovery
 }
+
+// MaxRequiredGenerations limits wire.ChangeNamespaceRequest.RequiredGenerations.
+const MaxRequiredGenerations = 64

@@ -1134,10 +1134,12 @@ type ChangeNamespaceRequest struct {
 	//	*ChangeNamespaceRequest_ResealName_
 	Change isChangeNamespaceRequest_Change `protobuf_oneof:"change"`
 	// The change fails with Conflict unless all hold. At most 64. They need feature level 1.
-	Conditions    []*EntryCondition `protobuf:"bytes,10,rep,name=conditions,proto3" json:"conditions,omitempty"`
-	OwnLeases     *OwnReadLeases    `protobuf:"bytes,40,opt,name=own_leases,json=ownLeases,proto3" json:"own_leases,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Conditions []*EntryCondition `protobuf:"bytes,10,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	OwnLeases  *OwnReadLeases    `protobuf:"bytes,40,opt,name=own_leases,json=ownLeases,proto3" json:"own_leases,omitempty"`
+	// A link or rename fails with DataMissing if a recovery has lost one of them. At most 64. They need feature level 2.
+	RequiredGenerations []*RequiredGeneration `protobuf:"bytes,80,rep,name=required_generations,json=requiredGenerations,proto3" json:"required_generations,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ChangeNamespaceRequest) Reset() {
@@ -1266,6 +1268,13 @@ func (x *ChangeNamespaceRequest) GetOwnLeases() *OwnReadLeases {
 	return nil
 }
 
+func (x *ChangeNamespaceRequest) GetRequiredGenerations() []*RequiredGeneration {
+	if x != nil {
+		return x.RequiredGenerations
+	}
+	return nil
+}
+
 type isChangeNamespaceRequest_Change interface {
 	isChangeNamespaceRequest_Change()
 }
@@ -1306,6 +1315,59 @@ func (*ChangeNamespaceRequest_SetAttributes_) isChangeNamespaceRequest_Change() 
 
 func (*ChangeNamespaceRequest_ResealName_) isChangeNamespaceRequest_Change() {}
 
+// RequiredGeneration is an acknowledged commit of the client to a file that gets a new name.
+type RequiredGeneration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequiredGeneration) Reset() {
+	*x = RequiredGeneration{}
+	mi := &file_namespace_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequiredGeneration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequiredGeneration) ProtoMessage() {}
+
+func (x *RequiredGeneration) ProtoReflect() protoreflect.Message {
+	mi := &file_namespace_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequiredGeneration.ProtoReflect.Descriptor instead.
+func (*RequiredGeneration) Descriptor() ([]byte, []int) {
+	return file_namespace_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RequiredGeneration) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *RequiredGeneration) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // ReserveInodeRequest asks the leader to delay other sessions' changes of an inode's attributes until
 // session has changed them, for at most 1 s. It waits for the current reservation, and may then lose to
 // another request. It needs feature level 1.
@@ -1324,7 +1386,7 @@ type ReserveInodeRequest struct {
 
 func (x *ReserveInodeRequest) Reset() {
 	*x = ReserveInodeRequest{}
-	mi := &file_namespace_proto_msgTypes[15]
+	mi := &file_namespace_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1398,7 @@ func (x *ReserveInodeRequest) String() string {
 func (*ReserveInodeRequest) ProtoMessage() {}
 
 func (x *ReserveInodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[15]
+	mi := &file_namespace_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1411,7 @@ func (x *ReserveInodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveInodeRequest.ProtoReflect.Descriptor instead.
 func (*ReserveInodeRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{15}
+	return file_namespace_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReserveInodeRequest) GetVolume() uint64 {
@@ -1400,7 +1462,7 @@ type NamespaceOutcome struct {
 
 func (x *NamespaceOutcome) Reset() {
 	*x = NamespaceOutcome{}
-	mi := &file_namespace_proto_msgTypes[16]
+	mi := &file_namespace_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1474,7 @@ func (x *NamespaceOutcome) String() string {
 func (*NamespaceOutcome) ProtoMessage() {}
 
 func (x *NamespaceOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[16]
+	mi := &file_namespace_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1487,7 @@ func (x *NamespaceOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceOutcome.ProtoReflect.Descriptor instead.
 func (*NamespaceOutcome) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{16}
+	return file_namespace_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NamespaceOutcome) GetErrorCode() uint32 {
@@ -1476,7 +1538,7 @@ type UpdateHoldsRequest struct {
 
 func (x *UpdateHoldsRequest) Reset() {
 	*x = UpdateHoldsRequest{}
-	mi := &file_namespace_proto_msgTypes[17]
+	mi := &file_namespace_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1550,7 @@ func (x *UpdateHoldsRequest) String() string {
 func (*UpdateHoldsRequest) ProtoMessage() {}
 
 func (x *UpdateHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[17]
+	mi := &file_namespace_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1563,7 @@ func (x *UpdateHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{17}
+	return file_namespace_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UpdateHoldsRequest) GetVolume() uint64 {
@@ -1570,7 +1632,7 @@ type UpdateHoldsResponse struct {
 
 func (x *UpdateHoldsResponse) Reset() {
 	*x = UpdateHoldsResponse{}
-	mi := &file_namespace_proto_msgTypes[18]
+	mi := &file_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1644,7 @@ func (x *UpdateHoldsResponse) String() string {
 func (*UpdateHoldsResponse) ProtoMessage() {}
 
 func (x *UpdateHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[18]
+	mi := &file_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1657,7 @@ func (x *UpdateHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{18}
+	return file_namespace_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UpdateHoldsResponse) GetMinSequence() uint64 {
@@ -1626,7 +1688,7 @@ type NamespaceCommand struct {
 
 func (x *NamespaceCommand) Reset() {
 	*x = NamespaceCommand{}
-	mi := &file_namespace_proto_msgTypes[19]
+	mi := &file_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1700,7 @@ func (x *NamespaceCommand) String() string {
 func (*NamespaceCommand) ProtoMessage() {}
 
 func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[19]
+	mi := &file_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1713,7 @@ func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{19}
+	return file_namespace_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NamespaceCommand) GetCommand() isNamespaceCommand_Command {
@@ -1766,7 +1828,7 @@ type NamedContents struct {
 
 func (x *NamedContents) Reset() {
 	*x = NamedContents{}
-	mi := &file_namespace_proto_msgTypes[20]
+	mi := &file_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1840,7 @@ func (x *NamedContents) String() string {
 func (*NamedContents) ProtoMessage() {}
 
 func (x *NamedContents) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[20]
+	mi := &file_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1853,7 @@ func (x *NamedContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedContents.ProtoReflect.Descriptor instead.
 func (*NamedContents) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{20}
+	return file_namespace_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NamedContents) GetFile() []byte {
@@ -1825,7 +1887,7 @@ type ChangeNamespaceRequest_Create struct {
 
 func (x *ChangeNamespaceRequest_Create) Reset() {
 	*x = ChangeNamespaceRequest_Create{}
-	mi := &file_namespace_proto_msgTypes[21]
+	mi := &file_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1899,7 @@ func (x *ChangeNamespaceRequest_Create) String() string {
 func (*ChangeNamespaceRequest_Create) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Create) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[21]
+	mi := &file_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +1969,7 @@ type ChangeNamespaceRequest_Link struct {
 
 func (x *ChangeNamespaceRequest_Link) Reset() {
 	*x = ChangeNamespaceRequest_Link{}
-	mi := &file_namespace_proto_msgTypes[22]
+	mi := &file_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +1981,7 @@ func (x *ChangeNamespaceRequest_Link) String() string {
 func (*ChangeNamespaceRequest_Link) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[22]
+	mi := &file_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2029,7 @@ type ChangeNamespaceRequest_Remove struct {
 
 func (x *ChangeNamespaceRequest_Remove) Reset() {
 	*x = ChangeNamespaceRequest_Remove{}
-	mi := &file_namespace_proto_msgTypes[23]
+	mi := &file_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2041,7 @@ func (x *ChangeNamespaceRequest_Remove) String() string {
 func (*ChangeNamespaceRequest_Remove) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[23]
+	mi := &file_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2086,7 @@ type ChangeNamespaceRequest_Rename struct {
 
 func (x *ChangeNamespaceRequest_Rename) Reset() {
 	*x = ChangeNamespaceRequest_Rename{}
-	mi := &file_namespace_proto_msgTypes[24]
+	mi := &file_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2098,7 @@ func (x *ChangeNamespaceRequest_Rename) String() string {
 func (*ChangeNamespaceRequest_Rename) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[24]
+	mi := &file_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2160,7 @@ type ChangeNamespaceRequest_ResealName struct {
 
 func (x *ChangeNamespaceRequest_ResealName) Reset() {
 	*x = ChangeNamespaceRequest_ResealName{}
-	mi := &file_namespace_proto_msgTypes[25]
+	mi := &file_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2172,7 @@ func (x *ChangeNamespaceRequest_ResealName) String() string {
 func (*ChangeNamespaceRequest_ResealName) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_ResealName) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[25]
+	mi := &file_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2215,7 @@ type ChangeNamespaceRequest_SetAttributes struct {
 
 func (x *ChangeNamespaceRequest_SetAttributes) Reset() {
 	*x = ChangeNamespaceRequest_SetAttributes{}
-	mi := &file_namespace_proto_msgTypes[26]
+	mi := &file_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2227,7 @@ func (x *ChangeNamespaceRequest_SetAttributes) String() string {
 func (*ChangeNamespaceRequest_SetAttributes) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[26]
+	mi := &file_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2275,7 @@ type UpdateHoldsRequest_Hold struct {
 
 func (x *UpdateHoldsRequest_Hold) Reset() {
 	*x = UpdateHoldsRequest_Hold{}
-	mi := &file_namespace_proto_msgTypes[27]
+	mi := &file_namespace_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2287,7 @@ func (x *UpdateHoldsRequest_Hold) String() string {
 func (*UpdateHoldsRequest_Hold) ProtoMessage() {}
 
 func (x *UpdateHoldsRequest_Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[27]
+	mi := &file_namespace_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2300,7 @@ func (x *UpdateHoldsRequest_Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldsRequest_Hold.ProtoReflect.Descriptor instead.
 func (*UpdateHoldsRequest_Hold) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{17, 0}
+	return file_namespace_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *UpdateHoldsRequest_Hold) GetFile() []byte {
@@ -2275,7 +2337,7 @@ type NamespaceCommand_ReclaimOrphans struct {
 
 func (x *NamespaceCommand_ReclaimOrphans) Reset() {
 	*x = NamespaceCommand_ReclaimOrphans{}
-	mi := &file_namespace_proto_msgTypes[28]
+	mi := &file_namespace_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2349,7 @@ func (x *NamespaceCommand_ReclaimOrphans) String() string {
 func (*NamespaceCommand_ReclaimOrphans) ProtoMessage() {}
 
 func (x *NamespaceCommand_ReclaimOrphans) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[28]
+	mi := &file_namespace_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2362,7 @@ func (x *NamespaceCommand_ReclaimOrphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand_ReclaimOrphans.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand_ReclaimOrphans) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{19, 0}
+	return file_namespace_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *NamespaceCommand_ReclaimOrphans) GetThroughSequence() uint64 {
@@ -2335,7 +2397,7 @@ type NamespaceCommand_TrimTombstones struct {
 
 func (x *NamespaceCommand_TrimTombstones) Reset() {
 	*x = NamespaceCommand_TrimTombstones{}
-	mi := &file_namespace_proto_msgTypes[29]
+	mi := &file_namespace_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2347,7 +2409,7 @@ func (x *NamespaceCommand_TrimTombstones) String() string {
 func (*NamespaceCommand_TrimTombstones) ProtoMessage() {}
 
 func (x *NamespaceCommand_TrimTombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[29]
+	mi := &file_namespace_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2360,7 +2422,7 @@ func (x *NamespaceCommand_TrimTombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand_TrimTombstones.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand_TrimTombstones) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{19, 1}
+	return file_namespace_proto_rawDescGZIP(), []int{20, 1}
 }
 
 func (x *NamespaceCommand_TrimTombstones) GetTargetShard() uint32 {
@@ -2476,7 +2538,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x15ListDirectoryResponse\x12(\n" +
 	"\x05views\x18\x01 \x03(\v2\x12.blindfs.InodeViewR\x05views\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12,\n" +
-	"\tdirectory\x18( \x01(\v2\x0e.blindfs.InodeR\tdirectory\"\x8f\f\n" +
+	"\tdirectory\x18( \x01(\v2\x0e.blindfs.InodeR\tdirectory\"\xdf\f\n" +
 	"\x16ChangeNamespaceRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x122\n" +
 	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12\x1b\n" +
@@ -2493,7 +2555,8 @@ const file_namespace_proto_rawDesc = "" +
 	" \x03(\v2\x17.blindfs.EntryConditionR\n" +
 	"conditions\x125\n" +
 	"\n" +
-	"own_leases\x18( \x01(\v2\x16.blindfs.OwnReadLeasesR\townLeases\x1a\xd7\x01\n" +
+	"own_leases\x18( \x01(\v2\x16.blindfs.OwnReadLeasesR\townLeases\x12N\n" +
+	"\x14required_generations\x18P \x03(\v2\x1b.blindfs.RequiredGenerationR\x13requiredGenerations\x1a\xd7\x01\n" +
 	"\x06Create\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12'\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x13.blindfs.Inode.TypeR\x04type\x12+\n" +
@@ -2525,7 +2588,12 @@ const file_namespace_proto_rawDesc = "" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.blindfs.VersionedValueR\x05value\x12\x1a\n" +
 	"\bextended\x18\x03 \x01(\bR\bextendedB\b\n" +
-	"\x06change\"\x99\x01\n" +
+	"\x06change\"H\n" +
+	"\x12RequiredGeneration\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\"\x99\x01\n" +
 	"\x13ReserveInodeRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x12\n" +
@@ -2586,7 +2654,7 @@ func file_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_namespace_proto_goTypes = []any{
 	(Inode_Type)(0),                              // 0: blindfs.Inode.Type
 	(*Inode)(nil),                                // 1: blindfs.Inode
@@ -2604,34 +2672,35 @@ var file_namespace_proto_goTypes = []any{
 	(*ListDirectoryRequest)(nil),                 // 13: blindfs.ListDirectoryRequest
 	(*ListDirectoryResponse)(nil),                // 14: blindfs.ListDirectoryResponse
 	(*ChangeNamespaceRequest)(nil),               // 15: blindfs.ChangeNamespaceRequest
-	(*ReserveInodeRequest)(nil),                  // 16: blindfs.ReserveInodeRequest
-	(*NamespaceOutcome)(nil),                     // 17: blindfs.NamespaceOutcome
-	(*UpdateHoldsRequest)(nil),                   // 18: blindfs.UpdateHoldsRequest
-	(*UpdateHoldsResponse)(nil),                  // 19: blindfs.UpdateHoldsResponse
-	(*NamespaceCommand)(nil),                     // 20: blindfs.NamespaceCommand
-	(*NamedContents)(nil),                        // 21: blindfs.NamedContents
-	(*ChangeNamespaceRequest_Create)(nil),        // 22: blindfs.ChangeNamespaceRequest.Create
-	(*ChangeNamespaceRequest_Link)(nil),          // 23: blindfs.ChangeNamespaceRequest.Link
-	(*ChangeNamespaceRequest_Remove)(nil),        // 24: blindfs.ChangeNamespaceRequest.Remove
-	(*ChangeNamespaceRequest_Rename)(nil),        // 25: blindfs.ChangeNamespaceRequest.Rename
-	(*ChangeNamespaceRequest_ResealName)(nil),    // 26: blindfs.ChangeNamespaceRequest.ResealName
-	(*ChangeNamespaceRequest_SetAttributes)(nil), // 27: blindfs.ChangeNamespaceRequest.SetAttributes
-	(*UpdateHoldsRequest_Hold)(nil),              // 28: blindfs.UpdateHoldsRequest.Hold
-	(*NamespaceCommand_ReclaimOrphans)(nil),      // 29: blindfs.NamespaceCommand.ReclaimOrphans
-	(*NamespaceCommand_TrimTombstones)(nil),      // 30: blindfs.NamespaceCommand.TrimTombstones
-	(*ContentsVersion)(nil),                      // 31: blindfs.ContentsVersion
-	(*FileState)(nil),                            // 32: blindfs.FileState
-	(*OperationID)(nil),                          // 33: blindfs.OperationID
-	(*OwnReadLeases)(nil),                        // 34: blindfs.OwnReadLeases
-	(*ContentsHistory)(nil),                      // 35: blindfs.ContentsHistory
+	(*RequiredGeneration)(nil),                   // 16: blindfs.RequiredGeneration
+	(*ReserveInodeRequest)(nil),                  // 17: blindfs.ReserveInodeRequest
+	(*NamespaceOutcome)(nil),                     // 18: blindfs.NamespaceOutcome
+	(*UpdateHoldsRequest)(nil),                   // 19: blindfs.UpdateHoldsRequest
+	(*UpdateHoldsResponse)(nil),                  // 20: blindfs.UpdateHoldsResponse
+	(*NamespaceCommand)(nil),                     // 21: blindfs.NamespaceCommand
+	(*NamedContents)(nil),                        // 22: blindfs.NamedContents
+	(*ChangeNamespaceRequest_Create)(nil),        // 23: blindfs.ChangeNamespaceRequest.Create
+	(*ChangeNamespaceRequest_Link)(nil),          // 24: blindfs.ChangeNamespaceRequest.Link
+	(*ChangeNamespaceRequest_Remove)(nil),        // 25: blindfs.ChangeNamespaceRequest.Remove
+	(*ChangeNamespaceRequest_Rename)(nil),        // 26: blindfs.ChangeNamespaceRequest.Rename
+	(*ChangeNamespaceRequest_ResealName)(nil),    // 27: blindfs.ChangeNamespaceRequest.ResealName
+	(*ChangeNamespaceRequest_SetAttributes)(nil), // 28: blindfs.ChangeNamespaceRequest.SetAttributes
+	(*UpdateHoldsRequest_Hold)(nil),              // 29: blindfs.UpdateHoldsRequest.Hold
+	(*NamespaceCommand_ReclaimOrphans)(nil),      // 30: blindfs.NamespaceCommand.ReclaimOrphans
+	(*NamespaceCommand_TrimTombstones)(nil),      // 31: blindfs.NamespaceCommand.TrimTombstones
+	(*ContentsVersion)(nil),                      // 32: blindfs.ContentsVersion
+	(*FileState)(nil),                            // 33: blindfs.FileState
+	(*OperationID)(nil),                          // 34: blindfs.OperationID
+	(*OwnReadLeases)(nil),                        // 35: blindfs.OwnReadLeases
+	(*ContentsHistory)(nil),                      // 36: blindfs.ContentsHistory
 }
 var file_namespace_proto_depIdxs = []int32{
 	0,  // 0: blindfs.Inode.type:type_name -> blindfs.Inode.Type
 	2,  // 1: blindfs.Inode.attributes:type_name -> blindfs.VersionedValue
-	31, // 2: blindfs.Inode.min_contents:type_name -> blindfs.ContentsVersion
+	32, // 2: blindfs.Inode.min_contents:type_name -> blindfs.ContentsVersion
 	3,  // 3: blindfs.EntryCondition.key:type_name -> blindfs.EntryKey
 	1,  // 4: blindfs.InodeView.inode:type_name -> blindfs.Inode
-	32, // 5: blindfs.InodeView.state:type_name -> blindfs.FileState
+	33, // 5: blindfs.InodeView.state:type_name -> blindfs.FileState
 	2,  // 6: blindfs.InodeView.extended_attributes:type_name -> blindfs.VersionedValue
 	7,  // 7: blindfs.InodeView.changed_inodes:type_name -> blindfs.ChangedInode
 	1,  // 8: blindfs.ChangedInode.inode:type_name -> blindfs.Inode
@@ -2640,40 +2709,41 @@ var file_namespace_proto_depIdxs = []int32{
 	1,  // 11: blindfs.ResolveNamesResponse.directory:type_name -> blindfs.Inode
 	6,  // 12: blindfs.ListDirectoryResponse.views:type_name -> blindfs.InodeView
 	1,  // 13: blindfs.ListDirectoryResponse.directory:type_name -> blindfs.Inode
-	33, // 14: blindfs.ChangeNamespaceRequest.operation:type_name -> blindfs.OperationID
-	22, // 15: blindfs.ChangeNamespaceRequest.create:type_name -> blindfs.ChangeNamespaceRequest.Create
-	23, // 16: blindfs.ChangeNamespaceRequest.link:type_name -> blindfs.ChangeNamespaceRequest.Link
-	24, // 17: blindfs.ChangeNamespaceRequest.remove:type_name -> blindfs.ChangeNamespaceRequest.Remove
-	25, // 18: blindfs.ChangeNamespaceRequest.rename:type_name -> blindfs.ChangeNamespaceRequest.Rename
-	27, // 19: blindfs.ChangeNamespaceRequest.set_attributes:type_name -> blindfs.ChangeNamespaceRequest.SetAttributes
-	26, // 20: blindfs.ChangeNamespaceRequest.reseal_name:type_name -> blindfs.ChangeNamespaceRequest.ResealName
+	34, // 14: blindfs.ChangeNamespaceRequest.operation:type_name -> blindfs.OperationID
+	23, // 15: blindfs.ChangeNamespaceRequest.create:type_name -> blindfs.ChangeNamespaceRequest.Create
+	24, // 16: blindfs.ChangeNamespaceRequest.link:type_name -> blindfs.ChangeNamespaceRequest.Link
+	25, // 17: blindfs.ChangeNamespaceRequest.remove:type_name -> blindfs.ChangeNamespaceRequest.Remove
+	26, // 18: blindfs.ChangeNamespaceRequest.rename:type_name -> blindfs.ChangeNamespaceRequest.Rename
+	28, // 19: blindfs.ChangeNamespaceRequest.set_attributes:type_name -> blindfs.ChangeNamespaceRequest.SetAttributes
+	27, // 20: blindfs.ChangeNamespaceRequest.reseal_name:type_name -> blindfs.ChangeNamespaceRequest.ResealName
 	5,  // 21: blindfs.ChangeNamespaceRequest.conditions:type_name -> blindfs.EntryCondition
-	34, // 22: blindfs.ChangeNamespaceRequest.own_leases:type_name -> blindfs.OwnReadLeases
-	6,  // 23: blindfs.NamespaceOutcome.view:type_name -> blindfs.InodeView
-	28, // 24: blindfs.UpdateHoldsRequest.holds:type_name -> blindfs.UpdateHoldsRequest.Hold
-	15, // 25: blindfs.NamespaceCommand.change:type_name -> blindfs.ChangeNamespaceRequest
-	18, // 26: blindfs.NamespaceCommand.update_holds:type_name -> blindfs.UpdateHoldsRequest
-	29, // 27: blindfs.NamespaceCommand.reclaim_orphans:type_name -> blindfs.NamespaceCommand.ReclaimOrphans
-	30, // 28: blindfs.NamespaceCommand.trim_tombstones:type_name -> blindfs.NamespaceCommand.TrimTombstones
-	21, // 29: blindfs.NamespaceCommand.named_contents:type_name -> blindfs.NamedContents
-	35, // 30: blindfs.NamedContents.history:type_name -> blindfs.ContentsHistory
-	0,  // 31: blindfs.ChangeNamespaceRequest.Create.type:type_name -> blindfs.Inode.Type
-	3,  // 32: blindfs.ChangeNamespaceRequest.Create.key:type_name -> blindfs.EntryKey
-	3,  // 33: blindfs.ChangeNamespaceRequest.Link.key:type_name -> blindfs.EntryKey
-	4,  // 34: blindfs.ChangeNamespaceRequest.Link.value:type_name -> blindfs.EntryValue
-	3,  // 35: blindfs.ChangeNamespaceRequest.Remove.key:type_name -> blindfs.EntryKey
-	3,  // 36: blindfs.ChangeNamespaceRequest.Rename.source:type_name -> blindfs.EntryKey
-	3,  // 37: blindfs.ChangeNamespaceRequest.Rename.destination:type_name -> blindfs.EntryKey
-	4,  // 38: blindfs.ChangeNamespaceRequest.Rename.destination_value:type_name -> blindfs.EntryValue
-	4,  // 39: blindfs.ChangeNamespaceRequest.Rename.source_value:type_name -> blindfs.EntryValue
-	3,  // 40: blindfs.ChangeNamespaceRequest.ResealName.key:type_name -> blindfs.EntryKey
-	4,  // 41: blindfs.ChangeNamespaceRequest.ResealName.value:type_name -> blindfs.EntryValue
-	2,  // 42: blindfs.ChangeNamespaceRequest.SetAttributes.value:type_name -> blindfs.VersionedValue
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	35, // 22: blindfs.ChangeNamespaceRequest.own_leases:type_name -> blindfs.OwnReadLeases
+	16, // 23: blindfs.ChangeNamespaceRequest.required_generations:type_name -> blindfs.RequiredGeneration
+	6,  // 24: blindfs.NamespaceOutcome.view:type_name -> blindfs.InodeView
+	29, // 25: blindfs.UpdateHoldsRequest.holds:type_name -> blindfs.UpdateHoldsRequest.Hold
+	15, // 26: blindfs.NamespaceCommand.change:type_name -> blindfs.ChangeNamespaceRequest
+	19, // 27: blindfs.NamespaceCommand.update_holds:type_name -> blindfs.UpdateHoldsRequest
+	30, // 28: blindfs.NamespaceCommand.reclaim_orphans:type_name -> blindfs.NamespaceCommand.ReclaimOrphans
+	31, // 29: blindfs.NamespaceCommand.trim_tombstones:type_name -> blindfs.NamespaceCommand.TrimTombstones
+	22, // 30: blindfs.NamespaceCommand.named_contents:type_name -> blindfs.NamedContents
+	36, // 31: blindfs.NamedContents.history:type_name -> blindfs.ContentsHistory
+	0,  // 32: blindfs.ChangeNamespaceRequest.Create.type:type_name -> blindfs.Inode.Type
+	3,  // 33: blindfs.ChangeNamespaceRequest.Create.key:type_name -> blindfs.EntryKey
+	3,  // 34: blindfs.ChangeNamespaceRequest.Link.key:type_name -> blindfs.EntryKey
+	4,  // 35: blindfs.ChangeNamespaceRequest.Link.value:type_name -> blindfs.EntryValue
+	3,  // 36: blindfs.ChangeNamespaceRequest.Remove.key:type_name -> blindfs.EntryKey
+	3,  // 37: blindfs.ChangeNamespaceRequest.Rename.source:type_name -> blindfs.EntryKey
+	3,  // 38: blindfs.ChangeNamespaceRequest.Rename.destination:type_name -> blindfs.EntryKey
+	4,  // 39: blindfs.ChangeNamespaceRequest.Rename.destination_value:type_name -> blindfs.EntryValue
+	4,  // 40: blindfs.ChangeNamespaceRequest.Rename.source_value:type_name -> blindfs.EntryValue
+	3,  // 41: blindfs.ChangeNamespaceRequest.ResealName.key:type_name -> blindfs.EntryKey
+	4,  // 42: blindfs.ChangeNamespaceRequest.ResealName.value:type_name -> blindfs.EntryValue
+	2,  // 43: blindfs.ChangeNamespaceRequest.SetAttributes.value:type_name -> blindfs.VersionedValue
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_namespace_proto_init() }
@@ -2693,7 +2763,7 @@ func file_namespace_proto_init() {
 		(*ChangeNamespaceRequest_SetAttributes_)(nil),
 		(*ChangeNamespaceRequest_ResealName_)(nil),
 	}
-	file_namespace_proto_msgTypes[19].OneofWrappers = []any{
+	file_namespace_proto_msgTypes[20].OneofWrappers = []any{
 		(*NamespaceCommand_Change)(nil),
 		(*NamespaceCommand_UpdateHolds)(nil),
 		(*NamespaceCommand_ReleaseSession)(nil),
@@ -2706,7 +2776,7 @@ func file_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespace_proto_rawDesc), len(file_namespace_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

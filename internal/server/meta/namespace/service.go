@@ -84,6 +84,11 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 			return nil, err
 		}
 	}
+	if len(request.RequiredGenerations) > 0 {
+		if err := s.features.RequireLevel(ctx, format.FeatureLevel2); err != nil {
+			return nil, err
+		}
+	}
 	if create := request.GetCreate(); create != nil {
 		if err := s.Router.CheckShard(ctx, format.GetFileShard(format.FileID(create.File), s.ShardCount)); err != nil {
 			return nil, fmt.Errorf("create inode %x: %w", create.File, err)

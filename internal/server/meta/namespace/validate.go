@@ -52,6 +52,9 @@ func validateChange(request *wire.ChangeNamespaceRequest) error {
 	if err := cmp.Or(validateVolume(request.GetVolume()), session.Validate(request.GetOperation()), validateConditions(request.GetConditions())); err != nil {
 		return err
 	}
+	if err := validateRequiredGenerations(request.RequiredGenerations); err != nil {
+		return err
+	}
 	switch {
 	case request.GetCreate() != nil:
 		return validateCreate(request.GetCreate())
