@@ -20,3 +20,22 @@ A stored property of that name is hidden, because it would outlast an edit. With
 took 0.51 s instead of 0.12 s, and the second 0.13 s, in one run on one machine. Over a slow link it takes as long as a download. The header `X-Omit-Checksums` avoids that.
 
 **Tests.** `TestRcloneWithoutVendorIsRefused`, `TestRcloneNeverGetsTheCurrentSecond`, `TestRcloneGetsChecksum`, `TestSlowListingSendsKeepalives`.
+
+## Files without a checksum
+
+**Symptom and cause.** A file with over 1 GiB of holes was listed without a checksum, so `--checksum` compared only sizes, and `move --checksum` deleted an edited source.
+The model that fixed this found the same for a damaged file, where that source is the only readable copy.
+
+**Fix.** rclone's lookup of such a file, and the listing of its directory, get 403 with its name and the header that omits all checksums. The response starts only after the entries are described.
+If a keepalive has started it, or after 32,768 entries, the server aborts it and logs the reason.
+
+| Rejected, without building it | Why |
+| --- | --- |
+| Hash all holes | One `truncate` to 1 EiB would make a listing endless ([web2](bug-web3-rclone-deletes-edited-upload.md)). |
+| An error status for the one entry | From memory of its source, rclone omits such an entry, so `sync` would delete the other copy. |
+| A checksum that matches nothing | Each download would fail its verification, after it has replaced the local file. |
+
+**Cost.** rclone needs `X-Omit-Checksums` for a directory with such a file, even for `ls`. Its listings are buffered in batches of 32,768 entries instead of 64.
+
+**Tests.** `TestListingHashesOnlySmallHoles`, which expected a checksum and now expects the refusal, and `TestRcloneGetsNoDamagedFileWithoutChecksum`.
+With rclone 1.60.1 on real processes and a sparse file, `sync --checksum` in both directions and two forms of `move --checksum` exited with 0 before the fix, and the moves deleted the edit. After it all four exit with 1 and keep both copies.

@@ -17,7 +17,7 @@ verification are one operation, which precedes the edit. If two uploads of one p
 that has carried an upload gets that answer. A lookup on any other gets the current version and, if that differs, makes the server refuse one `DELETE`. The same script then lost 0 of 185.
 
 **Limits.** If rclone verifies on a new connection, or a second uploading rclone takes the answer, the uploader can report a changed file. Its retry then overwrites the edit, as any later copy would.
-A file with over 1 GiB of holes has no checksum (known10); without that bound, listing a sparse file of 1 TiB would hash 1 TiB.
+A file with over 1 GiB of holes has no checksum, and rclone is [refused](bug-known10-rclone-skips-edit.md#files-without-a-checksum); without that bound, listing a sparse file of 1 TiB would hash 1 TiB.
 
 **Tests.** `TestRcloneVerifiesNoUploadAgainstALaterWrite`, `TestUnverifiedUploadOfRcloneExpires`, `TestConcurrentUploadsOfRcloneKeepTheFile` and `TestRcloneGetsChecksumOfASingleFile` failed before.
-`TestListingHashesOnlySmallHoles` shows known10. `TestLookupByAnotherRcloneKeepsEditedUpload` and `TestVerificationOnNewConnectionDeletesNoEdit` failed before retry4's fix. The scripts of fuse1, fuse5 and known10 pass with rclone 1.60.1.
+`TestLookupByAnotherRcloneKeepsEditedUpload` and `TestVerificationOnNewConnectionDeletesNoEdit` failed before retry4's fix. The scripts of fuse1, fuse5 and known10 pass with rclone 1.60.1.

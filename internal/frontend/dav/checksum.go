@@ -10,6 +10,7 @@ import (
 	"hash"
 	"io"
 	"io/fs"
+	"net/http"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -49,18 +50,23 @@ func (h *checksumHasher) getChecksums() checksums {
 	return checksums{[sha1.Size]byte(h.sha1Hash.Sum(nil)), [md5.Size]byte(h.md5Hash.Sum(nil))}
 }
 
-// addChecksums replaces a stored property of that name, which can be stale. A file that is removed or damaged gets none.
+// addChecksums replaces a stored property of that name, which can be stale. A file that is removed gets none.
 func (e *exchange) addChecksums(properties []property, name string, info fs.FileInfo, query propertyQuery) ([]property, error) {
 	if !info.Mode().IsRegular() || !slices.Contains(query.names, checksumsName) {
 		return properties, nil
 	}
 	properties = slices.DeleteFunc(properties, func(p property) bool { return p.name == checksumsName })
-	if e.omitsChecksums(info) {
+	if e.omitsChecksums() {
 		return properties, nil
 	}
+	if attributes := getAttributes(info); e.uploaded == nil && attributes.BlockCount > attributes.StoredBlockCount+maxHashedHoleBlocks {
+		return properties, e.checkChecksumOptional(query, name, "has over 1 GiB of holes")
+	}
 	sums, err := e.loadChecksums(name, info)
-	if isMissing(err) || errcode.IsDamage(err) {
+	if isMissing(err) {
 		return properties, nil
+	} else if errcode.IsDamage(err) {
+		return properties, e.checkChecksumOptional(query, name, "is damaged")
 	}
 	if name == e.path {
 		e.ownChecksums = &sums
@@ -69,9 +75,20 @@ func (e *exchange) addChecksums(properties []property, name string, info fs.File
 	return append(properties, property{checksumsName, fmt.Sprintf(template, checksumsName.Space, sums.sha1Digest, sums.md5Digest)}), err
 }
 
-func (e *exchange) omitsChecksums(info fs.FileInfo) bool {
-	attributes := getAttributes(info)
-	return e.uploaded == nil && attributes.BlockCount > attributes.StoredBlockCount+maxHashedHoleBlocks || e.request.Header.Get(omitChecksumsHeader) != ""
+func (e *exchange) omitsChecksums() bool { return e.request.Header.Get(omitChecksumsHeader) != "" }
+
+// requiresChecksums reports whether the client may take a file without a checksum for equal to any other of its size.
+func (e *exchange) requiresChecksums(query propertyQuery) bool {
+	return e.isFromRclone() && slices.Contains(query.names, checksumsName) && !e.omitsChecksums()
+}
+
+// checkChecksumOptional refuses the whole request, because rclone would take an entry with an error for absent.
+func (e *exchange) checkChecksumOptional(query propertyQuery, name, reason string) error {
+	if !e.requiresChecksums(query) {
+		return nil
+	}
+	return newStatusError(http.StatusForbidden, "%q %s, so it has no checksum and rclone --checksum would compare only its size; "+
+		"pass --header '%s: 1', and leave out --checksum", name, reason, omitChecksumsHeader)
 }
 
 // loadChecksums returns the cached checksums of listed, or else those of the file that name has now.

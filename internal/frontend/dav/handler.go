@@ -153,7 +153,7 @@ func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		return
 	}
 	status := getStatus(err)
-	if status >= http.StatusInternalServerError && e.ctx.Err() == nil {
+	if (status >= http.StatusInternalServerError || e.hasStartedBody) && e.ctx.Err() == nil {
 		h.logger.Error("request failed", "method", request.Method, "error", err)
 	}
 	if e.hasStartedBody {

@@ -20,7 +20,9 @@ import (
 const (
 	// listingConcurrency is the number of entries whose dead properties are fetched at once.
 	listingConcurrency = 64
-	keepaliveInterval  = 20 * time.Second
+	// checksumBatchSize entries are described before the response starts, so that a refusal of one reaches rclone as a message.
+	checksumBatchSize = 1 << 15
+	keepaliveInterval = 20 * time.Second
 
 	multistatusStart, multistatusEnd = `<D:multistatus xmlns:D="DAV:">`, `</D:multistatus>`
 )
@@ -101,13 +103,13 @@ func (e *exchange) servePropfind() error {
 	}); err != nil {
 		return err
 	}
-	if err := e.appendMultistatus(own); err != nil {
-		return err
-	}
 	if info.IsDir() && depth == "1" {
-		if err := e.writeEntries(query); err != nil {
-			return err
-		}
+		err = e.writeEntries(own, query)
+	} else {
+		err = e.appendMultistatus(own)
+	}
+	if err != nil {
+		return err
 	}
 	return e.writeXML(http.StatusMultiStatus, multistatusEnd)
 }
@@ -149,29 +151,46 @@ func (e *exchange) listResources() ([]fs.FileInfo, error) {
 	return slices.DeleteFunc(infos, func(info fs.FileInfo) bool { return !info.IsDir() && !info.Mode().IsRegular() }), nil
 }
 
-func (e *exchange) writeEntries(query propertyQuery) error {
+// writeEntries first sends own, which describes the directory. If checksums are required, it delays that until the first batch.
+func (e *exchange) writeEntries(own string, query propertyQuery) error {
+	batchSize := checksumBatchSize
+	if !e.requiresChecksums(query) {
+		if err := e.appendMultistatus(own); err != nil {
+			return err
+		}
+		own, batchSize = "", listingConcurrency
+	}
 	infos, err := e.listResources()
 	if err != nil {
 		return err
 	}
 	e.recordListing(len(infos))
-	for batch := range slices.Chunk(infos, listingConcurrency) {
-		var group errgroup.Group
+	for batch := range slices.Chunk(infos, batchSize) {
 		responses := make([]string, len(batch))
-		for index, info := range batch {
-			group.Go(func() (err error) {
-				responses[index], err = e.describeResource(path.Join(e.path, info.Name()), info, query)
-				return err
-			})
-		}
-		if err := e.runWithKeepalive(group.Wait); err != nil {
+		if err := e.runWithKeepalive(func() error { return e.describeEntries(batch, query, responses) }); err != nil {
 			return err
 		}
-		if err := e.writeXML(http.StatusMultiStatus, strings.Join(responses, "")); err != nil {
+		if err := e.appendMultistatus(own + strings.Join(responses, "")); err != nil {
 			return err
 		}
+		own = ""
 	}
-	return nil
+	return e.appendMultistatus(own)
+}
+
+// describeEntries sets the response of each of infos. It starts no further one after an error.
+func (e *exchange) describeEntries(infos []fs.FileInfo, query propertyQuery, responses []string) error {
+	group, ctx := errgroup.WithContext(e.ctx)
+	group.SetLimit(listingConcurrency)
+	for index, info := range infos {
+		group.Go(func() (err error) {
+			if err = ctx.Err(); err == nil {
+				responses[index], err = e.describeResource(path.Join(e.path, info.Name()), info, query)
+			}
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 // describeResource returns a DAV:response. It makes a request only if query needs dead properties or checksums.

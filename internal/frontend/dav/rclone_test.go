@@ -16,7 +16,6 @@ import (
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client/sdkclient"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -186,10 +185,44 @@ func TestListingHashesOnlySmallHoles(t *testing.T) {
 		require.NoError(t, file.Truncate(1<<20))
 		require.Contains(t, s.listForRclone(http.StatusMultiStatus, owncloudQuery), fmt.Sprintf("SHA1:%x", sha1.Sum(make([]byte, 1<<20))))
 		require.NoError(t, file.Truncate(1<<30+1<<20))
-		listing := s.listForRclone(http.StatusMultiStatus, owncloudQuery)
-		require.Contains(t, listing, "/disk.img")
-		knownbug.ExpectFailure(t, "known10", func(t require.TestingT) { require.Contains(t, listing, "SHA1:") })
+		s.requireRefusedWithoutChecksum("/disk.img", "holes")
 	})
+}
+
+func TestRcloneGetsNoDamagedFileWithoutChecksum(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		s := newTestServer(t, (*blindfs.Client)(sdkclient.New(cluster.Dial("dav", nil), "")))
+		writer, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("writer", nil), "")).Volume(t.Context(), strings.ToLower(t.Name()))
+		require.NoError(t, err)
+		require.NoError(t, writer.WriteFile(t.Context(), "/report", []byte("100"), 0o644))
+		time.Sleep(time.Minute)
+		for _, node := range cluster.Storage {
+			node.Crash()
+		}
+		for _, node := range cluster.Storage {
+			node.EmptyDrive(0)
+			node.Start()
+		}
+		time.Sleep(time.Minute)
+		s.requireRefusedWithoutChecksum("/report", "damaged")
+	})
+}
+
+// requireRefusedWithoutChecksum adds files, so that the listing has more than listingConcurrency entries.
+func (s *testServer) requireRefusedWithoutChecksum(path, reason string) {
+	for index := range 2 * listingConcurrency {
+		require.NoError(s, s.volume.WriteFile(s.Context(), fmt.Sprintf("/a%d", index), nil, 0o644))
+	}
+	for _, target := range []string{"/", path} {
+		body, _ := s.requireStatus(http.StatusForbidden, "PROPFIND", target, owncloudQuery, "Depth", "1", "User-Agent", rcloneAgent)
+		require.Regexp(s, path+".*"+reason+".*"+omitChecksumsHeader, body)
+		body, _ = s.requireStatus(http.StatusMultiStatus, "PROPFIND", target, owncloudQuery, "Depth", "1", "User-Agent", rcloneAgent, omitChecksumsHeader, "1")
+		require.Contains(s, body, path)
+		body, _ = s.requireStatus(http.StatusMultiStatus, "PROPFIND", target, owncloudQuery, "Depth", "1")
+		require.Contains(s, body, path)
+	}
+	s.requireStatus(http.StatusNoContent, "PUT", path, "900", "User-Agent", rcloneAgent)
+	require.Equal(s, 2*listingConcurrency+1, strings.Count(s.listForRclone(http.StatusMultiStatus, owncloudQuery), "SHA1:"))
 }
 
 func TestSlowListingSendsKeepalives(t *testing.T) {
