@@ -76,12 +76,7 @@ func TestAppendThatWaitsForShareTimesOutDespiteOverwrites(t *testing.T) {
 				}
 			}
 			require.Error(t, <-appended)
-			checkDuration := func(t require.TestingT) { require.Less(t, time.Since(startTime), 2*timeout) }
-			if hasOverwrites {
-				knownbug.ExpectFailure(t, "once1", checkDuration)
-			} else {
-				checkDuration(t)
-			}
+			require.Less(t, time.Since(startTime), 2*timeout)
 		})
 	}
 }

@@ -18,6 +18,9 @@ func (s *Server) handleSubmit(ctx context.Context, _ rpc.Peer, request *wire.Sub
 	if err := target.group.AwaitLeader(ctx); err != nil {
 		return nil, err
 	}
+	if err := s.awaitShare(ctx, target, request); err != nil {
+		return nil, err
+	}
 	response, err := target.queues.Submit(ctx, request)
 	if errors.Is(err, errcode.FileDeleted) {
 		// Queues read the local state, which on a new or deposed leader can predate the file.

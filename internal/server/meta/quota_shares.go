@@ -38,7 +38,7 @@ func (s *Server) requestShare(request *wire.QuotaShareRequest) (*wire.QuotaShare
 	defer cancel()
 	shares, err := routing.Call(ctx, s.router, format.ClusterGroup, wire.RaiseQuotaShare, request)
 	if err != nil && !errors.Is(err, errcode.NoSpace) {
-		return nil, fmt.Errorf("%w: %w", errcode.New(errcode.Unavailable, "shard %d: %v", request.Shard, err), combine.ErrShareUnavailable)
+		return nil, fmt.Errorf("%w: %w", errcode.New(errcode.Unavailable, "shard %d: %v", request.Shard, err), &combine.ShareUnavailableError{Request: request})
 	}
 	return shares, err
 }

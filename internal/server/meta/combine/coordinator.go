@@ -67,6 +67,8 @@ type Coordinator struct {
 	logger  *slog.Logger
 
 	queuedBytes atomic.Int64
+	// shareWaits maps an operationKey to a *ShareWait.
+	shareWaits sync.Map
 	// mutex guards queues. It is taken after a queue's mutex.
 	mutex  sync.Mutex
 	queues map[content.FileKey]*queue
@@ -233,10 +235,8 @@ func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest, re
 
 func (c *Coordinator) finishLease(key content.FileKey, held *lease, response *wire.CommitResponse, err error, reply CommitReply) {
 	c.updateQueue(key, false, func(q *queue) {
-		if q.lease == held && errors.Is(err, ErrShareUnavailable) {
-			if held.isWaitingForShare = true; q.prioritizeNonGrowingEntries(held) {
-				return // The holder's next commit is redirected to the queue.
-			}
+		if q.lease == held && q.observeShareRefusal(held, err) {
+			return // The holder's next commit is redirected to the queue.
 		}
 		mustCheckName := held.owner != nil && response.GetActualFreezes() != nil
 		// A frozen file refuses commits with a transient error, and overlapping freezes would do so for ever.

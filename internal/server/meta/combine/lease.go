@@ -26,7 +26,7 @@ type lease struct {
 	expectsNoFreeze bool
 	// isCommitting is set once the commit is proposed. The proposal's end then ends the lease.
 	isCommitting bool
-	// isWaitingForShare is set once its commit has failed with ErrShareUnavailable.
+	// isWaitingForShare is set once its commit has failed with a ShareUnavailableError.
 	isWaitingForShare bool
 	// duration is the time from the grant to the arrival of its commit.
 	duration    time.Duration

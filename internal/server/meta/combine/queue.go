@@ -45,6 +45,8 @@ type queue struct {
 	// refusedAt is when an append's lease last ended with NoSpace.
 	refusedAt time.Time
 	refusals  refusalSeries
+	// shareRefusedAt is when a lease's commit last failed with a ShareUnavailableError.
+	shareRefusedAt time.Time
 	// splitOperationLimit bounds the batches for batchSplitPeriod after splitAt.
 	splitOperationLimit int
 	splitAt             time.Time
@@ -73,7 +75,11 @@ func (q *queue) isIdle() bool {
 }
 
 // isProgressing reports whether, during the last progressInterval, a lease has committed, found no space or kept being renewed.
+// The operations that overtake a wait for a quota share are no progress for those behind it.
 func (q *queue) isProgressing() bool {
+	if time.Since(q.shareRefusedAt) < progressInterval {
+		return false
+	}
 	return time.Since(q.committedAt) < progressInterval || time.Since(q.refusedAt) < progressInterval ||
 		q.lease != nil && !q.lease.isWaitingForShare && time.Since(q.lease.grantedAt) > progressInterval-LeaseTimeout
 }
