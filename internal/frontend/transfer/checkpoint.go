@@ -124,6 +124,7 @@ func (c *copier) copyUnlessFinished(ctx context.Context, file *item) error {
 	if source.key == "" || source.isRecent {
 		return c.copyContent(ctx, file)
 	}
+	sourceKey := source.key
 	if c.KeepOwners || c.KeepExtendedAttributes { // A copy without them is not finished.
 		source.key += fmt.Sprint(c.KeepOwners, c.KeepExtendedAttributes)
 	}
@@ -141,9 +142,11 @@ func (c *copier) copyUnlessFinished(ctx context.Context, file *item) error {
 		if errors.Is(err, errSourceIncomplete) {
 			return err
 		}
-		isVersionReliable = err == nil
+		if isVersionReliable = err == nil; isVersionReliable {
+			file.writtenBackKey = sourceKey
+		}
 	}
-	if err := c.copyContent(ctx, file); err != nil || !isVersionReliable || file.info.Mode() != source.info.Mode() {
+	if err := c.copyContent(ctx, file); err != nil || !isVersionReliable || file.isCopyInMemory || file.info.Mode() != source.info.Mode() {
 		return err
 	}
 	// A write to the copy before this call has replaced the modification time that it got from source.

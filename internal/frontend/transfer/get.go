@@ -73,6 +73,7 @@ func (c *copier) attemptGet(ctx context.Context, file *item) (err error) {
 			temporary.discardFile()
 		}
 	}()
+	file.isCopyInMemory = !hasWriteBack(temporary.File)
 	writer := &sparseWriter{file: temporary.File, progress: c.Progress}
 	if file.info, err = c.extension.GetFile(ctx, file.source, writer); err == nil {
 		err = writer.extendOverLastHole()

@@ -8,7 +8,6 @@ import (
 	"os"
 
 	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/base/sparse"
 	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
 )
 
@@ -26,34 +25,6 @@ func newUploader(volume *blindfs.Volume, options Options) *copier {
 	c.getMode = getLocalPermissions
 	c.newNameCheck = func(string) func(string) error { return func(string) error { return nil } }
 	return c
-}
-
-// errSourceChanged means that a copy would mix two versions of a local file.
-var errSourceChanged = errors.New("the file changed while it was read; to copy it regardless, pass it as standard input")
-
-// sourceFile counts its reads, and fails at the end of a regular file that has changed since info.
-type sourceFile struct {
-	*os.File
-	info     fs.FileInfo
-	progress *Progress
-}
-
-// SkipHole implements sparse.HoleSkipper.
-func (f sourceFile) SkipHole() (sparse.Run, error) { return sparse.SkipFileHole(f.File) }
-
-func (f sourceFile) Read(buffer []byte) (int, error) {
-	byteCount, err := f.File.Read(buffer)
-	f.progress.ByteCount.Add(int64(byteCount))
-	if errors.Is(err, io.EOF) && f.info.Mode().IsRegular() {
-		current, err := f.Stat()
-		if err != nil {
-			return 0, err
-		}
-		if current.Size() != f.info.Size() || !current.ModTime().Equal(f.info.ModTime()) {
-			return 0, errSourceChanged
-		}
-	}
-	return byteCount, err
 }
 
 func (c *copier) putFile(ctx context.Context, file *item) (err error) {
@@ -75,7 +46,11 @@ func (c *copier) attemptPut(ctx context.Context, file *item) (canRepeat bool, er
 	if file.info, err = source.Stat(); err != nil {
 		return false, err
 	}
-	reader, put := sourceFile{source, file.info, c.Progress}, c.volume.Put
+	reader, err := newSourceFile(ctx, source, *file, c.Progress)
+	if err != nil {
+		return false, err
+	}
+	put := c.volume.Put
 	if file.replacesAnyFile {
 		put = c.extension.ReplaceWithFile
 	}

@@ -19,7 +19,8 @@ func TestSourceFileFailsAfterAChange(t *testing.T) {
 		require.NoError(t, os.Chtimes(file.Name(), time.Time{}, time.Unix(1e9, 0)))
 		info, err := file.Stat()
 		require.NoError(t, err)
-		source := sourceFile{file, info, &Progress{}}
+		source, err := newSourceFile(t.Context(), file, item{source: file.Name(), info: info}, &Progress{})
+		require.NoError(t, err)
 		_, err = io.ReadAll(source)
 		require.NoError(t, err)
 

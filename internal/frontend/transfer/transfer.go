@@ -100,6 +100,10 @@ type item struct {
 	info fs.FileInfo
 	// replacesAnyFile makes a file replace a link or special file at destination, and not be written through it.
 	replacesAnyFile bool
+	// writtenBackKey identifies the version of a local source whose pages have been written back, if any.
+	writtenBackKey string
+	// isCopyInMemory is set if a store into a mapping of the local copy need not change its version.
+	isCopyInMemory bool
 }
 
 func (i item) getChild(name string) item {
