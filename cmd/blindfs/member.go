@@ -94,6 +94,14 @@ that you trust: it is the only proof that the device is theirs.`,
 	return command
 }
 
+// checkDeviceFlag refuses an empty --device, as from an unset shell variable, which would select every device.
+func checkDeviceFlag(command *cobra.Command, device string) error {
+	if command.Flags().Changed("device") && device == "" {
+		return errcode.New(errcode.InvalidArgument, "--device is empty, expected a name or fingerprint")
+	}
+	return nil
+}
+
 func newRevokeCommand(app *application) *cobra.Command {
 	var volume, device string
 	var inAllVolumes bool
@@ -105,8 +113,8 @@ member never had. Data written earlier stays under the old keys until 'volume re
 		Example: "  blindfs member revoke alice --volume legal\n  blindfs member revoke bob --device laptop --all-volumes",
 		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
-			if command.Flags().Changed("device") && device == "" {
-				return errcode.New(errcode.InvalidArgument, "--device is empty, expected a name or fingerprint")
+			if err := checkDeviceFlag(command, device); err != nil {
+				return err
 			}
 			report := func(volume string) { fmt.Fprintf(command.OutOrStdout(), "Revoked in volume %q.\n", volume) }
 			if inAllVolumes {
@@ -132,11 +140,12 @@ func newSetRoleCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "set-role NAME --volume V --role reader|writer|admin [--device D]",
 		Short:   "Change the role of a member or of one device, and start a new key epoch",
+		Long:    "If an open invitation of the member or device offers a higher role, all of their invitations are cancelled.",
 		Example: "  blindfs member set-role alice --volume legal --role reader",
 		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 			role, err := chain.ParseRole(roleName)
-			if err != nil {
+			if err := cmp.Or(err, checkDeviceFlag(command, device)); err != nil {
 				return err
 			}
 			return c.SetRole(command.Context(), volume, arguments[0], device, role)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -91,6 +92,22 @@ func (m *Manager) cancelInvitations(ctx context.Context, current *keyring.Keyrin
 		query := &wire.InvitationQuery{Volume: current.VolumeID(), MemberName: r.memberName, DeviceKey: []byte(key)}
 		if _, err := session.CallCluster(ctx, m.client, wire.CancelInvitations, query); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// cancelInvitationsAbove cancels the selected invitations if the role of one, verified or not, exceeds maxRole.
+func (m *Manager) cancelInvitationsAbove(ctx context.Context, current *keyring.Keyring, selected selection, maxRole wire.Role) error {
+	invitations, err := m.listInvitations(ctx, current, selected.memberName)
+	if err != nil {
+		return err
+	}
+	for _, invitation := range invitations {
+		joined, hasJoined := keyring.DescribeJoinedDevice(selected.memberName, invitation)
+		offer, _ := chain.DecodeApproval(invitation.Offer)
+		if offer.GetRole() > maxRole && (selected.device == "" || hasJoined && selected.matches(joined)) {
+			return m.cancelInvitations(ctx, current, &revocation{selection: selected})
 		}
 	}
 	return nil
