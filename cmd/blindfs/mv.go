@@ -26,6 +26,9 @@ func newMvCommand(app *application) *cobra.Command {
 				return err
 			}
 			isDirectory, err := target.isDirectory(ctx)
+			if errors.Is(err, fs.ErrNotExist) && isSingleDirectory(ctx, c, sources) {
+				err = nil
+			}
 			if err != nil {
 				return err
 			}
@@ -39,6 +42,16 @@ func newMvCommand(app *application) *cobra.Command {
 			return err
 		}),
 	}
+}
+
+// isSingleDirectory reports whether sources is one directory, whose new name may end in a slash.
+func isSingleDirectory(ctx context.Context, c *sdkConnection, sources []string) bool {
+	source, err := c.openLocation(ctx, sources[0])
+	if err != nil || len(sources) > 1 {
+		return false
+	}
+	info, err := source.volume.Lstat(ctx, source.path)
+	return err == nil && info.IsDir()
 }
 
 // moveFile adds the destination to movedPaths, and refuses one that is there already.

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"io/fs"
 	"path"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -31,7 +33,8 @@ func newRmCommand(app *application) *cobra.Command {
 			default:
 				err = target.volume.Remove(command.Context(), target.path)
 			}
-			if ignoresMissing && errors.Is(err, fs.ErrNotExist) {
+			isBelowFile := info == nil && errors.Is(err, blindfs.ErrNotDirectory) && !strings.HasSuffix(target.path, "/")
+			if ignoresMissing && (isBelowFile || errors.Is(err, fs.ErrNotExist)) {
 				return nil
 			}
 			return err
