@@ -1,6 +1,7 @@
 package main
 
 import (
+	"io/fs"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -31,5 +33,18 @@ func TestAppendSurvivesConditionalRemovalAfterOpen(t *testing.T) {
 		contents, err := volume.ReadFile(ctx, "/log")
 		require.NoError(t, err)
 		require.Equal(t, "record", string(contents))
+	})
+}
+
+func TestFailedMutationCreatesNoFile(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		volume, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), simcluster.VolumeName)).Volume(t.Context(), "")
+		require.NoError(t, err)
+		require.Error(t, location{volume: volume, path: "/log"}.mutateFile(t.Context(), func(file *blindfs.File) error {
+			_, err := file.WriteAt([]byte("record"), 1<<60) // This exceeds the largest size.
+			return err
+		}))
+		_, err = volume.Stat(t.Context(), "/log")
+		knownbug.ExpectFailure(t, "doc6", func(t require.TestingT) { require.ErrorIs(t, err, fs.ErrNotExist) })
 	})
 }

@@ -67,6 +67,8 @@ func TestUntracedCallersOfDefaultMount(t *testing.T) {
 			})
 		}
 		if caller.name == "Protected" {
+			f.runCase("ProtectedAppendOfOneRequest", testUntracedAppendOfOneRequest)
+			f.runCase("ProtectedSequentialRead", testUntracedSequentialReadAfterOverwrite)
 			f.runCase("ProtectedMovedDirectory", testLookupOfDirectoryMovedOutOfBusyParent)
 			f.runCase("ProtectedReadOfManyBuffers", func(f *fixture) {
 				f.rootA, f.rootB = f.rootB, f.rootA
@@ -82,6 +84,7 @@ func TestUntracedCallersOfDefaultMount(t *testing.T) {
 	f.runCase("RingOpenWithTruncate", testRingTruncateIsBuffered)
 	f.rootA = startMountWithCloneFlags(t, cluster, unix.CLONE_NEWPID, defaultMode).path
 	f.runCase("OtherNamespace", testAnonymousCallerOpensNoFile)
+	f.runCase("ReadInOtherNamespace", testAnonymousCallerReadsFile)
 }
 
 func testMountWithoutTraceRightDoesNotStart(f *fixture) {
