@@ -86,7 +86,7 @@ func TestExitingWriterCanBeKilled(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	hasExited := len(result) > 0
 	resume()
-	<-result
+	require.NoError(t, <-result) // The kill came after the exit status was set.
 	knownbug.ExpectFailure(t, "doc3", func(t require.TestingT) { require.True(t, hasExited) })
 }
 
