@@ -77,6 +77,9 @@ func (e *exchange) servePropfind() error {
 		return newStatusError(http.StatusBadRequest, "Depth is %q, expected 0 or 1", depth)
 	}
 	info, err := e.volume.Stat(e.ctx, e.path)
+	if err == nil && !e.isUploadVerification() && e.waitForRecentTimes(info) {
+		info, err = e.volume.Stat(e.ctx, e.path)
+	}
 	if err != nil {
 		return err
 	}
@@ -145,6 +148,9 @@ func (e *exchange) runWithKeepalive(run func() error) error {
 // listResources returns the files and directories in e.path. WebDAV cannot represent other types.
 func (e *exchange) listResources() ([]fs.FileInfo, error) {
 	infos, err := e.readDirectory(e.path)
+	if err == nil && e.waitForRecentTimes(infos...) {
+		infos, err = e.readDirectory(e.path)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -213,6 +219,7 @@ func (e *exchange) listLiveProperties(name string, info fs.FileInfo) (properties
 	add := func(localName, value string) {
 		properties = append(properties, property{xml.Name{Space: davNamespace, Local: localName}, fmt.Sprintf("<D:%s>%s</D:%[1]s>", localName, value)})
 	}
+	modifyTime := info.ModTime()
 	if info.IsDir() {
 		add("resourcetype", "<D:collection/>")
 		if e.capacity != nil {
@@ -221,6 +228,7 @@ func (e *exchange) listLiveProperties(name string, info fs.FileInfo) (properties
 		}
 	} else {
 		add("resourcetype", "")
+		modifyTime = e.backdateRecentTime(modifyTime)
 		size := info.Size()
 		if e.uploaded != nil {
 			size = e.uploaded.size
@@ -230,7 +238,7 @@ func (e *exchange) listLiveProperties(name string, info fs.FileInfo) (properties
 		add("getetag", formatTag(getAttributes(info).ID, getAttributes(info).Generation))
 	}
 	add("displayname", escapeText(strings.TrimPrefix(info.Name(), "/")))
-	add("getlastmodified", e.backdateRecentTime(info.ModTime()).UTC().Format(http.TimeFormat))
+	add("getlastmodified", modifyTime.UTC().Format(http.TimeFormat))
 	add("supportedlock", supportedLocksXML)
 	var activeLocks strings.Builder
 	for _, l := range e.locks.listContaining(name, path.Join(e.resolvedPath, name[len(e.path):])) {

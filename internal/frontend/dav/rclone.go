@@ -5,6 +5,7 @@ package dav
 
 import (
 	"encoding/xml"
+	"io/fs"
 	"net/http"
 	"slices"
 	"strings"
@@ -34,4 +35,27 @@ func (e *exchange) backdateRecentTime(modifyTime time.Time) time.Time {
 		return modifyTime.Add(-time.Second)
 	}
 	return modifyTime
+}
+
+// waitForRecentTimes waits, for rclone, until no file of infos can change within the second of its time. After a wait,
+// the caller looks the files up once more. So backdateRecentTime applies only to a file that has changed during the wait,
+// and gives it a later second than any earlier response has.
+func (e *exchange) waitForRecentTimes(infos ...fs.FileInfo) (hasWaited bool) {
+	var delay time.Duration
+	for _, info := range infos {
+		second, limit := info.ModTime().Truncate(time.Second), recentTimeLimit
+		if second.Equal(info.ModTime()) {
+			limit += time.Second // Until then, another upload can be backdated to this time.
+		}
+		if e.isFromRclone() && info.Mode().IsRegular() && time.Until(second) < recentTimeLimit {
+			delay = max(delay, time.Until(second.Add(limit)))
+		}
+	}
+	if delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-e.ctx.Done(): // The next lookup fails.
+		}
+	}
+	return delay > 0
 }

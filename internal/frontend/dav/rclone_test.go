@@ -59,7 +59,8 @@ func TestRcloneNeverGetsTheCurrentSecond(t *testing.T) {
 		require.NoError(t, s.volume.WriteFile(s.Context(), "/download", []byte("100"), 0o644))
 		require.NoError(t, s.volume.Chtimes(s.Context(), "/download", now, now))
 		expected := now.UTC().Format(http.TimeFormat)
-		require.NotContains(t, s.describeForRclone("/download"), expected)
+		require.Contains(t, s.describeForRclone("/download"), expected)
+		require.GreaterOrEqual(t, time.Since(now), 2*time.Second, "the response precedes the end of its second and the margin for clocks")
 
 		time.Sleep(3 * time.Second)
 		require.Equal(t, now.Unix(), putWithTime(now).Unix())

@@ -54,13 +54,19 @@ func (e *exchange) refuseNextDeletion() {
 	time.AfterFunc(failedUploadLifetime, e.failedUploads.addUpload(e.path))
 }
 
+// isUploadVerification reports whether this PROPFIND is the one that gets the uploaded version of e.path.
+func (e *exchange) isUploadVerification() bool {
+	upload, isFound := e.unverifiedUploads.Peek(e.path)
+	return isFound && time.Since(upload.time) < verificationTimeout && e.uploadConnections.Contains(e.request.RemoteAddr) && !upload.isReported.Load()
+}
+
 // describeOwnResource is describeResource for the request's path, which can be the verification of an upload.
 func (e *exchange) describeOwnResource(info fs.FileInfo, query propertyQuery) (string, error) {
 	upload, isFound := e.unverifiedUploads.Peek(e.path)
 	if !isFound || !e.isFromRclone() || !info.Mode().IsRegular() || !upload.canAwaitVerification() {
 		return e.describeResource(e.path, info, query)
 	}
-	if time.Since(upload.time) < verificationTimeout && e.uploadConnections.Contains(e.request.RemoteAddr) && !upload.isReported.Swap(true) {
+	if e.isUploadVerification() && !upload.isReported.Swap(true) {
 		e.uploaded = upload
 		return e.describeResource(e.path, info, query)
 	}
