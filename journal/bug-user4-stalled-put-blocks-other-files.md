@@ -6,10 +6,14 @@ Found by a model testing the clients and connectors.
 
 **Cause.** A body of unknown length reserved the whole 2 GiB for writes in place before its first byte. The fix of known32 sent requests without a condition that way.
 
-**Fix.** The first 32 MiB count as one of the 32 transfers. Only a larger body reserves from the 2 GiB.
+**Fix.** The first 32 MiB count as one of the 32 transfers. Beyond them, a body of unknown length reserves from the 2 GiB in steps of 32 MiB. That alone deadlocks when several hold a part,
+so a body that finds no room waits for the one overflow slot, whose holder needs no further reservation.
 
-**Alternatives, not built.** Reserving as the body grows deadlocks when several hold a part. A read timeout would fail uploads from a slow pipe.
+**Failed attempt.** The first fix reserved all 2 GiB after 32 MiB, so a larger stalled body still delayed every other large one.
 
-**Cost and limits.** A chunked body in place that has passed 32 MiB still delays other writes in place above 32 MiB. The memory of small bodies now comes on top of the 2 GiB.
+**Alternative, not built.** A read timeout would fail uploads from a slow pipe.
 
-**Test.** `TestStalledChunkedPutBlocksNoOtherFile`. `TestStalledLargeChunkedPutBlocksNoOtherFile` shows the limit.
+**Cost and limits.** Large bodies can take 4 GiB instead of 2, and small ones come on top. Bodies still wait for each other once they exceed 2 GiB together.
+
+**Tests.** `TestStalledChunkedPutBlocksNoOtherFile`, `TestStalledLargeChunkedPutBlocksNoOtherFile` and `TestGrowingBodiesFinishWithinTwiceTheBudget`. On real processes, a `PUT` of 40 MiB
+beside a stalled one had no response in 25 s before, and succeeded after.

@@ -54,8 +54,7 @@ type handler struct {
 	transfers *semaphore.Weighted
 	// readAheadSlots has maxReadAheadCount slots.
 	readAheadSlots *semaphore.Weighted
-	// bufferedBytes bounds the bodies above maxLockedBodyBytes that are held in memory.
-	bufferedBytes  *semaphore.Weighted
+	bodyBudget     bodyBudget
 	cachedCapacity atomic.Pointer[capacityReport]
 	// cachedChecksums is by ETag.
 	cachedChecksums *lru.Cache[string, checksums]
@@ -118,7 +117,7 @@ type exchange struct {
 func NewHandler(volume *blindfs.Volume, password string, logger *slog.Logger) http.Handler {
 	return &handler{
 		volume: volume, password: password, logger: logger,
-		transfers: semaphore.NewWeighted(maxTransferCount), bufferedBytes: semaphore.NewWeighted(blindfs.MaxWriteSize),
+		transfers: semaphore.NewWeighted(maxTransferCount), bodyBudget: newBodyBudget(),
 		readAheadSlots: semaphore.NewWeighted(maxReadAheadCount), cachedChecksums: newCache[checksums](maxCachedChecksums),
 		emptyListings: newCache[time.Time](maxRcloneRecords), unverifiedUploads: newCache[*uploadedVersion](maxRcloneRecords),
 		uploadConnections: newCache[struct{}](maxUploadConnections), refusalTimes: newCache[time.Time](maxRcloneRecords),

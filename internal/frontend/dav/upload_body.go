@@ -17,7 +17,7 @@ import (
 const lockCheckInterval = time.Second
 
 // useBufferedBody reads the whole body and calls use. Up to maxLockedBodyBytes count as a transfer, so only larger
-// bodies wait for e.bufferedBytes. Those reserve in one step, because partial reservations could deadlock.
+// bodies wait for e.bodyBudget. One of unknown length reserves as it grows, so that it holds little while it is stalled.
 func (e *exchange) useBufferedBody(use func(body []byte) error) error {
 	length := e.request.ContentLength
 	if err := checkConditionalSize(length); err != nil {
@@ -29,28 +29,33 @@ func (e *exchange) useBufferedBody(use func(body []byte) error) error {
 		_, err := body.ReadFrom(io.LimitReader(reader, int64(limit-body.Len())+1))
 		return err
 	}
-	reservedBytes := length
-	if length <= maxLockedBodyBytes {
-		if err := e.transfers.Acquire(e.ctx, 1); err != nil {
+	reservation := bodyReservation{budget: e.bodyBudget}
+	defer reservation.releaseAll()
+	if length > maxLockedBodyBytes {
+		if err := reservation.reserveOnce(e.ctx, length); err != nil {
 			return err
 		}
-		defer e.transfers.Release(1)
-		if err := readPast(maxLockedBodyBytes); err != nil {
+		if err := readPast(maxConditionalBodyBytes); err != nil {
 			return err
 		}
-		if body.Len() <= maxLockedBodyBytes {
+		return use(body.Bytes())
+	}
+	if err := e.transfers.Acquire(e.ctx, 1); err != nil {
+		return err
+	}
+	defer e.transfers.Release(1)
+	for limit := maxLockedBodyBytes; ; {
+		if err := cmp.Or(readPast(limit), checkConditionalSize(int64(body.Len()))); err != nil {
+			return err
+		}
+		if body.Len() <= limit {
 			return use(body.Bytes())
 		}
-		reservedBytes = maxConditionalBodyBytes
+		limit = min(limit+maxLockedBodyBytes, maxConditionalBodyBytes)
+		if err := reservation.growTo(e.ctx, int64(limit)); err != nil {
+			return err
+		}
 	}
-	if err := e.bufferedBytes.Acquire(e.ctx, reservedBytes); err != nil {
-		return err
-	}
-	defer e.bufferedBytes.Release(reservedBytes)
-	if err := cmp.Or(readPast(maxConditionalBodyBytes), checkConditionalSize(int64(body.Len()))); err != nil {
-		return err
-	}
-	return use(body.Bytes())
 }
 
 func checkConditionalSize(size int64) error {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -198,7 +197,12 @@ func TestStalledLargeChunkedPutBlocksNoOtherFile(t *testing.T) {
 		time.Sleep(time.Second)
 		second := s.startRequest("PUT", "/brief", strings.NewReader(large), "If-Match", "*")
 		time.Sleep(time.Minute)
-		knownbug.ExpectFailure(t, "user4", func(t require.TestingT) { require.NotEmpty(t, second) })
+		require.NotEmpty(t, second)
+		chunked := strings.Repeat("0123456", 2*maxLockedBodyBytes/7+10)
+		requireStatusWithinMinute(t, http.StatusNoContent, s.startRequest("PUT", "/brief", io.MultiReader(strings.NewReader(chunked)), "If-Match", "*"))
+		stored, err := s.volume.ReadFile(s.Context(), "/brief")
+		require.NoError(t, err)
+		require.True(t, string(stored) == chunked)
 		require.NoError(t, stalled.CloseWithError(io.ErrUnexpectedEOF))
 		require.Equal(t, []int{http.StatusBadRequest, http.StatusNoContent}, []int{<-first, <-second})
 	})
