@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
+	"time"
 	"strings"
 
 	"github.com/blindfs/blindfs/internal/client/content"
@@ -117,7 +118,9 @@ func (t *Tree) createInode(ctx context.Context, c *creation) (Info, error) {
 	}
 	for {
 		info, err := t.attemptCreation(ctx, c)
-		if !errors.Is(err, errCreatorReplaced) && !errors.Is(err, errContentsKeyRetired) && !errors.Is(err, content.ErrContentsReclaimed) {
+		if errors.Is(err, errContentsKeyRetired) {
+			t.discardSpareFile(spareFile{id: c.id, sessionID: c.sessionID, expiry: time.Now().Add(spareFileLifetime)})
+		} else if !errors.Is(err, errCreatorReplaced) && !errors.Is(err, content.ErrContentsReclaimed) {
 			return info, err
 		}
 	}
@@ -172,7 +175,7 @@ func (t *Tree) attemptCreation(ctx context.Context, c *creation) (Info, error) {
 		if request.Operation.Session != c.sessionID {
 			return errCreatorReplaced
 		}
-		if mode.IsRegular() && keys.Epoch() > c.keyEpoch {
+		if mode.IsRegular() && c.spare == nil && keys.Epoch() > c.keyEpoch {
 			return errContentsKeyRetired
 		}
 		create := &wire.ChangeNamespaceRequest_Create{

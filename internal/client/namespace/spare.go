@@ -30,6 +30,7 @@ type spareFile struct {
 	sessionID uint64
 	keyEpoch  uint32 // at most that of the contents
 	contents  content.Info
+	expiry    time.Time
 }
 
 // spareFiles lets the creation of an empty file skip the commit of its contents. The zero value is
@@ -58,7 +59,9 @@ func (t *Tree) takeSpareFile(sessionID uint64, keyEpoch uint32) (spare spareFile
 	defer s.mutex.Unlock()
 	for !ok && len(s.ready) > 0 {
 		spare, s.ready = s.ready[0], s.ready[1:]
-		ok = spare.sessionID == sessionID && spare.keyEpoch >= keyEpoch
+		if ok = spare.sessionID == sessionID && spare.keyEpoch >= keyEpoch; !ok && spare.sessionID == sessionID {
+			t.discardSpareFile(spare)
+		}
 	}
 	targetCount := min(max(len(s.ready)+s.pendingCount+1, minSpareFiles), maxSpareFiles)
 	for s.isEnabled && len(s.ready)+s.pendingCount < targetCount {
@@ -77,23 +80,35 @@ func (t *Tree) addSpareFile(ctx context.Context, sessionID uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.pendingCount--; err == nil {
-		s.ready = append(s.ready, spareFile{id, sessionID, keyEpoch, contents})
-		time.AfterFunc(spareFileLifetime, func() { t.volume.Client.StartTask(func(ctx context.Context) { t.deleteSpareFile(ctx, id) }) })
+		s.ready = append(s.ready, spareFile{id, sessionID, keyEpoch, contents, time.Now().Add(spareFileLifetime)})
+		time.AfterFunc(spareFileLifetime, func() { t.expireSpareFile(id) })
 	}
 }
 
-// deleteSpareFile gives an unused spare file an inode without a name, and closes that. After a failure, it ends with the session.
-func (t *Tree) deleteSpareFile(ctx context.Context, id format.FileID) {
-	c, s := &creation{holdToken: rand.Uint64()}, &t.spares
+// discardSpareFile deletes contents under a retired key at their expiry. The inode that this takes would be work for
+// the rekey that usually follows a new key.
+func (t *Tree) discardSpareFile(spare spareFile) {
+	time.AfterFunc(time.Until(spare.expiry), func() { t.deleteSpareFile(spare) })
+}
+
+// expireSpareFile deletes a spare file unless it has been taken.
+func (t *Tree) expireSpareFile(id format.FileID) {
+	s := &t.spares
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if index := slices.IndexFunc(s.ready, func(spare spareFile) bool { return spare.id == id }); index >= 0 {
-		c.spare = new(s.ready[index])
+		t.deleteSpareFile(s.ready[index])
 		s.ready = slices.Delete(s.ready, index, index+1)
 	}
-	s.mutex.Unlock()
-	if c.spare != nil {
+}
+
+// deleteSpareFile gives an unused spare file an inode without a name, and closes that, in the background. After a
+// failure, it ends with the session.
+func (t *Tree) deleteSpareFile(spare spareFile) {
+	t.volume.Client.StartTask(func(ctx context.Context) {
+		c := &creation{holdToken: rand.Uint64(), spare: &spare}
 		if _, err := t.attemptCreation(ctx, c); err == nil || errors.Is(err, errcode.OutcomeUnknown) {
 			t.openHandle(c.id, c.holdToken, c.sessionID).Close()
 		}
-	}
+	})
 }
