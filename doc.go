@@ -11,7 +11,8 @@
 // Each read, write, append and truncate is atomic and linearizable across all clients. A mutation is
 // durable when it returns, so there is nothing to flush or sync. To read one version of a file with
 // several calls, use [File.Pin]. To replace a file as a whole, use [Volume.Put]. To exclude other
-// clients and mounts across several calls, use [File.Lock].
+// clients and mounts across several calls, use [File.Lock]. As in package os, a read by path resolves the
+// path first, so it can see a write that follows a concurrent rename of the file.
 //
 // # Errors
 //

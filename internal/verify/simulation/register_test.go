@@ -30,6 +30,8 @@ type registerCall struct {
 	expectedToken int64
 	// isRefused is set if the path was missing or the condition did not hold.
 	isRefused bool
+	// mayFollowRename is set for a read that can have resolved its path before a rename, and read the file after it.
+	mayFollowRename bool
 }
 
 // apply is the sequential specification of the paths.
@@ -37,7 +39,7 @@ func (r registers) apply(call registerCall) (next registers, isLegal bool) {
 	token := r[call.index]
 	switch {
 	case call.kind == "read":
-		return r, call.token == token
+		return r, call.token == token || call.mayFollowRename && call.token == r[(call.index+1)%registerCount]
 	case call.expectedToken != 0 && call.expectedToken != token, call.kind == "remove" && token == 0:
 		return r, call.isRefused
 	case call.kind == "write":
@@ -69,7 +71,25 @@ func (h *registerHistory) record(call registerCall, run func(*registerCall) erro
 	return nil
 }
 
+// markReadsAcrossRenames finds the reads that overlap both a rename of their path and the write of their result to
+// the other path. As in package os, a call resolves its path and then reads that file, wherever it is.
+func (h *registerHistory) markReadsAcrossRenames() {
+	for index, operation := range h.operations {
+		read := operation.Input.(registerCall)
+		var hasRename, hasWrite bool
+		for _, other := range h.operations {
+			if call := other.Input.(registerCall); !call.isRefused && other.Call < operation.Return && operation.Call < other.Return {
+				hasRename = hasRename || call.kind == "rename" && call.index == read.index
+				hasWrite = hasWrite || call.kind == "write" && call.index != read.index && call.token == read.token
+			}
+		}
+		read.mayFollowRename = read.kind == "read" && hasRename && hasWrite
+		h.operations[index].Input = read
+	}
+}
+
 func (h *registerHistory) check() error {
+	h.markReadsAcrossRenames()
 	return checkOperations("the history of the registers", h.operations, registers.apply)
 }
 
