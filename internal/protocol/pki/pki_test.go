@@ -2,6 +2,7 @@ package pki_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -115,7 +116,10 @@ func FuzzLoadCredentials(f *testing.F) {
 		copy(text[int(offset)%len(text):], patch)
 		require.NoError(t, os.WriteFile(p.certificate, text, 0o600))
 		credentials, err := pki.LoadCredentials(p.authority, p.certificate, p.key)
-		if err != nil {
+		if errors.Is(err, errcode.Unavailable) { // The patch has moved the start of the validity.
+			require.ErrorContains(t, err, "not yet valid")
+			return
+		} else if err != nil {
 			require.ErrorIs(t, err, errcode.InvalidArgument)
 			return
 		}
