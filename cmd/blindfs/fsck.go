@@ -76,6 +76,8 @@ type fsckState struct {
 	// FoundPaths has the paths under which a traversal has met each of the report's LostFiles.
 	FoundPaths           map[string][][]byte `json:"found_paths"`
 	PathsWithoutContents [][]byte            `json:"paths_without_contents"`
+	// SessionID is of a session at the start of the check. It shows whether a recovery has happened since.
+	SessionID uint64 `json:"session_id"`
 }
 
 // fsckVolume is a volume that existed when the check began. opened is nil if the client cannot open it.
@@ -216,6 +218,10 @@ func (c *connection) checkCluster(ctx context.Context, state *fsckState, checkpo
 		return err
 	}
 
+	if _, err := state.resetAfterRecovery(ctx, c); err != nil {
+		return err
+	}
+
 	pool := rpc.NewPool(c.config.Network)
 	defer pool.Close()
 	var lacksKeys atomic.Bool
@@ -260,11 +266,35 @@ func (c *connection) checkCluster(ctx context.Context, state *fsckState, checkpo
 		if isComplete, err := state.nameDamage(ctx, volumes); err != nil {
 			return err
 		} else if isComplete {
-			return state.checkSnapshotContents(ctx, c, volumes)
+			return state.finishCheck(ctx, c, volumes)
 		}
 		state.EntryCount, state.PendingPages = 0, slices.Clone(roots)
 	}
 	return errcode.New(errcode.Conflict, "%d traversals did not find every name of the damaged files; repeat the check while fewer directories are renamed", maxFsckTraversals)
+}
+
+// resetAfterRecovery discards the progress if a force-rejoin has happened since the check began. A client without an
+// identity opens no session, and never reports a cluster with blocks as intact.
+func (s *fsckState) resetAfterRecovery(ctx context.Context, c *connection) (isReset bool, err error) {
+	if c.config.Identity == nil {
+		return false, nil
+	}
+	sessionID, err := c.GetSessionID(ctx)
+	if isReset = err == nil && format.IsRecoveryBetween(s.SessionID, sessionID); isReset {
+		*s = fsckState{SessionID: sessionID}
+	}
+	return isReset, err
+}
+
+func (s *fsckState) finishCheck(ctx context.Context, c *connection, volumes fsckVolumes) error {
+	if err := s.checkSnapshotContents(ctx, c, volumes); err != nil {
+		return err
+	}
+	isReset, err := s.resetAfterRecovery(ctx, c)
+	if isReset {
+		return errcode.New(errcode.Conflict, "a force-rejoin has happened during the check; repeat it")
+	}
+	return err
 }
 
 // checkDirectoryPages reads the last PendingPages concurrently, which authenticates their names, attributes
@@ -360,7 +390,8 @@ func (r *fsckReport) print(output io.Writer) error {
 		fmt.Fprintln(output, "damaged file:", escapeText(filePath))
 	}
 	if r.UnnamedFileCount > 0 {
-		fmt.Fprintf(output, "%d damaged files have no name. Each is deleted within 2 minutes, or once the client that has it open closes it.\n", r.UnnamedFileCount)
+		fmt.Fprintf(output, "%d damaged files have no name. Each is deleted within 3 minutes, once the client that has it open closes it, "+
+			"or 24 hours after that client has ended.\n", r.UnnamedFileCount)
 	}
 	for _, name := range r.DamagedSnapshots {
 		var detail string

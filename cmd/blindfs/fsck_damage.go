@@ -15,6 +15,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/admin/fsck"
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -51,7 +52,10 @@ func countDamagedLinks(ctx context.Context, view *client.Volume, file string, lo
 // nameDamage fills DamagedFiles and DamagedSnapshots from the paths that the traversal has found. It reports
 // false if a damaged file has a name that the traversal has missed.
 func (s *fsckState) nameDamage(ctx context.Context, volumes fsckVolumes) (isComplete bool, err error) {
-	s.DamagedFiles, s.DamagedSnapshots, s.ReadableSnapshots, s.UnnamedFileCount, isComplete = nil, nil, nil, 0, true
+	s.DamagedFiles, s.DamagedSnapshots, s.ReadableSnapshots, s.UnnamedFileCount = nil, nil, nil, 0
+	if isComplete, err = s.confirmPathsWithoutContents(ctx, volumes); err != nil {
+		return false, err
+	}
 	for _, found := range s.PathsWithoutContents {
 		s.DamagedFiles = append(s.DamagedFiles, string(found))
 	}
@@ -94,17 +98,58 @@ func (s *fsckState) nameDamage(ctx context.Context, volumes fsckVolumes) (isComp
 // listCurrentPaths returns the found paths that still lead to file.
 func (s *fsckState) listCurrentPaths(ctx context.Context, volume *client.Volume, file string) (paths []string, err error) {
 	for _, found := range s.FoundPaths[file] {
-		_, relativePath, _ := strings.Cut(string(found), ":/")
-		names := strings.Split(relativePath, "/")
-		infos, err := volume.Resolve(ctx, names)
-		if err != nil && !isRemoved(err) {
+		info, err := resolveFoundPath(ctx, volume, found)
+		if err != nil {
 			return nil, err
 		}
-		if err == nil && len(infos) > 0 && infos[len(infos)-1].ID.String() == file && !slices.Contains(paths, string(found)) {
+		if info.ID.String() == file && !slices.Contains(paths, string(found)) {
 			paths = append(paths, string(found))
 		}
 	}
 	return paths, nil
+}
+
+// confirmPathsWithoutContents forgets each path that no longer leads to a file without contents. It then reports
+// false, because the file may have been moved.
+func (s *fsckState) confirmPathsWithoutContents(ctx context.Context, volumes fsckVolumes) (areConfirmed bool, err error) {
+	volumesByName := map[string]*client.Volume{}
+	for _, volume := range volumes {
+		volumesByName[volume.name] = volume.opened
+	}
+	var confirmed [][]byte
+	outdated := map[string]bool{} // The keys have U+FFFD for each invalid byte, like the problems of a checkpoint.
+	for _, found := range s.PathsWithoutContents {
+		volumeName, _, _ := strings.Cut(string(found), ":/")
+		var info namespace.Info
+		if volume := volumesByName[volumeName]; volume != nil {
+			if info, err = resolveFoundPath(ctx, volume, found); err != nil {
+				return false, err
+			}
+		}
+		if info.CheckContents() != nil {
+			confirmed = append(confirmed, found)
+		} else {
+			outdated[string([]rune(string(found)))] = true
+		}
+	}
+	s.PathsWithoutContents = confirmed
+	s.MetadataProblems = slices.DeleteFunc(s.MetadataProblems, func(problem string) bool {
+		index := strings.LastIndex(problem, ": "+errcode.DataMissing.Error())
+		return index >= 0 && outdated[string([]rune(problem[:index]))]
+	})
+	return len(outdated) == 0, nil
+}
+
+// resolveFoundPath returns the zero Info if found, which begins with the volume's name, no longer exists.
+func resolveFoundPath(ctx context.Context, volume *client.Volume, found []byte) (namespace.Info, error) {
+	_, relativePath, _ := strings.Cut(string(found), ":/")
+	infos, err := volume.Resolve(ctx, strings.Split(relativePath, "/"))
+	if isRemoved(err) || err == nil && len(infos) == 0 {
+		return namespace.Info{}, nil
+	} else if err != nil {
+		return namespace.Info{}, err
+	}
+	return infos[len(infos)-1], nil
 }
 
 func (s *fsckState) addDamagedSnapshots(ctx context.Context, volume fsckVolume, files []string) error {

@@ -10,11 +10,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -125,6 +127,24 @@ func TestFsckNamesEachOwnerOfLostBlocks(t *testing.T) {
 	})
 }
 
+func TestSpareFilesOfRetiredKeyAreDeleted(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, administrator, mount := t.Context(), cluster.Dial("administrator", nil), cluster.OpenVolume("mount")
+		mount.EnableSpareFiles()
+		for range 4 {
+			_, handle, err := mount.CreateUnlinked(ctx, namespace.NewInode{})
+			require.NoError(t, err)
+			handle.Close()
+			time.Sleep(time.Second)
+			require.NoError(t, administrator.RotateKey(ctx, simcluster.VolumeName))
+		}
+		time.Sleep(3 * time.Minute)
+		state := &fsckState{}
+		require.NoError(t, (&connection{Client: administrator, config: cluster.NewClientConfig("fsck")}).checkCluster(ctx, state, ""))
+		require.Zero(t, state.Blocks.Report.BlockCount)
+	})
+}
+
 // A mount keeps files without a name: those that are open, and spare contents for its next creations.
 func TestFilesWithoutNameDoNotHideLostBlocks(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
@@ -143,5 +163,25 @@ func TestFilesWithoutNameDoNotHideLostBlocks(t *testing.T) {
 		require.NoError(t, err)
 		output, err = host.runCommand(t.Context(), "fsck")
 		require.NoError(t, err, output)
+	})
+}
+
+func TestDamagedFileOfCrashedMountIsDeleted(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, host := t.Context(), simulatedHost{cluster: cluster, name: "operator", directory: t.TempDir()}
+		mount := cluster.OpenVolume("mount")
+		defer mount.EnableSessionRecovery()()
+		handle := mount.Open(clienttest.CreateFile(t, mount, []byte("open")))
+		defer handle.Close()
+		time.Sleep(5 * time.Second) // The client registers the open file.
+		entries, _, err := mount.ReadDirectory(ctx, format.RootID, nil)
+		require.NoError(t, err)
+		require.NoError(t, mount.Unlink(ctx, format.RootID, entries[0].Name))
+		cluster.Net.Partition([]string{"mount"}, []string{cluster.Meta[0].Name})
+		emptyStorageServers(cluster)
+		time.Sleep(10 * time.Minute)
+		output, err := host.runCommand(ctx, "fsck")
+		knownbug.ExpectFailure(t, "maint2", func(t require.TestingT) { require.NoError(t, err, output) })
+		require.Contains(t, output, "1 damaged files have no name")
 	})
 }

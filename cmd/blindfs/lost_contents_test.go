@@ -223,6 +223,9 @@ func TestFsckCompletesBesideIncompleteFilesWithLostBlocks(t *testing.T) {
 			}
 		}
 		time.Sleep(10 * time.Minute) // The storage servers erase the truncated blocks.
+		// The check after the recovery resumes this one, as with --checkpoint.
+		state, checker := &fsckState{}, &connection{Client: admin, config: cluster.NewClientConfig("fsck")}
+		require.NoError(t, checker.checkCluster(ctx, state, ""))
 		loseShardMajority(t, cluster, admin, nodes)
 		require.NoError(t, volume.CreateSnapshot(ctx, "after"))
 
@@ -235,11 +238,20 @@ func TestFsckCompletesBesideIncompleteFilesWithLostBlocks(t *testing.T) {
 			}
 		}
 		require.NotEmpty(t, expected)
-		state := &fsckState{}
-		require.NoError(t, (&connection{Client: admin, config: cluster.NewClientConfig("fsck")}).checkCluster(ctx, state, ""))
+		require.NoError(t, checker.checkCluster(ctx, state, ""))
 		require.NotEmpty(t, state.PathsWithoutContents)
 		require.NotEmpty(t, state.Blocks.Report.LostFiles)
 		require.ElementsMatch(t, expected, state.DamagedFiles)
 		require.Equal(t, []string{"default:@after"}, state.DamagedSnapshots)
+
+		// One incomplete file is replaced and another is moved before the next resumption.
+		replaced, moved := string(state.PathsWithoutContents[0]), string(state.PathsWithoutContents[1])
+		_, err = volume.Put(ctx, strings.TrimPrefix(replaced, "default:"), strings.NewReader("new"), blindfs.PutOptions{})
+		require.NoError(t, err)
+		require.NoError(t, volume.Rename(ctx, strings.TrimPrefix(moved, "default:"), "/moved"))
+		expected = append(slices.DeleteFunc(expected, func(path string) bool { return path == replaced || path == moved }), "default:/moved")
+		require.NoError(t, checker.checkCluster(ctx, state, ""))
+		require.ElementsMatch(t, expected, state.DamagedFiles)
+		require.NotContains(t, strings.Join(state.MetadataProblems, "\n"), replaced+": ")
 	})
 }
