@@ -5,8 +5,8 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
-	"time"
 	"strings"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/seal"
