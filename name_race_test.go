@@ -134,6 +134,33 @@ func TestRemoveAllSparesDirectoryMovedOutOfTree(t *testing.T) {
 	})
 }
 
+func TestRemoveAllSparesMovedDirectoryFarAboveItsPosition(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, near, distant := t.Context(), openSimulatedVolume(t, cluster, "near"), openDistantVolume(t, cluster)
+		const fileCount = 300
+		deepPath := strings.Repeat("/d", 70)
+		require.NoError(t, near.MkdirAll(ctx, "/old/case"+deepPath, 0o755))
+		for index := range fileCount {
+			require.NoError(t, near.WriteFile(ctx, fmt.Sprint("/old/case", deepPath, "/", index), nil, 0o644))
+		}
+		countFiles := func(root string) int {
+			entries, err := near.ReadDir(ctx, root+deepPath)
+			require.NoError(t, err)
+			return len(entries)
+		}
+		result := startCall(func() error { return distant.RemoveAll(ctx, "/old") })
+		for countFiles("/old/case") == fileCount {
+			time.Sleep(5 * time.Millisecond)
+		}
+		require.NoError(t, near.Rename(ctx, "/old/case", "/kept"))
+		savedCount := countFiles("/kept")
+		require.Positive(t, savedCount)
+		require.NoError(t, <-result)
+		require.ErrorIs(t, getError(near.Stat(ctx, "/old")), fs.ErrNotExist)
+		require.Equal(t, savedCount, countFiles("/kept"))
+	})
+}
+
 func TestRemoveAllOfTreeDeeperThanConditionLimit(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx, volume, path := t.Context(), openSimulatedVolume(t, cluster, "near"), strings.Repeat("/d", 70)

@@ -7,7 +7,7 @@
 **Fix.** Each removal carries the entries from the root of the tree down to it (`namespace.Ancestry`) as conditions, which the state machine checks. `RemoveAllIfSame`
 also makes the removal of a single file conditional on its ID. A lookup before each descent would only have shortened the window.
 
-**Cost.** One condition per level in each request. A request holds 64, so the move of a directory more than 64 levels above the entry is not noticed; coreutils notices no move of a
+**Cost.** One condition per level in each request. A request holds 64, which left [api6](bug-api6-removal-deep-in-moved-directory.md); coreutils notices no move of a
 directory that it has entered. With a metadata server of the first release, which ignores conditions, the client looks the entries up before each removal.
 
 **Test.** `TestRemoveAllSparesDirectoryMovedOutOfTree`.

@@ -24,9 +24,14 @@ func NewEntryCondition(parent format.FileID, name string, id format.FileID) Entr
 	return EntryCondition{Parent: parent, Name: name, Expected: &Info{ID: id, Mode: fs.ModeIrregular}}
 }
 
-// AppendEntry returns a copy of a that ends in NewEntryCondition.
+// AppendEntry returns a copy of a that ends in NewEntryCondition. If a is full, the second entry is replaced by the
+// condition that the remaining ones lie below the first.
 func (a Ancestry) AppendEntry(parent format.FileID, name string, id format.FileID) Ancestry {
-	return append(slices.Clip(a.selectInnermost()), NewEntryCondition(parent, name, id))
+	if a = append(slices.Clip(a), NewEntryCondition(parent, name, id)); len(a) > wire.MaxEntryConditions {
+		a = slices.Delete(a, 1, 2)
+		a[0].descendant = slices.Clone(a[1].Parent[:])
+	}
+	return a
 }
 
 func (a Ancestry) selectInnermost() Ancestry { return a[max(0, len(a)-wire.MaxEntryConditions):] }
@@ -64,6 +69,22 @@ func (t *Tree) checkAncestry(ctx context.Context, ancestry Ancestry) error {
 		if (err == nil) != (entry.Expected != nil) || err == nil && (info.ID != entry.Expected.ID || entry.ChangeIndex != 0 && info.ChangeIndex != entry.ChangeIndex) {
 			return newChangedEntryError(entry)
 		}
+		if entry.descendant != nil {
+			return t.checkDescendant(ctx, entry) // It is the outermost entry.
+		}
+	}
+	return nil
+}
+
+func (t *Tree) checkDescendant(ctx context.Context, entry EntryCondition) error {
+	for current := format.FileID(entry.descendant); current != entry.Expected.ID; {
+		info, err := t.Stat(ctx, current)
+		if current == format.RootID || errors.Is(err, errcode.FileDeleted) {
+			return errcode.New(errcode.Conflict, "a directory was moved out of %q", entry.Name)
+		} else if err != nil {
+			return err
+		}
+		current = info.Parent
 	}
 	return nil
 }

@@ -23,6 +23,8 @@ type EntryCondition struct {
 	Expected *Info
 	// ChangeIndex, if not 0, is the one that the inode must have. Servers check it from format.FeatureLevel2 on.
 	ChangeIndex uint64
+	// descendant, if set, is a directory that must lie below the inode. The same feature level applies.
+	descendant []byte
 }
 
 // conditionSet is the context value under conditionKey. Its files were frozen by sessionID, which is 0 if it froze none.
@@ -90,11 +92,11 @@ func (t *Tree) addConditions(ctx context.Context, keys *seal.Keys, request *wire
 		if condition.Expected != nil {
 			encoded.Child = condition.Expected.ID[:]
 		}
-		if condition.ChangeIndex != 0 {
+		if condition.ChangeIndex != 0 || condition.descendant != nil {
 			if isSupported, err := t.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel2); err != nil {
 				return err
 			} else if isSupported {
-				encoded.ChangeIndex = condition.ChangeIndex
+				encoded.ChangeIndex, encoded.Descendant = condition.ChangeIndex, condition.descendant
 			}
 		}
 		request.Conditions = append(request.Conditions, encoded)

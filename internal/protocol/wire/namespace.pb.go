@@ -418,7 +418,10 @@ type EntryCondition struct {
 	Key   *EntryKey              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Child []byte                 `protobuf:"bytes,2,opt,name=child,proto3" json:"child,omitempty"`
 	// If not 0, the Inode.change_index that the child must have. It needs feature level 2.
-	ChangeIndex   uint64 `protobuf:"varint,3,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
+	ChangeIndex uint64 `protobuf:"varint,3,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
+	// If set, a directory that must be the child or lie below it. Only the first condition of a request can have one.
+	// It needs feature level 2.
+	Descendant    []byte `protobuf:"bytes,4,opt,name=descendant,proto3" json:"descendant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +475,13 @@ func (x *EntryCondition) GetChangeIndex() uint64 {
 		return x.ChangeIndex
 	}
 	return 0
+}
+
+func (x *EntryCondition) GetDescendant() []byte {
+	if x != nil {
+		return x.Descendant
+	}
+	return nil
 }
 
 // InodeView joins an inode with its records in other keys and shards.
@@ -2485,11 +2495,14 @@ const file_namespace_proto_rawDesc = "" +
 	"EntryValue\x12\x14\n" +
 	"\x05child\x18\x01 \x01(\fR\x05child\x12\x1f\n" +
 	"\vsealed_name\x18\x02 \x01(\fR\n" +
-	"sealedName\"n\n" +
+	"sealedName\"\x8e\x01\n" +
 	"\x0eEntryCondition\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\fR\x05child\x12!\n" +
-	"\fchange_index\x18\x03 \x01(\x04R\vchangeIndex\"\xd8\x02\n" +
+	"\fchange_index\x18\x03 \x01(\x04R\vchangeIndex\x12\x1e\n" +
+	"\n" +
+	"descendant\x18\x04 \x01(\fR\n" +
+	"descendant\"\xd8\x02\n" +
 	"\tInodeView\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.blindfs.InodeR\x05inode\x12\x1f\n" +

@@ -323,6 +323,13 @@ func (m *EntryCondition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Descendant) > 0 {
+		i -= len(m.Descendant)
+		copy(dAtA[i:], m.Descendant)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Descendant)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.ChangeIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeIndex))
 		i--
@@ -2389,6 +2396,10 @@ func (m *EntryCondition) SizeVT() (n int) {
 	if m.ChangeIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeIndex))
 	}
+	l = len(m.Descendant)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4014,6 +4025,37 @@ func (m *EntryCondition) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Descendant", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Descendant = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
