@@ -70,6 +70,9 @@ func (e *exchange) removeResource() error {
 	if info == nil { // A file whose contents are lost has both an info and an error.
 		return err
 	}
+	if !info.IsDir() && strings.HasSuffix(e.request.URL.Path, "/") {
+		return newStatusError(http.StatusConflict, "the path ends in a slash, but %q is not a collection", e.path)
+	}
 	if observed := e.observed[e.path]; info.IsDir() && (observed == nil || blindfs.SameFile(observed, info)) {
 		if e.expectsEmptyDirectory {
 			return e.removeEmptyDirectory()

@@ -3,6 +3,7 @@ package dav
 import (
 	"crypto/md5"
 	"crypto/sha1"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -158,6 +159,10 @@ func TestRcloneRemovesOnlyEmptyDirectory(t *testing.T) {
 		s.requireStatus(http.StatusCreated, "PUT", "/empty/new", "")
 		s.requireStatus(http.StatusConflict, "DELETE", "/empty/", "", "User-Agent", rcloneAgent) // Another rclone has listed it too.
 		listAndDelete("/links", http.StatusConflict, doNothing)
+		require.NoError(s, s.volume.Mkdir(s.Context(), "/replaced", 0o755))
+		listAndDelete("/replaced", http.StatusConflict, func() error {
+			return errors.Join(s.volume.Remove(s.Context(), "/replaced"), s.volume.WriteFile(s.Context(), "/replaced", nil, 0o644))
+		})
 		listAndDelete("/raced", http.StatusConflict, func() error { return s.volume.WriteFile(s.Context(), "/raced/new", nil, 0o644) })
 		listAndDelete("/raced", http.StatusConflict, doNothing) // The listing can be another process's.
 		time.Sleep(time.Hour)
