@@ -129,6 +129,25 @@ func TestFullLogCanBeTruncated(t *testing.T) {
 	}
 }
 
+// All appends leave the queue at once after each refusal, because their round trips are equal.
+func TestSimultaneousAppendsToFullLogAreRefused(t *testing.T) {
+	t.Parallel()
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		file := clienttest.CreateFile(t, cluster.OpenVolume("owner"), make([]byte, format.BlockSize-10))
+		setQuota(t, cluster, 1)
+		setAppenderRoundTrip(cluster, 30*time.Millisecond)
+		volumes := openAppenders(cluster, 1000)
+		for range 3 {
+			startTime := time.Now()
+			a, refusedCount := startAppendBurst(t, volumes, file, 100)
+			a.running.Wait()
+			require.Less(t, time.Since(startTime), 10*time.Second)
+			require.EqualValues(t, len(volumes), refusedCount.Load())
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
 func TestAppendBurstFillsQuota(t *testing.T) {
 	t.Parallel()
 	const limitBlocks = 35

@@ -65,7 +65,9 @@ func (q *queue) shareRefusal(refused *lease) {
 	if q.refusals.count++; q.refusals.count < minRefusalCountForBase {
 		base = nil
 	}
+	// The series must outlast a queue whose entries all return to their clients. The timer then removes an idle queue.
 	q.refusedAt = time.Now()
+	time.AfterFunc(maxResubmissionTimeout, func() { q.tryUpdate(func(*queue) {}) })
 	if len(q.entries) > maxSoloAttemptCount && blockCount <= maxOperationBytes/format.BlockSize {
 		// An append that has had the same notice leaves the queue only so that a write or truncate can overtake it.
 		mustMakeWay := slices.ContainsFunc(slices.Concat(q.waiting, q.unsealed), func(e *entry) bool { return e.request.Range != nil && e.isAwaited() })

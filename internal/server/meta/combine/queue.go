@@ -71,7 +71,8 @@ type queue struct {
 }
 
 func (q *queue) isIdle() bool {
-	return len(q.entries) == 0 && q.lease == nil && q.combiner == nil && q.directCommitCount == 0 && !q.isInProbePeriod()
+	return len(q.entries) == 0 && q.lease == nil && q.combiner == nil && q.directCommitCount == 0 && !q.isInProbePeriod() &&
+		time.Since(q.refusedAt) >= maxResubmissionTimeout
 }
 
 // isProgressing reports whether, during the last progressInterval, a lease has committed, found no space or kept being renewed.
