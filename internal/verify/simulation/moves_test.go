@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -41,7 +43,10 @@ func (i *injector) addMeta() {
 			ctx, cancel := context.WithTimeout(i.t.Context(), faultDuration+recoveryTimeout)
 			defer cancel()
 			_, err := metaclient.Call(ctx, i.meta, format.ClusterGroup, wire.AddMetaServer, &wire.MetaMember{Name: node.Name, Address: node.GetAddress()})
-			assert.NoError(i.t, err)
+			// requestMove can drain the server between two copies of the call. The second then finds what the first has added.
+			if !errors.Is(err, errcode.Exists) || !errors.Is(err, errcode.OutcomeUnknown) {
+				assert.NoError(i.t, err)
+			}
 		})
 	}
 }
