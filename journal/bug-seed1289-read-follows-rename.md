@@ -4,4 +4,4 @@
 
 **Cause.** A call resolves its path and then reads the file, like `os.ReadFile` and `stat` on Linux. The promises are about each file's sequence, which the result followed. The test's model took a read by path for one step.
 
-**Change.** The model lets a read return the other path's value only if the read overlaps both a successful rename of its own path and the write of that value to the other path. The package comment states the rule.
+**Change.** The model lets a read return the other path's value only if the read overlaps both a successful rename of its own path and a later write of that value into the file at the other path. A second reader had `Put`, which makes a new file, and earlier writes excluded. The package comment states the rule.

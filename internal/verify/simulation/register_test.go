@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -30,6 +31,8 @@ type registerCall struct {
 	expectedToken int64
 	// isRefused is set if the path was missing or the condition did not hold.
 	isRefused bool
+	// isNewFile is set for a write that replaces the file, not its contents.
+	isNewFile bool
 	// mayFollowRename is set for a read that can have resolved its path before a rename, and read the file after it.
 	mayFollowRename bool
 }
@@ -71,19 +74,22 @@ func (h *registerHistory) record(call registerCall, run func(*registerCall) erro
 	return nil
 }
 
-// markReadsAcrossRenames finds the reads that overlap both a rename of their path and the write of their result to
-// the other path. As in package os, a call resolves its path and then reads that file, wherever it is.
+// markReadsAcrossRenames finds the reads that overlap both a rename of their path and a later write of their result
+// into the file at the other path. As in package os, a call resolves its path and then reads that file, wherever it is.
 func (h *registerHistory) markReadsAcrossRenames() {
 	for index, operation := range h.operations {
 		read := operation.Input.(registerCall)
-		var hasRename, hasWrite bool
+		renameCallTime, writeReturnTime := int64(math.MaxInt64), int64(0)
 		for _, other := range h.operations {
-			if call := other.Input.(registerCall); !call.isRefused && other.Call < operation.Return && operation.Call < other.Return {
-				hasRename = hasRename || call.kind == "rename" && call.index == read.index
-				hasWrite = hasWrite || call.kind == "write" && call.index != read.index && call.token == read.token
+			switch call := other.Input.(registerCall); {
+			case call.isRefused || other.Call > operation.Return || operation.Call > other.Return:
+			case call.kind == "rename" && call.index == read.index:
+				renameCallTime = min(renameCallTime, other.Call)
+			case call.kind == "write" && !call.isNewFile && call.index != read.index && call.token == read.token:
+				writeReturnTime = other.Return
 			}
 		}
-		read.mayFollowRename = read.kind == "read" && hasRename && hasWrite
+		read.mayFollowRename = read.kind == "read" && renameCallTime < writeReturnTime
 		h.operations[index].Input = read
 	}
 }
@@ -123,7 +129,7 @@ func (w *lastingWorker) makeRegisterCall(ctx context.Context) error {
 	case draw < 40:
 		return record(registerCall{kind: "write", token: token}, func() error { return w.sdk.WriteFile(ctx, path, getRegisterContents(token), 0o644) })
 	case draw < 47:
-		return record(registerCall{kind: "write", token: token}, func() error {
+		return record(registerCall{kind: "write", token: token, isNewFile: true}, func() error {
 			return getError(w.sdk.Put(ctx, path, bytes.NewReader(getRegisterContents(token)), blindfs.PutOptions{}))
 		})
 	case draw < 50:
