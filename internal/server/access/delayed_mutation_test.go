@@ -282,6 +282,21 @@ func TestMutationIDIsBoundToItsRequest(t *testing.T) {
 	})
 }
 
+func TestCopyOfAppliedTopologyChangeSucceeds(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+		require.NoError(t, cluster.Dial("administrator", nil).CreateVolume(t.Context(), "volume"))
+		c, added := newCaller(t, cluster, cluster.NewClientConfig("operator")), cluster.AddMeta()
+		id := callClusterGroup(c, wire.BeginMutation, &wire.Empty{}).MutationId
+		addServer := rpc.NewMethod[wire.MetaMember, wire.Empty](103, "AddMetaServer", rpc.RoleMeta).WithMutationID(id)
+		member := &wire.MetaMember{Name: added.Name, Address: added.GetAddress()}
+		callClusterGroup(c, addServer, member)
+		callClusterGroup(c, wire.DrainServer, &wire.DrainServerRequest{Name: added.Name})
+		callClusterGroup(c, addServer, member)
+		_, err := metaclient.Call(t.Context(), c.meta, format.ClusterGroup, wire.AddMetaServer, member)
+		require.ErrorIs(t, err, errcode.Exists, "a request with a new ID")
+	})
+}
+
 // A replica of the previous release could not apply the command.
 func TestMutationIDNeedsFeatureLevel2(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{IsAtFeatureLevel1: true}, func(t *testing.T, cluster *simcluster.Cluster) {

@@ -17,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/mutation"
 	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
@@ -196,8 +197,10 @@ func (n *Node) UpdateTopology(ctx context.Context, modify func(*wire.Topology) e
 		next := proto.CloneOf(previous)
 		// A mutation is recorded even if it changes nothing, so that a late copy of it cannot undo a later one.
 		mutationID := rpc.GetMutationID(ctx)
-		if err := modify(next); err != nil || isStored && mutationID == nil && proto.Equal(next, previous) {
-			return err
+		if err := modify(next); err != nil {
+			return g.refuseUnlessApplied(ctx, mutationID, err)
+		} else if isStored && mutationID == nil && proto.Equal(next, previous) {
+			return nil
 		}
 		if err := cmp.Or(topology.Validate(next), n.checkMemberIDs(next)); err != nil {
 			return err
@@ -206,6 +209,16 @@ func (n *Node) UpdateTopology(ctx context.Context, modify func(*wire.Topology) e
 			return err
 		}
 	}
+}
+
+// refuseUnlessApplied returns refusal, or nil if an earlier copy of the mutation has applied.
+func (g *Group) refuseUnlessApplied(ctx context.Context, mutationID []byte, refusal error) error {
+	return g.Read(ctx, func(reader kv.Reader) error {
+		if result, err := mutation.FindResult(reader, mutationID); result != nil || err != nil {
+			return err
+		}
+		return refusal
+	})
 }
 
 func (n *Node) checkMemberIDs(next *wire.Topology) error {

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
-	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -43,10 +41,7 @@ func (i *injector) addMeta() {
 			ctx, cancel := context.WithTimeout(i.t.Context(), faultDuration+recoveryTimeout)
 			defer cancel()
 			_, err := metaclient.Call(ctx, i.meta, format.ClusterGroup, wire.AddMetaServer, &wire.MetaMember{Name: node.Name, Address: node.GetAddress()})
-			// requestMove can drain the server between two copies of the call. The second then finds what the first has added.
-			if !errors.Is(err, errcode.Exists) || !errors.Is(err, errcode.OutcomeUnknown) {
-				assert.NoError(i.t, err)
-			}
+			assert.NoError(i.t, err)
 		})
 	}
 }
