@@ -42,7 +42,12 @@ func requireOnlyKnownViolations(t *testing.T, report *chaos.Report) {
 		return extracted
 	}
 	zeroedTails, committedStores := extractViolations(chaos.ZeroedPageTailCheck+": mount-untraceable-"), extractViolations(chaos.CommittedStoreCheck)
+	var zeroedNextPages []string
+	if os.Geteuid() != 0 { // No mount of root has shown them.
+		zeroedNextPages = extractViolations(chaos.ZeroedNextPageCheck + ": mount-untraceable-")
+	}
 	require.Empty(t, violations)
+	knownbug.ExpectIntermittentFailure(t, "strict3-page", func(t require.TestingT) { require.Empty(t, zeroedNextPages) })
 	knownbug.ExpectIntermittentFailure(t, "strict3", func(t require.TestingT) { require.Empty(t, zeroedTails) })
 	knownbug.ExpectIntermittentFailure(t, "chaos1", func(t require.TestingT) { require.Empty(t, committedStores) })
 }

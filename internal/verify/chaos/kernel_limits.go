@@ -15,23 +15,44 @@ import (
 	"github.com/blindfs/blindfs/internal/verify/history"
 )
 
-// ZeroedPageTailCheck is the prefix of the violations of checkZeroedPageTails.
-const ZeroedPageTailCheck = "zeroed page tail"
+// These are the prefixes of the violations of checkZeroedPageTails.
+const (
+	ZeroedPageTailCheck = "zeroed page tail"
+	ZeroedNextPageCheck = "zeroed next page"
+)
 
 // checkZeroedPageTails accepts the zeros of a truncate on the reader's own mount, which local file systems return too.
-// It reports those of another mount's truncate, which can fill the next page too. It returns operations without either, so
-// that all other bytes are checked.
+// It reports those of another mount's truncate, and separately zeros that fill the page after them. It returns operations
+// without any of these, so that all other bytes are checked.
 func (r *Report) checkZeroedPageTails(operations []history.Operation) []history.Operation {
-	return maskZeroedPageTails(maskZeroedPageTails(operations, false, isOnSameMount), true, func(read, truncate *history.Operation) bool {
+	pageSize, nextPages := int64(os.Getpagesize()), map[readPosition]bool{}
+	operations = maskZeroedPageTails(maskZeroedPageTails(operations, isOnSameMount), func(read, truncate *history.Operation) bool {
 		r.addViolation(ZeroedPageTailCheck, fmt.Errorf("%v has zeros from %v", read, truncate))
+		nextPages[readPosition{read.Client, read.CallTime, (truncate.Length/pageSize + 1) * pageSize}] = true
 		return true
 	})
+	for index := range operations {
+		read := &operations[index]
+		if !nextPages[readPosition{read.Client, read.CallTime, read.Offset}] {
+			continue
+		}
+		if size := min(int64(len(read.Data)), pageSize); size > 0 && len(bytes.Trim(read.Data[:size], "\x00")) == 0 {
+			r.addViolation(ZeroedNextPageCheck, fmt.Errorf("%v starts with zeros, after a zeroed page tail", read))
+			read.Offset, read.Data, read.Length = read.Offset+size, read.Data[size:], read.Length-size
+		}
+	}
+	return operations
+}
+
+// readPosition is a file offset in the result of one call.
+type readPosition struct {
+	client           string
+	callTime, offset int64
 }
 
 // maskZeroedPageTails finds each sendfile that has zeros from the length of an overlapping truncate to the end of that
-// page. If shouldMask accepts the two, it removes the zeros, and the bytes after them become another read. With
-// includesNextPage it also removes the next page, if that has only zeros.
-func maskZeroedPageTails(operations []history.Operation, includesNextPage bool, shouldMask func(read, truncate *history.Operation) bool) []history.Operation {
+// page. If shouldMask accepts the two, it removes the zeros, and the bytes after them become another read.
+func maskZeroedPageTails(operations []history.Operation, shouldMask func(read, truncate *history.Operation) bool) []history.Operation {
 	truncatesByFile := map[string][]history.Operation{}
 	for _, operation := range operations {
 		if operation.Kind == history.Truncate {
@@ -49,9 +70,6 @@ func maskZeroedPageTails(operations []history.Operation, includesNextPage bool, 
 			end := min(int64(len(read.Data)), start+(pageSize-truncate.Length%pageSize)%pageSize)
 			if start < 0 || start >= end || !isOverlapping(&read, &truncate) || len(bytes.Trim(read.Data[start:end], "\x00")) > 0 || !shouldMask(&read, &truncate) {
 				continue
-			}
-			if nextEnd := min(int64(len(read.Data)), end+pageSize); includesNextPage && len(bytes.Trim(read.Data[end:nextEnd], "\x00")) == 0 {
-				end = nextEnd
 			}
 			operations[index].Data, operations[index].Length = read.Data[:start], start
 			if read.Offset, read.Data, read.Length = read.Offset+end, read.Data[end:], int64(len(read.Data))-end; read.Length > 0 {

@@ -33,9 +33,6 @@ func TestOnlyZerosOfAnOverlappingTruncateAreMasked(t *testing.T) {
 		"data after the zeros": {sameMountClient, "sendfile", "ab\x00d", 15, 2, nil},
 		"another method":       {sameMountClient, "pread", "ab\x00\x00", 15, 2, nil},
 		"another mount":        {otherMountClient, "sendfile", "ab\x00\x00", 15, 2, map[int64]string{0: "ab"}},
-		"next page":            {sameMountClient, "sendfile", zeroedPage + "\x00\x00", 15, 2, map[int64]string{0: "ab", pageSize: "\x00\x00"}},
-		"remote, next page":    {otherMountClient, "sendfile", zeroedPage + "\x00\x00", 15, 2, map[int64]string{0: "ab"}},
-		"remote, later data":   {otherMountClient, "sendfile", zeroedPage + "\x00cd", 15, 2, map[int64]string{0: "ab", pageSize: "\x00cd"}},
 		"aligned truncate":     {sameMountClient, "sendfile", zeroedPage + "\x00\x00", 15, pageSize, nil},
 	} {
 		actual, report := map[int64]string{}, &Report{}
@@ -53,6 +50,35 @@ func TestOnlyZerosOfAnOverlappingTruncateAreMasked(t *testing.T) {
 		}
 		require.Equal(t, test.expected, actual, name)
 		require.Equal(t, test.client == otherMountClient, report.Err() != nil, name)
+	}
+}
+
+func TestZerosInNextPageAreAViolationWithTheirOwnName(t *testing.T) {
+	zeroedPage := "ab" + strings.Repeat("\x00", os.Getpagesize()-2)
+	for name, test := range map[string]struct {
+		client, nextPages, expectedData string
+		expectedChecks                  []string
+	}{
+		"same mount":      {sameMountClient, "\x00\x00", "ab\x00\x00", nil},
+		"another mount":   {otherMountClient, "\x00\x00", "ab", []string{ZeroedPageTailCheck, ZeroedNextPageCheck}},
+		"data after zero": {otherMountClient, "\x00cd", "ab\x00cd", []string{ZeroedPageTailCheck}},
+		"third page":      {otherMountClient, strings.Repeat("\x00", os.Getpagesize()+1), "ab\x00", []string{ZeroedPageTailCheck, ZeroedNextPageCheck}},
+	} {
+		data, report := []byte(zeroedPage+test.nextPages), &Report{}
+		var remainingData []byte
+		for _, operation := range report.checkZeroedPageTails([]history.Operation{
+			{Client: test.client, Kind: history.Read, Method: "sendfile", Data: data, Length: int64(len(data)), CallTime: 15, ReturnTime: 16},
+			{Client: mutatingClient, Kind: history.Truncate, Length: 2, CallTime: 10, ReturnTime: 20, Outcome: history.Succeeded},
+		}) {
+			remainingData = append(remainingData, operation.Data...)
+		}
+		var checks []string
+		for _, violation := range report.Violations {
+			check, _, _ := strings.Cut(violation, ":")
+			checks = append(checks, check)
+		}
+		require.Equal(t, test.expectedData, string(remainingData), name)
+		require.Equal(t, test.expectedChecks, checks, name)
 	}
 }
 
