@@ -29,6 +29,7 @@ func TestShortRingCalls(t *testing.T) {
 		"LargeWrite":           testRingWriteKeepsOrderOfParts,
 		"WriteAtStaleSize":     testRingWriteAtStaleSize,
 		"CurrentOffset":        testRingCallsAtCurrentOffset,
+		"TwoAtCurrentOffset":   testTwoRingWritesAtCurrentOffset,
 		"ReadAtStaleEndOfFile": testAsynchronousReadAtStaleSize,
 	} {
 		f.runCase(name, func(f *fixture) {
@@ -128,7 +129,7 @@ func testRingWriteAtStaleSize(f *fixture) {
 	}
 }
 
-// The result depends on the kernel's version. TestRingOffsets covers a second call through io_uring.
+// The result depends on the kernel's version.
 func testRingCallsAtCurrentOffset(f *fixture) {
 	descriptor := int(f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE).Fd())
 	byteCount, err := newRingCall(ringWriteOpcode)(descriptor, []byte("one"), -1)
@@ -139,6 +140,18 @@ func testRingCallsAtCurrentOffset(f *fixture) {
 	require.Equal(f, 3, byteCount)
 	stored := readFile(f.T, f.onB("file"))
 	knownbug.ExpectIntermittentFailure(f, "ring2", func(t require.TestingT) { require.Equal(t, "onetwo", stored) })
+}
+
+// The result depends on the kernel's version.
+func testTwoRingWritesAtCurrentOffset(f *fixture) {
+	file := f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE)
+	require.Equal(f, "one", runUnlessRefused(f, ringWriteOpcode, file, []byte("one")))
+	second, stored := runUnlessRefused(f, ringWriteOpcode, file, []byte("two")), readFile(f.T, f.onB("file"))
+	require.Equal(f, "one"+second, stored)
+	knownbug.ExpectIntermittentFailure(f, "ring2", func(t require.TestingT) {
+		require.Equal(t, "two", second, "the bytes that the second write has transferred")
+		require.Equal(t, "onetwo", stored)
+	})
 }
 
 // The result depends on the kernel's version.

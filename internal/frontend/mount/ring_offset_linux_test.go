@@ -1,6 +1,8 @@
 package mount_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -36,9 +38,19 @@ func TestRingOffsets(t *testing.T) {
 func runUnlessRefused(f *fixture, opcode uint8, file *os.File, buffer []byte) string {
 	byteCount, err := newRingCall(opcode)(int(file.Fd()), buffer, -1)
 	if err != nil {
-		require.ErrorIs(f, err, unix.EOPNOTSUPP)
+		requireRingOffsetRefusal(f, err)
 	}
 	return string(buffer[:byteCount])
+}
+
+// requireRingOffsetRefusal accepts only EOPNOTSUPP on Linux 7.3 or later. It does not rely on the mount's own test of the version.
+func requireRingOffsetRefusal(f *fixture, err error) {
+	require.ErrorIs(f, err, unix.EOPNOTSUPP)
+	release := readFile(f.T, "/proc/sys/kernel/osrelease")
+	var major, minor int
+	_, err = fmt.Sscanf(release, "%d.%d", &major, &minor)
+	require.NoError(f, err)
+	require.True(f, major > 7 || major == 7 && minor >= 3, "EOPNOTSUPP on Linux %s, expected it only on 7.3 or later", release)
 }
 
 func testRingWritesAtCurrentOffset(f *fixture) {
@@ -78,8 +90,8 @@ func testRingRefusalKeepsAppendedData(f *fixture) {
 	other := f.openFile(f.onB("file"), os.O_WRONLY|os.O_APPEND)
 	f.writeString(other, "..........")
 	require.NoError(f, other.Sync())
-	if _, err := newRingCall(ringWriteOpcode)(int(file.Fd()), []byte("......"), -1); err != nil {
-		require.Contains(f, []error{unix.EOPNOTSUPP, unix.EINTR}, err)
+	if _, err := newRingCall(ringWriteOpcode)(int(file.Fd()), []byte("......"), -1); err != nil && !errors.Is(err, unix.EINTR) {
+		requireRingOffsetRefusal(f, err)
 	}
 	require.NoError(f, file.Sync())
 	f.requireContents("file", "one..........")
