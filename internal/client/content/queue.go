@@ -83,7 +83,7 @@ func (t *transaction) newSubmission(ctx context.Context, combinerID uint64) *wir
 	}
 	request.ExpectsNoFreeze = t.expectedFreezes != nil && t.expectedFreezes.Count == 0
 	if hasLevel2, _ := client.HasMetaFeatureLevel(ctx, format.FeatureLevel2); hasLevel2 {
-		request.MayYield = t.canYield()
+		request.MayYield, request.LeaseHolderId = t.canYield(), f.store.leases.GetHolderID()
 		request.CanProbeStorage = request.Relay == wire.RelayMode_RELAY_NONE || t.hasRelayFailed ||
 			slices.ContainsFunc(t.mutations, func(m mutation) bool { return len(m.data) > format.MaxRelayBlocks*format.BlockSize })
 	}

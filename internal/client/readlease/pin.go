@@ -178,6 +178,9 @@ func (s *shard) notifyPins() {
 	}
 }
 
+// GetHolderID returns the ID under which c holds its leases.
+func (c *Cache) GetHolderID() uint64 { return c.holder.Id }
+
 // RecordQueuedChange sets PinStatus.IsQueued for object until end is called.
 func (c *Cache) RecordQueuedChange(object Object) (end func()) {
 	addToCount := func(delta int) {

@@ -30,6 +30,7 @@ func TestPageLeases(t *testing.T) {
 	f.runCase("PrivateMapping", testPrivateMappingAfterOverwrite)
 	f.runCase("SharedLog", testMappingOfSharedLog)
 	f.runCase("StoreBeforeTruncate", testStoreBeforeTruncate)
+	f.runCase("StoreBeforeQueuedChange", testStoreBeforeQueuedChange)
 	f.runCase("LocalTruncates", testOverwritesDuringLocalTruncates)
 	f.runCase("StoppedMount", func(f *fixture) { testMappingOfStoppedMount(f, holder) })
 	f.runCase("StoppedMountWithoutCopy", func(f *fixture) { testStaleStoreWithoutCopy(f, holder) })
@@ -112,6 +113,19 @@ func testStoreBeforeTruncate(f *fixture) {
 	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
 	require.Equal(f, repeatByte(0, 6), string(mapping))
 	f.requireContents("file", repeatByte(0, 6))
+}
+
+// Mount B outdates the block that mount A has cached, so A's write enters the file's queue.
+func testStoreBeforeQueuedChange(f *fixture) {
+	for _, written := range []string{"\x00\x00\x00", "x"} {
+		file, mapping := f.mapOnB(repeatByte(0, 7), 7)
+		writer := f.openFile(f.onA("file"), os.O_WRONLY)
+		f.writeAt(file, "b", 6)
+		copy(mapping, "secret")
+		f.writeAt(writer, written, 0)
+		require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+		f.requireContents("file", written+"secretb"[len(written):])
+	}
 }
 
 // The kernel writes no page back during a truncate, whose commit can wait for the overwrite.

@@ -1354,8 +1354,11 @@ type SubmitRequest struct {
 	ExpectsNoFreeze bool `protobuf:"varint,10,opt,name=expects_no_freeze,json=expectsNoFreeze,proto3" json:"expects_no_freeze,omitempty"`
 	// The client needs the storage servers for a commit, honours SubmitResponse.probe_block, and has not probed them yet.
 	CanProbeStorage bool `protobuf:"varint,11,opt,name=can_probe_storage,json=canProbeStorage,proto3" json:"can_probe_storage,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The client's LeaseHolder.id. If it is not 0 and the queue is empty, the leader first recalls the read leases of the other
+	// holders, so that they can commit their stores into mappings. It needs feature level 2.
+	LeaseHolderId uint64 `protobuf:"fixed64,12,opt,name=lease_holder_id,json=leaseHolderId,proto3" json:"lease_holder_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -1456,6 +1459,13 @@ func (x *SubmitRequest) GetCanProbeStorage() bool {
 		return x.CanProbeStorage
 	}
 	return false
+}
+
+func (x *SubmitRequest) GetLeaseHolderId() uint64 {
+	if x != nil {
+		return x.LeaseHolderId
+	}
+	return 0
 }
 
 type QueuedOperation struct {
@@ -2104,7 +2114,7 @@ const file_file_proto_rawDesc = "" +
 	"\bCONFLICT\x10\x03\x12\x0e\n" +
 	"\n" +
 	"REDIRECTED\x10\x04\x12\x0f\n" +
-	"\vNOT_RELAYED\x10\x05J\x04\b\x03\x10\x04\"\x84\x03\n" +
+	"\vNOT_RELAYED\x10\x05J\x04\b\x03\x10\x04\"\xac\x03\n" +
 	"\rSubmitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x120\n" +
@@ -2116,7 +2126,8 @@ const file_file_proto_rawDesc = "" +
 	"\tmay_yield\x18\t \x01(\bR\bmayYield\x12*\n" +
 	"\x11expects_no_freeze\x18\n" +
 	" \x01(\bR\x0fexpectsNoFreeze\x12*\n" +
-	"\x11can_probe_storage\x18\v \x01(\bR\x0fcanProbeStorageJ\x04\b\a\x10\b\"\xb2\x01\n" +
+	"\x11can_probe_storage\x18\v \x01(\bR\x0fcanProbeStorage\x12&\n" +
+	"\x0flease_holder_id\x18\f \x01(\x06R\rleaseHolderIdJ\x04\b\a\x10\b\"\xb2\x01\n" +
 	"\x0fQueuedOperation\x122\n" +
 	"\toperation\x18\x01 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12)\n" +
 	"\x10sealed_operation\x18\x02 \x01(\fR\x0fsealedOperation\x12\x1f\n" +

@@ -1131,6 +1131,12 @@ func (m *SubmitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaseHolderId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LeaseHolderId))
+		i--
+		dAtA[i] = 0x61
+	}
 	if m.CanProbeStorage {
 		i--
 		if m.CanProbeStorage {
@@ -2157,6 +2163,9 @@ func (m *SubmitRequest) SizeVT() (n int) {
 	}
 	if m.CanProbeStorage {
 		n += 2
+	}
+	if m.LeaseHolderId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5235,6 +5244,16 @@ func (m *SubmitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CanProbeStorage = bool(v != 0)
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseHolderId", wireType)
+			}
+			m.LeaseHolderId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeaseHolderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

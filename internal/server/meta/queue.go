@@ -21,6 +21,9 @@ func (s *Server) handleSubmit(ctx context.Context, _ rpc.Peer, request *wire.Sub
 	if err := s.awaitShare(ctx, target, request); err != nil {
 		return nil, err
 	}
+	if err := target.recallBeforeSubmit(ctx, request); err != nil {
+		return nil, err
+	}
 	response, err := target.queues.Submit(ctx, request)
 	if errors.Is(err, errcode.FileDeleted) {
 		// Queues read the local state, which on a new or deposed leader can predate the file.

@@ -92,3 +92,13 @@ func (l *shardLeader) proposeFences(ctx context.Context, changes []*wire.AccessC
 		return l.proposeStep(ctx, kindFollowAccess, &wire.FollowAccessCommand{Changes: changes})
 	})
 }
+
+// recallBeforeSubmit recalls the read leases of a file before an operation enters its empty queue. A holder commits its
+// stores into mappings before it releases a lease, and the queue would order that commit after the operation.
+func (s *shard) recallBeforeSubmit(ctx context.Context, request *wire.SubmitRequest) error {
+	key, err := content.NewFileKey(request.Volume, request.File)
+	if err != nil || request.LeaseHolderId == 0 || !s.queues.IsQueueEmpty(key) {
+		return err
+	}
+	return s.leases.RecallOtherHolders(ctx, key.Volume, readlease.Object{File: key.File, IsContents: true}, request.LeaseHolderId)
+}

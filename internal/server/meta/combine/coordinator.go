@@ -134,6 +134,13 @@ func (c *Coordinator) getQueue(key content.FileKey, create bool) *queue {
 	return q
 }
 
+// IsQueueEmpty reports whether a file has no queued operation, so that a direct commit would be admitted.
+func (c *Coordinator) IsQueueEmpty(key content.FileKey) bool {
+	isEmpty := true
+	c.updateQueue(key, false, func(q *queue) { isEmpty = len(q.entries) == 0 })
+	return isEmpty
+}
+
 // Submit queues an operation and waits until it has applied or its client holds the lease. A resent
 // request keeps its position in the queue.
 func (c *Coordinator) Submit(ctx context.Context, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {

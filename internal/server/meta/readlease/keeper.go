@@ -250,6 +250,20 @@ func (k *Keeper) Recall(ctx context.Context, conflict *ConflictError, proposeAga
 	return err
 }
 
+// RecallOtherHolders recalls the leases on object ahead of a change by ownHolderID, apart from that holder's.
+// It reads the local state, so only Check at the change guarantees that no lease remains.
+func (k *Keeper) RecallOtherHolders(ctx context.Context, volume format.VolumeID, object Object, ownHolderID uint64) error {
+	err := k.config.Group.ReadLocal(func(reader kv.Reader) error { return Check(reader, volume, nil, object) })
+	conflict, isLeased := errors.AsType[*ConflictError](err)
+	if !isLeased {
+		return err
+	}
+	if delete(conflict.leases, holderKey{volume, ownHolderID}); len(conflict.leases) == 0 {
+		return nil
+	}
+	return k.Recall(ctx, conflict, func() {})
+}
+
 // endLeases waits until the holder has released leases, or revokes them once it cannot use them. It can also return
 // when the holder suspends, so the caller must look again.
 func (k *Keeper) endLeases(term *termState, holder holderKey, leases []*wire.ReadLease) error {
