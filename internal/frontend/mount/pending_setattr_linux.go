@@ -17,21 +17,31 @@ func (k *kernelInode) maySetAttrUndoRaise(since logicalTime, size uint64) bool {
 }
 
 // repeatRaiseAfterSetAttr sets the size under the inode's lock, which the caller of SETATTR holds until it has applied its reply.
-// The timeout ends the deadlock with a caller that holds the lock itself, as in setxattr. A caller of stat holds nothing.
+// The timeout ends the deadlock with a caller that holds the lock itself and is not known to. A caller of stat holds nothing.
 func (f *fileSystem) repeatRaiseAfterSetAttr(ctx context.Context, file *node, origin requestOrigin, size uint64) {
-	if !isInStatCall(origin.threadID) {
+	call, isTraced := readSystemCall(origin.threadID)
+	if !isTraced || !isStatCall(call) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, loweringTimeout)
 		defer cancel()
 	}
-	if f.resetKernelSize(ctx, file) != nil {
+	if isTraced && isLockingAttributeCall(call) || f.resetKernelSize(ctx, file) != nil {
 		f.raiseKernelSize(file, origin, size)
 	}
 	f.dropReports(file)
 }
 
-// isInStatCall reports whether a thread is known to be in stat(2) or one of its variants.
-func isInStatCall(threadID uint32) bool {
-	call, isTraced := readSystemCall(threadID)
-	return isTraced && (call.number == unix.SYS_STATX || isArchitectureStat(call.number))
+// isStatCall reports whether call is stat(2) or one of its variants.
+func isStatCall(call systemCall) bool {
+	return call.number == unix.SYS_STATX || isArchitectureStat(call.number)
+}
+
+// isLockingAttributeCall reports whether call checks permissions under the inode's lock, and returns no size. It omits
+// removexattr, whose number on amd64 is that of fstat64 in a 32-bit program.
+func isLockingAttributeCall(call systemCall) bool {
+	switch call.number {
+	case unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_FSETXATTR, unix.SYS_LREMOVEXATTR, unix.SYS_FREMOVEXATTR, unix.SYS_UTIMENSAT:
+		return true
+	}
+	return false
 }

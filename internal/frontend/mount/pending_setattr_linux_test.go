@@ -3,6 +3,7 @@ package mount_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"runtime"
@@ -57,6 +58,34 @@ func testStoresBesideAttributeChanges(f *fixture) {
 		require.NoError(f, err)
 		require.Equal(f, "y", string(stored), "round %d", round)
 	}
+}
+
+// The permission check of each call sends a GETATTR under the inode's lock, while the mount cannot know that the reply
+// to chmod has been applied. Each case takes the fastest of its rounds, so that only the mount's timeout of 2 s fails it.
+func TestCallUnderInodeLockAfterAttributeChange(t *testing.T) {
+	t.Parallel()
+	skipUnlessMountsMayTrace(t)
+	var flags []string
+	if os.Geteuid() == 0 {
+		flags = []string{"--allow-other"} // The kernel then checks permissions, as on the mount of any other user.
+	}
+	f := newFixture(t, flags...)
+	measureCall := func(name string, call func(path string) error) time.Duration {
+		shortest := time.Duration(math.MaxInt64)
+		for range 3 {
+			f.writeFile(f.onA(name), "")
+			require.NoError(t, unix.Setxattr(f.onB(name), "user.a", []byte("old"), 0))
+			require.NoError(t, exec.Command("chmod", "600", f.onB(name)).Run())
+			f.writeFile(f.onA(name), "record")
+			startTime := time.Now()
+			require.NoError(t, call(f.onB(name)))
+			shortest = min(shortest, time.Since(startTime))
+		}
+		return shortest
+	}
+	require.Less(t, measureCall("set", func(path string) error { return unix.Setxattr(path, "user.a", []byte("new"), 0) }), 2*time.Second)
+	duration := measureCall("remove", func(path string) error { return unix.Removexattr(path, "user.a") })
+	knownbug.ExpectIntermittentFailure(t, "vfs3", func(t require.TestingT) { require.Less(t, duration, 2*time.Second) })
 }
 
 // Each case stores into the mapping's last page, past the size that the kernel had before another mount's append.
