@@ -27,6 +27,7 @@ func TestEndOfMount(t *testing.T) {
 		"ReportsLostStores":   testUnmountReportsLostStores,
 		"ReportsEarlierLoss":  testUnmountReportsEarlierLoss,
 		"ReportsKilledWriter": testUnmountReportsLossBeforeKill,
+		"ReportsAbort":        testUnmountReportsLossAtAbort,
 		"ReportsExitedWriter": testUnmountReportsLossAtExit,
 		"ReportsRedirection":  testUnmountReportsLossAtEndOfRedirection,
 		"ReportsExitedMapper": testUnmountReportsStoresLostAtExit,
@@ -98,6 +99,14 @@ func testUnmountReportsLossBeforeKill(f *fixture, m *mountProcess) {
 	_, readErr := output.Read(make([]byte, 1))
 	require.NoError(f, errors.Join(readErr, writer.Process.Kill()))
 	require.ErrorContains(f, writer.Wait(), "killed")
+	m.waitUntilUnused()
+	f.requireFailedStop(m, "commit the buffered writes")
+}
+
+// A signal that can dump core is no longer pending during the exit.
+func testUnmountReportsLossAtAbort(f *fixture, m *mountProcess) {
+	writer, _ := f.startFailingWriter(abortingWriterScript)
+	require.ErrorContains(f, writer.Wait(), "aborted")
 	m.waitUntilUnused()
 	f.requireFailedStop(m, "commit the buffered writes")
 }
