@@ -72,11 +72,14 @@ func (v *Volume) OpenFile(ctx context.Context, path string, flag int, permission
 		if err == nil && (!info.Mode.IsDir() || allowsWriting(flag)) {
 			err = cmp.Or(checkRegular(info.Mode), info.CheckContents())
 		}
+		history := &content.WriteHistory{}
 		if err == nil && flag&os.O_TRUNC != 0 && !isCreated {
-			err = v.truncateResolved(ctx, path, info, 0)
+			err = v.truncateResolved(content.WithWriteHistory(ctx, info.ID, history), path, info, 0)
 		}
 		if err == nil {
-			return v.openInode(ctx, info, path, flag), nil
+			opened := v.openInode(ctx, info, path, flag)
+			opened.history.IncludeCommit(history)
+			return opened, nil
 		} else if !errors.Is(err, content.ErrNameChanged) {
 			return nil, err
 		}

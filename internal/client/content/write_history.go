@@ -113,6 +113,13 @@ func (h *WriteHistory) recordCommit(sessionID, requiredGeneration, generation ui
 	state.generation = max(state.generation, generation)
 }
 
+// IncludeCommit adds the commit of other, which has at most one. It is for an O_TRUNC that precedes its descriptor.
+func (h *WriteHistory) IncludeCommit(other *WriteHistory) {
+	if recorded := other.getState(); recorded.sessionID != 0 {
+		h.recordCommit(recorded.sessionID, 0, recorded.generation)
+	}
+}
+
 // checkHistory precedes an attempt. A recovered shard accepts the old sessions for a while, so the commit repeats the check.
 func (t *transaction) checkHistory(ctx context.Context) error {
 	history := getWriteHistory(ctx, t.file.ID)

@@ -48,6 +48,9 @@ func (f *File) WithWriteHistory(ctx context.Context) context.Context {
 	return content.WithWriteHistory(ctx, f.id, f.history)
 }
 
+// IncludeCommit is content.WriteHistory.IncludeCommit.
+func (f *File) IncludeCommit(other *content.WriteHistory) { f.history.IncludeCommit(other) }
+
 // ReadAt is client.Volume.ReadAt, with the buffered changes applied.
 func (f *File) ReadAt(ctx context.Context, destination []byte, offset int64) (int, error) {
 	byteCount, _, _, err := f.readWithChanges(ctx, destination, offset)

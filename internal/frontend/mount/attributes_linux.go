@@ -182,8 +182,13 @@ func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, 
 		}
 		return f.handles.get(handle).file.Apply(ctx, content.NewTruncate(int64(in.Size)))
 	}
-	if isOpenTruncate, err := f.bufferOpenTruncate(ctx, n, in); isOpenTruncate {
-		return err
+	if opened := n.takeOpenedHandle(in); opened != nil {
+		if f.canBufferOpenTruncate(ctx, in.Pid) {
+			return opened.file.Apply(ctx, content.NewTruncate(0))
+		}
+		if !opened.file.MayHaveLostWrites() { // Otherwise a truncate(2) would fail for the handle's earlier writes.
+			ctx = opened.file.WithWriteHistory(ctx)
+		}
 	}
 	if err := f.recheckPermission(n, in.Caller, fuse.W_OK); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -60,9 +61,10 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 	return f.handleEntry(interrupt, &in.InHeader, name, &out.EntryOut, func(ctx context.Context, parent *node) (namespace.Info, error) {
 		var occupant nameOccupant
 		for {
+			var history content.WriteHistory
 			info, err := f.volume.Create(ctx, parent.id, name, describeInode(parent, in.Caller, in.Mode))
 			if errors.Is(err, errcode.Exists) && in.Flags&syscall.O_EXCL == 0 {
-				if info, err = f.openExisting(ctx, parent, name, in); errors.Is(err, errcode.NotFound) {
+				if info, err = f.openExisting(ctx, parent, name, in, &history); errors.Is(err, errcode.NotFound) {
 					continue
 				}
 				if errors.Is(err, errStaleName) && occupant.waitForRemoval(info.ID) {
@@ -75,6 +77,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 			hold, err := f.volume.OpenHeld(ctx, info.ID)
 			if err == nil {
 				out.OpenOut = f.openFile(info.ID, hold, in.Flags, in.Pid)
+				f.handles.get(out.Fh).file.IncludeCommit(&history)
 			}
 			return info, err
 		}
@@ -105,11 +108,11 @@ func (o *nameOccupant) waitForRemoval(id format.FileID) bool {
 	return age < stableOccupantAge && o.count < maxOccupantCount
 }
 
-// openExisting serves O_CREAT for a name that another client created after the kernel's lookup.
+// openExisting serves O_CREAT for a name that another client created after the kernel's lookup. history gets the commit of O_TRUNC.
 //
 // The kernel checks no permission on the reply to CREATE, and accepts only a regular file. If the mount cannot decide, the result is
 // ESTALE, which makes it look the name up again. It does that only once, so this is the last resort.
-func (f *fileSystem) openExisting(ctx context.Context, parent *node, name string, in *fuse.CreateIn) (namespace.Info, error) {
+func (f *fileSystem) openExisting(ctx context.Context, parent *node, name string, in *fuse.CreateIn, history *content.WriteHistory) (namespace.Info, error) {
 	info, err := f.volume.Lookup(ctx, parent.id, name)
 	if err != nil {
 		return info, err
@@ -132,7 +135,7 @@ func (f *fileSystem) openExisting(ctx context.Context, parent *node, name string
 		}
 	}
 	info.Size = 0
-	return info, f.volume.Truncate(ctx, info.ID, 0)
+	return info, f.volume.Truncate(content.WithWriteHistory(ctx, info.ID, history), info.ID, 0)
 }
 
 func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {

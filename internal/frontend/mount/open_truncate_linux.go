@@ -6,8 +6,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
-
-	"github.com/blindfs/blindfs/internal/client/content"
 )
 
 // The kernel sends O_TRUNC after OPEN, as the same SETATTR as truncate(2). Write-back must buffer the first and commit
@@ -21,20 +19,25 @@ var hasTraceCapability = sync.OnceValue(func() bool {
 	return err == nil && sets[0].Effective&(1<<unix.CAP_SYS_PTRACE) != 0
 })
 
-// recordOpen precedes the reply to OPEN. Threads outside the mount's PID namespace share the ID 0, and get no entry.
+// recordOpen precedes the reply to OPEN. Threads outside the mount's PID namespace share the ID 0, and so one entry.
 func (f *fileSystem) recordOpen(file *node, in *fuse.OpenIn, opened *openHandle) {
-	if f.options.WriteBack && in.Pid != 0 && isOpenForWriting(in.Flags) {
+	if isOpenForWriting(in.Flags) {
 		file.newHandles.Store(in.Pid, opened)
 	} else {
 		file.newHandles.Delete(in.Pid) // An earlier handle must not buffer the O_TRUNC of this call.
 	}
 }
 
-// bufferOpenTruncate buffers a truncate without a handle if it is certainly the O_TRUNC of its thread's last OPEN.
-func (f *fileSystem) bufferOpenTruncate(ctx context.Context, file *node, in *fuse.SetAttrIn) (isOpenTruncate bool, err error) {
-	opened, ok := file.newHandles.LoadAndDelete(in.Pid)
-	if !ok || in.Size != 0 || !needsPermissionChecks(f.options) && !isOpening(ctx, in.Pid) {
-		return false, nil
+// takeOpenedHandle returns the handle whose O_TRUNC a truncate without a handle may be, or nil.
+func (n *node) takeOpenedHandle(in *fuse.SetAttrIn) *openHandle {
+	opened, ok := n.newHandles.LoadAndDelete(in.Pid)
+	if !ok || in.Size != 0 {
+		return nil
 	}
-	return true, opened.(*openHandle).file.Apply(ctx, content.NewTruncate(0))
+	return opened.(*openHandle)
+}
+
+// canBufferOpenTruncate reports whether the mount has write-back, and the truncate of takeOpenedHandle is certainly an O_TRUNC.
+func (f *fileSystem) canBufferOpenTruncate(ctx context.Context, threadID uint32) bool {
+	return f.options.WriteBack && threadID != 0 && (needsPermissionChecks(f.options) || isOpening(ctx, threadID))
 }

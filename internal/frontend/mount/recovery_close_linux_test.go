@@ -19,10 +19,12 @@ func TestCloseReportsWriteThatRecoveryHasLost(t *testing.T) {
 		return exec.Command(devclustertest.GetExecutable(t), append([]string{"--config", f.cluster.ConfigPath()}, arguments...)...).Run() == nil
 	}
 	file, nodes := f.openFile(f.onA("temporary"), os.O_WRONLY|os.O_CREATE), f.cluster.MetaNodes()
+	f.writeFile(f.onA("report"), "old contents")
 	f.writeString(file, "first")
 	require.True(t, runsWithoutError("status", "--wait"))
 	require.NoError(t, f.cluster.Kill(nodes[0].ID))
 	f.writeString(file, " second")
+	truncated := f.openFile(f.onA("report"), os.O_WRONLY|os.O_TRUNC)
 	for _, node := range nodes[1:] {
 		require.NoError(t, f.cluster.Kill(node.ID))
 		require.NoError(t, os.RemoveAll(node.DataDirectory))
@@ -36,4 +38,10 @@ func TestCloseReportsWriteThatRecoveryHasLost(t *testing.T) {
 	waitUntil(t, "the volume is confirmed", func() bool { return runsWithoutError("backup", "confirm", "default", "--yes") })
 	waitUntil(t, "the mount has a new session", func() bool { return os.WriteFile(f.onA("probe"), []byte("x"), 0o644) == nil })
 	require.ErrorIs(t, file.Close(), unix.EIO)
+	require.ErrorIs(t, os.Rename(f.onA("temporary"), f.onA("target")), unix.EIO) // A shell ignores the error of close.
+	_, err := truncated.WriteString("new")
+	require.ErrorIs(t, err, unix.EIO, "the recovery has lost the descriptor's O_TRUNC")
+	require.ErrorIs(t, truncated.Close(), unix.EIO)
+	f.writeFile(f.onA("report"), "new")
+	f.requireContents("report", "new")
 }

@@ -84,3 +84,25 @@ func TestDescriptorFailsAfterRecoveryHasLostItsCommit(t *testing.T) {
 		})
 	}
 }
+
+func TestDescriptorFailsAfterRecoveryHasLostItsOpenTruncate(t *testing.T) {
+	runWithLaggingShard(t, func(s *laggingShardScenario) {
+		volume, err := (*blindfs.Client)(sdkclient.New(s.admin, simcluster.VolumeName)).Volume(s.Context(), "")
+		require.NoError(s, err)
+		for _, name := range []string{"intact", "lost"} {
+			s.createInOtherShard(simcluster.VolumeName, name, []byte("old contents"))
+		}
+		intact, err := volume.Create(s.Context(), "intact")
+		require.NoError(s, err)
+		s.isolateReplica()
+		lost, err := volume.Create(s.Context(), "lost")
+		require.NoError(s, err)
+		s.loseMajority()
+		time.Sleep(time.Minute)
+
+		require.NoError(s, writeBlock(intact, 0))
+		require.NoError(s, intact.Close())
+		require.ErrorIs(s, writeBlock(lost, 0), errcode.DataMissing)
+		require.ErrorIs(s, lost.Close(), errcode.DataMissing)
+	})
+}
