@@ -33,6 +33,7 @@ one entry, `IOSQE_ASYNC`, `O_DIRECT`, `SQPOLL` and `DEFER_TASKRUN`, and none in 
 
 - A model testing this fix found that a first, correct call is refused after a `pread` of its range (late1). The guard stays, because a refusal is better than a silent overwrite. `TestRingOffsets/*/FirstCallAfterRead` shows it.
 - The first call succeeds and leaves the old offset, so a `read`, `write` or relative `lseek` after it uses that. `TestShortRingCalls/CurrentOffset` shows it.
+- The second call is refused instead of served. `TestShortRingCalls/TwoAtCurrentOffset` shows it. 326beb8 had dropped that case, which a second reader found less strict.
 - The mount finds no entry for a registered file (measured), a ring with `IORING_SETUP_NO_MMAP`, a process that it may not trace, or a slot that the program has already reused.
 - It serves the call if an old entry has the same offset explicitly, or if eight other ranges were transferred in between.
 - The check runs from Linux 7.3, because it would refuse correct programs on a kernel that advances the offset. A patch of 2024 extended the faulty path from `O_DIRECT` to all descriptors, so older kernels may have the bug. None was tested.

@@ -22,7 +22,8 @@ The second row is too few to show a gain. The end of a program's own `chmod`, or
 size, without a lock. That race alone gave no zero in 55 million calls of `splice` by idle-priority processes during 16,000 appends, but a kernel with full preemption was not tried.
 
 A run of `chaos lasting` by a user other than root showed it three times in 57 s, on the mount that may not trace. One copy had zeros from the truncate's length through the next page. `chaos` first reported that as a violation of
-linearizability, and now as `zeroed page tail`. The cause of the second page's zeros was not examined.
+linearizability. b6c66bf named it `zeroed page tail`, which a second reader found less strict, because the tests then excused it on root's untraced mount too.
+It is now `zeroed next page` (strict3-page), and an expected failure only for another user's. The cause of the second page's zeros was not examined.
 
 ## known40-sendfile: every `sendfile` was refused (partly fixed)
 
