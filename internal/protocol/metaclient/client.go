@@ -33,6 +33,8 @@ const (
 // Client is safe for concurrent use. It has no goroutines, so it needs no Close.
 type Client struct {
 	pool *rpc.Pool
+	// ownAddress is empty unless the caller is a metadata server.
+	ownAddress string
 
 	mutex sync.RWMutex
 	// addresses is replaced, never modified.
@@ -61,6 +63,13 @@ type clusterCache struct {
 // New returns a Client that uses seedAddresses until it has read the cluster's own list.
 func New(pool *rpc.Pool, seedAddresses []string) *Client {
 	return &Client{pool: pool, addresses: slices.Clone(seedAddresses), leaders: map[uint32]string{}, refreshSemaphore: make(chan struct{}, 1)}
+}
+
+// NewForMetaServer returns a Client of the metadata server at ownAddress. It has no servers until SetServers.
+func NewForMetaServer(pool *rpc.Pool, ownAddress string) *Client {
+	c := New(pool, nil)
+	c.ownAddress = ownAddress
+	return c
 }
 
 // GetCluster returns the cached layout, which the caller must not modify. It refreshes the cache if

@@ -23,6 +23,10 @@ func (r *router) tryForward(proxy, leader string) bool {
 	if r.isForwardInFlight && !r.client.getStatus(r.forwarded.proxy).Unresponsive {
 		return true
 	}
+	// A copy through the caller's own server would take the same link, and block a copy through another proxy.
+	if proxy == r.client.ownAddress {
+		return false
+	}
 	// A dead leader must not double the requests that the other servers get during the election.
 	if time.Since(r.forwarded.sendTime) < minProbeDelay {
 		return false

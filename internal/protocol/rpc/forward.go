@@ -3,6 +3,7 @@ package rpc
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -14,10 +15,20 @@ import (
 var (
 	forwardMethod = NewMethod[envelope, rawMessage](0xfffe, "Forward", RoleMeta, RoleClient, RoleStorage, RoleMeta)
 	deliverMethod = NewMethod[envelope, rawMessage](0xffff, "Deliver", RoleMeta, RoleMeta)
+	// deliverMetaMethod is deliverMethod for a caller of RoleMeta. Released servers lack it, which is a transient error,
+	// whereas they refuse such a caller of deliverMethod with PermissionDenied.
+	deliverMetaMethod = NewMethod[envelope, rawMessage](0xfffc, "DeliverMeta", RoleMeta, RoleMeta)
 )
 
 // maxForwardTimeout bounds how long a proxy keeps a call whose caller may be gone.
 const maxForwardTimeout = 2 * time.Minute
+
+// AllowMetaForwarding lets a proxy make the call in the name of another metadata server. The handler must accept late
+// and repeated requests. It is part of the declaration.
+func (m *Method[Request, Response]) AllowMetaForwarding() *Method[Request, Response] {
+	m.allowsMetaForwarding = true
+	return m
+}
 
 // StartForwarded is like StartTimed, but sends request by way of the metadata server at proxyAddress. If that
 // server cannot forward it, the error is Unavailable or Overloaded.
@@ -50,7 +61,24 @@ func (s *Server) EnableForwarding(pool *Pool, isTarget func(address string) bool
 			call.reply(nil, errcode.New(errcode.Unavailable, "%q is not the address of a metadata server", outer.name))
 		}
 	})
-	deliverMethod.register(s, false, func(call *serverCall, request Message) { call.deliverRequest(request.(*envelope)) })
+	deliverMethod.register(s, false, func(call *serverCall, request Message) {
+		call.deliverRequest(request.(*envelope), RoleClient, RoleStorage)
+	})
+}
+
+// EnableMetaDelivery makes a metadata server a target for the requests of other metadata servers. checkProxy must refuse
+// a removed server, which could otherwise call under the name of a current one.
+func (s *Server) EnableMetaDelivery(checkProxy func(Peer) error) {
+	deliverMetaMethod.register(s, false, func(call *serverCall, request Message) {
+		inner := request.(*envelope)
+		if err := checkProxy(call.caller); err != nil {
+			call.reply(nil, err)
+		} else if handler := (*s.handlers.Load())[inner.methodID]; handler == nil || !handler.allowsMetaForwarding {
+			call.reply(nil, errcode.New(errcode.Unavailable, "method %d accepts no forwarded request of a metadata server", inner.methodID))
+		} else {
+			call.deliverRequest(inner, RoleMeta)
+		}
+	})
 }
 
 // forwardRequest runs on the proxy.
@@ -59,8 +87,10 @@ func (call *serverCall) forwardRequest(pool *Pool, outer *envelope) {
 	switch status := pool.GetServerStatus(address, RoleMeta); {
 	case outer.methodID == forwardMethod.id:
 		call.reply(nil, errcode.New(errcode.InvalidArgument, "a request is forwarded at most once"))
-	case caller.Role == RoleMeta || len(caller.Name) > maxEnvelopeNameSize:
+	case len(caller.Name) > maxEnvelopeNameSize:
 		call.reply(nil, errcode.New(errcode.Unavailable, "requests of %s %q are not forwarded", caller.Role, caller.Name))
+	case caller.Role == RoleMeta && call.conn.clusterID != 0 && call.conn.server.clusterID.Load() == 0: // The target could not compare the IDs.
+		call.reply(nil, errcode.New(errcode.Unavailable, "the forwarding server has no cluster ID, expected %d", call.conn.clusterID))
 	case status.Unresponsive && status.RoundTrip > 0: // It is connected but silent, so more copies could only add to an overload.
 		call.reply(nil, errcode.New(errcode.Unavailable, "%s does not answer the forwarding server either", address))
 	case !share.TryAdd(1, maxConnCalls):
@@ -71,7 +101,11 @@ func (call *serverCall) forwardRequest(pool *Pool, outer *envelope) {
 			timeout = maxForwardTimeout
 		}
 		inner := &envelope{methodID: outer.methodID, role: caller.Role, isMember: caller.IsMember, name: caller.Name, request: outer.request}
-		deliverMethod.Start(pool, address, inner, timeout, func(response *rawMessage, err error) {
+		method := deliverMethod
+		if caller.Role == RoleMeta {
+			method = deliverMetaMethod
+		}
+		method.Start(pool, address, inner, timeout, func(response *rawMessage, err error) {
 			share.Add(-1)
 			call.reply(response, classifyHopError(err))
 		})
@@ -80,10 +114,10 @@ func (call *serverCall) forwardRequest(pool *Pool, outer *envelope) {
 
 // deliverRequest runs on the target. It replaces the proxy's call by one of the original caller, with
 // the same call ID.
-func (call *serverCall) deliverRequest(inner *envelope) {
+func (call *serverCall) deliverRequest(inner *envelope, expectedRoles ...Role) {
 	c, caller := call.conn, Peer{Role: inner.role, Name: inner.name, IsMember: inner.isMember}
-	if caller.Role != RoleClient && caller.Role != RoleStorage {
-		call.reply(nil, errcode.New(errcode.PermissionDenied, "forwarded request has a caller of role %s, expected client or storage", caller.Role))
+	if !slices.Contains(expectedRoles, caller.Role) {
+		call.reply(nil, errcode.New(errcode.PermissionDenied, "forwarded request has a caller of role %s, expected one of %v", caller.Role, expectedRoles))
 		return
 	}
 	account, err := c.server.accounts.addConn(caller, c.server.maxConnCount)

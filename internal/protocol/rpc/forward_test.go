@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -66,5 +67,55 @@ func TestFailureToForwardIsTransient(t *testing.T) {
 		require.NoError(t, callForwarded(f.pool, echoMethod, proxyAddress, f.address, newMessage(7<<20)))
 		require.ErrorIs(t, callForwarded(f.pool, echoMethod, proxyAddress, f.address, newMessage(rpc.MaxMessageSize-8)), errcode.Unavailable)
 		require.ErrorContains(t, callForwarded(f.pool, echoMethod, proxyAddress, proxyAddress, newMessage(1)), "not the address of a metadata server")
+	})
+}
+
+func TestForwardedCallOfMetadataServerGainsNoRights(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		forwardable := rpc.NewMethod[message, message](1000, "Forwardable", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
+		direct := rpc.NewMethod[message, message](1001, "Direct", rpc.RoleMeta, rpc.RoleMeta)
+		forClients := rpc.NewMethod[message, message](1002, "ForClients", rpc.RoleMeta, rpc.RoleClient).AllowMetaForwarding()
+		callers := make(chan rpc.Peer, 8)
+		for _, method := range []*rpc.Method[message, message]{forwardable, direct, forClients} {
+			method.Handle(f.server, func(_ context.Context, caller rpc.Peer, request *message) (*message, error) {
+				callers <- caller
+				return request, nil
+			})
+		}
+		f.startProxy(t)
+		f.acceptForwardedCalls(t)
+		peer := rpc.Peer{Role: rpc.RoleMeta, Name: "caller"}
+		pool := newPool(t, f.net.NewHost("caller", peer))
+		require.ErrorIs(t, callForwarded(pool, forwardable, proxyAddress, f.address, newMessage(1)), errcode.Unavailable, "the target is not upgraded")
+
+		var isProxyRemoved atomic.Bool
+		f.server.EnableMetaDelivery(func(proxy rpc.Peer) error {
+			if proxy.Name == "proxy" && isProxyRemoved.Load() {
+				return errcode.New(errcode.Unavailable, "the proxy is removed")
+			}
+			return nil
+		})
+		require.NoError(t, callForwarded(pool, forwardable, proxyAddress, f.address, newMessage(1)))
+		require.Equal(t, peer, <-callers)
+
+		require.ErrorContains(t, callForwarded(pool, direct, proxyAddress, f.address, newMessage(1)), "accepts no forwarded request")
+		require.ErrorIs(t, callForwarded(pool, forClients, proxyAddress, f.address, newMessage(1)), errcode.PermissionDenied)
+		nested := rpc.NewMethod[message, message](0xfffc, "Nested", rpc.RoleMeta)
+		require.ErrorContains(t, callForwarded(pool, nested, proxyAddress, f.address, newMessage(10)), "accepts no forwarded request")
+		storagePool := newPool(t, f.net.NewHost("storage", rpc.Peer{Role: rpc.RoleStorage, Name: "storage"}))
+		for _, otherPool := range []*rpc.Pool{f.pool, storagePool} {
+			for _, method := range []*rpc.Method[message, message]{forwardable, nested} {
+				require.ErrorIs(t, callForwarded(otherPool, method, proxyAddress, f.address, newMessage(10)), errcode.PermissionDenied)
+			}
+			_, err := nested.Call(t.Context(), otherPool, f.address, newMessage(10))
+			require.ErrorIs(t, err, errcode.PermissionDenied)
+		}
+
+		isProxyRemoved.Store(true)
+		require.ErrorContains(t, callForwarded(pool, forwardable, proxyAddress, f.address, newMessage(1)), "the proxy is removed")
+		isProxyRemoved.Store(false)
+		pool.SetClusterID(1)
+		require.ErrorContains(t, callForwarded(pool, forwardable, proxyAddress, f.address, newMessage(1)), "has no cluster ID")
+		require.Empty(t, callers)
 	})
 }

@@ -21,8 +21,9 @@ type descriptor struct {
 	serverRole  Role
 	callerRoles []Role
 
-	allowsOtherClusters bool
-	isMutation          bool
+	allowsOtherClusters  bool
+	allowsMetaForwarding bool
+	isMutation           bool
 	// mutationID is set only by a caller, with WithMutationID.
 	mutationID []byte
 }

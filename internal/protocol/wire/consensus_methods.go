@@ -13,7 +13,7 @@ var (
 
 // Methods for operators. ReplaceMember goes to the leader of group 0; the others concern the server that is called.
 var (
-	GetConsensusStatus = rpc.NewMethod[Empty, ConsensusStatus](100, "GetConsensusStatus", rpc.RoleMeta, rpc.RoleMeta, rpc.RoleClient)
+	GetConsensusStatus = rpc.NewMethod[Empty, ConsensusStatus](100, "GetConsensusStatus", rpc.RoleMeta, rpc.RoleMeta, rpc.RoleClient).AllowMetaForwarding()
 	ReplaceMember      = rpc.NewMethod[MetaMember, Empty](101, "ReplaceMember", rpc.RoleMeta, rpc.RoleClient).AsMutation()
 	ForceRejoin        = rpc.NewMethod[ForceRejoinRequest, ForceRejoinResponse](102, "ForceRejoin", rpc.RoleMeta, rpc.RoleClient)
 )

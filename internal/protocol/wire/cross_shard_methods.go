@@ -4,7 +4,7 @@ import "github.com/blindfs/blindfs/internal/protocol/rpc"
 
 // Methods by which a metadata server reaches the shards on other servers.
 var (
-	QueryShard        = rpc.NewMethod[ShardQuery, ShardFacts](94, "QueryShard", rpc.RoleMeta, rpc.RoleMeta)
-	ReadFileStates    = rpc.NewMethod[FileStates, FileStates](95, "ReadFileStates", rpc.RoleMeta, rpc.RoleMeta)
-	DeliverTombstones = rpc.NewMethod[TombstoneDelivery, Empty](96, "DeliverTombstones", rpc.RoleMeta, rpc.RoleMeta)
+	QueryShard        = rpc.NewMethod[ShardQuery, ShardFacts](94, "QueryShard", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
+	ReadFileStates    = rpc.NewMethod[FileStates, FileStates](95, "ReadFileStates", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
+	DeliverTombstones = rpc.NewMethod[TombstoneDelivery, Empty](96, "DeliverTombstones", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
 )

@@ -113,6 +113,9 @@ func (n *Node) RequireFeatureLevel(level uint32) {
 	}
 }
 
+// GetAddress returns the address at which the other members call this server.
+func (n *Node) GetAddress() string { return n.self.configuredAddress }
+
 // findMember returns nil for a server that is unknown or removed.
 func (n *Node) findMember(name string) *peer {
 	if name == n.self.name {

@@ -229,6 +229,7 @@ func (s *Server) registerServices() {
 	})
 	s.registerHandlers()
 	s.rpcServer.EnableForwarding(s.proxyPool, s.isMemberAddress)
+	s.rpcServer.EnableMetaDelivery(s.router.CheckCaller)
 	s.node.ForEachGroup(s.addShard)
 	s.node.Group(format.ClusterGroup).RunAsLeader(func(ctx context.Context) {
 		s.runSteps(ctx, format.ClusterGroup, "end cloned sessions", s.endClonedSessions)

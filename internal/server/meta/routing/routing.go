@@ -29,7 +29,7 @@ type Router struct {
 
 // New returns a Router that follows the topology of node.
 func New(node *consensus.Node, pool *rpc.Pool) *Router {
-	r := &Router{node: node, client: metaclient.New(pool, nil)}
+	r := &Router{node: node, client: metaclient.NewForMetaServer(pool, node.GetAddress())}
 	r.followTopology()
 	return r
 }
