@@ -224,6 +224,9 @@ func (g *Group) tickElection() {
 		g.writeRecord(nil) // An idle group has no other write that could show a slow disk.
 	case takeoverTicks:
 		g.healthyTickCount = 0
+		if g.index == 0 && g.node.hasUnreachableGroup.Load() {
+			return // It would stop that group, and then hand group 0 back.
+		}
 		// Over a slower link, the votes come after the election timeout, and each attempt would only end the leader's term.
 		if g.getWriteAge() < probeWriteTicks && g.node.getRoundTrip(g.leadership.Load().leader) < electionTicks*tickInterval {
 			g.raft.TransferLeader(g.node.self.id)

@@ -1,0 +1,113 @@
+package meta_test
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+// linkFixture has three replicas of each group. Group g is on the servers g+1 to g+3, and the first of them leads.
+type linkFixture struct {
+	*quotaFixture
+	cluster *simcluster.Cluster
+	// files has one file of each shard.
+	files map[uint32]format.FileID
+}
+
+func runWithLinkFixture(t *testing.T, serverCount int, test func(*testing.T, *linkFixture)) {
+	const shardCount = 2
+	options := simcluster.Options{MetaCount: serverCount, ConfigureMeta: func(config *meta.Config) { config.ShardCount, config.ReplicaCount = shardCount, 3 }}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		f := &linkFixture{quotaFixture: newQuotaFixture(t, cluster, 10_000), cluster: cluster}
+		f.files = createNumberedFiles(t, f.Volume, 32, shardCount)
+		require.Len(t, f.files, shardCount)
+		newOperator(t, cluster).waitForStatus((*wire.ClusterStatus).GetHealthy)
+		time.Sleep(10 * time.Second) // The preferred leaders take over.
+		require.Equal(t, "meta1", f.getClusterGroupStatus().Leader)
+		test(t, f)
+	})
+}
+
+// getClusterGroupStatus asks meta2.
+func (f *linkFixture) getClusterGroupStatus() *wire.RaftGroupStatus {
+	pool := rpc.NewPool(f.cluster.NewClientConfig("monitor").Network)
+	defer pool.Close()
+	status, err := wire.GetConsensusStatus.Call(f.t.Context(), pool, f.cluster.Meta[1].GetAddress(), &wire.Empty{})
+	require.NoError(f.t, err)
+	return status.Groups[format.ClusterGroup]
+}
+
+// changeFiles extends each file under the quota, and changes its inode.
+func (f *linkFixture) changeFiles(t require.TestingT, round int) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), 10*time.Second)
+	defer cancel()
+	for shard, file := range f.files {
+		require.NoError(t, f.Truncate(ctx, file, int64(round+1)*100*format.BlockSize), "shard %d", shard)
+		_, err := f.SetAttributes(ctx, file, namespace.AttributeChange{Mode: new(fs.FileMode(0o600 + round%2))})
+		require.NoError(t, err, "shard %d", shard)
+	}
+}
+
+// With five servers, meta1 holds no replica of shard 2, so no lagging replica keeps it from taking the cluster group back.
+func TestClusterGroupMovesToServerThatReachesEveryShard(t *testing.T) {
+	for serverCount, peers := range map[int][]string{4: {"meta3", "meta4"}, 5: {"meta3", "meta4", "meta5"}} {
+		for _, direction := range []string{"both", "outgoing", "incoming"} {
+			t.Run(fmt.Sprint(serverCount, "/", direction), func(t *testing.T) {
+				t.Parallel()
+				runWithLinkFixture(t, serverCount, func(t *testing.T, f *linkFixture) {
+					if direction != "incoming" {
+						f.cluster.Net.PartitionOneWay([]string{"meta1"}, peers)
+					}
+					if direction != "outgoing" {
+						f.cluster.Net.PartitionOneWay(peers, []string{"meta1"})
+					}
+					var settledTerm uint64
+					for round := range 40 {
+						f.changeFiles(t, round)
+						if time.Sleep(time.Second); round == 10 {
+							settledTerm = f.getClusterGroupStatus().Term
+						}
+					}
+					require.NoError(t, newOperator(t, f.cluster).RotateKey(t.Context(), simcluster.VolumeName), "every shard must apply the new key epoch")
+					require.Equal(t, settledTerm, f.getClusterGroupStatus().Term, "the leader must not change again")
+
+					f.cluster.Net.Heal()
+					time.Sleep(30 * time.Second)
+					require.Equal(t, "meta1", f.getClusterGroupStatus().Leader)
+				})
+			})
+		}
+	}
+}
+
+func TestShardWithoutQuorumMovesNoClusterGroup(t *testing.T) {
+	runWithLinkFixture(t, 5, func(t *testing.T, f *linkFixture) {
+		expectedTerm := f.getClusterGroupStatus().Term
+		f.cluster.Meta[3].Crash()
+		f.cluster.Net.Isolate("meta5")
+		time.Sleep(time.Minute)
+		require.Equal(t, expectedTerm, f.getClusterGroupStatus().Term)
+	})
+}
+
+// Shard 2 would work under meta5 if meta2 led the cluster group, but meta2 reaches no majority of that shard either.
+func TestShardWorksIfNoVoterOfClusterGroupReachesItsMajority(t *testing.T) {
+	runWithLinkFixture(t, 5, func(t *testing.T, f *linkFixture) {
+		f.cluster.Net.Partition([]string{"meta1", "meta2"}, []string{"meta3", "meta4"})
+		f.cluster.Net.Partition([]string{"meta1"}, []string{"meta5"})
+		time.Sleep(30 * time.Second)
+		knownbug.ExpectFailure(t, "order1", func(t require.TestingT) { f.changeFiles(t, 0) })
+	})
+}
