@@ -260,7 +260,10 @@ func (r *router) isLinkCongested(address string) bool {
 		return false
 	}
 	status, sendTime := r.client.getStatus(address), r.inFlight[index].sendTime
-	delay := min(time.Since(sendTime), time.Since(status.TransferTime))
+	delay := time.Since(sendTime)
+	if r.client.ownAddress == "" { // The bulk bytes between metadata servers are Raft's, and a detour avoids them.
+		delay = min(delay, time.Since(status.TransferTime))
+	}
 	return status.AcknowledgedTime.Sub(sendTime) < minProbeDelay && delay >= maxLinkDelay+4*r.client.GetRoundTrip()
 }
 
