@@ -344,7 +344,8 @@ type RaftMessage struct {
 	Lagging bool `protobuf:"varint,30,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	// In a heartbeat response: the server's replica of group 0 is current.
 	FollowsClusterGroup bool `protobuf:"varint,31,opt,name=follows_cluster_group,json=followsClusterGroup,proto3" json:"follows_cluster_group,omitempty"`
-	// In a heartbeat response: the ticks that the replica's last write took, or that a pending one has waited, if more.
+	// In a heartbeat or pre-vote response: the ticks that the replica's last write took, or that a pending one has waited, if more.
+	// In a transfer of leadership: the highest such value among the voters.
 	WriteTicks    uint64 `protobuf:"varint,32,opt,name=write_ticks,json=writeTicks,proto3" json:"write_ticks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

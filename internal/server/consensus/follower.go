@@ -23,7 +23,7 @@ type follower struct {
 	probe   appendProbe
 	// isLagging and followsClusterGroup are from the last heartbeat response. An older release sets neither.
 	isLagging, followsClusterGroup bool
-	// writeTicks is from the last heartbeat response too, and 0 from an older release.
+	// writeTicks is from the last message with hasWriteTicks, and 0 from an older release.
 	writeTicks uint64
 	// deferredAppend and deferredHeartbeat wait for runDeferredSends.
 	deferredAppend, deferredHeartbeat *wire.RaftMessage

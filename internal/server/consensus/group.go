@@ -57,6 +57,7 @@ type Group struct {
 	lagState
 	contactState
 	slowLeaderState
+	slowVoteState
 	deferralState
 
 	// prefetch belongs to runApply.
@@ -229,6 +230,9 @@ func (g *Group) dispatchMessage(m *raftpb.Message) {
 			}
 			g.sendWhenDurable(encoded)
 		}
+	case raftpb.MsgVote:
+		g.startVoteWait()
+		g.send(encodeMessage(g.index, m))
 	case raftpb.MsgSnap:
 		g.startCatchUp(m.GetTo())
 	case raftpb.MsgApp:
@@ -238,7 +242,6 @@ func (g *Group) dispatchMessage(m *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		encoded := encodeMessage(g.index, m)
 		encoded.Lagging, encoded.FollowsClusterGroup = g.isLagging.Load(), !g.node.isFirstGroupStale.Load()
-		encoded.WriteTicks = max(g.lastWriteTicks, g.getWriteAge())
 		g.send(encoded)
 	default:
 		g.send(encodeMessage(g.index, m))
@@ -249,6 +252,9 @@ func (g *Group) dispatchMessage(m *raftpb.Message) {
 func (g *Group) step(m *raftpb.Message) { _ = g.raft.Step(m) }
 
 func (g *Group) send(m *wire.RaftMessage) {
+	if hasWriteTicks(m) {
+		m.WriteTicks = g.getReportedWriteTicks(m)
+	}
 	if m.To == g.getRaftID() {
 		g.step(decodeMessage(m))
 	} else if to := g.findFollower(m.To); to != nil && !g.isBelowVoteFloor(m) {
@@ -261,9 +267,12 @@ func (g *Group) receive(from *peer, incarnation uint64, m *wire.RaftMessage) {
 	if m.To != g.getRaftID() || m.From != from.id && m.From < minLearnerID || g.isBelowVoteFloor(m) {
 		return
 	}
+	if hasWriteTicks(m) {
+		sender.writeTicks = m.WriteTicks
+	}
 	switch getType(m) {
 	case raftpb.MsgHeartbeatResp:
-		sender.isLagging, sender.followsClusterGroup, sender.writeTicks = m.Lagging, m.FollowsClusterGroup, m.WriteTicks
+		sender.isLagging, sender.followsClusterGroup = m.Lagging, m.FollowsClusterGroup
 	case raftpb.MsgHeartbeat, raftpb.MsgReadIndex,
 		raftpb.MsgReadIndexResp, raftpb.MsgPreVoteResp, raftpb.MsgTransferLeader, raftpb.MsgTimeoutNow:
 	case raftpb.MsgAppResp:
@@ -279,7 +288,7 @@ func (g *Group) receive(from *peer, incarnation uint64, m *wire.RaftMessage) {
 			return // the leader sends it again
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		if g.isWriteQueueFull() || m.From != from.id {
+		if g.isWriteQueueFull() || m.From != from.id || getType(m) == raftpb.MsgPreVote && g.isWritingSlowVote() {
 			return
 		}
 		sender.candidateIncarnation = incarnation
@@ -320,7 +329,7 @@ func (g *Group) acknowledgeCommitIndex() {
 
 func (g *Group) tick() {
 	g.tickCount++
-	if !g.isElectionAwaitingSync() {
+	if !g.isElectionAwaitingSync() && !g.isAwaitingSlowVote() {
 		g.raft.Tick()
 	}
 	g.drainRaft()
