@@ -9,6 +9,9 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -37,4 +40,24 @@ func TestCrashLoopKeepsNoLockOfCrashedClient(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The shard's preferred leader takes it back after each restart, and the grace period of deleted files restarts in each term.
+func TestCrashLoopKeepsNoDeletedFile(t *testing.T) {
+	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.ShardCount = 1 }}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		f := newQuotaFixture(t, cluster, 0)
+		f.createFiles(1)
+		require.NoError(t, f.Unlink(t.Context(), format.RootID, "0"))
+		for range 8 {
+			cluster.Meta[1].Crash()
+			time.Sleep(time.Second)
+			cluster.Meta[1].Start()
+			time.Sleep(7 * time.Second)
+		}
+		usedBlocks := f.getUsedBlocks()
+		knownbug.ExpectIntermittentFailure(t, "sim7", func(t require.TestingT) { require.Zero(t, usedBlocks) })
+		time.Sleep(30 * time.Second)
+		require.Zero(t, f.getUsedBlocks())
+	})
 }

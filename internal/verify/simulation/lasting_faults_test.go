@@ -42,6 +42,7 @@ func useDefaultTimeouts(configure func(*meta.Config)) func(*meta.Config) {
 }
 
 func (s *simulation) runWithLastingFaults() {
+	s.createDeletionVolumes()
 	s.startLastingWorkload()
 	s.injectLastingFaults()
 	s.background.Wait()
@@ -111,6 +112,10 @@ func (s *simulation) injectLastingFaults() {
 		ends = append(ends, start())
 	}
 	s.background.Go(s.checkAbandonedLock)
+	isLeaderFlapping := i.supervised[i.victims[0]]
+	for _, name := range deletionVolumeNames {
+		s.background.Go(func() { s.checkDeletionFreesQuota(name, isLeaderFlapping) })
+	}
 	if s.replicaCount != 0 {
 		s.background.Go(s.requestMoves)
 	}

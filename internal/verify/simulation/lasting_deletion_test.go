@@ -1,0 +1,74 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+)
+
+const deletedFileCount = 6
+
+// There are several volumes, because the shard of a volume's tree is random.
+var deletionVolumeNames = []string{"deletion1", "deletion2"}
+
+func (s *simulation) createDeletionVolumes() {
+	creator := s.cluster.Dial("creator", nil)
+	for _, name := range deletionVolumeNames {
+		require.NoError(s.t, creator.CreateVolume(s.t.Context(), name))
+		volume, err := creator.OpenVolume(s.t.Context(), name)
+		require.NoError(s.t, err)
+		for index := range deletedFileCount {
+			createFile(s.t, volume, fmt.Sprint(index), []byte(name))
+		}
+	}
+}
+
+// checkDeletionFreesQuota deletes the files of a volume, and requires that its usage is 0 before the first fault ends.
+// isLeaderFlapping is set if a metadata server keeps failing and returning.
+func (s *simulation) checkDeletionFreesQuota(volumeName string, isLeaderFlapping bool) {
+	ctx, cancel := context.WithTimeout(s.t.Context(), minLastingDuration)
+	defer cancel()
+	deleter, err := client.Dial(ctx, s.cluster.NewClientConfig("deleter of "+volumeName))
+	if !assert.NoError(s.t, err) {
+		return
+	}
+	defer deleter.Close()
+	volume, err := deleter.OpenVolume(ctx, volumeName)
+	if !assert.NoError(s.t, err) {
+		return
+	}
+	for index := range deletedFileCount {
+		assert.NoError(s.t, volume.Unlink(ctx, format.RootID, fmt.Sprint(index)))
+	}
+	record, err := metaclient.Call(ctx, s.meta, format.ClusterGroup, wire.GetVolume, &wire.GetVolumeRequest{Name: volumeName})
+	if !assert.NoError(s.t, err) {
+		return
+	}
+	var lastQuota *wire.Quota
+	for range periodic.Ticks(ctx, time.Second) {
+		var quota *wire.Quota
+		if quota, err = metaclient.Call(ctx, s.meta, format.ClusterGroup, wire.GetQuota, &wire.Quota{Volume: record.Id}); err == nil {
+			if lastQuota = quota; quota.UsedBlocks == 0 {
+				return
+			}
+		}
+	}
+	reportUsage := func(t require.TestingT) {
+		t.Errorf("the emptied volume %s has the usage {%v} after %v, expected 0 blocks; last error: %v", volumeName, lastQuota, minLastingDuration, err)
+	}
+	if isLeaderFlapping {
+		knownbug.ExpectFailure(s.t, "sim7", reportUsage)
+	} else {
+		reportUsage(s.t)
+	}
+}
