@@ -35,6 +35,7 @@
 //   - In TestSeedsWithAddedShards: the same for files in added shards, including shards that open during the faults.
 //   - In TestSeedsWithLastingFaults, whose faults last 35 s or more but leave quorums: no call fails or takes over 15 s, a lock
 //     that Close releases has one holder, conditional and plain calls on paths are linearizable, a crashed client's lock
-//     passes on within 30 s, and an unlinked file stays readable while it is open. Its payloads include zeros and repeated bytes.
+//     passes on within 30 s, an unlinked file stays readable while it is open, and an emptied volume has no usage before the
+//     faults end. Its payloads include zeros and repeated bytes.
 //   - Progress: after healing, status becomes healthy and every client can write.
 package simulation
