@@ -19,6 +19,7 @@ request of a metadata server. The same held for snapshot steps, quota shares and
 
 **Cost.** During the fault, each delivery of 32 tombstones takes a redirect and a hop, and 0.3 to 1 s more if it first tries the faulty link or its own server. So a large deletion is slow.
 Requests for one named server, such as those of `status` and the refresh of access rights, still take no detour.
+Only the proxy sees the caller's certificate. So one that a failed `revoke-server` has missed forwards for the revoked metadata server until it learns of the revocation, as it already did for a storage server.
 
 **Tests.** `TestDeletionBypassesFaultyLinkBetweenShardLeaders` failed in 5 of its 6 cases before. `TestForwardedCallOfMetadataServerGainsNoRights` has the refusals. The simulation with lasting faults
 now requires that emptied volumes are freed during the faults, which also showed [sim7](bug-sim7-crash-loop-keeps-deleted-files.md). On real processes the usage was 0 after 11 and 13 s.
