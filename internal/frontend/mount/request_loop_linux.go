@@ -105,6 +105,9 @@ func (l *requestLoop) runWorker() error {
 
 // answerRequest builds the reply in replyBuffer, which is aligned to 8 bytes.
 func (l *requestLoop) answerRequest(request, replyBuffer []byte) error {
+	if header := (*fuse.InHeader)(unsafe.Pointer(&request[0])); header.NodeId == ringProbeFileID && header.Opcode != opcodeForget {
+		return l.device.writeMessage(buildRingProbeReply(header))
+	}
 	size, status := l.protocol.HandleRequest([][]byte{request}, [][]byte{replyBuffer})
 	switch {
 	case !status.Ok():

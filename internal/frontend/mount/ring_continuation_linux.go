@@ -1,6 +1,6 @@
 package mount
 
-// After a short count, io_uring calls the file system again for the rest of the buffer. Linux 7.3 does not advance the offset of
+// After a short count, io_uring calls the file system again for the rest of the buffer. Some kernels do not advance the offset of
 // an asynchronous call on FUSE, so that continuation starts at the call's first offset again: a read would repeat bytes, and
 // a write would misplace them. The mount refuses it, and the program gets the short count (journal/bug-ring1-continuation-at-old-offset.md).
 
@@ -124,7 +124,7 @@ func (g *continuationGuard) listContinuedCalls(request directRequest, isFirstPar
 	defer g.mutex.Unlock()
 	for _, call := range g.shortCalls {
 		hasSize := request.size == call.remainingSize || call.mayBeLarger && request.size > call.remainingSize
-		if isFirstPart && request.offset == call.end || hasSize && call.firstOffset <= request.offset && request.offset <= call.lastOffset {
+		if isFirstPart && request.offset == call.end || hasSize && mayContinueAtFirstOffset() && call.firstOffset <= request.offset && request.offset <= call.lastOffset {
 			calls = append(calls, call)
 		}
 	}

@@ -1,6 +1,6 @@
 package mount
 
-// Linux 7.3 does not advance a descriptor's offset after an io_uring call at offset -1, so the next such call would transfer the
+// Some kernels do not advance a descriptor's offset after an io_uring call at offset -1, so the next such call would transfer the
 // same range. The mount refuses it if it finds its entry in a submission queue (journal/bug-ring2-current-offset.md).
 
 import (
@@ -32,8 +32,16 @@ var (
 	ringWriteOpcodes = []uint8{23, 2, 5, 61}
 )
 
-// mayKeepRingOffset reports whether the kernel is at least the oldest one that was measured not to advance the offset.
-var mayKeepRingOffset = sync.OnceValue(func() bool {
+// mayKeepRingOffset reports whether the kernel may not advance the offset. Without a measurement, its version decides.
+func mayKeepRingOffset() bool {
+	if isAdvanced := advancesRingOffset.Load(); isAdvanced != nil {
+		return !*isAdvanced
+	}
+	return hasAffectedKernelVersion()
+}
+
+// hasAffectedKernelVersion reports whether the kernel is at least the oldest one that was seen not to advance the offset.
+var hasAffectedKernelVersion = sync.OnceValue(func() bool {
 	var name unix.Utsname
 	var major, minor int
 	_ = unix.Uname(&name) // It fails only for an invalid address.
@@ -85,8 +93,8 @@ type submissionEntry struct {
 	opcode, entryFlags uint8
 	_                  uint16
 	descriptor         uint32
-	offset, _          uint64
-	_, callFlags       uint32
+	offset, address    uint64
+	count, callFlags   uint32
 	_                  [4]uint64
 }
 

@@ -2,7 +2,7 @@ package mount_test
 
 import (
 	"errors"
-	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -43,14 +43,15 @@ func runUnlessRefused(f *fixture, opcode uint8, file *os.File, buffer []byte) st
 	return string(buffer[:byteCount])
 }
 
-// requireRingOffsetRefusal accepts only EOPNOTSUPP on Linux 7.3 or later. It does not rely on the mount's own test of the version.
+// requireRingOffsetRefusal accepts only EOPNOTSUPP on a kernel that keeps the offset. It does not rely on the mount's own measurement.
 func requireRingOffsetRefusal(f *fixture, err error) {
 	require.ErrorIs(f, err, unix.EOPNOTSUPP)
-	release := readFile(f.T, "/proc/sys/kernel/osrelease")
-	var major, minor int
-	_, err = fmt.Sscanf(release, "%d.%d", &major, &minor)
+	file := f.openFile(f.onA("offset"), os.O_WRONLY|os.O_CREATE)
+	_, err = newRingCall(ringWriteOpcode)(int(file.Fd()), []byte("x"), -1)
 	require.NoError(f, err)
-	require.True(f, major > 7 || major == 7 && minor >= 3, "EOPNOTSUPP on Linux %s, expected it only on 7.3 or later", release)
+	offset, err := file.Seek(0, io.SeekCurrent)
+	require.NoError(f, err)
+	require.Zero(f, offset, "EOPNOTSUPP on a kernel that advances the offset")
 }
 
 func testRingWritesAtCurrentOffset(f *fixture) {
@@ -121,7 +122,7 @@ func testRingAppendsAtCurrentOffset(f *fixture) {
 	}
 }
 
-// The descriptor's offset is correct, because no earlier call has used io_uring. Only Linux 7.3 and later get the refusal.
+// The descriptor's offset is correct, because no earlier call has used io_uring. Only a kernel with ring2 gets the refusal.
 func testFirstRingCallAfterRead(f *fixture) {
 	f.writeFile(f.onB("file"), "header")
 	file, buffer := f.openFile(f.onA("file"), os.O_RDONLY), make([]byte, 6)

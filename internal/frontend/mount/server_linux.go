@@ -179,6 +179,9 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	if f.watchdog, err = startWatchdog(s.prober.device, connectionID); err != nil {
 		s.logger.Warn("the watchdog did not start, so mappings go stale while the mount is stopped, and after SIGKILL it may need umount -f", "error", err)
 	}
+	if err := s.prober.measureRingOffset(); err != nil {
+		s.logger.Debug("the offsets of io_uring were not measured, so its guards stay on", "error", err)
+	}
 	s.disableRecovery = volume.EnableSessionRecovery()
 	return s, nil
 }

@@ -99,7 +99,7 @@ func testRereadAfterShortCount(f *fixture) {
 		require.Equal(t, size, byteCount)
 	}
 	requireRead(f, 2*size)
-	knownbug.ExpectFailure(f, "page4", func(t require.TestingT) { requireRead(t, size) })
+	knownbug.ExpectIntermittentFailure(f, "page4", func(t require.TestingT) { requireRead(t, size) }) // It depends on the kernel.
 	requireRead(f, size)
 }
 

@@ -1,0 +1,5 @@
+package mount
+
+type SubmissionEntry = submissionEntry
+
+var RunRingEntries = runRingEntries

@@ -1,0 +1,52 @@
+package mount
+
+import (
+	"encoding/binary"
+	"os"
+	"runtime"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// runRingEntries submits entry once for each of buffers, in one call. The results are in the order of completion.
+func runRingEntries(entry submissionEntry, buffers ...[]byte) (results []int64, err error) {
+	// These index the 32-bit fields of struct io_uring_params.
+	const submissionTailField, submissionsField, completionTailField, completionsField = 11, 16, 21, 25
+	const getEventsFlag = 1
+	var parameters [30]uint32
+	count := uintptr(len(buffers))
+	ring, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, count, uintptr(unsafe.Pointer(&parameters)), 0)
+	if errno != 0 {
+		return nil, os.NewSyscallError("io_uring_setup", errno)
+	}
+	defer unix.Close(int(ring))
+	var mappings [2][]byte
+	for index := range mappings {
+		mapping, err := unix.Mmap(int(ring), int64(index)*submissionEntriesOffset, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		if err != nil {
+			return nil, err
+		}
+		defer unix.Munmap(mapping) //nolint:errcheck // It fails only for an invalid mapping.
+		mappings[index] = mapping
+	}
+	var pinner runtime.Pinner
+	defer pinner.Unpin()
+	queues := mappings[0]
+	for index, buffer := range buffers {
+		pinner.Pin(&buffer[0])
+		entry.address = uint64(uintptr(unsafe.Pointer(&buffer[0])))
+		*(*submissionEntry)(unsafe.Pointer(&mappings[1][index*int(unsafe.Sizeof(entry))])) = entry
+		binary.NativeEndian.PutUint32(queues[int(parameters[submissionsField])+4*index:], uint32(index))
+	}
+	binary.NativeEndian.PutUint32(queues[parameters[submissionTailField]:], uint32(count))
+	for binary.NativeEndian.Uint32(queues[parameters[completionTailField]:]) < uint32(count) {
+		if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, count, count, getEventsFlag, 0, 0); errno != 0 && errno != unix.EINTR {
+			return nil, errno
+		}
+	}
+	for index := range uint32(count) {
+		results = append(results, int64(int32(binary.NativeEndian.Uint32(queues[parameters[completionsField]+16*index+8:]))))
+	}
+	return results, nil
+}
