@@ -7,7 +7,13 @@
 **Cause**, from the code. The 10 s of grace before an unlinked file is reclaimed start again in each term (`namespace/cleaner.go`). The preferred leader takes its shard back 3 s after each restart,
 so no term lasts that long. [sim3](bug-sim3-crash-loop-keeps-sessions.md) is the same for sessions.
 
-**Not fixed.** Neither option was built. Adding up the time of several terms would shorten the period in which a client can record that it has the file open, exactly when its calls are delayed, and so
-risks data for space. A leader that refuses repeated takeovers for 15 s would be safe.
+**Fix** (`namespace/cleaner.go`). A shard's leader that finds unlinked files at the start of its term ignores requests for a takeover until their grace period has ended once.
+It still hands over for a slow disk, a stale cluster group or a move. Only the choice of the leader changes, and there is no new message or record.
 
-**Test.** `TestCrashLoopKeepsNoDeletedFile` is expected to fail. The simulation's check reports this bug instead of failing if its faults keep restarting or pausing a metadata server.
+**Rejected, reasoned only.** Adding up the time of several terms would shorten the period in which a client can record that it has the file open, exactly when its calls are delayed, and so
+risks data for space. Refusing every takeover for 15 s would also delay shards without deletions, and be too short when deliveries to a shard without a quorum prolong the passes.
+
+**Cost.** After an election, a shard with recent deletions returns to its preferred leader about 11 s later. A takeover and then a crash can still restart a file's grace period twice.
+
+**Tests.** `TestCrashLoopKeepsNoDeletedFile` failed in all three cases before. `TestPreferredLeaderTakesOverDuringDeletions` shows that the refusal ends. The simulation no longer excuses
+a server that keeps failing. It allows 50 s then instead of 35 s, for three grace periods. On real processes with a kill every 8 s, the usage was 0 after 16 s; before, it was unchanged after 49 s.

@@ -273,8 +273,11 @@ func (g *Group) receive(from *peer, incarnation uint64, m *wire.RaftMessage) {
 	switch getType(m) {
 	case raftpb.MsgHeartbeatResp:
 		sender.isLagging, sender.followsClusterGroup = m.Lagging, m.FollowsClusterGroup
-	case raftpb.MsgHeartbeat, raftpb.MsgReadIndex,
-		raftpb.MsgReadIndexResp, raftpb.MsgPreVoteResp, raftpb.MsgTransferLeader, raftpb.MsgTimeoutNow:
+	case raftpb.MsgHeartbeat, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
+	case raftpb.MsgTransferLeader:
+		if g.refusesTakeovers.Load() {
+			return
+		}
 	case raftpb.MsgAppResp:
 		if m.Term == g.term && !m.Reject && m.Index > g.log.getLastIndex() {
 			return // The sender has another history, and Raft would panic.

@@ -64,6 +64,8 @@ type electionState struct {
 	leaderlessTickCount int
 	// hadLongOutage is set from when leaderlessTickCount reaches firstGroupDelayTicks until this server leads.
 	hadLongOutage bool
+	// refusesTakeovers is set by SetRefusesTakeovers.
+	refusesTakeovers atomic.Bool
 }
 
 // Leadership returns the current term, and whether this server believes that it leads in it.
@@ -126,6 +128,10 @@ func (g *Group) RunAsLeader(run func(ctx context.Context)) {
 		}
 	})
 }
+
+// SetRefusesTakeovers sets whether this server ignores the requests of servers of a better rank for the leadership. They repeat
+// them. A transfer that the leader starts, as for a slow disk or a move, is not affected.
+func (g *Group) SetRefusesTakeovers(refuses bool) { g.refusesTakeovers.Store(refuses) }
 
 // observeLeadership publishes a change of term or leader.
 func (g *Group) observeLeadership() {

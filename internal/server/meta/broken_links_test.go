@@ -40,13 +40,16 @@ func runWithLinkFixture(t *testing.T, serverCount int, test func(*testing.T, *li
 	})
 }
 
-// getClusterGroupStatus asks meta2.
 func (f *linkFixture) getClusterGroupStatus() *wire.RaftGroupStatus {
-	pool := rpc.NewPool(f.cluster.NewClientConfig("monitor").Network)
+	return getGroupStatusOfMeta2(f.t, f.cluster, format.ClusterGroup)
+}
+
+func getGroupStatusOfMeta2(t *testing.T, cluster *simcluster.Cluster, group uint32) *wire.RaftGroupStatus {
+	pool := rpc.NewPool(cluster.NewClientConfig("monitor").Network)
 	defer pool.Close()
-	status, err := wire.GetConsensusStatus.Call(f.t.Context(), pool, f.cluster.Meta[1].GetAddress(), &wire.Empty{})
-	require.NoError(f.t, err)
-	return status.Groups[format.ClusterGroup]
+	status, err := wire.GetConsensusStatus.Call(t.Context(), pool, cluster.Meta[1].GetAddress(), &wire.Empty{})
+	require.NoError(t, err)
+	return status.Groups[group]
 }
 
 // changeFiles extends each file under the quota, and changes its inode.

@@ -2,6 +2,7 @@ package meta_test
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/server/meta"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -44,20 +44,45 @@ func TestCrashLoopKeepsNoLockOfCrashedClient(t *testing.T) {
 
 // The shard's preferred leader takes it back after each restart, and the grace period of deleted files restarts in each term.
 func TestCrashLoopKeepsNoDeletedFile(t *testing.T) {
-	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.ShardCount = 1 }}
-	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+	for _, uptime := range []time.Duration{5 * time.Second, 7 * time.Second, 12 * time.Second} {
+		t.Run(uptime.String(), func(t *testing.T) {
+			t.Parallel()
+			runWithOneShard(t, func(t *testing.T, cluster *simcluster.Cluster) {
+				f := newQuotaFixture(t, cluster, 0)
+				f.createFiles(1)
+				require.NoError(t, f.Unlink(t.Context(), format.RootID, "0"))
+				for range 8 {
+					cluster.Meta[1].Crash()
+					time.Sleep(time.Second)
+					cluster.Meta[1].Start()
+					time.Sleep(uptime)
+				}
+				require.Zero(t, f.getUsedBlocks())
+			})
+		})
+	}
+}
+
+func TestPreferredLeaderTakesOverDuringDeletions(t *testing.T) {
+	const fileCount = 30
+	runWithOneShard(t, func(t *testing.T, cluster *simcluster.Cluster) {
 		f := newQuotaFixture(t, cluster, 0)
-		f.createFiles(1)
-		require.NoError(t, f.Unlink(t.Context(), format.RootID, "0"))
-		for range 8 {
-			cluster.Meta[1].Crash()
+		f.createFiles(fileCount)
+		for index := range fileCount {
+			require.NoError(t, f.Unlink(t.Context(), format.RootID, strconv.Itoa(index)))
+			switch index {
+			case 0:
+				cluster.Meta[1].Crash()
+			case 1: // Another server has committed this unlink.
+				cluster.Meta[1].Start()
+			}
 			time.Sleep(time.Second)
-			cluster.Meta[1].Start()
-			time.Sleep(7 * time.Second)
 		}
-		usedBlocks := f.getUsedBlocks()
-		knownbug.ExpectIntermittentFailure(t, "sim7", func(t require.TestingT) { require.Zero(t, usedBlocks) })
-		time.Sleep(30 * time.Second)
-		require.Zero(t, f.getUsedBlocks())
+		require.Equal(t, "meta2", getGroupStatusOfMeta2(t, cluster, 1).Leader)
 	})
+}
+
+// runWithOneShard starts a cluster whose only shard has meta2 as its preferred leader.
+func runWithOneShard(t *testing.T, test func(*testing.T, *simcluster.Cluster)) {
+	simcluster.Run(t, simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.ShardCount = 1 }}, test)
 }

@@ -13,10 +13,14 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
-const deletedFileCount = 6
+const (
+	deletedFileCount = 6
+	// flappingDeletionTimeout covers three grace periods of 11 s, their elections and the calls. A takeover can end
+	// the first period early, and the new leader's crash the second.
+	flappingDeletionTimeout = 50 * time.Second
+)
 
 // There are several volumes, because the shard of a volume's tree is random.
 var deletionVolumeNames = []string{"deletion1", "deletion2"}
@@ -34,9 +38,13 @@ func (s *simulation) createDeletionVolumes() {
 }
 
 // checkDeletionFreesQuota deletes the files of a volume, and requires that its usage is 0 before the first fault ends.
-// isLeaderFlapping is set if a metadata server keeps failing and returning.
+// If isLeaderFlapping, a metadata server keeps failing and returning, and the limit is flappingDeletionTimeout.
 func (s *simulation) checkDeletionFreesQuota(volumeName string, isLeaderFlapping bool) {
-	ctx, cancel := context.WithTimeout(s.t.Context(), minLastingDuration)
+	timeout := minLastingDuration
+	if isLeaderFlapping {
+		timeout = flappingDeletionTimeout
+	}
+	ctx, cancel := context.WithTimeout(s.t.Context(), timeout)
 	defer cancel()
 	deleter, err := client.Dial(ctx, s.cluster.NewClientConfig("deleter of "+volumeName))
 	if !assert.NoError(s.t, err) {
@@ -63,12 +71,5 @@ func (s *simulation) checkDeletionFreesQuota(volumeName string, isLeaderFlapping
 			}
 		}
 	}
-	reportUsage := func(t require.TestingT) {
-		t.Errorf("the emptied volume %s has the usage {%v} after %v, expected 0 blocks; last error: %v", volumeName, lastQuota, minLastingDuration, err)
-	}
-	if isLeaderFlapping {
-		knownbug.ExpectFailure(s.t, "sim7", reportUsage)
-	} else {
-		reportUsage(s.t)
-	}
+	s.t.Errorf("the emptied volume %s has the usage {%v} after %v, expected 0 blocks; last error: %v", volumeName, lastQuota, timeout, err)
 }

@@ -38,10 +38,19 @@ type cleaner struct {
 
 func (s *service) runCleaner(ctx context.Context, shard uint32) {
 	c := &cleaner{service: s, shard: shard}
-	for periodic.Sleep(ctx, s.GracePeriod/passesPerGracePeriod) == nil {
+	// The grace period of inherited orphans has just restarted. A preferred leader that keeps failing and returning would restart
+	// it for ever, so it may not take over until they are reclaimed.
+	group := s.node.Group(shard)
+	removed, added, _ := c.getQueueBounds(getOrphanQueue()) // A failure ends the term.
+	group.SetRefusesTakeovers(removed < added)
+	defer group.SetRefusesTakeovers(false)
+	for passCount := 1; periodic.Sleep(ctx, s.GracePeriod/passesPerGracePeriod) == nil; passCount++ {
 		err := errors.Join(c.releaseExpiredHolds(ctx), c.reclaimOrphans(ctx), c.deliverAllTombstones(ctx))
 		if err != nil && ctx.Err() == nil {
 			s.Logger.Debug("namespace cleanup failed", "shard", shard, "error", err)
+		}
+		if passCount > passesPerGracePeriod {
+			group.SetRefusesTakeovers(false)
 		}
 	}
 }
