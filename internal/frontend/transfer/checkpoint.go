@@ -24,7 +24,8 @@ type copyDigest [16]byte
 // checkpoint lists the files that a recursive copy has finished, so that a rerun skips them.
 //
 // Equal sizes and modification times do not imply equal contents, so it records versions that no program
-// can set: the inode and change time of a local file, and the ID and generation of a remote one. The
+// can set: the inode and change time of a local file, and the ID and generation of a remote one. Where a
+// store into a mapping can keep the local version, a second record has the checksum of the contents. The
 // file holds only digests. Losing any part of it only repeats copies, so its errors are ignored.
 type checkpoint struct {
 	file     *os.File
@@ -128,33 +129,60 @@ func (c *copier) copyUnlessFinished(ctx context.Context, file *item) error {
 	if c.KeepOwners || c.KeepExtendedAttributes { // A copy without them is not finished.
 		source.key += fmt.Sprint(c.KeepOwners, c.KeepExtendedAttributes)
 	}
-	if len(c.checkpoint.finished) > 0 {
-		if digest := computeDigest(source.key, c.getDestinationVersion(ctx, file.destination).key); c.checkpoint.finished[digest] {
-			c.checkpoint.addRecord(digest)
-			c.Progress.SkippedFileCount.Add(1)
-			file.info = source.info
-			return nil
-		}
+	isUpload, localPath := c.source != fileSystem(c.volume), file.destination
+	if isUpload {
+		localPath = file.source
 	}
-	isVersionReliable := true
-	if c.source != fileSystem(c.volume) {
-		err := writeBackPages(file.source)
+	if len(c.checkpoint.finished) > 0 && c.checkpoint.renewRecords(ctx, source.key, c.getDestinationVersion(ctx, file.destination).key, localPath) {
+		c.Progress.SkippedFileCount.Add(1)
+		file.info = source.info
+		return nil
+	}
+	canRecord := true
+	if isUpload && hasWriteBack(localPath) {
+		err := writeBackPages(localPath)
 		if errors.Is(err, errSourceIncomplete) {
 			return err
 		}
-		if isVersionReliable = err == nil; isVersionReliable {
+		if canRecord = err == nil; canRecord {
 			file.writtenBackKey = sourceKey
 		}
 	}
-	if err := c.copyContent(ctx, file); err != nil || !isVersionReliable || file.isCopyInMemory || file.info.Mode() != source.info.Mode() {
+	if err := c.copyContent(ctx, file); err != nil || !canRecord || file.info.Mode() != source.info.Mode() {
 		return err
 	}
 	// A write to the copy before this call has replaced the modification time that it got from source.
 	copied := c.getDestinationVersion(ctx, file.destination)
 	if copied.key != "" && copied.info.Size() == source.info.Size() && copied.info.ModTime().Equal(source.info.ModTime()) {
 		c.checkpoint.addRecord(computeDigest(source.key, copied.key))
+		if !hasWriteBack(localPath) {
+			c.checkpoint.addRecord(computeDigest(source.key, copied.key, fmt.Sprint(file.checksum)))
+		}
 	}
 	return nil
+}
+
+// renewRecords reports whether an earlier run has finished the copy with these versions, and then keeps its records.
+func (c *checkpoint) renewRecords(ctx context.Context, sourceKey, copyKey, localPath string) bool {
+	versionDigest := computeDigest(sourceKey, copyKey)
+	if !c.finished[versionDigest] {
+		return false
+	}
+	if !hasWriteBack(localPath) {
+		file, err := os.Open(localPath)
+		if err != nil {
+			return false
+		}
+		defer file.Close()
+		checksum, err := computeFileChecksum(ctx, file)
+		contentDigest := computeDigest(sourceKey, copyKey, fmt.Sprint(checksum))
+		if err != nil || !c.finished[contentDigest] {
+			return false
+		}
+		c.addRecord(contentDigest)
+	}
+	c.addRecord(versionDigest)
+	return true
 }
 
 // errSourceIncomplete means that fsync has reported lost writes to a local file. A descriptor that is opened later

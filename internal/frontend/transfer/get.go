@@ -73,8 +73,11 @@ func (c *copier) attemptGet(ctx context.Context, file *item) (err error) {
 			temporary.discardFile()
 		}
 	}()
-	file.isCopyInMemory = !hasWriteBack(temporary.File)
 	writer := &sparseWriter{file: temporary.File, progress: c.Progress}
+	if c.checkpoint != nil && !hasWriteBack(temporary.path) {
+		writer.checksum = newSparseChecksum()
+		defer func() { file.checksum = writer.checksum.computeSum() }()
+	}
 	if file.info, err = c.extension.GetFile(ctx, file.source, writer); err == nil {
 		err = writer.extendOverLastHole()
 	}
@@ -115,6 +118,7 @@ type sparseWriter struct {
 	offset   int64
 	dataEnd  int64 // the size of the file, which lacks a last hole
 	progress *Progress
+	checksum *sparseChecksum // optional
 }
 
 func (w *sparseWriter) Write(data []byte) (int, error) {
@@ -135,6 +139,9 @@ func (w *sparseWriter) Write(data []byte) (int, error) {
 			w.dataEnd = w.offset + int64(end)
 		}
 		start = end
+	}
+	if w.checksum != nil {
+		w.checksum.addData(w.offset, data)
 	}
 	w.offset += int64(len(data))
 	w.progress.ByteCount.Add(int64(len(data)))

@@ -33,18 +33,19 @@ func newLocalVersion(info fs.FileInfo) fileVersion {
 }
 
 // writeBackPages makes the next store into a mapping of the file change its version. Only a store into a clean page does.
+// Where that is not known to work, it still syncs to learn of lost writes, and fails with errors.ErrUnsupported.
 func writeBackPages(path string) error {
 	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if !hasWriteBack(file) {
-		return errors.ErrUnsupported
-	}
 	// File.Sync would also flush the drive's cache on macOS.
 	if err := syncSource(func() error { return unix.Fsync(int(file.Fd())) }); err != nil {
 		return &fs.PathError{Op: "fsync", Path: path, Err: err}
+	}
+	if !hasWriteBack(path) {
+		return errors.ErrUnsupported
 	}
 	return nil
 }

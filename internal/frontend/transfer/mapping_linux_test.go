@@ -125,7 +125,11 @@ func TestGetRerunReplacesStoreIntoMappingInTmpfs(t *testing.T) {
 
 // The version of a file that is not recent decides without a second read. The test needs a real clock.
 func TestSourceFileFailsAfterStoreIntoDirtyPage(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "source")
+	requireStoreFailsSourceFile(t, t.TempDir())
+}
+
+func requireStoreFailsSourceFile(t *testing.T, directory string) {
+	path := filepath.Join(directory, "source")
 	mapping := createMappedFile(t, path, 2)
 	time.Sleep(timestampGranularity)
 	source := openSourceFile(t, path)
@@ -162,5 +166,62 @@ func TestSourceFileAcceptsUnchangedAndGeneratedContents(t *testing.T) {
 			chunk, err = reader.ReadChunk(nil)
 			require.NoError(t, err, path)
 		}
+	}
+}
+
+// mountOverlay returns an overlay whose upper layer is in tmpfs.
+func mountOverlay(t *testing.T) string {
+	layers, mountpoint := createTmpfsDirectory(t), t.TempDir()
+	for _, name := range []string{"lower", "upper", "work"} {
+		require.NoError(t, os.Mkdir(filepath.Join(layers, name), 0o700))
+	}
+	if err := unix.Mount("overlay", mountpoint, "overlay", 0, fmt.Sprintf("lowerdir=%[1]s/lower,upperdir=%[1]s/upper,workdir=%[1]s/work", layers)); err != nil {
+		t.Skipf("cannot mount overlayfs: %v", err)
+	}
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(mountpoint, unix.MNT_DETACH)) })
+	return mountpoint
+}
+
+func TestSourceFileFailsAfterStoreIntoOverlay(t *testing.T) {
+	requireStoreFailsSourceFile(t, mountOverlay(t))
+}
+
+func TestRerunComparesContentsWithoutWriteBack(t *testing.T) {
+	for name, createDirectory := range map[string]func(*testing.T) string{"tmpfs": createTmpfsDirectory, "overlay": mountOverlay} {
+		t.Run(name, func(t *testing.T) {
+			const size = 3 * checksumBlockSize
+			source, destination := createDirectory(t), createDirectory(t)
+			sourceMapping := createMappedFile(t, filepath.Join(source, "file"), size)
+			sourceMapping[checksumBlockSize] = 1
+			runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *blindfs.Volume) {
+				options := Options{Recursive: true, CheckpointDirectory: t.TempDir(), Progress: &Progress{}}
+				putTree := func() error {
+					c := newUploader(volume, options)
+					c.getSourceVersion = func(ctx context.Context, path string) fileVersion {
+						version := getLocalVersion(ctx, path)
+						version.isRecent = false // The simulated clock precedes every change time.
+						return version
+					}
+					return c.run(t.Context(), source, "/tree")
+				}
+				getTree := func() error { return Get(t.Context(), volume, "/tree", destination, options) }
+				requireOneCopy := func(copyTree func() error) {
+					for _, expected := range []int64{0, 1, 1} {
+						require.NoError(t, copyTree())
+						require.Equal(t, expected, options.Progress.SkippedFileCount.Swap(0))
+					}
+				}
+				requireOneCopy(putTree)
+				sourceMapping[0] = 2
+				requireOneCopy(putTree)
+
+				requireOneCopy(getTree)
+				copyMapping := mapFile(t, filepath.Join(destination, "file"), size)
+				require.Equal(t, sourceMapping, copyMapping)
+				copyMapping[0] = 3
+				requireOneCopy(getTree)
+				requireLocalContents(t, filepath.Join(destination, "file"), string(sourceMapping))
+			})
+		})
 	}
 }

@@ -69,5 +69,6 @@ func (c *copier) attemptPut(ctx context.Context, file *item) (canRepeat bool, er
 	case options.Mode == 0: // Put takes this mode as unset.
 		err = c.volume.Chmod(ctx, file.destination, 0)
 	}
+	file.checksum = reader.checksum.computeSum()
 	return false, errors.Join(err, checkTime(*file), c.copyOptionalAttributes(ctx, *file, file.destination))
 }

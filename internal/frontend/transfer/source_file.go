@@ -2,9 +2,7 @@ package transfer
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"hash/maphash"
 	"io"
 	"io/fs"
 	"os"
@@ -24,12 +22,12 @@ type sourceFile struct {
 	// reliableKey is the key of the version of info if every change replaces that version. Otherwise it is empty.
 	reliableKey string
 	offset      int64
-	checksum    sparseChecksum
+	checksum    *sparseChecksum
 }
 
 // newSourceFile expects file.info to describe source, and writes back its pages unless that version has been.
 func newSourceFile(ctx context.Context, source *os.File, file item, progress *Progress) (*sourceFile, error) {
-	f := &sourceFile{File: source, ctx: ctx, info: file.info, progress: progress}
+	f := &sourceFile{File: source, ctx: ctx, info: file.info, progress: progress, checksum: newSparseChecksum()}
 	version := newLocalVersion(file.info)
 	if !file.info.Mode().IsRegular() || version.key == "" {
 		return f, nil
@@ -82,54 +80,9 @@ func (f *sourceFile) checkUnchanged() error {
 	if _, err := f.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	var second sparseChecksum
-	second.hash.SetSeed(f.checksum.hash.Seed())
-	reader := sparse.NewReader(f.File, 1<<20)
-	for chunk := (sparse.Chunk{}); !chunk.IsLast; {
-		if chunk, err = reader.ReadChunk(chunk.Data); err != nil {
-			return err
-		}
-		if err := f.ctx.Err(); err != nil {
-			return err
-		}
-		second.addData(chunk.Offset, chunk.Data)
-	}
-	if second.computeSum() != f.checksum.computeSum() {
+	second, err := computeFileChecksum(f.ctx, f.File)
+	if err == nil && second != f.checksum.computeSum() {
 		return errSourceChanged
 	}
-	return nil
-}
-
-const checksumBlockSize = 4096
-
-// sparseChecksum hashes the blocks that are not zero, because a read can turn a preallocated hole into data.
-type sparseChecksum struct {
-	hash       maphash.Hash
-	blockIndex int64
-	block      [checksumBlockSize]byte
-}
-
-// addData expects increasing offsets.
-func (c *sparseChecksum) addData(offset int64, data []byte) {
-	for len(data) > 0 {
-		if index := offset / checksumBlockSize; index != c.blockIndex {
-			c.flushBlock()
-			c.blockIndex = index
-		}
-		byteCount := copy(c.block[offset%checksumBlockSize:], data)
-		offset, data = offset+int64(byteCount), data[byteCount:]
-	}
-}
-
-func (c *sparseChecksum) flushBlock() {
-	if c.block != [checksumBlockSize]byte{} {
-		_, _ = c.hash.Write(binary.LittleEndian.AppendUint64(nil, uint64(c.blockIndex)))
-		_, _ = c.hash.Write(c.block[:])
-		clear(c.block[:])
-	}
-}
-
-func (c *sparseChecksum) computeSum() uint64 {
-	c.flushBlock()
-	return c.hash.Sum64()
+	return err
 }

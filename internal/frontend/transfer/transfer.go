@@ -102,8 +102,8 @@ type item struct {
 	replacesAnyFile bool
 	// writtenBackKey identifies the version of a local source whose pages have been written back, if any.
 	writtenBackKey string
-	// isCopyInMemory is set if a store into a mapping of the local copy need not change its version.
-	isCopyInMemory bool
+	// checksum is the sparseChecksum of what was copied. A download sets it only if its record needs it.
+	checksum uint64
 }
 
 func (i item) getChild(name string) item {

@@ -2,6 +2,4 @@
 
 package transfer
 
-import "os"
-
-func hasWriteBack(*os.File) bool { return true }
+func hasWriteBack(string) bool { return false }
