@@ -245,15 +245,16 @@ func (s selection) assignRole(role wire.Role) func(keyring.Device) wire.Role {
 // SetRole changes the role of a member's device, or of all if device is empty, and starts a key epoch.
 // If a selected invitation offers a higher role, it cancels the invitations that Revoke would.
 func (m *Manager) SetRole(ctx context.Context, volume, memberName, device string, role wire.Role) error {
-	selected := selection{memberName, device}
-	return m.changeKeyring(ctx, volume, func(known *keyring.Keyring) error {
+	r := &revocation{selection: selection{memberName, device}}
+	err := m.changeKeyring(ctx, volume, func(known *keyring.Keyring) error {
 		return m.startNextEpoch(ctx, volume, known, func(devices []keyring.Device) error {
-			if err := selected.check(volume, devices); err != nil {
+			if err := r.check(volume, devices); err != nil {
 				return err
 			}
-			return m.cancelInvitationsAbove(ctx, known, selected, role)
-		}, selected.assignRole(role))
+			return m.cancelInvitationsAbove(ctx, volume, known, r, role)
+		}, r.assignRole(role))
 	})
+	return r.reportCancellation(err)
 }
 
 // RotateKey starts a key epoch with the same members.

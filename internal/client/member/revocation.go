@@ -45,10 +45,13 @@ func (m *Manager) runRevocation(ctx context.Context, volume string, r *revocatio
 	if r.memberName == "" {
 		return errcode.New(errcode.InvalidArgument, "the member name is empty")
 	}
-	if err := m.changeKeyring(ctx, volume, func(current *keyring.Keyring) error { return m.cancelInvitations(ctx, current, r) }); err != nil {
-		return err
+	err := m.changeKeyring(ctx, volume, func(current *keyring.Keyring) error {
+		return m.cancelInvitations(ctx, volume, current, r, wire.Role_NONE)
+	})
+	if err != nil {
+		return r.reportCancellation(err)
 	}
-	return m.startEpoch(ctx, volume, func(devices []keyring.Device) error {
+	err = m.startEpoch(ctx, volume, func(devices []keyring.Device) error {
 		for _, d := range devices {
 			if r.matches(d) {
 				r.deviceKeys = append(r.deviceKeys, d.Key[:])
@@ -61,10 +64,33 @@ func (m *Manager) runRevocation(ctx context.Context, volume string, r *revocatio
 		r.isAbsent = errors.Is(err, errcode.NotFound)
 		return err
 	}, r.assignRole(wire.Role_NONE))
+	return r.reportCancellation(err)
+}
+
+// reportCancellation keeps err from being definite if invitations were cancelled before it.
+func (r *revocation) reportCancellation(err error) error {
+	if err == nil || !r.hasInvitations {
+		return err
+	}
+	return errors.Join(err, errcode.New(errcode.OutcomeUnknown, "invitations of member %q were cancelled before the failure", r.memberName))
+}
+
+// checkRoleChange fails if the client would refuse the epoch that gives role to selected, which may match no device.
+func (m *Manager) checkRoleChange(ctx context.Context, volume string, known *keyring.Keyring, selected selection, role wire.Role) error {
+	current, devices, err := m.listDevices(ctx, volume, known, false)
+	if err != nil {
+		return err
+	}
+	if err := selected.check(volume, devices); err != nil && !errors.Is(err, errcode.NotFound) {
+		return err
+	}
+	_, _, err = current.Rotate(keyring.NewRotation(), devices, selected.assignRole(role))
+	return err
 }
 
 // cancelInvitations includes invitations that do not verify now, because their signer can become an administrator again.
-func (m *Manager) cancelInvitations(ctx context.Context, current *keyring.Keyring, r *revocation) error {
+// It cancels none if the change to role would be refused.
+func (m *Manager) cancelInvitations(ctx context.Context, volume string, current *keyring.Keyring, r *revocation, role wire.Role) error {
 	invitations, err := m.listInvitations(ctx, current, r.memberName)
 	if err != nil {
 		return err
@@ -87,27 +113,33 @@ func (m *Manager) cancelInvitations(ctx context.Context, current *keyring.Keyrin
 			cancelledKeys[""] = true
 		}
 	}
+	if len(cancelledKeys) == 0 {
+		return nil
+	}
+	if err := m.checkRoleChange(ctx, volume, current, r.selection, role); err != nil {
+		return err
+	}
 	for key := range cancelledKeys {
-		r.hasInvitations = true
 		query := &wire.InvitationQuery{Volume: current.VolumeID(), MemberName: r.memberName, DeviceKey: []byte(key)}
 		if _, err := session.CallCluster(ctx, m.client, wire.CancelInvitations, query); err != nil {
 			return err
 		}
+		r.hasInvitations = true
 	}
 	return nil
 }
 
 // cancelInvitationsAbove cancels the selected invitations if the role of one, verified or not, exceeds maxRole.
-func (m *Manager) cancelInvitationsAbove(ctx context.Context, current *keyring.Keyring, selected selection, maxRole wire.Role) error {
-	invitations, err := m.listInvitations(ctx, current, selected.memberName)
+func (m *Manager) cancelInvitationsAbove(ctx context.Context, volume string, current *keyring.Keyring, r *revocation, maxRole wire.Role) error {
+	invitations, err := m.listInvitations(ctx, current, r.memberName)
 	if err != nil {
 		return err
 	}
 	for _, invitation := range invitations {
-		joined, hasJoined := keyring.DescribeJoinedDevice(selected.memberName, invitation)
+		joined, hasJoined := keyring.DescribeJoinedDevice(r.memberName, invitation)
 		offer, _ := chain.DecodeApproval(invitation.Offer)
-		if offer.GetRole() > maxRole && (selected.device == "" || hasJoined && selected.matches(joined)) {
-			return m.cancelInvitations(ctx, current, &revocation{selection: selected})
+		if offer.GetRole() > maxRole && (r.device == "" || hasJoined && r.matches(joined)) {
+			return m.cancelInvitations(ctx, volume, current, r, maxRole)
 		}
 	}
 	return nil
