@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/blindfs/blindfs/internal/client/treecopy"
@@ -17,7 +18,7 @@ import (
 // directory. It skips files with equal contents, so a second call continues an interrupted one. It fails with
 // [ErrModified] if a directory is moved while it is being restored.
 func (v *Volume) Restore(ctx context.Context, snapshot *Volume, sourcePath, targetPath string) error {
-	source, target, err := v.prepareRestore(ctx, snapshot, sourcePath, targetPath)
+	source, target, directPath, err := v.prepareRestore(ctx, snapshot, sourcePath, targetPath)
 	if err != nil {
 		return err
 	}
@@ -27,24 +28,72 @@ func (v *Volume) Restore(ctx context.Context, snapshot *Volume, sourcePath, targ
 		err = failure.Err
 		wrapPathError(ctx, failure.Op, failure.Path, &err)
 	}
+	if err == nil && len(splitPath(directPath)) < len(splitPath(targetPath)) {
+		return v.createParents(ctx, targetPath) // targetPath can lead through directories that directPath omits.
+	}
 	return err
 }
 
-func (v *Volume) prepareRestore(ctx context.Context, snapshot *Volume, sourcePath, targetPath string) (source, target location, err error) {
+func (v *Volume) prepareRestore(ctx context.Context, snapshot *Volume, sourcePath, targetPath string) (source, target location, directPath string, err error) {
 	defer wrapLinkError(ctx, "restore", sourcePath, targetPath, &err)
 	if snapshot.tree.GetSnapshotID() == 0 {
-		return source, target, errcode.New(errcode.InvalidArgument, "snapshot is not from OpenSnapshot")
+		return source, target, "", errcode.New(errcode.InvalidArgument, "snapshot is not from OpenSnapshot")
 	}
-	if source, err = snapshot.resolveExisting(ctx, sourcePath, keepSymlink); err != nil {
-		return source, target, err
+	if source, err = snapshot.resolveExisting(ctx, sourcePath, keepSymlink); err == nil {
+		directPath, err = v.collapseMissingNames(ctx, targetPath)
 	}
-	if names := splitPath(targetPath); len(names) > 1 {
-		if err := v.MkdirAll(ctx, "/"+strings.Join(names[:len(names)-1], "/"), 0o755); err != nil {
-			return source, target, err
+	if err != nil {
+		return source, target, "", err
+	}
+	if target, err = v.resolve(ctx, directPath, keepSymlink); errors.Is(err, errcode.NotFound) {
+		if err = (location{requiresDirectory: strings.HasSuffix(directPath, "/")}).checkVacant(source.info.Mode); err == nil {
+			err = v.createParents(ctx, directPath)
+		}
+		if err == nil {
+			target, err = v.resolve(ctx, directPath, keepSymlink)
 		}
 	}
-	if target, err = v.resolve(ctx, targetPath, keepSymlink); err == nil && !target.exists {
+	if err == nil && !target.exists {
 		err = target.checkVacant(source.info.Mode)
 	}
-	return source, target, err
+	return source, target, directPath, err
+}
+
+func (v *Volume) createParents(ctx context.Context, path string) error {
+	names := splitPath(path)
+	if len(names) < 2 {
+		return nil
+	}
+	return v.MkdirAll(ctx, "/"+strings.Join(names[:len(names)-1], "/"), 0o755)
+}
+
+// collapseMissingNames applies each "." and ".." of path that follows a missing name. Creating the parents of the
+// result thus cannot make it exist.
+func (v *Volume) collapseMissingNames(ctx context.Context, path string) (string, error) {
+	names := splitPath(path)
+	if !slices.ContainsFunc(names, isDotName) {
+		return path, nil
+	}
+	if names[len(names)-1] == ".." {
+		names = append(names, ".") // It follows a symbolic link that the collapse leaves at the end.
+	}
+	var keptNames []string
+	for _, name := range names {
+		directory := location{exists: true}
+		if isDotName(name) {
+			var err error
+			if directory, err = v.resolve(ctx, "/"+strings.Join(keptNames, "/"), keepSymlink); ignoreMissing(err) != nil {
+				return "", err
+			}
+		}
+		if directory.exists {
+			keptNames = append(keptNames, name)
+		} else if name == ".." {
+			keptNames = keptNames[:len(keptNames)-1]
+		}
+	}
+	if strings.HasSuffix(path, "/") || isDotName(names[len(names)-1]) {
+		keptNames = append(keptNames, "")
+	}
+	return "/" + strings.Join(keptNames, "/"), nil
 }

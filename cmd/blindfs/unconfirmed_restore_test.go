@@ -37,3 +37,37 @@ func TestUnconfirmedRestoreReplacesNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestUnconfirmedRestoreCreatesTargetWithDotNames(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx := t.Context()
+		volume, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), simcluster.VolumeName)).Volume(ctx, "")
+		require.NoError(t, err)
+		require.NoError(t, volume.MkdirAll(ctx, "/tree/inner", 0o755))
+		require.NoError(t, volume.WriteFile(ctx, "/tree/brief", []byte("old"), 0o644))
+		require.NoError(t, volume.Symlink(ctx, "/tree/inner", "/link"))
+		require.NoError(t, volume.CreateSnapshot(ctx, "monday"))
+		snapshot, err := volume.OpenSnapshot(ctx, "monday")
+		require.NoError(t, err)
+		command := &cobra.Command{}
+		addConfirmationFlag(command)
+		command.SetContext(ctx)
+		restorePath := func(sourcePath, targetPath string) error {
+			return restoreAfterConfirmation(command, location{volume: snapshot, snapshotName: "monday", path: sourcePath}, location{volume: volume, path: targetPath})
+		}
+
+		for _, targetPath := range []string{"/a/.", "/b/c/././", "/d/e/..", "/f/../f", "/g/../h", "/link/../i/."} {
+			require.NoError(t, restorePath("/tree", targetPath))
+			actual, err := volume.ReadFile(ctx, targetPath+"/brief")
+			require.NoError(t, err)
+			require.Equal(t, "old", string(actual))
+		}
+		require.ErrorIs(t, restorePath("/tree", "/missing/.."), fs.ErrExist)
+		require.ErrorIs(t, restorePath("/tree", "/missing/../tree/."), fs.ErrExist)
+		require.ErrorIs(t, restorePath("/tree", "/link/missing/.."), fs.ErrExist)
+		require.ErrorIs(t, restorePath("/tree/brief", "/missing/."), blindfs.ErrNotDirectory)
+		require.ErrorIs(t, restorePath("/tree/brief", "/missing/name/"), blindfs.ErrNotDirectory)
+		_, err = volume.Lstat(ctx, "/missing")
+		require.ErrorIs(t, err, fs.ErrNotExist)
+	})
+}
