@@ -1,10 +1,10 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"path"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -33,8 +33,7 @@ func newRmCommand(app *application) *cobra.Command {
 			default:
 				err = target.volume.Remove(command.Context(), target.path)
 			}
-			isBelowFile := info == nil && errors.Is(err, blindfs.ErrNotDirectory) && !strings.HasSuffix(target.path, "/")
-			if ignoresMissing && (isBelowFile || errors.Is(err, fs.ErrNotExist)) {
+			if ignoresMissing && (errors.Is(err, fs.ErrNotExist) || info == nil && errors.Is(err, blindfs.ErrNotDirectory) && target.isAbsent(command.Context())) {
 				return nil
 			}
 			return err
@@ -44,4 +43,10 @@ func newRmCommand(app *application) *cobra.Command {
 	command.Flags().BoolVarP(&ignoresMissing, "force", "f", false, "ignore paths that do not exist")
 	command.Flags().BoolVarP(&removesEmpty, "dir", "d", false, "remove empty directories")
 	return command
+}
+
+// isAbsent reports whether l leads to nothing, even through a symbolic link before a final slash.
+func (l location) isAbsent(ctx context.Context) bool {
+	_, err := l.volume.Stat(ctx, l.path)
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, blindfs.ErrNotDirectory)
 }
