@@ -1,21 +1,16 @@
 # dav1 to dav5: limits of the guards for rclone and for lock holders
 
-**Found by** a model comparing the user docs with the promises of the second release. `docs/webdav.md` described each, but the known issues did not. None is fixed, and no code was tried:
-each option below was rejected by reading.
+**Found by** a model comparing the user docs with the promises of the second release. `docs/webdav.md` described each, but the known issues did not.
 
-**dav1.** If the source changes between the end of an upload and its verification, rclone reports corruption and deletes the upload, which has replaced the old version. With rclone 1.60.1 and `--retries 1`,
-the volume then had neither; with 3 retries it got the newest. The requests are `PUT`, `PROPFIND` and `DELETE`, like those of an overwrite that is followed by an intended removal.
+**dav1.** The deletion of an upload whose source has changed [is fixed](bug-remote10-rclone-discards-copy-of-busy-file.md). If the verification finds another client's write, rclone's retry still overwrites that.
+The retry's requests are those of a later `rclone copy`, which must overwrite it. rclone 1.73.3 verifies a `COPY` on another connection, so it always sees such a write.
 
-| Rejected | Why |
-| --- | --- |
-| Refuse a `DELETE` soon after an overwrite | It fails `rclone copy` followed by `rclone delete`, and no timeout bounds how long rclone hashes its source. |
-| Refuse it only on a connection that has uploaded | It fails `rm` in `rclone mount`, and rclone can send the `DELETE` on any connection. |
-| Compare the body with the upload's checksum header | Both describe the source from before the change. |
+**dav2.** The verification of an upload gets the uploaded size and checksums. With the current ones, rclone takes another client's write for corruption ([web3](bug-web3-rclone-deletes-edited-upload.md)).
+A build without that answer made rclone 1.60.1 fail a copy whose results a mount was editing. It would make each such upload a case of dav1, which is worse.
 
-**dav2.** The verification of an upload gets the uploaded size and checksums. With the current ones, rclone deletes another client's write ([web3](bug-web3-rclone-deletes-edited-upload.md)), which is worse.
-
-**dav3.** An upload with a recent time is stored a second early. With the true time, rclone skips a later edit of the source in that second ([known10](bug-known10-rclone-skips-edit.md)). Delaying
-the response does not help, because rclone has read the source by then. Storing the true time with a marker would leave rclone's own view, and every download, as wrong.
+**dav3.** An upload with a recent time is stored a second early. With the true time, rclone skips a later edit of the source in that second ([known10](bug-known10-rclone-skips-edit.md)).
+A build stored the true time and delayed the upload until that second had ended. rclone 1.60.1 and 1.73.3 then noticed the edit by its checksum, but with `X-Omit-Checksums` or `--ignore-checksum`
+they never copied it. Storing the true time with a marker would leave rclone's own view, and every download, as wrong.
 
 **dav4.** A lock records at most 1,024 files, and a write in place has less than 2 GiB ([known32](bug-known32-webdav-lock-holder-erases-writes.md)). Accepting more would erase a mount's write or separate hard links.
 

@@ -59,6 +59,10 @@ type handler struct {
 	// cachedChecksums is by ETag.
 	cachedChecksums *lru.Cache[string, checksums]
 	failedUploads   failedUploads
+	// failedLookups has, by getLookupKey, the error of rclone's last lookup of a file that it has not listed since.
+	failedLookups *lru.Cache[string, error]
+	// reportedTags has, by path, the ETag of the version that rclone has last listed or looked up.
+	reportedTags *lru.Cache[string, string]
 	// emptyListings has, by path, when rclone last saw no entry in a directory.
 	emptyListings *lru.Cache[string, time.Time]
 	// unverifiedUploads are rclone's, by path. uploadConnections has the remote addresses from which it has uploaded.
@@ -82,6 +86,8 @@ type exchange struct {
 	copySource     string
 	conditionLists []conditionList // of the If header
 	hasStartedBody bool
+	// isCreated is set by writeMutationStatus.
+	isCreated bool
 	// modifyTime is the one that the request sets, or zero.
 	modifyTime time.Time
 	// observed has the files on which the last checkPreconditions depended.
@@ -106,6 +112,8 @@ type exchange struct {
 	resolvedPath string
 	// uploaded is set for the PROPFIND of a file by which rclone verifies an upload.
 	uploaded *uploadedVersion
+	// recentTimes is set by loadStableInfos, for rclone.
+	recentTimes timeRange
 	// ownChecksums are those that a PROPFIND has reported for path.
 	ownChecksums *checksums
 	// expectsEmptyDirectory is set on the arrival of a DELETE, which can then wait for an upload.
@@ -121,6 +129,7 @@ func NewHandler(volume *blindfs.Volume, password string, logger *slog.Logger) ht
 		readAheadSlots: semaphore.NewWeighted(maxReadAheadCount), cachedChecksums: newCache[checksums](maxCachedChecksums),
 		emptyListings: newCache[time.Time](maxRcloneRecords), unverifiedUploads: newCache[*uploadedVersion](maxRcloneRecords),
 		uploadConnections: newCache[struct{}](maxUploadConnections), refusalTimes: newCache[time.Time](maxRcloneRecords),
+		failedLookups: newCache[error](maxRcloneRecords), reportedTags: newCache[string](maxCachedChecksums),
 	}
 }
 
@@ -189,7 +198,7 @@ func (e *exchange) serveMethod() (err error) {
 	case "COPY", "MOVE":
 		return e.serveCopyOrMove()
 	case "PROPFIND":
-		return e.servePropfind()
+		return e.trackRcloneLookup(e.servePropfind)
 	case "PROPPATCH":
 		return e.serveProppatch()
 	case "LOCK":
@@ -202,6 +211,7 @@ func (e *exchange) serveMethod() (err error) {
 
 // writeMutationStatus answers a mutation that has created a resource or replaced one.
 func (e *exchange) writeMutationStatus(isCreated bool) {
+	e.isCreated = isCreated
 	if !e.modifyTime.IsZero() {
 		e.response.Header().Set(modifyTimeHeader, "accepted")
 	}

@@ -18,15 +18,17 @@ func (s *testServer) sendAsRclone(method, path string, headers ...string) int {
 	return <-s.startRequest(method, path, http.NoBody, append(headers, "User-Agent", rcloneAgent)...)
 }
 
-// These are rclone's requests if its source changes between the last byte of the upload and the verification.
-func TestRcloneKeepsAVersionIfItsSourceChanges(t *testing.T) {
+// These are rclone's requests if its verification finds another client's write.
+func TestRcloneRetryKeepsAnotherClientsWrite(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
-		require.NoError(t, s.volume.WriteFile(s.Context(), "/brief", []byte("old"), 0o644))
-		s.requireStatus(http.StatusNoContent, "PUT", "/brief", "new", "User-Agent", rcloneAgent)
-		s.describeForRclone("/brief")
-		s.sendAsRclone("DELETE", "/brief")
-		_, err := s.volume.Stat(s.Context(), "/brief")
-		knownbug.ExpectFailure(t, "dav1", func(t require.TestingT) { require.NoError(t, err) })
+		s.requireStatus(http.StatusCreated, "PUT", "/job", "TODO", "User-Agent", rcloneAgent)
+		s.appendOutsideWebDAV("/job", " comment")
+		time.Sleep(verificationTimeout)
+		require.Contains(t, s.describeForRclone("/job"), formatSHA1("TODO comment"))
+		require.Equal(t, http.StatusConflict, s.sendAsRclone("DELETE", "/job"))
+		s.listForRclone(http.StatusMultiStatus, owncloudQuery)
+		status := s.sendAsRclone("PUT", "/job")
+		knownbug.ExpectFailure(t, "dav1", func(t require.TestingT) { require.Equal(t, http.StatusConflict, status) })
 	})
 }
 
@@ -81,4 +83,16 @@ func TestLockHolderUploadsLargeFileWithHardLinks(t *testing.T) {
 	require.NoError(t, response.Body.Close())
 	// A server that accepts the size reads the body, which fails.
 	knownbug.ExpectFailure(t, "dav4", func(t require.TestingT) { require.Equal(t, http.StatusBadRequest, response.StatusCode) })
+}
+
+// These are the requests of rclone moveto from a file to a symbolic link to it. It takes the link for a complete copy.
+func TestRcloneMoveToLinkOfSourceKeepsFile(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		s.requireStatus(http.StatusCreated, "PUT", "/real", "100")
+		require.NoError(t, s.volume.Symlink(s.Context(), "real", "/alias"))
+		s.describeForRclone("/real")
+		s.describeForRclone("/alias")
+		status := s.sendAsRclone("DELETE", "/real")
+		knownbug.ExpectFailure(t, "dav6", func(t require.TestingT) { require.Equal(t, http.StatusConflict, status) })
+	})
 }

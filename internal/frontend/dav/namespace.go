@@ -49,7 +49,8 @@ func (e *exchange) serveDelete() error {
 		return err
 	}
 	defer end()
-	if err := e.checkRcloneCleanup(); err != nil { // By now, a PUT that arrived at the same moment is on record.
+	// By now, a PUT that arrived at the same moment is on record.
+	if err := cmp.Or(e.checkRcloneCleanup(), e.checkRcloneDiscard(), e.checkRcloneDeletionPath()); err != nil {
 		return err
 	}
 	if err := e.checkParentLocks(e.path); err != nil {
@@ -78,6 +79,9 @@ func (e *exchange) removeResource() error {
 			return e.removeEmptyDirectory()
 		}
 		return e.volume.RemoveAll(e.ctx, e.path)
+	}
+	if err == nil && e.isFromRclone() && info.Mode().IsRegular() && e.reportedTags.Contains(e.path) && len(e.observed) == 0 {
+		return e.removeReportedVersion(info)
 	}
 	return e.volume.RemoveIfUnchanged(e.ctx, e.path, e.observed)
 }
@@ -132,15 +136,22 @@ func (e *exchange) serveCopyOrMove() error {
 		return err
 	}
 	source, isCreated, err := e.prepareCopyOrMove(mayOverwrite)
+	if err != nil {
+		return err
+	}
+	isLinkMove, err := e.isRcloneLinkMove(source)
 	switch {
 	case err != nil:
 		return err
-	case !isMove:
+	case !isMove || isLinkMove:
 		if err := e.transfers.Acquire(e.ctx, 1); err != nil {
 			return err
 		}
 		defer e.transfers.Release(1)
 		err = e.copyTree(e.copySource, e.destination, source, isRecursive, mayOverwrite)
+		if err == nil && isLinkMove {
+			err = e.volume.RemoveIfUnchanged(e.ctx, e.path, blindfs.Preconditions{e.path: source})
+		}
 	default:
 		err = e.changeIfUnchanged(func() error { return e.moveResource(mayOverwrite) })
 	}
@@ -160,8 +171,10 @@ func (e *exchange) serveCopyOrMove() error {
 			return err
 		}
 	}
-	if err := e.applyModifyTime(e.destination); err != nil {
-		return err
+	if !isMove || isLinkMove || !e.isFromRclone() { // rclone sends the time that it has listed, and a rename keeps the true one.
+		if err := e.applyModifyTime(e.destination); err != nil {
+			return err
+		}
 	}
 	e.writeMutationStatus(isCreated)
 	return nil
@@ -220,6 +233,9 @@ func (e *exchange) prepareDestination(source fs.FileInfo, mayOverwrite bool) (is
 		return false, newStatusError(http.StatusPreconditionFailed, "%q exists and Overwrite is F", e.destination)
 	}
 	if source.IsDir() || existing.IsDir() {
+		if e.isFromRclone() { // It always sends Overwrite: T, but means to replace only a file by a file.
+			return false, newStatusError(http.StatusConflict, "%q exists, and rclone may replace only a file by a file", e.destination)
+		}
 		maps.DeleteFunc(e.observed, func(name string, _ fs.FileInfo) bool { return scope{name, true}.overlaps(scope{e.destination, true}) })
 		if err = e.volume.RemoveAllIfSame(e.ctx, e.destination, entry); err == nil {
 			err = e.removeLocksBelow(e.destination, false)
@@ -276,7 +292,7 @@ func (e *exchange) copyTree(source, destination string, info fs.FileInfo, isRecu
 	}
 	options := blindfs.PutOptions{Mode: info.Mode().Perm(), ExtendedAttributes: selectUserAttributes(attributes), NoReplace: !mayOverwrite}
 	if !info.IsDir() {
-		return e.copyFile(source, destination, options)
+		return e.copyFile(source, destination, info, options)
 	}
 	if err := e.volume.Mkdir(e.ctx, destination, options.Mode); err != nil {
 		return err
@@ -298,7 +314,7 @@ func (e *exchange) copyTree(source, destination string, info fs.FileInfo, isRecu
 	return err
 }
 
-func (e *exchange) copyFile(source, destination string, options blindfs.PutOptions) error {
+func (e *exchange) copyFile(source, destination string, info fs.FileInfo, options blindfs.PutOptions) error {
 	file, err := e.volume.Open(e.ctx, source)
 	if err != nil {
 		return err
@@ -309,7 +325,11 @@ func (e *exchange) copyFile(source, destination string, options blindfs.PutOptio
 		return err
 	}
 	defer snapshot.Close()
-	return e.putFile(destination, newCopySource(e.volume.Volume, snapshot), options)
+	err = e.putFile(destination, newCopySource(e.volume.Volume, snapshot), options)
+	if err == nil && e.isFromRclone() && e.request.Method == "COPY" && destination == e.destination {
+		e.recordCopy(formatTag(getAttributes(info).ID, snapshot.Generation()), snapshot.Size())
+	}
+	return err
 }
 
 func (e *exchange) readDirectory(name string) ([]fs.FileInfo, error) {

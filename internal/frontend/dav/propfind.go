@@ -76,11 +76,15 @@ func (e *exchange) servePropfind() error {
 	if depth != "" && depth != "0" && depth != "1" && depth != "infinity" {
 		return newStatusError(http.StatusBadRequest, "Depth is %q, expected 0 or 1", depth)
 	}
-	info, err := e.volume.Stat(e.ctx, e.path)
-	if err == nil && !e.isUploadVerification() && e.waitForRecentTimes(info) {
-		info, err = e.volume.Stat(e.ctx, e.path)
-	}
+	infos, err := e.loadStableInfos(func() ([]fs.FileInfo, error) {
+		info, err := e.volume.Stat(e.ctx, e.path)
+		return []fs.FileInfo{info}, err
+	})
 	if err != nil {
+		return err
+	}
+	info := infos[0]
+	if err := e.checkRcloneListingPath(info); err != nil {
 		return err
 	}
 	if info.IsDir() && depth != "0" && depth != "1" {
@@ -114,6 +118,7 @@ func (e *exchange) servePropfind() error {
 	if err != nil {
 		return err
 	}
+	e.recordReportedVersion(e.path, info)
 	return e.writeXML(http.StatusMultiStatus, multistatusEnd)
 }
 
@@ -147,10 +152,7 @@ func (e *exchange) runWithKeepalive(run func() error) error {
 
 // listResources returns the files and directories in e.path. WebDAV cannot represent other types.
 func (e *exchange) listResources() ([]fs.FileInfo, error) {
-	infos, err := e.readDirectory(e.path)
-	if err == nil && e.waitForRecentTimes(infos...) {
-		infos, err = e.readDirectory(e.path)
-	}
+	infos, err := e.loadStableInfos(func() ([]fs.FileInfo, error) { return e.readDirectory(e.path) })
 	if err != nil {
 		return nil, err
 	}
@@ -180,6 +182,9 @@ func (e *exchange) writeEntries(own string, query propertyQuery) error {
 			return err
 		}
 		own = ""
+	}
+	for _, info := range infos {
+		e.recordReportedVersion(path.Join(e.path, info.Name()), info)
 	}
 	return e.appendMultistatus(own)
 }
@@ -219,7 +224,6 @@ func (e *exchange) listLiveProperties(name string, info fs.FileInfo) (properties
 	add := func(localName, value string) {
 		properties = append(properties, property{xml.Name{Space: davNamespace, Local: localName}, fmt.Sprintf("<D:%s>%s</D:%[1]s>", localName, value)})
 	}
-	modifyTime := info.ModTime()
 	if info.IsDir() {
 		add("resourcetype", "<D:collection/>")
 		if e.capacity != nil {
@@ -228,7 +232,6 @@ func (e *exchange) listLiveProperties(name string, info fs.FileInfo) (properties
 		}
 	} else {
 		add("resourcetype", "")
-		modifyTime = e.backdateRecentTime(modifyTime)
 		size := info.Size()
 		if e.uploaded != nil {
 			size = e.uploaded.size
@@ -238,7 +241,7 @@ func (e *exchange) listLiveProperties(name string, info fs.FileInfo) (properties
 		add("getetag", formatTag(getAttributes(info).ID, getAttributes(info).Generation))
 	}
 	add("displayname", escapeText(strings.TrimPrefix(info.Name(), "/")))
-	add("getlastmodified", modifyTime.UTC().Format(http.TimeFormat))
+	add("getlastmodified", e.getReportedTime(info).UTC().Format(http.TimeFormat))
 	add("supportedlock", supportedLocksXML)
 	var activeLocks strings.Builder
 	for _, l := range e.locks.listContaining(name, path.Join(e.resolvedPath, name[len(e.path):])) {

@@ -15,6 +15,9 @@ import (
 // recentTimeLimit is how long after the start of a second an edit can still get a time in it, with a margin for clocks.
 const recentTimeLimit = 2 * time.Second
 
+// stableTimeAge is how long after the start of a second backdateRecentTime can still return it.
+const stableTimeAge = recentTimeLimit + time.Second
+
 // checksumsName is the property by which rclone shows that it also compares modification times.
 var checksumsName = xml.Name{Space: "http://owncloud.org/ns", Local: "checksums"}
 
@@ -28,6 +31,15 @@ func (e *exchange) checkRcloneVendor(query propertyQuery) error {
 	return nil
 }
 
+// checkRcloneListingPath refuses a listing that rclone would take for an empty directory: that of a file, or one whose
+// hrefs do not start with the requested path. rclone itself resolves "." and "..".
+func (e *exchange) checkRcloneListingPath(info fs.FileInfo) error {
+	if name := e.request.URL.Path; e.isFromRclone() && strings.HasSuffix(name, "/") && (!info.IsDir() || strings.Contains(name, "//")) {
+		return newStatusError(http.StatusBadRequest, "the path %q has an extra slash, expected %q; correct the URL or the remote path", name, e.path)
+	}
+	return nil
+}
+
 // backdateRecentTime returns the time that a copy by rclone gets. If the source can still change within the second of
 // modifyTime, that is a second earlier, so the next run finds a difference and copies the file again.
 func (e *exchange) backdateRecentTime(modifyTime time.Time) time.Time {
@@ -37,25 +49,49 @@ func (e *exchange) backdateRecentTime(modifyTime time.Time) time.Time {
 	return modifyTime
 }
 
-// waitForRecentTimes waits, for rclone, until no file of infos can change within the second of its time. After a wait,
-// the caller looks the files up once more. So backdateRecentTime applies only to a file that has changed during the wait,
-// and gives it a later second than any earlier response has.
-func (e *exchange) waitForRecentTimes(infos ...fs.FileInfo) (hasWaited bool) {
-	var delay time.Duration
-	for _, info := range infos {
-		second, limit := info.ModTime().Truncate(time.Second), recentTimeLimit
-		if second.Equal(info.ModTime()) {
-			limit += time.Second // Until then, another upload can be backdated to this time.
-		}
-		if e.isFromRclone() && info.Mode().IsRegular() && time.Until(second) < recentTimeLimit {
-			delay = max(delay, time.Until(second.Add(limit)))
-		}
+// timeRange has the whole seconds between its bounds, which it excludes. The zero value is empty.
+type timeRange struct{ after, before time.Time }
+
+func (r timeRange) containsTimeOf(info fs.FileInfo) bool {
+	second := info.ModTime().Truncate(time.Second)
+	return info.Mode().IsRegular() && second.After(r.after) && second.Before(r.before)
+}
+
+// loadStableInfos returns the result of load. If rclone would get a time that a later version can have too, it waits
+// until that time is stableTimeAge old, and calls load once more.
+func (e *exchange) loadStableInfos(load func() ([]fs.FileInfo, error)) ([]fs.FileInfo, error) {
+	if !e.isFromRclone() || e.isUploadVerification() {
+		return load()
 	}
-	if delay > 0 {
+	for hasWaited := false; ; hasWaited = true {
+		lastStableTime := time.Now().Add(-stableTimeAge).Truncate(time.Second)
+		infos, err := load()
+		if err != nil {
+			return nil, err
+		}
+		e.recentTimes = timeRange{lastStableTime, time.Now().Add(recentTimeLimit)}
+		var latest time.Time
+		for _, info := range infos {
+			if e.recentTimes.containsTimeOf(info) && info.ModTime().After(latest) {
+				latest = info.ModTime()
+			}
+		}
+		if hasWaited || latest.IsZero() {
+			return infos, nil
+		}
 		select {
-		case <-time.After(delay):
-		case <-e.ctx.Done(): // The next lookup fails.
+		case <-time.After(time.Until(latest.Truncate(time.Second).Add(stableTimeAge))):
+		case <-e.ctx.Done():
+			return nil, e.ctx.Err()
 		}
 	}
-	return delay > 0
+}
+
+// getReportedTime gives a file that has changed during the wait of loadStableInfos the last stable time. Because of that
+// wait, it exceeds the time in every earlier response, and no later version can have it.
+func (e *exchange) getReportedTime(info fs.FileInfo) time.Time {
+	if e.recentTimes.containsTimeOf(info) {
+		return e.recentTimes.after
+	}
+	return info.ModTime()
 }

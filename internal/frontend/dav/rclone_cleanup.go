@@ -54,7 +54,7 @@ func (e *exchange) trackRcloneUpload(put func() error) error {
 	describeBody := e.hashBody()
 	err := put()
 	if err == nil && e.ctx.Err() == nil {
-		e.recordUpload(describeBody())
+		e.recordUpload(e.path, describeBody())
 		remove()
 	} else {
 		time.AfterFunc(failedUploadLifetime, remove)

@@ -9,7 +9,8 @@ import (
 	"net/http"
 )
 
-// checkRcloneOutputPath refuses a request of rclone that would create or replace an entry at or through a symbolic link.
+// checkRcloneOutputPath refuses a request of rclone that would create or replace an entry at or through a symbolic link,
+// or replace one that it has failed to look up.
 func (e *exchange) checkRcloneOutputPath() error {
 	if !e.isFromRclone() || e.destination == "" && e.request.Method != http.MethodPut && e.request.Method != "MKCOL" {
 		return nil
@@ -20,14 +21,49 @@ func (e *exchange) checkRcloneOutputPath() error {
 		return err
 	}
 	if resolved != name {
-		return newStatusError(http.StatusForbidden, "%q leads to %q through a symbolic link, which rclone cannot list; use that path, or remove the link with blindfs rm", name, resolved)
+		return newLinkError(name, resolved)
 	}
 	info, err := e.volume.Lstat(e.ctx, name)
-	if info == nil && !isMissing(err) { // A file whose contents are lost has both an info and an error.
+	if info == nil { // A file whose contents are lost has both an info and an error.
+		if isMissing(err) {
+			return nil
+		}
 		return err
 	}
-	if info != nil && info.Mode().Type() == fs.ModeSymlink {
+	if info.Mode().Type() == fs.ModeSymlink {
 		return newStatusError(http.StatusForbidden, "%q is a dangling symbolic link, which rclone cannot list; remove it with blindfs rm", name)
 	}
+	if info.IsDir() {
+		return nil // No request of rclone replaces one.
+	}
+	return e.checkLastLookup(name)
+}
+
+// checkRcloneDeletionPath refuses a DELETE through a symbolic link, because rclone deletes the destination before a MOVE,
+// which checkRcloneOutputPath would refuse. The parent of e.path is resolved by now.
+func (e *exchange) checkRcloneDeletionPath() error {
+	if name := cleanPath(e.request.URL.Path); e.isFromRclone() && name != e.path {
+		return newLinkError(name, e.path)
+	}
 	return nil
+}
+
+// isRcloneLinkMove reports whether rclone moves a symbolic link, which it takes for the file that source describes.
+// The destination must get those contents: a moved link can dangle, and rclone has deleted the old destination by now.
+func (e *exchange) isRcloneLinkMove(source fs.FileInfo) (bool, error) {
+	if !e.isFromRclone() || e.request.Method != "MOVE" {
+		return false, nil
+	}
+	entry, err := e.volume.Lstat(e.ctx, e.path)
+	if err != nil || entry.Mode().Type() != fs.ModeSymlink {
+		return false, err
+	}
+	if source.IsDir() {
+		return false, newStatusError(http.StatusForbidden, "%q is a symbolic link, which rclone takes for a directory; move it with blindfs mv", e.path)
+	}
+	return true, nil
+}
+
+func newLinkError(name, resolved string) error {
+	return newStatusError(http.StatusForbidden, "%q leads to %q through a symbolic link, which rclone cannot list; use that path, or remove the link with blindfs rm", name, resolved)
 }

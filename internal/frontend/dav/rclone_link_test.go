@@ -47,3 +47,28 @@ func TestRcloneCleanupThroughSymbolicLinkKeepsOldFile(t *testing.T) {
 	s.requireStatus(http.StatusConflict, "DELETE", "/alias/f", "", "User-Agent", rcloneAgent)
 	s.requireContent("/dir/f", "kept")
 }
+
+// rclone deletes the destination before it sends a MOVE.
+func TestRcloneMoveThroughSymbolicLinkKeepsDestination(t *testing.T) {
+	s := startServerWithLinks(t)
+	body, _ := s.requireStatus(http.StatusForbidden, "DELETE", "/alias/f", "", "User-Agent", rcloneAgent)
+	require.Contains(t, body, `"/dir/f"`)
+	s.requireStatus(http.StatusForbidden, "MOVE", "/source", "", "Destination", "/alias/f", "User-Agent", rcloneAgent)
+	s.requireContent("/dir/f", "kept")
+
+	// Each accepted DELETE is followed by an accepted MOVE: onto the name of a link, and from a path through one.
+	s.requireStatus(http.StatusNoContent, "DELETE", "/other/link", "", "User-Agent", rcloneAgent)
+	s.requireStatus(http.StatusCreated, "MOVE", "/alias/f", "", "Destination", "/other/link", "User-Agent", rcloneAgent)
+	s.requireContent("/other/link", "kept")
+}
+
+func TestRcloneMovesContentsOfSymbolicLink(t *testing.T) {
+	s := startServerWithLinks(t)
+	require.NoError(t, s.volume.Symlink(t.Context(), "f", "/dir/current"))
+	s.requireStatus(http.StatusCreated, "MOVE", "/dir/current", "", "Destination", "/moved", "User-Agent", rcloneAgent, modifyTimeHeader, "1700000000")
+	s.requireContent("/moved", "kept")
+	require.EqualValues(t, 1700000000, s.getStoredTime("/moved"))
+	s.requireContent("/dir/f", "kept")
+	s.requireStatus(http.StatusNotFound, "GET", "/dir/current", "")
+	s.requireStatus(http.StatusForbidden, "MOVE", "/alias/", "", "Destination", "/other/moved/", "User-Agent", rcloneAgent)
+}

@@ -227,7 +227,8 @@ func (s *testServer) requireRefusedWithoutChecksum(path, reason string) {
 		body, _ = s.requireStatus(http.StatusMultiStatus, "PROPFIND", target, owncloudQuery, "Depth", "1")
 		require.Contains(s, body, path)
 	}
-	s.requireStatus(http.StatusNoContent, "PUT", path, "900", "User-Agent", rcloneAgent)
+	s.requireStatus(http.StatusConflict, "PUT", path, "900", "User-Agent", rcloneAgent)
+	s.requireStatus(http.StatusNoContent, "PUT", path, "900", "User-Agent", rcloneAgent, omitChecksumsHeader, "1")
 	require.Equal(s, 2*listingConcurrency+1, strings.Count(s.listForRclone(http.StatusMultiStatus, owncloudQuery), "SHA1:"))
 }
 

@@ -76,3 +76,56 @@ func TestRcloneGetsAnotherTimeForEachUpload(t *testing.T) {
 		require.NotEqual(t, firstTime, s.getTimeForRclone("/"))
 	})
 }
+
+// getStoredTime returns the time of path in Unix seconds.
+func (s *testServer) getStoredTime(path string) int64 {
+	info, err := s.volume.Stat(s.Context(), path)
+	require.NoError(s, err)
+	return info.ModTime().Unix()
+}
+
+func TestUploadIsNotBackdatedToAListedTime(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		for _, isBusy := range []bool{false, true} {
+			for _, path := range []string{"/", "/ledger"} {
+				sleepUntilFraction(100 * time.Millisecond)
+				require.NoError(s, s.volume.WriteFile(s.Context(), "/ledger", []byte("100"), 0o644))
+				response := make(chan string, 1)
+				go func() { response <- s.getTimeForRclone(path) }()
+				for isBusy && len(response) == 0 {
+					require.NoError(s, s.volume.WriteFile(s.Context(), "/ledger", []byte("100"), 0o644))
+					time.Sleep(70 * time.Millisecond)
+				}
+				listedTime, err := http.ParseTime(<-response)
+				require.NoError(s, err)
+				s.requireStatus(http.StatusNoContent, "PUT", "/ledger", "900", "User-Agent", rcloneAgent, modifyTimeHeader, strconv.FormatInt(listedTime.Unix()+1, 10))
+				s.describeForRclone("/ledger") // This is the verification.
+				require.Greater(s, s.getStoredTime("/ledger"), listedTime.Unix(), "PROPFIND %s, isBusy %v", path, isBusy)
+			}
+		}
+	})
+}
+
+// Later versions of rclone set only the time if the checksums are equal. The source can still change within that second.
+func TestRcloneSetsNoRecentTimeByProperty(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		s.requireStatus(http.StatusCreated, "PUT", "/ledger", "100")
+		sourceTime := time.Now().Unix()
+		update := `<propertyupdate xmlns="DAV:"><set><prop><lastmodified>` + strconv.FormatInt(sourceTime, 10) + `</lastmodified></prop></set></propertyupdate>`
+		s.requireStatus(http.StatusMultiStatus, "PROPPATCH", "/ledger", update, "User-Agent", rcloneAgent)
+		require.Less(s, s.getStoredTime("/ledger"), sourceTime)
+		time.Sleep(recentTimeLimit)
+		s.requireStatus(http.StatusMultiStatus, "PROPPATCH", "/ledger", update, "User-Agent", rcloneAgent)
+		require.Equal(s, sourceTime, s.getStoredTime("/ledger"))
+	})
+}
+
+// rclone sends the time from its listing, which can be early or precede an edit.
+func TestRcloneMoveKeepsTime(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		s.requireStatus(http.StatusCreated, "PUT", "/ledger", "100")
+		expected := s.getStoredTime("/ledger")
+		require.Equal(s, http.StatusCreated, s.sendAsRclone("MOVE", "/ledger", "Destination", "/moved", modifyTimeHeader, strconv.FormatInt(expected-3, 10)))
+		require.Equal(s, expected, s.getStoredTime("/moved"))
+	})
+}

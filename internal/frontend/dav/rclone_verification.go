@@ -5,8 +5,12 @@ package dav
 // tells it from another rclone's lookup. If it comes on a new one and finds the file changed, the DELETE is refused.
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -14,14 +18,21 @@ import (
 // verificationTimeout bounds how long after one request of rclone the server expects the next step of its operation.
 const verificationTimeout = 10 * time.Second
 
-// uploadedVersion describes the body of a PUT.
+// uploadedVersion describes the body of a PUT, or the source of a COPY.
 type uploadedVersion struct {
 	size int64
 	sums checksums
 	time time.Time
 	// isReported is set once a lookup has got this version, and isDisputed once one has found another.
 	isReported, isDisputed atomic.Bool
+	// hasLookup is set once any lookup of the path has been answered.
+	hasLookup atomic.Bool
+	// mayBeDiscarded is set for a version that can have replaced another, until rclone lists it after its verification.
+	mayBeDiscarded atomic.Bool
 }
+
+// hasChecksums is false for a COPY of a version that no listing has hashed.
+func (u *uploadedVersion) hasChecksums() bool { return u.sums != checksums{} }
 
 // canAwaitVerification holds briefly after a report too, because another uploading rclone can have got that.
 func (u *uploadedVersion) canAwaitVerification() bool {
@@ -29,35 +40,69 @@ func (u *uploadedVersion) canAwaitVerification() bool {
 	return age < verificationTimeout || !u.isReported.Load() && age < failedUploadLifetime
 }
 
+// hashedBody fails at its end if it differs from checksumHeader, because rclone would delete that upload as corrupt.
+type hashedBody struct {
+	io.ReadCloser
+	hasher *checksumHasher
+	// checksumHeader is the value of OC-Checksum, which rclone takes from its source before reading it.
+	checksumHeader string
+}
+
+func (b hashedBody) Read(buffer []byte) (int, error) {
+	byteCount, err := io.TeeReader(b.ReadCloser, b.hasher).Read(buffer)
+	if expected, hasDigest := strings.CutPrefix(b.checksumHeader, "SHA1:"); hasDigest && errors.Is(err, io.EOF) {
+		if actual := fmt.Sprintf("%x", b.hasher.getChecksums().sha1Digest); !strings.EqualFold(actual, expected) {
+			return 0, fmt.Errorf("its SHA-1 is %s, but OC-Checksum has %q; the source may have changed", actual, expected)
+		}
+	}
+	return byteCount, err
+}
+
 // hashBody returns a function that describes what has been read of the request's body.
 func (e *exchange) hashBody() (describe func() *uploadedVersion) {
 	hasher := newChecksumHasher()
-	e.request.Body = struct {
-		io.Reader
-		io.Closer
-	}{io.TeeReader(e.request.Body, hasher), e.request.Body}
+	e.request.Body = hashedBody{e.request.Body, hasher, e.request.Header.Get("OC-Checksum")}
 	return func() *uploadedVersion {
 		return &uploadedVersion{size: hasher.size, sums: hasher.getChecksums(), time: time.Now()}
 	}
 }
 
-// recordUpload keeps version for the next PROPFIND of e.path. Of two concurrent uploads, one will fail its verification.
-func (e *exchange) recordUpload(version *uploadedVersion) {
-	if earlier, isFound := e.unverifiedUploads.Peek(e.path); isFound && !earlier.isReported.Load() && time.Since(earlier.time) < verificationTimeout {
-		e.refuseNextDeletion()
+// recordUpload keeps version for the next PROPFIND of name. Of two concurrent uploads, one will fail its verification.
+func (e *exchange) recordUpload(name string, version *uploadedVersion) {
+	if earlier, isFound := e.unverifiedUploads.Peek(name); isFound && !earlier.isReported.Load() && time.Since(earlier.time) < verificationTimeout {
+		e.refuseNextDeletion(name)
 	}
-	e.unverifiedUploads.Add(e.path, version)
+	// Without checksums rclone verifies only the size, which it has chosen itself for a PUT.
+	version.mayBeDiscarded.Store(!e.isCreated && (!e.omitsChecksums() || e.request.Method != http.MethodPut))
+	e.unverifiedUploads.Add(name, version)
 	e.uploadConnections.Add(e.request.RemoteAddr, struct{}{})
 }
 
-func (e *exchange) refuseNextDeletion() {
-	time.AfterFunc(failedUploadLifetime, e.failedUploads.addUpload(e.path))
+// recordCopy is recordUpload for a COPY, which rclone verifies against its listing of the source.
+func (e *exchange) recordCopy(sourceTag string, size int64) {
+	sums, _ := e.cachedChecksums.Get(sourceTag)
+	e.recordUpload(e.destination, &uploadedVersion{size: size, sums: sums, time: time.Now()})
+}
+
+// checkRcloneDiscard refuses one DELETE that directly follows the verification of an overwrite: rclone has found its source
+// changed, and would leave neither version. A command that means to delete a file lists it first, except for rclone mount.
+func (e *exchange) checkRcloneDiscard() error {
+	upload, isFound := e.unverifiedUploads.Peek(e.path)
+	if e.isFromRclone() && isFound && time.Since(upload.time) < failedUploadLifetime && upload.mayBeDiscarded.Swap(false) {
+		return newStatusError(http.StatusConflict, "%q has just replaced its previous version, and rclone has not listed it since; repeat the DELETE to remove it", e.path)
+	}
+	return nil
+}
+
+func (e *exchange) refuseNextDeletion(name string) {
+	time.AfterFunc(failedUploadLifetime, e.failedUploads.addUpload(name))
 }
 
 // isUploadVerification reports whether this PROPFIND is the one that gets the uploaded version of e.path.
 func (e *exchange) isUploadVerification() bool {
 	upload, isFound := e.unverifiedUploads.Peek(e.path)
-	return isFound && time.Since(upload.time) < verificationTimeout && e.uploadConnections.Contains(e.request.RemoteAddr) && !upload.isReported.Load()
+	return isFound && time.Since(upload.time) < verificationTimeout && e.uploadConnections.Contains(e.request.RemoteAddr) && !upload.isReported.Load() &&
+		(upload.hasChecksums() || e.omitsChecksums())
 }
 
 // describeOwnResource is describeResource for the request's path, which can be the verification of an upload.
@@ -71,9 +116,9 @@ func (e *exchange) describeOwnResource(info fs.FileInfo, query propertyQuery) (s
 		return e.describeResource(e.path, info, query)
 	}
 	description, err := e.describeResource(e.path, info, query)
-	hasChanged := info.Size() != upload.size || e.ownChecksums != nil && *e.ownChecksums != upload.sums
+	hasChanged := info.Size() != upload.size || e.ownChecksums != nil && upload.hasChecksums() && *e.ownChecksums != upload.sums
 	if hasChanged && !upload.isDisputed.Swap(true) {
-		e.refuseNextDeletion()
+		e.refuseNextDeletion(e.path)
 	}
 	return description, err
 }
