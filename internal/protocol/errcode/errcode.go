@@ -94,7 +94,7 @@ func (code Code) Is(target error) bool {
 type Error struct {
 	Code    Code
 	Message string
-	// Redirect is the leader's address in a NotLeader error, if it is known.
+	// Redirect is the leader's address in a NotLeader error, or in the Unavailable that replaces one, if it is known.
 	Redirect string
 }
 

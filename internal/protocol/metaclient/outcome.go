@@ -11,7 +11,8 @@ import (
 type deliveries struct {
 	// unresolvedCount copies are in flight, or have ended without an answer that says what they did.
 	unresolvedCount int
-	// isRedirected is set once a server has answered NotLeader, which a deposed leader does after proposing.
+	// isRedirected is set once a server has answered NotLeader, which a deposed leader of an older release does after
+	// proposing. This release answers Unavailable then.
 	isRedirected bool
 }
 

@@ -3,8 +3,10 @@ package rpc
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
@@ -69,6 +71,9 @@ type mutationIDKey struct{}
 
 // attachMutationID returns the handler's context.
 func (call *serverCall) attachMutationID(ctx context.Context) (context.Context, error) {
+	if call.handler.isMutation {
+		ctx = context.WithValue(ctx, hasProposedKey{}, &call.hasProposed)
+	}
 	check := call.conn.server.checkMutationID
 	switch {
 	case call.mutationID == nil:
@@ -86,6 +91,29 @@ func GetMutationID(ctx context.Context) []byte {
 }
 
 // WithoutMutationID returns the context for a step that prepares or follows the change, and that every copy may repeat.
+// RecordProposal ignores it.
 func WithoutMutationID(ctx context.Context) context.Context {
-	return context.WithValue(ctx, mutationIDKey{}, nil)
+	return context.WithValue(context.WithValue(ctx, hasProposedKey{}, nil), mutationIDKey{}, nil)
+}
+
+type hasProposedKey struct{}
+
+// RecordProposal notes that the mutation that a handler serves has applied, or may still apply. For another ctx it does nothing.
+func RecordProposal(ctx context.Context) {
+	if hasProposed, ok := ctx.Value(hasProposedKey{}).(*atomic.Bool); ok {
+		hasProposed.Store(true)
+	}
+}
+
+// classifyMutationError turns NotLeader and Overloaded into Unavailable after RecordProposal. The caller would otherwise
+// count this copy as having no effect, and take the refusal of the next one for a definite failure.
+func (call *serverCall) classifyMutationError(err error) error {
+	if code := errcode.GetCode(err); !call.hasProposed.Load() || code != errcode.NotLeader && code != errcode.Overloaded {
+		return err
+	}
+	unresolved := errcode.New(errcode.Unavailable, "%s was proposed and may apply: %v", call.handler.name, err)
+	if detailed, ok := errors.AsType[*errcode.Error](err); ok {
+		unresolved.Redirect = detailed.Redirect
+	}
+	return unresolved
 }

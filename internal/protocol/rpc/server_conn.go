@@ -215,6 +215,8 @@ type serverCall struct {
 	// payloadBuffer holds the request if it is borrowed.
 	payloadBuffer *buffer
 	mutationID    []byte
+	// hasProposed is set by RecordProposal.
+	hasProposed atomic.Bool
 }
 
 // readPayload uses a pooled buffer for a borrowing handler, unless an observer could keep the request.
@@ -281,7 +283,7 @@ func (call *serverCall) reply(response Message, err error) {
 	}
 	call.handler.counters.recordCall(time.Since(call.startTime), call.header.payloadSize, err)
 	if err != nil {
-		call.conn.sendError(call.header.callID, err)
+		call.conn.sendError(call.header.callID, call.classifyMutationError(err))
 	}
 }
 

@@ -2,9 +2,11 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -195,8 +197,12 @@ func awaitResult(ctx context.Context, start func(done callback)) (any, error) {
 	start(func(result any, err error) { outcomes <- outcome{result, err} })
 	select {
 	case o := <-outcomes:
+		if !errors.Is(o.err, errcode.Overloaded) {
+			rpc.RecordProposal(ctx)
+		}
 		return o.result, o.err
 	case <-ctx.Done():
+		rpc.RecordProposal(ctx)
 		return nil, ctx.Err()
 	}
 }
