@@ -18,6 +18,12 @@ The `READ` of a `sendfile` still fails with `EIO` after 100 probes, because its 
 
 ## fuse4-stall (open)
 
-With stores, `stat` and `SEEK_END` added to that workload, the file stalls for 7 s about once in 30 s, before and after these fixes. In two goroutine dumps another client's change had recalled the lease, and a local
-truncate waited behind that change while it held `READ`s back. The eviction waited for a page until the lease ran out. My guess is that this page is dirty, or belongs to a read-ahead whose `READ` has not arrived.
-One stall of 2.7 s suggests that a `stat` which lowers the size can likewise hold back the `READ` that a truncate waits for. No fix was kept. `TestTruncatesOfMappedFileDoNotStall` shows it.
+With stores, `stat` and `SEEK_END` added to that workload, the file stalled for 7 s about once in 30 s.
+
+**Cause.** The kernel suspends writeback during a truncate. If a page is dirty then, another client's change waits for its eviction, the eviction for the truncate, and the truncate for that change, until the lease runs out.
+So the mount drops the pages first and holds `READ`s back for 250 ms. But it did so at a request that precedes the inode's lock. A holder of that lock could wait for one of those `READ`s until the hold ended.
+
+**Partial fix.** For a traced `ftruncate` or `truncate`, the mount claims a capability attribute, and drops the pages when the kernel removes it, under the lock. That costs an `ftruncate` of a file with cached pages two more local requests.
+`TestTruncatesOfMappedFileDoNotStall` stalled on 4 of 4 files before, and on none after.
+
+**What remains.** An untraced truncate cannot be told from a write or `chown` there, and still stalled for 7 s. By reading, so can `O_TRUNC`, and a caller that gets no CPU for 250 ms. The test therefore stays marked, and has an untraced case.

@@ -18,6 +18,8 @@ const (
 	maxProbeAttempts = 100
 	// maxFaultProbeAttempts replaces it for a page fault, which then does without the lower size.
 	maxFaultProbeAttempts = 10
+	// maxBlockedRaises bounds the threads that raiseSizeBesideFaults leaves waiting for the pages of one file.
+	maxBlockedRaises = 256
 	// probePollInterval, times the attempt's number, is the delay between two probes.
 	probePollInterval = 500 * time.Microsecond
 )
@@ -65,6 +67,11 @@ func (f *fileSystem) raiseKernelSize(file *node, origin requestOrigin, size uint
 	file.kernel.raiseCount.Add(1)
 	defer file.kernel.raiseCount.Add(-1)
 	f.synchronizeFile(file) // The last cached page has zeros past the old size.
+	return f.notifySize(file, origin, size), true
+}
+
+// notifySize is the rest of raiseKernelSize, once the pages have been dropped. The kernel sets the size before it waits for a locked page.
+func (f *fileSystem) notifySize(file *node, origin requestOrigin, size uint64) (reachedSize uint64) {
 	f.prepareRaise(file, size)
 	var oldSize uint64
 	var raise *sizeRaise
@@ -81,7 +88,37 @@ func (f *fileSystem) raiseKernelSize(file *node, origin requestOrigin, size uint
 	if err != nil && !errors.Is(err, syscall.ENOENT) && f.lifetime.Err() == nil {
 		f.logger.Error("raising the kernel's size failed", "file", file.id, "error", err)
 	}
-	return raise.size, true
+	return raise.size
+}
+
+// raiseSizeBesideFaults is raiseKernelSize, but does not wait for a page fault that waits for another client. Such a fault
+// keeps its pages locked. While no page has contents, none has to be dropped, so it suffices that the kernel has the size.
+func (f *fileSystem) raiseSizeBesideFaults(file *node, origin requestOrigin, size uint64) (reachedSize uint64) {
+	result := make(chan uint64, 1)
+	go func() {
+		reachedSize, _ := f.raiseKernelSize(file, origin, size)
+		result <- reachedSize
+	}()
+	for delay, isNotified := stalledEvictionDelay, false; ; delay = min(2*delay, stalledEvictionDelay) {
+		select {
+		case reachedSize = <-result:
+			return reachedSize
+		case <-time.After(delay):
+		}
+		if isNotified {
+			reachedSize = file.kernel.limitToCeiling(origin, size)
+			if kernelSize, err := f.readKernelSize(f.lifetime, file); err == nil && kernelSize >= reachedSize && file.pages.isEmpty() {
+				return reachedSize
+			}
+		} else if file.pages.isEmpty() && file.kernel.raiseCount.Load() < maxBlockedRaises {
+			delay, isNotified = probePollInterval, true
+			file.kernel.raiseCount.Add(1)
+			go func() {
+				defer file.kernel.raiseCount.Add(-1)
+				f.notifySize(file, origin, size)
+			}()
+		}
+	}
 }
 
 // limitToKernelSize returns the lesser of end and the kernel's size, or a lower bound if that cannot be read.

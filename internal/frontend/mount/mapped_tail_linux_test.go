@@ -47,6 +47,17 @@ func TestTruncatesOfMappedFileDoNotStall(t *testing.T) {
 	}
 }
 
+func TestUntracedTruncatesOfMappedFileDoNotStall(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can drop a capability from the bounding set")
+	}
+	cluster := startCluster(t)
+	untraced := startMountWithWrapper(t, cluster, 0, []string{"setpriv", "--bounding-set=-sys_ptrace"})
+	root := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: untraced.path}
+	root.runCase("File", testTruncatesDoNotStall)
+}
+
 func testTruncatesDoNotStall(f *fixture) {
 	f.Parallel()
 	file, mapping := f.mapOnB(repeatByte(0, fixedSize), fixedSize)

@@ -253,6 +253,13 @@ func (g *pageGate) getIdleDelay() (time.Duration, <-chan struct{}) {
 	return delay, g.readsChanged.subscribe()
 }
 
+// isEmpty reports whether no cached page has contents. Those of pending READs have none yet.
+func (g *pageGate) isEmpty() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return !g.hasPages
+}
+
 func (g *pageGate) getAdmissionTime() time.Time {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -228,7 +228,7 @@ func (f *fileSystem) prepareTruncate(file *node, threadID uint32) {
 		f.dropUnlockedPages(file, stalledEvictionDelay)
 		timer.Stop()
 	}
-	if call.number != unix.SYS_FTRUNCATE && call.number != unix.SYS_TRUNCATE {
+	if !call.isTruncate() {
 		release()
 		return
 	}
@@ -236,6 +236,19 @@ func (f *fileSystem) prepareTruncate(file *node, threadID uint32) {
 	if previous := file.releaseTruncateHold.Swap(&release); previous != nil {
 		(*previous)()
 	}
+}
+
+func (c systemCall) isTruncate() bool {
+	return c.number == unix.SYS_FTRUNCATE || c.number == unix.SYS_TRUNCATE
+}
+
+// isTruncatingCachedFile reports whether file can have cached pages, and the caller of its current request is known to truncate it.
+func (f *fileSystem) isTruncatingCachedFile(file *node, threadID uint32) bool {
+	if !file.kernel.hasCachedPages.Load() {
+		return false
+	}
+	call, _ := waitForDataCall(f.lifetime, threadID)
+	return call.isTruncate()
 }
 
 // holdReadsDuringTruncate takes over the hold of prepareTruncate.

@@ -26,7 +26,7 @@ func (f *fileSystem) repeatRaiseAfterSetAttr(ctx context.Context, file *node, or
 		defer cancel()
 	}
 	if isTraced && isLockingAttributeCall(call) || f.resetKernelSize(ctx, file) != nil {
-		f.raiseKernelSize(file, origin, size)
+		f.raiseSizeBesideFaults(file, origin, size)
 	}
 	f.dropReports(file)
 }

@@ -116,7 +116,7 @@ func (f *fileSystem) raiseSizeForRead(ctx context.Context, in *fuse.ReadIn, orig
 		return
 	}
 	f.waitUntilAppendReturns(file, size)
-	size, _ = f.raiseKernelSize(file, origin, size)
+	size = f.raiseSizeBesideFaults(file, origin, size)
 	file.kernel.recordExposedSize(size)
 	if file.kernel.maySetAttrUndoRaise(origin.time, size) {
 		f.repeatRaiseAfterSetAttr(ctx, file, origin, size)

@@ -91,6 +91,9 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	if n := f.nodes.get(header.NodeId); name == capabilityAttribute && n.kernel.takeAnnouncement(header.Pid) {
 		n.hasLostCapability.Store(true)
+		if f.isTruncatingCachedFile(n, header.Pid) {
+			f.prepareTruncate(n, header.Pid)
+		}
 	}
 	return f.handleXAttr(interrupt, header, name, func(ctx context.Context, n *node) error {
 		if err := f.recheckPermission(n, header.Caller, unix.W_OK); err != nil {
