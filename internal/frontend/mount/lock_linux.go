@@ -88,9 +88,9 @@ func (u *lockUses) mayBeReleased(owner uint64) bool {
 }
 
 // isLMDBLock reports whether in is the lock of byte 0 that each user of an LMDB database keeps. LMDB waits for a futex
-// in that file, which no other mount could wake. So this lock excludes other mounts too.
+// in that file, which no other mount could wake. So this lock excludes other mounts too. LMDB always tries an exclusive lock first.
 func (f *fileSystem) isLMDBLock(file *node, in *fuse.LkIn) bool {
-	return in.Lk.End == 0 && slices.ContainsFunc(f.nodes.listDentries(file), func(d *dentry) bool {
+	return in.Lk.End == 0 && f.handles.get(in.Fh).hasTriedExclusiveLock.Load() && slices.ContainsFunc(f.nodes.listDentries(file), func(d *dentry) bool {
 		return d.name == "lock.mdb" || strings.HasSuffix(d.name, "-lock")
 	})
 }
@@ -127,6 +127,9 @@ func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.L
 }
 
 func (f *fileSystem) SetLk(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	if in.Lk.End == 0 && in.Lk.Typ == syscall.F_WRLCK {
+		f.handles.get(in.Fh).hasTriedExclusiveLock.Store(true)
+	}
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
 		conflict, err := f.retryAfterCloses(ctx, file, func() (*lock.Conflict, error) { return f.tryLock(ctx, file, in) })
 		if conflict != nil && file.lockUses.mayBeReleased(conflict.Owner) {

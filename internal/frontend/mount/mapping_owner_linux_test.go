@@ -86,8 +86,10 @@ func testMappedStoreFollowsBufferedWrite(f *fixture) {
 func testLMDBLockFileBelongsToOneMount(f *fixture) {
 	for name, expected := range map[string]error{"lock.mdb": syscall.EAGAIN, "database-lock": syscall.EAGAIN, "other": nil} {
 		a, b := f.openOnBothMounts(name)
+		require.NoError(f, setLock(a, unix.F_SETLK, unix.F_WRLCK, 0, 1)) // Each side makes the calls of mdb_env_open.
 		require.NoError(f, setLock(a, unix.F_SETLK, unix.F_RDLCK, 0, 1))
 		require.NoError(f, setLock(a, unix.F_OFD_SETLK, unix.F_RDLCK, 0, 1))
+		require.ErrorIs(f, setLock(b, unix.F_SETLK, unix.F_WRLCK, 0, 1), syscall.EAGAIN)
 		require.ErrorIs(f, setLock(b, unix.F_SETLK, unix.F_RDLCK, 0, 1), expected, name)
 	}
 	a, b := f.openOnBothMounts("whole-file-lock")

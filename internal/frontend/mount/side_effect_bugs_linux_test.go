@@ -28,6 +28,10 @@ func TestLocksAndWatchesFollowLinux(t *testing.T) {
 func testSharedLockOfFirstByte(f *fixture) {
 	a, b := f.openOnBothMounts("queue-lock")
 	require.NoError(f, setLock(a, unix.F_SETLK, unix.F_RDLCK, 0, 1))
+	require.NoError(f, setLock(b, unix.F_SETLK, unix.F_RDLCK, 0, 1))
+	require.NoError(f, setLock(b, unix.F_SETLK, unix.F_UNLCK, 0, 1))
+
+	require.ErrorIs(f, setLock(b, unix.F_SETLK, unix.F_WRLCK, 0, 1), unix.EAGAIN)
 	err := setLock(b, unix.F_SETLK, unix.F_RDLCK, 0, 1)
 	knownbug.ExpectFailure(f, "doc1", func(t require.TestingT) { require.NoError(t, err) })
 }
