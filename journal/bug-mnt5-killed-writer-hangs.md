@@ -11,7 +11,7 @@ released in the background, after the commit. The kernel can reuse the owner's I
 
 A timeout for every exiting process was rejected. On a slow link, a program that exits without `close` would end before its data is stored.
 
-**Limit.** So such a program waits for the cluster, and the kernel delivers it no signal. That includes one that ends by a signal to one of its threads, such as `abort`.
+**Limit.** So such a program waits for the cluster, and the kernel delivers it no signal. [vfs4](bug-vfs4-crashed-writer.md) covers one that crashes.
 
 **Cost.** Other mounts can see a killed process's buffered writes later than its exit.
 

@@ -5,11 +5,8 @@ import (
 	"io"
 	"os/exec"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 const abortingWriterScript = `ulimit -c 0; exec 3>&1 >>"$0"; echo >&3; read line; echo record; kill -ABRT $$`
@@ -29,9 +26,7 @@ func TestAbortedWriterExitsBeforeItsCommit(t *testing.T) {
 	require.NoError(t, err)
 	result := make(chan error, 1)
 	go func() { result <- writer.Wait() }()
-	time.Sleep(2 * time.Second)
-	hasExited := len(result) > 0
+	waitUntil(t, "the writer has exited", func() bool { return len(result) > 0 })
 	resume()
 	require.ErrorContains(t, <-result, "aborted")
-	knownbug.ExpectFailure(t, "vfs4", func(t require.TestingT) { require.True(t, hasExited) })
 }

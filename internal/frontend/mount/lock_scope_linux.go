@@ -32,12 +32,16 @@ type processIdentity struct {
 	startTime uint64
 }
 
+// readStatFields returns the fields of a thread's stat file in /proc from the third on. The name before them can have any bytes.
+func readStatFields(id uint32) [][]byte {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/stat", id))
+	return bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+}
+
 // readProcess returns zeros for a process that is not visible.
 func readProcess(id uint32) (process processIdentity, parentID uint32) {
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", id))
-	// These are the fields from the third on. The name before them can have any bytes.
 	const parentIndex, startTimeIndex = 1, 19
-	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	fields := readStatFields(id)
 	if len(fields) <= startTimeIndex {
 		return processIdentity{}, 0
 	}

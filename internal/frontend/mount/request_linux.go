@@ -131,7 +131,20 @@ func isProcessKilled(threadID uint32) bool {
 	for _, harmless := range []syscall.Signal{syscall.SIGCHLD, syscall.SIGCONT, syscall.SIGSTOP, syscall.SIGTSTP, syscall.SIGTTIN, syscall.SIGTTOU, syscall.SIGURG, syscall.SIGWINCH} {
 		signals &^= 1 << (harmless - 1)
 	}
-	return signals != 0
+	return signals != 0 || isExitingBySignal(threadID)
+}
+
+// isExitingBySignal also finds a signal that is no longer pending, such as that of abort(3). /proc shows the
+// exit status only to a process with the same user ID or CAP_SYS_PTRACE.
+func isExitingBySignal(threadID uint32) bool {
+	const flagsIndex, exitStatusIndex, exitingFlag = 6, 49, 0x4 // That flag is PF_EXITING.
+	fields := readStatFields(threadID)
+	if len(fields) <= exitStatusIndex {
+		return false
+	}
+	flags, _ := strconv.ParseUint(string(fields[flagsIndex]), 10, 32)
+	status, _ := strconv.ParseUint(string(fields[exitStatusIndex]), 10, 32)
+	return flags&exitingFlag != 0 && syscall.WaitStatus(status).Signaled()
 }
 
 // readStatusField returns a number from /proc/THREAD/status, or 0 if the thread is not visible.
