@@ -8,7 +8,7 @@
 
 **Fix.**
 
-- The mount compares the blocks that it has accepted with the free quota and the cluster's free space. A write that may not fit joins its batch, and commits it before it returns.
+- The mount compares the blocks that it has accepted with the free quota and the cluster's free space. A write that may not fit is committed with its batch before it returns, and [fails alone](bug-trial2-refused-call-discards-buffer.md).
   That also protects a source on another file system, and a program that ignores `close`.
 - A hole uses quota but no disk, so it counts against the quota alone, and an extending `ftruncate` is checked like a write. The mount derives holes from the size at the last `open` and its own changes since.
   The first fix missed them.

@@ -85,36 +85,40 @@ func (f *File) readWithChanges(ctx context.Context, destination []byte, offset i
 // HasBeenRead reports whether a read of f has started.
 func (f *File) HasBeenRead() bool { return f.hasBeenRead.Load() }
 
+type immediateCommitKey struct{}
+
+// WithImmediateCommit returns a context in which Apply buffers nothing, for a change that Sync will follow.
+func WithImmediateCommit(ctx context.Context) context.Context {
+	return context.WithValue(ctx, immediateCommitKey{}, true)
+}
+
 // Apply buffers or commits a change. It does not keep the change's data.
 func (f *File) Apply(ctx context.Context, change content.Change) error {
 	if f.buffer == nil {
 		return f.volume.Commit(f.WithWriteHistory(ctx), f.id, content.Batch{change})
 	}
-	if !f.volume.HasLostLocks() && change.GetBlockCount() <= maxBatchBlocks {
-		needsSpace := !change.IsTruncate() || f.buffer.mayLeaveHole(change)
-		if err := f.reportError(f.buffer.add(ctx, f.number, change)); err != nil || !needsSpace {
-			return f.reportToWriter(err)
-		}
-		return f.SyncIfSpaceIsLow(ctx)
-	}
-	// No batch has room for the change, or its commit would depend on every lock. This one depends on those in the scope of ctx.
-	if err := f.Sync(ctx); err != nil {
-		return f.reportToWriter(err)
-	}
 	if err := change.Validate(); err != nil {
 		return err
 	}
-	f.buffer.mutex.Lock()
-	holeBlockCount := f.buffer.countChange(change)
-	f.buffer.mutex.Unlock()
-	defer f.volume.finishedHoleBlocks.Add(holeBlockCount)
-	defer f.volume.finishedBlocks.Add(uint64(change.GetBlockCount()))
-	return f.volume.commitBatch(f.WithWriteHistory(ctx), f.id, content.Batch{change}, f.volume.Commit)
+	space, mustCommit := f.buffer.countChange(ctx, change)
+	if !f.volume.HasLostLocks() && change.GetBlockCount() <= maxBatchBlocks {
+		return f.reportToWriter(f.reportError(f.buffer.add(ctx, f.number, change, space, mustCommit)))
+	}
+	// No batch has room for the change, or its commit would depend on every lock. This one depends on those in the scope of ctx.
+	defer f.volume.finishSpace(space)
+	if err := f.Sync(ctx); err != nil {
+		return f.reportToWriter(err)
+	}
+	err := f.volume.commitBatch(f.WithWriteHistory(ctx), f.id, content.Batch{change}, f.volume.Commit)
+	if err == nil {
+		f.buffer.recordCommitted(change)
+	}
+	return err
 }
 
 // TryJoinBatch buffers a change only if it will be committed together with the previous one, and reports whether it did.
-func (f *File) TryJoinBatch(change content.Change) bool {
-	return f.buffer != nil && !f.volume.HasLostLocks() && f.buffer.tryJoin(f.number, change)
+func (f *File) TryJoinBatch(ctx context.Context, change content.Change) bool {
+	return f.buffer != nil && !f.volume.HasLostLocks() && f.buffer.tryJoin(ctx, f.number, change)
 }
 
 // GetPendingSize is content.Batch.GetFinalSize for the batch that is being filled.

@@ -6,6 +6,7 @@ package buffered
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -109,36 +110,88 @@ func (b *writeBuffer) recordSize(size int64) {
 	}
 }
 
-// getHoleBlockCount estimates the blocks by which change extends a file of size without touching them, and returns the new size.
-func getHoleBlockCount(change content.Change, size int64) (blockCount uint64, newSize int64) {
-	newSize = min(content.Batch{change}.Overlay(nil, 0, size), format.MaxFileSize)
-	return uint64(max(newSize/format.BlockSize-size/format.BlockSize-change.GetBlockCount(), 0)), newSize
-}
-
-func (b *writeBuffer) mayLeaveHole(change content.Change) bool {
+// recordCommitted follows the commit of a change that was in no batch.
+func (b *writeBuffer) recordCommitted(change content.Change) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	blockCount, _ := getHoleBlockCount(change, b.estimatedSize)
-	return blockCount > 0
+	b.estimatedSize = getSizeAfter(change, b.estimatedSize)
 }
 
-// countChange adds a valid change to the counters. The caller holds b.mutex, and later adds the result to finishedHoleBlocks.
-func (b *writeBuffer) countChange(change content.Change) (holeBlockCount uint64) {
-	holeBlockCount, b.estimatedSize = getHoleBlockCount(change, b.estimatedSize)
-	b.volume.addedBlocks.Add(uint64(change.GetBlockCount()))
-	b.volume.addedHoleBlocks.Add(holeBlockCount)
-	return holeBlockCount
+func getSizeAfter(change content.Change, size int64) int64 {
+	return min(content.Batch{change}.Overlay(nil, 0, size), format.MaxFileSize)
 }
 
-// SyncIfSpaceIsLow is Sync if the buffered changes of all files may exceed the quota or the cluster's capacity.
-func (f *File) SyncIfSpaceIsLow(ctx context.Context) error {
-	for _, limit := range f.volume.spaceLimits {
+// spaceUse is what changes have added to the counters of a Volume.
+type spaceUse struct{ blockCount, holeBlockCount uint64 }
+
+// newSpaceUse estimates a change that writes blockCount blocks, and takes a file from size to newSize.
+func newSpaceUse(blockCount, size, newSize int64) spaceUse {
+	return spaceUse{uint64(blockCount), uint64(max(newSize/format.BlockSize-size/format.BlockSize-blockCount, 0))}
+}
+
+// countChange is countSpace for a valid change. mustCommit is set if it may not be buffered.
+func (b *writeBuffer) countChange(ctx context.Context, change content.Change) (space spaceUse, mustCommit bool) {
+	b.mutex.Lock()
+	size := b.estimatedSize
+	b.mutex.Unlock()
+	newSize, blockCount := getSizeAfter(change, size), change.GetBlockCount()
+	if change.IsTruncate() {
+		blockCount = 0
+	}
+	space = newSpaceUse(blockCount, size, newSize)
+	return space, b.volume.countSpace(ctx, b.id, space) || ctx.Value(immediateCommitKey{}) != nil
+}
+
+// CountExtension precedes a change that bypasses the buffers, and can extend a file from size to newSize. finish follows it.
+func (v *Volume) CountExtension(ctx context.Context, id format.FileID, size, newSize uint64) (finish func()) {
+	if !v.isWriteBack {
+		return func() {}
+	}
+	space := newSpaceUse(0, int64(min(size, format.MaxFileSize)), int64(min(newSize, format.MaxFileSize)))
+	v.countSpace(ctx, id, space)
+	return func() { v.finishSpace(space) }
+}
+
+// countSpace adds a change of file id to the counters, and reports whether it may not fit. The buffered changes
+// of other files have then been committed, so that it does not take their space. finishSpace or cancelSpace follows.
+func (v *Volume) countSpace(ctx context.Context, id format.FileID, space spaceUse) (isSpaceLow bool) {
+	v.addedBlocks.Add(space.blockCount)
+	v.addedHoleBlocks.Add(space.holeBlockCount)
+	if space == (spaceUse{}) || !v.isSpaceLow() {
+		return false
+	}
+	var commits sync.WaitGroup
+	for _, buffer := range v.listBuffers() {
+		if buffer.id != id && buffer.uncommittedSpace.Load() != 0 {
+			commits.Go(func() { _ = buffer.waitForCommit(ctx) }) // If ctx has ended, the change fails too.
+		}
+	}
+	commits.Wait()
+	return true
+}
+
+// finishSpace follows the commit or the loss of changes.
+func (v *Volume) finishSpace(space spaceUse) {
+	v.finishedBlocks.Add(space.blockCount)
+	v.finishedHoleBlocks.Add(space.holeBlockCount)
+}
+
+// cancelSpace undoes countSpace for a change that has certainly not applied.
+func (v *Volume) cancelSpace(space spaceUse) {
+	v.addedBlocks.Add(-space.blockCount)
+	v.addedHoleBlocks.Add(-space.holeBlockCount)
+}
+
+// isSpaceLow reports whether the counted changes of all files may exceed the quota or the cluster's capacity.
+func (v *Volume) isSpaceLow() bool {
+	return slices.ContainsFunc(v.spaceLimits, func(limit *spaceLimit) bool {
 		if fetched := limit.refreshLimit(); fetched != nil {
 			<-fetched.Done()
 		}
-		if limit.isExceeded() {
-			return f.reportToWriter(f.Sync(ctx))
-		}
-	}
-	return nil
+		return limit.isExceeded()
+	})
+}
+
+func (v *Volume) isCapacityExceeded() bool {
+	return slices.ContainsFunc(v.spaceLimits, func(limit *spaceLimit) bool { return !limit.countsHoles && limit.isExceeded() })
 }

@@ -1,6 +1,7 @@
 package buffered
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -32,10 +33,11 @@ func TestWriteThatExceedsQuotaFails(t *testing.T) {
 		require.NoError(f, f.file.Sync(f.Context()))
 		f.setQuota(100)
 		f.apply(content.NewTruncate(0))
-		f.apply(content.NewAppend(f.drawBytes(60 * format.BlockSize)))
+		data := f.drawBytes(60 * format.BlockSize)
+		f.apply(content.NewAppend(data))
 		f.requireCommitted([]byte("old"))
 		require.ErrorIs(f, f.file.Apply(f.Context(), content.NewAppend(f.drawBytes(60*format.BlockSize))), errcode.NoSpace)
-		f.requireCommitted([]byte("old"))
+		f.requireCommitted(data)
 		require.False(f, f.file.HasUnreportedLoss())
 	})
 }
@@ -82,11 +84,70 @@ func TestChangeFailsIfItsHoleExceedsTheQuota(t *testing.T) {
 				for _, change := range changes[:len(changes)-1] {
 					f.apply(change)
 				}
-				require.ErrorIs(f, f.file.Apply(f.Context(), changes[len(changes)-1]), errcode.NoSpace)
-				f.requireCommitted(nil)
+				f.requireRefusedAlone(f.Context(), changes[len(changes)-1])
 			})
 		})
 	}
+}
+
+// requireRefusedAlone requires that change fails twice, and that the earlier changes and a later one apply.
+func (f *fixture) requireRefusedAlone(ctx context.Context, change content.Change) {
+	expected := make([]byte, limitBlocks*format.BlockSize)
+	byteCount, err := f.file.ReadAt(ctx, expected, 0)
+	require.NoError(f, err)
+	require.NotZero(f, byteCount)
+	for range 2 {
+		require.ErrorIs(f, f.file.Apply(ctx, change), errcode.NoSpace)
+		time.Sleep(quotaLifetime)
+	}
+	f.apply(content.NewAppend([]byte("later")))
+	require.NoError(f, f.file.Sync(ctx))
+	f.requireCommitted(append(expected[:byteCount], "later"...))
+	require.NoError(f, f.volume.SyncForPublication(ctx, f.id))
+	require.True(f, f.volume.bufferedBlocks.TryAcquire(maxBufferedBlocks))
+	f.volume.bufferedBlocks.Release(maxBufferedBlocks)
+	require.Equal(f, f.volume.addedBlocks.Load(), f.volume.finishedBlocks.Load())
+	require.Equal(f, f.volume.addedHoleBlocks.Load(), f.volume.finishedHoleBlocks.Load())
+}
+
+func TestRefusedWriteKeepsEarlierChanges(t *testing.T) {
+	for name, test := range map[string]struct{ earlierCount, blockCount int }{
+		"same batch":   {1, limitBlocks},
+		"full batch":   {content.MaxBatchLength - 2, limitBlocks},
+		"large change": {1, maxBatchBlocks + 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithKnownQuota(t, func(f *fixture) {
+				f.setQuota(uint64(test.earlierCount + limitBlocks))
+				for range test.earlierCount {
+					f.apply(content.NewAppend([]byte("x")))
+				}
+				end := int64(test.earlierCount+2*limitBlocks) * format.BlockSize
+				f.requireRefusedAlone(f.Context(), content.NewWrite(make([]byte, test.blockCount*format.BlockSize), end))
+				f.requireRefusedAlone(f.Context(), content.NewTruncate(end))
+			})
+		})
+	}
+}
+
+func TestRefusedSynchronousWriteKeepsEarlierChanges(t *testing.T) {
+	runWithKnownQuota(t, func(f *fixture) {
+		_, err := f.other.Create(f.Context(), format.RootID, "other", namespace.NewInode{Data: f.drawBytes(60 * format.BlockSize)})
+		require.NoError(f, err)
+		f.requireRefusedAlone(WithImmediateCommit(f.Context()), content.NewAppend(f.drawBytes(60*format.BlockSize)))
+	})
+}
+
+func TestRewriteAtFullQuotaIsOneCommit(t *testing.T) {
+	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+		f.apply(content.NewAppend(f.drawBytes(10 * format.BlockSize)))
+		require.NoError(f, f.file.Sync(f.Context()))
+		f.setQuota(1) // A write after a separate truncate would be refused.
+		data := f.drawBytes(10 * format.BlockSize)
+		f.apply(content.NewTruncate(0))
+		f.apply(content.NewWrite(data, 0))
+		f.requireCommitted(data)
+	})
 }
 
 func TestHolesWithoutQuotaAndOverwritesAreBuffered(t *testing.T) {

@@ -12,7 +12,7 @@
 // that are atomic, so other clients see a prefix of it. Reads and stats through this Volume see all of
 // it. Sync commits the rest. A batch is committed earlier only if it reaches a size limit or
 // maxBatchAge. A change that exceeds the size limit alone, or a write for which there may be no space, is
-// committed before Apply returns.
+// committed before Apply returns. If it does not fit, it fails alone.
 //
 // After a failed commit, the rest of the sequence is discarded, and every later change and Sync of the
 // Files that were open for writing fails with the same error. If none of them has returned it, the file

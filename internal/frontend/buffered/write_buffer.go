@@ -1,15 +1,19 @@
 package buffered
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -27,10 +31,10 @@ const (
 
 // pendingChanges is a batch whose commit has not started.
 type pendingChanges struct {
-	batch          content.Batch
-	blockCount     int64
-	holeBlockCount uint64
-	changeTime     time.Time
+	batch      content.Batch
+	blockCount int64
+	space      spaceUse
+	changeTime time.Time
 	// writers has the File.number of each change.
 	writers []uint64
 	// isModeChecked is set by MarkModeChecked.
@@ -49,6 +53,8 @@ type writeBuffer struct {
 	timer  *time.Timer
 	// history is shared by the writable Files.
 	history content.WriteHistory
+	// uncommittedSpace counts the blocks and holes of pending, and of the batch that is being committed.
+	uncommittedSpace atomic.Uint64
 
 	mutex   sync.Mutex
 	pending pendingChanges
@@ -99,21 +105,22 @@ func (v *Volume) holdPending(ctx context.Context, id format.FileID) (pending pen
 	return b.pending, func() { b.access.Release(1) }, nil
 }
 
-// add waits for memory, and for room in the batch. change has at most maxBatchBlocks.
-func (b *writeBuffer) add(ctx context.Context, writer uint64, change content.Change) error {
-	if err := change.Validate(); err != nil {
-		return err
-	}
+// add waits for memory, and for room in the batch. change has at most maxBatchBlocks. space and mustCommit are from countChange.
+func (b *writeBuffer) add(ctx context.Context, writer uint64, change content.Change, space spaceUse, mustCommit bool) error {
 	memory, blockCount := b.volume.bufferedBlocks, change.GetBlockCount()
 	if !memory.TryAcquire(blockCount) {
 		b.volume.startAllCommits()
 		if err := memory.Acquire(ctx, blockCount); err != nil {
+			b.volume.cancelSpace(space)
 			return err
 		}
 	}
 	change = change.Clone()
+	if mustCommit {
+		return b.commitWithPending(ctx, writer, change, space)
+	}
 	for {
-		isAdded, err := b.tryAdd(writer, change, blockCount, true)
+		isAdded, err := b.tryAdd(writer, change, space, true)
 		if isAdded {
 			return nil
 		}
@@ -121,29 +128,35 @@ func (b *writeBuffer) add(ctx context.Context, writer uint64, change content.Cha
 			err = b.startCommit(ctx)
 		}
 		if err != nil {
-			memory.Release(blockCount)
+			b.cancelChange(change, space)
 			return err
 		}
 	}
 }
 
-// tryJoin is add, if the batch has changes and there is room without waiting.
-func (b *writeBuffer) tryJoin(writer uint64, change content.Change) bool {
-	blockCount := change.GetBlockCount()
-	if change.Validate() != nil || !b.volume.bufferedBlocks.TryAcquire(blockCount) {
+// tryJoin is add, if the batch has changes, there is room without waiting, and change may be buffered.
+func (b *writeBuffer) tryJoin(ctx context.Context, writer uint64, change content.Change) (isAdded bool) {
+	if change.Validate() != nil || !b.volume.bufferedBlocks.TryAcquire(change.GetBlockCount()) {
 		return false
 	}
-	isAdded, _ := b.tryAdd(writer, change.Clone(), blockCount, false)
+	space, mustCommit := b.countChange(ctx, change)
+	if !mustCommit {
+		isAdded, _ = b.tryAdd(writer, change.Clone(), space, false)
+	}
 	if !isAdded {
-		b.volume.bufferedBlocks.Release(blockCount)
+		b.cancelChange(change, space)
 	}
 	return isAdded
 }
 
-func (b *writeBuffer) tryAdd(writer uint64, change content.Change, blockCount int64, mayStartBatch bool) (isAdded bool, err error) {
+func (p *pendingChanges) hasRoomFor(change content.Change) bool {
+	return len(p.batch) < content.MaxBatchLength && p.blockCount+change.GetBlockCount() <= maxBatchBlocks
+}
+
+func (b *writeBuffer) tryAdd(writer uint64, change content.Change, space spaceUse, mayStartBatch bool) (isAdded bool, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.err != nil || len(b.pending.batch) == content.MaxBatchLength || b.pending.blockCount+blockCount > maxBatchBlocks {
+	if b.err != nil || !b.pending.hasRoomFor(change) {
 		return false, b.err
 	}
 	if len(b.pending.batch) == 0 {
@@ -152,7 +165,10 @@ func (b *writeBuffer) tryAdd(writer uint64, change content.Change, blockCount in
 		}
 		b.timer.Reset(maxBatchAge)
 	}
-	b.pending = pendingChanges{append(b.pending.batch, change), b.pending.blockCount + blockCount, b.pending.holeBlockCount + b.countChange(change), time.Now(), append(b.pending.writers, writer), b.pending.isModeChecked}
+	b.uncommittedSpace.Add(space.blockCount + space.holeBlockCount)
+	space = spaceUse{b.pending.space.blockCount + space.blockCount, b.pending.space.holeBlockCount + space.holeBlockCount}
+	b.pending = pendingChanges{append(b.pending.batch, change), b.pending.blockCount + change.GetBlockCount(), space, time.Now(), append(b.pending.writers, writer), b.pending.isModeChecked}
+	b.estimatedSize = getSizeAfter(change, b.estimatedSize)
 	return true, nil
 }
 
@@ -176,11 +192,67 @@ func (b *writeBuffer) startCommit(ctx context.Context) error {
 	}
 	go func() {
 		defer b.access.Release(exclusive)
-		defer b.volume.releaseBlocks(pending)
-		ctx := content.WithWriteHistory(b.volume.lifetime, b.id, &b.history)
-		b.finishCommit(pending.writers, b.volume.commitBatch(ctx, b.id, pending.batch, b.volume.Commit))
+		defer b.releaseBlocks(pending)
+		b.finishCommit(pending.writers, b.commitBatch(pending.batch))
 	}()
 	return nil
+}
+
+func (b *writeBuffer) commitBatch(batch content.Batch) error {
+	return b.volume.commitBatch(content.WithWriteHistory(b.volume.lifetime, b.id, &b.history), b.id, batch, b.volume.Commit)
+}
+
+// commitWithPending commits the pending changes and change as one batch. If that does not fit, it commits the pending
+// changes alone, and only change fails. It releases the memory and the space of change.
+func (b *writeBuffer) commitWithPending(ctx context.Context, writer uint64, change content.Change, space spaceUse) error {
+	if err := b.access.Acquire(ctx, exclusive); err != nil {
+		b.cancelChange(change, space)
+		return err
+	}
+	if err := b.getError(); err != nil {
+		b.access.Release(exclusive)
+		b.cancelChange(change, space)
+		return err
+	}
+	pending, result := b.takePending(), make(chan error, 1)
+	go func() {
+		var err error
+		earlier := pending.batch
+		// A refused batch leaves blocks on the storage servers, which would take the space of the second commit.
+		if !pending.hasRoomFor(change) || pending.space.blockCount > 0 && b.volume.isCapacityExceeded() {
+			if err = b.commitBatch(earlier); err == nil {
+				earlier = nil
+			}
+		}
+		if err == nil {
+			err = b.commitBatch(append(earlier, change))
+		}
+		if errors.Is(err, errcode.NoSpace) || errors.Is(err, errcode.TooLarge) {
+			b.cancelChange(change, space)
+			b.finishCommit(pending.writers, b.commitBatch(earlier))
+		} else {
+			b.volume.finishSpace(space)
+			b.volume.bufferedBlocks.Release(change.GetBlockCount())
+			b.recordCommitted(change) // After a failure, nothing uses the size.
+			b.finishCommit(append(pending.writers, writer), err)
+		}
+		err = cmp.Or(b.getError(), err)
+		b.releaseBlocks(pending)
+		b.access.Release(exclusive)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// cancelChange releases the memory and the space of a change that has not applied.
+func (b *writeBuffer) cancelChange(change content.Change, space spaceUse) {
+	b.volume.cancelSpace(space)
+	b.volume.bufferedBlocks.Release(change.GetBlockCount())
 }
 
 func (b *writeBuffer) finishCommit(writers []uint64, err error) {
@@ -199,14 +271,14 @@ func (b *writeBuffer) finishCommit(writers []uint64, err error) {
 	b.mutex.Unlock()
 	discarded := b.takePending()
 	v.recordFailure(b.id, err, slices.Concat(writers, discarded.writers))
-	v.releaseBlocks(discarded)
+	b.releaseBlocks(discarded)
 }
 
 // releaseBlocks follows the commit or the loss of a batch.
-func (v *Volume) releaseBlocks(finished pendingChanges) {
-	v.finishedBlocks.Add(uint64(finished.blockCount))
-	v.finishedHoleBlocks.Add(finished.holeBlockCount)
-	v.bufferedBlocks.Release(finished.blockCount)
+func (b *writeBuffer) releaseBlocks(finished pendingChanges) {
+	b.uncommittedSpace.Add(-finished.space.blockCount - finished.space.holeBlockCount)
+	b.volume.finishSpace(finished.space)
+	b.volume.bufferedBlocks.Release(finished.blockCount)
 }
 
 func (b *writeBuffer) sync(ctx context.Context) error {

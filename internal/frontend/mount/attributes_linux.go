@@ -193,6 +193,7 @@ func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, 
 	if err := f.recheckPermission(n, in.Caller, fuse.W_OK); err != nil {
 		return err
 	}
+	defer f.volume.CountExtension(ctx, n.id, n.kernel.getMinimumSize(), in.Size)()
 	// An alias is not refused, because refuseAlias can wait for a link that needs the caller's lock of the inode.
 	err := f.volume.Truncate(ctx, n.id, int64(in.Size))
 	if original := f.nodes.find(n.id); err == nil && n.isAlias && original != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/frontend/buffered"
 )
 
 const (
@@ -59,6 +60,9 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 			return err
 		}
 		output := f.handles.get(in.FhOut)
+		if output.isSynchronous {
+			ctx = buffered.WithImmediateCommit(ctx)
+		}
 		if err = output.file.Apply(ctx, content.NewWrite(buffer[:byteCount], int64(in.OffOut))); err == nil && output.isSynchronous {
 			err = output.file.Sync(ctx)
 		}

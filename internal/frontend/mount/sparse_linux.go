@@ -31,6 +31,9 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 		}
 		ctx = f.handles.get(in.Fh).file.WithWriteHistory(ctx)
 		offset, length, mayExtend := int64(in.Offset), int64(in.Length), in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0
+		if mayExtend {
+			defer f.volume.CountExtension(ctx, file.id, file.kernel.getMinimumSize(), in.Offset+in.Length)()
+		}
 		switch mode := in.Mode &^ unix.FALLOC_FL_KEEP_SIZE; {
 		case mode == unix.FALLOC_FL_PUNCH_HOLE || mode == unix.FALLOC_FL_ZERO_RANGE:
 			err = f.volume.ZeroRange(ctx, file.id, offset, length, mayExtend)

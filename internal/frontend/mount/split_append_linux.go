@@ -95,9 +95,9 @@ func (f *fileSystem) applyUntracedAppend(ctx context.Context, file *node, opened
 		}
 	}()
 	previous := file.lastAppend.Load()
-	if previous.precedes(in) && opened.file.TryJoinBatch(content.NewAppend(data)) {
+	if previous.precedes(in) && opened.file.TryJoinBatch(ctx, content.NewAppend(data)) {
 		f.beginAppendPart(ctx, file, in)
-		return opened.file.SyncIfSpaceIsLow(ctx)
+		return nil
 	}
 	isContinuation := previous.precedes(in) && !f.hasReturned(ctx, file, previous)
 	part := f.beginAppendPart(ctx, file, in)
@@ -107,6 +107,7 @@ func (f *fileSystem) applyUntracedAppend(ctx context.Context, file *node, opened
 		if err = opened.file.Sync(ctx); err != nil {
 			return err
 		}
+		defer f.volume.CountExtension(ctx, file.id, uint64(previous.fileEnd), uint64(part.fileEnd))()
 		if err = f.volume.Commit(opened.file.WithWriteHistory(ctx), file.id, content.Batch{content.NewExtension(data, previous.fileEnd)}); errors.Is(err, errcode.Conflict) {
 			return errnoError(syscall.EINTR)
 		}

@@ -128,6 +128,7 @@ func (f *fileSystem) applyExtension(ctx context.Context, file *node, opened *ope
 	if err := opened.file.Sync(ctx); err != nil {
 		return err
 	}
+	defer f.volume.CountExtension(ctx, file.id, uint64(offset), uint64(offset)+uint64(len(data)))()
 	err := f.volume.Commit(opened.file.WithWriteHistory(ctx), file.id, content.Batch{content.NewExtension(data, offset)})
 	if errors.Is(err, errcode.Conflict) {
 		return errNotAtEnd

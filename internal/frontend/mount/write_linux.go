@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/frontend/buffered"
 )
 
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
@@ -59,8 +60,12 @@ func (f *fileSystem) writeDirect(interrupt <-chan struct{}, in *fuse.WriteIn, re
 				return err
 			}
 		}
+		isSynchronous := in.Flags&syscall.O_DSYNC != 0 // O_SYNC includes the bit of O_DSYNC.
+		if isSynchronous {
+			ctx = buffered.WithImmediateCommit(ctx)
+		}
 		err := f.applyWrite(ctx, file, in, data, &position)
-		if err == nil && in.Flags&syscall.O_DSYNC != 0 { // O_SYNC includes the bit of O_DSYNC.
+		if err == nil && isSynchronous {
 			err = f.handles.get(in.Fh).file.Sync(ctx)
 		}
 		if err == nil {

@@ -1,0 +1,39 @@
+package mount_test
+
+import (
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+)
+
+// Each call would fit into the quota without the buffered write that precedes it.
+func TestCallPastQuotaKeepsBufferedWrites(t *testing.T) {
+	t.Parallel()
+	const bufferedSize, size = 2 << 20, 7 << 20
+	for name, call := range map[string]func(file, other *os.File) error{
+		"Ftruncate":        func(file, _ *os.File) error { return file.Truncate(bufferedSize + size) },
+		"SparseWrite":      func(file, _ *os.File) error { _, err := file.WriteAt([]byte("x"), bufferedSize+size); return err },
+		"WriteToOther":     func(_, other *os.File) error { _, err := other.Write(make([]byte, size)); return err },
+		"TruncateOfOther":  func(_, other *os.File) error { return os.Truncate(other.Name(), size) },
+		"FallocateOfOther": func(_, other *os.File) error { return unix.Fallocate(int(other.Fd()), 0, 0, size) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t)
+			output, err := exec.Command(devclustertest.GetExecutable(t), "quota", "default", "--limit", "8MiB", "--config", cluster.ConfigPath()).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			f := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster, "--write-back").path, rootB: startMount(t, cluster).path}
+			file, other := f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE), f.openFile(f.onA("other"), os.O_WRONLY|os.O_CREATE)
+			f.writeString(file, repeatByte('a', bufferedSize))
+			require.ErrorIs(t, call(file, other), syscall.ENOSPC)
+			f.writeString(file, "later")
+			require.NoError(t, file.Close())
+			require.True(t, readFile(t, f.onB("file")) == repeatByte('a', bufferedSize)+"later", "the contents differ")
+		})
+	}
+}
