@@ -2,7 +2,7 @@
 
 **Found by** a model that compared the docs with the second release's promises. The docs described each case, but none was a known issue.
 
-The first five are costs of fixes for worse bugs, so they stay open. No fix was attempted; the reasons are from reading.
+The first five are costs of fixes for worse bugs, so they stay open. The reasons in this table are from reading.
 
 | ID | Promise | Why it stays | Test |
 | --- | --- | --- | --- |
@@ -12,6 +12,16 @@ The first five are costs of fixes for worse bugs, so they stay open. No fix was 
 | doc4 | M1, M3 | One request does not show whether it is a whole call. Without the refusals, records tear ([known11](bug-known11-untraced-callers.md)). | `TestUntracedCallersOfDefaultMount` |
 | doc5 | N2 | With a fixed timeout, no snapshot succeeds beside a distant server ([sim2](bug-sim2-slow-link-fails-snapshots.md)). The third failure in a row paused a writer for 4.1 to 4.3 s in simulation. | `TestRepeatedSnapshotFailuresPauseWritersBriefly` |
 | doc6 | R2 | The commands open with `O_CREAT` and then mutate. Removing the file after a failure could remove one that another client has opened. A `Put` of the first contents would be atomic, and is untried. | `TestFailedMutationCreatesNoFile` |
+
+## Attempts at doc1, doc2 and doc3
+
+- **doc1 is narrowed.** LMDB's `mdb_env_excl_lock` always requests an exclusive lock without waiting before a shared one. So the guard now needs such a request through the same descriptor.
+  A program that makes the same calls still looks like LMDB. `testLMDBLockFileBelongsToOneMount` now makes those calls, and the script with real LMDB gives the same result as before.
+- **doc2 is unchanged.** Sparing each caller that is older than an exited holder passed doc2's test. But if a descriptor's opener has exited, the holder is `flock(1)`, and the older job that ran it
+  then wrote under its lost lock. `TestLostLockFencesAJobThatIsOlderThanItsHolder` showed that, and the change was dropped. Sparing them only if the holder was the opener would miss a descriptor sent over a socket.
+- **doc3 is unchanged.** A `SIGKILL` to the exiting process changed nothing of its own in its threads' `status` and `stat` files, so the mount cannot detect it. A [crash](bug-vfs4-crashed-writer.md) can be detected.
+
+## Other cases
 
 Two cases extend other rows. `inotify` and `flock` miss a moved directory's second inode (mnt9, `TestLocksAndWatchesFollowLinux`). An idle mount with an `O_RDWR` mapping wrote
 174 bytes/s in one run (M23; map2, `TestIdleMountWithMappingSendsLittle`).

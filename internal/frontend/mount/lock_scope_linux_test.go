@@ -105,6 +105,18 @@ func TestLostLockFencesTheJobOfAnExitedHolder(t *testing.T) {
 	require.Equal(t, "fenced", write())
 }
 
+// The opener has exited, so the holder is flock(1), which is newer than the job that acts under its lock.
+func TestLostLockFencesAJobThatIsOlderThanItsHolder(t *testing.T) {
+	t.Parallel()
+	f := newLockLossFixture(t)
+	opener, write := f.startWriter(`(exec 9>>"$0/lock" 8<&0; opener=$BASHPID
+		(while kill -0 $opener; do sleep 0.01; done; sleep 0.05; flock 9; ` + writerScript + `) <&8 &); true`)
+	require.NoError(t, opener.Wait())
+	require.Equal(t, "allowed", write())
+	f.takeLockOnB()
+	require.Equal(t, "fenced", write())
+}
+
 func TestLostLockFencesAnOrphanButNoUnrelatedProcess(t *testing.T) {
 	t.Parallel()
 	f := newLockLossFixture(t)
