@@ -11,7 +11,7 @@ The first five are costs of fixes for worse bugs, so they stay open. The reasons
 | doc3 | M6 | The kernel delivers no signal to an exiting process. A timeout would end it before its data is stored ([mnt5](bug-mnt5-killed-writer-hangs.md)). | `TestExitingWriterCanBeKilled` |
 | doc4 | M1, M3 | One request does not show whether it is a whole call. Without the refusals, records tear ([known11](bug-known11-untraced-callers.md)). | `TestUntracedCallersOfDefaultMount` |
 | doc5 | N2 | With a fixed timeout, no snapshot succeeds beside a distant server ([sim2](bug-sim2-slow-link-fails-snapshots.md)). The third failure in a row paused a writer for 4.1 to 4.3 s in simulation. | `TestRepeatedSnapshotFailuresPauseWritersBriefly` |
-| doc6 | R2 | The commands open with `O_CREAT` and then mutate. Removing the file after a failure could remove one that another client has opened. A `Put` of the first contents would be atomic, and is untried. | `TestFailedMutationCreatesNoFile` |
+| doc6 | R2 | The commands open with `O_CREAT` and then mutate. Removing the file after a failure could remove one that another client has opened. It was [narrowed](bug-doc6-failed-mutation-leaves-file.md) later. | `TestCreationUnderQuota` |
 
 ## Attempts at doc1, doc2 and doc3
 
