@@ -198,7 +198,7 @@ func (p *quorumPut) resend(ctx context.Context) {
 	targets, confirmedCount := p.getProgress()
 	for index, target := range targets {
 		switch {
-		case target.confirmed:
+		case target.confirmed, errcode.GetCode(target.err) == errcode.StaleKeyEpoch: // A server never accepts that epoch again.
 		case target.sendTime.IsZero():
 			p.send(ctx, index)
 		case target.err == nil:
@@ -247,8 +247,8 @@ func (p *quorumPut) findLastingFailure(targets [replicaCount]putTarget) error {
 		if errcode.GetCode(target.err) == errcode.Closed {
 			return target.err
 		}
-		if isLasting(target.err) {
-			failures = append(failures, fmt.Errorf("storage server %s: %w", p.location.current[index].Name, target.err))
+		if isLasting(target.lastErr) { // On a slow link, a refused request is resent before the next refusal arrives.
+			failures = append(failures, fmt.Errorf("storage server %s: %w", p.location.current[index].Name, target.lastErr))
 		}
 	}
 	// Servers learn of a key epoch at different times, so the second refusal may be up to the one that is absent.
