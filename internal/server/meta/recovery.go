@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 	"github.com/blindfs/blindfs/internal/server/meta/namespace"
+	"github.com/blindfs/blindfs/internal/server/meta/readlease"
 	"github.com/blindfs/blindfs/internal/server/meta/routing"
 )
 
@@ -24,6 +25,7 @@ const repairPageFiles = 256
 func (shardMachine) Recover(tx kv.Writer, entry consensus.Entry) {
 	content.RestartFeed(tx, entry.GetRecoveryNumber())
 	content.ResetRepair(tx)
+	readlease.ResetHolders(tx, entry)
 	namespace.RenumberTombstones(tx, entry.GetRecoveryNumber())
 }
 

@@ -2,6 +2,7 @@ package readlease
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -111,10 +112,24 @@ func ApplyRevocation(tx kv.Writer, entry consensus.Entry, command *wire.RevokeRe
 		}
 	}
 	if len(e.record.Revoked) > maxMissedRevocations {
-		e.record.Incarnation, e.record.Revoked = entry.Index, nil
+		e.record.Incarnation, e.record.Revoked = getIncarnation(entry), nil
 	}
 	e.save()
 	return nil
+}
+
+// ResetHolders makes every holder drop its leases, because a recovery can have lost a grant or a change of a leased object.
+func ResetHolders(tx kv.Writer, entry consensus.Entry) {
+	for _, holder := range listHolders(tx, holderKey{}, math.MaxInt) {
+		e := editHolder(tx, entry, holder)
+		e.record.Incarnation, e.record.Revoked = getIncarnation(entry), nil
+		e.save()
+	}
+}
+
+// getIncarnation differs between entries, although a recovery reuses the indices of the lost ones.
+func getIncarnation(entry consensus.Entry) uint64 {
+	return format.GetRecoveryBase(entry.GetRecoveryNumber()) + entry.Index
 }
 
 // holderEditor changes the leases of one holder, and keeps the counts. The caller must save it.
@@ -128,7 +143,7 @@ type holderEditor struct {
 func editHolder(tx kv.Writer, entry consensus.Entry, holder holderKey) *holderEditor {
 	record := holder.loadRecord(tx)
 	if record == nil {
-		record = &wire.LeaseHolderRecord{Incarnation: entry.Index}
+		record = &wire.LeaseHolderRecord{Incarnation: getIncarnation(entry)}
 	}
 	return &holderEditor{holder, tx, record, CountLeases(tx, holder.volume)}
 }
