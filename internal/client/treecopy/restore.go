@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -65,9 +67,13 @@ func Restore(ctx context.Context, volume *client.Volume, source *Node, target Ta
 		if err := r.verifyCopies(ctx); err != nil {
 			return &fs.PathError{Op: "restore", Path: path, Err: err}
 		} else if len(r.foreignInodes) == foreignCount {
-			return nil
+			break
 		}
 	}
+	if err := r.incompleteSourceErr.Load(); err != nil {
+		return err
+	}
+	return nil
 }
 
 type restorer struct {
@@ -76,6 +82,8 @@ type restorer struct {
 	copies map[format.FileID]*linkedCopy
 	// foreignInodes have equal contents but also the names of another file, so the next pass replaces them.
 	foreignInodes map[format.FileID]bool
+	// incompleteSourceErr names the first source whose contents are lost. Such a file must not keep the others from being restored.
+	incompleteSourceErr atomic.Pointer[fs.PathError]
 }
 
 // linkedCopy is the inode that gets the names of a source with several links.
@@ -107,6 +115,11 @@ func (r *restorer) verifyCopies(ctx context.Context) error {
 }
 
 func (r *restorer) restoreEntry(ctx context.Context, source *Node, target Target, path string) error {
+	if err := source.CheckContents(); err != nil {
+		err = fmt.Errorf("skipped, like every other file that fsck names as incomplete in the source: %w", err)
+		r.incompleteSourceErr.CompareAndSwap(nil, &fs.PathError{Op: "restore", Path: path, Err: err})
+		return nil
+	}
 	id, err := r.restoreInode(ctx, source, target)
 	if err == nil && source.Mode.IsDir() {
 		if err := r.restoreChildren(ctx, source, id, target.listEntries(id), path); err != nil {

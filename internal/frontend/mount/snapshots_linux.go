@@ -195,6 +195,8 @@ func (h *snapshotHandler) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *
 		return h.probeHandler.Open(interrupt, in, out)
 	case isOpenForWriting(in.Flags):
 		return fuse.EROFS
+	case h.getNode(in.NodeId).info.CheckContents() != nil:
+		return fuse.EIO
 	}
 	out.OpenFlags = fuse.FOPEN_DIRECT_IO
 	return fuse.OK
