@@ -46,7 +46,8 @@ type Node struct {
 	minFeatureLevel atomic.Uint32
 	// isFirstGroupStale is set while the replica of group 0 lags, or has no contact with a leader.
 	isFirstGroupStale atomic.Bool
-	// hasUnreachableGroup is set if, at the last check, this server reached no majority of some group's holders.
+	// hasUnreachableGroup is set if, at the last check, this server reached no majority of some group's holders,
+	// and during slowLinkCooldown.
 	hasUnreachableGroup atomic.Bool
 	// directoryLock is a semaphore that serializes the writes of the membership and identity files.
 	directoryLock chan struct{}

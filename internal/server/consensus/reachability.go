@@ -22,48 +22,77 @@ const (
 	reachabilityInterval = time.Second
 	// reachabilityTimeout outlasts the silence after which a connection counts as unresponsive.
 	reachabilityTimeout = time.Second
+	// slowLinkCooldown follows a transfer for slow links. The former leader then neither takes group 0 back nor makes another
+	// such transfer, because delays vary, and congestion can come from leading.
+	slowLinkCooldown = 5 * time.Minute
 )
 
 func (n *Node) runReachabilityChecks() {
 	g := n.Group(0)
+	var cooldownEnd time.Time
 	for range periodic.Ticks(n.ctx, reachabilityInterval) {
+		isCoolingDown := time.Now().Before(cooldownEnd)
 		if !g.isReachabilityCheckDue() {
 			continue
 		}
-		unreachable := n.listUnreachableMembers()
+		unreachable, late := n.listUnreachableMembers()
 		groups := n.listGroupsWithoutMajority(unreachable)
-		n.hasUnreachableGroup.Store(len(groups) > 0)
+		lateGroups := n.listGroupsWithoutMajority(late)
+		countsSlowLinks := !isCoolingDown && hasOnlyShards(lateGroups) && len(lateGroups) > len(groups)
+		if countsSlowLinks {
+			unreachable, groups = late, lateGroups
+		}
+		n.hasUnreachableGroup.Store(len(groups) > 0 || isCoolingDown)
 		if len(groups) == 0 {
 			continue
 		}
-		if successor := n.selectBetterConnectedVoter(g.listSuccessors(), groups); successor != nil {
+		successor := n.selectBetterConnectedVoter(g.listSuccessors(), groups)
+		if successor == nil {
+			continue
+		}
+		// The links may have changed during the calls.
+		switch hasSilentGroup, hasStaleShard := g.checkFollowerMajorities(); {
+		case hasSilentGroup && !countsSlowLinks:
 			g.transferForReachability(successor, unreachable)
+		case (hasSilentGroup || hasStaleShard) && !isCoolingDown:
+			if g.transferForReachability(successor, unreachable) {
+				cooldownEnd = time.Now().Add(slowLinkCooldown)
+			}
 		}
 	}
 }
 
-// isReachabilityCheckDue reports whether this server is about to take group 0 over, or leads it and does not hear
-// from a majority of some group.
+// isReachabilityCheckDue reports whether this server is about to take group 0 over, or leads it and is not followed
+// by a majority of some group.
 func (g *Group) isReachabilityCheckDue() bool {
+	hasSilentGroup, hasStaleShard := g.checkFollowerMajorities()
 	if !g.lock() {
 		return false
 	}
 	defer g.mutex.Unlock()
-	return g.healthyTickCount > 0 || g.hasSilentGroup()
+	return g.healthyTickCount > 0 || hasSilentGroup || hasStaleShard
 }
 
-func (g *Group) hasSilentGroup() bool {
-	if !g.isLeader() {
-		return false
+// checkFollowerMajorities reports whether this leader hears no majority of some group, and whether no majority of some
+// shard has current replicas of group 0. One that receives a snapshot counts as current, because a new leader would restart it.
+func (g *Group) checkFollowerMajorities() (hasSilentGroup, hasStaleShard bool) {
+	if !g.isLeader() || !g.lock() {
+		return false, false
 	}
-	var silent []string
+	defer g.mutex.Unlock()
+	var silent, stale []string
 	for _, f := range g.followers {
 		if g.tickCount-f.contact.tickCount > 2*electionTicks {
 			silent = append(silent, f.name)
+		} else if !f.followsClusterGroup && g.raft.Status().Progress[f.contact.raftID].State != tracker.StateSnapshot {
+			stale = append(stale, f.name)
 		}
 	}
-	return len(g.node.listGroupsWithoutMajority(silent)) > 0
+	return len(g.node.listGroupsWithoutMajority(silent)) > 0, hasOnlyShards(g.node.listGroupsWithoutMajority(append(stale, silent...)))
 }
+
+// hasOnlyShards is false if groups is empty or has group 0, whose own voters replace a slow leader (tickSlowLeader).
+func hasOnlyShards(groups []int) bool { return len(groups) > 0 && !slices.Contains(groups, 0) }
 
 // listGroupsWithoutMajority returns the groups in which the other holders than the excluded ones are no majority.
 func (n *Node) listGroupsWithoutMajority(excluded []string) (groups []int) {
@@ -75,17 +104,21 @@ func (n *Node) listGroupsWithoutMajority(excluded []string) (groups []int) {
 	return groups
 }
 
-// listUnreachableMembers omits a member that is only slow. It may be receiving a snapshot, which a new leader would restart.
-func (n *Node) listUnreachableMembers() (names []string) {
+// listUnreachableMembers returns the members that do not answer within reachabilityTimeout as late, and those of them
+// that answer no ping either as unreachable.
+func (n *Node) listUnreachableMembers() (unreachable, late []string) {
 	ctx, cancel := context.WithTimeout(n.ctx, reachabilityTimeout)
 	defer cancel()
 	statuses := n.QueryMembers(ctx, func(name string) bool { return name != n.self.name })
 	for _, member := range n.GetMembers() {
-		if statuses[member.Name] == nil && member.Name != n.self.name && n.config.Pool.GetServerStatus(member.Address, rpc.RoleMeta).Unresponsive {
-			names = append(names, member.Name)
+		if statuses[member.Name] == nil && member.Name != n.self.name {
+			late = append(late, member.Name)
+			if n.config.Pool.GetServerStatus(member.Address, rpc.RoleMeta).Unresponsive {
+				unreachable = append(unreachable, member.Name)
+			}
 		}
 	}
-	return names
+	return unreachable, late
 }
 
 // listMembersUnreachableFrom calls the other members through proxy. A proxy of an older release reaches none.
@@ -148,14 +181,16 @@ func (g *Group) isSuccessor(f *follower) bool {
 		g.canLead(f.id) && f.writeTicks < stalledWriteTicks
 }
 
-// transferForReachability does nothing if the links or the successor have changed during the check.
-func (g *Group) transferForReachability(successor *peer, unreachable []string) {
+// transferForReachability returns false if successor has ceased to be one during the check.
+func (g *Group) transferForReachability(successor *peer, unreachable []string) bool {
 	if !g.lock() {
-		return
+		return false
 	}
 	defer g.unlock()
-	if f := g.findFollower(successor.id); f != nil && g.isSuccessor(f) && g.hasSilentGroup() {
-		g.logger.Info("transferring leadership to a server that reaches more shards", "successor", successor.name, "unreachable", unreachable)
-		g.raft.TransferLeader(successor.id)
+	if f := g.findFollower(successor.id); f == nil || !g.isSuccessor(f) {
+		return false
 	}
+	g.logger.Info("transferring leadership to a server that reaches more shards", "successor", successor.name, "unreachable", unreachable)
+	g.raft.TransferLeader(successor.id)
+	return true
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 // linkFixture has three replicas of each group. Group g is on the servers g+1 to g+3, and the first of them leads.
@@ -93,6 +94,48 @@ func TestClusterGroupMovesToServerThatReachesEveryShard(t *testing.T) {
 			})
 		}
 	}
+}
+
+func (f *linkFixture) setLinkFaults(servers, peers []string, faults simnet.Faults) {
+	for _, server := range servers {
+		for _, peer := range peers {
+			f.cluster.Net.SetLinkFaults(server, peer, faults)
+		}
+	}
+}
+
+// A link of a low rate is congested only while meta1 leads.
+func TestClusterGroupMovesAwayFromSlowLinks(t *testing.T) {
+	for name, faults := range map[string]simnet.Faults{"delay": {MinDelay: 2 * time.Second, MaxDelay: 2 * time.Second}, "rate": {BytesPerSecond: 1000}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runWithLinkFixture(t, 5, func(t *testing.T, f *linkFixture) {
+				leader, peers := []string{"meta1"}, []string{"meta3", "meta4", "meta5"}
+				f.setLinkFaults(leader, peers, faults)
+				time.Sleep(20 * time.Second)
+				settledTerm := f.getClusterGroupStatus().Term
+				for round := range 40 {
+					f.changeFiles(t, round)
+					time.Sleep(time.Second)
+				}
+				require.Equal(t, settledTerm, f.getClusterGroupStatus().Term, "the leader must not change again")
+
+				f.setLinkFaults(leader, peers, simnet.Faults{})
+				time.Sleep(5 * time.Minute)
+				require.Equal(t, "meta1", f.getClusterGroupStatus().Leader)
+			})
+		})
+	}
+}
+
+// Each voter seems better connected than the leader at times.
+func TestJitterMovesClusterGroupOncePerVoter(t *testing.T) {
+	runWithLinkFixture(t, 5, func(t *testing.T, f *linkFixture) {
+		firstTerm, voters := f.getClusterGroupStatus().Term, []string{"meta1", "meta2", "meta3"}
+		f.setLinkFaults(voters, []string{"meta4", "meta5"}, simnet.Faults{MinDelay: 100 * time.Millisecond, MaxDelay: 800 * time.Millisecond})
+		time.Sleep(2 * time.Minute)
+		require.LessOrEqual(t, int(f.getClusterGroupStatus().Term-firstTerm), 2*len(voters), "a takeover can follow each transfer")
+	})
 }
 
 func TestShardWithoutQuorumMovesNoClusterGroup(t *testing.T) {
