@@ -15,7 +15,7 @@ unreachable could restart the transfer of a snapshot for ever. Judging the leade
 
 **Cost.** One election. While a shard's majority is down, the leader makes a few status calls per second, and the cluster group does not return to its preferred leader.
 
-**Still open.** No transfer happens if no voter reaches a majority of the shard, although a minority can suffice. Nor does one if the links are congested and not broken, or refuse only the connections of one side.
+**Still open.** No transfer happens if no voter reaches a majority of the shard, although a minority can suffice. Nor does one if the links refuse only the connections of one side. For slow links, see [term3](bug-term3-two-slow-links.md).
 
 **Tests.** `TestClusterGroupMovesToServerThatReachesEveryShard` and `TestShardWithoutQuorumMovesNoClusterGroup`. `TestShardWorksIfNoVoterOfClusterGroupReachesItsMajority` is expected to fail.
 On real processes, 32 of 32 appends succeeded in both runs.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
@@ -155,5 +156,24 @@ func TestShardWorksIfNoVoterOfClusterGroupReachesItsMajority(t *testing.T) {
 		f.cluster.Net.Partition([]string{"meta1"}, []string{"meta5"})
 		time.Sleep(30 * time.Second)
 		knownbug.ExpectFailure(t, "order1", func(t require.TestingT) { f.changeFiles(t, 0) })
+	})
+}
+
+func TestShardMovesToServerThatItsLeaderCannotReach(t *testing.T) {
+	const shard = 2
+	runWithLinkFixture(t, 5, func(t *testing.T, f *linkFixture) {
+		pool := rpc.NewPool(f.cluster.NewClientConfig("mover").Network)
+		defer pool.Close()
+		f.cluster.Net.Partition([]string{"meta2"}, []string{"meta3"})
+		request := &wire.MoveShardRequest{Shard: shard, Source: "meta4", Target: "meta2"}
+		_, err := metaclient.Call(t.Context(), metaclient.New(pool, f.cluster.GetMetaAddresses()), format.ClusterGroup, wire.MoveShard, request)
+		require.NoError(t, err)
+		requireReplica := func(checker require.TestingT) {
+			time.Sleep(time.Minute)
+			require.NotZero(checker, getGroupStatusOfMeta2(t, f.cluster, shard).AppliedIndex)
+		}
+		knownbug.ExpectIntermittentFailure(t, "term4", requireReplica)
+		f.cluster.Net.Heal()
+		requireReplica(t)
 	})
 }
