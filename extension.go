@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"os"
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/sdkclient"
@@ -77,48 +76,6 @@ func (e volumeExtension) ReplaceWithSymlink(ctx context.Context, linkTarget, pat
 	defer handle.Close()
 	_, err = v.tree.Link(ctx, info.ID, target.parent, target.name, true)
 	return err
-}
-
-func (e volumeExtension) CreateInitializedFile(ctx context.Context, path string, initialize func(*File) error) (_ *File, err error) {
-	defer wrapPathError(ctx, "create", path, &err)
-	v, request := e.volume, putRequest{PutOptions: PutOptions{NoReplace: true}, path: path, policy: followSymlink, newPermissions: defaultFileMode}
-	target, err := v.resolve(ctx, path, request.policy)
-	if err != nil {
-		return nil, err
-	}
-	inode, err := v.describePut(ctx, request, target)
-	if err != nil {
-		return nil, err
-	}
-	info, handle, err := v.tree.CreateUnlinked(ctx, inode)
-	if err != nil {
-		return nil, downgradeUnknownOutcome(err)
-	}
-	defer handle.Close()
-	uploadContext, err := v.tree.WithRecoveryCheck(ctx)
-	if err != nil {
-		return nil, err
-	}
-	file := v.openInode(ctx, info, path, os.O_WRONLY)
-	err = initialize(file.WithContext(uploadContext))
-	if failure, hasPath := errors.AsType[*fs.PathError](err); hasPath {
-		err = failure.Err
-	}
-	if err = downgradeUnknownOutcome(err); err == nil {
-		err = v.linkUpload(uploadContext, request, target, info.ID, inode)
-	}
-	if errors.Is(err, errcode.Exists) {
-		_ = file.Truncate(0) // The caller's next attempt can need its part of a quota, which Close frees only later.
-	}
-	if err != nil {
-		file.Close()
-		return nil, explainLostUpload(err)
-	}
-	return file, nil
-}
-
-func (e volumeExtension) GetFreeQuotaBlocks(ctx context.Context) (uint64, error) {
-	return e.volume.tree.GetFreeQuotaBlocks(ctx)
 }
 
 func (volumeExtension) FindData(snapshot *Snapshot, offset int64) (start, end int64, err error) {

@@ -28,15 +28,13 @@ held in memory and is at most 2 GiB.`,
 			if int64(len(data)) > format.MaxWriteSize {
 				return errcode.New(errcode.TooLarge, "standard input exceeds the %d bytes of an atomic append", int64(format.MaxWriteSize))
 			}
-			var offset int64
-			err = target.mutateFile(command.Context(), 0, func(file *blindfs.File) (err error) {
-				offset, err = file.Append(data)
+			return target.mutateFile(command.Context(), func(file *blindfs.File) error {
+				offset, err := file.Append(data)
+				if err == nil && printOffset {
+					_, err = fmt.Fprintln(command.OutOrStdout(), offset)
+				}
 				return err
 			})
-			if err == nil && printOffset {
-				_, err = fmt.Fprintln(command.OutOrStdout(), offset)
-			}
-			return err
 		}),
 	}
 	command.Flags().BoolVar(&printOffset, "print-offset", false, "print the offset of the appended bytes")

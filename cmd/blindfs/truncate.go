@@ -22,7 +22,7 @@ func newTruncateCommand(app *application) *cobra.Command {
 			if !create || !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
-			return target.mutateFile(command.Context(), int64(size), func(file *blindfs.File) error { return file.Truncate(int64(size)) })
+			return target.mutateFile(command.Context(), func(file *blindfs.File) error { return file.Truncate(int64(size)) })
 		}),
 	}
 	command.Flags().VarP(&size, "size", "s", "new size in bytes")

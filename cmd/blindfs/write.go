@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -25,31 +26,21 @@ the file reads as zeros. Each 64 MiB of input is written atomically.`,
 		Args:    cobra.ExactArgs(1),
 		RunE: app.withLocations(func(command *cobra.Command, target location) error {
 			input, buffer := openInput(command), make([]byte, writeChunkSize)
-			byteCount, err := readChunk(input, buffer)
-			if err != nil {
-				return err
-			}
-			position := int64(offset)
-			writeChunk := func(file *blindfs.File) (err error) {
-				if byteCount > 0 {
-					_, err = file.WriteAt(buffer[:byteCount], position)
+			readFirstChunk := sync.OnceValues(func() (int, error) { return readChunk(input, buffer) })
+			return target.mutateFile(command.Context(), func(file *blindfs.File) error {
+				byteCount, err := readFirstChunk()
+				for position := int64(offset); ; position += writeChunkSize {
+					if err == nil && byteCount > 0 {
+						_, err = file.WriteAt(buffer[:byteCount], position)
+					}
+					if err != nil || byteCount < writeChunkSize {
+						return err
+					}
+					metaclient.RecordEffect(command.Context())
+					file = file.WithContext(command.Context()) // The other chunks follow the first, wherever its file goes.
+					byteCount, err = readChunk(input, buffer)
 				}
-				return err
-			}
-			file, err := target.openMutatedFile(command.Context(), position+int64(byteCount), writeChunk)
-			if err != nil {
-				return err
-			}
-			defer file.Close()
-			metaclient.RecordEffect(command.Context())
-			// The other chunks follow the first, wherever its file goes.
-			for err == nil && byteCount == writeChunkSize {
-				position += writeChunkSize
-				if byteCount, err = readChunk(input, buffer); err == nil {
-					err = writeChunk(file)
-				}
-			}
-			return err
+			})
 		}),
 	}
 	command.Flags().Var(&offset, "offset", "offset of the first byte")

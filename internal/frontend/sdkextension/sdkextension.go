@@ -22,11 +22,6 @@ type Volume interface {
 	ReplaceWithFile(ctx context.Context, path string, reader io.Reader, options blindfs.PutOptions) (int64, error)
 	ReplaceWithLink(ctx context.Context, oldPath, path string) error
 	ReplaceWithSymlink(ctx context.Context, linkTarget, path string) error
-	// CreateInitializedFile runs initialize on a file without a name, links that at path, and returns it open for
-	// writing. It follows a symbolic link, and fails with fs.ErrExist if the result exists.
-	CreateInitializedFile(ctx context.Context, path string, initialize func(*blindfs.File) error) (*blindfs.File, error)
-	// GetFreeQuotaBlocks is client.Volume.GetFreeQuotaBlocks.
-	GetFreeQuotaBlocks(ctx context.Context) (uint64, error)
 	// FindData returns the next run of stored blocks from offset on. The last run ends after the size of snapshot.
 	FindData(snapshot *blindfs.Snapshot, offset int64) (start, end int64, err error)
 	// OverwriteFile is WriteFile, but fails if path does not exist.
