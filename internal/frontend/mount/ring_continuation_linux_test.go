@@ -146,7 +146,13 @@ func testRingCallsAtCurrentOffset(f *fixture) {
 func testTwoRingWritesAtCurrentOffset(f *fixture) {
 	file := f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE)
 	require.Equal(f, "one", runUnlessRefused(f, ringWriteOpcode, file, []byte("one")))
-	second, stored := runUnlessRefused(f, ringWriteOpcode, file, []byte("two")), readFile(f.T, f.onB("file"))
+	byteCount, err := newRingCall(ringWriteOpcode)(int(file.Fd()), []byte("two"), -1)
+	if err != nil {
+		requireRingOffsetRefusal(f, err)
+	} else {
+		require.Equal(f, 3, byteCount)
+	}
+	second, stored := "two"[:byteCount], readFile(f.T, f.onB("file"))
 	require.Equal(f, "one"+second, stored)
 	knownbug.ExpectIntermittentFailure(f, "ring2", func(t require.TestingT) {
 		require.Equal(t, "two", second, "the bytes that the second write has transferred")
