@@ -21,7 +21,7 @@ func TestSlowUploadSurvivesRevocationOfAnotherMember(t *testing.T) {
 		var receivedFragments sync.Map
 		observeRequest := func(server *simcluster.Node, _ rpc.Peer, request rpc.Message) {
 			if put, ok := request.(*wire.PutRequest); ok && put.Range.BlockCount > 1 {
-				_, isRepeated := receivedFragments.Swap(fmt.Sprint(server.Name, put.Range.WriteId, put.Range.FirstBlock), true)
+				_, isRepeated := receivedFragments.Swap(fmt.Sprintf("%s %x %d", server.Name, put.Range.WriteId, put.Range.FirstBlock), true)
 				assert.False(t, isRepeated, "%s has received a fragment twice at %d Mbit/s", server.Name, megabits)
 			}
 		}
