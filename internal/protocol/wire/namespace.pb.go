@@ -1829,9 +1829,11 @@ func (*NamespaceCommand_TrimTombstones_) isNamespaceCommand_Command() {}
 
 // NamedContents is read from the file's shard after the request for its new name has arrived.
 type NamedContents struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	History       *ContentsHistory       `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	File    []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	History *ContentsHistory       `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
+	// The contents are absent, or lack the version that the inode had before the read of history.
+	IsDamaged     bool `protobuf:"varint,3,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1878,6 +1880,13 @@ func (x *NamedContents) GetHistory() *ContentsHistory {
 		return x.History
 	}
 	return nil
+}
+
+func (x *NamedContents) GetIsDamaged() bool {
+	if x != nil {
+		return x.IsDamaged
+	}
+	return false
 }
 
 // Create makes an inode. The contents of a FILE have been committed by the same session, and are
@@ -2649,10 +2658,12 @@ const file_namespace_proto_rawDesc = "" +
 	"\x0eTrimTombstones\x12!\n" +
 	"\ftarget_shard\x18\x01 \x01(\rR\vtargetShard\x12)\n" +
 	"\x10through_sequence\x18\x02 \x01(\x04R\x0fthroughSequenceB\t\n" +
-	"\acommand\"W\n" +
+	"\acommand\"v\n" +
 	"\rNamedContents\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x122\n" +
-	"\ahistory\x18\x02 \x01(\v2\x18.blindfs.ContentsHistoryR\ahistoryB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\ahistory\x18\x02 \x01(\v2\x18.blindfs.ContentsHistoryR\ahistory\x12\x1d\n" +
+	"\n" +
+	"is_damaged\x18\x03 \x01(\bR\tisDamagedB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_namespace_proto_rawDescOnce sync.Once

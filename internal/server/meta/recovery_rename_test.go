@@ -88,3 +88,70 @@ func TestNewNameRequiresOwnCommits(t *testing.T) {
 		})
 	}
 }
+
+func TestDamagedFileReplacesNoOtherFile(t *testing.T) {
+	for name, loseCommits := range map[string]func(s *laggingShardScenario) format.FileID{
+		"lost creation": func(s *laggingShardScenario) format.FileID {
+			s.isolateReplica()
+			return s.createInOtherShard(simcluster.VolumeName, "temporary", []byte("new"))
+		},
+		"lost write before a rename": func(s *laggingShardScenario) format.FileID {
+			id := s.createInOtherShard(simcluster.VolumeName, "partial", []byte("first"))
+			s.isolateReplica()
+			require.NoError(s, s.volume.WriteAt(s.Context(), id, []byte("lost"), 2*format.BlockSize))
+			require.NoError(s, s.volume.Rename(s.Context(), format.RootID, "partial", format.RootID, "temporary", 0))
+			return id
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithLaggingShard(t, func(s *laggingShardScenario) {
+				ctx := s.Context()
+				s.createInOtherShard(simcluster.VolumeName, "file", []byte("old"))
+				id := loseCommits(s)
+				s.loseMajority()
+				rename := func(source, destination string, flags namespace.RenameFlags) error {
+					return s.volume.Rename(ctx, format.RootID, source, format.RootID, destination, flags)
+				}
+				s.requireDamaged(s.volume, "temporary")
+
+				require.ErrorIs(s, rename("temporary", "file", 0), errcode.DataMissing)
+				require.ErrorIs(s, rename("temporary", "file", namespace.RenameExchange), errcode.DataMissing)
+				require.ErrorIs(s, rename("temporary", "file", namespace.RenameNoReplace), errcode.Exists)
+				_, err := s.volume.Link(ctx, id, format.RootID, "file", true)
+				require.ErrorIs(s, err, errcode.DataMissing)
+
+				require.NoError(s, rename("temporary", "temporary", 0))
+				require.NoError(s, rename("temporary", "moved", 0))
+				require.ErrorIs(s, rename("temporary", "file", 0), errcode.NotFound)
+				require.NoError(s, rename("file", "moved", 0))
+				s.requireFiles(s.volume, map[string][]byte{"moved": []byte("old")})
+			})
+		})
+	}
+}
+
+// The rename reads the history, and then waits for a recall while a link raises the inode's version.
+func TestRenameBesideWriteAndLinkReportsNoDamage(t *testing.T) {
+	runWithLaggingShard(t, func(s *laggingShardScenario) {
+		ctx, id := s.Context(), s.createInOtherShard(simcluster.VolumeName, "source", nil)
+		target := s.createInOtherShard(simcluster.VolumeName, "target", nil)
+		holder, renamer := s.cluster.OpenVolume("holder"), s.cluster.OpenVolume("renamer")
+		clienttest.EnableReadLeases(holder)
+		for range 5 {
+			time.Sleep(time.Second)
+			_, err := holder.Stat(ctx, target)
+			require.NoError(s, err)
+		}
+		s.cluster.Net.Isolate("holder")
+		defer s.cluster.Net.Heal()
+		result := make(chan error, 1)
+		go func() { result <- renamer.Rename(ctx, format.RootID, "source", format.RootID, "target", 0) }()
+		time.Sleep(100 * time.Millisecond)
+
+		require.NoError(s, s.volume.WriteAt(ctx, id, []byte("data"), 0))
+		_, err := s.volume.Link(ctx, id, format.RootID, "link", false)
+		require.NoError(s, err)
+		require.Empty(s, result, "the rename must wait for the recall")
+		require.NoError(s, <-result)
+	})
+}

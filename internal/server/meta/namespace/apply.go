@@ -80,7 +80,7 @@ func applyChange(tx kv.Writer, entry consensus.Entry, request *wire.ChangeNamesp
 	var changedInodes []*wire.ChangedInode
 	if !duplicate {
 		tree := newTreeWriter(tx, format.VolumeID(request.Volume), entry)
-		if err = cmp.Or(tree.checkFirstLinks(namedContents), tree.checkRequiredGenerations(request, namedContents)); err == nil {
+		if err = cmp.Or(tree.checkFirstLinks(namedContents), tree.checkRequiredGenerations(request, namedContents), tree.checkReplacement(request, namedContents)); err == nil {
 			outcome.View, changedInodes, err = executeUnlessLeased(tx, entry, request)
 		}
 		if err == nil {

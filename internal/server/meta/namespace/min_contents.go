@@ -4,7 +4,9 @@ package namespace
 // recovery that loses those commits leaves a damaged file, and not an intermediate state under the final name.
 
 import (
+	"bytes"
 	"context"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -19,6 +21,7 @@ func (s *service) readNamedContents(ctx context.Context, request *wire.ChangeNam
 		return nil, nil
 	}
 	volume, shard := format.VolumeID(request.Volume), s.getVolumeShard(request.Volume)
+	var minVersions []*wire.ContentsVersion
 	for _, value := range []*wire.EntryValue{request.GetLink().GetValue(), request.GetRename().GetDestinationValue(), request.GetRename().GetSourceValue()} {
 		if value == nil {
 			continue
@@ -27,31 +30,39 @@ func (s *service) readNamedContents(ctx context.Context, request *wire.ChangeNam
 		if request.GetRename() != nil && format.GetFileShard(file, s.ShardCount) == shard {
 			continue // A log that has the rename has the earlier commits.
 		}
-		inodeType, err := s.readInodeType(ctx, volume, file)
+		inode, err := s.readRecentInode(ctx, volume, file)
 		if err != nil {
 			return nil, err
 		}
-		if inodeType == wire.Inode_FILE {
-			files = append(files, &wire.NamedContents{File: value.Child})
+		if inode.GetType() == wire.Inode_FILE {
+			files, minVersions = append(files, &wire.NamedContents{File: value.Child}), append(minVersions, inode.MinContents)
 		}
 	}
-	return files, s.ReadHistories(ctx, volume, files)
+	if err := s.ReadHistories(ctx, volume, files); err != nil {
+		return nil, err
+	}
+	// The state machine cannot compare them, because a concurrent link or rename can raise the inode's version above the history.
+	for index, named := range files {
+		named.IsDamaged = named.History.GetCurrent() == nil || !content.IncludesVersion(named.History, minVersions[index])
+	}
+	return files, nil
 }
 
-// readInodeType returns 0 if the inode does not exist. A type never changes, so the leader's replica mostly suffices.
-func (s *service) readInodeType(ctx context.Context, volume format.VolumeID, file format.FileID) (inodeType wire.Inode_Type, err error) {
+// readRecentInode returns nil if the inode does not exist. A type never changes and MinContents never decreases, so the
+// leader's replica mostly suffices.
+func (s *service) readRecentInode(ctx context.Context, volume format.VolumeID, file format.FileID) (inode *wire.Inode, err error) {
 	group := s.node.Group(s.getVolumeShard(uint64(volume)))
 	if err := group.AwaitLeader(ctx); err != nil {
-		return 0, err
+		return nil, err
 	}
 	read := func(reader kv.Reader) error {
-		inodeType = FindInode(reader, volume, file).GetType()
+		inode = FindInode(reader, volume, file)
 		return nil
 	}
-	if err = group.ReadLocal(read); err != nil || inodeType == 0 {
+	if err = group.ReadLocal(read); err != nil || inode == nil {
 		err = group.Read(ctx, read)
 	}
-	return inodeType, err
+	return inode, err
 }
 
 // checkFirstLinks refuses to name a file that was written without a name while its shard may have lost commits.
@@ -65,6 +76,24 @@ func (t treeReader) checkFirstLinks(files []*wire.NamedContents) error {
 		}
 	}
 	return nil
+}
+
+// checkReplacement refuses a link or rename that would give a damaged file the name of another inode.
+func (t treeReader) checkReplacement(request *wire.ChangeNamespaceRequest, files []*wire.NamedContents) error {
+	link, rename := request.GetLink(), request.GetRename()
+	key, source, mayReplace := link.GetKey(), link.GetValue().GetChild(), link.GetReplace()
+	if rename != nil {
+		key, source, mayReplace = rename.Destination, rename.DestinationValue.Child, !rename.NoReplace
+	}
+	isDamaged := slices.ContainsFunc(files, func(named *wire.NamedContents) bool { return named.IsDamaged && bytes.Equal(named.File, source) })
+	if !isDamaged || !mayReplace || rename != nil && !t.hasPredictedChildren(rename) {
+		return nil
+	}
+	// executeChange reports the errors of the lookup.
+	if target, _ := t.findEntry(key); target == nil || bytes.Equal(target.File, source) {
+		return nil
+	}
+	return errcode.New(errcode.DataMissing, "force-rejoin has lost contents of file %x, so it cannot replace another file; remove it, or move it to an unused name", source)
 }
 
 // raiseMinContents follows a successful change. It keeps a version that is newer than the history, or lost.
