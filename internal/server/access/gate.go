@@ -64,6 +64,8 @@ type Gate struct {
 	keyEpochs             sync.Map // volume ID -> uint32
 	sessionOwners         sync.Map // session ID -> certificate name, empty if it has ended
 	revokedAdministrators sync.Map // of certificate names
+	// roleChangeEpochs maps a membership to the key epoch that its last change started. No principal stands for any.
+	roleChangeEpochs sync.Map
 
 	// mutex serializes all changes to the fields above.
 	mutex     failstop.Mutex
@@ -275,6 +277,7 @@ func (g *Gate) recordAnswer(query *wire.ReadAccessRequest, answer *wire.ReadAcce
 	if answer.Version < query.AfterVersion {
 		// The log has lost entries, as after a majority has returned on old disks.
 		g.clearFacts()
+		g.roleChangeEpochs.Clear()
 		g.version.Store(0)
 		return false
 	}
@@ -326,6 +329,7 @@ func (g *Gate) applyChange(change *wire.AccessChange) {
 	if change.Deleted || change.Recovery {
 		g.clearFacts() // The entry does not list the members, of which there can be many.
 	}
+	g.recordRoleChange(change)
 	g.keyEpochs.Delete(change.Volume)
 	isAffected := map[rpc.Peer]bool{}
 	for _, principal := range change.Principals {

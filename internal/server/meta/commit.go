@@ -124,6 +124,7 @@ func (s *Server) proposeCommit(target *shard, request *wire.CommitRequest, answe
 // It proposes the commit again after recalling the file's read leases, or raising the shard's share of a quota.
 func (s *Server) proposeCheckedCommit(target *shard, request *wire.CommitRequest, answer shareAnswer, finish func(*wire.CommitResponse, error)) {
 	request.RefuseReusedWriteIds = s.features.HasLevel(format.FeatureLevel2)
+	accessVersion := s.gate.GetVersion()
 	s.encodeCommit(target, request, answer.shares, func(command []byte, err error) {
 		if err != nil {
 			finish(nil, err)
@@ -139,8 +140,15 @@ func (s *Server) proposeCheckedCommit(target *shard, request *wire.CommitRequest
 				finish(convertResult[wire.CommitResponse](result, err))
 				return
 			}
+			proposeAgain := func() {
+				if s.gate.GetVersion() == accessVersion {
+					s.proposeCommit(target, request, answer, finish)
+				} else { // The client sends the commit again, through the gate.
+					finish(nil, errcode.New(errcode.Unavailable, "access rights changed during the recall of the read leases of file %x", request.File))
+				}
+			}
 			s.commitTasks.Go(func() {
-				if err := target.leases.Recall(context.Background(), conflict, func() { s.proposeCommit(target, request, answer, finish) }); err != nil {
+				if err := target.leases.Recall(context.Background(), conflict, proposeAgain); err != nil {
 					finish(nil, err)
 				}
 			})

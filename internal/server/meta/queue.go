@@ -10,7 +10,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/combine"
 )
 
-func (s *Server) handleSubmit(ctx context.Context, _ rpc.Peer, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
+func (s *Server) handleSubmit(ctx context.Context, caller rpc.Peer, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
 	target, err := s.parseFileShard(request.Volume, request.File)
 	if err != nil {
 		return nil, err
@@ -24,7 +24,9 @@ func (s *Server) handleSubmit(ctx context.Context, _ rpc.Peer, request *wire.Sub
 	if err := target.recallBeforeSubmit(ctx, request); err != nil {
 		return nil, err
 	}
-	response, err := target.queues.Submit(ctx, request)
+	response, err := target.queues.Submit(ctx, request, func() bool {
+		return s.gate.HasAccessChanged(caller, request.Volume, request.Queued.SealedOperation)
+	})
 	if errors.Is(err, errcode.FileDeleted) {
 		// Queues read the local state, which on a new or deposed leader can predate the file.
 		_, err = serveRead(ctx, target, &wire.LookupRequest{Volume: request.Volume, File: request.File}, target.Lookup)

@@ -8,8 +8,9 @@
 //
 // # Invariants
 //
-//   - Nothing here affects safety. The commit check and the slot table decide what applies, so a lost
+//   - Nothing here affects consistency. The commit check and the slot table decide what applies, so a lost
 //     queue or lease costs a resubmission and nothing else. All state is in memory.
+//   - A combiner's commit is admitted only while the client of each operation in its batch may still write.
 //   - While a file has queued operations, direct commits that could conflict with them are
 //     redirected to the queue. Batches are taken in FIFO order, so no client starves.
 //   - A lease that is not renewed ends after LeaseTimeout and one round trip of another client. So an
@@ -142,8 +143,8 @@ func (c *Coordinator) IsQueueEmpty(key content.FileKey) bool {
 }
 
 // Submit queues an operation and waits until it has applied or its client holds the lease. A resent
-// request keeps its position in the queue.
-func (c *Coordinator) Submit(ctx context.Context, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
+// request keeps its position in the queue. Once hasAccessChanged, which must not block, reports true, no combiner applies it.
+func (c *Coordinator) Submit(ctx context.Context, request *wire.SubmitRequest, hasAccessChanged func() bool) (*wire.SubmitResponse, error) {
 	key, err := validateSubmit(request)
 	if err != nil {
 		return nil, err
@@ -152,7 +153,7 @@ func (c *Coordinator) Submit(ctx context.Context, request *wire.SubmitRequest) (
 	var recall chan struct{}
 	err = errQueuePanicked // unless addEntry returns
 	c.updateQueue(key, true, func(q *queue) {
-		e, err = q.addEntry(request)
+		e, err = q.addEntry(request, hasAccessChanged)
 		recall = q.recall
 	})
 	if err != nil {
@@ -216,6 +217,8 @@ func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest, re
 			admitted = true
 			committed.addConditions(request)
 			finish = func(response *wire.CommitResponse, err error) { go c.finishLease(key, committed, response, err, reply) }
+		case held.allowsCommit(request) && slices.ContainsFunc(held.batch, func(e *entry) bool { return e.hasAccessChanged() }):
+			admitted = false // The combiner releases the lease, and the operations return to their clients.
 		case held.allowsCommit(request):
 			admitted, held.isCommitting, held.duration = true, true, time.Since(held.grantedAt)
 			held.draftBlockCount = countCommitBlocks(request)

@@ -17,6 +17,8 @@ type slotKey struct {
 type entry struct {
 	request    *wire.SubmitRequest
 	submitTime time.Time
+	// hasAccessChanged reports whether the operation's client may have lost the right to write since it sealed the operation.
+	hasAccessChanged func() bool
 	// isSolo is set if only the operation's own client can apply it.
 	isSolo bool
 	// isConsumed is set once the sealed operation was in a batch, because a combiner accepts it only once, or if it

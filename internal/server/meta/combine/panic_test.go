@@ -25,7 +25,7 @@ func TestPanicDiscardsOnlyItsQueue(t *testing.T) {
 		key, request := content.FileKey{Volume: 1, File: file}, newSubmission(1, nil)
 		request.Volume, request.File = 1, file[:]
 		submit := func() {
-			_, err := c.Submit(t.Context(), request)
+			_, err := c.Submit(t.Context(), request, nil)
 			assert.ErrorIs(t, err, errcode.Internal)
 		}
 		submit() // It panics in the request's own goroutine.

@@ -86,8 +86,9 @@ func (q *queue) isProgressing() bool {
 }
 
 // addEntry returns the entry of an operation, which it queues unless an earlier request has.
-func (q *queue) addEntry(request *wire.SubmitRequest) (*entry, error) {
+func (q *queue) addEntry(request *wire.SubmitRequest, hasAccessChanged func() bool) (*entry, error) {
 	e := newEntry(request)
+	e.hasAccessChanged = hasAccessChanged
 	q.observeSubmission(e)
 	if c := q.combiner; c != nil {
 		e.isConsumed = c.isDraining && !c.expectedSlots[e.getSlot()]
@@ -201,6 +202,13 @@ func (q *queue) takeBatch(reader kv.Reader) (batch []*entry) {
 			e.isSolo = true // Only its client can check the path again.
 		}
 		if e.isAnswered || q.removeIfFinished(reader, e) || q.deferIfUnsealed(e) {
+			continue
+		}
+		if !e.isSolo && e.hasAccessChanged() {
+			if e.isAwaited() {
+				q.expectResubmission(e)
+			}
+			q.removeEntry(e, &wire.SubmitResponse{}, nil) // The gate decides about its resubmission.
 			continue
 		}
 		size += e.getSize()

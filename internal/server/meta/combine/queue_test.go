@@ -21,7 +21,7 @@ func newSubmission(sequence uint64, blocks *wire.BlockRange) *wire.SubmitRequest
 func TestReplacedOperationsLeaveTheQueue(t *testing.T) {
 	q := newBlockedQueue()
 	for sequence := range uint64(100) {
-		_, err := q.addEntry(newSubmission(sequence, nil))
+		_, err := q.addEntry(newSubmission(sequence, nil), nil)
 		require.NoError(t, err)
 	}
 	require.Len(t, q.waiting, 1)
@@ -30,7 +30,7 @@ func TestReplacedOperationsLeaveTheQueue(t *testing.T) {
 
 func TestCommitsThatOverlapAQueuedWriteConflict(t *testing.T) {
 	q := newBlockedQueue()
-	_, err := q.addEntry(newSubmission(1, &wire.BlockRange{FirstBlock: 10, BlockCount: 2}))
+	_, err := q.addEntry(newSubmission(1, &wire.BlockRange{FirstBlock: 10, BlockCount: 2}), nil)
 	require.NoError(t, err)
 	for firstBlock, expected := range map[uint64]bool{0: false, 7: false, 8: true, 11: true, 12: false} {
 		write := &wire.CommitRequest{Extents: []*wire.Extent{{FirstBlock: firstBlock, BlockCount: 3}}}
@@ -49,7 +49,7 @@ func TestExpiryExtendsOnlyTheLeasesOfALongQueue(t *testing.T) {
 				request := newSubmission(1, nil)
 				request.Queued.Operation.Session = session
 				var err error
-				last, err = q.addEntry(request)
+				last, err = q.addEntry(request, nil)
 				require.NoError(t, err)
 			}
 			q.recall = make(chan struct{})

@@ -1,0 +1,40 @@
+package access
+
+// A request that has passed the gate can wait on the server for longer than a revocation takes. The key epoch fence
+// stops it only if its commit has ciphertext of the old epoch, which a combiner's commit has not.
+
+import (
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// GetVersion returns the version of the newest entry of the access log that the gate has applied.
+func (g *Gate) GetVersion() uint64 { return g.version.Load() }
+
+// HasAccessChanged reports whether caller may have lost its role in volume since the gate admitted its value sealed.
+// It does not block. It includes each change up to the newest key epoch of any request that the gate has admitted.
+func (g *Gate) HasAccessChanged(caller rpc.Peer, volume uint64, sealed []byte) bool {
+	key := membership{caller.Name, volume}
+	if !caller.IsMember {
+		if containsKey(&g.revokedAdministrators, caller.Name) {
+			return true
+		}
+		key.principal = "" // An administrator's certificate does not identify its device.
+	}
+	var changeEpoch uint32
+	return loadFact(&g.roleChangeEpochs, key, &changeEpoch) && (Requirement{}).WithSealed(sealed).KeyEpoch < changeEpoch
+}
+
+func (g *Gate) recordRoleChange(change *wire.AccessChange) {
+	if change.Recovery {
+		g.roleChangeEpochs.Clear() // A volume can have returned to an earlier epoch.
+	}
+	// Before the first lease no request has been admitted.
+	if change.KeyEpoch == 0 || len(change.Principals) == 0 || g.leaseEnd.Load() == 0 {
+		return
+	}
+	g.roleChangeEpochs.Store(membership{volume: change.Volume}, change.KeyEpoch)
+	for _, principal := range change.Principals {
+		g.roleChangeEpochs.Store(membership{principal, change.Volume}, change.KeyEpoch)
+	}
+}
