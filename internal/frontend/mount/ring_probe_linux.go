@@ -4,6 +4,7 @@ package mount
 // correct calls. So the mount measures its kernel, on a file of the probes' directory (journal/bug-ring4-guard-on-correct-kernel.md).
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"math"
@@ -33,14 +34,16 @@ func mayContinueAtFirstOffset() bool {
 }
 
 // measureRingOffset sets advancesRingOffset. It fails if this process may not use io_uring.
-func (p *prober) measureRingOffset() error {
+func (p *prober) measureRingOffset(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout) // Its open file would make an unmount fail.
+	defer cancel()
 	lookup := func(out *fuse.EntryOut) bool {
 		out.NodeId, out.Attr = ringProbeFileID, ringProbeAttributes
 		out.Owner = *fuse.CurrentOwner() // The kernel refuses to write a file whose owner is outside the user namespace.
 		out.SetAttrTimeout(probeDirectoryTimeout)
 		return true
 	}
-	return <-p.startProbe(lookup, func(path string) error {
+	return waitForProbe(ctx, p.startProbe(lookup, func(path string) error {
 		descriptor, err := unix.Open(path, unix.O_RDWR|unix.O_CLOEXEC, 0)
 		if err != nil {
 			return err
@@ -59,7 +62,7 @@ func (p *prober) measureRingOffset() error {
 			advancesRingOffset.Store(new(offset == 2))
 		}
 		return err
-	})
+	}))
 }
 
 // buildRingProbeReply answers every request on ringProbeFileID but FORGET. ENOSYS would disable the opcode for all files.

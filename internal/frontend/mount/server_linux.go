@@ -176,11 +176,12 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		defer s.prober.close()
 		return nil, errors.Join(fmt.Errorf("mount %s: %w", mountpoint, err), s.unmount())
 	}
+	// A watchdog that is still starting would keep the connection open after SIGKILL, and so block this probe for ever.
+	if err := s.prober.measureRingOffset(ctx); err != nil {
+		s.logger.Debug("the offsets of io_uring were not measured, so its guards stay on", "error", err)
+	}
 	if f.watchdog, err = startWatchdog(s.prober.device, connectionID); err != nil {
 		s.logger.Warn("the watchdog did not start, so mappings go stale while the mount is stopped, and after SIGKILL it may need umount -f", "error", err)
-	}
-	if err := s.prober.measureRingOffset(); err != nil {
-		s.logger.Debug("the offsets of io_uring were not measured, so its guards stay on", "error", err)
 	}
 	s.disableRecovery = volume.EnableSessionRecovery()
 	return s, nil
