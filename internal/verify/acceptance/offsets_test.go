@@ -132,7 +132,7 @@ func describeMessage(message protoreflect.Message) string {
 			switch {
 			case field.Name() == "round_trip_us":
 				continue
-			case slices.Contains([]protoreflect.Name{"volume", "nonce", "lease", "candidate_id", "combiner_id", "last_lease", "session", "server", "shard"}, field.Name()):
+			case slices.Contains([]protoreflect.Name{"volume", "nonce", "lease", "candidate_id", "combiner_id", "last_lease", "lease_holder_id", "session", "server", "shard"}, field.Name()):
 				text = "random"
 			case field.Kind() == protoreflect.BytesKind:
 				text = fmt.Sprint(len(value.Bytes()), " bytes")
