@@ -79,7 +79,8 @@ type lookupResult struct {
 // even for an alias, so errStaleName makes it repeat that call.
 func (f *fileSystem) recordLookup(threadID uint32, key entryKey, info namespace.Info) (needsAlias bool, err error) {
 	pair, _ := f.lookups.Peek(threadID)
-	if pair.last.key != key {
+	isRepeated := pair.last.key == key
+	if !isRepeated {
 		pair.previous = pair.last
 	}
 	pair.last = lookupResult{key, info.ID, info.ChangeIndex}
@@ -95,6 +96,9 @@ func (f *fileSystem) recordLookup(threadID uint32, key entryKey, info namespace.
 	// The kernel repeats any other call too, and its retry needs no alias. No call with the number 0 has a path.
 	isUnknown := call.number == 0 || call.number == unix.SYS_IO_URING_ENTER
 	if isUnknown || isTraced && call.isExclusiveRename(pair.previous.key.name, key.name) {
+		if !isRepeated && f.nodes.findDentry(key) != nil { // A revalidation hides an error, and is followed by another LOOKUP.
+			return true, nil
+		}
 		f.lookups.Remove(threadID)
 		f.moves.Add(threadID, moveAttempt{isRetried: true})
 		return false, errStaleName

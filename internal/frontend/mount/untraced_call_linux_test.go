@@ -24,6 +24,7 @@ func TestUntracedCalls(t *testing.T) {
 		"RollbackAfterCapabilityQuery": testRollbackAfterCapabilityQuery,
 		"RenameRacesWithStat":          testRenameRacesWithStat,
 		"RenameWithoutReplacement":     testRenameWithoutReplacement,
+		"RenameToCachedName":           testRenameRacesToCachedName,
 		"MovedDirectory":               testMovedDirectoryHasPath,
 		"TruncateOfMovedFile":          testTruncateOfMovedFileRacesWithLink,
 	})
@@ -89,6 +90,16 @@ func testRenameRacesWithStat(f *fixture) {
 	f.repeatCalls(slices.Repeat([]func() error{func() error { _, err := file.Stat(); return err }}, 4)...)
 	for index := range 100 {
 		require.ElementsMatch(f, []error{nil, unix.ENOENT}, f.raceRenames(fmt.Sprint("job", index), fmt.Sprint("job", index+1), 0))
+	}
+}
+
+// Each kernel still has a dentry for the target, which it revalidates before it looks the name up.
+func testRenameRacesToCachedName(f *fixture) {
+	for range 100 {
+		f.writeFile(f.onB("job"), "")
+		require.ElementsMatch(f, []error{nil, unix.ENOENT}, f.raceRenames("job", "claimed", 0))
+		f.statPath(f.onA("claimed"))
+		f.statPath(f.onB("claimed"))
 	}
 }
 
