@@ -224,6 +224,8 @@ func (f *fileSystem) finishExtension(file *node, end uint64) {
 // finishDirectWrite is finishWrite for a WRITE that is no writeback.
 func (f *fileSystem) finishDirectWrite(file *node, threadID uint32, end uint64, mayBeAppend bool) {
 	file.kernel.recordWriter(threadID)
+	// The writer holds the inode's lock, so no truncate is in progress.
+	file.hasLostCapability.Store(false)
 	if threadID != 0 || end == 0 { // Otherwise the announcement can be another thread's, and no rollback follows.
 		file.kernel.takeAnnouncement(threadID)
 	}

@@ -88,6 +88,9 @@ func storeIntoMapping(file *os.File, waitForLine func() error) error {
 	if err != nil {
 		return err
 	}
+	if strings.HasSuffix(file.Name(), ".truncated.mapped") {
+		return truncateUntilKilled(file, mapping)
+	}
 	mapping[0] = 1
 	return errors.Join(waitForLine(), waitForLine())
 }

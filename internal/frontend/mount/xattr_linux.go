@@ -90,6 +90,7 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 
 func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	if n := f.nodes.get(header.NodeId); name == capabilityAttribute && n.kernel.takeAnnouncement(header.Pid) {
+		n.kernel.capabilityRemoverID.Store(header.Pid)
 		n.hasLostCapability.Store(true)
 		if f.isTruncatingCachedFile(n, header.Pid) {
 			f.prepareTruncate(n, header.Pid)
