@@ -1,4 +1,4 @@
-# chaos2: two renames of one source both succeeded
+# chaos3: two renames of one source both succeeded
 
 **Found by** `TestNoCallFailsOrStallsUnderLastingFaults`, once. Two mounts renamed `b` to `c` at the same time. The second had `--allow-untraced`, and had opened an earlier `c`.
 
