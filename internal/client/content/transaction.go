@@ -58,6 +58,8 @@ type transaction struct {
 type outcome struct {
 	isApplied    bool
 	sealedResult []byte
+	// isConflict is set if the base was refused, rather than the commit redirected to the queue.
+	isConflict bool
 	// next is set while this client is the file's combiner.
 	next *wire.Grant
 }
@@ -136,22 +138,40 @@ func (t *transaction) prepareRetry(ctx context.Context, cause error) error {
 
 // apply is one attempt. It commits directly if it expects no other writer. Otherwise, or after a conflict, it goes
 // through the file's queue, because repeated direct commits would lose to nearer clients every time.
+// direct_commit.go has the exceptions.
 func (t *transaction) apply(ctx context.Context) (sealedResult []byte, err error) {
 	if err := t.checkHistory(ctx); err != nil {
 		return nil, err
 	}
-	start, err := t.selectBase(ctx)
-	if err != nil {
-		return nil, err
+	var result outcome
+	mayPrecedeStores := t.mayPrecedeStores(ctx)
+	if !mayPrecedeStores {
+		result, err = t.applyToSelectedBase(ctx)
 	}
-	if start != nil {
-		if result, err := t.attemptCommit(ctx, start, nil); err != nil && !t.isRefusedEdit(err) || result.isApplied {
-			return result.sealedResult, err
-		}
+	if mayPrecedeStores || result.isConflict && t.mutations[0].kind == kindEdit {
+		result, err = t.applyToCurrentBase(ctx)
+	}
+	if err != nil || result.isApplied {
+		return result.sealedResult, err
+	}
+	return t.applyQueued(ctx)
+}
+
+// applyToSelectedBase commits directly if selectBase returns a base.
+func (t *transaction) applyToSelectedBase(ctx context.Context) (outcome, error) {
+	start, err := t.selectBase(ctx)
+	if err != nil || start == nil {
+		return outcome{}, err
+	}
+	result, err := t.attemptCommit(ctx, start, nil)
+	if t.isRefusedEdit(err) {
+		result, err = outcome{isConflict: true}, nil
+	}
+	if err == nil && !result.isApplied {
 		t.file.isShared.Store(true)
 		t.file.engine.maps.recordMisprediction(t.file, start.indices)
 	}
-	return t.applyQueued(ctx)
+	return result, err
 }
 
 // selectBase returns the base of a direct commit, or nil if the queue is the faster way.
@@ -208,7 +228,8 @@ func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []m
 		t.lease.endTransfer()
 		reply, err := t.commitDraft(ctx, keys, d, request)
 		if !errors.Is(err, errUploadObsolete) {
-			return outcome{isApplied: isApplied(reply), sealedResult: reply.GetSealedResult(), next: reply.GetNext()}, err
+			isConflict := reply.GetStatus() == wire.CommitResponse_CONFLICT
+			return outcome{isApplied: isApplied(reply), sealedResult: reply.GetSealedResult(), isConflict: isConflict, next: reply.GetNext()}, err
 		}
 		if uploadCount >= minUploadCount && time.Since(startTime) > t.file.Volume.Client.Config().Timeout {
 			return outcome{}, fmt.Errorf("%w: %w: shard %d has refused %d uploads for file %v", errcode.Unavailable, session.ErrAttemptLimit, t.file.Shard, uploadCount, t.file.ID)

@@ -25,6 +25,8 @@ type pinState struct {
 	isRequired bool
 	// isEnding asks for the release of the pins. isLost is also set if the lease can have ended.
 	isEnding, isLost bool
+	// isRecalled is set once a change waits for that release.
+	isRecalled bool
 	// renewalTime is that of the last renewal that covers the lease while isEnding is set, or nil.
 	renewalTime *instant
 	// wasRenewed is set once a renewal has followed the grant.
@@ -158,6 +160,7 @@ func (s *shard) recallPins(e *entry, isCovered bool, sendTime instant) {
 	} else if !e.pin.isEnding {
 		e.pin.renewalTime = s.renewalTime
 	}
+	e.pin.isRecalled = true
 	s.endPins(e, false)
 }
 
@@ -181,7 +184,7 @@ func (s *shard) notifyPins() {
 // GetHolderID returns the ID under which c holds its leases.
 func (c *Cache) GetHolderID() uint64 { return c.holder.Id }
 
-// RecordQueuedChange sets PinStatus.IsQueued for object until end is called.
+// RecordQueuedChange sets PinStatus.IsQueued for a recalled lease on object until end is called.
 func (c *Cache) RecordQueuedChange(object Object) (end func()) {
 	addToCount := func(delta int) {
 		c.mutex.Lock()
@@ -197,11 +200,19 @@ func (c *Cache) RecordQueuedChange(object Object) (end func()) {
 	return func() { addToCount(-1) }
 }
 
+// IsPinned reports whether object has a pin.
+func (c *Cache) IsPinned(object Object) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	e, ok := c.entries.Peek(object)
+	return ok && e.pin != nil
+}
+
 // GetStatus must precede Release.
 func (p *Pin) GetStatus() PinStatus {
 	p.shard.mutex.Lock()
 	defer p.shard.mutex.Unlock()
-	status := PinStatus{IsEnding: p.state.isEnding, IsQueued: p.shard.queuedCounts[p.object] > 0, Changed: p.state.changed}
+	status := PinStatus{IsEnding: p.state.isEnding, IsQueued: p.state.isRecalled && p.shard.queuedCounts[p.object] > 0, Changed: p.state.changed}
 	renewalTime := p.shard.renewalTime
 	if p.state.isEnding {
 		renewalTime = p.state.renewalTime

@@ -199,7 +199,8 @@ func (b *writeBuffer) startCommit(ctx context.Context) error {
 }
 
 func (b *writeBuffer) commitBatch(batch content.Batch) error {
-	return b.volume.commitBatch(content.WithWriteHistory(b.volume.lifetime, b.id, &b.history), b.id, batch, b.volume.Commit)
+	ctx := content.WithBufferedChanges(content.WithWriteHistory(b.volume.lifetime, b.id, &b.history))
+	return b.volume.commitBatch(ctx, b.id, batch, b.volume.Commit)
 }
 
 // commitWithPending commits the pending changes and change as one batch. If that does not fit, it commits the pending

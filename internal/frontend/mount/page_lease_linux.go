@@ -117,7 +117,8 @@ func (f *fileSystem) usePin(file *node, pin *readlease.Pin, firstReads []*pageRe
 	return recallDelay
 }
 
-// waitForEvictedStores lets the stores in evicted pages precede the change that has recalled pin, unless they wait for it.
+// waitForEvictedStores lets the stores in evicted pages precede a change that recalls pin, unless they wait for it.
+// A pin that a refused commit has left without remaining time still delays that change.
 func (f *fileSystem) waitForEvictedStores(file *node, pin *readlease.Pin) {
 	ctx, cancel := context.WithTimeout(f.lifetime, evictedStoresTimeout)
 	defer cancel()
@@ -125,7 +126,7 @@ func (f *fileSystem) waitForEvictedStores(file *node, pin *readlease.Pin) {
 		defer cancel()
 		_ = f.stores.waitForFile(ctx, file.id) // It fails only once ctx has ended.
 	}()
-	for status := pin.GetStatus(); ctx.Err() == nil && status.RemainingTime > 0 && !status.IsQueued; status = pin.GetStatus() {
+	for status := pin.GetStatus(); ctx.Err() == nil && !status.IsQueued; status = pin.GetStatus() {
 		select {
 		case <-status.Changed:
 		case <-ctx.Done():
