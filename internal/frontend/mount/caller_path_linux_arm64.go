@@ -20,3 +20,5 @@ func isArchitectureAccess(uint64) bool { return false }
 func isArchitectureStat(number uint64) bool {
 	return number == unix.SYS_FSTAT || number == unix.SYS_NEWFSTATAT
 }
+
+func isArchitectureTimeChange(uint64) bool { return false }

@@ -9,3 +9,5 @@ func isArchitectureOpen(uint64) bool { return false }
 func isArchitectureAccess(uint64) bool { return false }
 
 func isArchitectureStat(uint64) bool { return false }
+
+func isArchitectureTimeChange(uint64) bool { return false }

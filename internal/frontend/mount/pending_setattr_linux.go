@@ -40,8 +40,9 @@ func isStatCall(call systemCall) bool {
 // removexattr, whose number on amd64 is that of fstat64 in a 32-bit program.
 func isLockingAttributeCall(call systemCall) bool {
 	switch call.number {
-	case unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_FSETXATTR, unix.SYS_LREMOVEXATTR, unix.SYS_FREMOVEXATTR, unix.SYS_UTIMENSAT:
+	case unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_FSETXATTR, unix.SYS_LREMOVEXATTR, unix.SYS_FREMOVEXATTR, unix.SYS_UTIMENSAT,
+		unix.SYS_SETXATTRAT, unix.SYS_REMOVEXATTRAT:
 		return true
 	}
-	return false
+	return isArchitectureTimeChange(call.number)
 }
