@@ -19,7 +19,7 @@ A's writeback had to wait in the queue, so A released the read lease without it,
 
 **Cost.** A submission to an empty queue takes one local read. A mapping that is read again before the commit is recalled twice. Neither was measured.
 
-**Limits.** The exceptions in [the mount's semantics](../docs/posix.md) remain: another operation is already queued, the holder's own commit enters the queue, or it takes over 3 s.
+**Limits.** The exceptions in [the mount's semantics](../docs/posix.md) remain: another operation is already queued, or the holder's commit takes over 3 s. [node1](bug-node1-writeback-enters-queue.md) keeps that commit out of an empty queue.
 A client of an earlier release does not ask for the recall, and a leader that has not applied the earlier terms' entries can miss a lease.
 
 **Test.** `TestPageLeases/StoreBeforeQueuedChange` failed before. The tester's script now shows no difference from a local file in its 15 rounds.
