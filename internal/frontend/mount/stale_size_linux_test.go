@@ -120,7 +120,8 @@ func (f *fixture) submitWrite(file *os.File, buffer *byte, offset uint64, flags 
 	var aioContext uintptr
 	_, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&aioContext)), 0)
 	require.Zero(f, errno)
-	defer unix.Syscall(unix.SYS_IO_DESTROY, aioContext, 0, 0) //nolint:errcheck // It fails only for an invalid context.
+	// io_destroy waits for RCU grace periods, which must not delay the retry of an EINTR.
+	defer func() { go unix.Syscall(unix.SYS_IO_DESTROY, aioContext, 0, 0) }() //nolint:errcheck // It fails only for an invalid context.
 	// A struct iocb with IOCB_CMD_PWRITE, on a little-endian machine.
 	request := &struct {
 		_                  uint64
