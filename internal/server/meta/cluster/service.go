@@ -107,6 +107,8 @@ type service struct {
 
 	features      *FeatureGate
 	creationLocks [creationLockCount]chan struct{}
+	// activeSnapshotIDs has the snapshot that the holder of each of those locks is creating, or 0.
+	activeSnapshotIDs [creationLockCount]atomic.Uint64
 }
 
 // Register adds the handlers of the cluster group to server, and its leader task to node.

@@ -21,8 +21,10 @@ import (
 )
 
 const (
-	// creationTimeout is the age at which a snapshot that is not published is discarded.
+	// creationTimeout is the age at which a snapshot that is not published is discarded, unless the leader is still creating it.
 	creationTimeout = 10 * time.Second
+	// creationAttemptTimeout is a call's default timeout, because an attempt takes four commits in a row, however slow the disks are.
+	creationAttemptTimeout = 30 * time.Second
 	// maxSnapshotJobs is the number of scheduled creations, and of drops, that run at once.
 	maxSnapshotJobs = 8
 	// creationLockCount is the number of locks over which volumes are spread.
@@ -45,21 +47,25 @@ func (s *service) handleCreateSnapshot(ctx context.Context, peer rpc.Peer, reque
 // createSnapshot makes one attempt. If that fails with a transient error, the caller makes the next.
 func (s *service) createSnapshot(ctx context.Context, caller string, pending *wire.PendingSnapshot) (*wire.SnapshotInfo, error) {
 	volume := pending.Volume
-	ctx, cancel := context.WithTimeout(ctx, creationTimeout)
-	defer cancel()
+	lockCtx, cancelLockWait := context.WithTimeout(ctx, creationAttemptTimeout)
+	defer cancelLockWait()
 	// A later freeze of the same volume would end this one.
 	select {
 	case s.creationLocks[volume%creationLockCount] <- struct{}{}:
 		defer func() { <-s.creationLocks[volume%creationLockCount] }()
-	case <-ctx.Done():
+	case <-lockCtx.Done():
 		return nil, errcode.New(errcode.Overloaded, "other snapshots are being created")
 	}
+	ctx, cancel := context.WithTimeout(ctx, creationAttemptTimeout)
+	defer cancel()
 	shardCount := s.config.Router.GetShardCount()
 	if s.features.HasLevel(format.FeatureLevel2) {
 		pending.Info.ShardCount = shardCount
 	}
 	info, err := s.proposeSnapshotCommand(ctx, caller, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Begin{Begin: pending}})
 	if err == nil {
+		s.activeSnapshotIDs[volume%creationLockCount].Store(info.Id)
+		defer s.activeSnapshotIDs[volume%creationLockCount].Store(0)
 		err = s.cutSnapshot(ctx, volume, info.Id, shardCount)
 	}
 	if err == nil && pending.Session == 0 {
@@ -157,7 +163,8 @@ func (s *service) hasExpired(reader kv.Reader, pending *wire.PendingSnapshot) bo
 	if pending.Session != 0 {
 		return reader.Get(encodeIDKey(prefixSession, pending.Session)) == nil
 	}
-	return s.config.WallClock().Sub(time.Unix(0, pending.Info.TimeNs)).Abs() > creationTimeout
+	isActive := s.activeSnapshotIDs[pending.Volume%creationLockCount].Load() == pending.Info.Id
+	return !isActive && s.config.WallClock().Sub(time.Unix(0, pending.Info.TimeNs)).Abs() > creationTimeout
 }
 
 func (s *service) dropBatch(ctx context.Context, pending *wire.PendingSnapshot) error {
