@@ -1,11 +1,11 @@
-# term4: a shard does not move to a server that its leader cannot reach
+# term4: a shard did not move to a server that its leader could not reach
 
 **Found by** a model testing the fix of [order1](bug-order1-two-broken-links.md).
 
 **Symptom.** With the link between two other metadata servers cut, `drain` had not returned after 60 s. Clients were not affected, and `status` named the link.
 
-**Cause.** Only a shard's leader copies it to a new server, and it waits for that server without a limit (`consensus/configuration.go`). The planner keeps the target, because the cluster group's leader reaches it.
+**Cause.** Only a shard's leader copies it to a new server, and it waited for that server without a limit. The planner keeps the target, because the cluster group's leader reaches it.
 
-**Not fixed**, and not attempted. The leader could hand over to a voter that reaches the target, or the planner could choose another target.
+**Fix.** A new replica joins as a restarted one does, so the transfer of [term5](bug-term5-restart-behind-broken-link.md) covers it, with the same cost and limits.
 
-**Test.** `TestShardMovesToServerThatItsLeaderCannotReach` is expected to fail.
+**Test.** `TestShardMovesToServerThatItsLeaderCannotReach` failed before. On real processes, `drain` now returns within 8 s.

@@ -6,7 +6,7 @@ import "github.com/blindfs/blindfs/internal/protocol/rpc"
 var (
 	StepRaft        = rpc.NewMethod[RaftBatch, Empty](90, "StepRaft", rpc.RoleMeta, rpc.RoleMeta)
 	InstallSnapshot = rpc.NewMethod[SnapshotChunk, SnapshotChunkResponse](91, "InstallSnapshot", rpc.RoleMeta, rpc.RoleMeta)
-	Survey          = rpc.NewMethod[SurveyRequest, SurveyResponse](92, "Survey", rpc.RoleMeta, rpc.RoleMeta)
+	Survey          = rpc.NewMethod[SurveyRequest, SurveyResponse](92, "Survey", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
 	AddLearner      = rpc.NewMethod[AddLearnerRequest, AddLearnerResponse](93, "AddLearner", rpc.RoleMeta, rpc.RoleMeta)
 	GetMetaIdentity = rpc.NewMethod[Empty, MetaIdentityReport](89, "GetMetaIdentity", rpc.RoleMeta, rpc.RoleMeta).AllowOtherClusters()
 )

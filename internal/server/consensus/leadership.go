@@ -66,6 +66,8 @@ type electionState struct {
 	hadLongOutage bool
 	// refusesTakeovers is set by SetRefusesTakeovers.
 	refusesTakeovers atomic.Bool
+	// unreachableLearner is the server for whose vote this one has handed the group over, or nil. It prevents takeovers.
+	unreachableLearner atomic.Pointer[peer]
 }
 
 // Leadership returns the current term, and whether this server believes that it leads in it.
@@ -232,6 +234,9 @@ func (g *Group) tickElection() {
 		g.healthyTickCount = 0
 		if g.index == 0 && g.node.hasUnreachableGroup.Load() {
 			return // It would stop that group, and then hand group 0 back.
+		}
+		if g.unreachableLearner.Load() != nil {
+			return
 		}
 		// Over a slower link, the votes come after the election timeout, and each attempt would only end the leader's term.
 		if g.getWriteAge() < probeWriteTicks && g.node.getRoundTrip(g.leadership.Load().leader) < electionTicks*tickInterval {

@@ -115,6 +115,7 @@ func Start(config Config) (*Node, error) {
 	n.goroutines.Go(n.runArchiver)
 	n.goroutines.Go(n.runIdentity)
 	n.goroutines.Go(n.runReachabilityChecks)
+	n.goroutines.Go(n.runLearnerChecks)
 	n.goroutines.Go(n.runSpaceMonitor)
 	n.goroutines.Go(n.runPrerequisiteCopies)
 	return n, nil

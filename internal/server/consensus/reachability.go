@@ -53,9 +53,9 @@ func (n *Node) runReachabilityChecks() {
 		// The links may have changed during the calls.
 		switch hasSilentGroup, hasStaleShard := g.checkFollowerMajorities(); {
 		case hasSilentGroup && !countsSlowLinks:
-			g.transferForReachability(successor, unreachable)
+			g.transferForReachability(successor, "more shards", unreachable)
 		case (hasSilentGroup || hasStaleShard) && !isCoolingDown:
-			if g.transferForReachability(successor, unreachable) {
+			if g.transferForReachability(successor, "more shards", unreachable) {
 				cooldownEnd = time.Now().Add(slowLinkCooldown)
 			}
 		}
@@ -121,27 +121,34 @@ func (n *Node) listUnreachableMembers() (unreachable, late []string) {
 	return unreachable, late
 }
 
-// listMembersUnreachableFrom calls the other members through proxy. A proxy of an older release reaches none.
-func (n *Node) listMembersUnreachableFrom(proxy *peer) (names []string) {
+// queryMembersThrough is QueryMembers of the named members through proxy. A proxy of an older release reaches none.
+func (n *Node) queryMembersThrough(proxy *peer, names []string) map[string]*wire.ConsensusStatus {
+	statuses := map[string]*wire.ConsensusStatus{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, member := range n.GetMembers() {
-		if member.Name == proxy.name {
+		if !slices.Contains(names, member.Name) {
 			continue
 		}
 		calls.Add(1)
 		timeout := rpc.Timeout{Duration: reachabilityTimeout}
 		wire.GetConsensusStatus.StartForwarded(n.config.Pool, proxy.getAddress(), member.Address, &wire.Empty{}, timeout, func(status *wire.ConsensusStatus, err error) {
 			defer calls.Done()
-			if err != nil || status.Name != member.Name {
+			if err == nil && status.Name == member.Name {
 				mutex.Lock()
 				defer mutex.Unlock()
-				names = append(names, member.Name)
+				statuses[member.Name] = status
 			}
 		})
 	}
 	calls.Wait()
-	return names
+	return statuses
+}
+
+func (n *Node) listMembersUnreachableFrom(proxy *peer) []string {
+	names := topology.Exclude(listNames(n.GetMembers()), proxy.name)
+	statuses := n.queryMembersThrough(proxy, names)
+	return slices.DeleteFunc(names, func(name string) bool { return statuses[name] != nil })
 }
 
 // selectBetterConnectedVoter returns a candidate whose unreachable groups are a proper subset of ownGroups, or nil.
@@ -181,8 +188,8 @@ func (g *Group) isSuccessor(f *follower) bool {
 		g.canLead(f.id) && f.writeTicks < stalledWriteTicks
 }
 
-// transferForReachability returns false if successor has ceased to be one during the check.
-func (g *Group) transferForReachability(successor *peer, unreachable []string) bool {
+// transferForReachability returns false if successor has ceased to be one during the check. reached says what it reaches, for the log.
+func (g *Group) transferForReachability(successor *peer, reached string, unreachable []string) bool {
 	if !g.lock() {
 		return false
 	}
@@ -190,7 +197,7 @@ func (g *Group) transferForReachability(successor *peer, unreachable []string) b
 	if f := g.findFollower(successor.id); f == nil || !g.isSuccessor(f) {
 		return false
 	}
-	g.logger.Info("transferring leadership to a server that reaches more shards", "successor", successor.name, "unreachable", unreachable)
+	g.logger.Info("transferring leadership to a server that reaches "+reached, "successor", successor.name, "unreachable", unreachable)
 	g.raft.TransferLeader(successor.id)
 	return true
 }

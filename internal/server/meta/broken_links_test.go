@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
@@ -65,6 +66,15 @@ func (f *linkFixture) changeFiles(t require.TestingT, round int) {
 	}
 }
 
+func (f *linkFixture) breakLinksOfMeta1(direction string, peers ...string) {
+	if direction != "incoming" {
+		f.cluster.Net.PartitionOneWay([]string{"meta1"}, peers)
+	}
+	if direction != "outgoing" {
+		f.cluster.Net.PartitionOneWay(peers, []string{"meta1"})
+	}
+}
+
 // With five servers, meta1 holds no replica of shard 2, so no lagging replica keeps it from taking the cluster group back.
 func TestClusterGroupMovesToServerThatReachesEveryShard(t *testing.T) {
 	for serverCount, peers := range map[int][]string{4: {"meta3", "meta4"}, 5: {"meta3", "meta4", "meta5"}} {
@@ -72,12 +82,7 @@ func TestClusterGroupMovesToServerThatReachesEveryShard(t *testing.T) {
 			t.Run(fmt.Sprint(serverCount, "/", direction), func(t *testing.T) {
 				t.Parallel()
 				runWithLinkFixture(t, serverCount, func(t *testing.T, f *linkFixture) {
-					if direction != "incoming" {
-						f.cluster.Net.PartitionOneWay([]string{"meta1"}, peers)
-					}
-					if direction != "outgoing" {
-						f.cluster.Net.PartitionOneWay(peers, []string{"meta1"})
-					}
+					f.breakLinksOfMeta1(direction, peers...)
 					var settledTerm uint64
 					for round := range 40 {
 						f.changeFiles(t, round)
@@ -168,12 +173,80 @@ func TestShardMovesToServerThatItsLeaderCannotReach(t *testing.T) {
 		request := &wire.MoveShardRequest{Shard: shard, Source: "meta4", Target: "meta2"}
 		_, err := metaclient.Call(t.Context(), metaclient.New(pool, f.cluster.GetMetaAddresses()), format.ClusterGroup, wire.MoveShard, request)
 		require.NoError(t, err)
-		requireReplica := func(checker require.TestingT) {
-			time.Sleep(time.Minute)
-			require.NotZero(checker, getGroupStatusOfMeta2(t, f.cluster, shard).AppliedIndex)
+		time.Sleep(time.Minute)
+		require.NotZero(t, getGroupStatusOfMeta2(t, f.cluster, shard).AppliedIndex)
+		source, err := wire.GetConsensusStatus.Call(t.Context(), pool, f.cluster.Meta[3].GetAddress(), &wire.Empty{})
+		require.NoError(t, err)
+		require.True(t, source.Groups[shard].Absent, "the move must have ended")
+		f.changeFiles(t, 0)
+	})
+}
+
+// runWithBrokenLink breaks the link between meta1, which leads the cluster group, and meta2, which leads shard 1.
+func runWithBrokenLink(t *testing.T, test func(*testing.T, *linkFixture)) {
+	for _, serverCount := range []int{3, 5} {
+		for _, direction := range []string{"both", "outgoing", "incoming"} {
+			t.Run(fmt.Sprint(serverCount, "/", direction), func(t *testing.T) {
+				t.Parallel()
+				runWithLinkFixture(t, serverCount, func(t *testing.T, f *linkFixture) {
+					f.breakLinksOfMeta1(direction, "meta2")
+					test(t, f)
+				})
+			})
 		}
-		knownbug.ExpectIntermittentFailure(t, "term4", requireReplica)
+	}
+}
+
+func TestServerRegainsVoteBehindBrokenLinkToLeader(t *testing.T) {
+	runWithBrokenLink(t, func(t *testing.T, f *linkFixture) {
+		f.cluster.Meta[1].Crash()
+		f.changeFiles(t, 0)
+		f.cluster.Meta[1].Start()
+		time.Sleep(20 * time.Second)
+		settled := f.getClusterGroupStatus()
+		require.True(t, settled.Voter)
+		time.Sleep(time.Minute)
+		require.Equal(t, settled.Term, f.getClusterGroupStatus().Term, "the leader must not change again")
+		f.cluster.Meta[0].Crash()
+		f.changeFiles(t, 1)
+	})
+}
+
+func TestPreferredLeaderReturnsWithLinkToRestartedServer(t *testing.T) {
+	runWithBrokenLink(t, func(t *testing.T, f *linkFixture) {
+		f.cluster.Meta[1].Crash()
+		f.cluster.Meta[1].Start()
+		time.Sleep(20 * time.Second)
+		require.Contains(t, []string{"meta2", "meta3"}, f.getClusterGroupStatus().Leader)
 		f.cluster.Net.Heal()
-		requireReplica(t)
+		time.Sleep(30 * time.Second)
+		require.Equal(t, "meta1", f.getClusterGroupStatus().Leader)
+	})
+}
+
+func TestBothEndsOfBrokenLinkRestart(t *testing.T) {
+	runWithBrokenLink(t, func(t *testing.T, f *linkFixture) {
+		f.cluster.Meta[0].Crash()
+		f.cluster.Meta[1].Crash()
+		f.cluster.Meta[0].Start()
+		f.cluster.Meta[1].Start()
+		time.Sleep(20 * time.Second)
+		f.changeFiles(t, 0)
+	})
+}
+
+func TestServerOnEmptyDiskGainsVoteBehindBrokenLink(t *testing.T) {
+	runWithLinkFixture(t, 3, func(t *testing.T, f *linkFixture) {
+		f.breakLinksOfMeta1("both", "meta2")
+		f.cluster.Meta[1].Crash()
+		f.cluster.Meta[1].Disk = vfs.NewCrashableMem()
+		f.cluster.Meta[1].Start()
+		requireVote := func(checker require.TestingT) {
+			time.Sleep(time.Minute)
+			require.True(checker, f.getClusterGroupStatus().Voter)
+		}
+		knownbug.ExpectFailure(t, "term5", requireVote)
+		f.cluster.Net.Heal()
+		requireVote(t)
 	})
 }

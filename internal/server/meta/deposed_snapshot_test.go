@@ -20,7 +20,7 @@ import (
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
-// consensusFilter drops the Raft messages and surveys to the addresses that isCut selects.
+// consensusFilter drops the Raft messages and surveys, forwarded ones included, to the addresses that isCut selects.
 type consensusFilter struct {
 	rpc.Network
 	isCut func(address string) bool
@@ -31,25 +31,32 @@ func (n consensusFilter) Dial(ctx context.Context, address string) (rpc.Conn, er
 	if err != nil {
 		return nil, err
 	}
-	return &filteredConn{Conn: conn, isCut: func() bool { return n.isCut(address) }}, nil
+	return &filteredConn{Conn: conn, address: address, isCut: n.isCut}, nil
 }
 
 type filteredConn struct {
 	rpc.Conn
-	isCut       func() bool
+	address     string
+	isCut       func(address string) bool
 	hasPreamble bool
 	incomplete  []byte
 }
 
 func (c *filteredConn) Write(data []byte) (int, error) {
 	const methodIDOffset, stepRaftID, surveyID = 5, 90, 92
+	const forwardID, headerSize, envelopePrefixSize = 0xfffe, 19, 6
 	var kept []byte
 	stream := slices.Concat(c.incomplete, data)
 	if !c.hasPreamble {
 		kept, stream, c.hasPreamble = slices.Clone(stream[:rpc.PreambleSize]), stream[rpc.PreambleSize:], true
 	}
 	for size := rpc.GetFrameSize(stream); size > 0; size = rpc.GetFrameSize(stream) {
-		if id := binary.BigEndian.Uint16(stream[methodIDOffset:]); id != stepRaftID && id != surveyID || !c.isCut() {
+		id, target := binary.BigEndian.Uint16(stream[methodIDOffset:]), c.address
+		if envelope := stream[headerSize:size]; id == forwardID && len(envelope) >= envelopePrefixSize {
+			addressSize := binary.BigEndian.Uint16(envelope[envelopePrefixSize-2:])
+			id, target = binary.BigEndian.Uint16(envelope), string(envelope[envelopePrefixSize:][:addressSize])
+		}
+		if id != stepRaftID && id != surveyID || !c.isCut(target) {
 			kept = append(kept, stream[:size]...)
 		}
 		stream = stream[size:]
