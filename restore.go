@@ -13,12 +13,13 @@ import (
 
 // Restore copies the file or tree at sourcePath in snapshot to targetPath in v, with holes, modes, owners, times,
 // extended attributes and the hard links within the tree. It creates missing parents with mode 0755.
+// A ".." in targetPath cancels a missing name before it, which is not created.
 //
 // Like Put, it replaces each file atomically. It removes no other name, and fails where only one side is a
 // directory. It skips files with equal contents, so a second call continues an interrupted one. It fails with
 // [ErrModified] if a directory is moved while it is being restored.
 func (v *Volume) Restore(ctx context.Context, snapshot *Volume, sourcePath, targetPath string) error {
-	source, target, directPath, err := v.prepareRestore(ctx, snapshot, sourcePath, targetPath)
+	source, target, err := v.prepareRestore(ctx, snapshot, sourcePath, targetPath)
 	if err != nil {
 		return err
 	}
@@ -28,22 +29,20 @@ func (v *Volume) Restore(ctx context.Context, snapshot *Volume, sourcePath, targ
 		err = failure.Err
 		wrapPathError(ctx, failure.Op, failure.Path, &err)
 	}
-	if err == nil && len(splitPath(directPath)) < len(splitPath(targetPath)) {
-		return v.createParents(ctx, targetPath) // targetPath can lead through directories that directPath omits.
-	}
 	return err
 }
 
-func (v *Volume) prepareRestore(ctx context.Context, snapshot *Volume, sourcePath, targetPath string) (source, target location, directPath string, err error) {
+func (v *Volume) prepareRestore(ctx context.Context, snapshot *Volume, sourcePath, targetPath string) (source, target location, err error) {
 	defer wrapLinkError(ctx, "restore", sourcePath, targetPath, &err)
 	if snapshot.tree.GetSnapshotID() == 0 {
-		return source, target, "", errcode.New(errcode.InvalidArgument, "snapshot is not from OpenSnapshot")
+		return source, target, errcode.New(errcode.InvalidArgument, "snapshot is not from OpenSnapshot")
 	}
-	if source, err = snapshot.resolveExisting(ctx, sourcePath, keepSymlink); err == nil {
-		directPath, err = v.collapseMissingNames(ctx, targetPath)
+	if source, err = snapshot.resolveExisting(ctx, sourcePath, keepSymlink); err != nil {
+		return source, target, err
 	}
+	directPath, err := v.collapseMissingNames(ctx, targetPath)
 	if err != nil {
-		return source, target, "", err
+		return source, target, err
 	}
 	if target, err = v.resolve(ctx, directPath, keepSymlink); errors.Is(err, errcode.NotFound) {
 		if err = (location{requiresDirectory: strings.HasSuffix(directPath, "/")}).checkVacant(source.info.Mode); err == nil {
@@ -56,7 +55,7 @@ func (v *Volume) prepareRestore(ctx context.Context, snapshot *Volume, sourcePat
 	if err == nil && !target.exists {
 		err = target.checkVacant(source.info.Mode)
 	}
-	return source, target, directPath, err
+	return source, target, err
 }
 
 func (v *Volume) createParents(ctx context.Context, path string) error {

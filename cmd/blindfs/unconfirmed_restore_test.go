@@ -56,12 +56,23 @@ func TestUnconfirmedRestoreCreatesTargetWithDotNames(t *testing.T) {
 			return restoreAfterConfirmation(command, location{volume: snapshot, snapshotName: "monday", path: sourcePath}, location{volume: volume, path: targetPath})
 		}
 
-		for _, targetPath := range []string{"/a/.", "/b/c/././", "/d/e/..", "/f/../f", "/g/../h", "/link/../i/."} {
+		source, err := snapshot.Lstat(ctx, "/tree")
+		require.NoError(t, err)
+		for targetPath, copyPath := range map[string]string{
+			"/a/.": "/a", "/b/c/././": "/b/c", "/d/e/..": "/d", "/f/../f": "/f", "/g/../h": "/h", "/link/../i/.": "/tree/i", "/j/brief/..": "/j",
+		} {
 			require.NoError(t, restorePath("/tree", targetPath))
-			actual, err := volume.ReadFile(ctx, targetPath+"/brief")
+			actual, err := volume.ReadFile(ctx, copyPath+"/brief")
 			require.NoError(t, err)
 			require.Equal(t, "old", string(actual))
+			copied, err := volume.Lstat(ctx, copyPath)
+			require.NoError(t, err)
+			require.Equal(t, source.ModTime(), copied.ModTime(), targetPath)
 		}
+		require.NoError(t, restorePath("/tree/brief", "/k/../k"))
+		actual, err := volume.ReadFile(ctx, "/k")
+		require.NoError(t, err)
+		require.Equal(t, "old", string(actual))
 		require.ErrorIs(t, restorePath("/tree", "/missing/.."), fs.ErrExist)
 		require.ErrorIs(t, restorePath("/tree", "/missing/../tree/."), fs.ErrExist)
 		require.ErrorIs(t, restorePath("/tree", "/link/missing/.."), fs.ErrExist)
