@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // killPollInterval is how often a slow, interrupted request checks whether its caller is being killed.
@@ -94,11 +96,26 @@ func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, ha
 	if err == nil {
 		return fuse.OK
 	}
+	if errors.Is(err, errcode.FileDeleted) {
+		err = cmp.Or(f.checkLostContents(ctx, target.id), err)
+	}
 	errno := getErrno(err)
 	if (errno == syscall.EIO || errors.Is(err, errcode.LockLost)) && ctx.Err() == nil {
 		f.logger.Error("request failed", "opcode", header.Opcode, "file", target.id, "error", err)
 	}
 	return fuse.Status(errno)
+}
+
+// checkLostContents fails with DataMissing for a file that has only its name left, whose shard reports it as deleted.
+func (f *fileSystem) checkLostContents(ctx context.Context, id format.FileID) error {
+	_, err := f.volume.Volume.Stat(ctx, id)
+	if !errors.Is(err, errcode.DataMissing) {
+		return nil
+	}
+	if linkCount, _ := f.volume.GetLinkCount(ctx, id); linkCount == 0 { // A removed file can be reclaimed during Stat.
+		return nil
+	}
+	return err
 }
 
 // waitUntilKilled returns when ctx ends, or when the interrupted thread threadID has a fatal signal.

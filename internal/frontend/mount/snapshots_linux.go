@@ -86,7 +86,9 @@ func (h *snapshotHandler) addNode(found *snapshotNode, out *fuse.EntryOut) {
 	}
 	n.lookupCount++
 	out.NodeId, out.Attr = n.nodeID, h.describeNode(n)
-	out.SetAttrTimeout(snapshotCacheTimeout)
+	if n.info.CheckContents() == nil { // Otherwise stat must reach GetAttr, which fails.
+		out.SetAttrTimeout(snapshotCacheTimeout)
+	}
 }
 
 func (h *snapshotHandler) Forget(nodeID, lookupCount uint64) {
@@ -162,7 +164,11 @@ func (h *snapshotHandler) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn,
 	if !isSnapshotNode(in.NodeId) {
 		return h.probeHandler.GetAttr(interrupt, in, out)
 	}
-	out.Attr = h.describeNode(h.getNode(in.NodeId))
+	n := h.getNode(in.NodeId)
+	if n != nil && n.info.CheckContents() != nil {
+		return fuse.EIO
+	}
+	out.Attr = h.describeNode(n)
 	out.SetTimeout(snapshotCacheTimeout)
 	return fuse.OK
 }
