@@ -14,13 +14,17 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 	return f.guardRead(&opened.readGuard, &opened.transfers, getInodeNumber(opened.fileID), in, func() (fuse.ReadResult, fuse.Status) { return f.serveRead(interrupt, in, buffer) })
 }
 
+func (f *fileSystem) describeRead(inodeNumber uint64, in *fuse.ReadIn) directRequest {
+	return directRequest{inodeNumber, in.Offset, in.Pid, in.Size, false, f.mayBeFull(in.Size)}
+}
+
 // guardRead calls serve, which returns a result only if it succeeds, unless guard or checkRingOffset refuses the request.
 func (f *fileSystem) guardRead(guard *continuationGuard, history *transferHistory, inodeNumber uint64, in *fuse.ReadIn, serve func() (fuse.ReadResult, fuse.Status)) (result fuse.ReadResult, status fuse.Status) {
 	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
 		return serve()
 	}
 	status = fuse.Status(errEndOfCall)
-	request := directRequest{inodeNumber, in.Offset, in.Pid, in.Size, false, f.mayBeFull(in.Size)}
+	request := f.describeRead(inodeNumber, in)
 	guard.serveRequest(f.lifetime, request, func() (int, bool) {
 		if err := f.checkRingOffset(f.lifetime, history, request); err != nil {
 			status = fuse.Status(getErrno(err))
@@ -73,13 +77,14 @@ func (f *fileSystem) readDirect(ctx context.Context, file *node, in *fuse.ReadIn
 		f.prefetcher.RecordRead(f.lifetime, opened.fileID)
 		f.prefetcher.WaitForPrefetch(ctx, opened.fileID)
 	}
-	previous, writeCount := f.findPreviousRead(opened, in), file.finishedWriteCount.Load()
+	previous, writeCount := f.findPreviousRead(in), file.finishedWriteCount.Load()
 	origin := newOrigin(in.Pid)
 	byteCount, generation, size, err := opened.file.ReadWithGeneration(ctx, buffer, int64(in.Offset))
 	if err != nil {
 		return 0, err
 	}
 	f.raiseSizeForRead(ctx, in, origin, in.Offset+uint64(byteCount), uint64(size))
+	continued := opened.shortReads.takeContinuedRead(in)
 	if previous != nil && byteCount > 0 && (generation == 0 || generation != previous.generation) {
 		call, isTraced := traceRead(ctx, opened, in)
 		if isTraced && call.offset < in.Offset {
@@ -87,7 +92,6 @@ func (f *fileSystem) readDirect(ctx context.Context, file *node, in *fuse.ReadIn
 		}
 		if !isTraced && call.isAsynchronous() && file.startedWriteCount.Load() != previous.writeCount {
 			// A program that rewrites the blocks that it reads expects no EINTR, so the request counts as a new call.
-			opened.shortRead.CompareAndSwap(previous, nil)
 			previous = nil
 		} else if !isTraced && previous.mayContinue(call.systemCall) && f.mayEndCall(in.Pid) {
 			var isUnchanged bool
@@ -95,6 +99,18 @@ func (f *fileSystem) readDirect(ctx context.Context, file *node, in *fuse.ReadIn
 				f.recordReadPart(opened, in, previous, nil, 0, 0)
 				return 0, errEndOfCall
 			}
+		}
+	}
+	if continued != nil && byteCount > 0 && f.mustMatchShortRead(ctx, file, in, continued) {
+		checkedGeneration := generation
+		var isUnchanged bool
+		byteCount, generation, isUnchanged = f.readAfterDigests(ctx, opened, in, continued.digests, buffer)
+		if !isUnchanged || previous != nil && generation != checkedGeneration {
+			f.recordReadPart(opened, in, nil, nil, 0, 0)
+			return 0, errEndOfCall
+		}
+		if previous == nil && (in.Size == continued.remainingSize || byteCount == len(buffer)) {
+			previous = &continued.readPart
 		}
 	}
 	f.recordReadPart(opened, in, previous, buffer[:byteCount], generation, writeCount)

@@ -8,9 +8,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
@@ -26,6 +29,7 @@ func TestShortRingCalls(t *testing.T) {
 		"ReadsPastEnd":         testRingReadsPastEnd,
 		"BatchPastEnd":         testRingBatchPastEnd,
 		"SynchronousRereads":   testSynchronousRereadsAreServed,
+		"RestAfterAppend":      testRingReadsRestAfterAppend,
 		"LargeWrite":           testRingWriteKeepsOrderOfParts,
 		"WriteAtStaleSize":     testRingWriteAtStaleSize,
 		"CurrentOffset":        testRingCallsAtCurrentOffset,
@@ -38,6 +42,60 @@ func TestShortRingCalls(t *testing.T) {
 			test(f)
 		})
 	}
+}
+
+func TestShortRingReadsHaveOneGeneration(t *testing.T) {
+	t.Parallel()
+	skipUnlessRingIsAvailable(t)
+	skipUnlessMountsMayTrace(t)
+	f := newFixture(t)
+	test := func(f *fixture) {
+		if wrongCount := countWrongRingReads(f); advancesRingOffset(f) {
+			require.Zero(f, wrongCount)
+		} else { // The reads of a batch overlap.
+			knownbug.ExpectIntermittentFailure(f, "ring1", func(t require.TestingT) { require.Zero(t, wrongCount) })
+		}
+	}
+	f.runCase("OtherMount", test)
+	f.rootA = startMount(t, f.cluster, "--allow-untraced").path
+	f.runCase("AllowUntraced", test)
+	f.rootA = f.rootB
+	f.runCase("SameMount", test)
+}
+
+// countWrongRingReads reads in batches while mount B truncates and extends the file. Each generation has one byte value.
+func countWrongRingReads(f *fixture) (wrongCount int) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	const shortSize, bufferSize, batchSize, roundCount = 1000, 16384, 8, 100
+	f.writeFile(f.onB("file"), repeatByte(0, bufferSize))
+	file := f.openFile(f.onB("file"), os.O_WRONLY)
+	operation := ringOperation{opcode: ringReadOpcode, descriptor: int32(f.openFile(f.onA("file"), os.O_RDONLY).Fd()), count: bufferSize}
+	var isFinished atomic.Bool
+	var writer errgroup.Group
+	defer func() { require.NoError(f, writer.Wait()) }()
+	writer.Go(func() (err error) {
+		defer isFinished.Store(true)
+		for value := byte(1); value <= roundCount && err == nil; value++ {
+			if err = file.Truncate(shortSize); err == nil {
+				_, err = file.WriteAt([]byte(repeatByte(value, bufferSize)), 0)
+			}
+		}
+		return err
+	})
+	for !isFinished.Load() {
+		const unreadValue = "\xff"
+		buffers := slices.Collect(slices.Chunk(bytes.Repeat([]byte(unreadValue), batchSize*bufferSize), bufferSize))
+		results, err := runRingOperations(operation, buffers...)
+		require.NoError(f, err)
+		wrongCount += len(slices.DeleteFunc(results, func(result int64) bool { return result == shortSize || result == bufferSize }))
+		for _, buffer := range buffers {
+			if next := buffer[shortSize]; next != buffer[0] && next != unreadValue[0] {
+				wrongCount++
+			}
+		}
+	}
+	return wrongCount
 }
 
 func newRandomBytes(size int) []byte {
@@ -103,6 +161,21 @@ func testSynchronousRereadsAreServed(f *fixture) {
 				require.Equal(f, size, byteCount)
 			}
 		}
+	}
+}
+
+// Each read has the offset and size of a continuation of the previous one.
+func testRingReadsRestAfterAppend(f *fixture) {
+	const record, recordCount = "record", 40
+	a, b := f.openOnBothMounts("log")
+	buffer := make([]byte, 4096)
+	for index := range recordCount {
+		f.writeString(b, record)
+		f.statPath(a.Name())
+		offset := index * len(record)
+		byteCount, err := newRingCall(ringReadOpcode)(int(a.Fd()), buffer[offset:], int64(offset))
+		require.NoError(f, err)
+		require.Equal(f, record, string(buffer[offset:][:byteCount]))
 	}
 }
 

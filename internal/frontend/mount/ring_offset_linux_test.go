@@ -46,12 +46,16 @@ func runUnlessRefused(f *fixture, opcode uint8, file *os.File, buffer []byte) st
 // requireRingOffsetRefusal accepts only EOPNOTSUPP on a kernel that keeps the offset. It does not rely on the mount's own measurement.
 func requireRingOffsetRefusal(f *fixture, err error) {
 	require.ErrorIs(f, err, unix.EOPNOTSUPP)
+	require.False(f, advancesRingOffset(f), "EOPNOTSUPP on a kernel that advances the offset")
+}
+
+func advancesRingOffset(f *fixture) bool {
 	file := f.openFile(f.onA("offset"), os.O_WRONLY|os.O_CREATE)
-	_, err = newRingCall(ringWriteOpcode)(int(file.Fd()), []byte("x"), -1)
+	_, err := newRingCall(ringWriteOpcode)(int(file.Fd()), []byte("x"), -1)
 	require.NoError(f, err)
 	offset, err := file.Seek(0, io.SeekCurrent)
 	require.NoError(f, err)
-	require.Zero(f, offset, "EOPNOTSUPP on a kernel that advances the offset")
+	return offset != 0
 }
 
 func testRingWritesAtCurrentOffset(f *fixture) {

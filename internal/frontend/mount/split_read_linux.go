@@ -26,13 +26,10 @@ type readPart struct {
 	digests []readDigest
 }
 
-// findPreviousRead returns the readPart that ends where a request starts, or nil.
-func (f *fileSystem) findPreviousRead(opened *openHandle, in *fuse.ReadIn) *readPart {
-	threadPart, _ := f.readParts.Peek(in.Pid)
-	for _, part := range []*readPart{threadPart, opened.shortRead.Load()} {
-		if part != nil && part.handleID == in.Fh && part.end == in.Offset {
-			return part
-		}
+// findPreviousRead returns the thread's readPart that ends where a request starts, or nil.
+func (f *fileSystem) findPreviousRead(in *fuse.ReadIn) *readPart {
+	if part, ok := f.readParts.Peek(in.Pid); ok && part.handleID == in.Fh && part.end == in.Offset {
+		return part
 	}
 	return nil
 }
@@ -41,16 +38,20 @@ func (f *fileSystem) findPreviousRead(opened *openHandle, in *fuse.ReadIn) *read
 func (f *fileSystem) recordReadPart(opened *openHandle, in *fuse.ReadIn, previous *readPart, data []byte, generation, writeCount uint64) {
 	isShort := len(data) < int(in.Size)
 	f.readParts.Remove(in.Pid)
-	opened.shortRead.CompareAndSwap(previous, nil)
 	if in.Pid == 0 || len(data) == 0 || !isShort && len(data) < minSplitSize {
 		return
 	}
 	part := &readPart{in.Fh, in.Offset + uint64(len(data)), generation, writeCount, isShort, f.mayBeFull(in.Size), nil}
 	if !f.options.AllowUntraced {
 		part.digests = f.appendDigest(previous, data)
+	} else if isShort {
+		if previous != nil && !previous.isShort { // It has no digests.
+			previous = nil
+		}
+		part.digests = f.appendDigest(previous, data)
 	}
 	if isShort {
-		opened.shortRead.Store(part)
+		opened.shortReads.addRead(shortRead{*part, in.Size - uint32(len(data))})
 	} else {
 		f.readParts.Add(in.Pid, part)
 	}

@@ -204,9 +204,8 @@ type openHandle struct {
 	splitWrites   splitWrites
 	copyProgress  atomic.Pointer[copyProgress]
 	// joinedReads maps a thread to the *joinedRead of its call in progress.
-	joinedReads sync.Map
-	// shortRead is the last direct read that reached the end of the file.
-	shortRead             atomic.Pointer[readPart]
+	joinedReads           sync.Map
+	shortReads            shortReadSet
 	readGuard, writeGuard continuationGuard
 	transfers             transferHistory
 	// isReadWrite is set if mappingTable counts the handle.

@@ -39,6 +39,11 @@ func TestUntracedCallsMatchTracedOnes(t *testing.T) {
 	f.runCase("WriteAfterTruncate", testWriteAfterTruncate)
 	f.runCase("NoAppendFlagAtStaleSize", testNoAppendFlagAtStaleSize)
 	f.runCase("RereadAfterShortCount", testRereadAfterShortCount)
+	f.runCase("ShortRingReads", func(f *fixture) {
+		skipUnlessRingIsAvailable(f.T)
+		wrongCount := countWrongRingReads(f)
+		knownbug.ExpectIntermittentFailure(f, "retry1", func(t require.TestingT) { require.Zero(t, wrongCount) })
+	})
 	f.runCase("LargeOverwrite", func(f *fixture) { testBlockedOverwriteIsInvisible(f, pager, unix.Pwrite) })
 	f.runCase("LargeAppend", func(f *fixture) { testBlockedAppendIsWhole(f, pager) })
 	f.runCase("LargeRead", func(f *fixture) { testBlockedReadHasOneGeneration(f, pager, f.onB("file"), unix.Pread) })

@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 )
 
 // maxReadDigests bounds the replies that are read again after a change.
@@ -28,12 +27,16 @@ type readDigest struct {
 // appendDigest returns the digests of a readPart with data that follows previous, which may be nil.
 func (f *fileSystem) appendDigest(previous *readPart, data []byte) []readDigest {
 	var digests []readDigest
-	if previous != nil && !previous.isShort {
-		if digests = previous.digests; len(digests) == 0 || len(digests) == maxReadDigests {
+	if previous != nil {
+		// The replies of consecutive short reads fit into one request.
+		if digests = previous.digests; len(digests) == 0 || len(digests) >= maxReadDigests && !previous.isShort || len(digests) >= maxShortCalls {
 			return nil
 		}
 	}
 	digests = append(slices.Clip(digests), readDigest{len(data), maphash.Bytes(digestSeed, data)})
+	if previous != nil && previous.isShort {
+		return digests
+	}
 	// A request that is not the last has all its pages, and a buffer has at most two partly used ones.
 	bufferCount := 0
 	for index, digest := range slices.Backward(digests) {
@@ -47,13 +50,7 @@ func (f *fileSystem) appendDigest(previous *readPart, data []byte) []readDigest 
 // mayContinue reports whether the next request can belong to the same call, if its thread is in call. That excludes
 // asynchronous calls with many buffers, because their programs do not expect EINTR between small reads.
 func (p *readPart) mayContinue(call systemCall) bool {
-	switch call.number {
-	case unix.SYS_IO_URING_ENTER:
-		return p.isShort || p.mayBeFull
-	case unix.SYS_IO_SUBMIT:
-		return !p.isShort && p.mayBeFull
-	}
-	return !p.isShort && call == systemCall{}
+	return call.isAsynchronous() && p.mayBeFull || call == systemCall{}
 }
 
 // readAfterDigests reads from a generation in which the bytes before the request match digests. ok is false if they do not.
