@@ -27,3 +27,6 @@ So the mount drops the pages first and holds `READ`s back for 250 ms. But it did
 `TestTruncatesOfMappedFileDoNotStall` stalled on 4 of 4 files before, and on none after.
 
 **What remains.** An untraced truncate cannot be told from a write or `chown` there, and still stalled for 7 s. By reading, so can `O_TRUNC`, and a caller that gets no CPU for 250 ms. The test therefore stays marked, and has an untraced case.
+A file whose first page fault comes while its `ftruncate` waits for the inode's lock also has a dirty page at the `SETATTR`, as a log of the requests showed.
+
+`TestTruncateDropsPagesUnderInodeLock` is not marked, and checks the partial fix without a time limit: a page that is dirtied while an `ftruncate` waits for the lock must be gone afterwards. It failed 3 of 3 runs with that fix disabled.

@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -42,4 +43,40 @@ func TestReadDoesNotWaitForBlockedFault(t *testing.T) {
 	mapping[7] = 'R'
 	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
 	require.Equal(t, "header,Record", readFile(t, f.onA("file")))
+}
+
+// A page that is cached at the SETATTR can be dirty, which stalls the file (fuse4-stall). The test is not parallel, as above.
+func TestTruncateDropsPagesUnderInodeLock(t *testing.T) {
+	skipUnlessMountsMayTrace(t)
+	cluster := startCluster(t)
+	paused := startMount(t, cluster)
+	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster, "--write-back").path} // A commit would drop the pages too.
+	file, mapping := f.mapOnB(repeatByte(0, fixedSize), fixedSize)
+	require.NoError(t, unix.Madvise(mapping, unix.MADV_POPULATE_READ))
+	appender := f.openFile(file.Name(), os.O_WRONLY|os.O_APPEND)
+	f.writeFile(f.onA("source"), "x")
+	source := f.mapShared(f.openFile(f.onA("source"), os.O_RDWR), 4096)
+	require.NoError(t, os.Truncate(f.onB("source"), 0))
+
+	// The append holds the inode's lock while its buffer faults. It then fails, and so drops no page itself.
+	require.NoError(t, paused.command.Process.Signal(syscall.SIGSTOP))
+	defer paused.command.Process.Signal(syscall.SIGCONT) //nolint:errcheck // This is only for a failed test.
+	require.NoError(t, unix.Waitid(unix.P_PID, paused.command.Process.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WNOWAIT, nil))
+	appendResult, truncateResult := make(chan error, 1), make(chan error, 1)
+	go func() {
+		_, err := unix.Writev(int(appender.Fd()), [][]byte{source})
+		appendResult <- err
+	}()
+	waitUntil(t, "the append has started", func() bool { return f.countThreadsInCall(unix.SYS_WRITEV) > 0 })
+	go func() { truncateResult <- file.Truncate(fixedSize) }()
+	time.Sleep(500 * time.Millisecond)
+	require.NoError(t, unix.Madvise(mapping, unix.MADV_POPULATE_WRITE))
+	require.NoError(t, paused.command.Process.Signal(syscall.SIGCONT))
+	require.ErrorIs(t, <-appendResult, syscall.EFAULT)
+	require.NoError(t, <-truncateResult)
+
+	var residency byte
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapping[0])), 1, uintptr(unsafe.Pointer(&residency)))
+	require.Zero(t, errno)
+	require.Zero(t, residency&1, "the page is still cached")
 }
