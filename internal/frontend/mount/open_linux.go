@@ -51,7 +51,8 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 			return err
 		}
 		*out = f.openFile(file.id, hold, in.Flags, in.Pid)
-		f.handles.get(out.Fh).file.RecordSize(int64(file.lastSeen.Load().encoded.Size))
+		// An open through /dev/fd has no LOOKUP, so lastSeen can precede a truncate.
+		f.handles.get(out.Fh).file.RecordSize(int64(min(file.lastSeen.Load().encoded.Size, file.kernel.getMinimumSize())))
 		f.recordOpen(file, in, f.handles.get(out.Fh))
 		return nil
 	})

@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"syscall"
@@ -24,10 +25,7 @@ func TestCallPastQuotaKeepsBufferedWrites(t *testing.T) {
 		"FallocateOfOther": func(_, other *os.File) error { return unix.Fallocate(int(other.Fd()), 0, 0, size) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster := startCluster(t)
-			output, err := exec.Command(devclustertest.GetExecutable(t), "quota", "default", "--limit", "8MiB", "--config", cluster.ConfigPath()).CombinedOutput()
-			require.NoError(t, err, "%s", output)
-			f := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster, "--write-back").path, rootB: startMount(t, cluster).path}
+			f := newQuotaFixture(t)
 			file, other := f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE), f.openFile(f.onA("other"), os.O_WRONLY|os.O_CREATE)
 			f.writeString(file, repeatByte('a', bufferedSize))
 			require.ErrorIs(t, call(file, other), syscall.ENOSPC)
@@ -36,4 +34,26 @@ func TestCallPastQuotaKeepsBufferedWrites(t *testing.T) {
 			require.True(t, readFile(t, f.onB("file")) == repeatByte('a', bufferedSize)+"later", "the contents differ")
 		})
 	}
+}
+
+// newQuotaFixture has a quota of 8 MiB, and write-back on mount A.
+func newQuotaFixture(t *testing.T) *fixture {
+	cluster := startCluster(t)
+	output, err := exec.Command(devclustertest.GetExecutable(t), "quota", "default", "--limit", "8MiB", "--config", cluster.ConfigPath()).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster, "--write-back").path, rootB: startMount(t, cluster).path}
+}
+
+func TestOpenWithoutLookupKeepsTruncatedSize(t *testing.T) {
+	t.Parallel()
+	f := newQuotaFixture(t)
+	f.writeFile(f.onB("file"), repeatByte('a', 6<<20))
+	first := f.openFile(f.onA("file"), os.O_WRONLY|os.O_TRUNC)
+	require.NoError(t, first.Sync())
+	f.writeFile(f.onB("other"), repeatByte('a', 6<<20))
+	second := f.openFile(fmt.Sprint("/dev/fd/", first.Fd()), os.O_WRONLY)
+	f.writeString(second, "record")
+	require.ErrorIs(t, second.Truncate(5<<20), syscall.ENOSPC)
+	require.NoError(t, second.Close())
+	require.Equal(t, "record", readFile(t, f.onB("file")))
 }
