@@ -51,6 +51,16 @@ func (t *Tree) EnableSpareFiles() {
 	t.spares.isEnabled = true
 }
 
+// GetMaxSpareFiles returns how many spare files the client may hold. Each uses one block of the quota.
+func (t *Tree) GetMaxSpareFiles() uint64 {
+	t.spares.mutex.Lock()
+	defer t.spares.mutex.Unlock()
+	if !t.spares.isEnabled {
+		return 0
+	}
+	return maxSpareFiles
+}
+
 // takeSpareFile returns a spare file of sessionID and keyEpoch, if one is ready. Every call starts to commit another,
 // so their number grows until the calls stop missing.
 func (t *Tree) takeSpareFile(sessionID uint64, keyEpoch uint32) (spare spareFile, ok bool) {

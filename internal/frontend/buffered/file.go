@@ -92,6 +92,8 @@ func WithImmediateCommit(ctx context.Context) context.Context {
 	return context.WithValue(ctx, immediateCommitKey{}, true)
 }
 
+func isImmediateCommit(ctx context.Context) bool { return ctx.Value(immediateCommitKey{}) != nil }
+
 // Apply buffers or commits a change. It does not keep the change's data.
 func (f *File) Apply(ctx context.Context, change content.Change) error {
 	if f.buffer == nil {

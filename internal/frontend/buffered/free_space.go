@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -45,8 +46,12 @@ func (v *Volume) newSpaceLimits() []*spaceLimit {
 		}
 		return capacity.AvailableBlocks, err
 	}
+	fetchFreeQuotaBlocks := func(ctx context.Context) (uint64, error) {
+		freeBlocks, err := v.GetFreeQuotaBlocks(ctx)
+		return freeBlocks - min(freeBlocks, v.GetMaxSpareFiles()), err // Spare files are committed without countSpace.
+	}
 	return []*spaceLimit{
-		{volume: v, countsHoles: true, fetchFreeBlocks: v.GetFreeQuotaBlocks, lifetime: quotaLifetime, maxBlocks: math.MaxInt64},
+		{volume: v, countsHoles: true, fetchFreeBlocks: fetchFreeQuotaBlocks, lifetime: quotaLifetime, maxBlocks: math.MaxInt64},
 		{volume: v, fetchFreeBlocks: fetchAvailableBlocks, lifetime: capacityLifetime, maxBlocks: math.MaxInt64},
 	}
 }
@@ -95,7 +100,7 @@ func (l *spaceLimit) getExcess() int64 {
 	return int64(addedBlocks - l.maxBlocks)
 }
 
-// RecordSize gives the estimate of holes a size that the caller has just fetched.
+// RecordSize gives the estimate of holes a lower bound of the current size.
 func (f *File) RecordSize(size int64) {
 	if f.buffer != nil {
 		f.buffer.recordSize(size)
@@ -139,7 +144,7 @@ func (b *writeBuffer) countChange(ctx context.Context, change content.Change) (s
 		blockCount = 0
 	}
 	space = newSpaceUse(blockCount, size, newSize)
-	return space, b.volume.countSpace(ctx, b.id, space) || ctx.Value(immediateCommitKey{}) != nil
+	return space, b.volume.countSpace(ctx, b.id, change, space) || isImmediateCommit(ctx)
 }
 
 // CountExtension precedes a change that bypasses the buffers, and can extend a file from size to newSize. finish follows it.
@@ -147,27 +152,66 @@ func (v *Volume) CountExtension(ctx context.Context, id format.FileID, size, new
 	if !v.isWriteBack {
 		return func() {}
 	}
-	space := newSpaceUse(0, int64(min(size, format.MaxFileSize)), int64(min(newSize, format.MaxFileSize)))
-	v.countSpace(ctx, id, space)
+	length := int64(min(newSize, format.MaxFileSize))
+	space := newSpaceUse(0, int64(min(size, format.MaxFileSize)), length)
+	v.countSpace(ctx, id, content.NewTruncate(length), space)
 	return func() { v.finishSpace(space) }
 }
 
-// countSpace adds a change of file id to the counters, and reports whether it may not fit. The buffered changes
-// of other files have then been committed, so that it does not take their space. finishSpace or cancelSpace follows.
-func (v *Volume) countSpace(ctx context.Context, id format.FileID, space spaceUse) (isSpaceLow bool) {
+// countCreation is CountExtension for a new inode. A regular file uses a block even if it is empty.
+func (v *Volume) countCreation(ctx context.Context, inode namespace.NewInode) (finish func()) {
+	if !v.isWriteBack || !inode.Mode.IsRegular() {
+		return func() {}
+	}
+	space := spaceUse{blockCount: uint64(len(inode.Data))/format.BlockSize + 1}
+	v.countSpace(ctx, format.FileID{}, content.Change{}, space)
+	return func() { v.finishSpace(space) }
+}
+
+// countSpace adds a change of file id to the counters, and reports whether it may not fit. It has then called
+// commitOtherFiles. id is zero for a creation. finishSpace or cancelSpace follows.
+func (v *Volume) countSpace(ctx context.Context, id format.FileID, change content.Change, space spaceUse) (isSpaceLow bool) {
 	v.addedBlocks.Add(space.blockCount)
 	v.addedHoleBlocks.Add(space.holeBlockCount)
 	if space == (spaceUse{}) || !v.isSpaceLow() {
 		return false
 	}
+	v.commitOtherFiles(ctx, id, change)
+	return true
+}
+
+// commitOtherFiles precedes a change that may not fit. It commits the buffered changes that need space, so that change
+// does not take it. If change needs quota, it also commits the truncates, which can free some.
+func (v *Volume) commitOtherFiles(ctx context.Context, id format.FileID, change content.Change) {
+	needsQuota := sync.OnceValue(func() bool { return v.isQuotaExceeded() && v.mayRaiseUsage(ctx, id, change) })
 	var commits sync.WaitGroup
 	for _, buffer := range v.listBuffers() {
-		if buffer.id != id && buffer.uncommittedSpace.Load() != 0 {
+		if buffer.id != id && (buffer.needsSpace() || buffer.uncommittedChangeCount.Load() != 0 && needsQuota()) {
 			commits.Go(func() { _ = buffer.waitForCommit(ctx) }) // If ctx has ended, the change fails too.
 		}
 	}
 	commits.Wait()
-	return true
+}
+
+// needsSpace holds b.mutex, so that a concurrent tryAdd either precedes it or sees the caller's count.
+func (b *writeBuffer) needsSpace() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.uncommittedSpace.Load() != 0
+}
+
+// mayRaiseUsage reports whether a file may have more blocks after its buffered changes and change than it has committed.
+func (v *Volume) mayRaiseUsage(ctx context.Context, id format.FileID, change content.Change) bool {
+	if id == (format.FileID{}) {
+		return true
+	}
+	pending, release, err := v.holdPending(ctx, id)
+	if err != nil {
+		return true
+	}
+	defer release()
+	info, err := v.StatContent(ctx, id)
+	return err != nil || getSizeAfter(change, pending.batch.Overlay(nil, 0, info.Size))/format.BlockSize > info.Size/format.BlockSize
 }
 
 // finishSpace follows the commit or the loss of changes.
@@ -194,4 +238,8 @@ func (v *Volume) isSpaceLow() bool {
 
 func (v *Volume) isCapacityExceeded() bool {
 	return slices.ContainsFunc(v.spaceLimits, func(limit *spaceLimit) bool { return !limit.countsHoles && limit.isExceeded() })
+}
+
+func (v *Volume) isQuotaExceeded() bool {
+	return slices.ContainsFunc(v.spaceLimits, func(limit *spaceLimit) bool { return limit.countsHoles && limit.isExceeded() })
 }

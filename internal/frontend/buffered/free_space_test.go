@@ -3,6 +3,7 @@ package buffered
 import (
 	"context"
 	"errors"
+	"strconv"
 	"testing"
 	"time"
 
@@ -173,5 +174,146 @@ func TestWriteFailsIfAnotherClientHasUsedTheQuota(t *testing.T) {
 		writeErr := f.file.Apply(f.Context(), content.NewWrite(f.drawBytes(60*format.BlockSize), 0))
 		require.ErrorIs(f, errors.Join(writeErr, f.file.Sync(f.Context())), errcode.NoSpace)
 		knownbug.ExpectFailure(f, "fuse6", func(t require.TestingT) { require.ErrorIs(t, writeErr, errcode.NoSpace) })
+	})
+}
+
+func TestWriteReportsLostBatch(t *testing.T) {
+	for name, isSynchronous := range map[string]bool{"buffered": false, "synchronous": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithKnownQuota(t, func(f *fixture) {
+				f.apply(content.NewAppend(f.drawBytes(60 * format.BlockSize)))
+				f.setQuota(1)
+				ctx := f.Context()
+				require.ErrorIs(f, f.file.Sync(ctx), errcode.NoSpace)
+				require.True(f, f.file.HasUnreportedLoss())
+				if isSynchronous {
+					ctx = WithImmediateCommit(ctx)
+				}
+				require.ErrorIs(f, f.file.Apply(ctx, content.NewWrite([]byte("x"), 0)), errcode.NoSpace)
+				require.False(f, f.file.HasUnreportedLoss())
+			})
+		})
+	}
+}
+
+// createOtherFile returns a File that the caller closes.
+func (f *fixture) createOtherFile(data []byte) *File {
+	info, err := f.other.Create(f.Context(), format.RootID, "other", namespace.NewInode{Data: data})
+	require.NoError(f, err)
+	time.Sleep(quotaLifetime)
+	return f.volume.OpenFile(info.ID, true)
+}
+
+func TestConcurrentWriteDoesNotTakeAcceptedSpace(t *testing.T) {
+	runWithKnownQuota(t, func(f *fixture) {
+		require.NoError(f, f.file.Sync(f.Context()))
+		other := f.createOtherFile(nil)
+		defer other.Close()
+		// The write waits for memory after its check of the quota.
+		require.True(f, f.volume.bufferedBlocks.TryAcquire(maxBufferedBlocks))
+		result := make(chan error)
+		go func() { result <- f.file.Apply(f.Context(), content.NewAppend(make([]byte, 60*format.BlockSize))) }()
+		time.Sleep(spaceWaitTimeout)
+		finish := f.volume.CountExtension(f.Context(), other.id, 0, 60*format.BlockSize)
+		require.NoError(f, f.volume.Truncate(f.Context(), other.id, 60*format.BlockSize))
+		finish()
+		f.volume.bufferedBlocks.Release(maxBufferedBlocks)
+		require.ErrorIs(f, <-result, errcode.NoSpace)
+		require.NoError(f, f.file.Sync(f.Context()))
+	})
+}
+
+func TestCreationsDoNotTakeAcceptedSpace(t *testing.T) {
+	for name, create := range map[string]func(*fixture, int) error{
+		"named": func(f *fixture, index int) error {
+			_, err := f.volume.Create(f.Context(), format.RootID, strconv.Itoa(index), namespace.NewInode{})
+			return err
+		},
+		"unlinked": func(f *fixture, _ int) error {
+			_, handle, err := f.volume.CreateUnlinked(f.Context(), namespace.NewInode{})
+			if err == nil {
+				handle.Close()
+			}
+			return err
+		},
+	} {
+		// With 37 files, only the spare ones exceed the quota.
+		for _, fileCount := range []int{37, 50} {
+			t.Run(name+strconv.Itoa(fileCount), func(t *testing.T) {
+				runWithKnownQuota(t, func(f *fixture) {
+					f.volume.EnableSpareFiles()
+					time.Sleep(quotaLifetime)
+					data := f.drawBytes(60 * format.BlockSize)
+					f.apply(content.NewWrite(data, 0))
+					f.requireCommitted(nil)
+					for index := range fileCount {
+						if err := create(f, index); err != nil {
+							require.ErrorIs(f, err, errcode.NoSpace)
+						}
+					}
+					require.NoError(f, f.file.Sync(f.Context()))
+					f.requireCommitted(data)
+				})
+			})
+		}
+	}
+}
+
+func TestBufferedTruncateFreesQuota(t *testing.T) {
+	const size = 60 * format.BlockSize
+	for name, call := range map[string]func(*fixture) error{
+		"write": func(f *fixture) error { return f.file.Apply(f.Context(), content.NewAppend(f.drawBytes(size))) },
+		"truncate": func(f *fixture) error {
+			defer f.volume.CountExtension(f.Context(), f.id, 0, size)()
+			return f.volume.Truncate(f.Context(), f.id, size)
+		},
+		"creation": func(f *fixture) error {
+			_, err := f.volume.Create(f.Context(), format.RootID, "new", namespace.NewInode{})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+				f.apply(content.NewAppend([]byte("fetches the capacity")))
+				require.NoError(f, f.file.Sync(f.Context()))
+				other := f.createOtherFile(f.drawBytes(limitBlocks * format.BlockSize))
+				defer other.Close()
+				f.setQuota(limitBlocks)
+				require.NoError(f, other.Apply(f.Context(), content.NewTruncate(0)))
+				require.NoError(f, errors.Join(call(f), f.file.Sync(f.Context())))
+			})
+		})
+	}
+}
+
+func TestInterleavedRewritesSucceedAboveQuota(t *testing.T) {
+	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+		const size = 10 * format.BlockSize
+		other := f.createOtherFile(f.drawBytes(size))
+		defer other.Close()
+		f.apply(content.NewAppend(f.drawBytes(size)))
+		require.NoError(f, f.file.Sync(f.Context()))
+		f.setQuota(1) // A write after a separate truncate would be refused.
+		data := f.drawBytes(size)
+		for _, change := range []content.Change{content.NewTruncate(0), content.NewWrite(data, 0)} {
+			require.NoError(f, other.Apply(f.Context(), change))
+			f.apply(change)
+		}
+		f.requireCommitted(data)
+	})
+}
+
+// The client delays a file's write by 1 s after a refusal.
+func TestWriteDoesNotWaitForRefusedWriteOfOtherFile(t *testing.T) {
+	runWithKnownQuota(t, func(f *fixture) {
+		other := f.createOtherFile(nil)
+		defer other.Close()
+		tooLarge, result := content.NewAppend(make([]byte, limitBlocks*format.BlockSize)), make(chan error, 1)
+		require.ErrorIs(f, other.Apply(f.Context(), tooLarge), errcode.NoSpace)
+		go func() { result <- other.Apply(f.Context(), tooLarge) }()
+		time.Sleep(time.Millisecond)
+		f.apply(content.NewAppend(make([]byte, format.BlockSize)))
+		require.Empty(f, result)
+		require.ErrorIs(f, <-result, errcode.NoSpace)
 	})
 }

@@ -140,6 +140,18 @@ func (v *Volume) Truncate(ctx context.Context, id format.FileID, length int64) e
 	return err
 }
 
+// Create is client.Volume.Create. It takes no space that buffered changes need.
+func (v *Volume) Create(ctx context.Context, parent format.FileID, name string, inode namespace.NewInode) (namespace.Info, error) {
+	defer v.countCreation(ctx, inode)()
+	return v.Volume.Create(ctx, parent, name, inode)
+}
+
+// CreateUnlinked is client.Volume.CreateUnlinked. It takes no space that buffered changes need.
+func (v *Volume) CreateUnlinked(ctx context.Context, inode namespace.NewInode) (namespace.Info, *namespace.Handle, error) {
+	defer v.countCreation(ctx, inode)()
+	return v.Volume.CreateUnlinked(ctx, inode)
+}
+
 // Link is client.Volume.Link. It commits the buffered changes first, so that a temporary file gets its
 // name only when it is complete.
 func (v *Volume) Link(ctx context.Context, id, parent format.FileID, name string, replace bool) (namespace.Info, error) {

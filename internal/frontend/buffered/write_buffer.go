@@ -55,6 +55,8 @@ type writeBuffer struct {
 	history content.WriteHistory
 	// uncommittedSpace counts the blocks and holes of pending, and of the batch that is being committed.
 	uncommittedSpace atomic.Uint64
+	// uncommittedChangeCount counts the changes of the same two batches.
+	uncommittedChangeCount atomic.Int64
 
 	mutex   sync.Mutex
 	pending pendingChanges
@@ -124,6 +126,10 @@ func (b *writeBuffer) add(ctx context.Context, writer uint64, change content.Cha
 		if isAdded {
 			return nil
 		}
+		if errors.Is(err, errSpaceLow) {
+			b.volume.commitOtherFiles(ctx, b.id, change)
+			return b.commitWithPending(ctx, writer, change, space)
+		}
 		if err == nil {
 			err = b.startCommit(ctx)
 		}
@@ -153,11 +159,17 @@ func (p *pendingChanges) hasRoomFor(change content.Change) bool {
 	return len(p.batch) < content.MaxBatchLength && p.blockCount+change.GetBlockCount() <= maxBatchBlocks
 }
 
+// errSpaceLow is the refusal of tryAdd if a change that was counted later may have taken the space.
+var errSpaceLow = errors.New("a space limit was exceeded after countChange")
+
 func (b *writeBuffer) tryAdd(writer uint64, change content.Change, space spaceUse, mayStartBatch bool) (isAdded bool, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.err != nil || !b.pending.hasRoomFor(change) {
 		return false, b.err
+	}
+	if space != (spaceUse{}) && slices.ContainsFunc(b.volume.spaceLimits, (*spaceLimit).isExceeded) {
+		return false, errSpaceLow
 	}
 	if len(b.pending.batch) == 0 {
 		if !mayStartBatch {
@@ -165,6 +177,7 @@ func (b *writeBuffer) tryAdd(writer uint64, change content.Change, space spaceUs
 		}
 		b.timer.Reset(maxBatchAge)
 	}
+	b.uncommittedChangeCount.Add(1)
 	b.uncommittedSpace.Add(space.blockCount + space.holeBlockCount)
 	space = spaceUse{b.pending.space.blockCount + space.blockCount, b.pending.space.holeBlockCount + space.holeBlockCount}
 	b.pending = pendingChanges{append(b.pending.batch, change), b.pending.blockCount + change.GetBlockCount(), space, time.Now(), append(b.pending.writers, writer), b.pending.isModeChecked}
@@ -277,6 +290,7 @@ func (b *writeBuffer) finishCommit(writers []uint64, err error) {
 
 // releaseBlocks follows the commit or the loss of a batch.
 func (b *writeBuffer) releaseBlocks(finished pendingChanges) {
+	b.uncommittedChangeCount.Add(-int64(len(finished.batch)))
 	b.uncommittedSpace.Add(-finished.space.blockCount - finished.space.holeBlockCount)
 	b.volume.finishSpace(finished.space)
 	b.volume.bufferedBlocks.Release(finished.blockCount)
